@@ -62,3 +62,11 @@ and those results were discarded.
 
 `scenarios/machines.toml` on ten hosts passes with real power loss during backfill and at finalization. The
 same run with every fsync removed fails with four violations of P3, so the test can see the difference.
+
+## A false claim at a common start
+
+`scenarios/floods/unknown-blocks.toml` failed its one run after the start-up gate was tightened for the mass
+join, on a machine at full load. Its two nodes reported nothing for about 100 slots, and so finalized one epoch
+where it requires two. That matches the 60 s that a node now waits when the only peers that claim to be synced
+deliver nothing, as happens when a whole network starts beside a hostile peer. We did not confirm the cause in
+the logs. It costs time and no answer. The scenario is unchanged and still open.
