@@ -7,6 +7,7 @@ use cassowary_types::{PayloadStatus, Root, Slot};
 
 use super::record::{Observation, Record, RevealTiming};
 use super::timeline::{RECOVERY_SLOTS, overlaps};
+use super::topology::Topology;
 use super::{Analysis, Distribution, Report, Run};
 use crate::devnet::scenario::FaultKind;
 
@@ -70,7 +71,7 @@ fn collect_samples(
     report: &mut Report,
 ) -> BTreeMap<&'static str, Vec<Sample>> {
     let Analysis { run, timeline, .. } = analysis;
-    let events = Events::new(run);
+    let (events, topology) = (Events::new(run), Topology::new(run));
     let mut samples: BTreeMap<_, Vec<Sample>> = BTreeMap::new();
     for (&(slot, root), publication) in &events.publications {
         let run_slot = slot.checked_sub(run.plan.scenario.history_slots);
@@ -113,6 +114,14 @@ fn collect_samples(
                 .iter()
                 .all(|fault| fault.sides.get(index) == fault.sides.get(&publication.process))
         }));
+        let delays_us =
+            topology.compute_delays_us(publication.process, &nodes, publication.time_us);
+        samples.entry("block_shortest_path_ms").or_default().extend(nodes.iter().filter_map(
+            |&process| {
+                let elapsed_ms = delays_us[process]? as f64 / 1000.0;
+                Some(Sample { run_slot, process, elapsed_ms })
+            },
+        ));
         for (name, since_us, milestone) in figures {
             let times_us = events.times_us.get(&(root, milestone));
             samples.entry(name).or_default().extend(nodes.iter().map(|&process| {

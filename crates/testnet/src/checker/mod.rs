@@ -21,6 +21,7 @@ mod signatures;
 #[cfg(test)]
 mod tests;
 mod timeline;
+mod topology;
 mod usage;
 
 use std::ops::Range;

@@ -75,6 +75,8 @@ pub enum Observation {
         peer_id: String,
         reason: String,
     },
+    /// The connected peers that are honest nodes, as indices into the plan's processes.
+    Peers(Vec<usize>),
     LightClients(Box<ClientSample>),
 
     // What a builder, a hostile peer or a `devnet-node` did.

@@ -192,6 +192,21 @@ fn healthy_run_has_no_violation_and_finite_latencies() {
 }
 
 #[test]
+fn shortest_path_follows_the_recorded_peers() {
+    // Processes 0 and 2 share a site.
+    let measure_max_ms = |links: &[(usize, usize)]| {
+        let mut fixture =
+            Fixture::new("sites = {count = 2, round_trip_ms = 100, local_round_trip_ms = 20}");
+        for &(node, peer) in links {
+            fixture.add(node, 3.0, Observation::Peers(vec![peer]));
+        }
+        fixture.assert_passes().figures["block_shortest_path_ms"].max
+    };
+    assert_eq!(measure_max_ms(&[(1, 0), (JOINER, 1)]), 100.0);
+    assert_eq!(measure_max_ms(&[(1, JOINER), (JOINER, 0)]), 60.0);
+}
+
+#[test]
 fn single_wrong_observation_violates_its_promise() {
     let fork = BlockSummary {
         root: Root::repeat_byte(1),

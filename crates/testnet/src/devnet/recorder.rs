@@ -8,6 +8,7 @@ use std::time::Duration;
 use cassowary_api::BlockId;
 use cassowary_api::client::{ApiClient, ClientError, Event};
 use cassowary_api::schema::{EventTopic, Status};
+use cassowary_network::format_peer_id;
 use cassowary_types::{Head, PayloadStatus, Root, Slot, Timestamp, read_system_time};
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
@@ -55,6 +56,7 @@ impl RecordSink {
 pub struct HostKnowledge {
     first_block_times_us: HashMap<Root, u64>,
     summarized_roots: HashSet<Root>,
+    node_indices: Option<HashMap<String, usize>>,
 }
 
 pub struct Recorder {
@@ -83,6 +85,12 @@ fn find_lost_range(previous: &Ranges, current: &Ranges) -> Option<(Slot, Slot)> 
         let index = current.partition_point(|range| range.1 < *first);
         current.get(index).is_none_or(|range| range.0 > *first || range.1 < *last)
     })
+}
+
+/// Returns the process index of each honest node by its peer id.
+fn index_nodes(plan: &Plan) -> HashMap<String, usize> {
+    let nodes = plan.processes.iter().filter(|process| process.is_honest_node());
+    nodes.map(|node| (format_peer_id(plan.derive_peer_id(node)), node.index)).collect()
 }
 
 fn convert_status(status: &Status) -> StatusSample {
@@ -216,7 +224,7 @@ impl Recorder {
                 self.record_blocks(root).await;
             }
             if is_due(scenario.recording.usage_interval_slots) {
-                self.record_bans(&mut banned_peers).await;
+                self.record_peers(&mut banned_peers).await;
             }
         }
     }
@@ -303,8 +311,19 @@ impl Recorder {
         }
     }
 
-    async fn record_bans(&self, banned_peers: &mut HashSet<String>) {
+    async fn record_peers(&self, banned_peers: &mut HashSet<String>) {
         let peers = self.client.get_data::<Value>("/cassowary/v1/peers").await.unwrap_or_default();
+        if let Some(connected) = peers["peers"].as_array() {
+            let observation = {
+                let mut knowledge = self.knowledge.lock();
+                let node_indices =
+                    knowledge.node_indices.get_or_insert_with(|| index_nodes(&self.plan));
+                let indices =
+                    connected.iter().filter_map(|peer| node_indices.get(peer["peer_id"].as_str()?));
+                Observation::Peers(indices.copied().collect())
+            };
+            self.sink.record(observation).await;
+        }
         for ban in peers["bans"].as_array().into_iter().flatten() {
             let [peer_id, reason] =
                 ["peer_id", "reason"].map(|key| ban[key].as_str().unwrap_or_default().to_owned());
