@@ -51,6 +51,21 @@ within 5 s, and then finalized blocks came at 85 a second, because they shared t
 backfill. They now pass backfill in both limiters. The node with 10,000 light clients peaked at 347 MiB; idle
 connections now release their buffers.
 
+## The second 6,000-node run
+
+With those fixes there was no violation. Joiners took 10 s to the head at the median and 24 s at the p99, and
+1.42 times the bandwidth bound to verify, from 1.54. The light-client node peaked at 166 MiB. Two targets were
+missed. Reveal to stored had a p99 of 720 ms, all of it in slots of the steady phase, where it was 1,127 ms. CPU time
+per slot was 75 ms at the median without validators and 106 ms with them.
+
+## Clocks
+
+In that run, the median from a slot's start to the head was 28 ms *shorter* than from the block's publication,
+which is impossible on one clock. An NTP-style exchange between 33 fresh hosts showed offsets from -32 to +12 ms.
+The earliest `block` event on any host then comes from the slowest clock, and inflates every sample. Later runs
+step all clocks to one host's first, which leaves under 0.5 ms. The comparison of pieces and whole payloads above
+carries that error.
+
 ## A host that failed silently
 
 In a comparison on six hosts, one launcher stopped at once, because its builder had no node beside it. The
