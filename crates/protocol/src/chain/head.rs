@@ -110,6 +110,7 @@ impl Chain {
             }
         }
         metrics::gauge!("cassowary_chain_held_blocks").set(self.tree.slot_order.len() as f64);
+        self.store.rotate_log()?;
         self.store.reclaim_space()
     }
 

@@ -7,7 +7,8 @@ use cassowary_state::{Anchor, BeaconState, apply_block};
 use cassowary_types::{Checkpoint, Root, Slot, get_start_slot};
 
 use super::index::Finality;
-use super::record_file::{PREAMBLE_BYTES, RecordFile, RecordKey, RecordKind};
+use super::preamble::PREAMBLE_BYTES;
+use super::record_file::{RecordKey, RecordKind};
 use super::{ChainStore, describe_damage};
 use crate::StorageError;
 
@@ -43,8 +44,7 @@ impl ChainStore {
             }
         }
         self.store_registry(anchor.state.get_registry())?;
-        // A second record would follow the block's payload in the log, and recovery could miss it.
-        if !matches!(self.read_record(requested.root), Ok(Some(_))) {
+        if !matches!(self.read_block(requested.root), Ok(Some(block)) if block == anchor.block) {
             self.add_block(&anchor.block, &anchor.state)?;
         }
         self.add_state(requested.root, &anchor.state)?;
@@ -92,14 +92,12 @@ impl ChainStore {
             .map_err(|error| describe_damage(&format!("block {root} does not replay"), error))
     }
 
-    /// Stores the post-state of the stored block `root` durably. It is kept while the block is
-    /// unfinalized, and then until a later stored state is finalized.
+    /// Stores the post-state of `root`, the finalized block or a stored descendant, durably. It is
+    /// kept while the block is unfinalized, and then until a later stored state is finalized.
     pub fn add_state(&self, root: Root, state: &BeaconState) -> Result<(), StorageError> {
         if !self.has_state(root) {
-            let _guard = self.0.state_files_lock.lock();
             let key = RecordKey::new(RecordKind::State, state.get_slot(), root);
-            let genesis_root = self.0.config.genesis_block_root;
-            let file = RecordFile::create(&*self.0.disk, get_state_file_name(root), genesis_root)?;
+            let file = self.0.directory.create_file(&get_state_file_name(root))?;
             file.write(PREAMBLE_BYTES, key, &state.encode_without_keys())?;
             file.sync()?;
             self.0.index.write().states.insert(root, state.get_slot());
@@ -129,7 +127,7 @@ impl ChainStore {
             return Err(describe_damage(&name, "the file is missing or fails its checksum"));
         }
         let registry = self.load_registry()?;
-        let result = self.open_file(name.clone()).and_then(|file| {
+        let result = self.0.directory.open_required_file(&name).and_then(|file| {
             let bytes = file.read(PREAMBLE_BYTES, RecordKind::State, root)?;
             BeaconState::decode(&bytes, Some(&registry))
                 .map_err(|error| describe_damage(&name, error))
@@ -140,21 +138,19 @@ impl ChainStore {
         result
     }
 
-    /// Leaves the files to the next call if another thread is writing a state.
+    /// Needs no lock against `add_state`: it spares every block that `add_state` accepts.
     pub(super) fn remove_unused_states(&self) -> Result<(), StorageError> {
-        let Some(_guard) = self.0.state_files_lock.try_lock() else { return Ok(()) };
-        for name in self.0.disk.list_files()? {
+        for name in self.0.directory.disk.list_files()? {
             let root = name.strip_prefix(STATE_PREFIX).and_then(|root| root.parse().ok());
-            if root.is_some_and(|root| !self.has_state(root)) {
-                self.0.disk.remove_file(&name)?;
+            let is_unused = |root| {
+                let index = self.0.index.read();
+                !index.states.contains_key(&root) && !index.is_held(root)
+            };
+            if root.is_some_and(is_unused) {
+                self.0.directory.disk.remove_file(&name)?;
             }
         }
         metrics::gauge!("cassowary_chain_store_states").set(self.get_state_slots().len() as f64);
         Ok(())
-    }
-
-    pub(super) fn open_file(&self, name: String) -> Result<RecordFile, StorageError> {
-        RecordFile::open(&*self.0.disk, name.clone(), self.0.config.genesis_block_root)?
-            .ok_or_else(|| describe_damage(&name, "the file is empty"))
     }
 }

@@ -1,8 +1,9 @@
 //! The in-memory index of the chain store, which `ChainStore::open` rebuilds from the files.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use cassowary_types::{Checkpoint, Root, Slot, get_start_slot};
+use indexmap::IndexMap;
 
 use super::log::Location;
 
@@ -25,11 +26,10 @@ pub struct Finality {
 
 #[derive(Debug, Default)]
 pub struct Index {
-    pub blocks: HashMap<Root, BlockEntry>,
+    /// Dense, unlike a `HashMap`, whose empty buckets are as large as the full ones.
+    pub blocks: IndexMap<Root, BlockEntry>,
     /// Consecutive blocks that end with the finalized one.
     pub finalized_roots: BTreeMap<Slot, Root>,
-    /// Every other key of `blocks`. This order puts parents before their children.
-    pub unfinalized_roots: BTreeSet<(Slot, Root)>,
     /// The blocks whose post-state has a file, with their slots.
     pub states: BTreeMap<Root, Slot>,
     pub finality: Option<Finality>,
@@ -43,9 +43,26 @@ impl Index {
             Some(entry) => entry.block = block,
             None => {
                 self.blocks.insert(root, BlockEntry { slot, parent_root, block, payload: None });
-                self.unfinalized_roots.insert((slot, root));
             }
         }
+    }
+
+    /// Returns the blocks outside `finalized_roots`, parents before their children.
+    pub fn sort_unfinalized_roots(&self) -> Vec<Root> {
+        let keys = self.blocks.iter().map(|(root, entry)| (entry.slot, *root));
+        let mut keys = Vec::from_iter(keys.filter(|&(slot, root)| !self.is_finalized(slot, root)));
+        keys.sort_unstable();
+        keys.into_iter().map(|(_, root)| root).collect()
+    }
+
+    /// Returns whether `root` is the finalized block or a stored unfinalized one.
+    pub fn is_held(&self, root: Root) -> bool {
+        self.finality.as_ref().is_some_and(|finality| finality.checkpoint.root == root)
+            || self.blocks.get(&root).is_some_and(|entry| !self.is_finalized(entry.slot, root))
+    }
+
+    fn is_finalized(&self, slot: Slot, root: Root) -> bool {
+        self.finalized_roots.get(&slot) == Some(&root)
     }
 
     /// Yields `root` and its ancestors with their slots, as far as they are stored.
@@ -63,11 +80,11 @@ impl Index {
 
     /// Finalizes the ancestors of the checkpoint and drops every block that conflicts with it.
     pub fn apply_finality(&mut self, finality: Finality) {
-        let Checkpoint { epoch, root: finalized_root } = finality.checkpoint;
+        let finalized_root = finality.checkpoint.root;
         let mut new_roots = Vec::new();
         let mut common_slot = None;
         for (slot, root) in self.iter_ancestors(finalized_root) {
-            if self.finalized_roots.get(&slot) == Some(&root) {
+            if self.is_finalized(slot, root) {
                 common_slot = Some(slot);
                 break;
             }
@@ -76,27 +93,34 @@ impl Index {
         // Only a new anchor leaves finalized blocks that are not linked to the checkpoint.
         let first_unlinked_slot = common_slot.map_or(0, |slot| slot + 1);
         for root in self.finalized_roots.split_off(&first_unlinked_slot).into_values() {
-            self.blocks.remove(&root);
+            self.blocks.swap_remove(&root);
         }
-        for (slot, root) in new_roots {
-            self.unfinalized_roots.remove(&(slot, root));
-            self.finalized_roots.insert(slot, root);
-        }
-
-        let mut live_roots = std::collections::HashSet::from([finalized_root]);
-        self.unfinalized_roots.retain(|(slot, root)| {
-            let has_live_parent =
-                self.blocks.get(root).is_some_and(|entry| live_roots.contains(&entry.parent_root));
-            let is_live = has_live_parent && *slot > get_start_slot(epoch);
-            if is_live {
-                live_roots.insert(*root);
-            } else {
-                self.blocks.remove(root);
-            }
-            is_live
-        });
-        self.states.retain(|root, _| *root == finality.base_root || live_roots.contains(root));
+        self.finalized_roots.extend(new_roots);
         self.finality = Some(finality);
+        self.remove_orphans();
+    }
+
+    /// Drops the unfinalized block `root` and its descendants.
+    pub fn remove_branch(&mut self, root: Root) {
+        self.blocks.swap_remove(&root);
+        self.remove_orphans();
+    }
+
+    /// Drops the unfinalized blocks that do not descend from the finalized checkpoint, and the
+    /// states that no held block needs.
+    fn remove_orphans(&mut self) {
+        let Some(&Finality { checkpoint, base_root, .. }) = self.finality.as_ref() else { return };
+        let mut live_roots = HashSet::from([checkpoint.root]);
+        for root in self.sort_unfinalized_roots() {
+            let BlockEntry { slot, parent_root, .. } = self.blocks[&root];
+            if live_roots.contains(&parent_root) && slot > get_start_slot(checkpoint.epoch) {
+                live_roots.insert(root);
+            } else {
+                self.blocks.swap_remove(&root);
+            }
+        }
+        self.blocks.shrink_to(self.blocks.len() * 4);
+        self.states.retain(|root, _| *root == base_root || live_roots.contains(root));
     }
 
     /// Drops finalized blocks before `before_slot`, except the last of them and the blocks from the
@@ -107,7 +131,7 @@ impl Index {
         if let Some((&first_kept_slot, _)) = self.finalized_roots.range(..end_slot).next_back() {
             let kept_roots = self.finalized_roots.split_off(&first_kept_slot);
             for root in std::mem::replace(&mut self.finalized_roots, kept_roots).into_values() {
-                self.blocks.remove(&root);
+                self.blocks.swap_remove(&root);
             }
         }
     }

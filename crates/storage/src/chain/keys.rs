@@ -5,7 +5,8 @@ use std::sync::Arc;
 use cassowary_state::Registry;
 use cassowary_types::{Encode, PublicKey, Root};
 
-use super::record_file::{PREAMBLE_BYTES, RecordFile, RecordKey, RecordKind};
+use super::preamble::PREAMBLE_BYTES;
+use super::record_file::{RecordKey, RecordKind};
 use super::{ChainStore, decode_stored, describe_damage};
 use crate::StorageError;
 
@@ -20,7 +21,7 @@ impl ChainStore {
         if let Some(registry) = &*registry {
             return Ok(registry.clone());
         }
-        let file = self.open_file(KEYS_FILE_NAME.into())?;
+        let file = self.0.directory.open_required_file(KEYS_FILE_NAME)?;
         let mut offset = PREAMBLE_BYTES;
         let mut read_next = || file.read_next(&mut offset, RecordKind::Keys, Root::ZERO);
         let (validator_count, builder_keys): (u32, _) = decode_stored(&read_next()?, Root::ZERO)?;
@@ -37,12 +38,11 @@ impl ChainStore {
     pub(super) fn store_registry(&self, registry: &Arc<Registry>) -> Result<(), StorageError> {
         let key_batches = registry.get_validator_keys().chunks(KEYS_PER_RECORD);
         let mut intact_count = 0;
-        if let Ok(file) = self.open_file(KEYS_FILE_NAME.into()) {
+        if let Some(file) = self.0.directory.open_file(KEYS_FILE_NAME)? {
             file.scan(|_, _| intact_count += 1)?;
         }
         if intact_count != 1 + key_batches.len() {
-            let genesis_root = self.0.config.genesis_block_root;
-            let file = RecordFile::create(&*self.0.disk, KEYS_FILE_NAME.into(), genesis_root)?;
+            let file = self.0.directory.create_file(KEYS_FILE_NAME)?;
             let key = RecordKey::new(RecordKind::Keys, 0, Root::ZERO);
             let validator_count = registry.get_validator_keys().len() as u32;
             let first_body = (validator_count, registry.get_builder_keys().to_vec()).as_ssz_bytes();

@@ -3,98 +3,137 @@
 use std::sync::Arc;
 
 use cassowary_types::Root;
+use parking_lot::RwLock;
 
-use super::record_file::{PREAMBLE_BYTES, RecordFile, RecordKey, RecordKind};
-use crate::{Disk, StorageError};
+use super::preamble::PREAMBLE_BYTES;
+use super::record_file::{RecordDirectory, RecordFile, RecordKey, RecordKind};
+use crate::StorageError;
 
 pub const SEGMENT_PREFIX: &str = "log-";
 /// `Log::rotate` starts a new segment once the current one has this length.
 const SEGMENT_TARGET_BYTES: u64 = 8 * 1024 * 1024;
 /// An append starts a new segment at this length, even though that costs an fsync.
 const SEGMENT_MAX_BYTES: u64 = 128 * 1024 * 1024;
+/// The newest segments keep their file descriptors. An older one is opened for each read.
+pub const MAX_OPEN_SEGMENTS: usize = 16;
+
+#[derive(Debug)]
+pub struct Segment {
+    pub name: String,
+    directory: RecordDirectory,
+    open_file: RwLock<Option<RecordFile>>,
+}
 
 /// A record's position. It keeps the segment from being removed.
 #[derive(Clone, Debug)]
 pub struct Location {
-    segment: Arc<RecordFile>,
+    segment: Arc<Segment>,
     offset: u64,
+}
+
+/// The segment that takes appends.
+#[derive(Debug)]
+struct Tail {
+    file: RecordFile,
+    end: Location,
 }
 
 #[derive(Debug)]
 pub struct Log {
-    disk: Arc<dyn Disk>,
-    genesis_root: Root,
-    /// Oldest first. Every segment but the last is synced.
-    segments: Vec<Arc<RecordFile>>,
-    last_segment_length: u64,
+    directory: RecordDirectory,
+    /// Oldest first. Every segment but the tail is synced.
+    segments: Vec<Arc<Segment>>,
+    tail: Option<Tail>,
 }
 
 impl Location {
     pub fn read(&self, kind: RecordKind, root: Root) -> Result<Vec<u8>, StorageError> {
-        self.segment.read(self.offset, kind, root)
+        let Segment { name, directory, open_file } = &*self.segment;
+        let file = open_file.read().clone();
+        file.map_or_else(|| directory.open_required_file(name), Ok)?.read(self.offset, kind, root)
     }
 }
 
 impl Log {
-    /// Calls `visit` for each intact record of `segments` in write order, drops a torn tail, and
-    /// syncs what a killed process left in the page cache.
-    pub fn recover(
-        disk: Arc<dyn Disk>,
-        genesis_root: Root,
-        segments: Vec<Arc<RecordFile>>,
+    /// Calls `visit` for each intact record of the segments `names` in write order, and syncs what
+    /// a killed process left in the page cache. Nothing is written over a torn or unreadable end:
+    /// the next append starts a new segment.
+    pub fn recover<'a>(
+        directory: RecordDirectory,
+        names: impl Iterator<Item = &'a String>,
         mut visit: impl FnMut(RecordKey, Location),
     ) -> Result<Self, StorageError> {
-        let mut last_segment_length = 0;
-        for segment in &segments {
-            last_segment_length = segment
-                .scan(|offset, key| visit(key, Location { segment: segment.clone(), offset }))?;
+        let mut log = Self { directory, segments: Vec::new(), tail: None };
+        for name in names {
+            let file = log.directory.open_file(name)?;
+            let segment = log.push_segment(name.clone(), file.clone());
+            let locate = |offset| Location { segment: segment.clone(), offset };
+            log.tail = None;
+            if let Some(file) = file {
+                let end = locate(file.scan(|offset, key| visit(key, locate(offset)))?);
+                log.tail = Some(Tail { file, end });
+            }
         }
-        if let Some(segment) = segments.last() {
-            segment.truncate(last_segment_length)?;
-            segment.sync()?;
+        log.sync()?;
+        if let Some(Tail { file, end }) = &log.tail
+            && file.get_length()? != end.offset
+        {
+            log.tail = None;
         }
-        Ok(Self { disk, genesis_root, segments, last_segment_length })
+        Ok(log)
     }
 
     /// The record is durable after the next `sync`.
     pub fn append(&mut self, key: RecordKey, body: &[u8]) -> Result<Location, StorageError> {
-        let segment = match self.segments.last() {
-            Some(segment) if self.last_segment_length < SEGMENT_MAX_BYTES => segment.clone(),
+        let tail = match &mut self.tail {
+            Some(tail) if tail.end.offset < SEGMENT_MAX_BYTES => tail,
             _ => self.start_segment()?,
         };
-        let offset = self.last_segment_length;
-        self.last_segment_length = segment.write(offset, key, body)?;
-        Ok(Location { segment, offset })
+        let location = tail.end.clone();
+        tail.end.offset = tail.file.write(location.offset, key, body)?;
+        Ok(location)
     }
 
     /// Makes every appended record durable.
     pub fn sync(&self) -> Result<(), StorageError> {
-        self.segments.last().map_or(Ok(()), |segment| segment.sync())
+        self.tail.as_ref().map_or(Ok(()), |tail| tail.file.sync())
     }
 
-    /// Starts a new segment if one is due, and removes the segments that no `Location` refers to.
+    /// Starts a new segment if one is due.
     pub fn rotate(&mut self) -> Result<(), StorageError> {
-        if self.last_segment_length >= SEGMENT_TARGET_BYTES {
+        if self.tail.as_ref().is_some_and(|tail| tail.end.offset >= SEGMENT_TARGET_BYTES) {
             self.start_segment()?;
         }
-        let sealed_range = ..self.segments.len().saturating_sub(1);
-        for segment in self.segments.extract_if(sealed_range, |file| Arc::strong_count(file) == 1) {
-            self.disk.remove_file(&segment.name)?;
-        }
-        metrics::gauge!("cassowary_chain_store_segments").set(self.segments.len() as f64);
         Ok(())
     }
 
-    fn start_segment(&mut self) -> Result<Arc<RecordFile>, StorageError> {
+    /// Takes the segments that no `Location` refers to, without a system call. The last one stays,
+    /// because the next segment's number follows from it.
+    pub fn take_unused_segments(&mut self) -> Vec<Arc<Segment>> {
+        let sealed_range = ..self.segments.len().saturating_sub(1);
+        let is_unused = |segment: &mut Arc<Segment>| Arc::strong_count(segment) == 1;
+        let unused_segments = self.segments.extract_if(sealed_range, is_unused).collect();
+        metrics::gauge!("cassowary_chain_store_segments").set(self.segments.len() as f64);
+        unused_segments
+    }
+
+    fn start_segment(&mut self) -> Result<&mut Tail, StorageError> {
         self.sync()?;
-        let last_number = self
-            .segments
-            .last()
-            .and_then(|segment| segment.name.strip_prefix(SEGMENT_PREFIX)?.parse::<u64>().ok());
-        let name = format!("{SEGMENT_PREFIX}{:012}", last_number.unwrap_or(0) + 1);
-        let segment = Arc::new(RecordFile::create(&*self.disk, name, self.genesis_root)?);
+        let numbers = (self.segments.iter())
+            .filter_map(|segment| segment.name.strip_prefix(SEGMENT_PREFIX)?.parse::<u64>().ok());
+        let name = format!("{SEGMENT_PREFIX}{:012}", numbers.max().unwrap_or(0).saturating_add(1));
+        let file = self.directory.create_file(&name)?;
+        let segment = self.push_segment(name, Some(file.clone()));
+        Ok(self.tail.insert(Tail { file, end: Location { segment, offset: PREAMBLE_BYTES } }))
+    }
+
+    fn push_segment(&mut self, name: String, file: Option<RecordFile>) -> Arc<Segment> {
+        if let Some(segment) = self.segments.iter().nth_back(MAX_OPEN_SEGMENTS - 1) {
+            *segment.open_file.write() = None;
+        }
+        let directory = self.directory.clone();
+        let segment = Arc::new(Segment { name, directory, open_file: file.into() });
         self.segments.push(segment.clone());
-        self.last_segment_length = PREAMBLE_BYTES;
-        Ok(segment)
+        segment
     }
 }

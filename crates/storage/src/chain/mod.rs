@@ -1,13 +1,14 @@
 //! The chain store: the finalized anchor, unfinalized blocks and payloads, and the finalized blocks
 //! that the history service has not archived yet. `docs/storage.md` gives the format.
 //!
-//! One thread adds and finalizes. Any thread prunes, reclaims space and reads, and no read waits
-//! for a write to reach the disk.
+//! One thread, the writer, adds, rotates and finalizes. Any thread prunes, reclaims space and reads,
+//! and holds no lock during a system call, so the writer never waits for another thread's I/O.
 
 mod anchor;
 mod index;
 mod keys;
 mod log;
+mod preamble;
 mod record_file;
 mod recovery;
 #[cfg(test)]
@@ -27,9 +28,9 @@ use parking_lot::{Mutex, RwLock};
 pub use self::anchor::InitializeError;
 use self::index::Index;
 use self::log::Log;
-pub use self::record_file::CHAIN_FORMAT_VERSION;
-use self::record_file::{RecordKey, RecordKind};
-use crate::{BlockSource, Disk, StorageError};
+pub use self::preamble::CHAIN_FORMAT_VERSION;
+use self::record_file::{RecordDirectory, RecordKey, RecordKind};
+use crate::{BlockSource, StorageError};
 
 /// The body of a block's record.
 #[derive(ssz_derive::Encode, ssz_derive::Decode)]
@@ -47,14 +48,11 @@ pub struct ChainStore(Arc<Shared>);
 
 #[derive(Debug)]
 struct Shared {
-    disk: Arc<dyn Disk>,
+    directory: RecordDirectory,
     config: NetworkConfig,
     log: Mutex<Log>,
     index: RwLock<Index>,
     registry: Mutex<Option<Arc<Registry>>>,
-    /// Held while state files are written or removed. A file enters the index only after its sync,
-    /// and until then looks unused.
-    state_files_lock: Mutex<()>,
 }
 
 fn describe_damage(subject: &str, cause: impl std::fmt::Display) -> StorageError {
@@ -122,9 +120,17 @@ impl ChainStore {
         self.0.log.lock().sync()
     }
 
-    /// Removes the files that hold only pruned data. Call it regularly, off the head path.
+    /// Starts a new log segment if one is due, with an fsync. The writer calls it when it is idle.
+    pub fn rotate_log(&self) -> Result<(), StorageError> {
+        self.0.log.lock().rotate()
+    }
+
+    /// Removes the files that hold only pruned data.
     pub fn reclaim_space(&self) -> Result<(), StorageError> {
-        self.0.log.lock().rotate()?;
+        let unused_segments = self.0.log.lock().take_unused_segments();
+        for segment in unused_segments {
+            self.0.directory.disk.remove_file(&segment.name)?;
+        }
         self.remove_unused_states()
     }
 
@@ -160,7 +166,12 @@ impl ChainStore {
 
     /// Returns the blocks that descend from the finalized one, parents before their children.
     pub fn get_unfinalized_roots(&self) -> Vec<Root> {
-        self.0.index.read().unfinalized_roots.iter().map(|(_, root)| *root).collect()
+        self.0.index.read().sort_unfinalized_roots()
+    }
+
+    /// Drops the unfinalized block `root`, which is damaged, and its descendants.
+    pub fn withdraw_block(&self, root: Root) {
+        self.0.index.write().remove_branch(root);
     }
 
     /// Returns the slot and the parent root of a stored block, without reading the disk.

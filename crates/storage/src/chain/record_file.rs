@@ -4,12 +4,10 @@ use std::sync::Arc;
 
 use cassowary_types::{Decode, Encode, Root};
 
+use super::describe_damage;
+use super::preamble::{PREAMBLE_BYTES, Preamble};
 use crate::{Disk, DiskFile, StorageError};
 
-pub const CHAIN_FORMAT_VERSION: u32 = 1;
-const STORE_NAME: &str = "the chain store";
-/// The format version and the genesis block root.
-pub const PREAMBLE_BYTES: u64 = 36;
 /// A `RecordHeader` and its CRC-32.
 const HEADER_BYTES: usize = 85;
 
@@ -41,10 +39,21 @@ struct RecordHeader {
     body_checksum: u32,
 }
 
-#[derive(Debug)]
+/// Creates and opens the files of one network.
+#[derive(Clone, Debug)]
+pub struct RecordDirectory {
+    pub disk: Arc<dyn Disk>,
+    preamble: Preamble,
+}
+
+#[derive(Clone, Debug)]
 pub struct RecordFile {
-    pub name: String,
+    name: Arc<str>,
     file: Arc<dyn DiskFile>,
+}
+
+fn count_damaged_record() {
+    metrics::counter!("cassowary_chain_store_damaged_records_total").increment(1);
 }
 
 impl RecordKey {
@@ -53,41 +62,47 @@ impl RecordKey {
     }
 }
 
-impl RecordFile {
-    /// Creates or truncates the file `name`. The preamble is durable with the first `sync`.
-    pub fn create(disk: &dyn Disk, name: String, genesis_root: Root) -> Result<Self, StorageError> {
-        let file = disk.open_file(&name)?;
-        file.set_length(0)?;
-        file.write_at(0, &(CHAIN_FORMAT_VERSION, genesis_root).as_ssz_bytes())?;
-        Ok(Self { name, file })
-    }
-
-    /// Opens the existing file `name`. Returns `None` if its creation was interrupted.
+impl RecordDirectory {
+    /// Fails, without a write, if the files `names` are of another network or format version.
     pub fn open(
-        disk: &dyn Disk,
-        name: String,
+        disk: Arc<dyn Disk>,
         genesis_root: Root,
-    ) -> Result<Option<Self>, StorageError> {
-        let file = disk.open_file(&name)?;
-        if file.get_length()? < PREAMBLE_BYTES {
-            return Ok(None);
+        names: &[String],
+    ) -> Result<Self, StorageError> {
+        let (preamble, mut found) = (Preamble::new(genesis_root), Vec::new());
+        for name in names {
+            found.push(Preamble::read(&*disk.open_file(name)?)?);
         }
-        let mut preamble = [0; PREAMBLE_BYTES as usize];
-        file.read_at(0, &mut preamble)?;
-        match <(u32, Root)>::from_ssz_bytes(&preamble).unwrap_or_default() {
-            (0, Root::ZERO) => Ok(None),
-            (CHAIN_FORMAT_VERSION, found) if found == genesis_root => Ok(Some(Self { name, file })),
-            (CHAIN_FORMAT_VERSION, found) => {
-                Err(StorageError::WrongNetwork { name: STORE_NAME, found, expected: genesis_root })
-            }
-            (found, _) => Err(StorageError::UnsupportedVersion {
-                name: STORE_NAME,
-                found,
-                supported: CHAIN_FORMAT_VERSION,
-            }),
+        preamble.check_directory(&Vec::from_iter(found.iter().flatten().copied()))?;
+        for (name, _) in names.iter().zip(found).filter(|(_, found)| *found != Some(preamble)) {
+            tracing::warn!(name, "the preamble of a chain file is torn or damaged");
+            count_damaged_record();
         }
+        Ok(Self { disk, preamble })
     }
 
+    /// Creates or truncates the file `name`. The preamble is durable with the first `sync`.
+    pub fn create_file(&self, name: &str) -> Result<RecordFile, StorageError> {
+        let file = self.disk.open_file(name)?;
+        file.set_length(0)?;
+        file.write_at(0, &self.preamble.as_ssz_bytes())?;
+        Ok(RecordFile { name: name.into(), file })
+    }
+
+    /// Opens the existing file `name`. Returns `None` if its preamble no longer shows the network.
+    /// Lesser damage to it is harmless, because each record has its own checksums.
+    pub fn open_file(&self, name: &str) -> Result<Option<RecordFile>, StorageError> {
+        let file = self.disk.open_file(name)?;
+        let found = Preamble::read(&*file)?.filter(|found| self.preamble.matches_network(found));
+        Ok(found.map(|_| RecordFile { name: name.into(), file }))
+    }
+
+    pub fn open_required_file(&self, name: &str) -> Result<RecordFile, StorageError> {
+        self.open_file(name)?.ok_or_else(|| describe_damage(name, "the file has no valid preamble"))
+    }
+}
+
+impl RecordFile {
     /// Writes a record at `offset` and returns the offset after it.
     pub fn write(&self, offset: u64, key: RecordKey, body: &[u8]) -> Result<u64, StorageError> {
         let body_length = u32::try_from(body.len()).map_err(std::io::Error::other)?;
@@ -108,9 +123,9 @@ impl RecordFile {
             None => None,
         };
         body.ok_or_else(|| {
-            metrics::counter!("cassowary_chain_store_damaged_records_total").increment(1);
+            count_damaged_record();
             StorageError::Damaged(format!(
-                "{kind:?} record {root} at offset {offset} of {} fails its checksum",
+                "{kind:?} record {root} at offset {offset} of {} is unreadable or fails its checksum",
                 self.name
             ))
         })
@@ -137,14 +152,17 @@ impl RecordFile {
             if self.read_body(offset, &header)?.is_some() {
                 visit(offset, header.key);
                 intact_length = end_offset;
+            } else {
+                tracing::warn!(name = %self.name, offset, "skipping a torn or damaged record");
+                count_damaged_record();
             }
             offset = end_offset;
         }
         Ok(intact_length)
     }
 
-    pub fn truncate(&self, length: u64) -> Result<(), StorageError> {
-        Ok(self.file.set_length(length)?)
+    pub fn get_length(&self) -> Result<u64, StorageError> {
+        Ok(self.file.get_length()?)
     }
 
     pub fn sync(&self) -> Result<(), StorageError> {
@@ -168,13 +186,9 @@ impl RecordFile {
         Ok(body.filter(|body| crc32fast::hash(body) == header.body_checksum))
     }
 
-    /// Returns `None` if the file ends before `offset + length`.
+    /// Returns `None` if the range is unreadable or beyond the end of the file.
     fn read_bytes(&self, offset: u64, length: usize) -> Result<Option<Vec<u8>>, StorageError> {
         let mut bytes = vec![0; length];
-        match self.file.read_at(offset, &mut bytes) {
-            Ok(()) => Ok(Some(bytes)),
-            Err(error) if error.kind() == std::io::ErrorKind::UnexpectedEof => Ok(None),
-            Err(error) => Err(error.into()),
-        }
+        Ok(self.file.try_read_at(offset, &mut bytes)?.then_some(bytes))
     }
 }

@@ -8,7 +8,7 @@ use super::anchor::STATE_PREFIX;
 use super::index::{Finality, Index};
 use super::keys::KEYS_FILE_NAME;
 use super::log::{Log, SEGMENT_PREFIX};
-use super::record_file::{RecordFile, RecordKind};
+use super::record_file::{RecordDirectory, RecordKind};
 use super::{ChainStore, Shared};
 use crate::{Disk, StorageError};
 
@@ -16,18 +16,16 @@ impl ChainStore {
     /// Opens the store in `disk`, which may be empty. The files of another network or format
     /// version are refused before anything is written.
     pub fn open(disk: Arc<dyn Disk>, config: &NetworkConfig) -> Result<Self, StorageError> {
-        let genesis_root = config.genesis_block_root;
-        let (mut segments, mut other_files) = (Vec::new(), Vec::new());
-        for name in disk.list_files()? {
-            if name.starts_with(SEGMENT_PREFIX) {
-                segments.extend(RecordFile::open(&*disk, name, genesis_root)?.map(Arc::new));
-            } else if name.starts_with(STATE_PREFIX) || name == KEYS_FILE_NAME {
-                other_files.extend(RecordFile::open(&*disk, name, genesis_root)?);
-            }
-        }
+        let is_segment = |name: &str| name.starts_with(SEGMENT_PREFIX);
+        let mut names = disk.list_files()?;
+        names.retain(|name| {
+            is_segment(name) || name.starts_with(STATE_PREFIX) || name == KEYS_FILE_NAME
+        });
+        let directory = RecordDirectory::open(disk, config.genesis_block_root, &names)?;
 
         let mut index = Index::default();
-        for file in other_files {
+        for name in names.iter().filter(|name| !is_segment(name)) {
+            let Some(file) = directory.open_file(name)? else { continue };
             file.scan(|_, key| {
                 if key.kind == RecordKind::State {
                     index.states.insert(key.root, key.number);
@@ -37,7 +35,8 @@ impl ChainStore {
             file.sync()?;
         }
         let mut finalities = Vec::new();
-        let log = Log::recover(disk.clone(), genesis_root, segments, |key, location| {
+        let segment_names = names.iter().filter(|name| is_segment(name));
+        let log = Log::recover(directory.clone(), segment_names, |key, location| {
             match (key.kind, index.blocks.get_mut(&key.root)) {
                 (RecordKind::Block, _) => {
                     index.insert_block(key.root, key.number, key.linked_root, location);
@@ -65,12 +64,11 @@ impl ChainStore {
             None => index = Index::default(),
         }
         Ok(Self(Arc::new(Shared {
-            disk,
+            directory,
             config: config.clone(),
             log: log.into(),
             index: index.into(),
             registry: None.into(),
-            state_files_lock: ().into(),
         })))
     }
 }

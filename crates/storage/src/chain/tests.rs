@@ -1,7 +1,7 @@
 use cassowary_state::{BlockOptions, BuiltBlock, ChainBuilder};
 
 use super::*;
-use crate::MemoryDisk;
+use crate::{Disk, MemoryDisk};
 
 fn open(disk: &Arc<MemoryDisk>, builder: &ChainBuilder) -> ChainStore {
     ChainStore::open(disk.clone(), builder.get_config()).unwrap()
@@ -70,10 +70,47 @@ fn another_network_or_version_is_refused_without_a_write() {
     assert!(matches!(result, Err(StorageError::WrongNetwork { .. })));
     assert_eq!(read_files(&disk), files);
 
-    disk.open_file("keys").unwrap().write_at(0, &[9]).unwrap();
+    // A later release has rewritten some of the files.
+    for name in ["keys", "log-000000000001"] {
+        disk.open_file(name).unwrap().write_at(0, &[9]).unwrap();
+    }
     disk.fail_after(0);
     let result = ChainStore::open(disk, builder.get_config());
     assert!(matches!(result, Err(StorageError::UnsupportedVersion { found: 9, .. })));
+}
+
+#[test]
+fn flipped_bit_in_a_preamble_is_not_another_network_and_loses_nothing() {
+    let (intact_disk, builder, _, blocks) = create_store(2);
+    for (name, bytes) in read_files(&intact_disk) {
+        for bit_index in 0..preamble::PREAMBLE_BYTES as usize * 8 {
+            let (disk, offset) = (Arc::new(intact_disk.copy_synced()), bit_index / 8);
+            let byte = bytes[offset] ^ (1 << (bit_index % 8));
+            disk.open_file(&name).unwrap().write_at(offset as u64, &[byte]).unwrap();
+            let store = open(&disk, &builder);
+            assert!(store.load_anchor().unwrap().is_some(), "{name}, bit {bit_index}");
+            assert!(store.read_payload(blocks[1].root).unwrap().is_some());
+            let result = ChainStore::open(
+                disk,
+                &NetworkConfig {
+                    genesis_block_root: blocks[0].root,
+                    ..builder.get_config().clone()
+                },
+            );
+            assert!(result.is_err(), "{name}, bit {bit_index}");
+        }
+    }
+}
+
+#[test]
+fn one_file_of_another_network_is_never_used() {
+    let (disk, builder, _, _) = create_store(2);
+    let (other_disk, other_builder) = (Arc::default(), ChainBuilder::new(2, 64));
+    open(&other_disk, &other_builder).initialize(other_builder.get_anchor()).unwrap();
+    let (name, bytes) = read_files(&other_disk).swap_remove(0);
+    assert_eq!(name, "keys");
+    disk.open_file(&name).unwrap().write_at(0, &bytes).unwrap();
+    assert!(matches!(open(&disk, &builder).load_registry(), Err(StorageError::Damaged(_))));
 }
 
 #[test]
@@ -160,7 +197,7 @@ fn pruning_frees_files_but_keeps_the_blocks_after_the_base_state() {
     let blocks: Vec<_> = (0..96).map(|_| builder.build_block(&options).unwrap()).collect();
     for built in &blocks {
         add_with_payload(&store, built);
-        store.reclaim_space().unwrap();
+        store.rotate_log().unwrap();
     }
     store.add_state(blocks[69].root, &blocks[69].state).unwrap();
     store.finalize(blocks[95].to_anchor().checkpoint).unwrap();
@@ -176,7 +213,8 @@ fn pruning_frees_files_but_keeps_the_blocks_after_the_base_state() {
     assert_eq!(anchor.state.compute_root(), blocks[95].header.state_root);
 }
 
-/// Reclaims space after each `open_file`, as the history thread can at any time.
+/// Reclaims space after each `open_file`, as the history thread can at any time, and checks that no
+/// lock of the writer is held during a removal.
 #[derive(Debug)]
 struct ReclaimingDisk {
     disk: Arc<MemoryDisk>,
@@ -186,11 +224,15 @@ struct ReclaimingDisk {
 impl Disk for ReclaimingDisk {
     fn open_file(&self, name: &str) -> std::io::Result<Arc<dyn crate::DiskFile>> {
         let file = self.disk.open_file(name);
-        self.store.lock().take().inspect(|store| store.reclaim_space().unwrap());
+        let store = self.store.lock().take();
+        store.inspect(|store| store.reclaim_space().unwrap());
         file
     }
 
     fn remove_file(&self, name: &str) -> std::io::Result<()> {
+        if let Some(store) = &*self.store.lock() {
+            assert!(!store.0.log.is_locked() && !store.0.index.is_locked());
+        }
         self.disk.remove_file(name)
     }
 
@@ -212,4 +254,43 @@ fn reclaiming_space_keeps_a_state_that_is_being_written() {
 
     let store = open(&Arc::new(disk.copy_synced()), &builder);
     assert_eq!(store.load_anchor().unwrap().unwrap().checkpoint, anchor.checkpoint);
+}
+
+#[test]
+fn reclaiming_space_neither_syncs_nor_holds_a_lock_during_a_removal() {
+    let (disk, mut builder, _, _) = create_store(0);
+    let reclaiming_disk = Arc::new(ReclaimingDisk { disk: disk.clone(), store: None.into() });
+    let store = ChainStore::open(reclaiming_disk.clone(), builder.get_config()).unwrap();
+    let options = BlockOptions { payload_bytes: 300_000, ..Default::default() };
+    let blocks: Vec<_> = (0..64).map(|_| builder.build_block(&options).unwrap()).collect();
+    blocks[..30].iter().for_each(|built| add_with_payload(&store, built));
+    store.rotate_log().unwrap();
+    // The second segment is full too.
+    blocks[30..].iter().for_each(|built| add_with_payload(&store, built));
+    store.add_state(blocks[63].root, &blocks[63].state).unwrap();
+    store.finalize(blocks[63].to_anchor().checkpoint).unwrap();
+    store.prune_archived(64);
+
+    *reclaiming_disk.store.lock() = Some(store.clone());
+    disk.fail_after(0);
+    store.reclaim_space().unwrap();
+    let state_name = format!("state-{}", blocks[63].root);
+    assert_eq!(disk.list_files().unwrap(), ["keys", "log-000000000002", &state_name]);
+}
+
+#[test]
+fn old_segments_hold_no_file_descriptor_and_stay_readable() {
+    let (disk, mut builder, _, _) = create_store(0);
+    let blocks = builder.build_blocks(2 * log::MAX_OPEN_SEGMENTS).unwrap();
+    for built in &blocks {
+        // A torn end makes the next append start a segment.
+        let (name, bytes) =
+            read_files(&disk).into_iter().rfind(|file| file.0.starts_with("log-")).unwrap();
+        disk.open_file(&name).unwrap().write_at(bytes.len() as u64, b"torn").unwrap();
+        add_with_payload(&open(&disk, &builder), built);
+    }
+    let store = open(&disk, &builder);
+    assert!(blocks.iter().all(|built| store.read_payload(built.root).unwrap().is_some()));
+    let is_open = |name: &&String| Arc::strong_count(&disk.open_file(name).unwrap()) > 2;
+    assert_eq!(disk.list_files().unwrap().iter().filter(is_open).count(), log::MAX_OPEN_SEGMENTS);
 }

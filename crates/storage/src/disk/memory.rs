@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 
-use super::{Disk, DiskFile};
+use super::{BLOCK_BYTES, Disk, DiskFile};
 
 #[derive(Debug)]
 pub struct MemoryDisk {
@@ -27,6 +27,8 @@ struct Contents {
     synced_length: usize,
     /// The offset and the previous bytes of each range changed since the last sync.
     undo_log: Vec<(usize, Vec<u8>)>,
+    /// The starts of the blocks that fail reads and partial writes.
+    bad_offsets: Vec<usize>,
 }
 
 impl Default for MemoryDisk {
@@ -47,7 +49,7 @@ impl MemoryDisk {
                 bytes[*offset..][..previous_bytes.len()].copy_from_slice(previous_bytes);
             }
             bytes.truncate(contents.synced_length);
-            let contents = Contents { synced_length: bytes.len(), bytes, undo_log: Vec::new() };
+            let contents = Contents { synced_length: bytes.len(), bytes, ..Contents::default() };
             copy.files.lock().insert(name.clone(), copy.create_file(contents));
         }
         copy
@@ -56,6 +58,13 @@ impl MemoryDisk {
     /// Lets `write_count` further writes, length changes and syncs succeed, and fails the rest.
     pub fn fail_after(&self, write_count: u64) {
         self.remaining_write_count.store(write_count, Ordering::Relaxed);
+    }
+
+    /// Makes the block at `offset` of the file `name` unreadable, until it is replaced or truncated.
+    pub fn make_unreadable(&self, name: &str, offset: u64) {
+        if let Some(file) = self.files.lock().get(name) {
+            file.contents.lock().bad_offsets.push(offset as usize / BLOCK_BYTES * BLOCK_BYTES);
+        }
     }
 
     fn create_file(&self, contents: Contents) -> Arc<MemoryFile> {
@@ -93,6 +102,14 @@ impl MemoryFile {
 }
 
 impl Contents {
+    fn check_blocks(&self, start: usize, length: usize) -> io::Result<()> {
+        let is_hit = |offset: &usize| *offset < start + length && start < offset + BLOCK_BYTES;
+        match length > 0 && self.bad_offsets.iter().any(is_hit) {
+            true => Err(io::Error::new(io::ErrorKind::InvalidData, "injected bad block")),
+            false => Ok(()),
+        }
+    }
+
     /// Records the synced bytes in `start..end` before they change.
     fn record_undo(&mut self, start: usize, end: usize) {
         let end = end.min(self.bytes.len()).min(self.synced_length);
@@ -111,11 +128,13 @@ impl DiskFile for MemoryFile {
         let mut contents = self.begin_write()?;
         contents.record_undo(length as usize, usize::MAX);
         contents.bytes.resize(length as usize, 0);
+        contents.bad_offsets.retain(|offset| *offset < length as usize);
         Ok(())
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let contents = self.contents.lock();
+        contents.check_blocks(offset as usize, buffer.len())?;
         let bytes = contents.bytes.get(offset as usize..).and_then(|rest| rest.get(..buffer.len()));
         buffer.copy_from_slice(bytes.ok_or(io::ErrorKind::UnexpectedEof)?);
         Ok(())
@@ -124,6 +143,8 @@ impl DiskFile for MemoryFile {
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let mut contents = self.begin_write()?;
         let (start, end) = (offset as usize, offset as usize + bytes.len());
+        contents.bad_offsets.retain(|offset| *offset < start || end < offset + BLOCK_BYTES);
+        contents.check_blocks(start, bytes.len())?;
         contents.record_undo(start, end);
         if contents.bytes.len() < end {
             contents.bytes.resize(end, 0);

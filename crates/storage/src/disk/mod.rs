@@ -10,6 +10,10 @@ use std::sync::Arc;
 pub use memory::MemoryDisk;
 pub use os::{OsDisk, create_directory_durably, sync_parent_directory};
 
+/// The block size of the file system. A write to a part of a block reads the block first, and so
+/// fails if the block is unreadable. A write of the whole block replaces it.
+pub const BLOCK_BYTES: usize = 4096;
+
 pub trait Disk: Debug + Send + Sync {
     /// Opens the file `name`, and creates it durably if it does not exist.
     fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>>;
@@ -24,9 +28,24 @@ pub trait Disk: Debug + Send + Sync {
 pub trait DiskFile: Debug + Send + Sync {
     fn get_length(&self) -> io::Result<u64>;
     fn set_length(&self, length: u64) -> io::Result<()>;
-    /// Fills `buffer`, or fails with `UnexpectedEof`.
+    /// Fills `buffer`. Fails with `UnexpectedEof` if the file is too short, and with `InvalidData`
+    /// if the device or the file system has lost a part of the range.
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
     /// Extends the file if needed.
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
+
+    /// Like `read_at`, but returns false if the range is missing or lost, which is damage. Any other
+    /// error says nothing about the data.
+    fn try_read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<bool> {
+        match self.read_at(offset, buffer) {
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(false),
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                tracing::warn!(%error, offset, length = buffer.len(), "cannot read stored data");
+                metrics::counter!("cassowary_disk_unreadable_ranges_total").increment(1);
+                Ok(false)
+            }
+            result => result.map(|()| true),
+        }
+    }
 }

@@ -2,10 +2,12 @@
 
 use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+
+use rustix::io::Errno;
 
 use super::{Disk, DiskFile};
 
@@ -31,6 +33,17 @@ fn name_path<T>(result: io::Result<T>, path: &Path) -> io::Result<T> {
     result.map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", path.display())))
 }
 
+/// Gives the kind `InvalidData` to the errors that mean lost data: an unreadable sector or a failed
+/// data checksum (`EIO`), and the failed metadata checks of ext4 and XFS.
+fn classify_read_error(error: io::Error) -> io::Error {
+    match Errno::from_io_error(&error) {
+        Some(Errno::IO | Errno::BADMSG) => io::Error::new(io::ErrorKind::InvalidData, error),
+        #[cfg(target_os = "linux")]
+        Some(Errno::UCLEAN | Errno::NODATA) => io::Error::new(io::ErrorKind::InvalidData, error),
+        _ => error,
+    }
+}
+
 /// Makes the directory entry of `path` durable. A sync of the file itself does not.
 pub fn sync_parent_directory(path: &Path) -> io::Result<()> {
     std::path::absolute(path)?.parent().map_or(Ok(()), |parent| File::open(parent)?.sync_all())
@@ -42,6 +55,20 @@ pub fn create_directory_durably(path: &Path) -> io::Result<()> {
         create_directory_durably(parent)?;
         fs::create_dir_all(path)?;
         sync_parent_directory(path)?;
+    }
+    Ok(())
+}
+
+/// Syncs the directories above `path` on its file system, except those that it may not read.
+fn sync_ancestors(path: &Path) -> io::Result<()> {
+    let path = fs::canonicalize(path)?;
+    let device = fs::metadata(&path)?.dev();
+    for ancestor in path.ancestors().skip(1) {
+        match File::open(ancestor) {
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {}
+            Ok(directory) if directory.metadata()?.dev() != device => break,
+            directory => directory?.sync_all()?,
+        }
     }
     Ok(())
 }
@@ -58,6 +85,10 @@ impl OsDisk {
                 }
                 TryLockError::Error(error) => error,
             })?;
+            // A process may have stopped between creating a directory and syncing its parent.
+            if fs::read_dir(path)?.next().is_none() {
+                sync_ancestors(path)?;
+            }
             Ok(Self { path: path.into(), directory, has_failed_sync: Arc::default() })
         };
         name_path(open_locked(), path)
@@ -72,7 +103,9 @@ impl Disk for OsDisk {
         let file = name_path(options.open(&path), &path)?;
         // An empty file is new, or its creator stopped before it synced the directory.
         if name_path(file.metadata(), &path)?.len() == 0 {
-            name_path(self.directory.sync_all(), &self.path)?;
+            let result = self.directory.sync_all();
+            self.has_failed_sync.fetch_or(result.is_err(), Ordering::SeqCst);
+            name_path(result, &self.path)?;
         }
         Ok(Arc::new(OsFile { path, file, has_failed_sync: self.has_failed_sync.clone() }))
     }
@@ -104,7 +137,7 @@ impl DiskFile for OsFile {
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        name_path(self.file.read_exact_at(buffer, offset), &self.path)
+        name_path(self.file.read_exact_at(buffer, offset).map_err(classify_read_error), &self.path)
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
@@ -139,6 +172,15 @@ mod tests {
         assert!(error.to_string().contains("in use by another process"), "{error}");
         drop(disk);
         OsDisk::open(directory.path()).unwrap();
+    }
+
+    #[test]
+    fn only_read_errors_that_mean_lost_data_are_damage() {
+        for (errno, is_damage) in [(Errno::IO, true), (Errno::BADMSG, true), (Errno::NOMEM, false)]
+        {
+            let kind = classify_read_error(errno.into()).kind();
+            assert_eq!(kind == io::ErrorKind::InvalidData, is_damage, "{errno}");
+        }
     }
 
     #[test]

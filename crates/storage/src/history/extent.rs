@@ -17,14 +17,6 @@ pub struct Extent {
     pub length: u32,
 }
 
-/// Fills `buffer`, and returns false if the file is too short.
-pub fn read_if_present(file: &dyn DiskFile, offset: u64, buffer: &mut [u8]) -> io::Result<bool> {
-    match file.read_at(offset, buffer) {
-        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(false),
-        result => result.map(|()| true),
-    }
-}
-
 /// Returns the bytes that a byte string of `length` occupies in its file.
 pub fn add_checksum_bytes(length: usize) -> usize {
     length + length.div_ceil(PAGE_DATA_BYTES) * CHECKSUM_BYTES
@@ -79,7 +71,7 @@ impl Extent {
         let start = page_indices.start * PAGE_BYTES;
         let mut bytes =
             vec![0; (page_indices.end * PAGE_BYTES).min(self.get_stored_length()) - start];
-        if !read_if_present(file, self.offset + start as u64, &mut bytes)? {
+        if !file.try_read_at(self.offset + start as u64, &mut bytes)? {
             return Ok(None);
         }
         // Each page's part of `range` moves to the front of the buffer once it is checked.

@@ -1,8 +1,11 @@
 //! The unused ranges of the main file, which withdrawn items leave behind.
 
+use std::io;
 use std::ops::Range;
 
 use super::extent::Extent;
+use crate::DiskFile;
+use crate::disk::BLOCK_BYTES;
 
 pub struct FreeSpace {
     /// At most one before each stored item.
@@ -24,9 +27,24 @@ impl FreeSpace {
         free_space
     }
 
+    /// Like `allocate`, but skips the ranges of `file` that are unreadable: a write that covers only
+    /// a part of a bad block fails, and would stop the node after every start.
+    pub fn allocate_readable(&mut self, file: &dyn DiskFile, byte_count: usize) -> io::Result<u64> {
+        let file_length = file.get_length()?;
+        loop {
+            let offset = self.allocate(byte_count as u64);
+            let start = offset - offset % BLOCK_BYTES as u64;
+            let end = (offset + byte_count as u64).next_multiple_of(BLOCK_BYTES as u64);
+            let mut blocks = vec![0; end.min(file_length).saturating_sub(start) as usize];
+            if blocks.is_empty() || file.try_read_at(start, &mut blocks)? {
+                return Ok(offset);
+            }
+        }
+    }
+
     /// Returns the offset of `byte_count` unused bytes: in the smallest gap that holds them, which
     /// for a replacement is the gap that it left, or else at the end.
-    pub fn allocate(&mut self, byte_count: u64) -> u64 {
+    fn allocate(&mut self, byte_count: u64) -> u64 {
         let gaps = self.gaps.iter_mut().filter(|gap| gap.end - gap.start >= byte_count);
         let offset = match gaps.min_by_key(|gap| gap.end - gap.start) {
             Some(gap) => &mut gap.start,

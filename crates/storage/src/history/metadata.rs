@@ -1,6 +1,7 @@
 //! Self-describing records, which hold the manifests, the anchor and the keys.
 //!
 //! A value that changes has two copies, written alternately, so a torn write leaves the older one.
+//! A file is truncated before it is rewritten, which frees any unreadable block.
 
 use std::sync::Arc;
 
@@ -8,7 +9,6 @@ use cassowary_history::{AnchorData, HistoryAnchor};
 use cassowary_state::Registry;
 use cassowary_types::{Decode, Encode, NetworkConfig, PublicKey, Root};
 
-use super::extent::read_if_present;
 use crate::{Disk, DiskFile, StorageError};
 
 pub const HISTORY_FORMAT_VERSION: u32 = 2;
@@ -38,7 +38,7 @@ struct StoredKeys {
 /// Returns the header at `offset` if it is intact.
 fn read_header(file: &dyn DiskFile, offset: u64) -> Result<Option<RecordHeader>, StorageError> {
     let mut bytes = [0; HEADER_BYTES];
-    let is_present = read_if_present(file, offset, &mut bytes)?;
+    let is_present = file.try_read_at(offset, &mut bytes)?;
     let (fields, checksum) = bytes.split_at(HEADER_BYTES - 4);
     let is_intact = is_present && checksum == crc32fast::hash(fields).to_le_bytes();
     Ok(RecordHeader::from_ssz_bytes(fields).ok().filter(|_| is_intact))
@@ -106,7 +106,7 @@ impl Metadata {
             return Err(StorageError::WrongNetwork { name: STORE_NAME, found, expected });
         }
         let mut body = vec![0; header.body_length as usize];
-        let is_intact = read_if_present(file, offset + HEADER_BYTES as u64, &mut body)?
+        let is_intact = file.try_read_at(offset + HEADER_BYTES as u64, &mut body)?
             && crc32fast::hash(&body) == header.body_checksum;
         Ok(is_intact.then_some((header.sequence, body)))
     }
@@ -159,6 +159,7 @@ impl Metadata {
         anchor: &AnchorData,
     ) -> Result<(), StorageError> {
         let file = disk.open_file(name)?;
+        file.set_length(0)?;
         file.write_at(0, &self.encode_record(sequence, anchor))?;
         Ok(file.sync()?)
     }
@@ -175,6 +176,7 @@ impl Metadata {
     /// Writes the SSZ encoding of a `StoredKeys` in batches, without a copy of all keys.
     fn write_keys(self, file: &dyn DiskFile, anchor: &HistoryAnchor) -> Result<(), StorageError> {
         const KEYS_PER_WRITE: usize = 8192;
+        file.set_length(0)?;
         let config_json = serde_json::to_vec(anchor.get_config()).map_err(std::io::Error::other)?;
         let registry = anchor.get_registry();
         let (validator_keys, builder_keys) =

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use cassowary_history::MAX_PAYLOAD_RESPONSE_BYTES;
 use cassowary_types::{Decode, Encode, Slot};
 
-use super::extent::{Extent, read_if_present};
+use super::extent::Extent;
 use super::limits::SLOTS_PER_PAYLOAD_FILE;
 use crate::{Disk, DiskFile};
 
@@ -15,6 +15,7 @@ const NAME_PREFIX: &str = "payloads-";
 const ENTRY_BYTES: u64 = 16;
 
 /// The manifest says which entries are valid. A damaged entry fails the extent's checksum.
+#[derive(Clone)]
 pub struct PayloadFile(pub Arc<dyn DiskFile>);
 
 /// Returns the first slot of the payload file `name`, or `None` for another file.
@@ -37,6 +38,13 @@ impl PayloadFile {
         disk.open_file(&format!("{NAME_PREFIX}{:010}", get_payload_file_start(slot))).map(Self)
     }
 
+    /// Returns false if a block that `append` writes to is unreadable.
+    pub fn is_appendable(&self) -> io::Result<bool> {
+        let Some(last_offset) = self.0.get_length()?.checked_sub(1) else { return Ok(true) };
+        let mut table = vec![0; last_offset.min(SLOTS_PER_PAYLOAD_FILE * ENTRY_BYTES) as usize];
+        Ok(self.0.try_read_at(0, &mut table)? && self.0.try_read_at(last_offset, &mut [0])?)
+    }
+
     /// Appends the envelope of `slot`, and returns the file's new length.
     pub fn append(&self, slot: Slot, envelope: &[u8]) -> io::Result<u64> {
         let offset = self.0.get_length()?.max(SLOTS_PER_PAYLOAD_FILE * ENTRY_BYTES);
@@ -48,7 +56,7 @@ impl PayloadFile {
     /// Returns the envelope of `slot`, or `None` if it is damaged.
     pub fn read(&self, slot: Slot) -> io::Result<Option<Vec<u8>>> {
         let mut entry = vec![0; <Extent as Decode>::ssz_fixed_len()];
-        let is_present = read_if_present(&*self.0, get_entry_offset(slot), &mut entry)?;
+        let is_present = self.0.try_read_at(get_entry_offset(slot), &mut entry)?;
         let file_length = self.0.get_length()?;
         let extent = Extent::from_ssz_bytes(&entry).ok().filter(|extent| {
             is_present

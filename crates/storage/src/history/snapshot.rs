@@ -97,9 +97,7 @@ impl Snapshot<'_> {
     ) -> Result<Vec<u8>, HistoryError> {
         let file = self.coverage.files.get(&location.file_id);
         let bytes = file.map(|file| location.extent.read(&**file, tag, range)).transpose();
-        // An unreadable sector is damage too.
-        let bytes = bytes.inspect_err(|error| tracing::warn!(%error, "cannot read history"));
-        bytes.ok().flatten().flatten().ok_or_else(|| self.shared.withdraw(item))
+        bytes.map_err(StorageError::from)?.flatten().ok_or_else(|| self.shared.withdraw(item))
     }
 
     pub fn read_chunk_bytes(
@@ -189,9 +187,8 @@ impl Snapshot<'_> {
         file: &PayloadFile,
         slot: Slot,
     ) -> Result<Vec<u8>, HistoryError> {
-        let bytes =
-            file.read(slot).inspect_err(|error| tracing::warn!(%error, "cannot read history"));
-        bytes.ok().flatten().ok_or_else(|| self.shared.withdraw(Item::Payload(slot)))
+        let bytes = file.read(slot).map_err(StorageError::from)?;
+        bytes.ok_or_else(|| self.shared.withdraw(Item::Payload(slot)))
     }
 
     /// Opens the file of the payload of `slot` if that payload is stored.

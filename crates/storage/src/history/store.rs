@@ -1,6 +1,5 @@
 //! The writer: write, sync, record in the manifests, sync, and only then publish.
 
-use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -22,6 +21,7 @@ use super::payload_file::{PayloadFile, get_payload_file_start, parse_payload_fil
 use super::retained::{get_retained_file_name, parse_retained_file_name};
 use super::snapshot::{Shared, Snapshot};
 use super::{HistoryCoverage, HistoryOptions, HistoryReader, accept_unavailable};
+use crate::disk::BLOCK_BYTES;
 use crate::{Disk, DiskFile, StorageError};
 
 const MANIFEST_FILE: &str = "manifest";
@@ -234,15 +234,14 @@ impl HistoryStore {
         tag: u64,
         bytes: &[u8],
     ) -> Result<Location, StorageError> {
-        let (file_id, offset) = if is_final {
-            (MAIN_FILE_ID, self.free_space.allocate(add_checksum_bytes(bytes.len()) as u64))
-        } else {
-            (self.next_file_id, 0)
-        };
+        let file_id = if is_final { MAIN_FILE_ID } else { self.next_file_id };
         let file = match self.staged.files.get(&file_id) {
             Some(file) => file.clone(),
             None => self.shared.disk.open_file(&format!("{DATA_FILE_PREFIX}{file_id}"))?,
         };
+        let byte_count = add_checksum_bytes(bytes.len());
+        let offset =
+            if is_final { self.free_space.allocate_readable(&*file, byte_count)? } else { 0 };
         let extent = Extent::write(&*file, offset, tag, bytes)?;
         if !is_final {
             self.next_file_id += 1;
@@ -343,18 +342,27 @@ impl HistoryStore {
             .filter(|(slot, _)| *slot >= start_slot && !self.staged.has_payload(*slot))
             .collect();
         let Some((first_slot, _)) = new_envelopes.first() else { return Ok(()) };
-        let file = match self.unsynced_payload_files.entry(get_payload_file_start(*first_slot)) {
-            Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => {
-                entry.insert(PayloadFile::open(&*self.shared.disk, *first_slot)?)
-            }
-        };
+        let file = self.open_payload_file(get_payload_file_start(*first_slot))?;
         for (slot, envelope) in new_envelopes {
             let entry = self.staged.edit_payloads(slot / SLOTS_PER_CHUNK);
             entry.end_offset = file.append(*slot, envelope)?;
             entry.slots.set(*slot, true);
         }
         Ok(())
+    }
+
+    /// Opens the payload file from `start_slot` for appends. One that cannot take them is emptied.
+    fn open_payload_file(&mut self, start_slot: Slot) -> Result<PayloadFile, StorageError> {
+        if let Some(file) = self.unsynced_payload_files.get(&start_slot) {
+            return Ok(file.clone());
+        }
+        let file = PayloadFile::open(&*self.shared.disk, start_slot)?;
+        if !file.is_appendable()? {
+            file.0.set_length(0)?;
+            self.withdraw_truncated_items()?;
+        }
+        self.unsynced_payload_files.insert(start_slot, file.clone());
+        Ok(file)
     }
 
     /// Also removes the payload files that have left the retention.
@@ -436,7 +444,8 @@ impl HistoryStore {
             }
             let sequence = self.manifest_sequences.entry(period).or_default();
             *sequence += 1;
-            let record = self.metadata.encode_record(*sequence, manifest);
+            let mut record = self.metadata.encode_record(*sequence, manifest);
+            record.resize(record.len().next_multiple_of(BLOCK_BYTES), 0);
             assert!(record.len() as u64 <= MANIFEST_RECORD_BYTES, "a manifest has a bounded size");
             self.manifest_file.write_at(get_manifest_offset(period, *sequence), &record)?;
             is_changed = true;

@@ -42,13 +42,18 @@ pub fn read_key_file<T: DeserializeOwned>(path: &Path) -> Result<T, KeysError> {
     read().map_err(|cause| KeysError::InvalidFile { path: path.into(), cause: cause.to_string() })
 }
 
+fn fill_file(file: &mut File, path: &Path, contents: &impl Serialize) -> io::Result<()> {
+    file.write_all(&serde_json::to_vec_pretty(contents)?)?;
+    file.sync_all()?;
+    sync_parent_directory(path)
+}
+
 /// Creates the file `path` with the permissions `mode`, durably. An existing file is an error.
 pub fn write_key_file(path: &Path, contents: &impl Serialize, mode: u32) -> Result<(), KeysError> {
     let write = || -> io::Result<()> {
         let mut file = File::options().write(true).create_new(true).mode(mode).open(path)?;
-        file.write_all(&serde_json::to_vec_pretty(contents)?)?;
-        file.sync_all()?;
-        sync_parent_directory(path)
+        // A partial file, as on a full disk, would make every retry fail.
+        fill_file(&mut file, path, contents).inspect_err(|_| _ = fs::remove_file(path))
     };
     write().map_err(|cause| KeysError::Write { path: path.into(), cause })
 }
@@ -58,6 +63,16 @@ mod tests {
     use serde_json::{Value, json};
 
     use super::*;
+
+    #[test]
+    fn a_failed_write_leaves_no_file_that_blocks_a_retry() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("key.json");
+        // JSON has no tuple keys, so this write fails after the file is created.
+        let invalid_contents = std::collections::BTreeMap::from([((0, 0), 0)]);
+        write_key_file(&path, &invalid_contents, SECRET_FILE_MODE).unwrap_err();
+        write_key_file(&path, &json!({}), SECRET_FILE_MODE).unwrap();
+    }
 
     #[test]
     fn a_key_file_is_never_overwritten_and_may_have_a_byte_order_mark() {

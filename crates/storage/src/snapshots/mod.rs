@@ -78,8 +78,9 @@ impl SnapshotStore {
         }
         let file = self.disk.open_file(&get_file_name(epoch))?;
         let mut bytes = vec![0; file.get_length()? as usize];
-        file.read_at(0, &mut bytes)?;
-        let anchor = bytes.split_at_checked(HEADER_BYTES).and_then(|(header, body)| {
+        let is_readable = file.try_read_at(0, &mut bytes)?;
+        let parts = bytes.split_at_checked(HEADER_BYTES).filter(|_| is_readable);
+        let anchor = parts.and_then(|(header, body)| {
             let expected =
                 (SNAPSHOT_FORMAT_VERSION, self.genesis_block_root, crc32fast::hash(body));
             (Header::from_ssz_bytes(header) == Ok(expected)).then_some(())?;

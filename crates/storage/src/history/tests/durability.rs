@@ -131,6 +131,32 @@ fn damage_to_any_file_is_never_served_and_is_fetched_again() {
 }
 
 #[test]
+fn unreadable_data_is_withdrawn_and_stored_elsewhere() {
+    const ANCHOR_SLOT: Slot = 270;
+    let (holder, intact_disk) = CHAIN.create_holder(ANCHOR_SLOT);
+    let peer = holder.get_reader();
+    let names = intact_disk.list_files().unwrap();
+    for (name, is_at_end) in names.iter().flat_map(|name| [(name, false), (name, true)]) {
+        let disk = Arc::new(intact_disk.copy_synced());
+        let length = disk.open_file(name).unwrap().get_length().unwrap();
+        disk.make_unreadable(name, if is_at_end { length - 1 } else { 0 });
+        // The replacements arrive after a restart, which forgets why their space is free.
+        for is_peer_available in [false, true] {
+            let mut store = CHAIN.open_store(disk.clone(), KEEP_ALL);
+            store.set_anchor(CHAIN.get_anchor(ANCHOR_SLOT)).expect(name);
+            read_all_history(&store.get_reader(), &peer, ANCHOR_SLOT);
+            store.commit().expect(name);
+            if is_peer_available {
+                // The first round can empty a payload file.
+                (0..2).for_each(|_| backfill(&mut store, &peer).expect(name));
+                assert!(store.get_reader().get_coverage().is_complete(), "{name}");
+            }
+        }
+        assert_eq!(audit_history(disk).unwrap().failed_count, 0, "{name}");
+    }
+}
+
+#[test]
 fn audit_counts_every_item_and_withdraws_a_damaged_one() {
     let (_, disk) = CHAIN.create_holder(LAST_SLOT);
     let report = audit_history(disk.clone()).unwrap();
