@@ -1,6 +1,7 @@
 //! Scenarios on a `Chain` over a `MemoryDisk`, with blocks from the real state transition.
 
 mod bounds;
+mod damage;
 mod finality;
 mod import;
 mod light_client;
@@ -8,7 +9,7 @@ mod restart;
 
 use cassowary_state::{BlockOptions, BuiltBlock, ChainBuilder};
 use cassowary_storage::MemoryDisk;
-use cassowary_types::Slot;
+use cassowary_types::{PayloadStatus, Slot};
 
 use super::*;
 

@@ -1,0 +1,102 @@
+//! A node starts on a damaged chain store as the driver starts it, and carries on.
+
+use cassowary_storage::{Disk, HistoryStore};
+
+use super::*;
+use crate::start::MissingAnchor;
+
+#[derive(Clone, Copy, Debug)]
+enum Damage {
+    FlippedBit,
+    ZeroedSector,
+    UnreadableBlock,
+    Truncation,
+}
+
+impl Damage {
+    const ALL: [Self; 4] =
+        [Self::FlippedBit, Self::ZeroedSector, Self::UnreadableBlock, Self::Truncation];
+
+    fn apply(self, disk: &MemoryDisk, name: &str, offset: u64) {
+        let (file, mut byte) = (disk.open_file(name).unwrap(), [0]);
+        file.read_at(offset, &mut byte).unwrap();
+        match self {
+            Self::FlippedBit => file.write_at(offset, &[byte[0] ^ 8]).unwrap(),
+            Self::ZeroedSector => file.write_at(offset - offset % 512, &[0; 512]).unwrap(),
+            Self::UnreadableBlock => disk.make_unreadable(name, offset),
+            Self::Truncation => file.set_length(offset).unwrap(),
+        }
+    }
+}
+
+/// Starts a node whose finality floor is `floor`, the anchor that peers serve, and syncs `blocks`.
+fn rejoin(
+    disk: &Arc<MemoryDisk>,
+    config: &NetworkConfig,
+    floor: &Anchor,
+    blocks: &[BuiltBlock],
+) -> Harness {
+    let store = ChainStore::open(disk.clone(), config).unwrap();
+    let history_disk = Arc::new(MemoryDisk::default());
+    let history = HistoryStore::open(history_disk, config.genesis_block_root, Default::default());
+    let history = history.unwrap().get_reader();
+    let missing = MissingAnchor::find(config, &store, &history, Some(floor.checkpoint), None);
+    if let Some(missing) = missing.unwrap() {
+        assert_eq!(missing.checkpoint, floor.checkpoint);
+        missing.store_anchor(&store, floor).unwrap();
+    }
+    let mut chain = Chain::open(config.clone(), store).unwrap();
+    assert_eq!(chain.get_finalized(), floor.checkpoint);
+    for built in blocks {
+        chain.import_block(built.block.clone(), built.header.slot, true).unwrap();
+        chain.import_payload(&built.envelope).unwrap();
+    }
+    chain.update_head().unwrap();
+    Harness { disk: disk.clone(), chain }
+}
+
+#[test]
+fn damage_anywhere_in_the_store_is_repaired_from_the_floor() {
+    let mut builder = create_builder();
+    let mut node = Harness::new(&builder);
+    let blocks: Vec<_> = (1..=40).map(|index| build_at(&mut builder, index * 10)).collect();
+    node.follow(&blocks);
+    let (config, floor) = (builder.get_config(), node.chain.get_finalized_anchor());
+    assert!(floor.checkpoint.epoch > 0);
+    for name in node.disk.list_files().unwrap() {
+        let length = node.disk.open_file(&name).unwrap().get_length().unwrap();
+        let step_count = if name.starts_with("log-") { 24 } else { 2 };
+        let offsets = (1..=step_count).map(|index| length * index / step_count - 1);
+        for offset in [0, 20, 40].into_iter().chain(offsets) {
+            for damage in Damage::ALL {
+                let disk = Arc::new(node.disk.copy_synced());
+                damage.apply(&disk, &name, offset);
+                let context = format!("{damage:?} in {name} at {offset}");
+                let repaired = rejoin(&disk, config, floor, &blocks);
+                assert_eq!(repaired.get_view(), node.get_view(), "{context}");
+                // The repair is durable: the next start needs no peer.
+                let store = ChainStore::open(disk.clone(), config).unwrap();
+                let chain = Chain::open(config.clone(), store).expect(&context);
+                assert_eq!(Harness { disk, chain }.get_view(), node.get_view(), "{context}");
+            }
+        }
+    }
+}
+
+#[test]
+fn block_that_does_not_replay_is_dropped_with_its_descendants() {
+    let mut builder = create_builder();
+    let mut node = Harness::new(&builder);
+    let blocks = builder.build_blocks(6).unwrap();
+    node.follow(&blocks);
+    // The record's checksums hold, as after a bit flip in memory before the write.
+    let mut damaged_block = (*blocks[3].block).clone();
+    damaged_block.message.body.graffiti = Root::repeat_byte(1);
+    node.chain.get_store().add_block(&Arc::new(damaged_block), &blocks[3].state).unwrap();
+    node.chain.get_store().sync().unwrap();
+
+    let mut restarted = node.restart_after_power_loss();
+    assert_eq!(restarted.chain.get_head().root, blocks[2].root);
+    restarted.import_batch(&blocks[3..]);
+    assert_eq!(restarted.restart_after_power_loss().get_view(), node.get_view());
+}
