@@ -2,6 +2,7 @@
 //!
 //! `chain_timing generate DIRECTORY BLOCK_COUNT PARTICIPATION PAYLOAD_BYTES` writes the input, and
 //! `chain_timing follow DIRECTORY` imports it. They are separate so that the memory is the chain's.
+//! `chain_timing restart DIRECTORY` only opens the input, as a restarted node does.
 
 use std::collections::BTreeMap;
 use std::error::Error;
@@ -46,6 +47,21 @@ fn evict_caches(buffer: &mut [u8]) {
     std::hint::black_box(buffer);
 }
 
+fn print_memory(field_name: &str) -> Result<()> {
+    let status = std::fs::read_to_string("/proc/self/status")?;
+    status.lines().filter(|line| line.starts_with(field_name)).for_each(|line| println!("{line}"));
+    Ok(())
+}
+
+fn restart(directory: &Path) -> Result<()> {
+    let config = NetworkConfig::load(&directory.join("network.toml"))?;
+    let start = Instant::now();
+    let chain = Chain::open(config.clone(), open_store(&directory.join("input"), &config)?)?;
+    println!("restart: {:.2?}", start.elapsed());
+    println!("head {:?}, view digest {}", chain.get_head(), chain.get_snapshot().view_digest);
+    print_memory("VmHWM")
+}
+
 fn follow(directory: &Path) -> Result<()> {
     let config = NetworkConfig::load(&directory.join("network.toml"))?;
     let input = open_store(&directory.join("input"), &config)?;
@@ -84,9 +100,7 @@ fn follow(directory: &Path) -> Result<()> {
         println!("{name}: p50 {p50:.2?}, p99 {p99:.2?}, max {max:.2?}");
     }
     drop(eviction_buffer);
-    let status = std::fs::read_to_string("/proc/self/status")?;
-    let is_memory_line = |line: &&str| line.starts_with("VmRSS");
-    status.lines().filter(is_memory_line).for_each(|line| println!("{line}"));
+    print_memory("VmRSS")?;
 
     let head = chain.get_head();
     drop((chain, store, input));
@@ -110,8 +124,9 @@ fn main() -> Result<()> {
             generate(directory.as_ref(), block_count.parse()?, &options)
         }
         ["follow", directory] => follow(directory.as_ref()),
-        _ => Err("expected `generate DIRECTORY BLOCK_COUNT PARTICIPATION PAYLOAD_BYTES` or \
-            `follow DIRECTORY`"
+        ["restart", directory] => restart(directory.as_ref()),
+        _ => Err("expected `generate DIRECTORY BLOCK_COUNT PARTICIPATION PAYLOAD_BYTES`, \
+            `follow DIRECTORY` or `restart DIRECTORY`"
             .into()),
     }
 }
