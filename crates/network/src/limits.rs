@@ -25,6 +25,13 @@ pub const PRIORITY_SLOTS: u32 = 4;
 pub const CHECKPOINT_PRIORITY_DURATION: Duration = Duration::from_secs(8);
 /// The delay before a node that needs a checkpoint dials a full holder again.
 pub const CHECKPOINT_REDIAL_DELAY: Duration = Duration::from_secs(3);
+/// A node that lacks history exempts the peers of a history search, its own or theirs, for this
+/// time. It is enough for a first transfer, whose score then keeps a useful peer.
+pub const SEARCH_PRIORITY_DURATION: Duration = Duration::from_secs(4);
+/// A peer that advertises every chunk gets a history slot only while fewer than these are taken.
+pub const COMPLETE_HISTORY_PEER_COUNT: usize = 2;
+/// A history response below this size is an announcement, and earns little score.
+pub const MIN_HISTORY_TRANSFER_BYTES: usize = 16 * KIB;
 pub const MAX_LOST_PEERS: usize = 8;
 pub const MAX_PROTECTED_PEERS: usize = 16;
 /// Peers on the same host that a node dials.
@@ -37,6 +44,8 @@ pub const MAX_CONCURRENT_DIALS: usize = 16;
 pub const MAX_KNOWN_ADDRESSES: usize = 8192;
 pub const MAX_DIAL_FAILURES: u32 = 6;
 pub const MAX_RECORDS_PER_REPLY: usize = 48;
+/// Records of one reply that count as sources of history.
+pub const MAX_SOURCES_PER_REPLY: usize = 8;
 /// Longest mean interval between two contacts with a reachable boot node.
 pub const BOOT_REFRESH_SLOTS: u32 = 128;
 pub const MAX_BANS: usize = 4096;

@@ -4,6 +4,7 @@
 #[path = "models/peers.rs"]
 mod model;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use cassowary_network::limits::*;
@@ -45,6 +46,62 @@ fn full_holders_admit_every_joiner_of_a_mass_join_within_seconds() {
         simulation.run_for(Duration::from_secs(1));
     }
     assert_eq!(waiting_joiners, []);
+}
+
+#[test]
+fn joiners_find_each_other_and_a_holder_among_a_majority_that_advertises_history() {
+    let (holders, liars, joiners) = (2..3, 12..132, 132..172);
+    let mut simulation = Simulation::new(joiners.end, 8, 24);
+    for index in holders.clone().chain(liars.clone()) {
+        simulation.nodes[index].advertise_history(HistoryCoverage::Complete);
+    }
+    simulation.run_slots(1);
+    // Four joiners arrive each second. Every tenth has a checkpoint that only the holder serves.
+    let get_arrival_second = |index: usize| (index - joiners.start) / 4;
+    let mut sources = BTreeSet::from_iter(holders.clone());
+    let mut source_peer_counts = vec![0; joiners.end];
+    for second in 0..40 {
+        let arrived = joiners.clone().filter(|index| get_arrival_second(*index) <= second);
+        let searching = arrived.clone().filter(|index| source_peer_counts[*index] < 12);
+        for index in liars.clone().chain(searching) {
+            simulation.nodes[index].find_history_peers(simulation.now);
+            simulation.run_actions(index);
+        }
+        for index in arrived {
+            let needs_holder = index % 10 == 9 && !sources.contains(&index);
+            let is_source =
+                |peer: &usize| sources.contains(peer) && (!needs_holder || holders.contains(peer));
+            let peers = Vec::from_iter(simulation.list_peers(index).filter(is_source));
+            let node = &mut simulation.nodes[index];
+            for peer in peers.iter().copied().map(get_peer_id) {
+                node.record_history_source(peer);
+                let transfer = Observation::Transfer { byte_count: 200_000 };
+                node.record_observation(peer, transfer, simulation.now);
+            }
+            if !peers.is_empty() && sources.insert(index) {
+                node.advertise_history(HistoryCoverage::Partial);
+            }
+            source_peer_counts[index] = peers.len();
+            if second >= get_arrival_second(index) + 25 {
+                assert!(peers.len() >= 8, "joiner {index} has {} sources", peers.len());
+            }
+        }
+        simulation.run_for(Duration::from_secs(1));
+    }
+}
+
+#[test]
+fn announcements_do_not_raise_a_peer_above_one_that_delivers() {
+    let mut simulation = Simulation::new(3, 2, 8);
+    simulation.run_slots(1);
+    let (node, now) = (&mut simulation.nodes[0], simulation.now);
+    for (index, byte_count, response_count) in [(1, 600, 100), (2, 200_000, 3)] {
+        let observation = Observation::Transfer { byte_count }.adjust_for_history();
+        (0..response_count)
+            .for_each(|_| node.record_observation(get_peer_id(index), observation, now));
+    }
+    let peers = node.get_peer_table().peers;
+    assert!(peers[0].score < peers[1].score);
 }
 
 #[test]

@@ -187,6 +187,8 @@ pub enum NetworkCommand {
     FindHistoryPeers,
     /// Sets the coverage in this node's peer record, which `FindHistoryPeers` searches by.
     AdvertiseHistory(HistoryCoverage),
+    /// This node has verified history from the peer, and recommends it to others that search.
+    ReportHistorySource(PeerId),
     /// Exempts a connected peer from eviction, but not from bans, until it disconnects.
     ProtectPeer {
         peer: PeerId,

@@ -35,11 +35,18 @@ pub const MAX_FAILURE_BACKOFF: Duration = Duration::from_secs(16);
 /// Consecutive failures after which a peer is reported for a broken claim.
 pub const BROKEN_CLAIM_FAILURE_COUNT: u32 = 3;
 
-/// Requests that new identities may waste in a burst.
-pub const MAX_TRIAL_CREDIT: u32 = 24;
-/// Time that earns one more such request while proven peers deliver, and while none does.
-pub const TRIAL_INTERVAL: Duration = Duration::from_secs(1);
+/// Requests that the new identities of one claim class may waste in a burst.
+pub const MAX_TRIAL_CREDIT: f64 = 12.0;
+/// Such requests that a verified response earns for each class.
+pub const TRIAL_CREDIT_PER_RESPONSE: f64 = 0.02;
+/// The charge for a trial without a response. Honest peers disconnect too.
+pub const UNANSWERED_TRIAL_COST: f64 = 0.5;
+/// Time that earns one more such request: normally; while nothing arrives or fewer than
+/// `MIN_SOURCE_COUNT` peers are proven; and while nothing arrives and none is.
+pub const TRIAL_INTERVAL: Duration = Duration::from_secs(8);
+pub const SCARCE_SOURCE_TRIAL_INTERVAL: Duration = Duration::from_secs(1);
 pub const STALLED_TRIAL_INTERVAL: Duration = Duration::from_millis(125);
+pub const MIN_SOURCE_COUNT: usize = 4;
 pub const DOWNLOAD_STALL_TIME: Duration = Duration::from_secs(2);
 
 /// The node looks for more peers until this many deliver, and protects as many from eviction.
@@ -54,7 +61,7 @@ pub const MIN_SEARCH_INTERVAL: Duration = Duration::from_secs(1);
 pub const MAX_SEARCH_INTERVAL: Duration = Duration::from_secs(30);
 /// The upper bound without an anchor. The node is idle until then, and only the few nodes that
 /// followed the chain through an old checkpoint serve it.
-pub const MAX_CHECKPOINT_SEARCH_INTERVAL: Duration = Duration::from_secs(2);
+pub const MAX_CHECKPOINT_SEARCH_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Interval of availability requests to a peer that is downloading too.
 pub const MIN_POLL_INTERVAL: Duration = Duration::from_millis(400);
@@ -81,3 +88,7 @@ pub const UPLOAD_WINDOW_RANGE: std::ops::RangeInclusive<usize> = 4..=32;
 pub const TARGET_UPLOAD_TIME: Duration = Duration::from_millis(900);
 /// A response that is unsent after this time leaves the window, and its peer gets no other.
 pub const UPLOAD_STALL_TIME: Duration = Duration::from_secs(2);
+/// A peer that has not read a response after this time is served only when no other peer waits,
+/// until it reads one sooner. The last `MAX_UNREAD_PEERS` are remembered across reconnections.
+pub const UNREAD_RESPONSE_TIME: Duration = Duration::from_secs(10);
+pub const MAX_UNREAD_PEERS: usize = 256;

@@ -8,6 +8,7 @@ pub mod limits;
 mod peer;
 mod scheduler;
 mod selection;
+mod trials;
 mod uploads;
 
 pub use inventory::{Inventory, Item, ItemKind, ItemSet, PAYLOAD_ITEM_SLOTS};

@@ -9,10 +9,12 @@ use super::limits::{
     DEFAULT_RESPONSE_BYTES, MAX_POLL_INTERVAL, MAX_REQUESTS_PER_PEER, MAX_RESPONSE_BYTES,
     MIN_BACKOFF, MIN_POLL_INTERVAL, TARGET_LATENCY,
 };
+use super::trials::ClaimClass;
 
 #[derive(Debug)]
 pub(super) struct Peer {
     pub inventory: Inventory,
+    pub claim_class: ClaimClass,
     /// Whether the peer said that it is downloading, so that it will have more items.
     pub is_downloading: bool,
     /// `None` while an availability request is in flight.
@@ -33,6 +35,7 @@ impl Peer {
     pub fn new(now: Timestamp) -> Self {
         Self {
             inventory: Inventory::default(),
+            claim_class: ClaimClass::default(),
             is_downloading: false,
             next_poll_time: Some(now),
             poll_interval: MIN_POLL_INTERVAL,

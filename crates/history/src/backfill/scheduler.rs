@@ -14,6 +14,7 @@ use super::inventory::{Inventory, Item, ItemKind};
 use super::limits::*;
 use super::peer::Peer;
 use super::selection::{DownloadOrder, Selector};
+use super::trials::{ClaimClass, TrialCredit};
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct SchedulerOptions {
@@ -42,6 +43,10 @@ pub enum Action {
     },
     /// `peer` repeatedly failed to deliver what it announced.
     ReportBrokenClaim {
+        peer: PeerId,
+    },
+    /// The first response of `peer` was verified.
+    ReportSource {
         peer: PeerId,
     },
     /// Too few peers deliver.
@@ -78,6 +83,7 @@ struct Request {
     /// The response limit while in flight, then the response's length.
     reserved_bytes: usize,
     is_trial: bool,
+    claim_class: ClaimClass,
     is_in_flight: bool,
     /// From this time on the item may be requested again. `None` once it has been.
     straggler_time: Option<Timestamp>,
@@ -106,9 +112,7 @@ pub struct Scheduler {
     requests: BTreeMap<Ticket, Request>,
     next_ticket: u64,
     mean_latency: Duration,
-    /// Requests that peers without a verified response may still waste.
-    trial_credit: f64,
-    last_credit_time: Timestamp,
+    trial_credit: TrialCredit,
     /// When a response was last stored or items began to be missing. `None` while none is.
     last_progress_time: Option<Timestamp>,
     next_search_time: Timestamp,
@@ -127,8 +131,7 @@ impl Scheduler {
             requests: BTreeMap::new(),
             next_ticket: 0,
             mean_latency: TARGET_LATENCY,
-            trial_credit: MAX_TRIAL_CREDIT.into(),
-            last_credit_time: Timestamp::ZERO,
+            trial_credit: TrialCredit::default(),
             last_progress_time: None,
             next_search_time: Timestamp::ZERO,
             source_change_time: None,
@@ -171,6 +174,19 @@ impl Scheduler {
         self.peers.entry(peer).or_insert_with(|| Peer::new(now));
     }
 
+    pub fn iterate_proven_peers(&self) -> impl Iterator<Item = PeerId> {
+        self.peers.iter().filter(|(_, peer)| !peer.is_on_trial()).map(|(id, _)| *id)
+    }
+
+    /// Ends the trial of `peer`, which has delivered a verified response.
+    pub fn mark_proven(&mut self, peer: PeerId) {
+        if let Some(state) = self.peers.get_mut(&peer).filter(|state| state.is_on_trial()) {
+            state.verified_count = 1;
+            self.source_change_time = None;
+            self.actions.push(Action::ReportSource { peer });
+        }
+    }
+
     /// The peer's open requests must still be ended.
     pub fn remove_peer(&mut self, peer: PeerId) {
         self.protected_peers.remove(&peer);
@@ -197,6 +213,7 @@ impl Scheduler {
         peer.schedule_poll(is_downloading || inventory.is_some(), now);
         if let Some(inventory) = inventory {
             self.selector.update_holders(&peer.inventory, &inventory);
+            peer.claim_class = ClaimClass::classify_inventory(&inventory);
             peer.inventory = inventory;
         }
     }
@@ -224,13 +241,14 @@ impl Scheduler {
     /// Ends a request whose response is verified and durable. If it was only a part of the item,
     /// the next `set_missing` lists the item again.
     pub fn handle_stored(&mut self, ticket: Ticket, now: Timestamp) {
-        let Some(request) = self.end_request(ticket, false) else { return };
+        let Some(request) = self.end_request(ticket, 0.0) else { return };
         self.selector.mark_stored(request.item);
         self.last_progress_time = Some(now);
+        self.trial_credit.record_verified_response();
         if let Some(peer) = self.peers.get_mut(&request.peer) {
-            self.source_change_time.take_if(|_| peer.is_on_trial());
-            peer.verified_count += 1;
+            peer.verified_count += usize::from(!peer.is_on_trial());
             peer.failure_count = 0;
+            self.mark_proven(request.peer);
             let has_room = self.protected_peers.len() < TARGET_SOURCE_COUNT;
             if has_room && self.protected_peers.insert(request.peer) {
                 self.actions.push(Action::Protect { peer: request.peer, is_protected: true });
@@ -240,15 +258,16 @@ impl Scheduler {
 
     /// Ends a request whose response was forged, and removes its peer.
     pub fn handle_invalid(&mut self, ticket: Ticket) {
-        if let Some(request) = self.end_request(ticket, true) {
+        if let Some(request) = self.end_request(ticket, 1.0) {
             self.remove_peer(request.peer);
         }
     }
 
     pub fn handle_failure(&mut self, ticket: Ticket, failure: Failure, now: Timestamp) {
-        let Some(request) = self.end_request(ticket, failure == Failure::NoResponse) else {
-            return;
-        };
+        let is_trial = self.requests.get(&ticket).is_some_and(|request| request.is_trial);
+        let is_wasted = is_trial && failure == Failure::NoResponse;
+        let cost = if is_wasted { UNANSWERED_TRIAL_COST } else { 0.0 };
+        let Some(request) = self.end_request(ticket, cost) else { return };
         let Some(peer) = self.peers.get_mut(&request.peer) else { return };
         let jitter = self.selector.random.random_range(0.5..1.5);
         match failure {
@@ -282,11 +301,10 @@ impl Scheduler {
         }
     }
 
-    fn end_request(&mut self, ticket: Ticket, is_wasted: bool) -> Option<Request> {
+    fn end_request(&mut self, ticket: Ticket, cost: f64) -> Option<Request> {
         let request = self.requests.remove(&ticket)?;
         // A trial was charged when it was sent.
-        self.trial_credit += f64::from(u8::from(request.is_trial)) - f64::from(u8::from(is_wasted));
-        self.trial_credit = self.trial_credit.max(-f64::from(MAX_TRIAL_CREDIT));
+        self.trial_credit.add_credit(request.claim_class, f64::from(request.is_trial) - cost);
         match self.requests.values_mut().rfind(|other| other.item == request.item) {
             Some(other) => _ = other.straggler_time.get_or_insert(other.send_time),
             None => self.selector.requested.remove(request.item),
@@ -337,8 +355,9 @@ impl Scheduler {
         for peer in self.peers.values() {
             let has_items = peer.inventory.intersects(missing);
             source_count += usize::from(has_items && !peer.is_on_trial());
-            candidate_count +=
-                usize::from((has_items || peer.is_downloading) && peer.failure_count == 0);
+            let is_usable = peer.failure_count == 0
+                && (!peer.is_on_trial() || self.trial_credit.has_credit(peer.claim_class));
+            candidate_count += usize::from((has_items || peer.is_downloading) && is_usable);
         }
         source_count < TARGET_SOURCE_COUNT
             && (candidate_count < MAX_CANDIDATE_COUNT || stall_time > DOWNLOAD_STALL_TIME)
@@ -370,24 +389,25 @@ impl Scheduler {
     }
 
     fn assign_items(&mut self, stall_time: Duration, now: Timestamp, actions: &mut Vec<Action>) {
-        let is_stalled = stall_time > DOWNLOAD_STALL_TIME;
-        let trial_interval = if is_stalled { STALLED_TRIAL_INTERVAL } else { TRIAL_INTERVAL };
-        let earned = now.saturating_sub(self.last_credit_time).div_duration_f64(trial_interval);
-        self.trial_credit = (self.trial_credit + earned).min(MAX_TRIAL_CREDIT.into());
-        self.last_credit_time = now;
+        self.trial_credit.refill(self.iterate_proven_peers().count(), stall_time, now);
 
-        // Proven peers by throughput, then peers on trial in the order in which they became ready.
+        // Proven peers by throughput, then peers on trial by their failures and waiting time.
         let mut ready_peers: Vec<_> = (self.peers.iter())
             .filter(|(_, peer)| peer.ready_time <= now && !peer.inventory.is_empty())
             .map(|(id, peer)| {
                 let rate = if peer.is_on_trial() { 0.0 } else { peer.response_rate };
-                (std::cmp::Reverse((rate * 1000.0) as u64), peer.ready_time, *id)
+                (
+                    std::cmp::Reverse((rate * 1000.0) as u64),
+                    peer.failure_count,
+                    peer.ready_time,
+                    *id,
+                )
             })
             .collect();
         ready_peers.sort_unstable();
         // One request per peer and round, so that the first peers do not use up the totals.
         while !ready_peers.is_empty() {
-            ready_peers.retain(|(_, _, id)| {
+            ready_peers.retain(|(.., id)| {
                 let action = self.assign_item(*id, now);
                 actions.extend(action);
                 action.is_some()
@@ -396,7 +416,8 @@ impl Scheduler {
 
         let ready_times = self.peers.values().map(|peer| peer.ready_time);
         let straggler_times = self.requests.values().filter_map(|request| request.straggler_time);
-        let credit_time = (self.trial_credit < 1.0).then_some(now + STALLED_TRIAL_INTERVAL);
+        let credit_time =
+            self.trial_credit.is_any_exhausted().then_some(now + STALLED_TRIAL_INTERVAL);
         let times = ready_times.chain(straggler_times).chain(credit_time);
         if let Some(time) = times.filter(|time| *time > now).min() {
             self.set_deadline(time);
@@ -421,7 +442,7 @@ impl Scheduler {
         let free_count = MAX_REQUESTS.saturating_sub(total.in_flight_count);
         let free_bytes = MAX_RESERVED_BYTES.saturating_sub(total.reserved_bytes);
         let is_allowed = if peer.is_on_trial() {
-            self.trial_credit >= 1.0
+            self.trial_credit.has_credit(peer.claim_class)
                 && trials.in_flight_count < MAX_REQUESTS / 2
                 && trials.reserved_bytes + peer.response_limit <= MAX_TRIAL_RESERVED_BYTES
         } else {
@@ -470,7 +491,7 @@ impl Scheduler {
         let straggler_age = (self.mean_latency * latency_factor).max(MIN_STRAGGLER_AGE);
         let ticket = Ticket(self.next_ticket);
         self.next_ticket += 1;
-        self.trial_credit -= f64::from(u8::from(is_trial));
+        self.trial_credit.add_credit(peer.claim_class, -f64::from(is_trial));
         self.selector.requested.insert(item);
         let request = Request {
             peer: id,
@@ -479,6 +500,7 @@ impl Scheduler {
             concurrency: own_load.in_flight_count + 1,
             reserved_bytes: max_bytes,
             is_trial,
+            claim_class: peer.claim_class,
             is_in_flight: true,
             straggler_time: Some(now + straggler_age),
         };

@@ -3,7 +3,7 @@
 //! Few responses are sent at once, so each arrives soon and its receiver can pass it on. Peers get
 //! equal bytes. A peer that does not read its responses delays no other.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use cassowary_types::Timestamp;
 use cassowary_types::p2p::{InboundId, PeerId};
@@ -51,6 +51,8 @@ pub struct UploadQueue<Request> {
     /// Start-time fair queueing: the virtual time, in bytes, at which each peer's service ends.
     finish_tags: BTreeMap<PeerId, u64>,
     virtual_time: u64,
+    /// The peers whose last response took `UNREAD_RESPONSE_TIME` or more, oldest first.
+    unread_peers: VecDeque<PeerId>,
     window: usize,
     mean_response_bytes: usize,
     refused: Vec<(InboundId, Request)>,
@@ -68,6 +70,7 @@ impl<Request> Default for UploadQueue<Request> {
             uploads: BTreeMap::new(),
             finish_tags: BTreeMap::new(),
             virtual_time: 0,
+            unread_peers: VecDeque::new(),
             window: *UPLOAD_WINDOW_RANGE.start(),
             mean_response_bytes: DEFAULT_RESPONSE_BYTES / 4,
             refused: Vec::new(),
@@ -125,11 +128,14 @@ impl<Request> UploadQueue<Request> {
         let (index, _) = (self.waiting.iter().enumerate())
             .filter(|(_, waiting)| is_eligible(waiting))
             .min_by_key(|(_, waiting)| {
-                get_start_tag(waiting.peer) + waiting.class as u64 * JOINING_HEAD_START
+                let tag = get_start_tag(waiting.peer) + waiting.class as u64 * JOINING_HEAD_START;
+                (self.unread_peers.contains(&waiting.peer), tag)
             })?;
 
         let start_tag = get_start_tag(self.waiting[index].peer);
-        let waiting_tags = self.waiting.iter().map(|waiting| get_start_tag(waiting.peer));
+        let waiting_peers = self.waiting.iter().map(|waiting| waiting.peer);
+        let waiting_tags =
+            waiting_peers.filter(|peer| !self.unread_peers.contains(peer)).map(get_start_tag);
         self.virtual_time = waiting_tags.min().unwrap_or(start_tag);
         let Waiting { id, peer, max_bytes, request, .. } = self.waiting.remove(index);
         self.finish_tags.retain(|_, tag| *tag > self.virtual_time);
@@ -155,7 +161,13 @@ impl<Request> UploadQueue<Request> {
         let Some(upload) = self.uploads.remove(&id).filter(|upload| upload.is_sending) else {
             return;
         };
-        let is_slow = now.saturating_sub(upload.start_time) > TARGET_UPLOAD_TIME;
+        let duration = now.saturating_sub(upload.start_time);
+        self.unread_peers.retain(|peer| *peer != upload.peer);
+        if duration >= UNREAD_RESPONSE_TIME {
+            self.unread_peers.push_back(upload.peer);
+            self.unread_peers.drain(..self.unread_peers.len().saturating_sub(MAX_UNREAD_PEERS));
+        }
+        let is_slow = duration > TARGET_UPLOAD_TIME;
         let window = if is_slow { self.window - 1 } else { self.window + 1 };
         self.window = window.clamp(*UPLOAD_WINDOW_RANGE.start(), *UPLOAD_WINDOW_RANGE.end());
     }
@@ -237,6 +249,30 @@ mod tests {
         peers.push((1, true));
         let counts = count_responses(&peers);
         assert!(counts.iter().all(|count| (55..=65).contains(count)), "{counts:?}");
+    }
+
+    #[test]
+    fn peer_that_left_a_response_unread_is_served_last_also_after_reconnecting() {
+        let [unread, reading] = [1, 2].map(|byte| PeerId(Root::repeat_byte(byte)));
+        let mut queue = UploadQueue::default();
+        let mut ids = (0..).map(InboundId);
+        let mut serve_requests = |queue: &mut UploadQueue<_>, peers: &[PeerId], times: [_; 2]| {
+            for (peer, id) in peers.iter().zip(&mut ids) {
+                queue.push(id, *peer, UploadClass::Backfill, RESPONSE_BYTES, *peer, times[0]);
+            }
+            Vec::from_iter(std::iter::from_fn(|| {
+                let (id, peer) = queue.pop(times[0])?;
+                queue.start_sending(id, RESPONSE_BYTES, times[0]);
+                queue.finish(id, times[1]);
+                Some(peer)
+            }))
+        };
+        let now = UNREAD_RESPONSE_TIME;
+        serve_requests(&mut queue, &[unread], [Timestamp::ZERO, now]);
+        queue.remove_peer(unread);
+        let order = serve_requests(&mut queue, &[unread, reading, reading], [now; 2]);
+        assert_eq!(order, [reading, reading, unread]);
+        assert!(queue.unread_peers.is_empty());
     }
 
     #[test]

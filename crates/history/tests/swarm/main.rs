@@ -26,6 +26,13 @@ fn swarm_stays_near_the_bandwidth_bound_and_the_needed_bytes() {
 }
 
 #[test]
+fn forgers_waste_a_small_share_of_a_short_history_that_arrives_slowly() {
+    let report =
+        run_swarm(Scenario { chunk_count: 400, holder_mbit_s: 5.0, hostile_count: 30, ..SMALL });
+    assert!(report.byte_ratios.1 <= 1.15, "{report:?}");
+}
+
+#[test]
 fn slow_holders_upload_each_chunk_about_once() {
     let report = run_swarm(Scenario { holder_mbit_s: 12.0, chunk_count: 600, ..SMALL });
     assert!(report.holder_upload_ratio <= 1.3, "{report:?}");

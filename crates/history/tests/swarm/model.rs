@@ -274,7 +274,9 @@ impl Swarm {
                     }
                 }
                 Action::FindPeers => self.find_peers(index, 2),
-                Action::Protect { .. } | Action::ReportBrokenClaim { .. } => {}
+                Action::Protect { .. }
+                | Action::ReportSource { .. }
+                | Action::ReportBrokenClaim { .. } => {}
             }
         }
         let node = &mut self.nodes[index];

@@ -285,6 +285,9 @@ impl Driver {
             NetworkCommand::AdvertiseHistory(coverage) => {
                 self.manager.lock().advertise_history(coverage)
             }
+            NetworkCommand::ReportHistorySource(peer) => {
+                self.manager.lock().record_history_source(peer)
+            }
             NetworkCommand::ProtectPeer { peer, is_protected } => {
                 self.manager.lock().protect_peer(peer, is_protected);
             }

@@ -62,10 +62,16 @@ impl Driver {
         };
         counter!("cassowary_requests_total", "lane" => lane.get_name(), "outcome" => outcome)
             .increment(1);
-        if let Some(observation) = observation {
-            self.record_observation(peer, observation);
-        }
+        self.record_request_outcome(lane, peer, observation);
         self.get_lane(lane).events.push_event(NetworkEvent::Response { id, peer, result });
+    }
+
+    fn record_request_outcome(&mut self, lane: LaneId, peer: PeerId, outcome: Option<Observation>) {
+        match (outcome, lane) {
+            (Some(it), LaneId::Live) => self.record_observation(peer, it),
+            (Some(it), LaneId::History) => self.record_observation(peer, it.adjust_for_history()),
+            (None, _) => {}
+        }
     }
 
     pub(super) fn send_exchange(&mut self, peer: PeerId, hello: &Hello) {
@@ -162,9 +168,7 @@ impl Driver {
             (ServerEvent::Finished(observation), _) => {
                 let had_body = self.get_server(protocol).finish_request(id);
                 let Protocol::Service(service) = protocol else { return };
-                if let Some(observation) = observation {
-                    self.record_observation(peer, observation);
-                }
+                self.record_request_outcome(get_serving_lane(service), peer, observation);
                 if had_body {
                     self.report_response_finished(get_serving_lane(service), id);
                 }

@@ -11,12 +11,15 @@ use rand::{Rng, RngExt};
 use super::{Hello, PeerRecord};
 use crate::limits::{
     COLOCATED_PEER_COUNT, MAX_DIAL_FAILURES, MAX_KNOWN_ADDRESSES, MAX_RECORDS_PER_REPLY,
+    MAX_SOURCES_PER_REPLY,
 };
 
 struct Entry {
     record: PeerRecord,
     /// The record came from the node itself. Only such records are passed on.
     is_first_hand: bool,
+    /// This node has verified history from it. Only then is its record passed on as a source.
+    is_verified_source: bool,
     updated_at: Timestamp,
     failure_count: u32,
     retry_at: Timestamp,
@@ -55,6 +58,7 @@ impl AddressBook {
             return;
         }
         if let Some(entry) = self.entries.get_mut(&peer) {
+            let is_source = entry.record.is_source() || record.is_source();
             if is_first_hand || !entry.is_first_hand || entry.failure_count > 0 {
                 (entry.record, entry.is_first_hand, entry.updated_at) =
                     (record, is_first_hand, now);
@@ -64,14 +68,21 @@ impl AddressBook {
                     entry.record.set_history(record.get_history());
                 }
             }
+            entry.record = entry.record.with_source(is_source);
             entry.failure_count = if is_first_hand { 0 } else { entry.failure_count };
             return;
         }
         if self.entries.len() >= MAX_KNOWN_ADDRESSES {
             self.remove_least_useful();
         }
-        let entry =
-            Entry { record, is_first_hand, updated_at: now, failure_count: 0, retry_at: now };
+        let entry = Entry {
+            record,
+            is_first_hand,
+            is_verified_source: false,
+            updated_at: now,
+            failure_count: 0,
+            retry_at: now,
+        };
         self.entries.insert(peer, entry);
     }
 
@@ -89,6 +100,12 @@ impl AddressBook {
 
     pub fn remove_record(&mut self, peer: PeerId) {
         self.entries.swap_remove(&peer);
+    }
+
+    pub fn mark_verified_source(&mut self, peer: PeerId) {
+        if let Some(entry) = self.entries.get_mut(&peer) {
+            (entry.record, entry.is_verified_source) = (entry.record.with_source(true), true);
+        }
     }
 
     pub fn defer_dial(&mut self, peer: PeerId, retry_at: Timestamp) {
@@ -112,8 +129,9 @@ impl AddressBook {
         self.entries.values().filter(move |entry| entry.retry_at <= now).map(|entry| &entry.record)
     }
 
-    /// Samples the records that answer `hello` from `ip`: a few of its own host, a quarter each for its subnets, for complete
-    /// history and for partial history, and the rest from all nodes.
+    /// Samples the records that answer `hello` from `ip`: a few of its own host and of this node's
+    /// sources, a quarter each for its subnets, for complete history and for partial history, and
+    /// the rest from all nodes.
     pub fn sample_records(
         &self,
         hello: &Hello,
@@ -125,7 +143,7 @@ impl AddressBook {
             let sample = iter_shuffled(self.entries.len(), random)
                 .map(|index| &self.entries[index])
                 .filter(|entry| entry.is_first_hand && entry.failure_count == 0)
-                .map(|entry| entry.record)
+                .map(|entry| entry.record.with_source(entry.is_verified_source))
                 .filter(|record| is_match(record) && record.get_peer() != hello.record.get_peer())
                 .take(count.min(MAX_RECORDS_PER_REPLY - records.len()));
             for record in sample {
@@ -142,6 +160,10 @@ impl AddressBook {
             add_sample(quarter, &|record| record.subnets & hello.needed_subnets != 0);
         }
         if hello.needs_history {
+            for coverage in [HistoryCoverage::Complete, HistoryCoverage::Partial] {
+                let is_match = |it: &PeerRecord| it.is_source() && it.get_history() == coverage;
+                add_sample(MAX_SOURCES_PER_REPLY / 2, &is_match);
+            }
             add_sample(quarter, &|record| record.get_history() == HistoryCoverage::Complete);
             add_sample(quarter, &|record| record.get_history() == HistoryCoverage::Partial);
         }

@@ -9,10 +9,7 @@ use metrics::counter;
 
 use super::{Hello, HelloReply, Peer, PeerManager, PeerRecord};
 use crate::Direction;
-use crate::limits::{
-    CHECKPOINT_PRIORITY_DURATION, COLOCATED_PEER_COUNT, PRIORITY_SLOTS, RESERVED_PEER_COUNT,
-    SUBNET_PEER_COUNT,
-};
+use crate::limits::*;
 
 /// Two connections in opposite directions within this time count as a simultaneous dial.
 const SIMULTANEOUS_DIAL_WINDOW: Duration = Duration::from_secs(2);
@@ -78,9 +75,16 @@ impl PeerManager {
         let colocated_count =
             self.peers.values().filter(|it| is_colocated(it.remote_address)).count();
         let has_free_slot = |priority| {
-            let is_holder = |state: &&Peer| self.get_priority(state, now) == Some(priority);
+            // This node's own search for history must not close it to the searches of others.
+            let is_holder = |state: &&Peer| {
+                self.get_priority(state, now) == Some(priority)
+                    && (priority != Priority::History || state.direction == Direction::Inbound)
+            };
             let slot_count = match priority {
                 Priority::Checkpoint => self.config.max_peer_count / 2,
+                Priority::History if hello.record.get_history() == HistoryCoverage::Complete => {
+                    COMPLETE_HISTORY_PEER_COUNT
+                }
                 _ => RESERVED_PEER_COUNT,
             };
             self.peers.values().filter(is_holder).count() < slot_count
@@ -141,6 +145,9 @@ impl PeerManager {
     pub(super) fn get_priority(&self, peer: &Peer, now: Timestamp) -> Option<Priority> {
         let duration = match peer.priority? {
             Priority::Checkpoint => CHECKPOINT_PRIORITY_DURATION,
+            Priority::History if self.record.get_history() != HistoryCoverage::Complete => {
+                SEARCH_PRIORITY_DURATION
+            }
             _ => self.config.slot_duration * PRIORITY_SLOTS,
         };
         peer.priority.filter(|_| now < peer.connected_at + duration)
@@ -169,7 +176,15 @@ impl PeerManager {
                 let is_on_scarce_subnet = state.record.subnets & scarce_subnets != 0;
                 // A link that healed a partition may be the only one between the two sides.
                 let is_repaired = state.priority == Some(Priority::Reconnect) && state.score >= 0;
-                (is_exempt, is_on_scarce_subnet, is_repaired, state.score, *peer)
+                // Of equal scores, the older peer has had more time to earn a higher one.
+                (
+                    is_exempt,
+                    is_on_scarce_subnet,
+                    is_repaired,
+                    state.score,
+                    state.connected_at,
+                    *peer,
+                )
             });
             match ranks.min() {
                 Some((is_exempt, .., peer)) if !is_exempt || is_over_reserve => {

@@ -10,6 +10,7 @@ use rand::RngExt;
 use rand::seq::{IteratorRandom, SliceRandom};
 
 use super::admission::Priority;
+use super::history_search::take_history_candidate;
 use super::{DialTarget, Hello, HelloReply, PeerAction, PeerManager, PeerRecord, split_bits};
 use crate::Direction;
 use crate::limits::*;
@@ -376,20 +377,17 @@ impl PeerManager {
         let count =
             COLOCATED_PEER_COUNT.saturating_sub(records.filter(|it| is_colocated(it)).count());
         select(&mut selected, count, &is_colocated);
-        if self.history_search.is_active(now) {
-            // Half of the dials go to nodes that are backfilling too, which spares the holders.
-            let has_history = |record: &PeerRecord| record.get_history() != HistoryCoverage::Recent;
-            let pending_count = pending.iter().filter(|record| has_history(record)).count();
-            let count = self.history_search.missing_peer_count.saturating_sub(pending_count);
-            let end_count = selected.len() + count;
-            select(&mut selected, count / 2, &|record| {
-                record.get_history() == HistoryCoverage::Complete
-            });
-            let count = end_count - selected.len();
-            select(&mut selected, count, &has_history);
-        }
+        let has_history = |record: &&PeerRecord| record.get_history() != HistoryCoverage::Recent;
+        let count = match self.history_search.is_active(now) {
+            true => self.history_search.missing_peer_count,
+            false => 0,
+        };
+        let count = count.saturating_sub(pending.iter().filter(has_history).count());
+        let records =
+            std::iter::from_fn(|| take_history_candidate(&mut candidates, &mut self.random));
+        selected.extend(records.take(count.min(capacity - selected.len())));
         let count = self.count_missing_peers().saturating_sub(pending_peers.len() + selected.len());
-        select(&mut selected, count, &|_| true);
+        selected.extend(candidates.into_iter().take(count.min(capacity - selected.len())));
 
         for record in selected {
             if let Some(address) = record.get_address() {

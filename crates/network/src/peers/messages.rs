@@ -17,8 +17,12 @@ pub struct PeerRecord {
     port: u16,
     /// Bit `i` is set if the node subscribes to vote subnet `i`.
     pub subnets: u64,
+    /// The coverage, plus `SOURCE_FLAG`.
     history: u8,
 }
+
+/// Set in a record about another node if the sender has verified history from that node.
+const SOURCE_FLAG: u8 = 0x80;
 
 impl PeerRecord {
     pub fn new(peer: PeerId, address: Option<SocketAddr>) -> Self {
@@ -36,7 +40,7 @@ impl PeerRecord {
     }
 
     pub fn get_history(&self) -> HistoryCoverage {
-        match self.history {
+        match self.history & !SOURCE_FLAG {
             1 => HistoryCoverage::Partial,
             2 => HistoryCoverage::Complete,
             _ => HistoryCoverage::Recent,
@@ -44,11 +48,21 @@ impl PeerRecord {
     }
 
     pub fn set_history(&mut self, coverage: HistoryCoverage) {
-        self.history = match coverage {
+        self.history &= SOURCE_FLAG;
+        self.history |= match coverage {
             HistoryCoverage::Recent => 0,
             HistoryCoverage::Partial => 1,
             HistoryCoverage::Complete => 2,
         };
+    }
+
+    pub fn is_source(&self) -> bool {
+        self.history & SOURCE_FLAG != 0
+    }
+
+    pub fn with_source(self, is_source: bool) -> Self {
+        let flag = if is_source { SOURCE_FLAG } else { 0 };
+        Self { history: self.history & !SOURCE_FLAG | flag, ..self }
     }
 
     /// Replaces an IP address that has a meaning only on the sender's host with `sender_ip`.

@@ -14,6 +14,7 @@
 mod address_book;
 mod admission;
 mod dialing;
+mod history_search;
 mod messages;
 mod reputation;
 
@@ -76,7 +77,7 @@ struct Peer {
     received_at: Timestamp,
     score: i32,
     is_protected: bool,
-    /// Exempts the peer from eviction for `PRIORITY_SLOTS` after `connected_at`.
+    /// Exempts the peer from eviction for a time after `connected_at`.
     priority: Option<Priority>,
     /// The peer has not been sent the current local record.
     is_record_outdated: bool,
@@ -237,7 +238,7 @@ impl PeerManager {
         now: Timestamp,
     ) -> PeerRecord {
         let record = match record.get_peer() == peer {
-            true => record.resolve_local_ip(remote_address.ip()),
+            true => record.resolve_local_ip(remote_address.ip()).with_source(false),
             false => PeerRecord::new(peer, None),
         };
         self.address_book.insert_record(record, true, now);
@@ -254,9 +255,12 @@ impl PeerManager {
         reply: &HelloReply,
         now: Timestamp,
     ) -> PeerRecord {
+        let mut source_count = 0;
         for record in reply.records.iter().take(MAX_RECORDS_PER_REPLY) {
             if record.get_peer() != self.config.local_peer && !self.is_banned(record.get_peer()) {
-                let record = record.resolve_local_ip(remote_address.ip());
+                source_count += usize::from(record.is_source());
+                let is_source = record.is_source() && source_count <= MAX_SOURCES_PER_REPLY;
+                let record = record.resolve_local_ip(remote_address.ip()).with_source(is_source);
                 self.address_book.insert_record(record, false, now);
             }
         }

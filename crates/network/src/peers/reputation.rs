@@ -5,10 +5,13 @@ use std::collections::BTreeMap;
 use cassowary_types::Timestamp;
 use cassowary_types::p2p::PeerId;
 
+use crate::limits::MIN_HISTORY_TRANSFER_BYTES;
+
 pub(super) const MIN_SCORE: i32 = -100;
 const MAX_SCORE: i32 = 100;
 /// Slowness cannot lower a score below this value, so it never disconnects a peer.
 const MIN_SLOWNESS_SCORE: i32 = -40;
+const MAX_ANNOUNCEMENT_SCORE: i32 = 2;
 /// The score at which a peer outgrows the allowance of a new identity.
 pub(super) const ESTABLISHED_SCORE: i32 = 4;
 
@@ -19,6 +22,9 @@ pub enum Observation {
     ValidMessage,
     /// A response of this length was transferred, in either direction.
     Transfer { byte_count: usize },
+    /// A short history response was transferred. Any peer can answer polls, so they must not
+    /// raise it above the peers that deliver.
+    Announcement,
     /// The peer did not answer a request, or did not read a response, in time.
     Timeout,
     /// The peer did not deliver what it announced, or broke the framing of a response.
@@ -28,10 +34,19 @@ pub enum Observation {
 }
 
 impl Observation {
+    /// Returns what this observation counts as if its request was one of the history lane.
+    pub fn adjust_for_history(self) -> Self {
+        match self {
+            Self::Transfer { byte_count: ..MIN_HISTORY_TRANSFER_BYTES } => Self::Announcement,
+            observation => observation,
+        }
+    }
+
     pub(super) fn apply_to_score(self, score: i32) -> i32 {
         let changed_score = match self {
             Self::ValidMessage => score + 1,
             Self::Transfer { byte_count } => score + 1 + (byte_count >> 18).min(8) as i32,
+            Self::Announcement => score + i32::from((0..MAX_ANNOUNCEMENT_SCORE).contains(&score)),
             Self::Timeout => (score - 5).max(MIN_SLOWNESS_SCORE).min(score),
             Self::BrokenClaim => score - 10,
             Self::Flood => MIN_SCORE,

@@ -200,6 +200,9 @@ impl HistoryService {
     fn poll_checkpoint_download(&mut self, now: Timestamp) {
         let Some(download) = &mut self.download else { return };
         if let Some(result) = download.take_result() {
+            for peer in download.scheduler.iterate_proven_peers() {
+                self.backfill.scheduler.mark_proven(peer);
+            }
             if let Ok(anchor) = &result {
                 self.server.states.set_finalized(anchor.clone());
             }

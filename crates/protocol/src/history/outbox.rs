@@ -105,6 +105,7 @@ impl Outbox {
     pub fn send_peer_action(&mut self, action: Action) {
         self.send_command(match action {
             Action::FindPeers => NetworkCommand::FindHistoryPeers,
+            Action::ReportSource { peer } => NetworkCommand::ReportHistorySource(peer),
             Action::Protect { peer, is_protected } => {
                 NetworkCommand::ProtectPeer { peer, is_protected }
             }

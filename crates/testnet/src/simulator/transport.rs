@@ -361,6 +361,7 @@ impl Transport {
             }
             NetworkCommand::FindHistoryPeers => self.manager.find_history_peers(now),
             NetworkCommand::AdvertiseHistory(coverage) => self.manager.advertise_history(coverage),
+            NetworkCommand::ReportHistorySource(peer) => self.manager.record_history_source(peer),
             NetworkCommand::ProtectPeer { peer, is_protected } => {
                 self.manager.protect_peer(peer, is_protected)
             }
