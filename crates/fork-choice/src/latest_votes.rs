@@ -2,17 +2,20 @@
 
 use std::sync::Arc;
 
-use cassowary_types::{Gwei, Slot, ValidatorIndex};
+use cassowary_types::{Gwei, Root, Slot, ValidatorIndex};
 
 use crate::Committee;
 use crate::balances::Balances;
 use crate::block_tree::BlockIndex;
-use crate::limits::{MAX_DEFERRED_INCLUSIONS, MAX_DEFERRED_VOTES};
-use crate::positions::PositionSet;
+use crate::limits::{MAX_DEFERRED_INCLUSIONS, MAX_DEFERRED_VOTE_GROUPS};
+use crate::positions::{PositionSet, PositionSlice};
 use crate::targets::{NO_TARGET, TargetIndex, Targets};
 
 /// Votes that are loaded together.
 const BATCH_SIZE: usize = 256;
+/// Words of positions in one tile, over all its groups. The latest votes and balances of 32,768
+/// adjacent validators take 192 KiB, which fits the L2 cache.
+const TILE_WORD_COUNT: usize = 512;
 /// Pruning renumbers the validators' votes once it has forgotten one target per this many validators.
 const VALIDATORS_PER_FORGOTTEN_TARGET: usize = 64;
 
@@ -34,8 +37,8 @@ pub(crate) struct LatestVotes {
     included: Vec<TargetIndex>,
     /// Not merged into `included` yet. No head depends on them.
     deferred_inclusions: Vec<Aggregate>,
-    /// Not merged into `counted` yet.
-    deferred_votes: Vec<Aggregate>,
+    /// Not merged into `counted` yet: one entry per committee ID and target.
+    deferred_votes: Vec<(Root, Aggregate)>,
     balances: Arc<Balances>,
     pub targets: Targets,
 }
@@ -44,7 +47,7 @@ pub(crate) struct LatestVotes {
 #[inline]
 fn visit_batches(
     members: &[ValidatorIndex],
-    positions: &PositionSet,
+    positions: PositionSlice<'_>,
     mut visit: impl FnMut(&[ValidatorIndex]),
 ) {
     let (mut batch, mut length) = ([0; BATCH_SIZE], 0);
@@ -82,7 +85,7 @@ impl LatestVotes {
         &mut self,
         target: TargetIndex,
         members: &[ValidatorIndex],
-        positions: &PositionSet,
+        positions: PositionSlice<'_>,
         mut undo_log: Option<&mut UndoLog>,
     ) {
         self.reserve_members(members);
@@ -102,24 +105,45 @@ impl LatestVotes {
         });
     }
 
-    /// Leaves `aggregate` to [`Self::apply_deferred_votes`].
-    pub fn defer_votes(&mut self, aggregate: Aggregate) {
-        if self.deferred_votes.len() == MAX_DEFERRED_VOTES {
+    /// Leaves `aggregate` to [`Self::apply_deferred_votes`]. `committee_id` is its committee's.
+    pub fn defer_votes(&mut self, committee_id: Root, aggregate: Aggregate) {
+        let is_same_group = |(id, deferred): &&mut (Root, Aggregate)| {
+            deferred.target == aggregate.target && *id == committee_id
+        };
+        if let Some((_, deferred)) = self.deferred_votes.iter_mut().find(is_same_group) {
+            return deferred.positions.insert_all(&aggregate.positions);
+        }
+        if self.deferred_votes.len() == MAX_DEFERRED_VOTE_GROUPS {
             self.apply_deferred_votes();
         }
-        self.deferred_votes.push(aggregate);
+        self.deferred_votes.push((committee_id, aggregate));
     }
 
-    /// Equal positions in the committees of one shuffling are nearby validators. In that order, the
-    /// aggregates of different slots share their cache lines.
+    /// Counts the deferred votes, one shuffling at a time.
     pub fn apply_deferred_votes(&mut self) {
-        let mut aggregates = std::mem::take(&mut self.deferred_votes);
-        aggregates
-            .sort_by_cached_key(|entry| (entry.committee.get_id(), entry.positions.get_start()));
-        for Aggregate { target, committee, positions } in aggregates.drain(..) {
-            committee.visit_members(&mut |members| self.apply(target, members, &positions, None));
+        let mut groups = std::mem::take(&mut self.deferred_votes);
+        groups.sort_unstable_by_key(|(committee_id, _)| *committee_id);
+        groups.chunk_by(|left, right| left.0 == right.0).for_each(|run| self.apply_tiles(run));
+        groups.clear();
+        self.deferred_votes = groups;
+    }
+
+    /// Equal positions in the committees of one shuffling are nearby validators. Counting one range
+    /// of positions in all `groups` before the next therefore loads each cache line once.
+    fn apply_tiles(&mut self, groups: &[(Root, Aggregate)]) {
+        let ranges = groups.iter().map(|(_, group)| group.positions.get_word_range());
+        let start = ranges.clone().map(|range| range.start).min().unwrap_or(0);
+        let end = ranges.map(|range| range.end).max().unwrap_or(0);
+        let step = TILE_WORD_COUNT.div_ceil(groups.len());
+        for tile_start in (start..end).step_by(step) {
+            for (_, Aggregate { target, committee, positions }) in groups {
+                let words = positions.slice_words(tile_start..tile_start + step);
+                if words.has_words() {
+                    committee
+                        .visit_members(&mut |members| self.apply(*target, members, words, None));
+                }
+            }
         }
-        self.deferred_votes = aggregates;
     }
 
     fn apply_batch(
@@ -167,7 +191,7 @@ impl LatestVotes {
         {
             committee.visit_members(&mut |members| {
                 self.reserve_members(members);
-                visit_batches(members, &positions, |indices| {
+                visit_batches(members, positions.as_slice(), |indices| {
                     for &index in indices {
                         let included = &mut self.included[index as usize];
                         *included = self.targets.merge(*included, target);
@@ -187,7 +211,7 @@ impl LatestVotes {
         &mut self,
         window_start: Slot,
         members: &[ValidatorIndex],
-        positions: &PositionSet,
+        positions: PositionSlice<'_>,
     ) {
         self.reserve_members(members);
         visit_batches(members, positions, |indices| {

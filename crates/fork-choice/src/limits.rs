@@ -15,8 +15,8 @@ pub const MAX_CACHED_BALANCES: usize = 2;
 pub const MAX_EXPIRED_GROUPS_PER_SLOT: usize = 16;
 /// Included vote groups whose bookkeeping waits for `ForkChoice::run_deferred_work`.
 pub const MAX_DEFERRED_INCLUSIONS: usize = 32;
-/// Gossip aggregates that wait for the next head, to be counted in validator order.
-pub const MAX_DEFERRED_VOTES: usize = 1024;
+/// Vote groups whose new gossip waits for the next head, to be counted in validator order.
+pub const MAX_DEFERRED_VOTE_GROUPS: usize = 128;
 /// Upper bound of the committee positions of a vote, exclusive.
 pub const MAX_COMMITTEE_SIZE: usize = 1 << 22;
 /// The highest slot of a block or vote. A vote target stores `slot + 1` in 32 bits.

@@ -1,6 +1,7 @@
 //! Sets of committee positions or PTC seats.
 
 use std::borrow::Cow;
+use std::ops::Range;
 
 /// A bitmap that stores only the words from its first set bit to its last.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -52,14 +53,21 @@ impl PositionSet {
         }
     }
 
-    /// Returns a lower bound of the positions, less than 64 below the lowest.
-    pub fn get_start(&self) -> usize {
-        self.first_word * 64
+    /// Returns the indices of the 64-bit words that can have a set bit.
+    pub fn get_word_range(&self) -> Range<usize> {
+        self.first_word..self.get_end_word()
     }
 
-    /// Yields each word with the position of its bit 0.
-    pub fn iter_words(&self) -> impl Iterator<Item = (usize, u64)> {
-        (self.first_word..).map(|word_index| word_index * 64).zip(self.words.iter().copied())
+    pub fn as_slice(&self) -> PositionSlice<'_> {
+        PositionSlice { first_word: self.first_word, words: &self.words }
+    }
+
+    /// Returns the positions in the words with the indices of `range`.
+    pub fn slice_words(&self, range: Range<usize>) -> PositionSlice<'_> {
+        let [start, end] =
+            [range.start, range.end].map(|word| word.clamp(self.first_word, self.get_end_word()));
+        let words = &self.words[start - self.first_word..end - self.first_word];
+        PositionSlice { first_word: start, words }
     }
 
     pub fn insert_all(&mut self, other: &Self) {
@@ -106,6 +114,24 @@ impl PositionSet {
         (self.first_word..).zip(&self.words).map(|(word_index, word)| {
             word & !other.words.get(word_index.wrapping_sub(other.first_word)).unwrap_or(&0)
         })
+    }
+}
+
+/// Consecutive words of a [`PositionSet`].
+#[derive(Clone, Copy)]
+pub(crate) struct PositionSlice<'a> {
+    first_word: usize,
+    words: &'a [u64],
+}
+
+impl PositionSlice<'_> {
+    pub fn has_words(self) -> bool {
+        !self.words.is_empty()
+    }
+
+    /// Yields each word with the position of its bit 0.
+    pub fn iter_words(self) -> impl Iterator<Item = (usize, u64)> {
+        (self.first_word..).map(|word_index| word_index * 64).zip(self.words.iter().copied())
     }
 }
 

@@ -130,7 +130,7 @@ impl Group {
         let target = latest.targets.get_or_insert(key.slot, node);
         if !counted.is_empty() {
             self.committee
-                .visit_members(&mut |members| latest.apply(target, members, counted, None));
+                .visit_members(&mut |members| latest.apply(target, members, counted.as_slice(), None));
         }
         if let Some(included) = included.filter(|positions| !positions.is_empty()) {
             let (committee, positions) = (self.committee.clone(), included.clone());
@@ -142,7 +142,8 @@ impl Group {
     pub fn defer_gossip(&self, key: &GroupKey, positions: PositionSet, latest: &mut LatestVotes) {
         if let Some(node) = self.node {
             let target = latest.targets.get_or_insert(key.slot, node);
-            latest.defer_votes(Aggregate { target, committee: self.committee.clone(), positions });
+            let committee = self.committee.clone();
+            latest.defer_votes(key.committee_id, Aggregate { target, committee, positions });
         }
     }
 
@@ -153,7 +154,7 @@ impl Group {
             latest.apply_deferred_votes();
             latest.merge_deferred_inclusions();
             self.committee.visit_members(&mut |members| {
-                latest.expire_before(window_start, members, &positions)
+                latest.expire_before(window_start, members, positions.as_slice())
             });
         }
     }

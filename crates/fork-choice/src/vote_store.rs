@@ -235,7 +235,7 @@ impl VoteStore {
             let positions = group.collect_counted_positions(key, self.view_slot);
             let target = self.latest.targets.get_or_insert(key.slot, node);
             group.committee.visit_members(&mut |members| {
-                self.latest.apply(target, members, &positions, Some(&mut undo_log));
+                self.latest.apply(target, members, positions.as_slice(), Some(&mut undo_log));
             });
         }
         undo_log
