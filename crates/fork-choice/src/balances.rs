@@ -4,7 +4,7 @@ use std::iter::repeat_n;
 use std::ops::Range;
 use std::sync::Arc;
 
-use cassowary_types::{Checkpoint, Gwei, ValidatorIndex};
+use cassowary_types::{Checkpoint, Gwei};
 
 use crate::ForkChoiceError;
 use crate::limits::{MAX_CACHED_BALANCES, MAX_TOTAL_BALANCE};
@@ -59,10 +59,13 @@ impl Balances {
         }
     }
 
-    /// Writes the balance of each of `indices` to `output`.
-    pub fn gather(&self, indices: &[ValidatorIndex], output: &mut [Gwei]) {
-        for (balance, &index) in output.iter_mut().zip(indices) {
-            *balance = self.get(index as usize);
+    /// Returns the unit and the multiples of `validator_count` balances, if they are stored so.
+    pub fn get_multiples(&self, validator_count: usize) -> Option<(Gwei, &[u16])> {
+        match &self.list {
+            BalanceList::Scaled { unit, multiples } => {
+                Some((*unit, multiples.get(..validator_count)?))
+            }
+            BalanceList::Exact(_) => None,
         }
     }
 

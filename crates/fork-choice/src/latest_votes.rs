@@ -10,9 +10,8 @@ use crate::block_tree::BlockIndex;
 use crate::limits::{MAX_DEFERRED_INCLUSIONS, MAX_DEFERRED_VOTE_GROUPS};
 use crate::positions::{PositionSet, PositionSlice};
 use crate::targets::{NO_TARGET, TargetIndex, Targets};
+use crate::voters::{BATCH_SIZE, visit_voters};
 
-/// Votes that are loaded together.
-const BATCH_SIZE: usize = 256;
 /// Words of positions in one tile, over all its groups. The latest votes and balances of 32,768
 /// adjacent validators take 192 KiB, which fits the L2 cache.
 const TILE_WORD_COUNT: usize = 512;
@@ -43,41 +42,6 @@ pub(crate) struct LatestVotes {
     pub targets: Targets,
 }
 
-/// Calls `visit` with the `members` at `positions`, up to [`BATCH_SIZE`] at a time.
-#[inline]
-fn visit_batches(
-    members: &[ValidatorIndex],
-    positions: PositionSlice<'_>,
-    mut visit: impl FnMut(&[ValidatorIndex]),
-) {
-    let (mut batch, mut length) = ([0; BATCH_SIZE], 0);
-    let mut flush_batch = |batch: &mut [u32]| {
-        let member_count = batch.partition_point(|&position| (position as usize) < members.len());
-        let batch = &mut batch[..member_count];
-        batch.iter_mut().for_each(|entry| *entry = members[*entry as usize]);
-        visit(batch);
-    };
-    for (first_position, mut word) in positions.iter_words() {
-        if length + 64 > BATCH_SIZE {
-            flush_batch(&mut batch[..length]);
-            length = 0;
-        }
-        // Four at a time, past the last set bit, so that a sparse word costs no mispredicted branch.
-        let word_length = word.count_ones() as usize;
-        for entries in batch[length..length + 64].as_chunks_mut::<4>().0 {
-            for entry in entries {
-                *entry = first_position as u32 + word.trailing_zeros();
-                word &= word.wrapping_sub(1);
-            }
-            if word == 0 {
-                break;
-            }
-        }
-        length += word_length;
-    }
-    flush_batch(&mut batch[..length]);
-}
-
 impl LatestVotes {
     /// Counts a vote for `target` by the `members` at `positions`, and logs the votes that it
     /// replaces.
@@ -89,19 +53,24 @@ impl LatestVotes {
         mut undo_log: Option<&mut UndoLog>,
     ) {
         self.reserve_members(members);
-        let (mut old_targets, mut balances) = ([NO_TARGET; BATCH_SIZE], [0; BATCH_SIZE]);
-        visit_batches(members, positions, |indices| {
-            // Each vote misses the cache. A loop that only loads overlaps these misses; a loop that
-            // also branches on the loaded vote serializes them.
-            let old_targets = &mut old_targets[..indices.len()];
-            for (old_target, &index) in old_targets.iter_mut().zip(indices) {
-                *old_target = self.counted[index as usize];
+        let mut batch = [(NO_TARGET, 0); BATCH_SIZE];
+        visit_voters(members, positions, |indices| {
+            // A loop that only loads overlaps its cache misses; one that also stores to an address
+            // that it has loaded serializes them.
+            let batch = &mut batch[..indices.len()];
+            let (counted, entries) = (&self.counted[..], batch.iter_mut().zip(indices));
+            match self.balances.get_multiples(counted.len()) {
+                Some((unit, multiples)) => entries.for_each(|(entry, &index)| {
+                    *entry = (counted[index as usize], Gwei::from(multiples[index as usize]) * unit)
+                }),
+                None => entries.for_each(|(entry, &index)| {
+                    *entry = (counted[index as usize], self.balances.get(index as usize))
+                }),
             }
-            self.balances.gather(indices, &mut balances);
             if let Some(undo_log) = &mut undo_log {
-                undo_log.extend(indices.iter().copied().zip(old_targets.iter().copied()));
+                undo_log.extend(indices.iter().copied().zip(batch.iter().map(|entry| entry.0)));
             }
-            self.apply_batch(target, indices, old_targets, &balances);
+            self.apply_batch(target, indices, batch);
         });
     }
 
@@ -138,7 +107,7 @@ impl LatestVotes {
         for tile_start in (start..end).step_by(step) {
             for (_, Aggregate { target, committee, positions }) in groups {
                 let words = positions.slice_words(tile_start..tile_start + step);
-                if words.has_words() {
+                if !words.get_range().is_empty() {
                     committee
                         .visit_members(&mut |members| self.apply(*target, members, words, None));
                 }
@@ -146,30 +115,30 @@ impl LatestVotes {
         }
     }
 
+    /// `batch` has the latest vote and the balance of each of `indices`.
     fn apply_batch(
         &mut self,
         target: TargetIndex,
         indices: &[ValidatorIndex],
-        old_targets: &[TargetIndex],
-        balances: &[Gwei],
+        batch: &[(TargetIndex, Gwei)],
     ) {
         let end_slot = self.targets.get(target).end_slot;
         let (counted, entries) = (&mut self.counted[..], &mut self.targets.entries[..]);
-        let (mut changed, mut changed_count) = ([NO_TARGET; BATCH_SIZE], 0);
-        let (mut added_weight, mut tied_indices) = (0, Vec::new());
-        for ((&index, &old_target), &balance) in indices.iter().zip(old_targets).zip(balances) {
+        let (mut added_weight, mut tied_indices, mut are_all_listed) = (0, Vec::new(), true);
+        for (&index, &(old_target, balance)) in indices.iter().zip(batch) {
             let old = &mut entries[old_target as usize];
             if old.end_slot < end_slot {
-                counted[index as usize] = target;
+                are_all_listed &= old.is_changed;
                 old.weight -= balance;
                 added_weight += balance;
-                changed[changed_count % BATCH_SIZE] = old_target;
-                changed_count += usize::from(!std::mem::replace(&mut old.is_changed, true));
+                counted[index as usize] = target;
             } else if old.end_slot == end_slot && old_target != target {
                 tied_indices.push(index);
             }
         }
-        self.targets.changed.extend(&changed[..changed_count]);
+        if !are_all_listed {
+            self.targets.mark_changed(batch.iter().map(|entry| entry.0));
+        }
         self.targets.adjust_weight(target, 0, added_weight);
         for index in tied_indices {
             let merged = self.targets.merge(self.counted[index as usize], target);
@@ -191,7 +160,7 @@ impl LatestVotes {
         {
             committee.visit_members(&mut |members| {
                 self.reserve_members(members);
-                visit_batches(members, positions.as_slice(), |indices| {
+                visit_voters(members, positions.as_slice(), |indices| {
                     for &index in indices {
                         let included = &mut self.included[index as usize];
                         *included = self.targets.merge(*included, target);
@@ -214,7 +183,7 @@ impl LatestVotes {
         positions: PositionSlice<'_>,
     ) {
         self.reserve_members(members);
-        visit_batches(members, positions, |indices| {
+        visit_voters(members, positions, |indices| {
             for &index in indices {
                 if self.targets.get(self.counted[index as usize]).is_before(window_start) {
                     self.replace_vote(index, self.included[index as usize]);

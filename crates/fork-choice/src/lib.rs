@@ -32,6 +32,7 @@ mod targets;
 mod unconnected;
 mod vote_group;
 mod vote_store;
+mod voters;
 
 pub use head::BlockWeights;
 pub use limits::*;

@@ -125,8 +125,16 @@ pub(crate) struct PositionSlice<'a> {
 }
 
 impl PositionSlice<'_> {
-    pub fn has_words(self) -> bool {
-        !self.words.is_empty()
+    /// Returns the positions that the words cover.
+    pub fn get_range(self) -> Range<usize> {
+        self.first_word * 64..(self.first_word + self.words.len()) * 64
+    }
+
+    /// Returns whether at least seven eighths of the bits are set.
+    pub fn is_dense(self) -> bool {
+        let subtract_gaps =
+            |limit: usize, word: &u64| limit.checked_sub(word.count_zeros() as usize);
+        self.words.iter().try_fold(self.words.len() * 8, subtract_gaps).is_some()
     }
 
     /// Yields each word with the position of its bit 0.

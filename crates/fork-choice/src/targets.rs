@@ -40,7 +40,7 @@ impl Target {
 
 pub(crate) struct Targets {
     pub entries: Vec<Target>,
-    pub changed: Vec<TargetIndex>,
+    changed: Vec<TargetIndex>,
     /// By end slot and node. It lacks the forgotten targets.
     indices: BTreeMap<(u32, NodeIndex), TargetIndex>,
 }
@@ -85,6 +85,19 @@ impl Targets {
         if !std::mem::replace(&mut target.is_changed, true) {
             self.changed.push(index);
         }
+    }
+
+    /// Lists `indices` for [`Self::drain_weight_changes`], without a branch per index.
+    pub fn mark_changed(&mut self, indices: impl ExactSizeIterator<Item = TargetIndex>) {
+        let mut length = self.changed.len();
+        self.changed.resize(length + indices.len(), NO_TARGET);
+        let (changed, entries) = (&mut self.changed[..], &mut self.entries[..]);
+        for index in indices {
+            changed[length] = index;
+            length +=
+                usize::from(!std::mem::replace(&mut entries[index as usize].is_changed, true));
+        }
+        self.changed.truncate(length);
     }
 
     /// Yields what to add to each node's weight, modulo 2^64, for the changes since the last call.

@@ -129,8 +129,9 @@ impl Group {
         let Some(node) = self.node else { return };
         let target = latest.targets.get_or_insert(key.slot, node);
         if !counted.is_empty() {
-            self.committee
-                .visit_members(&mut |members| latest.apply(target, members, counted.as_slice(), None));
+            self.committee.visit_members(&mut |members| {
+                latest.apply(target, members, counted.as_slice(), None)
+            });
         }
         if let Some(included) = included.filter(|positions| !positions.is_empty()) {
             let (committee, positions) = (self.committee.clone(), included.clone());

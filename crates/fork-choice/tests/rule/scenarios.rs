@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use cassowary_fork_choice::{
     Block, BlockOutcome, BlockStatus, Committee, ForkChoice, ForkChoiceError, ListCommittee,
-    MAX_UNKNOWN_PAYLOAD_ROOTS, Parameters, Vote,
+    MAX_DEFERRED_VOTE_GROUPS, MAX_UNKNOWN_PAYLOAD_ROOTS, Parameters, Vote,
 };
 use cassowary_types::PayloadStatus::{self, Empty, Full};
 use cassowary_types::{Checkpoint, Root, Slot, ValidatorIndex};
@@ -351,4 +351,42 @@ fn expired_votes_for_many_old_blocks_are_bounded_per_slot() {
     assert_eq!(flooded.fork_choice.get_statistics().vote_group_count, 16);
     quiet.deliver(blocks.chain([make_block(200, 200, 40, Empty)]));
     assert_eq!(flooded.fork_choice.get_view_digest(), quiet.fork_choice.get_view_digest());
+}
+
+#[test]
+fn gossip_of_more_groups_than_can_be_deferred_counts_once_in_every_tile() {
+    const MEMBER_COUNT: usize = 5_000;
+    let (slot_count, block_count) = (40, MAX_DEFERRED_VOTE_GROUPS as u64 / 40 + 2);
+    let mut scenario = Scenario::new();
+    let balances = Vec::from_iter((0..slot_count * MEMBER_COUNT as u64).map(|index| index % 7));
+    scenario.deliver((1..=block_count).map(|number| make_block(number, 1, 0, Empty)));
+    scenario.deliver([make_block(99, slot_count + 2, 0, Empty)]);
+    scenario.network.balances.insert(make_checkpoint(0, 0), balances.clone());
+    let (mut expected_weights, mut votes) = (HashMap::new(), Vec::new());
+    for offset in 0..slot_count {
+        let members =
+            Vec::from_iter((offset as u32..balances.len() as u32).step_by(slot_count as usize));
+        let committee = Arc::new(ListCommittee { id: Root::ZERO, members });
+        let positions = Vec::from_iter((0..MEMBER_COUNT).filter(|position| position % 50 != 0));
+        for (index, positions) in positions.chunks(300).enumerate() {
+            let root = make_root(1 + index as u64 % block_count);
+            let get_balance = |&position: &usize| balances[committee.members[position] as usize];
+            *expected_weights.entry(root).or_insert(0) +=
+                positions.iter().map(get_balance).sum::<u64>();
+            let (slot, committee, positions) = (offset + 2, committee.clone(), positions.to_vec());
+            votes.push(Message::Vote(Aggregate {
+                slot,
+                root,
+                payload_present: false,
+                committee,
+                positions,
+            }));
+        }
+    }
+    votes.shuffle(&mut Xoshiro256PlusPlus::seed_from_u64(1));
+    scenario.deliver(votes);
+    let blocks = scenario.fork_choice.dump_tree(|key| scenario.network.load_balances(key)).unwrap();
+    let voted_blocks = blocks.iter().filter(|entry| entry.block.slot == 1);
+    let weights = HashMap::from_iter(voted_blocks.map(|entry| (entry.block.root, entry.weight)));
+    assert_eq!(weights, expected_weights);
 }
