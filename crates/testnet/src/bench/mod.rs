@@ -1,7 +1,8 @@
-//! Single-machine benchmarks of node processes, with their answers checked.
+//! Single-machine benchmarks of fork choice and of node processes, with their answers checked.
 
 pub mod backfill;
+pub mod fork_choice;
 pub mod head;
 mod light_clients;
 pub mod serve;
-pub mod vote_path;
+mod vote_path;

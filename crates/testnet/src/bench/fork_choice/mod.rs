@@ -1,4 +1,4 @@
-//! `cassowary bench fork-choice`: times votes and heads, and checks each head with a naive recount.
+//! Times votes and heads, and checks each head with a naive recount.
 
 mod fixture;
 mod naive;
@@ -8,15 +8,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use cassowary_fork_choice::ListCommittee;
-use cassowary_testnet::bench::vote_path::measure_vote_path;
 use cassowary_types::constants::{MAX_VALIDATOR_COUNT, SLOTS_PER_EPOCH};
 use cassowary_types::{Head, Slot};
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use rand_xoshiro::Xoshiro256PlusPlus;
-use serde_json::json;
 
-use fixture::{Fixture, Voters, build_committees};
+use self::fixture::{Fixture, Voters, build_committees};
+use super::vote_path::measure_vote_path;
 
 const AGGREGATE_SIZE: usize = 146;
 const AGGREGATE_SAMPLE_COUNT: usize = 1024;
@@ -26,33 +25,22 @@ const DEEP_BLOCK_COUNT: usize = 8192;
 const LONG_BLOCK_COUNT: usize = 40_000;
 const COMMITTEE_COUNT: usize = SLOTS_PER_EPOCH as usize;
 
-#[derive(clap::Args)]
-pub struct Arguments {
-    /// Prints one JSON object.
-    #[arg(long)]
-    json: bool,
-    /// Number of validators.
-    #[arg(long, default_value_t = 300_000)]
-    #[arg(value_parser = clap::value_parser!(u32).range(10_000..=3_000_000))]
-    validators: u32,
-    /// Seed of the committees, the balances and the order of votes.
-    #[arg(long, default_value_t = 1)]
+/// Returns each figure with its name. `seed` selects the committees, balances and order of votes.
+pub fn measure_fork_choice(
+    validator_count: u32,
     seed: u64,
-}
-
-pub fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let rng = Xoshiro256PlusPlus::seed_from_u64(arguments.seed);
-    let mut benchmark = Benchmark { validator_count: arguments.validators, rng };
+) -> anyhow::Result<Vec<(&'static str, f64)>> {
+    let mut benchmark = Benchmark { validator_count, rng: Xoshiro256PlusPlus::seed_from_u64(seed) };
     // First, so that memory which another measurement freed cannot hide the growth.
     let (stalled_bytes, stalled_epoch) = benchmark.measure_stalled_finality()?;
     let mut shallow = benchmark.measure_aggregates(SHALLOW_BLOCK_COUNT)?;
     let mut deep = benchmark.measure_aggregates(DEEP_BLOCK_COUNT)?;
     let mut all_votes = benchmark.measure_all_votes()?;
     // A beacon state holds fewer validators than fork choice does.
-    let wire_validator_count = MAX_VALIDATOR_COUNT.min(arguments.validators as usize);
-    let wire = measure_vote_path(wire_validator_count, arguments.seed)?;
+    let wire_validator_count = MAX_VALIDATOR_COUNT.min(validator_count as usize);
+    let wire = measure_vote_path(wire_validator_count, seed)?;
     let figures = [
-        ("validator_count", f64::from(arguments.validators)),
+        ("validator_count", f64::from(validator_count)),
         ("aggregate_head_us", get_percentile_us(&mut shallow.incremental, 50)),
         ("aggregate_head_p99_us", get_percentile_us(&mut shallow.incremental, 99)),
         ("naive_aggregate_head_us", get_percentile_us(&mut shallow.naive, 50)),
@@ -73,13 +61,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         ("checked_head_count", (shallow.naive.len() + deep.naive.len()) as f64),
         ("head_change_count", f64::from(shallow.head_change_count + deep.head_change_count)),
     ];
-    let figures = figures.map(|(name, value)| (name, (value * 100.0).round() / 100.0));
-    if arguments.json {
-        println!("{}", json!(std::collections::BTreeMap::from(figures)));
-    } else {
-        figures.iter().for_each(|(name, value)| println!("{name:<30}{value:>10}"));
-    }
-    Ok(())
+    Ok(figures.into())
 }
 
 fn get_percentile_us(samples: &mut [Duration], percent: usize) -> f64 {
@@ -89,9 +71,8 @@ fn get_percentile_us(samples: &mut [Duration], percent: usize) -> f64 {
 
 /// Returns the resident set size of this process, where `/proc` provides it.
 fn read_resident_bytes() -> Option<f64> {
-    let status = std::fs::read_to_string("/proc/self/status").ok()?;
-    let value = status.lines().find_map(|line| line.strip_prefix("VmRSS:"))?;
-    Some(value.trim_end_matches("kB").trim().parse::<f64>().ok()? * 1024.0)
+    let page_count = procfs::process::Process::myself().ok()?.statm().ok()?.resident;
+    Some((page_count * procfs::page_size()) as f64)
 }
 
 fn check_head(fixture: &Fixture, head: Head) -> anyhow::Result<()> {
