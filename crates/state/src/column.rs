@@ -6,9 +6,10 @@ use std::sync::LazyLock;
 use bytemuck::Pod;
 use cassowary_types::Root;
 use cassowary_types::hash::hash_blocks;
+use cassowary_types::merkle::merkleize_from_height;
 
 use crate::hashed::Hashed;
-use crate::layout::{ListLayout, merkleize_from_height};
+use crate::layout::ListLayout;
 
 #[cfg(target_endian = "big")]
 compile_error!("columns store integers in SSZ byte order and require a little-endian target");

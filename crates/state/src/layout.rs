@@ -1,7 +1,7 @@
 //! The Merkle geometry of the state's large lists, shared by hashing, encoding and pieces.
 
 use cassowary_types::constants::{MAX_PERIOD_COUNT, MAX_VALIDATOR_COUNT, SLOTS_PER_PERIOD};
-use cassowary_types::merkle::{get_zero_root, merkleize, merkleize_bytes, mix_in_length};
+use cassowary_types::merkle::{merkleize, merkleize_bytes, merkleize_from_height, mix_in_length};
 use cassowary_types::{Decode, PeriodSummary, Root, TreeHash, hash};
 
 use crate::{MAX_BUILDER_COUNT, MAX_PIECE_BYTES};
@@ -49,23 +49,6 @@ pub const PARTICIPATION: ListLayout = ListLayout::new(ItemKind::Packed(8), 1 << 
 pub const SUMMARIES: ListLayout = ListLayout::new(ItemKind::PeriodSummary, MAX_PERIOD_COUNT);
 pub const VALIDATOR_KEYS: ListLayout = ListLayout::new(ItemKind::PublicKey, MAX_VALIDATOR_COUNT);
 pub const BUILDER_KEYS: ListLayout = ListLayout::new(ItemKind::PublicKey, MAX_BUILDER_COUNT);
-
-/// Returns the root of a tree of `depth` whose first nodes at `height` are `nodes`.
-pub fn merkleize_from_height(nodes: &[Root], height: usize, depth: usize) -> Root {
-    if nodes.is_empty() {
-        return get_zero_root(depth);
-    }
-    let mut level: Vec<[u8; 32]> = nodes.iter().map(|node| node.0).collect();
-    for height in height..depth {
-        if level.len() % 2 == 1 {
-            level.push(get_zero_root(height).0);
-        }
-        let mut parents = vec![[0; 32]; level.len() / 2];
-        hash::hash_blocks(level.as_flattened(), parents.as_flattened_mut());
-        level = parents;
-    }
-    level[0].into()
-}
 
 impl ListLayout {
     const fn new(kind: ItemKind, limit: usize) -> Self {

@@ -4,7 +4,7 @@
 //! are copy-on-write, and all states of a network share one [`Registry`].
 
 mod anchor;
-mod builder;
+mod chain_builder;
 mod codec;
 mod column;
 mod committee_key;
@@ -25,7 +25,7 @@ mod tests;
 mod transition;
 
 pub use anchor::Anchor;
-pub use builder::{
+pub use chain_builder::{
     BlockOptions, BuiltBlock, ChainBuilder, GenesisOptions, derive_builder_secret_key,
     derive_secret_key,
 };

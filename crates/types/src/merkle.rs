@@ -43,23 +43,32 @@ fn hash_level(nodes: &[u8], height: usize) -> Vec<u8> {
 /// # Panics
 /// If `bytes` exceeds the tree's leaves.
 pub fn merkleize_bytes(bytes: &[u8], depth: usize) -> Root {
+    hash_levels(bytes, 0, depth)
+}
+
+/// Returns the root of a tree of `depth` whose first nodes at `height` are `nodes`.
+pub fn merkleize_from_height(nodes: &[Root], height: usize, depth: usize) -> Root {
+    hash_levels(&flatten_roots(nodes), height, depth)
+}
+
+fn hash_levels(bytes: &[u8], first_height: usize, depth: usize) -> Root {
     if bytes.is_empty() {
         return get_zero_root(depth);
     }
     let mut nodes = std::borrow::Cow::Borrowed(bytes);
-    for height in 0..depth {
+    for height in first_height..depth {
         nodes = hash_level(&nodes, height).into();
     }
     Root::right_padding_from(&nodes)
 }
 
-fn flatten(roots: &[Root]) -> Vec<u8> {
+fn flatten_roots(roots: &[Root]) -> Vec<u8> {
     roots.iter().map(|root| root.0).collect::<Vec<_>>().into_flattened()
 }
 
 /// Returns the root of a tree of `depth` whose first leaves are `leaves`.
 pub fn merkleize(leaves: &[Root], depth: usize) -> Root {
-    merkleize_bytes(&flatten(leaves), depth)
+    merkleize_bytes(&flatten_roots(leaves), depth)
 }
 
 /// Returns `merkleize_bytes(tree, depth)` for each of `trees`. One level of all trees is hashed in
@@ -126,7 +135,7 @@ pub struct MerkleTree {
 
 impl MerkleTree {
     pub fn new(leaves: &[Root], depth: usize) -> Self {
-        let mut levels = vec![flatten(leaves)];
+        let mut levels = vec![flatten_roots(leaves)];
         for height in 0..depth {
             levels.push(hash_level(&levels[height], height));
         }
@@ -169,7 +178,7 @@ mod tests {
     fn branch_folds_to_the_root_only_at_its_index() {
         let leaves: Vec<Root> = (1..=11).map(Root::repeat_byte).collect();
         let root = merkleize(&leaves, 5);
-        assert_eq!(root, tree_hash::merkle_root(&flatten(&leaves), 32));
+        assert_eq!(root, tree_hash::merkle_root(&flatten_roots(&leaves), 32));
         for (index, leaf) in leaves.iter().enumerate() {
             let branch = compute_branch(&leaves, index, 5);
             assert_eq!(fold_branch(*leaf, &branch, index as u64), root);
