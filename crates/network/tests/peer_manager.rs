@@ -50,9 +50,9 @@ fn full_holders_admit_every_joiner_of_a_mass_join_within_seconds() {
 
 #[test]
 fn joiners_find_each_other_and_a_holder_among_a_majority_that_advertises_history() {
-    let (holders, liars, joiners) = (2..3, 12..132, 132..172);
+    let (holders, advertisers, joiners) = (2..3, 12..132, 132..172);
     let mut simulation = Simulation::new(joiners.end, 8, 24);
-    for index in holders.clone().chain(liars.clone()) {
+    for index in holders.clone().chain(advertisers.clone()) {
         simulation.nodes[index].advertise_history(HistoryCoverage::Complete);
     }
     simulation.run_slots(1);
@@ -63,7 +63,7 @@ fn joiners_find_each_other_and_a_holder_among_a_majority_that_advertises_history
     for second in 0..40 {
         let arrived = joiners.clone().filter(|index| get_arrival_second(*index) <= second);
         let searching = arrived.clone().filter(|index| source_peer_counts[*index] < 12);
-        for index in liars.clone().chain(searching) {
+        for index in advertisers.clone().chain(searching) {
             simulation.nodes[index].find_history_peers(simulation.now);
             simulation.run_actions(index);
         }

@@ -341,7 +341,7 @@ fn a_block_with_a_malformed_vote_changes_nothing() {
 
 #[test]
 fn expired_votes_for_many_old_blocks_are_bounded_per_slot() {
-    let (mut flooded, mut quiet) = (Scenario::new(), Scenario::new());
+    let (mut flooded, mut unflooded) = (Scenario::new(), Scenario::new());
     let blocks = (1..=40).map(|slot| make_block(slot, slot, slot - 1, Empty));
     flooded.deliver(blocks.clone());
     flooded.deliver((1..=40).map(|number| make_vote(41, number, Empty, 0..number as usize)));
@@ -349,8 +349,8 @@ fn expired_votes_for_many_old_blocks_are_bounded_per_slot() {
     flooded.fork_choice.get_view_digest();
     flooded.deliver([make_block(200, 200, 40, Empty)]);
     assert_eq!(flooded.fork_choice.get_statistics().vote_group_count, 16);
-    quiet.deliver(blocks.chain([make_block(200, 200, 40, Empty)]));
-    assert_eq!(flooded.fork_choice.get_view_digest(), quiet.fork_choice.get_view_digest());
+    unflooded.deliver(blocks.chain([make_block(200, 200, 40, Empty)]));
+    assert_eq!(flooded.fork_choice.get_view_digest(), unflooded.fork_choice.get_view_digest());
 }
 
 #[test]

@@ -138,7 +138,7 @@ impl ChainStore {
         result
     }
 
-    /// Needs no lock against `add_state`: it spares every block that `add_state` accepts.
+    /// Needs no lock against `add_state`: it skips every block that `add_state` accepts.
     pub(super) fn remove_unused_states(&self) -> Result<(), StorageError> {
         for name in self.0.directory.disk.list_files()? {
             let root = name.strip_prefix(STATE_PREFIX).and_then(|root| root.parse().ok());

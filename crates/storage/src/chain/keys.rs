@@ -11,7 +11,7 @@ use super::{ChainStore, decode_stored, describe_damage};
 use crate::StorageError;
 
 pub const KEYS_FILE_NAME: &str = "keys";
-/// Small records spare a buffer as large as the keys, which the allocator would keep.
+/// Small records avoid a buffer as large as the keys, which the allocator would keep.
 const KEYS_PER_RECORD: usize = 2048;
 
 impl ChainStore {

@@ -64,9 +64,10 @@ fn check_bans(analysis: &Analysis, report: &mut Report) {
             *outcome = (behaviour, true, outcome.2 || banned_peers.contains(peer_id));
         }
     }
-    let has_victim = plan.scenario.history_slots >= MIN_ATTACKED_HISTORY_SLOTS
+    let has_backfilling_joiner = plan.scenario.history_slots >= MIN_ATTACKED_HISTORY_SLOTS
         && analysis.iter_settled_nodes().any(|node| node.role == Role::Joiner);
-    for (name, (behaviour, has_attacked, is_banned)) in outcomes.into_iter().filter(|_| has_victim)
+    for (name, (behaviour, has_attacked, is_banned)) in
+        outcomes.into_iter().filter(|_| has_backfilling_joiner)
     {
         report.require(has_attacked, Promise::Coverage, || {
             format!("no {name} peer got to attack a node")

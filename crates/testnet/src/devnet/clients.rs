@@ -24,7 +24,7 @@ const HISTORY_CLIENT_COUNT: u32 = 16;
 const RANK_STRIDE: u64 = 1_000_000_007;
 
 #[derive(Default)]
-struct Tally {
+struct ClientTotals {
     sample: ClientSample,
     latencies_ms: Vec<f64>,
 }
@@ -34,7 +34,7 @@ pub struct LightClients {
     client: ApiClient,
     sink: RecordSink,
     start_time: Timestamp,
-    tally: Mutex<Tally>,
+    totals: Mutex<ClientTotals>,
 }
 
 impl LightClients {
@@ -44,7 +44,7 @@ impl LightClients {
         sink: RecordSink,
         start_time: Timestamp,
     ) -> Self {
-        Self { plan, client, sink, start_time, tally: Mutex::default() }
+        Self { plan, client, sink, start_time, totals: Mutex::default() }
     }
 
     /// Runs until the future is dropped, and records one sample a slot.
@@ -68,7 +68,7 @@ impl LightClients {
         }
         loop {
             clients.wait_for_next_slot().await;
-            let Tally { sample, latencies_ms } = std::mem::take(&mut *clients.tally.lock());
+            let ClientTotals { sample, latencies_ms } = std::mem::take(&mut *clients.totals.lock());
             let p99_ms = Some(Distribution::new(latencies_ms).p99).filter(|p99| p99.is_finite());
             clients
                 .sink
@@ -84,13 +84,13 @@ impl LightClients {
     }
 
     fn count_result<T>(&self, result: &Result<T, ClientError>, request_time: Instant) {
-        let mut tally = self.tally.lock();
+        let mut totals = self.totals.lock();
         match result {
-            Ok(_) => tally.sample.answer_count += 1,
-            Err(ClientError::Status { code: 404 | 503, .. }) => tally.sample.refusal_count += 1,
-            Err(_) => tally.sample.failure_count += 1,
+            Ok(_) => totals.sample.answer_count += 1,
+            Err(ClientError::Status { code: 404 | 503, .. }) => totals.sample.refusal_count += 1,
+            Err(_) => totals.sample.failure_count += 1,
         }
-        tally.latencies_ms.push(request_time.elapsed().as_secs_f64() * 1000.0);
+        totals.latencies_ms.push(request_time.elapsed().as_secs_f64() * 1000.0);
     }
 
     async fn poll_updates(self: Arc<Self>) {
@@ -108,7 +108,7 @@ impl LightClients {
         loop {
             if let Ok(mut stream) = self.client.subscribe(&topics).await {
                 while let Ok(Some(_)) = stream.read_event().await {
-                    self.tally.lock().sample.event_count += 1;
+                    self.totals.lock().sample.event_count += 1;
                 }
             }
             tokio::time::sleep(RETRY_INTERVAL).await;

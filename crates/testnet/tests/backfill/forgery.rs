@@ -116,7 +116,7 @@ fn only_hostile_peers_stall_backfill_until_an_honest_one_appears() {
 }
 
 #[test]
-fn joiners_complete_among_ten_times_as_many_liars_with_new_identities() {
+fn joiners_complete_among_ten_times_as_many_forgers_with_new_identities() {
     for seed in 0..3 {
         let mut network = Network::new(seed);
         network.renews_identities = true;
