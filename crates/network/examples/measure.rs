@@ -21,6 +21,8 @@ const SLOT_DURATION: Duration = Duration::from_secs(12);
 const RESPONSE_BYTES: usize = 400_000;
 const RESPONSE_COUNT: u64 = 4000;
 const REQUESTS_PER_SERVER: u64 = 16;
+/// The limit of the backfill scheduler.
+const MAX_REQUESTS: u64 = 56;
 const MAX_TRANSFER_DURATION: Duration = Duration::from_secs(10);
 const CONCURRENT_VISITOR_COUNT: usize = 16;
 
@@ -147,7 +149,7 @@ async fn measure_transfer(server_count: usize, delay: Duration) -> Result<()> {
     probe_blocks(&mut live, &mut idle_round_trips, 20).await?;
     let (started_at, mut byte_count) = (Instant::now(), 0);
     let transfer = async {
-        let window = REQUESTS_PER_SERVER * server_count as u64;
+        let window = (REQUESTS_PER_SERVER * server_count as u64).min(MAX_REQUESTS);
         for id in 0..window {
             send_request(&history, id, peers[id as usize % server_count]).await?;
         }

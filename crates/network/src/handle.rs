@@ -16,7 +16,7 @@ use crate::{NetworkOptions, PeerAddress, PeerTable, derive_peer_id};
 
 /// Tasks that the runtime runs before it polls the sockets again. With tokio's default of 61, a
 /// live message would wait for that many slices of a history transfer.
-const TASKS_PER_SOCKET_POLL: u32 = 16;
+const TASKS_PER_SOCKET_POLL: u32 = 8;
 /// Threads for the system resolver. They exit when they are idle.
 const MAX_RESOLVER_THREADS: usize = 4;
 const MIN_RATE_MBIT_S: f64 = 0.01;

@@ -70,7 +70,7 @@ pub const MAX_HELLO_BYTES: usize = 4 * KIB;
 pub const MAX_UNSENT_SOCKET_BYTES: u32 = 128 * KIB as u32;
 pub const SOCKET_READ_BUFFER_BYTES: usize = 64 * KIB;
 /// Bytes that a connection reads before it yields to the others.
-pub const CONNECTION_YIELD_BYTES: usize = 256 * KIB;
+pub const CONNECTION_YIELD_BYTES: usize = 64 * KIB;
 /// Yamux closes a connection that exceeds it, so it is well above both sides' request limits.
 pub const MAX_STREAMS_PER_CONNECTION: usize = 128;
 pub const MAX_NEGOTIATING_STREAMS: usize = 40;
@@ -80,10 +80,15 @@ pub const MAX_CONNECTION_WINDOW_BYTES: usize = MAX_STREAMS_PER_CONNECTION * 256 
 pub const YAMUX_FRAME_BYTES: usize = 32_240;
 /// The window of history responses on one connection.
 pub const WINDOW_UNIT_BYTES: usize = 64 * KIB;
-pub const MIN_WINDOW_UNITS: usize = 2;
-pub const INITIAL_WINDOW_UNITS: usize = 8;
-pub const MAX_WINDOW_UNITS: usize = 256;
-pub const MAX_MINIMUM_WINDOW_DURATION: Duration = Duration::from_secs(5);
+/// A window starts at this rate, or at the operator's upload limit if that is higher.
+pub const INITIAL_WINDOW_BYTES_PER_SECOND: f64 = MIB as f64;
+pub const MAX_INITIAL_WINDOW_BYTES: usize = 512 * KIB;
+pub const MAX_WINDOW_BYTES: usize = 16 * MIB;
+/// The window allows at least this rate, and this share of the operator's upload limit.
+pub const MIN_WINDOW_BYTES_PER_SECOND: f64 = 128.0 * KIB as f64;
+pub const MIN_UPLOAD_LIMIT_SHARE: f64 = 0.25;
+pub const MIN_FRAME_BYTES: usize = 8 * KIB;
+pub const MAX_MINIMUM_WINDOW_DURATION: Duration = Duration::from_secs(10);
 pub const QUEUEING_DELAY_TARGET: Duration = Duration::from_millis(6);
 /// Bytes that a conditioned link holds for `LinkCondition::delay`.
 pub const MAX_DELAYED_BYTES: usize = 8 * MIB;

@@ -127,7 +127,7 @@ impl Driver {
         self.remove_connection(peer);
         tracing::debug!(%peer, address = %connection.remote_address, ?direction, "peer connected");
         let send_queue = SendQueue::new(self.queued_bytes.clone());
-        let send_window = Arc::<SendWindow>::default();
+        let send_window = Arc::new(SendWindow::new(self.upload_mbit_s));
         let (muxer, control) = Muxer::new(connection.stream, direction, |stream| {
             ChannelStream::new(
                 stream,

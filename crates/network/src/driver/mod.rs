@@ -117,6 +117,7 @@ pub(crate) struct Driver {
     exchange_server: Server,
     task_events: mpsc::Receiver<TaskEvent>,
     next_inbound_id: u64,
+    upload_mbit_s: Option<f64>,
     tick: Interval,
     rate_interval_started_at: Instant,
     /// The manager's clock starts at the system time and is monotonic from there.
@@ -195,6 +196,7 @@ impl Driver {
             exchange_server: Server::new(RateLimiter::default(), task_sender),
             task_events,
             next_inbound_id: 0,
+            upload_mbit_s: options.upload_mbit_s,
             tick,
             rate_interval_started_at: Instant::now(),
             clock_origin,

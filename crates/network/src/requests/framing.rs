@@ -47,17 +47,20 @@ pub(super) async fn write_message(
 ) -> io::Result<Instant> {
     let mut deadline = Instant::now() + timeout;
     let body = message.as_deref().unwrap_or_default();
-    let (start, rest) = body.split_at(body.len().min(YAMUX_FRAME_BYTES - HEADER_BYTES));
+    let window = window.filter(|_| body.len() > YAMUX_FRAME_BYTES - HEADER_BYTES);
+    let get_frame_bytes = || window.map_or(YAMUX_FRAME_BYTES, SendWindow::get_frame_bytes);
+    let (start, mut rest) = body.split_at(body.len().min(get_frame_bytes() - HEADER_BYTES));
     let first_frame = [&encode_header(message)[..], start].concat();
-    for (index, frame) in
-        [&first_frame[..]].into_iter().chain(rest.chunks(YAMUX_FRAME_BYTES)).enumerate()
-    {
+    let later_frames = std::iter::from_fn(|| {
+        rest.split_off(..rest.len().min(get_frame_bytes())).filter(|frame| !frame.is_empty())
+    });
+    for (index, frame) in std::iter::once(&first_frame[..]).chain(later_frames).enumerate() {
         let wait_started_at = Instant::now();
         limiter.acquire_bytes(frame.len()).await;
         deadline += wait_started_at.elapsed();
         // Either way, one frame for each scheduler round keeps live messages from waiting for many.
-        match window.filter(|_| !rest.is_empty()) {
-            Some(window) => timeout_at(deadline, window.wait_for_space()).await?,
+        match window {
+            Some(window) => timeout_at(deadline, window.wait_for_space(frame.len())).await?,
             None if index > 0 => tokio::task::yield_now().await,
             None => {}
         }
