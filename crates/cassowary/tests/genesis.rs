@@ -51,6 +51,7 @@ fn invalid_arguments_write_nothing() {
         ("--signatures stand-in --validators 0", "validator count is 0"),
         ("--signatures stand-in --validators 2 --nodes 3", "--nodes is 3"),
         ("--signatures stand-in --slot-ms 0", "slot_duration_ms is 0"),
+        ("--signatures stand-in --boot-node no-port", "invalid address \"no-port\""),
     ] {
         let output = run_genesis(&path, arguments);
         assert!(!output.status.success() && !path.exists());

@@ -1,9 +1,11 @@
 //! `cassowary genesis`.
 
 use std::path::{Path, PathBuf};
+use std::str::FromStr;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use cassowary_network::PeerAddress;
 use cassowary_node::builder::BuilderKey;
 use cassowary_state::{Anchor, GenesisParameters, create_genesis};
 use cassowary_storage::{KeyStore, ValidatorKey, create_directory_durably, sync_parent_directory};
@@ -47,8 +49,13 @@ pub struct Arguments {
     #[arg(long, value_name = "SECONDS", default_value_t = 60, conflicts_with = "genesis_time")]
     genesis_delay: u32,
     /// A peer address that every node dials. Repeat the option for several.
-    #[arg(long = "boot-node", value_name = "ADDRESS")]
+    #[arg(long = "boot-node", value_name = "ADDRESS", value_parser = check_address)]
     boot_nodes: Vec<String>,
+}
+
+/// Returns `text` unchanged if a node can parse it.
+fn check_address(text: &str) -> Result<String, <PeerAddress as FromStr>::Err> {
+    PeerAddress::from_str(text).map(|_| text.to_owned())
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
