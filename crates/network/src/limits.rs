@@ -68,6 +68,8 @@ pub const MAX_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(24);
 pub const MAX_HELLO_BYTES: usize = 4 * KIB;
 /// Unsent bytes in a socket. It bounds the history bytes that a live message waits behind.
 pub const MAX_UNSENT_SOCKET_BYTES: u32 = 128 * KIB as u32;
+/// The receive window of a new connection, on Linux. A large payload fits in it.
+pub const INITIAL_RECEIVE_WINDOW_BYTES: usize = 2 * MIB;
 pub const SOCKET_READ_BUFFER_BYTES: usize = 64 * KIB;
 /// Bytes that a connection reads before it yields to the others.
 pub const CONNECTION_YIELD_BYTES: usize = 64 * KIB;

@@ -32,7 +32,7 @@ pub(crate) use self::channels::{ChannelStream, ReceivedFrame, SendQueue};
 pub(crate) use self::handoff::Handoff;
 use self::link::ConditionedLink;
 pub(crate) use self::muxer::{Muxer, MuxerControl};
-use self::socket::Socket;
+use self::socket::{Socket, connect_socket};
 pub(crate) use self::socket::bind_listener;
 pub(crate) use self::window::SendWindow;
 use crate::driver::TaskEvent;
@@ -92,7 +92,7 @@ impl Connector {
         let candidates = tokio::net::lookup_host((address.host.as_str(), address.port)).await?;
         let mut result = Err(io::Error::other("the host name has no address"));
         for candidate in candidates {
-            result = run_with_timeout(connect_timeout, TcpStream::connect(candidate)).await;
+            result = run_with_timeout(connect_timeout, connect_socket(candidate)).await;
             if result.is_ok() {
                 break;
             }

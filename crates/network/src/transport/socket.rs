@@ -11,8 +11,41 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 use crate::limits::*;
 
-pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
+fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    #[cfg(target_os = "linux")]
+    {
+        // The first receive window follows the buffer's size at the handshake. The default of
+        // 64 KiB doubles once per round trip, which dominates a payload's transfer on a new
+        // connection. A low-water mark grows the buffer for good. Unlike `SO_RCVBUF`, it is not
+        // capped by `net.core.rmem_max` and keeps autotuning on.
+        set_receive_low_water_mark(&socket, INITIAL_RECEIVE_WINDOW_BYTES)
+            .and_then(|()| set_receive_low_water_mark(&socket, 1))?;
+    }
+    Ok(socket)
+}
+
+#[cfg(target_os = "linux")]
+fn set_receive_low_water_mark(socket: &TcpSocket, byte_count: usize) -> io::Result<()> {
+    use std::os::fd::AsRawFd;
+
+    let value = byte_count as libc::c_int;
+    let (pointer, length) = ((&raw const value).cast(), size_of_val(&value) as libc::socklen_t);
+    // SAFETY: `socket` owns the descriptor, and `pointer` addresses `length` readable bytes.
+    #[allow(unsafe_code)]
+    let result = unsafe {
+        libc::setsockopt(socket.as_raw_fd(), libc::SOL_SOCKET, libc::SO_RCVLOWAT, pointer, length)
+    };
+    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
+
+pub(super) async fn connect_socket(address: SocketAddr) -> io::Result<TcpStream> {
+    create_socket(address)?.connect(address).await
+}
+
+/// Accepted sockets inherit the listener's receive buffer.
+pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = create_socket(address)?;
     // A restarted node must bind while its old connections are in TIME_WAIT.
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
