@@ -12,7 +12,7 @@ use tokio::sync::{mpsc, watch};
 use crate::driver::{Driver, PeerTableReader};
 use crate::peers::{PeerManager, PeerManagerConfig};
 use crate::transport::bind_listener;
-use crate::{NetworkOptions, PeerAddress, PeerTable, derive_peer_id};
+use crate::{DeadlineTimer, NetworkOptions, PeerAddress, PeerTable, derive_peer_id};
 
 /// Tasks that the runtime runs before it polls the sockets again. With tokio's default of 61, a
 /// live message would wait for that many slices of a history transfer.
@@ -101,9 +101,10 @@ impl Network {
                 Err(cause) => return drop(sender.send(Err(StartError::Thread(cause)))),
             };
             runtime.block_on(async {
-                match bind_node(&options) {
-                    Ok((identity, listener, manager)) => {
-                        let (driver, lanes, peer_table) = Driver::new(options, manager);
+                let timer = DeadlineTimer::new().map_err(StartError::Thread);
+                match timer.and_then(|timer| Ok((timer, bind_node(&options)?))) {
+                    Ok((timer, (identity, listener, manager))) => {
+                        let (driver, lanes, peer_table) = Driver::new(options, manager, timer);
                         sender.send(Ok((identity, lanes, peer_table))).ok();
                         driver.run(listener, shutdown_receiver).await;
                     }

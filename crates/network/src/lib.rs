@@ -13,6 +13,7 @@ mod peer_table;
 pub mod peers;
 pub mod relay;
 mod requests;
+mod timer;
 mod transport;
 mod waiting;
 
@@ -22,3 +23,4 @@ pub use handle::{Lane, Lanes, LocalIdentity, Network, StartError};
 pub use identity::{derive_peer_id, format_peer_id};
 pub use options::{Dissemination, NetworkOptions};
 pub use peer_table::{BanEntry, Direction, PeerEntry, PeerTable};
+pub use timer::DeadlineTimer;

@@ -1,18 +1,18 @@
 //! Drives the protocol state machine with network events, API queries and timers.
 
+use std::future::poll_fn;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use arc_swap::ArcSwap;
 use cassowary_api::schema::BidParent;
 use cassowary_api::{ChainStatus, ForkChoiceDump, Query};
-use cassowary_network::Lane;
+use cassowary_network::{DeadlineTimer, Lane};
 use cassowary_protocol::duties::get_bid_parents;
 use cassowary_protocol::{Admission, ChainEvent, Node};
 use cassowary_types::p2p::{NetworkEvent, Topic};
 use cassowary_types::{Timestamp, read_system_time};
 use tokio::sync::mpsc;
-use tokio::time::Instant;
 
 use crate::history::HistoryHandle;
 use crate::{Clock, NodeError};
@@ -40,7 +40,7 @@ fn describe_refusal(admission: Admission) -> Result<(), String> {
 
 impl HeadLoop {
     pub async fn run(mut self) -> Result<(), NodeError> {
-        let mut timer = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
+        let (mut timer, mut deadline) = (DeadlineTimer::new()?, Instant::now());
         loop {
             // The head is reported before duties run, since they wait for the disk.
             self.flush().await?;
@@ -48,18 +48,19 @@ impl HeadLoop {
             self.flush().await?;
 
             let delay = self.node.get_next_deadline().saturating_sub((self.clock)()).min(MAX_SLEEP);
-            // Most events leave the deadline as it is, and an early wake-up is harmless.
-            let deadline = Instant::now() + delay;
-            if timer.is_elapsed() || deadline + TIMER_TOLERANCE < timer.deadline() {
-                timer.as_mut().reset(deadline);
+            // Most events leave the deadline as it is, but for the jitter between the two clocks.
+            let remaining = deadline.saturating_duration_since(Instant::now());
+            if remaining.is_zero() || remaining.abs_diff(delay) > TIMER_TOLERANCE {
+                deadline = Instant::now() + delay;
             }
             tokio::select! {
                 event = self.lane.events.recv() => {
                     self.handle_batch(event.ok_or(NodeError::NetworkStopped)?)?;
                 }
                 Some(query) = self.query_receiver.recv() => self.handle_query(query).await?,
-                () = &mut timer => {}
-                // The timer would round the delay up to its next tick.
+                result = poll_fn(|context| timer.poll_deadline(context, deadline)),
+                    if !delay.is_zero() => result?,
+                // An expired timer would not let the runtime poll the other sources.
                 () = tokio::task::yield_now(), if delay.is_zero() => {}
             }
         }

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::task::Context;
 
 use bytes::Bytes;
 use cassowary_types::p2p::{MessageId, Offense, PeerId, Topic, Verdict};
@@ -170,21 +169,13 @@ impl Driver {
         }
     }
 
-    /// Runs the relay's timers and actions. Returns true if it must be called again at once.
-    pub(super) fn poll_relay(&mut self, context: &mut Context<'_>) -> bool {
+    /// Runs the relay's timers and actions.
+    pub(super) fn run_relay(&mut self) {
         let now = self.read_clock();
-        let Some(relay) = self.disseminator.get_relay() else { return false };
-        relay.run_timers(now);
+        self.disseminator.get_relay().into_iter().for_each(|relay| relay.run_timers(now));
         while let Some(action) = self.disseminator.get_relay().and_then(Relay::poll_action) {
             self.run_relay_action(action);
         }
-        let Some(relay) = self.disseminator.get_relay() else { return false };
-        let (origin_instant, origin_time) = self.clock_origin;
-        let deadline = origin_instant + relay.get_next_deadline().saturating_sub(origin_time);
-        if self.relay_timer.deadline() != deadline {
-            self.relay_timer.as_mut().reset(deadline);
-        }
-        self.relay_timer.as_mut().poll(context).is_ready()
     }
 
     fn run_relay_action(&mut self, action: RelayAction) {

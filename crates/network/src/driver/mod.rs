@@ -6,10 +6,9 @@ mod requests;
 
 use std::collections::HashMap;
 use std::io;
-use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
 use cassowary_types::p2p::*;
@@ -22,7 +21,7 @@ use libp2p::{Swarm, Transport, swarm};
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use tokio::sync::{mpsc, oneshot, watch};
-use tokio::time::{Instant, Interval, MissedTickBehavior, Sleep};
+use tokio::time::Instant;
 
 use self::connections::Connection;
 use self::dissemination::Disseminator;
@@ -35,7 +34,7 @@ use crate::requests::{
     Client, Protocol, RateLimiter, Server, ServerEvent, Streams, format_protocol_name,
 };
 use crate::transport::{Connector, Handoff, ReceivedFrame, SecureConnection};
-use crate::{Lane, Lanes, NetworkOptions, PeerAddress, PeerTable};
+use crate::{DeadlineTimer, Lane, Lanes, NetworkOptions, PeerAddress, PeerTable};
 
 /// Rounds of inputs that the driver handles before it lets the connection tasks run.
 const MAX_INPUTS_PER_POLL: usize = 16;
@@ -99,7 +98,7 @@ pub(crate) struct Driver {
     handoff: Handoff,
     connector: Arc<Connector>,
     disseminator: Disseminator,
-    relay_timer: Pin<Box<Sleep>>,
+    timer: DeadlineTimer,
     frame_sender: mpsc::Sender<ReceivedFrame>,
     frames: mpsc::Receiver<ReceivedFrame>,
     /// The bytes in all send queues.
@@ -118,7 +117,7 @@ pub(crate) struct Driver {
     task_events: mpsc::Receiver<TaskEvent>,
     next_inbound_id: u64,
     upload_mbit_s: Option<f64>,
-    tick: Interval,
+    next_tick_at: Timestamp,
     rate_interval_started_at: Instant,
     /// The manager's clock starts at the system time and is monotonic from there.
     clock_origin: (Instant, Timestamp),
@@ -135,7 +134,11 @@ impl PeerTableReader {
 
 impl Driver {
     /// Must be called inside the runtime that runs the driver.
-    pub fn new(options: NetworkOptions, manager: PeerManager) -> (Self, Lanes, PeerTableReader) {
+    pub fn new(
+        options: NetworkOptions,
+        manager: PeerManager,
+        timer: DeadlineTimer,
+    ) -> (Self, Lanes, PeerTableReader) {
         let keypair = libp2p::identity::Keypair::from(derive_keypair(options.identity_seed));
         let (task_sender, task_events) = mpsc::channel(TASK_CHANNEL_CAPACITY);
         let (frame_sender, frames) = mpsc::channel(FRAME_CHANNEL_CAPACITY);
@@ -175,15 +178,13 @@ impl Driver {
         let (live_state, live) = create_lane(None, None);
         let (history_state, history) = create_lane(options.upload_mbit_s, options.download_mbit_s);
 
-        let mut tick = tokio::time::interval(manager.get_tick_interval());
-        tick.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let manager = Arc::new(Mutex::new(manager));
         let driver = Self {
             swarm,
             handoff,
             connector,
             disseminator,
-            relay_timer: Box::pin(tokio::time::sleep_until(clock_origin.0)),
+            timer,
             frame_sender,
             frames,
             queued_bytes: Arc::default(),
@@ -197,7 +198,7 @@ impl Driver {
             task_events,
             next_inbound_id: 0,
             upload_mbit_s: options.upload_mbit_s,
-            tick,
+            next_tick_at: clock_origin.1,
             rate_interval_started_at: Instant::now(),
             clock_origin,
         };
@@ -208,6 +209,11 @@ impl Driver {
     pub async fn run(mut self, listener: Option<TcpListener>, mut shutdown: watch::Receiver<()>) {
         if let Some(listener) = listener {
             tokio::spawn(self.connector.clone().accept_peers(listener));
+        }
+        self.handle_tick();
+        // In phase with the relay's heartbeat, a tick needs no wake-up of its own.
+        if let Some(relay) = self.disseminator.get_relay() {
+            self.next_tick_at = self.next_tick_at.min(relay.get_next_deadline());
         }
         // As a task, the driver takes its turn with the connections. The future of `block_on`
         // would be polled only once in each scheduler round.
@@ -220,7 +226,7 @@ impl Driver {
         }
     }
 
-    fn poll_inputs(&mut self, context: &mut Context<'_>) -> Poll<()> {
+    fn poll_inputs(&mut self, context: &mut Context<'_>) -> Poll<io::Error> {
         for _ in 0..MAX_INPUTS_PER_POLL {
             let mut has_progress = false;
             // Frames come first, so that a message is not forwarded to a peer that has sent it.
@@ -240,7 +246,7 @@ impl Driver {
                 self.handle_task_event(event);
                 has_progress = true;
             }
-            if self.tick.poll_tick(context).is_ready() {
+            if self.read_clock() >= self.next_tick_at {
                 self.handle_tick();
                 has_progress = true;
             }
@@ -249,14 +255,22 @@ impl Driver {
                 has_progress = true;
             }
             self.run_peer_actions();
-            has_progress |= self.poll_relay(context);
+            self.run_relay();
             self.lanes.iter_mut().for_each(|lane| lane.events.poll_deliver(context));
-            if !has_progress {
-                return Poll::Pending;
+            if !has_progress && let Err(cause) = ready!(self.poll_timer(context)) {
+                return Poll::Ready(cause);
             }
         }
         context.waker().wake_by_ref();
         Poll::Pending
+    }
+
+    fn poll_timer(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let relay_time = self.disseminator.get_relay().map(|relay| relay.get_next_deadline());
+        let time = relay_time.map_or(self.next_tick_at, |time| time.min(self.next_tick_at));
+        let (origin_instant, origin_time) = self.clock_origin;
+        let deadline = origin_instant + time.saturating_sub(origin_time);
+        self.timer.poll_deadline(context, deadline.into_std())
     }
 
     fn get_lane(&mut self, lane: LaneId) -> &mut LaneState {
@@ -342,6 +356,7 @@ impl Driver {
     }
 
     fn handle_tick(&mut self) {
+        self.next_tick_at = self.read_clock() + self.manager.lock().get_tick_interval();
         self.update_connections();
         self.manager.lock().handle_tick(self.read_clock());
         self.update_dissemination();

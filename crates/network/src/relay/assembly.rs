@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cassowary_types::{ENVELOPE_PREFIX_BYTES, PIECE_BYTES, PayloadHeader, compute_piece_root};
+use zstd::bulk::Decompressor;
 
 use super::wire::{ContentId, Frame, PIECE_PREFIX_BYTES, PieceSet};
 
@@ -16,13 +17,21 @@ pub(super) struct Assembly {
     missing_count: usize,
     /// The encoded envelope, from the first piece until `take_envelope`.
     envelope: Vec<u8>,
+    /// Exists as long as `envelope`.
+    decompressor: Option<Decompressor<'static>>,
 }
 
 impl Assembly {
     /// `header` must be well formed.
     pub fn new(header: PayloadHeader) -> Self {
         let missing_count = header.piece_roots.len();
-        Self { header, frames: vec![None; missing_count], missing_count, envelope: Vec::new() }
+        Self {
+            header,
+            frames: vec![None; missing_count],
+            missing_count,
+            envelope: Vec::new(),
+            decompressor: None,
+        }
     }
 
     /// Returns the complete assembly of `envelope`, whose header is `header` with the id `id`.
@@ -36,7 +45,13 @@ impl Assembly {
             let data = compressed.map_or_else(|| envelope.slice_ref(piece), Bytes::from);
             Some(Arc::new(Frame::Piece { id, index: index as u16, data }.encode()))
         });
-        Self { header, frames: frames.collect(), missing_count: 0, envelope: Vec::new() }
+        Self {
+            header,
+            frames: frames.collect(),
+            missing_count: 0,
+            envelope: Vec::new(),
+            decompressor: None,
+        }
     }
 
     pub fn get_byte_count(&self) -> usize {
@@ -72,7 +87,13 @@ impl Assembly {
         let data = frame.get(PIECE_PREFIX_BYTES..).filter(|data| data.len() <= piece.len())?;
         if data.len() == piece.len() {
             piece.copy_from_slice(data);
-        } else if zstd::bulk::decompress_to_buffer(data, piece).ok()? != piece.len() {
+        } else if self
+            .decompressor
+            .get_or_insert_default()
+            .decompress_to_buffer(data, piece)
+            .ok()?
+            != piece.len()
+        {
             return None;
         }
         (compute_piece_root(piece) == self.header.piece_roots[index]).then(|| {
@@ -85,6 +106,7 @@ impl Assembly {
     /// Returns the encoded envelope. Call it once, after `add_piece` has added every piece.
     pub fn take_envelope(&mut self) -> Bytes {
         self.allocate_envelope();
+        self.decompressor = None;
         std::mem::take(&mut self.envelope).into()
     }
 }

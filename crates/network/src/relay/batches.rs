@@ -1,6 +1,8 @@
 //! Batching. Received messages wait for their class's timer and go to the validator together, so
-//! that its thread wakes once. The accepted ones leave when the last verdict has arrived.
+//! that its thread wakes once. The accepted ones leave when the last verdict has arrived. A timer
+//! also releases the other classes that wait, which then need no wake-up and no packet of their own.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -20,7 +22,8 @@ pub(super) enum Class {
     Bid,
     SubnetVote,
     Aggregate,
-    SyncVote,
+    /// Sync votes, and PTC votes beyond the majority. Only the next block needs them.
+    Background,
 }
 
 impl Class {
@@ -30,7 +33,7 @@ impl Class {
         Self::Bid,
         Self::SubnetVote,
         Self::Aggregate,
-        Self::SyncVote,
+        Self::Background,
     ];
 
     /// Returns the longest wait at one node. A message crosses up to ten nodes.
@@ -40,9 +43,14 @@ impl Class {
             Self::PtcVote => config.tuning.ptc_batches_per_slot,
             Self::Bid => 120,
             Self::SubnetVote | Self::Aggregate => 40,
-            Self::SyncVote => 30,
+            Self::Background => 20,
         };
         config.slot_duration / batches_per_slot
+    }
+
+    /// Returns the indices of the classes that are released together. Nothing delays `Immediate`.
+    fn get_group(self) -> Range<usize> {
+        if self == Self::Immediate { 0..1 } else { 1..Self::ALL.len() }
     }
 
     /// Returns whether the first message after a pause passes at once. The other classes wait, which
@@ -105,12 +113,12 @@ impl Relay {
             Block | Payload | PayloadHeader | ProposerSlashing | AttesterSlashing => {
                 Class::Immediate
             }
-            PtcVote if self.ptc_tally.is_surplus(body) => Class::Aggregate,
+            PtcVote if self.ptc_tally.is_surplus(body) => Class::Background,
             PtcVote => Class::PtcVote,
             Bid => Class::Bid,
             SubnetVote(_) => Class::SubnetVote,
             Aggregate => Class::Aggregate,
-            SyncVote => Class::SyncVote,
+            SyncVote => Class::Background,
         }
     }
 
@@ -123,7 +131,7 @@ impl Relay {
         });
     }
 
-    /// Queues a valid message. An urgent one that this node created leaves at once.
+    /// Queues a valid message. An aggregate or an urgent message of this node leaves at once.
     pub(super) fn queue_forwarding(
         &mut self,
         class: Class,
@@ -132,7 +140,7 @@ impl Relay {
         now: Timestamp,
     ) {
         let batch = &mut self.batches[class as usize];
-        let delay = match class.is_urgent() && is_own {
+        let delay = match is_own && (class.is_urgent() || class == Class::Aggregate) {
             true => Duration::ZERO,
             false => class.get_delay(&self.config),
         };
@@ -143,23 +151,39 @@ impl Relay {
     pub(super) fn count_verdict(&mut self, class: Class, now: Timestamp) {
         let batch = &mut self.batches[class as usize];
         batch.validating_count = batch.validating_count.saturating_sub(1);
-        if batch.validating_count == 0 && !batch.accepted.is_empty() {
-            batch.send_at = Some(now);
+        let group = &mut self.batches[class.get_group()];
+        if group.iter().all(|batch| batch.validating_count == 0) {
+            for batch in group.iter_mut().filter(|batch| !batch.accepted.is_empty()) {
+                batch.send_at = Some(now);
+            }
         }
     }
 
     pub(super) fn run_batches(&mut self, now: Timestamp) {
-        for class in Class::ALL {
-            let batch = &mut self.batches[class as usize];
-            if batch.deliver_at.take_if(|time| *time <= now).is_some() {
-                batch.next_urgent_delivery_at = now + class.get_delay(&self.config);
-                batch.validating_count += batch.received.len();
-                self.actions.extend(batch.received.drain(..).map(RelayAction::Deliver));
+        let is_due = |time: Option<Timestamp>| time.is_some_and(|time| time <= now);
+        for group in [Class::Immediate, Class::PtcVote].map(Class::get_group) {
+            if self.batches[group.clone()].iter().any(|batch| is_due(batch.deliver_at)) {
+                Class::ALL[group.clone()].iter().for_each(|class| self.deliver_batch(*class, now));
             }
-            if batch.send_at.take_if(|time| *time <= now).is_some() {
-                let messages = std::mem::take(&mut batch.accepted);
+            if self.batches[group.clone()].iter().any(|batch| is_due(batch.send_at)) {
+                let mut messages = Vec::new();
+                for batch in &mut self.batches[group] {
+                    batch.send_at = None;
+                    messages.append(&mut batch.accepted);
+                }
                 self.forward_messages(&messages);
             }
+        }
+    }
+
+    fn deliver_batch(&mut self, class: Class, now: Timestamp) {
+        let batch = &mut self.batches[class as usize];
+        if batch.deliver_at.take().is_some() {
+            self.counters.deliveries[class as usize].increment(1);
+            self.counters.delivered_messages[class as usize].increment(batch.received.len() as u64);
+            batch.next_urgent_delivery_at = now + class.get_delay(&self.config);
+            batch.validating_count += batch.received.len();
+            self.actions.extend(batch.received.drain(..).map(RelayAction::Deliver));
         }
     }
 

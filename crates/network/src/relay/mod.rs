@@ -6,6 +6,7 @@
 mod assembly;
 mod batches;
 mod cache;
+mod counters;
 mod payloads;
 mod peers;
 mod repair;
@@ -18,12 +19,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use cassowary_types::Timestamp;
 use cassowary_types::p2p::{MessageId, NetworkEvent, PeerId, Topic, Verdict};
-use metrics::{counter, gauge};
+use metrics::gauge;
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
 use self::batches::{Batch, Class, PtcTally};
 use self::cache::MessageCache;
+use self::counters::Counters;
 use self::payloads::{Transfer, decode_header};
 use self::peers::{Peer, PeerIndex};
 use self::repair::Repair;
@@ -120,6 +122,7 @@ pub struct Relay {
     next_heartbeat_at: Timestamp,
     next_review_at: Timestamp,
     actions: VecDeque<RelayAction>,
+    counters: Counters,
 }
 
 impl Relay {
@@ -145,6 +148,7 @@ impl Relay {
             next_heartbeat_at: now + phase / 12,
             next_review_at: now + phase,
             actions: VecDeque::new(),
+            counters: Counters::new(),
         }
     }
 
@@ -309,6 +313,7 @@ impl Relay {
         let Some(&index) = self.peer_indices.get(&peer) else { return Ok(0) };
         let frame = Frame::decode(bytes.clone()).ok_or(Violation::MalformedFrame)?;
         let item_count = frame.count_items();
+        self.counters.received_frames[usize::from(bytes[0])].increment(1);
         match frame {
             Frame::Interest { subscribed, pushed } => {
                 if let Some(peer) = self.peers.get_mut(&index) {
@@ -370,8 +375,8 @@ impl Relay {
         if let Some(peer) = self.peers.get_mut(&index) {
             peer.delivered |= delivered;
         }
-        counter!("cassowary_gossip_received_total").increment(new_count);
-        counter!("cassowary_relay_duplicates_total").increment(total_count - new_count);
+        self.counters.new_messages.increment(new_count);
+        self.counters.duplicate_messages.increment(total_count - new_count);
         Ok(())
     }
 

@@ -22,6 +22,19 @@ const GLOBAL_TOPICS: [Topic; 8] = [
     Topic::PtcVote,
     Topic::SyncVote,
 ];
+/// The metric label of each kind byte.
+pub const FRAME_KIND_NAMES: [&str; 10] = [
+    "interest",
+    "ping",
+    "pong",
+    "messages",
+    "announce",
+    "request",
+    "request_pieces",
+    "piece",
+    "query_payload",
+    "have_payload",
+];
 /// The kind byte, the id and the index.
 pub const PIECE_PREFIX_BYTES: usize = 19;
 

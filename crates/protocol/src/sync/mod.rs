@@ -177,9 +177,9 @@ impl Sync {
     }
 
     /// Returns the first regular status time of `peer` after `time`. The identity spreads the
-    /// peers over a twelfth of the slot.
+    /// peers over a twelfth of the slot, in few steps because each costs a wake-up.
     fn get_status_time(&self, peer: PeerId, time: Timestamp) -> Timestamp {
-        let offset = self.config.get_slot_duration() / 12 * u32::from(peer.0[0]) / 256;
+        let offset = self.config.get_slot_duration() / 12 * u32::from(peer.0[0] / 64) / 4;
         let slot = self.config.get_slot_at(time);
         let status_time = self.config.get_slot_time(slot, STATUS_TWELFTHS) + offset;
         if status_time > time { status_time } else { status_time + self.config.get_slot_duration() }
