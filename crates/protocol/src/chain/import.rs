@@ -2,14 +2,15 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use cassowary_fork_choice::MAX_BLOCKS_PER_PROPOSER_SLOT;
 use cassowary_state::{BeaconState, apply_block};
 use cassowary_storage::StorageError;
 use cassowary_types::constants::SLOTS_PER_EPOCH;
 use cassowary_types::{
-    BeaconBlockHeader, Domain, EnvelopeError, ExecutionPayloadBid, PayloadHeader, ProposerSlashing,
-    Root, SignedBeaconBlock, SignedBeaconBlockHeader, SignedExecutionPayloadEnvelope, Slot,
-    TreeHash, get_start_slot,
+    BeaconBlockHeader, Decode, Domain, ENVELOPE_PREFIX_BYTES, EnvelopeError, ExecutionPayloadBid,
+    PayloadHeader, ProposerSlashing, Root, SignedBeaconBlock, SignedBeaconBlockHeader,
+    SignedExecutionPayloadEnvelope, Slot, TreeHash, get_start_slot,
 };
 
 use super::limits::{MAX_STORED_STATES_PER_INTERVAL, STORED_STATE_INTERVAL};
@@ -21,8 +22,10 @@ use super::{
 /// A payload that matches the bid of its held block.
 #[derive(Debug)]
 pub struct VerifiedPayload {
-    envelope: SignedExecutionPayloadEnvelope,
+    block_root: Root,
     bid: ExecutionPayloadBid,
+    /// The envelope in SSZ.
+    encoding: Bytes,
 }
 
 fn count_payload(outcome: &ImportOutcome) {
@@ -92,33 +95,39 @@ impl Chain {
         &mut self,
         envelopes: &[SignedExecutionPayloadEnvelope],
     ) -> Result<Vec<ImportOutcome>, StorageError> {
-        let (mut verified, mut outcomes) = (Vec::new(), Vec::new());
-        let get_root =
-            |envelope: &SignedExecutionPayloadEnvelope| envelope.message.beacon_block_root;
+        let (mut verified, mut outcomes) = (Vec::<VerifiedPayload>::new(), Vec::new());
         for envelope in envelopes {
-            let is_repeated =
-                verified.iter().any(|&(other, _)| get_root(other) == get_root(envelope));
+            let block_root = envelope.message.beacon_block_root;
+            let is_repeated = verified.iter().any(|other| other.block_root == block_root);
             let result =
                 if is_repeated { Err(ImportOutcome::Known) } else { self.check_payload(envelope) };
-            verified.extend(result.as_ref().ok().map(|bid| (envelope, *bid)));
+            if let Ok(bid) = result {
+                verified.push(VerifiedPayload {
+                    block_root,
+                    bid,
+                    encoding: envelope.encode().into(),
+                });
+            }
             outcomes
                 .push(result.inspect_err(count_payload).err().unwrap_or(ImportOutcome::Imported));
         }
-        self.store_envelopes(&verified)?;
+        self.store_payloads(&verified)?;
         Ok(outcomes)
     }
 
-    /// The first half of `import_payload`. It changes nothing.
-    pub fn verify_payload(
-        &self,
-        envelope: SignedExecutionPayloadEnvelope,
-    ) -> Result<VerifiedPayload, ImportOutcome> {
-        Ok(VerifiedPayload { bid: self.check_payload(&envelope)?, envelope })
+    /// The first half of `import_payload`. It changes nothing, and does not copy the
+    /// transactions out of the envelope's `encoding`. Returns `None` if they would not be imported.
+    pub fn verify_payload(&self, encoding: Bytes) -> Option<VerifiedPayload> {
+        let prefix = encoding.get(..ENVELOPE_PREFIX_BYTES)?;
+        let envelope = SignedExecutionPayloadEnvelope::from_ssz_bytes(prefix).ok()?;
+        let compute_hash = || PayloadHeader::from_envelope_bytes(&encoding)?.compute_payload_hash();
+        let bid = self.check_envelope(&envelope, compute_hash).ok()?;
+        Some(VerifiedPayload { block_root: envelope.message.beacon_block_root, bid, encoding })
     }
 
     /// The second half of `import_payload`. No other import or head update may precede it.
     pub fn store_payload(&mut self, payload: &VerifiedPayload) -> Result<(), StorageError> {
-        self.store_envelopes(&[(&payload.envelope, payload.bid)])
+        self.store_payloads(std::slice::from_ref(payload))
     }
 
     /// Returns what `import_payload` would return for the payload whose pieces match `header`.
@@ -164,13 +173,10 @@ impl Chain {
         Ok(bid)
     }
 
-    fn store_envelopes(
-        &mut self,
-        envelopes: &[(&SignedExecutionPayloadEnvelope, ExecutionPayloadBid)],
-    ) -> Result<(), StorageError> {
-        self.store.add_payloads(envelopes.iter().map(|(envelope, _)| *envelope))?;
-        for &(envelope, bid) in envelopes {
-            let block_root = envelope.message.beacon_block_root;
+    fn store_payloads(&mut self, payloads: &[VerifiedPayload]) -> Result<(), StorageError> {
+        let records = payloads.iter().map(|it| (it.bid.slot, it.block_root, &it.encoding[..]));
+        self.store.add_encoded_payloads(records)?;
+        for &VerifiedPayload { block_root, bid, .. } in payloads {
             self.hold_payload(block_root);
             self.pending_events.push(ChainEvent::Payload { block_root, bid });
             count_payload(&ImportOutcome::Imported);

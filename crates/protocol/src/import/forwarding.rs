@@ -7,9 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cassowary_storage::StorageError;
 use cassowary_types::p2p::{NetworkCommand, Offense, PeerId, Topic};
-use cassowary_types::{
-    Decode, Root, SignedBeaconBlock, SignedExecutionPayloadEnvelope, Slot, Timestamp,
-};
+use cassowary_types::{Decode, Root, SignedBeaconBlock, Slot, Timestamp};
 
 use super::{Admission, Context, Importer, Source};
 use crate::chain::VerifiedPayload;
@@ -59,9 +57,9 @@ impl Importer {
             Topic::Block => {
                 self.check_block(&body, context.now).map(|block| Message::Block(block, source))
             }
-            Topic::Payload => SignedExecutionPayloadEnvelope::from_ssz_bytes(&body)
-                .ok()
-                .and_then(|envelope| self.chain.verify_payload(envelope).ok())
+            Topic::Payload => self
+                .chain
+                .verify_payload(body.clone())
                 .map(|payload| Message::Payload(payload.into())),
             _ => None,
         };

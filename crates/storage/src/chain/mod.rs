@@ -89,19 +89,19 @@ impl ChainStore {
         &self,
         envelope: &SignedExecutionPayloadEnvelope,
     ) -> Result<(), StorageError> {
-        self.add_payloads([envelope])
+        let (slot, root) = (envelope.message.payload.slot, envelope.message.beacon_block_root);
+        self.add_encoded_payloads([(slot, root, &envelope.encode()[..])])
     }
 
-    /// Like `add_payload` for each of `envelopes`, with one fsync.
-    pub fn add_payloads<'a>(
+    /// Like `add_payload` with one fsync, for each slot, block root and SSZ envelope in `payloads`.
+    pub fn add_encoded_payloads<'a>(
         &self,
-        envelopes: impl IntoIterator<Item = &'a SignedExecutionPayloadEnvelope>,
+        payloads: impl IntoIterator<Item = (Slot, Root, &'a [u8])>,
     ) -> Result<(), StorageError> {
         let mut locations = Vec::new();
-        for envelope in envelopes {
-            let root = envelope.message.beacon_block_root;
-            let key = RecordKey::new(RecordKind::Payload, envelope.message.payload.slot, root);
-            locations.push((root, self.0.log.lock().append(key, &envelope.encode())?));
+        for (slot, root, encoding) in payloads {
+            let key = RecordKey::new(RecordKind::Payload, slot, root);
+            locations.push((root, self.0.log.lock().append(key, encoding)?));
         }
         if !locations.is_empty() {
             self.sync()?;
