@@ -16,6 +16,7 @@ mod requests;
 mod timer;
 mod transport;
 mod waiting;
+mod wakeups;
 
 pub use address::{AddressError, PeerAddress};
 pub use conditions::{LinkCondition, LinkConditions};
@@ -24,3 +25,4 @@ pub use identity::{derive_peer_id, format_peer_id};
 pub use options::{Dissemination, NetworkOptions};
 pub use peer_table::{BanEntry, Direction, PeerEntry, PeerTable};
 pub use timer::DeadlineTimer;
+pub use wakeups::{DeferrableWaker, defer_wakeups, forward_in_batches};

@@ -22,7 +22,8 @@ impl DeadlineTimer {
         let descriptor = rustix::time::timerfd_create(TimerfdClockId::Monotonic, flags)?;
         // SAFETY: an `OwnedFd` keeps its descriptor open and unchanged until it is dropped.
         #[allow(unsafe_code)]
-        let descriptor = unsafe { AsyncFd::register_with_interest(descriptor, Interest::READABLE) }?;
+        let descriptor =
+            unsafe { AsyncFd::register_with_interest(descriptor, Interest::READABLE) }?;
         Ok(Self { descriptor, armed_deadline: None })
     }
 

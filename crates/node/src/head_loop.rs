@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use arc_swap::ArcSwap;
 use cassowary_api::schema::BidParent;
 use cassowary_api::{ChainStatus, ForkChoiceDump, Query};
-use cassowary_network::{DeadlineTimer, Lane};
+use cassowary_network::{DeadlineTimer, DeferrableWaker, Lane, defer_wakeups};
 use cassowary_protocol::duties::get_bid_parents;
 use cassowary_protocol::{Admission, ChainEvent, Node};
 use cassowary_types::p2p::{NetworkEvent, Topic};
@@ -41,6 +41,7 @@ fn describe_refusal(admission: Admission) -> Result<(), String> {
 impl HeadLoop {
     pub async fn run(mut self) -> Result<(), NodeError> {
         let (mut timer, mut deadline) = (DeadlineTimer::new()?, Instant::now());
+        let event_waker = DeferrableWaker::default();
         loop {
             // The head is reported before duties run, since they wait for the disk.
             self.flush().await?;
@@ -54,7 +55,9 @@ impl HeadLoop {
                 deadline = Instant::now() + delay;
             }
             tokio::select! {
-                event = self.lane.events.recv() => {
+                event = poll_fn(|context| {
+                    self.lane.events.poll_recv(&mut event_waker.wrap_context(context))
+                }) => {
                     self.handle_batch(event.ok_or(NodeError::NetworkStopped)?)?;
                 }
                 Some(query) = self.query_receiver.recv() => self.handle_query(query).await?,
@@ -74,7 +77,11 @@ impl HeadLoop {
 
     /// Sends the node's commands, then publishes its head and events.
     async fn flush(&mut self) -> Result<(), NodeError> {
-        for command in self.node.take_commands() {
+        let mut commands = self.node.take_commands().into_iter();
+        let refused_command = defer_wakeups(|| {
+            commands.find_map(|command| self.lane.commands.try_send(command).err())
+        });
+        for command in refused_command.map(|error| error.into_inner()).into_iter().chain(commands) {
             self.lane.commands.send(command).await.map_err(|_| NodeError::NetworkStopped)?;
         }
         let events = self.node.update_head()?;

@@ -34,7 +34,10 @@ use crate::requests::{
     Client, Protocol, RateLimiter, Server, ServerEvent, Streams, format_protocol_name,
 };
 use crate::transport::{Connector, Handoff, ReceivedFrame, SecureConnection};
-use crate::{DeadlineTimer, Lane, Lanes, NetworkOptions, PeerAddress, PeerTable};
+use crate::{
+    DeadlineTimer, DeferrableWaker, Lane, Lanes, NetworkOptions, PeerAddress, PeerTable,
+    defer_wakeups,
+};
 
 /// Rounds of inputs that the driver handles before it lets the connection tasks run.
 const MAX_INPUTS_PER_POLL: usize = 16;
@@ -99,6 +102,7 @@ pub(crate) struct Driver {
     connector: Arc<Connector>,
     disseminator: Disseminator,
     timer: DeadlineTimer,
+    command_waker: DeferrableWaker,
     frame_sender: mpsc::Sender<ReceivedFrame>,
     frames: mpsc::Receiver<ReceivedFrame>,
     /// The bytes in all send queues.
@@ -185,6 +189,7 @@ impl Driver {
             connector,
             disseminator,
             timer,
+            command_waker: DeferrableWaker::default(),
             frame_sender,
             frames,
             queued_bytes: Arc::default(),
@@ -237,7 +242,8 @@ impl Driver {
             }
             for lane in LaneId::ALL {
                 let mut commands = Vec::new();
-                let receiver = &mut self.get_lane(lane).commands;
+                let receiver = &mut self.lanes[lane as usize].commands;
+                let context = &mut self.command_waker.wrap_context(context);
                 _ = receiver.poll_recv_many(context, &mut commands, EVENT_CHANNEL_CAPACITY);
                 has_progress |= !commands.is_empty();
                 commands.into_iter().for_each(|command| self.handle_command(lane, command));
@@ -256,7 +262,9 @@ impl Driver {
             }
             self.run_peer_actions();
             self.run_relay();
-            self.lanes.iter_mut().for_each(|lane| lane.events.poll_deliver(context));
+            for lane in &mut self.lanes {
+                defer_wakeups(|| lane.events.poll_deliver(context));
+            }
             if !has_progress && let Err(cause) = ready!(self.poll_timer(context)) {
                 return Poll::Ready(cause);
             }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cassowary_network::Lane;
+use cassowary_network::{Lane, forward_in_batches};
 use cassowary_types::p2p::{NetworkCommand, NetworkEvent, Topic, Verdict};
 use cassowary_types::{Attestation, Decode, Timestamp, TreeHash, read_system_time};
 use parking_lot::Mutex;
@@ -51,10 +51,11 @@ impl FaultyLane {
             if lane.filters_events {
                 let (sender, receiver) = mpsc::channel(CHANNEL_CAPACITY);
                 let source = std::mem::replace(&mut events, receiver);
-                handle.spawn(lane.clone().forward_events(source, sender, network.clone()));
+                let forward = lane.clone().forward_events(source, sender, network.clone());
+                handle.spawn(forward_in_batches(forward));
             }
             let (commands, receiver) = mpsc::channel(CHANNEL_CAPACITY);
-            handle.spawn(lane.forward_commands(receiver, network));
+            handle.spawn(forward_in_batches(lane.forward_commands(receiver, network)));
             Lane { commands, events }
         }))
     }
