@@ -173,9 +173,12 @@ components:
         stored_finalized: { $ref: "#/components/schemas/OptionalCheckpoint" }
         history:
           type: object
-          required: [complete, verified_ranges, verified_slot_count, anchor_slot]
+          required: [complete, blocks_complete, verified_ranges, verified_slot_count, anchor_slot]
           properties:
             complete: { type: boolean }
+            blocks_complete:
+              description: Like `complete`, without payload bodies, which peers may no longer have.
+              type: boolean
             verified_ranges:
               description: The first and last slot of each range, both inclusive.
               type: array

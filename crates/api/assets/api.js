@@ -4,7 +4,8 @@
  * @typedef {"full" | "empty"} PayloadStatus
  * @typedef {{ epoch: string, root: string }} Checkpoint
  * @typedef {{ slot: string, root: string, payload_status: PayloadStatus }} Head
- * @typedef {{ complete: boolean, verified_ranges: [string, string][], verified_slot_count: string,
+ * @typedef {{ complete: boolean, blocks_complete: boolean,
+ *   verified_ranges: [string, string][], verified_slot_count: string,
  *   anchor_slot: string | null }} HistoryStatus
  * @typedef {{ head: Head | null, view_slot: string | null, finalized: Checkpoint | null,
  *   stored_finalized: Checkpoint | null, history: HistoryStatus, signatures_forgeable: boolean }} Status

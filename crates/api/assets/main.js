@@ -46,7 +46,8 @@ async function updatePage() {
       createPlaceholder("The node shows its head once it has caught up with its peers."),
     );
   } else {
-    showState(status.history.complete ? "Synced" : "Synced, backfilling", "good");
+    const backfill = status.history.blocks_complete ? "old payloads missing" : "backfilling";
+    showState(status.history.complete ? "Synced" : `Synced, ${backfill}`, "good");
     if (tree) setChildren("tree", drawTree(tree, status.head));
   }
   getElement("forgeable").hidden = !status.signatures_forgeable;

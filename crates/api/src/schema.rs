@@ -50,6 +50,9 @@ pub struct Status {
 pub struct HistoryStatus {
     /// Whether backfill has verified everything that the node is configured to hold.
     pub complete: bool,
+    /// The same without payload bodies, which no peer may have kept for as long as this node asks.
+    #[serde(default)]
+    pub blocks_complete: bool,
     /// The first and the last slot of each verified range, in increasing order.
     #[serde(with = "quoted_ranges")]
     pub verified_ranges: Vec<(Slot, Slot)>,

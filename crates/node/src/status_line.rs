@@ -19,6 +19,12 @@ fn describe_backfill(progress: HistoryProgress) -> String {
     if progress.is_complete {
         return "complete".into();
     }
+    if progress.are_blocks_complete && missing_payload_count > 0 && !progress.has_source {
+        return format!(
+            "blocks complete; no connected peer has the {missing_payload_count} missing payloads, \
+             so --payload-retention may exceed that of all peers"
+        );
+    }
     let estimate = progress.estimated_remaining_time.map_or_else(
         || "waiting for peers".into(),
         |time| format!("about {} s left", time.as_secs() + 1),
@@ -33,6 +39,8 @@ fn record_gauges(slot: Slot, status: &ChainStatus, progress: HistoryProgress) {
     metrics::gauge!("cassowary_clock_slot").set(slot as f64);
     metrics::gauge!("cassowary_synced").set(u8::from(status.snapshot.is_some()));
     metrics::gauge!("cassowary_history_complete").set(u8::from(progress.is_complete));
+    metrics::gauge!("cassowary_history_blocks_complete")
+        .set(u8::from(progress.are_blocks_complete));
     if let Some(snapshot) = &status.snapshot {
         let is_full = snapshot.head.payload_status == PayloadStatus::Full;
         metrics::gauge!("cassowary_head_slot").set(snapshot.head.slot as f64);
@@ -91,5 +99,24 @@ pub async fn log_status_lines(
             }
             (None, None) => tracing::info!(slot, peers, "waiting for the checkpoint"),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn payloads_without_a_source_name_the_retention_flag() {
+        let progress = HistoryProgress {
+            are_blocks_complete: true,
+            missing_payload_count: 7,
+            ..HistoryProgress::default()
+        };
+        let description = describe_backfill(progress);
+        assert!(description.starts_with("blocks complete; no connected peer has the 7 missing"));
+        assert!(description.contains("--payload-retention"));
+        let description = describe_backfill(HistoryProgress { has_source: true, ..progress });
+        assert!(description.starts_with("missing 0 chunks, 0 periods, 7 payloads"));
     }
 }

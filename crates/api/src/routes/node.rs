@@ -31,6 +31,7 @@ pub async fn get_status(State(server): SharedServer) -> Encoded {
         coverage.get_verified_ranges().iter().map(|range| (*range.start(), *range.end())).collect();
     let history = HistoryStatus {
         complete: coverage.is_complete(),
+        blocks_complete: coverage.are_blocks_complete(),
         verified_slot_count: verified_ranges.iter().map(|(first, last)| last - first + 1).sum(),
         anchor_slot: coverage.get_anchor_header().map(|header| header.slot),
         verified_ranges,

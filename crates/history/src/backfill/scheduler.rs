@@ -174,6 +174,11 @@ impl Scheduler {
         self.peers.entry(peer).or_insert_with(|| Peer::new(now));
     }
 
+    /// Returns whether a peer announces any of the missing items.
+    pub fn has_source(&self) -> bool {
+        self.peers.values().any(|peer| peer.inventory.intersects(&self.selector.missing))
+    }
+
     pub fn iterate_proven_peers(&self) -> impl Iterator<Item = PeerId> {
         self.peers.iter().filter(|(_, peer)| !peer.is_on_trial()).map(|(id, _)| *id)
     }

@@ -94,6 +94,10 @@ impl CheckpointDownload {
         }
     }
 
+    pub fn get_checkpoint(&self) -> Checkpoint {
+        self.checkpoint
+    }
+
     pub fn remove_peer(&mut self, peer: PeerId) {
         self.scheduler.remove_peer(peer);
         self.answers.remove(&peer);

@@ -32,6 +32,10 @@ const REFRESH_TIME_PER_ITEM: Duration = Duration::from_micros(10);
 pub struct HistoryProgress {
     /// Whether the newest finalized anchor is archived and nothing is missing.
     pub is_complete: bool,
+    /// The same for chunks and period records alone.
+    pub are_blocks_complete: bool,
+    /// Whether a connected peer announces any of the missing items.
+    pub has_source: bool,
     pub missing_chunk_count: u64,
     pub missing_period_count: u64,
     /// Counts only the payloads of verified slots.
@@ -86,7 +90,7 @@ impl Backfill {
     }
 
     pub fn get_progress(&self) -> HistoryProgress {
-        self.progress
+        HistoryProgress { has_source: self.scheduler.has_source(), ..self.progress }
     }
 
     pub fn set_finalized(&mut self, anchor: Anchor) {
@@ -251,6 +255,8 @@ impl Backfill {
         }
         self.progress = HistoryProgress {
             is_complete: is_anchor_current && missing_count == 0 && self.unarchived.is_none(),
+            are_blocks_complete: is_anchor_current && coverage.are_blocks_complete(),
+            has_source: false,
             missing_chunk_count: missing[ItemKind::Chunk].count_items(),
             missing_period_count: missing[ItemKind::Period].count_items(),
             missing_payload_count: missing_payloads.values().map(Vec::len).sum::<usize>() as u64,

@@ -71,6 +71,7 @@ pub(super) enum Task {
     Write { items: Vec<(Ticket, VerifiedItem)>, finalized: Option<Anchor> },
     Read { id: InboundId, read: Read },
     Replay { checkpoint: Checkpoint, base: ReplayBase },
+    WriteSnapshot { checkpoint: Checkpoint, base: ReplayBase },
 }
 
 /// The earlier finalized state from which a replay starts.
@@ -105,6 +106,7 @@ pub(super) enum Outcome {
         result: Result<Bytes, Refusal>,
     },
     Replayed(Option<Anchor>),
+    SnapshotWritten(Result<(), StorageError>),
 }
 
 impl Job {
@@ -115,6 +117,11 @@ impl Job {
             Task::Read { id, read } => Outcome::Read { id, result: context.read(read) },
             Task::Replay { checkpoint, base } => {
                 Outcome::Replayed(context.replay(checkpoint, base))
+            }
+            Task::WriteSnapshot { checkpoint, base } => {
+                let anchor = context.replay(checkpoint, base);
+                let result = anchor.map(|anchor| context.snapshots.record_finalized(&anchor));
+                Outcome::SnapshotWritten(result.unwrap_or(Ok(())))
             }
         })
     }

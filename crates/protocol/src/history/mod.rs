@@ -7,6 +7,7 @@
 mod backfill;
 mod coverage;
 mod jobs;
+mod older_states;
 mod outbox;
 mod server;
 mod states;
@@ -30,8 +31,9 @@ use cassowary_types::{Checkpoint, Decode, Slot, Timestamp};
 use self::backfill::Backfill;
 pub use self::backfill::HistoryProgress;
 pub use self::coverage::build_availability;
-use self::jobs::Outcome;
 pub use self::jobs::{HistoryStores, Job, JobContext, JobResult};
+use self::jobs::{Outcome, ReplayBase, Task};
+use self::older_states::find_missing_snapshot;
 pub use self::outbox::Output;
 use self::outbox::{Outbox, POLL_TIMEOUT, Purpose, classify_failure};
 use self::server::Server;
@@ -47,6 +49,11 @@ pub struct HistoryService {
     peers: BTreeSet<PeerId>,
     outbox: Outbox,
     download: Option<CheckpointDownload>,
+    /// Whether `download` is for a snapshot, and not for the caller.
+    is_snapshot_download: bool,
+    is_writing_snapshot: bool,
+    /// The finalized anchor, until `add_older_snapshot` has taken its step.
+    unplanned_anchor: Option<Anchor>,
     backfill: Backfill,
     server: Server,
     deadline: Option<Timestamp>,
@@ -62,6 +69,9 @@ impl HistoryService {
             peers: BTreeSet::new(),
             outbox: Outbox::default(),
             download: None,
+            is_snapshot_download: false,
+            is_writing_snapshot: false,
+            unplanned_anchor: None,
             deadline: None,
         }
     }
@@ -77,13 +87,41 @@ impl HistoryService {
         let mut download = CheckpointDownload::new(checkpoint, config, registry, self.options, now);
         self.peers.iter().for_each(|peer| download.scheduler.add_peer(*peer, now));
         self.outbox.forget_checkpoint_requests();
-        self.download = Some(download);
+        (self.download, self.is_snapshot_download) = (Some(download), false);
     }
 
     /// Reports the anchor that the chain store has durably finalized.
     pub fn set_finalized(&mut self, anchor: Anchor) {
         self.server.states.set_finalized(anchor.clone());
-        self.backfill.set_finalized(anchor);
+        self.backfill.set_finalized(anchor.clone());
+        self.unplanned_anchor = Some(anchor);
+    }
+
+    fn add_older_snapshot(&mut self, now: Timestamp) {
+        let Some(finalized) = self.unplanned_anchor.take() else { return };
+        if self.is_writing_snapshot || (self.download.is_some() && !self.is_snapshot_download) {
+            return;
+        }
+        let coverage = self.context.reader.get_coverage();
+        match find_missing_snapshot(&finalized, &self.context.snapshots, &coverage) {
+            Some((checkpoint, Some(base))) => self.write_snapshot(checkpoint, base),
+            Some((checkpoint, None)) => {
+                if self.download.as_ref().is_none_or(|it| it.get_checkpoint() != checkpoint) {
+                    let registry = finalized.state.get_registry().clone();
+                    self.download_checkpoint(checkpoint, Some(registry), now);
+                    self.is_snapshot_download = true;
+                }
+            }
+            None => {
+                self.outbox.forget_checkpoint_requests();
+                self.download = None;
+            }
+        }
+    }
+
+    fn write_snapshot(&mut self, checkpoint: Checkpoint, base: ReplayBase) {
+        self.is_writing_snapshot = true;
+        self.outbox.start_job(Task::WriteSnapshot { checkpoint, base });
     }
 
     /// Fetches what is missing of `slot` first.
@@ -181,12 +219,17 @@ impl HistoryService {
             Outcome::Written(result) => self.backfill.handle_written(result?, now),
             Outcome::Read { id, result } => self.server.send(id, result, &mut self.outbox, now),
             Outcome::Replayed(anchor) => self.server.states.handle_replayed(anchor, now),
+            Outcome::SnapshotWritten(result) => {
+                self.is_writing_snapshot = false;
+                result?
+            }
         }
         Ok(())
     }
 
     /// Returns what to do now. Call it after each batch of inputs, and at `get_deadline`.
     pub fn poll_outputs(&mut self, now: Timestamp) -> Vec<Output> {
+        self.add_older_snapshot(now);
         self.poll_checkpoint_download(now);
         self.backfill.poll(&mut self.outbox, now);
         self.server.poll(&mut self.outbox, now);
@@ -203,12 +246,14 @@ impl HistoryService {
             for peer in download.scheduler.iterate_proven_peers() {
                 self.backfill.scheduler.mark_proven(peer);
             }
-            if let Ok(anchor) = &result {
-                self.server.states.set_finalized(anchor.clone());
-            }
             self.outbox.forget_checkpoint_requests();
-            self.outbox.push(Output::Checkpoint(result));
             self.download = None;
+            if !self.is_snapshot_download {
+                result.iter().for_each(|anchor| self.server.states.set_finalized(anchor.clone()));
+                self.outbox.push(Output::Checkpoint(result));
+            } else if let Ok(anchor) = result {
+                self.write_snapshot(anchor.checkpoint, ReplayBase::Cached(anchor));
+            }
             return;
         }
         for action in download.poll_actions(now) {
@@ -222,6 +267,8 @@ impl HistoryService {
                     let purpose = Purpose::CheckpointPiece(ticket, item);
                     self.outbox.send_query(peer, query, max_bytes, timeout, purpose);
                 }
+                // A snapshot is not worth a change of the peer table.
+                Action::FindPeers if self.is_snapshot_download => {}
                 action => self.outbox.send_peer_action(action),
             }
         }

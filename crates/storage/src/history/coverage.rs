@@ -27,6 +27,7 @@ pub struct HistoryCoverage {
     pub(super) files: BTreeMap<u64, Arc<dyn DiskFile>>,
     version: u64,
     verified_ranges: Vec<RangeInclusive<Slot>>,
+    are_blocks_complete: bool,
     is_complete: bool,
 }
 
@@ -54,6 +55,7 @@ impl HistoryCoverage {
             files: BTreeMap::new(),
             version: 0,
             verified_ranges: Vec::new(),
+            are_blocks_complete: false,
             is_complete: false,
         }
     }
@@ -74,6 +76,11 @@ impl HistoryCoverage {
     /// Returns whether there is an anchor, and no chunk, period record or payload is missing.
     pub fn is_complete(&self) -> bool {
         self.is_complete
+    }
+
+    /// Returns the same as `is_complete`, but ignores payloads.
+    pub fn are_blocks_complete(&self) -> bool {
+        self.are_blocks_complete
     }
 
     /// Returns how many slots of chunk `index` are stored, from 0 to 256.
@@ -277,11 +284,17 @@ impl HistoryCoverage {
 
     /// Returns a copy in which the derived fields are up to date.
     pub(super) fn build_snapshot(&self, version: u64) -> Arc<Self> {
-        let is_complete = self.anchor.is_some()
+        let are_blocks_complete = self.anchor.is_some()
             && self.iter_missing_chunks().next().is_none()
-            && self.iter_missing_periods().next().is_none()
-            && self.iter_missing_payloads(0).next().is_none();
+            && self.iter_missing_periods().next().is_none();
+        let is_complete = are_blocks_complete && self.iter_missing_payloads(0).next().is_none();
         let verified_ranges = self.collect_ranges(0, |_| SlotSet::default());
-        Arc::new(Self { version, verified_ranges, is_complete, ..self.clone() })
+        Arc::new(Self {
+            version,
+            verified_ranges,
+            are_blocks_complete,
+            is_complete,
+            ..self.clone()
+        })
     }
 }

@@ -118,6 +118,28 @@ fn joiner_serves_its_anchor_at_once() {
 }
 
 #[test]
+fn joiner_serves_checkpoints_from_before_its_join_once_finality_has_advanced() {
+    let mut network = Network::new(6);
+    let (holder, first_joiner) = (network.add_holder(), network.add_joiner(LAST_EPOCH));
+    network.run_until_complete(first_joiner);
+    // Each report of the finalized anchor adds one snapshot. Only the first needs a peer.
+    for step in 0..8 {
+        network.get_node(first_joiner).service.set_finalized(get_anchor(LAST_EPOCH).clone());
+        network.run_for(Duration::from_secs(20));
+        if step == 0 {
+            network.remove_node(holder);
+        }
+    }
+    assert!(network.checkpoints.is_empty() && network.bans.is_empty());
+    assert_eq!(network.nodes[&first_joiner].service.get_deadline(), None);
+    for epoch in [LAST_EPOCH - 222, LAST_EPOCH - 100, LAST_EPOCH - 1] {
+        let joiner = start_download(&mut network, get_anchor(epoch).checkpoint, true);
+        assert_anchor_is_real(&wait_for_result(&mut network, joiner).unwrap());
+        network.remove_node(joiner);
+    }
+}
+
+#[test]
 fn one_holder_rebuilds_many_checkpoints_at_once() {
     let mut network = Network::new(5);
     network.add_holder();

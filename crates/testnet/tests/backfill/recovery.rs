@@ -148,3 +148,17 @@ fn node_without_history_misses_nothing_and_sends_no_request() {
         assert_eq!((network.request_count, network.nodes[&node].service.get_deadline()), (0, None));
     }
 }
+
+#[test]
+fn retention_beyond_that_of_all_peers_completes_the_blocks_and_reports_no_source() {
+    let mut network = Network::new(9);
+    network.add_holder();
+    let options = HistoryOptions { payload_retention: None, ..HistoryOptions::default() };
+    let joiner = network.add_empty_node(options);
+    network.get_node(joiner).initialize(get_anchor(LAST_EPOCH));
+    network.run_for(Duration::from_secs(60));
+    let (node, progress) = (&network.nodes[&joiner], network.nodes[&joiner].service.get_progress());
+    assert!(progress.are_blocks_complete && node.reader.get_coverage().are_blocks_complete());
+    assert!(!progress.is_complete && !progress.has_source && progress.missing_payload_count > 0);
+    node.assert_history_is_real();
+}
