@@ -12,10 +12,13 @@ impl SetDigest {
         self.0 = self.0.wrapping_add(hash.into());
     }
 
+    pub fn remove(&mut self, hash: Root) {
+        self.0 = self.0.wrapping_sub(hash.into());
+    }
+
     /// Replaces the element hash `stored_hash` with `new_hash`. Zero stands for no element.
     pub fn replace(&mut self, stored_hash: &mut Root, new_hash: Root) {
-        let old_hash = std::mem::replace(stored_hash, new_hash);
-        self.0 = self.0.wrapping_sub(old_hash.into());
+        self.remove(std::mem::replace(stored_hash, new_hash));
         self.insert(new_hash);
     }
 

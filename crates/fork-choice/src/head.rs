@@ -56,12 +56,11 @@ impl ForkChoice {
         load_balances: impl FnOnce(Checkpoint) -> Result<Vec<Gwei>, E>,
     ) -> Result<Head, E> {
         let evaluation = self.prepare_evaluation(slot, load_balances)?;
-        if evaluation.slot == self.get_view_slot() {
-            return Ok(self.select_head(evaluation));
-        }
-        let undo_log = self.votes.apply_view_slot_votes();
+        let is_later = evaluation.slot > self.get_view_slot();
+        let undo_log = is_later.then(|| self.votes.apply_view_slot_votes());
         let head = self.select_head(evaluation);
-        self.votes.latest.revert(undo_log);
+        undo_log.into_iter().for_each(|undo_log| self.votes.latest.revert(undo_log));
+        self.spill.check_reads()?;
         Ok(head)
     }
 
@@ -73,19 +72,21 @@ impl ForkChoice {
         self.prepare_evaluation(self.get_view_slot(), load_balances)?;
         self.flush_weights();
         let describe_block = |index| {
-            let live = self.tree.get(index);
+            let (live, block) = (self.tree.get(index), self.tree.get_block(index));
             let get_weight = |kind| self.tree.nodes.get_subtree_weight(get_node(index, kind));
             BlockWeights {
-                block: live.block,
+                block,
                 has_payload: live.has_payload,
                 weight: get_weight(NodeKind::Pending),
                 empty_weight: get_weight(NodeKind::Empty),
                 full_weight: get_weight(NodeKind::Full),
-                ptc_present_count: self.get_ptc_seat_count(live.block.root, true),
-                ptc_missing_count: self.get_ptc_seat_count(live.block.root, false),
+                ptc_present_count: self.get_ptc_seat_count(block.root, true),
+                ptc_missing_count: self.get_ptc_seat_count(block.root, false),
             }
         };
-        Ok(self.tree.iter_from_slot(0).map(describe_block).collect())
+        let blocks = self.tree.iter_from_slot(0).map(describe_block).collect();
+        self.spill.check_reads()?;
+        Ok(blocks)
     }
 
     fn prepare_evaluation<E: From<ForkChoiceError>>(
@@ -121,11 +122,11 @@ impl ForkChoice {
         if let Some(index) = self.find_boosted_block(evaluation.slot, split_node(leaf).0) {
             let node = get_node(index, NodeKind::Pending);
             self.tree.nodes.add_weights([(node, evaluation.boost_weight)]);
-            leaf = self.descend(evaluation, Some(&self.tree.get(index).block));
+            leaf = self.descend(evaluation, Some(&self.tree.get_block(index)));
             self.tree.nodes.add_weights([(node, evaluation.boost_weight.wrapping_neg())]);
         }
         let (index, kind) = split_node(leaf);
-        let Block { root, slot, .. } = self.tree.get(index).block;
+        let (root, slot) = (self.tree.get_root(index), self.tree.get(index).get_slot());
         let is_full = kind == NodeKind::Full;
         let payload_status = if is_full { PayloadStatus::Full } else { PayloadStatus::Empty };
         Head { root, slot, payload_status }
@@ -137,7 +138,7 @@ impl ForkChoice {
         let dependent_slot = self.parameters.get_start_slot(previous_epoch).saturating_sub(1);
         let dependent_index = self.tree.get_ancestor(head_index, dependent_slot);
         let mut candidates = self.tree.iter_from_slot(slot).filter(|&index| {
-            self.tree.get(index).parent.is_some()
+            self.tree.get_parent(index).is_some()
                 && self.tree.get_ancestor(index, dependent_slot) == dependent_index
         });
         candidates.next().filter(|_| candidates.next().is_none())
@@ -151,12 +152,12 @@ impl ForkChoice {
         let Some(leaf) = nodes.find_best_leaf(get_node(justified_index, NodeKind::Pending)) else {
             return get_node(justified_index, NodeKind::Empty);
         };
-        let is_recent = |index| self.tree.get(index).block.slot + 1 >= slot;
+        let is_recent = |index| self.tree.get(index).get_slot() + 1 >= slot;
         let (leaf_index, _) = split_node(leaf);
         if !is_recent(leaf_index) {
             return leaf;
         }
-        let parent = self.tree.get(leaf_index).parent.filter(|_| leaf_index != justified_index);
+        let parent = self.tree.get_parent(leaf_index).filter(|_| leaf_index != justified_index);
         let first_recent = parent.filter(|&parent| is_recent(parent)).unwrap_or(leaf_index);
         let mut node = get_node(first_recent, NodeKind::Pending);
         let get_rank = |child: &NodeIndex| self.get_tip_rank(*child, slot, boosted);
@@ -174,26 +175,25 @@ impl ForkChoice {
         boosted: Option<&Block>,
     ) -> (Gwei, Root, bool) {
         let (index, kind) = split_node(node);
-        let block = &self.tree.get(index).block;
+        let root = self.tree.get_root(index);
         if kind == NodeKind::Pending {
-            return (self.tree.nodes.get_subtree_weight(node), block.root, false);
+            return (self.tree.nodes.get_subtree_weight(node), root, false);
         }
         // No counted vote can have judged the payload of so recent a block, so weight is ignored.
-        (0, block.root, (kind == NodeKind::Full) == self.prefers_full(block, slot, boosted))
+        (0, root, (kind == NodeKind::Full) == self.prefers_full(index, slot, boosted))
     }
 
-    fn prefers_full(&self, block: &Block, slot: Slot, boosted: Option<&Block>) -> bool {
+    fn prefers_full(&self, index: BlockIndex, slot: Slot, boosted: Option<&Block>) -> bool {
+        let root = self.tree.get_root(index);
         let has_majority = |payload_present| {
-            self.get_ptc_seat_count(block.root, payload_present) > self.parameters.ptc_size / 2
+            self.get_ptc_seat_count(root, payload_present) > self.parameters.ptc_size / 2
         };
         if has_majority(true) {
             return true;
         }
         match boosted {
-            _ if block.slot == slot => false,
-            Some(child) if child.parent_root == block.root => {
-                child.parent_payload == PayloadStatus::Full
-            }
+            _ if self.tree.get(index).get_slot() == slot => false,
+            Some(child) if child.parent_root == root => child.parent_payload == PayloadStatus::Full,
             _ => !has_majority(false),
         }
     }

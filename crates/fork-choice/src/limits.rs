@@ -13,6 +13,11 @@ pub const MAX_CACHED_BALANCES: usize = 2;
 /// Vote groups of one slot that no block includes and that are kept after the vote window, in case
 /// pruning lowers the view slot. Those with the most voters stay.
 pub const MAX_EXPIRED_GROUPS_PER_SLOT: usize = 16;
+/// Epochs before the vote window whose votes stay in memory, and likewise epochs of PTC seats. The
+/// others are spilled. A chain that finalizes has fewer.
+pub const MAX_RESIDENT_EPOCHS: usize = 8;
+/// While there are more unconnected blocks than this, the votes of each new one are spilled.
+pub const MAX_RESIDENT_UNCONNECTED_BLOCKS: usize = 512;
 /// Included vote groups whose bookkeeping waits for `ForkChoice::run_deferred_work`.
 pub const MAX_DEFERRED_INCLUSIONS: usize = 32;
 /// Vote groups whose new gossip waits for the next head, to be counted in validator order.

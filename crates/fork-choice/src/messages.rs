@@ -74,6 +74,12 @@ pub trait Committee: Send + Sync {
 
     /// Calls `visit` once with the members, in increasing order of validator index.
     fn visit_members(&self, visit: &mut dyn FnMut(&[ValidatorIndex]));
+
+    /// Returns the committee of `slot` that has the same ID, if the handle knows it. Spilled votes
+    /// then keep one handle for each ID, not one for each slot.
+    fn derive_for_slot(&self, _slot: Slot) -> Option<Arc<dyn Committee>> {
+        None
+    }
 }
 
 /// A committee that stores its members.
@@ -126,7 +132,7 @@ impl<'a> Vote<'a> {
     }
 }
 
-/// A malformed input. The call that returns it changes nothing.
+/// A malformed input, which changes nothing, or a failed spill store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages describe the variants")]
 pub enum ForkChoiceError {
@@ -144,6 +150,8 @@ pub enum ForkChoiceError {
     SeatTooHigh { seat: usize, ptc_size: usize },
     #[error("the balances of checkpoint {checkpoint} sum to more than {MAX_TOTAL_BALANCE}")]
     TotalBalanceTooHigh { checkpoint: Checkpoint },
+    #[error("spilled votes are unreadable, so this fork choice must be rebuilt")]
+    SpillUnreadable,
 }
 
 pub(crate) fn check_slot(slot: Slot) -> Result<(), ForkChoiceError> {

@@ -6,6 +6,7 @@
 //! with that rest, which keeps the number of crossed paths small.
 
 use std::collections::BinaryHeap;
+use std::num::NonZeroU32;
 
 use cassowary_types::{Gwei, Root};
 
@@ -13,27 +14,40 @@ use crate::path::{Path, Segment};
 
 pub(crate) type NodeIndex = u32;
 
+/// An `Option<NodeIndex>` in four bytes.
+#[derive(Clone, Copy)]
+struct Link(Option<NonZeroU32>);
+
+impl Link {
+    fn new(index: Option<NodeIndex>) -> Self {
+        Self(index.and_then(|index| NonZeroU32::new(!index)))
+    }
+
+    fn get(self) -> Option<NodeIndex> {
+        self.0.map(|complement| !complement.get())
+    }
+}
+
+/// Each unfinalized block has three, so they are small.
 struct Node {
-    parent: Option<NodeIndex>,
-    first_child: Option<NodeIndex>,
-    next_sibling: Option<NodeIndex>,
+    parent: Link,
+    first_child: Link,
+    next_sibling: Link,
     /// The highest-ranked viable side child.
-    best_side_child: Option<NodeIndex>,
+    best_side_child: Link,
     path_index: u32,
     position: u32,
-    viable_child_count: u32,
-    /// The node's viability while it has no child.
-    is_viable_leaf: bool,
+    /// The number of viable children. A leaf has 1 if it is viable, and 0 otherwise.
+    viable_count: u32,
     weight: Gwei,
     /// The sum of the side children's subtree weights.
     side_weight: Gwei,
-    /// Breaks ties between siblings of equal weight; the higher wins.
-    priority: Root,
+    priority_index: u32,
 }
 
 impl Node {
     fn is_viable(&self) -> bool {
-        if self.first_child.is_some() { self.viable_child_count > 0 } else { self.is_viable_leaf }
+        self.viable_count > 0
     }
 }
 
@@ -41,6 +55,8 @@ impl Node {
 pub(crate) struct PathTree {
     nodes: Vec<Node>,
     paths: Vec<Path>,
+    /// They break ties between siblings of equal weight; the higher wins.
+    priorities: Vec<Root>,
     /// The first node of each path with staged segments. A side path's is higher than its parent's.
     staged_paths: BinaryHeap<NodeIndex>,
 }
@@ -49,7 +65,7 @@ impl PathTree {
     /// Adds a leaf without weight. Indices are assigned consecutively from 0.
     pub fn add_leaf(&mut self, parent: Option<NodeIndex>, priority: Root, is_viable: bool) {
         let index = self.nodes.len() as NodeIndex;
-        let next_sibling = parent.and_then(|parent| self.get(parent).first_child);
+        let next_sibling = parent.and_then(|parent| self.get(parent).first_child.get());
         let path_index = match parent {
             Some(parent) if next_sibling.is_none() => self.get(parent).path_index,
             _ => {
@@ -57,33 +73,37 @@ impl PathTree {
                 self.paths.len() as u32 - 1
             }
         };
+        let priority_index = self.insert_priority(priority);
         self.nodes.push(Node {
-            parent,
-            first_child: None,
-            next_sibling,
-            best_side_child: None,
+            parent: Link::new(parent),
+            first_child: Link::new(None),
+            next_sibling: Link::new(next_sibling),
+            best_side_child: Link::new(None),
             path_index,
             position: self.paths[path_index as usize].push(index) as u32,
-            viable_child_count: 0,
-            is_viable_leaf: is_viable,
+            viable_count: is_viable.into(),
             weight: 0,
             side_weight: 0,
-            priority,
+            priority_index,
         });
         self.refresh_segment(index);
         let Some(parent) = parent else { return };
         let was_viable = self.get(parent).is_viable();
-        self.get_mut(parent).first_child = Some(index);
-        self.get_mut(parent).viable_child_count += u32::from(is_viable);
+        let node = self.get_mut(parent);
+        node.first_child = Link::new(Some(index));
+        node.viable_count = next_sibling.map_or(0, |_| node.viable_count) + u32::from(is_viable);
         self.rerank_child(parent, index, true);
         self.propagate_viability(parent, was_viable);
         self.rebalance_paths(path_index);
     }
 
+    /// Does nothing if the node has a child.
     pub fn set_leaf_viability(&mut self, index: NodeIndex, is_viable: bool) {
-        let was_viable = self.get(index).is_viable();
-        self.get_mut(index).is_viable_leaf = is_viable;
-        self.propagate_viability(index, was_viable);
+        let (was_viable, node) = (self.get(index).is_viable(), self.get_mut(index));
+        if node.first_child.get().is_none() {
+            node.viable_count = is_viable.into();
+            self.propagate_viability(index, was_viable);
+        }
     }
 
     pub fn get_subtree_weight(&self, index: NodeIndex) -> Gwei {
@@ -104,7 +124,8 @@ impl PathTree {
             let old_weight = path.get_total_weight();
             path.commit_segments();
             let weight = path.get_total_weight();
-            if let Some(parent) = self.get(side_child).parent.filter(|_| weight != old_weight) {
+            if let Some(parent) = self.get(side_child).parent.get().filter(|_| weight != old_weight)
+            {
                 let side_weight = &mut self.get_mut(parent).side_weight;
                 *side_weight = *side_weight - old_weight + weight;
                 self.update_best_side_child(parent, side_child, weight > old_weight);
@@ -125,7 +146,7 @@ impl PathTree {
         }
         loop {
             let exit = self.get_path(index).find_exit(self.get(index).position as usize);
-            match self.get(exit).best_side_child {
+            match self.get(exit).best_side_child.get() {
                 Some(side_child) => index = side_child,
                 None => return Some(exit),
             }
@@ -140,16 +161,31 @@ impl PathTree {
         &mut self.nodes[index as usize]
     }
 
+    fn get_priority(&self, node: &Node) -> &Root {
+        &self.priorities[node.priority_index as usize]
+    }
+
+    /// The first block's three nodes supply the two priorities that all branch nodes repeat.
+    fn insert_priority(&mut self, priority: Root) -> u32 {
+        let shared_index = self.priorities.iter().take(3).position(|other| *other == priority);
+        shared_index.unwrap_or_else(|| {
+            self.priorities.push(priority);
+            self.priorities.len() - 1
+        }) as u32
+    }
+
     fn get_path(&self, index: NodeIndex) -> &Path {
         &self.paths[self.get(index).path_index as usize]
     }
 
     fn iter_children(&self, index: NodeIndex) -> impl Iterator<Item = NodeIndex> {
-        std::iter::successors(self.get(index).first_child, |&child| self.get(child).next_sibling)
+        std::iter::successors(self.get(index).first_child.get(), |&child| {
+            self.get(child).next_sibling.get()
+        })
     }
 
     fn get_side_rank(&self, side_child: NodeIndex) -> (Gwei, &Root) {
-        (self.get_path(side_child).get_total_weight(), &self.get(side_child).priority)
+        (self.get_path(side_child).get_total_weight(), self.get_priority(self.get(side_child)))
     }
 
     fn find_best_side_child(&self, index: NodeIndex) -> Option<NodeIndex> {
@@ -165,17 +201,17 @@ impl PathTree {
     }
 
     fn update_best_side_child(&mut self, parent: NodeIndex, child: NodeIndex, has_risen: bool) {
-        let best = self.get(parent).best_side_child;
+        let best = self.get(parent).best_side_child.get();
         if best == Some(child) {
             if !has_risen {
-                self.get_mut(parent).best_side_child = self.find_best_side_child(parent);
+                self.get_mut(parent).best_side_child = Link::new(self.find_best_side_child(parent));
             }
         } else if has_risen
             && self.get(child).position == 0
             && self.get(child).is_viable()
             && best.is_none_or(|best| self.get_side_rank(child) > self.get_side_rank(best))
         {
-            self.get_mut(parent).best_side_child = Some(child);
+            self.get_mut(parent).best_side_child = Link::new(Some(child));
         }
     }
 
@@ -198,24 +234,25 @@ impl PathTree {
         let node = self.get(index);
         let next = self.get_path(index).get_nodes().get(node.position as usize + 1);
         let next = next.map(|&next| self.get(next));
-        let exit_threshold = match (next.filter(|next| next.is_viable()), node.best_side_child) {
-            (None, _) => Gwei::MAX,
-            (Some(_), None) => 0,
-            (Some(next), Some(side_child)) => {
-                let (side_child_weight, priority) = self.get_side_rank(side_child);
-                side_child_weight + Gwei::from(*priority > next.priority)
-            }
-        };
+        let exit_threshold =
+            match (next.filter(|next| next.is_viable()), node.best_side_child.get()) {
+                (None, _) => Gwei::MAX,
+                (Some(_), None) => 0,
+                (Some(next), Some(side_child)) => {
+                    let (side_child_weight, priority) = self.get_side_rank(side_child);
+                    side_child_weight + Gwei::from(priority > self.get_priority(next))
+                }
+            };
         Segment { weight: node.weight + node.side_weight, exit_threshold }
     }
 
     fn propagate_viability(&mut self, mut index: NodeIndex, mut was_viable: bool) {
         while self.get(index).is_viable() != was_viable
-            && let Some(parent) = self.get(index).parent
+            && let Some(parent) = self.get(index).parent.get()
         {
             let is_viable = !was_viable;
             was_viable = self.get(parent).is_viable();
-            let count = &mut self.get_mut(parent).viable_child_count;
+            let count = &mut self.get_mut(parent).viable_count;
             *count = if is_viable { *count + 1 } else { *count - 1 };
             self.rerank_child(parent, index, is_viable);
             index = parent;
@@ -225,7 +262,7 @@ impl PathTree {
     fn rebalance_paths(&mut self, mut side_path_index: u32) {
         loop {
             let side_nodes = self.paths[side_path_index as usize].get_nodes();
-            let Some(parent) = self.get(side_nodes[0]).parent else { return };
+            let Some(parent) = self.get(side_nodes[0]).parent.get() else { return };
             let main_path_index = self.get(parent).path_index;
             let rest_position = self.get(parent).position as usize + 1;
             let rest_length = self.get_path(parent).get_nodes().len() - rest_position;
@@ -241,7 +278,7 @@ impl PathTree {
             let best_side_child = self.find_best_side_child(parent);
             let node = self.get_mut(parent);
             node.side_weight = node.side_weight - side_path.get_total_weight() + rest_weight;
-            node.best_side_child = best_side_child;
+            node.best_side_child = Link::new(best_side_child);
             self.refresh_segment(parent);
             side_path_index = main_path_index;
         }

@@ -1,10 +1,12 @@
 //! Queries that need no balances.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 
 use cassowary_types::hash::hash_parts;
-use cassowary_types::{Checkpoint, PayloadStatus, Root, Slot};
+use cassowary_types::{Checkpoint, Epoch, PayloadStatus, Root, Slot};
 
+use crate::seats::Seats;
 use crate::{Block, ForkChoice};
 
 /// The state of a held block. A connected block that is not live is pruned at once.
@@ -23,7 +25,7 @@ pub struct Statistics {
     pub live_block_count: usize,
     /// Blocks that wait for an ancestor or a payload.
     pub unconnected_block_count: usize,
-    /// Distinct (slot, root, payload_present, committee) tuples with a vote.
+    /// Distinct (slot, root, payload_present, committee) tuples with a vote in memory.
     pub vote_group_count: usize,
     /// Roots whose block or payload a vote waits for.
     pub awaited_root_count: usize,
@@ -57,8 +59,11 @@ impl ForkChoice {
     /// stored payloads, the counted votes, and the PTC seats of the blocks of the view slot and the
     /// slot before, since no older seat can affect a head. Equal digests imply equal heads.
     pub fn get_view_digest(&mut self) -> Root {
-        let recent_blocks = self.iter_live_blocks(self.get_view_slot().saturating_sub(1));
-        let blocks_digest = self.payloads.compute_digest(recent_blocks.map(|block| block.root));
+        let mut blocks_digest = self.tree.digest;
+        for index in self.tree.iter_from_slot(self.get_view_slot().saturating_sub(1)) {
+            let seats = self.get_seats(self.tree.get_root(index));
+            blocks_digest.insert(seats.map_or(Root::ZERO, |seats| seats.hash));
+        }
         hash_parts(&[
             &self.finalized.epoch.to_le_bytes(),
             self.finalized.root.as_slice(),
@@ -68,10 +73,10 @@ impl ForkChoice {
     }
 
     /// Returns the held block `root`, live or unconnected.
-    pub fn get_block(&self, root: Root) -> Option<&Block> {
+    pub fn get_block(&self, root: Root) -> Option<Block> {
         match self.tree.get_index(root) {
-            Some(index) => Some(&self.tree.get(index).block),
-            None => self.unconnected.get(root),
+            Some(index) => Some(self.tree.get_block(index)),
+            None => self.unconnected.get(root).copied(),
         }
     }
 
@@ -95,7 +100,10 @@ impl ForkChoice {
 
     /// Returns whether [`Self::add_payload`] was called for `root`, which is not pruned.
     pub fn has_payload(&self, root: Root) -> bool {
-        self.payloads.is_stored(root)
+        match self.tree.get_index(root) {
+            Some(index) => self.tree.get(index).has_payload,
+            None => self.early_payloads.get(root).is_some_and(|record| record.is_stored),
+        }
     }
 
     /// Returns whether a held vote or block waits for the block or the payload of `root`.
@@ -107,30 +115,29 @@ impl ForkChoice {
     /// Returns `None` if `root` is not live or `slot` is before the finalized block.
     pub fn get_ancestor_root(&self, root: Root, slot: Slot) -> Option<Root> {
         let index = self.tree.get_ancestor(self.tree.get_index(root)?, slot);
-        let ancestor = &self.tree.get(index).block;
-        (ancestor.slot <= slot).then_some(ancestor.root)
+        (self.tree.get(index).get_slot() <= slot).then(|| self.tree.get_root(index))
     }
 
     /// Yields the held block `root` and then its held ancestors, newest first.
-    pub fn iter_ancestors(&self, root: Root) -> impl Iterator<Item = &Block> {
+    pub fn iter_ancestors(&self, root: Root) -> impl Iterator<Item = Block> {
         std::iter::successors(self.get_block(root), |block| {
             self.get_block(block.parent_root).filter(|parent| parent.slot < block.slot)
         })
     }
 
     /// Yields the live blocks without a live child, highest slot first.
-    pub fn iter_leaves(&self) -> impl Iterator<Item = &Block> {
+    pub fn iter_leaves(&self) -> impl Iterator<Item = Block> {
         self.tree.iter_leaves()
     }
 
     /// Yields the live blocks from `first_slot` on, in slot order.
-    pub fn iter_live_blocks(&self, first_slot: Slot) -> impl Iterator<Item = &Block> {
-        self.tree.iter_from_slot(first_slot).map(|index| &self.tree.get(index).block)
+    pub fn iter_live_blocks(&self, first_slot: Slot) -> impl Iterator<Item = Block> {
+        self.tree.iter_from_slot(first_slot).map(|index| self.tree.get_block(index))
     }
 
     /// Yields the unconnected blocks in slot order.
-    pub fn iter_unconnected_blocks(&self) -> impl Iterator<Item = &Block> {
-        self.unconnected.iter()
+    pub fn iter_unconnected_blocks(&self) -> impl Iterator<Item = Block> {
+        self.unconnected.iter().copied()
     }
 
     /// Yields each root whose payload an unconnected block builds on and that is not stored, in the
@@ -146,7 +153,7 @@ impl ForkChoice {
 
     /// Returns the number of PTC seats that voted `payload_present` on `root` and not the opposite.
     pub fn get_ptc_seat_count(&self, root: Root, payload_present: bool) -> usize {
-        self.payloads.count_seats(root, payload_present)
+        self.get_seats(root).map_or(0, |seats| seats.count_votes(payload_present))
     }
 
     /// Returns the sizes of the collections, in constant time.
@@ -156,7 +163,20 @@ impl ForkChoice {
             unconnected_block_count: self.unconnected.get_block_count(),
             vote_group_count: self.votes.get_group_count(),
             awaited_root_count: self.votes.count_awaited_roots(),
-            payload_record_count: self.payloads.get_record_count(),
+            payload_record_count: self.tree.get_block_count()
+                + self.early_payloads.get_record_count(),
+        }
+    }
+
+    /// Returns the epoch of the block `root` if it is live.
+    pub(crate) fn get_live_epoch(&self, root: Root) -> Option<Epoch> {
+        Some(self.parameters.get_epoch(self.tree.get(self.tree.get_index(root)?).get_slot()))
+    }
+
+    fn get_seats(&self, root: Root) -> Option<Cow<'_, Seats>> {
+        match self.get_live_epoch(root) {
+            Some(epoch) => self.seats.get(epoch, root),
+            None => self.early_payloads.get(root).map(|record| Cow::Borrowed(&record.seats)),
         }
     }
 }

@@ -1,13 +1,17 @@
 //! [`ForkChoice`] and the operations that add messages to it.
 
+use std::sync::Arc;
+
 use cassowary_types::{Checkpoint, PayloadStatus, Root, Slot, iter_set_bits};
 
 use crate::balances::BalanceCache;
 use crate::block_tree::BlockTree;
 use crate::messages::{AnchorBlock, Block, ForkChoiceError, Parameters, Vote, check_slot};
-use crate::payloads::Payloads;
+use crate::payloads::EarlyPayloads;
 use crate::positions::PositionSet;
-use crate::unconnected::{UnconnectedBlock, UnconnectedBlocks};
+use crate::seats::LiveSeats;
+use crate::spill::{Spill, SpillOptions};
+use crate::unconnected::{IncludedVotes, UnconnectedBlock, UnconnectedBlocks};
 use crate::vote_store::{OwnedVote, VoteStore};
 
 /// The messages that can still affect the head, and the weights derived from them.
@@ -16,7 +20,9 @@ pub struct ForkChoice {
     pub(crate) finalized: Checkpoint,
     pub(crate) tree: BlockTree,
     pub(crate) unconnected: UnconnectedBlocks,
-    pub(crate) payloads: Payloads,
+    pub(crate) early_payloads: EarlyPayloads,
+    pub(crate) seats: LiveSeats,
+    pub(crate) spill: Arc<Spill>,
     pub(crate) votes: VoteStore,
     pub(crate) balance_cache: BalanceCache,
     pruned_blocks: Vec<PrunedBlock>,
@@ -48,8 +54,18 @@ pub struct PrunedBlock {
 }
 
 impl ForkChoice {
-    /// Returns a fork choice that holds only `anchor`, without its payload.
+    /// Returns a fork choice that holds only `anchor`, without its payload, and keeps every vote in
+    /// memory.
     pub fn new(parameters: Parameters, anchor: AnchorBlock) -> Result<Self, ForkChoiceError> {
+        Self::with_spill(parameters, anchor, None)
+    }
+
+    /// Like [`Self::new`]. With `spill_options`, old votes leave memory while finality stalls.
+    pub fn with_spill(
+        parameters: Parameters,
+        anchor: AnchorBlock,
+        spill_options: Option<SpillOptions>,
+    ) -> Result<Self, ForkChoiceError> {
         let AnchorBlock { checkpoint, slot, justified, unrealized_justified } = anchor;
         if parameters.slots_per_epoch == 0 {
             return Err(ForkChoiceError::ZeroSlotsPerEpoch);
@@ -58,13 +74,16 @@ impl ForkChoice {
             return Err(ForkChoiceError::AnchorAfterEpochStart { slot, epoch: checkpoint.epoch });
         }
         check_slot(slot)?;
+        let spill = Arc::new(Spill::new(spill_options));
         let mut fork_choice = Self {
             parameters,
             finalized: checkpoint,
             tree: BlockTree::new(parameters),
             unconnected: UnconnectedBlocks::default(),
-            payloads: Payloads::default(),
-            votes: VoteStore::new(parameters),
+            early_payloads: EarlyPayloads::default(),
+            seats: LiveSeats::new(spill.clone()),
+            votes: VoteStore::new(parameters, spill.clone()),
+            spill,
             balance_cache: BalanceCache::default(),
             pruned_blocks: Vec::new(),
             revision: 0,
@@ -78,7 +97,7 @@ impl ForkChoice {
             finalized: checkpoint,
             unrealized_justified,
         };
-        fork_choice.insert_live_block(UnconnectedBlock { block, votes: Vec::new() });
+        fork_choice.insert_live_block(block, Vec::new());
         Ok(fork_choice)
     }
 
@@ -104,8 +123,9 @@ impl ForkChoice {
             return Ok(BlockOutcome::Pruned);
         }
         self.revision += 1;
-        self.unconnected.insert(UnconnectedBlock { block, votes });
+        self.unconnected.insert(UnconnectedBlock { block, votes: IncludedVotes::Resident(votes) });
         self.connect_descendants(block.parent_root);
+        self.unconnected.spill_if_excess(block.root, &self.spill);
         self.record_metrics();
         Ok(match self.tree.get_index(block.root) {
             Some(_) => BlockOutcome::Live,
@@ -116,16 +136,18 @@ impl ForkChoice {
 
     /// Records that the payload of block `root` is stored, which can connect blocks and prune.
     pub fn add_payload(&mut self, root: Root) {
-        if self.payloads.is_stored(root) {
+        if self.has_payload(root) {
             return;
         }
         self.revision += 1;
-        self.payloads.set_stored(root);
-        self.bound_unknown_payloads(root);
         if let Some(index) = self.tree.get_index(root) {
             self.tree.set_payload_stored(index);
             self.votes.resolve_waiting(root, &self.tree);
+            self.votes.spill_excess_epochs();
             self.connect_descendants(root);
+        } else {
+            self.early_payloads.get_or_insert(root).is_stored = true;
+            self.bound_unknown_payloads(root);
         }
     }
 
@@ -133,6 +155,7 @@ impl ForkChoice {
     pub fn add_vote(&mut self, vote: &Vote<'_>) -> Result<bool, ForkChoiceError> {
         let vote = OwnedVote::new(vote)?;
         let is_new = self.votes.insert(vote, None, &self.tree, self.get_finalized_slot());
+        self.votes.spill_excess_epochs();
         self.revision += u64::from(is_new);
         Ok(is_new)
     }
@@ -154,7 +177,11 @@ impl ForkChoice {
             Some(_) => {}
         }
         let seats = PositionSet::from_bytes(0, seat_bits);
-        let is_new = self.payloads.insert_seats(root, payload_present, &seats);
+        let held_seats = match self.get_live_epoch(root) {
+            Some(epoch) => self.seats.get_or_insert(epoch, root),
+            None => &mut self.early_payloads.get_or_insert(root).seats,
+        };
+        let is_new = held_seats.insert(root, payload_present, &seats);
         self.bound_unknown_payloads(root);
         self.revision += u64::from(is_new);
         Ok(is_new)
@@ -181,10 +208,10 @@ impl ForkChoice {
 
     fn bound_unknown_payloads(&mut self, root: Root) {
         if !self.is_block_held(root)
-            && let Some(oldest_root) = self.payloads.enqueue_unknown(root)
+            && let Some(oldest_root) = self.early_payloads.enqueue_unknown(root)
             && !self.is_block_held(oldest_root)
         {
-            self.payloads.remove(oldest_root);
+            self.early_payloads.remove(oldest_root);
             metrics::counter!("cassowary_fork_choice_evicted_payload_roots_total").increment(1);
         }
     }
@@ -195,14 +222,14 @@ impl ForkChoice {
         while let Some(parent_root) = parent_roots.pop() {
             let Some(parent_index) = self.tree.get_index(parent_root) else { continue };
             let parent = self.tree.get(parent_index);
-            let (parent_slot, has_payload) = (parent.block.slot, parent.has_payload);
+            let (parent_slot, has_payload) = (parent.get_slot(), parent.has_payload);
             for child in self.unconnected.remove_children(parent_root, has_payload) {
                 let block = child.block;
                 if block.slot <= parent_slot {
                     self.discard_blocks(vec![(block, false)]);
                     continue;
                 }
-                self.insert_live_block(child);
+                self.insert_live_block(block, child.votes.load(&self.spill));
                 if block.finalized.epoch > finalized.epoch && self.is_own_checkpoint(&block) {
                     finalized = block.finalized;
                 }
@@ -221,13 +248,18 @@ impl ForkChoice {
         self.get_ancestor_root(block.root, slot) == Some(block.finalized.root)
     }
 
-    fn insert_live_block(&mut self, UnconnectedBlock { block, votes }: UnconnectedBlock) {
-        let index = self.tree.insert(block, self.payloads.is_stored(block.root));
-        self.payloads.set_live(block.root);
+    fn insert_live_block(&mut self, block: Block, votes: Vec<OwnedVote>) {
+        let payload = self.early_payloads.remove(block.root).unwrap_or_default();
+        let index = self.tree.insert(block, payload.is_stored);
+        if !payload.seats.hash.is_zero() {
+            let epoch = self.parameters.get_epoch(block.slot);
+            *self.seats.get_or_insert(epoch, block.root) = payload.seats;
+        }
         self.votes.register_block(&block, &self.tree);
         for vote in votes {
             self.votes.insert(vote, Some(index), &self.tree, self.get_finalized_slot());
         }
+        self.votes.spill_excess_epochs();
     }
 
     fn prune(&mut self, finalized: Checkpoint) {
@@ -236,6 +268,7 @@ impl ForkChoice {
         let finalized_slot = self.get_finalized_slot();
         let (new_indices, mut removed) = self.tree.prune(finalized_index, finalized_slot);
         self.votes.prune(&new_indices, &self.tree, finalized_slot);
+        self.seats.remove_before(self.parameters.get_epoch(self.tree.get(0).get_slot()));
         let stale_blocks = self.unconnected.remove_through_slot(finalized_slot);
         removed.extend(stale_blocks.into_iter().map(|stale| (stale.block, false)));
         self.discard_blocks(removed);
@@ -247,7 +280,7 @@ impl ForkChoice {
         let mut next_index = 0;
         while let Some(&(Block { root, slot, .. }, is_finalized)) = blocks.get(next_index) {
             next_index += 1;
-            self.payloads.remove(root);
+            self.early_payloads.remove(root);
             self.pruned_blocks.push(PrunedBlock { root, slot, is_finalized });
             let children = self.unconnected.remove_children(root, true);
             blocks.extend(children.into_iter().map(|child| (child.block, false)));

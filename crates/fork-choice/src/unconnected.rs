@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use cassowary_types::{PayloadStatus, Root, Slot};
 
 use crate::Block;
+use crate::spill::{Spill, SpilledVotes};
 use crate::vote_store::OwnedVote;
 
 const MAX_ROOT: Root = Root::repeat_byte(0xff);
@@ -12,12 +13,27 @@ const MAX_ROOT: Root = Root::repeat_byte(0xff);
 pub(crate) struct UnconnectedBlock {
     pub block: Block,
     /// The included votes, which count only once the block is live.
-    pub votes: Vec<OwnedVote>,
+    pub votes: IncludedVotes,
+}
+
+pub(crate) enum IncludedVotes {
+    Resident(Vec<OwnedVote>),
+    Spilled(SpilledVotes),
+}
+
+impl IncludedVotes {
+    pub fn load(self, spill: &Spill) -> Vec<OwnedVote> {
+        match self {
+            Self::Resident(votes) => votes,
+            Self::Spilled(spilled) => OwnedVote::read_all(&spilled, spill),
+        }
+    }
 }
 
 #[derive(Default)]
 pub(crate) struct UnconnectedBlocks {
-    by_root: BTreeMap<Root, UnconnectedBlock>,
+    /// Boxed, because the nodes of a B-tree are partly empty.
+    by_root: BTreeMap<Root, Box<UnconnectedBlock>>,
     by_slot: BTreeSet<(Slot, Root)>,
     /// Elements are (parent root, parent payload, root).
     by_parent: BTreeSet<(Root, PayloadStatus, Root)>,
@@ -45,7 +61,18 @@ impl UnconnectedBlocks {
         let Block { root, slot, parent_root, parent_payload, .. } = entry.block;
         self.by_slot.insert((slot, root));
         self.by_parent.insert((parent_root, parent_payload, root));
-        self.by_root.insert(root, entry);
+        self.by_root.insert(root, Box::new(entry));
+    }
+
+    /// Spills the votes of the block `root` if it is held, and is one too many.
+    pub fn spill_if_excess(&mut self, root: Root, spill: &Spill) {
+        if self.by_root.len() > spill.get_resident_unconnected_count()
+            && let Some(entry) = self.by_root.get_mut(&root)
+            && let IncludedVotes::Resident(votes) = &entry.votes
+            && let Some(spilled) = OwnedVote::spill_all(votes, spill)
+        {
+            entry.votes = IncludedVotes::Spilled(spilled);
+        }
     }
 
     /// Removes the children on the empty branch of `parent_root`, and those on its full branch if
@@ -73,7 +100,7 @@ impl UnconnectedBlocks {
             let entry = self.by_root.remove(&root)?;
             self.by_slot.remove(&(entry.block.slot, root));
             self.by_parent.remove(&(entry.block.parent_root, entry.block.parent_payload, root));
-            Some(entry)
+            Some(*entry)
         };
         roots.into_iter().filter_map(remove_block).collect()
     }

@@ -11,8 +11,11 @@ use crate::block_tree::BlockIndex;
 use crate::latest_votes::{Aggregate, LatestVotes};
 use crate::path_tree::NodeIndex;
 use crate::positions::{PackedPositions, PositionSet};
+use crate::spill::{CommitteeTable, EncodedPositions, decode_positions};
 
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(
+    Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, ssz_derive::Encode, ssz_derive::Decode,
+)]
 pub(crate) struct GroupKey {
     pub slot: Slot,
     pub root: Root,
@@ -40,6 +43,29 @@ pub(crate) struct Group {
     pub is_hash_stale: bool,
 }
 
+/// An eligible [`Group`] whose hash is current, as it is spilled.
+#[derive(ssz_derive::Encode, ssz_derive::Decode)]
+pub(crate) struct GroupRecord {
+    key: GroupKey,
+    committee_index: u32,
+    node: NodeIndex,
+    hash: Root,
+    gossip: EncodedPositions,
+    inclusions: Vec<(BlockIndex, EncodedPositions)>,
+}
+
+impl GroupRecord {
+    pub fn into_group(self, committees: &CommitteeTable) -> (GroupKey, Box<Group>) {
+        let committee = committees.get(self.committee_index, self.key.slot);
+        let mut group = Group { hash: self.hash, ..Group::new(committee, Some(self.node)) };
+        group.gossip = Gossip::Plain(decode_positions(&self.gossip));
+        for (index, positions) in self.inclusions {
+            group.inclusions.push((index, PackedPositions::Bitmap(decode_positions(&positions))));
+        }
+        (self.key, Box::new(group))
+    }
+}
+
 impl Group {
     pub fn new(committee: Arc<dyn Committee>, node: Option<NodeIndex>) -> Self {
         let gossip = Gossip::Plain(PositionSet::default());
@@ -51,6 +77,23 @@ impl Group {
             hash: Root::ZERO,
             is_hash_stale: false,
         }
+    }
+
+    /// Returns `None` unless the group is eligible.
+    pub fn to_record(
+        &self,
+        key: &GroupKey,
+        committees: &mut CommitteeTable,
+    ) -> Option<GroupRecord> {
+        let inclusions = self.inclusions.iter();
+        Some(GroupRecord {
+            key: *key,
+            node: self.node?,
+            committee_index: committees.insert(key.committee_id, key.slot, &self.committee),
+            hash: self.hash,
+            gossip: self.get_gossip().encode(),
+            inclusions: inclusions.map(|(index, set)| (*index, set.unpack().encode())).collect(),
+        })
     }
 
     pub fn has_gossip(&self) -> bool {

@@ -1,12 +1,14 @@
 //! Every held vote, as bitfields per (slot, root, payload_present, committee), and the view slot.
 
+mod spilling;
+
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
-use cassowary_types::{Root, Slot};
+use cassowary_types::{Epoch, Root, Slot};
 
 use crate::block_tree::{BlockIndex, BlockTree, NodeKind, get_node, renumber_node};
 use crate::digest::SetDigest;
@@ -15,6 +17,7 @@ use crate::limits::{MAX_COMMITTEE_SIZE, MAX_EXPIRED_GROUPS_PER_SLOT};
 use crate::messages::check_slot;
 use crate::path_tree::NodeIndex;
 use crate::positions::PositionSet;
+use crate::spill::{Spill, SpilledVotes};
 use crate::vote_group::{Group, GroupKey};
 use crate::{Block, Committee, ForkChoiceError, Parameters, Vote};
 
@@ -72,9 +75,9 @@ enum Eligibility {
 fn check_eligibility(key: &GroupKey, tree: &BlockTree) -> Eligibility {
     let Some(index) = tree.get_index(key.root) else { return Eligibility::Waiting };
     let live = tree.get(index);
-    let is_own_slot = key.slot == live.block.slot;
+    let is_own_slot = key.slot == live.get_slot();
     let kind = match key.payload_present {
-        _ if key.slot < live.block.slot => return Eligibility::Never,
+        _ if key.slot < live.get_slot() => return Eligibility::Never,
         true if is_own_slot => return Eligibility::Never,
         true if !live.has_payload => return Eligibility::Waiting,
         true => NodeKind::Full,
@@ -101,10 +104,15 @@ pub(crate) struct VoteStore {
     pub latest: LatestVotes,
     digest: SetDigest,
     stale_keys: Vec<GroupKey>,
+    spill: Arc<Spill>,
+    /// The eligible groups of epochs before the vote window that are not in `groups`.
+    spilled_epochs: BTreeMap<Epoch, SpilledVotes>,
+    /// Resident epochs before the vote window, in the order in which they became so.
+    spill_queue: VecDeque<Epoch>,
 }
 
 impl VoteStore {
-    pub fn new(parameters: Parameters) -> Self {
+    pub fn new(parameters: Parameters, spill: Arc<Spill>) -> Self {
         Self {
             parameters,
             groups: BTreeMap::new(),
@@ -113,6 +121,9 @@ impl VoteStore {
             latest: LatestVotes::default(),
             digest: SetDigest::default(),
             stale_keys: Vec::new(),
+            spill,
+            spilled_epochs: BTreeMap::new(),
+            spill_queue: VecDeque::new(),
         }
     }
 
@@ -172,6 +183,9 @@ impl VoteStore {
             self.raise_view_slot(key.slot);
         }
         let is_expired = key.slot < self.get_window_start();
+        if is_expired {
+            self.load_epoch(self.parameters.get_epoch(key.slot));
+        }
         let group = self.groups.entry(key).or_insert_with(|| {
             if node.is_none() {
                 self.waiting.entry(key.root).or_default().push(key);
@@ -215,6 +229,9 @@ impl VoteStore {
                 Eligibility::Eligible(node) => {
                     self.raise_view_slot(key.slot);
                     let window_start = self.get_window_start();
+                    if key.slot < window_start {
+                        self.load_epoch(self.parameters.get_epoch(key.slot));
+                    }
                     let Some(group) = self.groups.get_mut(&key) else { continue };
                     group.node = Some(node);
                     group.mark_hash_stale(&key, &mut self.stale_keys);
@@ -253,6 +270,38 @@ impl VoteStore {
         let mut recount_end_slot = 0;
         let mut view_slot = tree.get_highest_slot();
         self.waiting.clear();
+        let mut prune_groups = |store: &mut Self| {
+            let (end_slot, highest_slot) = store.prune_resident(new_indices, tree, finalized_slot);
+            recount_end_slot = recount_end_slot.max(end_slot);
+            view_slot = view_slot.max(highest_slot);
+        };
+        prune_groups(self);
+        self.edit_spilled_epochs(prune_groups);
+
+        if view_slot < self.view_slot {
+            recount_end_slot = Slot::MAX;
+            let old_window_start = self.get_window_start();
+            self.view_slot = view_slot;
+            let window_epoch = self.parameters.get_epoch(self.get_window_start());
+            while let Some((&epoch, _)) = self.spilled_epochs.range(window_epoch..).next() {
+                self.load_epoch(epoch);
+            }
+            self.refresh_groups(self.get_window_start()..old_window_start);
+        }
+        self.latest.prune(recount_end_slot, new_indices);
+        self.apply_spilled_groups(recount_end_slot.min(self.view_slot));
+        self.apply_groups(0..recount_end_slot.min(self.view_slot));
+    }
+
+    /// Prunes `groups`. Returns the slot after the last removed vote, and the highest slot of an
+    /// eligible vote that remains.
+    fn prune_resident(
+        &mut self,
+        new_indices: &[Option<BlockIndex>],
+        tree: &BlockTree,
+        finalized_slot: Slot,
+    ) -> (Slot, Slot) {
+        let (mut recount_end_slot, mut highest_slot) = (0, 0);
         self.groups.retain(|key, group| {
             let has_lost_inclusion = group.renumber_inclusions(new_indices);
             let has_votes = group.has_votes();
@@ -269,21 +318,13 @@ impl VoteStore {
                 group.mark_hash_stale(key, &mut self.stale_keys);
             }
             match group.node {
-                Some(_) => view_slot = view_slot.max(key.slot),
+                Some(_) => highest_slot = key.slot,
                 None => self.digest.replace(&mut group.hash, Root::ZERO),
             }
             group.node.is_some()
         });
         self.stale_keys.retain(|key| self.groups.contains_key(key));
-
-        if view_slot < self.view_slot {
-            recount_end_slot = Slot::MAX;
-            let old_window_start = self.get_window_start();
-            self.view_slot = view_slot;
-            self.refresh_groups(self.get_window_start()..old_window_start);
-        }
-        self.latest.prune(recount_end_slot, new_indices);
-        self.apply_groups(0..recount_end_slot.min(self.view_slot));
+        (recount_end_slot, highest_slot)
     }
 
     /// Returns the first slot whose votes count without being included.
@@ -304,6 +345,11 @@ impl VoteStore {
             }
             self.drop_excess_groups(old_window_start..window_start);
             self.refresh_groups(old_window_start..window_start);
+            let keys = self.groups.range(get_key_range(old_window_start..window_start));
+            let mut epochs =
+                Vec::from_iter(keys.map(|(key, _)| self.parameters.get_epoch(key.slot)));
+            epochs.dedup();
+            epochs.into_iter().for_each(|epoch| self.load_epoch(epoch));
         }
         self.apply_groups(old_view_slot..slot);
     }

@@ -5,6 +5,7 @@ mod disk;
 mod error;
 mod history;
 mod keys;
+mod scratch;
 mod snapshots;
 
 pub use chain::{CHAIN_FORMAT_VERSION, ChainStore, InitializeError};
@@ -14,4 +15,5 @@ pub use disk::{
 pub use error::StorageError;
 pub use history::*;
 pub use keys::{KeyStore, KeysError, ValidatorKey, json_file};
+pub use scratch::{ScratchFile, ScratchRecord};
 pub use snapshots::*;

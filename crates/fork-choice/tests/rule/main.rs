@@ -7,3 +7,4 @@ mod harness;
 mod oracle;
 mod properties;
 mod scenarios;
+mod spilling;

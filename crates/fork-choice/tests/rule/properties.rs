@@ -12,13 +12,13 @@ use crate::generator::generate_messages;
 use crate::harness::{Aggregate, Message, Network};
 use crate::oracle::{Evaluation, View};
 
-fn get_seed_count() -> u64 {
+pub fn get_seed_count() -> u64 {
     std::env::var("FORK_CHOICE_SEED_COUNT").map_or(400, |count| count.parse().unwrap())
 }
 
 /// Returns `messages` with aggregates split, some duplicates, and each message delayed by up to
 /// `max_delay` positions.
-fn scramble_messages(
+pub fn scramble_messages(
     messages: &[Message],
     max_delay: usize,
     rng: &mut Xoshiro256PlusPlus,

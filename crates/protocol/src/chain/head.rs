@@ -35,6 +35,7 @@ impl Chain {
             self.restart_fork_choice(self.highest_finalized)?;
         } else if self.snapshot_revision == Some(self.fork_choice.get_revision()) {
             self.check_head_payload(self.snapshot.head)?;
+            self.tree.scratch.check_reads()?;
             return Ok(std::mem::take(&mut self.pending_events));
         }
         let load = |checkpoint| load_weights(&mut self.states, &self.tree, checkpoint);
@@ -49,7 +50,7 @@ impl Chain {
         // The light-client updates report the finality of the head's parent.
         let is_finality_deferred = may_defer_finality
             && (self.tree.iter_ancestors(head.root).nth(1))
-                .is_some_and(|parent| parent.finalized.epoch <= self.get_finalized().epoch);
+                .is_some_and(|parent| parent.context.finalized.epoch <= self.get_finalized().epoch);
         let has_finality_advanced = !is_finality_deferred && finalized != self.get_finalized();
         if has_finality_advanced {
             snapshot.finalized = self.commit_finality(finalized)?;
@@ -72,6 +73,7 @@ impl Chain {
         if head.root != previous_head.root || has_finality_advanced {
             self.refresh_light_client_data(&mut snapshot, &mut events)?;
         }
+        self.tree.scratch.check_reads()?;
         self.snapshot_revision =
             (snapshot.finalized.checkpoint == finalized).then(|| self.fork_choice.get_revision());
         self.snapshot = Arc::new(snapshot);
@@ -106,10 +108,12 @@ impl Chain {
         }
         for root in self.store.take_withdrawn_payloads() {
             if let Some(block) = self.tree.get(root).filter(|_| !self.store.has_payload(root)) {
-                self.tree.missing_payloads.insert((block.header.slot, root));
+                self.tree.missing_payloads.insert((block.slot, root));
             }
         }
-        metrics::gauge!("cassowary_chain_held_blocks").set(self.tree.slot_order.len() as f64);
+        metrics::gauge!("cassowary_chain_held_blocks").set(self.tree.get_block_count() as f64);
+        metrics::gauge!("cassowary_chain_scratch_bytes")
+            .set(self.tree.scratch.get_used_bytes() as f64);
         self.store.rotate_log()?;
         self.store.reclaim_space()
     }
@@ -138,8 +142,8 @@ impl Chain {
             old_root,
             old_header,
             new_root,
-            new_header: self.tree.get(new_root)?.header,
-            depth: old_header.slot - ancestor.header.slot,
+            new_header: self.tree.get(new_root)?.read_details().ok()?.header,
+            depth: old_header.slot - ancestor.slot,
         })
     }
 
@@ -154,12 +158,11 @@ impl Chain {
 
         self.states.cache.pin(Pin::Finalized, checkpoint.root, state.clone());
         let finalized_slot = block.message.slot;
-        self.tree
-            .retain(|held| held.header.slot >= finalized_slot && self.store.has_block(held.root));
+        self.tree.retain(|held| held.slot >= finalized_slot && self.store.has_block(held.root));
         self.states.cache.retain(|root| self.tree.get(root).is_some());
         self.fork_choice.take_pruned_blocks();
         // A pruned block may have been the one with the highest finalized checkpoint.
-        let held_checkpoints = self.tree.iter_from(0).map(|held| held.finalized);
+        let held_checkpoints = self.tree.iter_from(0).map(|held| held.context.finalized);
         self.highest_finalized = held_checkpoints.fold(checkpoint, Checkpoint::max);
         Ok(Anchor { checkpoint, block, state })
     }

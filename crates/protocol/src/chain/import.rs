@@ -13,6 +13,7 @@ use cassowary_types::{
     SignedExecutionPayloadEnvelope, Slot, TreeHash, get_start_slot,
 };
 
+use super::held_block::HeldBlock;
 use super::limits::{MAX_STORED_STATES_PER_INTERVAL, STORED_STATE_INTERVAL};
 use super::states::Origin;
 use super::{
@@ -161,9 +162,9 @@ impl Chain {
         if self.store.has_payload(root) {
             return Err(ImportOutcome::Known);
         }
-        let bid = block.bid;
+        let bid = block.read_details().map_err(|_| ImportOutcome::MissingParent(root))?.bid;
         (self.get_registry())
-            .get_bid_signer(bid.builder_index, block.header.proposer_index)
+            .get_bid_signer(bid.builder_index, block.proposer_index)
             .ok_or(EnvelopeError::InvalidSignature)
             .and_then(|signer| {
                 let hash = compute_hash().ok_or(EnvelopeError::FieldMismatch("transactions"))?;
@@ -216,7 +217,7 @@ impl Chain {
                 false => ImportOutcome::MissingParent(header.parent_root),
             });
         };
-        if header.slot <= parent.header.slot {
+        if header.slot <= parent.slot {
             return Err(ImportOutcome::Invalid(InvalidReason::SlotOrder));
         }
         if self.get_checkpoint(parent.root, finalized.epoch) != Some(finalized) {
@@ -267,13 +268,13 @@ impl Chain {
         let (slot, parent_root) = (block.message.slot, block.message.parent_root);
         let parent = self.tree.get(parent_root).ok_or(LookupError::UnknownBlock(parent_root))?;
         let finalized = state.get_finalized_checkpoint();
-        let finalized_header = match finalized == parent.finalized {
-            true => parent.finalized_header.clone(),
+        let finalized_header = match finalized == parent.context.finalized {
+            true => parent.context.finalized_header.clone(),
             false => self.find_header(finalized.root).map(Arc::new),
         };
         // The parent is the checkpoint block of each epoch that starts in `parent slot..slot`.
-        if parent.header.slot.next_multiple_of(SLOTS_PER_EPOCH) < slot {
-            self.states.cache.mark_checkpoint(parent_root, parent.header.slot);
+        if parent.slot.next_multiple_of(SLOTS_PER_EPOCH) < slot {
+            self.states.cache.mark_checkpoint(parent_root, parent.slot);
         }
         self.tree.insert(&state, finalized_header)?;
         self.ptcs.insert(root, state.get_ptc().into());
@@ -287,14 +288,15 @@ impl Chain {
     /// Records that the payload of the held block `root` is stored durably.
     pub(super) fn hold_payload(&mut self, root: Root) {
         if let Some(block) = self.tree.get(root) {
-            self.tree.missing_payloads.remove(&(block.header.slot, root));
+            self.tree.missing_payloads.remove(&(block.slot, root));
             self.fork_choice.add_payload(root);
         }
     }
 
     /// Returns the header of a held block, or of a finalized one that is stored intact.
     fn find_header(&self, root: Root) -> Option<BeaconBlockHeader> {
-        let held_header = self.tree.get(root).map(|block| block.header);
+        let held_header =
+            self.tree.get(root).and_then(|block| Some(block.read_details().ok()?.header));
         held_header.or_else(|| super::read_header(&self.store, root))
     }
 
@@ -302,7 +304,7 @@ impl Chain {
     fn is_stored_state_due(&self, parent_root: Root, slot: Slot) -> bool {
         let is_in_interval =
             |other_slot: &Slot| other_slot / STORED_STATE_INTERVAL == slot / STORED_STATE_INTERVAL;
-        self.tree.get(parent_root).is_some_and(|parent| !is_in_interval(&parent.header.slot))
+        self.tree.get(parent_root).is_some_and(|parent| !is_in_interval(&parent.slot))
             && self.store.get_state_slots().into_iter().filter(is_in_interval).count()
                 < MAX_STORED_STATES_PER_INTERVAL
     }
@@ -311,12 +313,11 @@ impl Chain {
     pub(super) fn iter_proposals(
         &self,
         header: &BeaconBlockHeader,
-    ) -> impl Iterator<Item = (Root, BeaconBlockHeader)> {
+    ) -> impl Iterator<Item = &HeldBlock> {
         self.tree
             .iter_from(header.slot)
-            .take_while(|block| block.header.slot == header.slot)
-            .filter(|block| block.header.proposer_index == header.proposer_index)
-            .map(|block| (block.root, block.header))
+            .take_while(|block| block.slot == header.slot)
+            .filter(|block| block.proposer_index == header.proposer_index)
     }
 
     fn find_equivocation(
@@ -325,11 +326,12 @@ impl Chain {
         signed_header_2: SignedBeaconBlockHeader,
     ) -> Result<Option<Box<ProposerSlashing>>, StorageError> {
         let mut others =
-            self.iter_proposals(&signed_header_2.message).filter(|other| other.0 != root);
-        let (Some((other_root, message)), None) = (others.next(), others.next()) else {
+            self.iter_proposals(&signed_header_2.message).filter(|other| other.root != root);
+        let (Some(other), None) = (others.next(), others.next()) else {
             return Ok(None);
         };
-        let signature = self.store.read_required_record(other_root)?.block.signature;
+        let message = other.read_details()?.header;
+        let signature = self.store.read_required_record(other.root)?.block.signature;
         let signed_header_1 = SignedBeaconBlockHeader { message, signature };
         Ok(Some(Box::new(ProposerSlashing { signed_header_1, signed_header_2 })))
     }

@@ -73,7 +73,7 @@ impl Chain {
         let block = self.store.read_required_record(snapshot.head.root)?.block;
         let (aggregate, signature_slot) = (&block.message.body.sync_aggregate, block.message.slot);
         let optimistic_update = Arc::new(LightClientOptimisticUpdate {
-            attested_header: LightClientHeader { beacon: attested.header },
+            attested_header: LightClientHeader { beacon: attested.read_details()?.header },
             sync_aggregate: aggregate.clone(),
             signature_slot,
         });
@@ -112,9 +112,9 @@ impl Chain {
         signature_slot: Slot,
     ) -> Result<Option<(LightClientFinalityUpdate, FieldRoots)>, StorageError> {
         let Some(attested) = self.tree.get(attested_root) else { return Ok(None) };
-        let finalized_header = match &attested.finalized_header {
+        let finalized_header = match &attested.context.finalized_header {
             // Altair represents the genesis block by an empty header.
-            _ if attested.finalized.root == self.config.genesis_block_root => {
+            _ if attested.context.finalized.root == self.config.genesis_block_root => {
                 BeaconBlockHeader::default()
             }
             Some(header) => **header,
@@ -122,9 +122,9 @@ impl Chain {
         };
         let field_roots = self.store.read_required_record(attested_root)?.field_roots;
         let mut finality_branch = compute_field_branch(&field_roots, FINALIZED_CHECKPOINT_FIELD);
-        finality_branch.insert(0, pack_u64(attested.finalized.epoch));
+        finality_branch.insert(0, pack_u64(attested.context.finalized.epoch));
         let update = LightClientFinalityUpdate {
-            attested_header: LightClientHeader { beacon: attested.header },
+            attested_header: LightClientHeader { beacon: attested.read_details()?.header },
             finalized_header: LightClientHeader { beacon: finalized_header },
             finality_branch: FixedVector::new(finality_branch).unwrap_or_default(),
             sync_aggregate: sync_aggregate.clone(),

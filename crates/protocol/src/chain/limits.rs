@@ -11,6 +11,8 @@ pub const MAX_RECENT_STATES: usize = 8;
 /// Shufflings of blocks that are two or more epochs older than the shuffling.
 pub const MAX_CACHED_SHUFFLINGS: usize = 64;
 pub const MAX_CACHED_PTCS: usize = 96;
+/// The newest held blocks keep their header and bid in memory, and the others in the scratch file.
+pub const MAX_RESIDENT_HEADERS: usize = 512;
 /// Gossip votes for unconnected blocks, kept in case fork choice restarts.
 pub const MAX_UNCONNECTED_VOTES: usize = 1024;
 

@@ -8,6 +8,7 @@ use cassowary_types::{
     get_epoch, get_start_slot,
 };
 
+use super::held_block::BlockDetails;
 use super::limits::SHUFFLED_VALIDATORS_PER_SLOT;
 use super::states::Origin;
 use super::{Chain, LookupError};
@@ -54,10 +55,11 @@ impl Chain {
     }
 
     pub fn get_block(&self, root: Root) -> Option<BlockSummary> {
-        self.tree.get(root).map(|block| BlockSummary {
+        let BlockDetails { header, bid } = self.tree.get(root)?.read_details().ok()?;
+        Some(BlockSummary {
             root,
-            header: block.header,
-            bid: block.bid,
+            header,
+            bid,
             is_connected: self.fork_choice.is_block_live(root),
             has_payload: self.has_payload(root),
         })
@@ -166,7 +168,7 @@ impl Chain {
         &self,
         start_slot: Slot,
     ) -> impl DoubleEndedIterator<Item = (Slot, Root)> + '_ {
-        self.tree.slot_order.range((start_slot, Root::ZERO)..).copied()
+        self.tree.iter_from(start_slot).map(|block| (block.slot, block.root))
     }
 
     /// Returns the first `max_count` blocks after `after_slot` on the chain of the held block

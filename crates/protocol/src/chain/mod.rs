@@ -5,6 +5,7 @@
 
 mod event;
 mod head;
+mod held_block;
 mod import;
 mod light_client;
 pub mod limits;

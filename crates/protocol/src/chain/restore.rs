@@ -50,7 +50,7 @@ impl Chain {
         anchor: Anchor,
     ) -> Result<Self, LookupError> {
         let (checkpoint, state) = (anchor.checkpoint, anchor.state.clone());
-        let mut tree = BlockTree::default();
+        let mut tree = BlockTree::new(store.create_scratch_file()?);
         tree.insert(
             &state,
             read_header(&store, state.get_finalized_checkpoint().root).map(Arc::new),

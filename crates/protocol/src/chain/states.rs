@@ -75,7 +75,7 @@ impl States {
         slot: Slot,
         origin: Origin,
     ) -> Result<Arc<BeaconState>, LookupError> {
-        let slot = slot.max(tree.get(root).ok_or(LookupError::UnknownBlock(root))?.header.slot);
+        let slot = slot.max(tree.get(root).ok_or(LookupError::UnknownBlock(root))?.slot);
         let base_state = match self.cache.get(root, slot) {
             Some(state) => state,
             None => self.regenerate(tree, root, origin)?,
@@ -113,7 +113,7 @@ impl States {
         let mut replayed_blocks = Vec::new();
         let mut base = None;
         for block in tree.iter_ancestors(root) {
-            let state = match self.cache.get(block.root, block.header.slot) {
+            let state = match self.cache.get(block.root, block.slot) {
                 Some(state) => Some(BeaconState::clone(&state)),
                 None => self.read_stored(block.root, origin)?,
             };
@@ -125,7 +125,7 @@ impl States {
         }
         let (mut latest_root, mut state) = base.ok_or(LookupError::UnknownBlock(root))?;
         for block in replayed_blocks.into_iter().rev() {
-            if self.charge(origin, block.header.slot - state.get_slot()).is_err() {
+            if self.charge(origin, block.slot - state.get_slot()).is_err() {
                 break;
             }
             self.store.replay_block(&mut state, block.root)?;

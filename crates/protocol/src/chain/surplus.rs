@@ -34,10 +34,7 @@ impl Chain {
     /// Returns whether a block with `header`, whose parent is held, draws on the allowance.
     pub(super) fn is_surplus(&self, header: &BeaconBlockHeader) -> bool {
         let mut later_blocks = self.tree.iter_from(header.slot);
-        if later_blocks
-            .nth(FREE_BLOCKS_PER_SLOT - 1)
-            .is_none_or(|block| block.header.slot > header.slot)
-        {
+        if later_blocks.nth(FREE_BLOCKS_PER_SLOT - 1).is_none_or(|block| block.slot > header.slot) {
             return false;
         }
         let parent = self.tree.get(header.parent_root);

@@ -2,9 +2,12 @@
 
 use std::sync::Arc;
 
-use cassowary_fork_choice::{self as fork_choice, AnchorBlock, BlockWeights, ForkChoice, Vote};
+use cassowary_fork_choice::{
+    self as fork_choice, AnchorBlock, BlockWeights, ForkChoice, SpillOptions, SpillStore,
+    SpilledBytes, Vote,
+};
 use cassowary_state::Shuffling;
-use cassowary_storage::StorageError;
+use cassowary_storage::{ScratchFile, ScratchRecord, StorageError};
 use cassowary_types::{
     Attestation, Checkpoint, Gwei, Head, PayloadAttestation, Root, SignedBeaconBlock, Slot,
     ValidatorIndex, get_epoch, get_start_slot,
@@ -34,6 +37,25 @@ impl fork_choice::Committee for SlotCommittee {
     fn visit_members(&self, visit: &mut dyn FnMut(&[ValidatorIndex])) {
         visit(&self.shuffling.get_committee(self.slot));
     }
+
+    fn derive_for_slot(&self, slot: Slot) -> Option<Arc<dyn fork_choice::Committee>> {
+        Some(Arc::new(Self { shuffling: self.shuffling.clone(), slot }))
+    }
+}
+
+/// Adapts the scratch file and its records to the spill traits of fork choice.
+struct Scratch<T>(T);
+
+impl SpillStore for Scratch<ScratchFile> {
+    fn write(&self, bytes: &[u8]) -> Option<Box<dyn SpilledBytes>> {
+        Some(Box::new(Scratch(self.0.write(bytes)?)))
+    }
+}
+
+impl SpilledBytes for Scratch<ScratchRecord> {
+    fn read(&self) -> Option<Vec<u8>> {
+        self.0.read().ok()
+    }
 }
 
 fn convert_vote<'a>(attestation: &'a Attestation, shuffling: &Shuffling) -> Vote<'a> {
@@ -49,11 +71,12 @@ pub fn start_fork_choice(
     let block = tree.get(checkpoint.root).ok_or(LookupError::UnknownBlock(checkpoint.root))?;
     let anchor = AnchorBlock {
         checkpoint,
-        slot: block.header.slot,
-        justified: block.justified,
-        unrealized_justified: block.unrealized_justified,
+        slot: block.slot,
+        justified: block.context.justified,
+        unrealized_justified: block.context.unrealized_justified,
     };
-    Ok(ForkChoice::new(Default::default(), anchor)?)
+    let spill_options = SpillOptions::new(Arc::new(Scratch(tree.scratch.clone())));
+    Ok(ForkChoice::with_spill(Default::default(), anchor, Some(spill_options))?)
 }
 
 /// Returns the weights of the justified `checkpoint`. Its block is held unless finality conflicts,
@@ -115,7 +138,7 @@ impl Chain {
                 Some(convert_vote(vote, held_block.get_shuffling(get_epoch(vote.data.slot))?))
             })
             .collect();
-        self.fork_choice.add_block(held_block.to_fork_choice_block(), &votes)?;
+        self.fork_choice.add_block(self.tree.to_fork_choice_block(held_block), &votes)?;
         for attestation in &body.payload_attestations {
             self.insert_ptc_vote(attestation);
         }
@@ -132,8 +155,9 @@ impl Chain {
         self.fork_choice = start_fork_choice(&self.tree, checkpoint)?;
         (self.snapshot_revision, self.duty_head) = (None, None);
         let later_blocks = self.tree.iter_from(get_start_slot(checkpoint.epoch) + 1);
-        let later_blocks: Vec<_> =
-            later_blocks.map(|block| (block.root, block.header.parent_root)).collect();
+        let later_blocks: Vec<_> = later_blocks
+            .filter_map(|block| Some((block.root, self.tree.get_parent(block)?.root)))
+            .collect();
         self.restore_payload(checkpoint.root);
         for (root, parent_root) in later_blocks {
             if self.fork_choice.is_block_held(parent_root) {

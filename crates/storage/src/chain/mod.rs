@@ -30,7 +30,7 @@ use self::index::Index;
 use self::log::Log;
 pub use self::preamble::CHAIN_FORMAT_VERSION;
 use self::record_file::{RecordDirectory, RecordKey, RecordKind};
-use crate::{BlockSource, StorageError};
+use crate::{BlockSource, ScratchFile, StorageError};
 
 /// The body of a block's record.
 #[derive(ssz_derive::Encode, ssz_derive::Decode)]
@@ -118,6 +118,11 @@ impl ChainStore {
     /// Makes every added block durable.
     pub fn sync(&self) -> Result<(), StorageError> {
         self.0.log.lock().sync()
+    }
+
+    /// Returns a new scratch file on the store's disk.
+    pub fn create_scratch_file(&self) -> Result<ScratchFile, StorageError> {
+        ScratchFile::create(&*self.0.directory.disk)
     }
 
     /// Starts a new log segment if one is due, with an fsync. The writer calls it when it is idle.

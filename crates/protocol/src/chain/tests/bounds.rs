@@ -1,6 +1,7 @@
 use super::*;
 use crate::chain::limits::{
-    MAX_STATE_CACHE_BYTES, MAX_SURPLUS_BLOCKS, SHUFFLED_VALIDATORS_PER_SLOT, STORED_STATE_INTERVAL,
+    MAX_RESIDENT_HEADERS, MAX_STATE_CACHE_BYTES, MAX_SURPLUS_BLOCKS, SHUFFLED_VALIDATORS_PER_SLOT,
+    STORED_STATE_INTERVAL,
 };
 
 fn fork_at(builder: &ChainBuilder, built: &BuiltBlock) -> ChainBuilder {
@@ -90,6 +91,32 @@ fn damaged_stored_state_is_replaced_by_replay() {
 }
 
 #[test]
+fn old_votes_and_headers_leave_memory_and_finality_frees_them() {
+    let mut builder = create_builder();
+    let mut node = Harness::new(&builder);
+    let blocks = build_unjustified(&mut builder, 2 * MAX_RESIDENT_HEADERS);
+    node.follow(&blocks);
+    let group_count = node.chain.get_fork_choice().get_statistics().vote_group_count;
+    assert!(group_count <= (cassowary_fork_choice::MAX_RESIDENT_EPOCHS + 2) * 32, "{group_count}");
+    assert!(node.chain.tree.scratch.get_used_bytes() > 0);
+    for built in &blocks {
+        let summary = node.chain.get_block(built.root).unwrap();
+        assert_eq!((summary.header, &summary.bid), (built.header, built.block.message.get_bid()));
+    }
+
+    // This node holds the votes of unconnected blocks until their payloads arrive.
+    let mut syncing_node = Harness::new(&builder);
+    blocks.iter().for_each(|built| syncing_node.import_block(built));
+    blocks.iter().rev().for_each(|built| syncing_node.import_payload(built));
+    syncing_node.update_head();
+    assert_eq!(syncing_node.get_view(), node.get_view());
+
+    node.follow(&builder.build_blocks(130).unwrap());
+    assert_eq!(node.chain.tree.scratch.get_used_bytes(), 0);
+    assert_eq!(node.restart_after_power_loss().get_view(), node.get_view());
+}
+
+#[test]
 fn more_than_a_period_without_finality_stays_bounded_and_recovers() {
     const BLOCK_COUNT: u64 = 8400;
     let mut builder = create_builder();
@@ -109,6 +136,7 @@ fn more_than_a_period_without_finality_stays_bounded_and_recovers() {
     assert!(node.chain.states.cache.compute_bytes() < MAX_STATE_CACHE_BYTES / 8);
     let state_count = node.chain.get_store().get_state_slots().len() as u64;
     assert_eq!(state_count, BLOCK_COUNT / STORED_STATE_INTERVAL + 1);
+    assert_eq!(node.chain.get_block(roots[1]).unwrap().header.parent_root, roots[0]);
     let snapshot = node.chain.get_snapshot();
     for slot in [0, 1, 207, 208, 209, 8399, 8400] {
         assert_eq!(snapshot.get_canonical_root(slot), Some(roots[slot as usize]));
