@@ -61,7 +61,7 @@ impl Pools {
         for (data, aggregates) in votes.chain(ptc_votes) {
             encoding.push(data.len() as u8);
             encoding.extend(data);
-            aggregates.get_signers().append_encoding(&mut encoding);
+            encoding.extend(aggregates.get_signers().encode());
             signer_count += aggregates.get_signers().count_members() as u64;
         }
         SlotDigest { slot, digest: hash_parts(&[&encoding]), signer_count }

@@ -74,18 +74,9 @@ pub fn count_new_participants(state: &BeaconState, attestation: &Attestation) ->
 
 /// Returns the signers as words of committee positions, counted from position 0.
 fn align_bits(attestation: &Attestation) -> Vec<u64> {
-    let first_position = attestation.first_position as usize;
-    let (first_word, shift) = (first_position / 64, first_position % 64);
-    let bytes = attestation.aggregation_bits.as_slice();
-    let mut words = vec![0; first_word + bytes.len().div_ceil(8) + 1];
-    for (index, word_bytes) in (first_word..).zip(bytes.chunks(8)) {
-        let mut padded_bytes = [0; 8];
-        padded_bytes[..word_bytes.len()].copy_from_slice(word_bytes);
-        let shifted = u128::from(u64::from_le_bytes(padded_bytes)) << shift;
-        words[index] |= shifted as u64;
-        words[index + 1] |= (shifted >> 64) as u64;
-    }
-    words
+    let bits = attestation.aggregation_bits.as_slice();
+    let signers = PositionSet::from_bytes(attestation.first_position as usize, bits);
+    (0..signers.get_word_range().end).map(|index| signers.get_word(index)).collect()
 }
 
 impl BeaconState {
