@@ -75,6 +75,11 @@ pub const SOCKET_READ_BUFFER_BYTES: usize = 64 * KIB;
 pub const CONNECTION_YIELD_BYTES: usize = 64 * KIB;
 /// Yamux closes a connection that exceeds it, so it is well above both sides' request limits.
 pub const MAX_STREAMS_PER_CONNECTION: usize = 128;
+/// What a peer may send on a stream that it opens: a protocol name and one request.
+pub const MAX_REQUEST_STREAM_BYTES: usize = cassowary_types::p2p::MAX_REQUEST_BYTES + KIB;
+/// The frames of a stream must have this mean length, except for `MAX_SMALL_FRAME_COUNT` in a row.
+pub const MIN_MEAN_FRAME_BYTES: usize = 256;
+pub const MAX_SMALL_FRAME_COUNT: usize = 32;
 pub const MAX_NEGOTIATING_STREAMS: usize = 40;
 /// Yamux requires 256 KiB for each stream; the rest is shared by the windows that grow.
 pub const MAX_CONNECTION_WINDOW_BYTES: usize = MAX_STREAMS_PER_CONNECTION * 256 * KIB + 4 * MIB;

@@ -8,6 +8,9 @@ mod handoff;
 mod link;
 mod muxer;
 mod socket;
+mod stream_limits;
+#[cfg(test)]
+mod tests;
 mod window;
 
 use std::collections::VecDeque;

@@ -15,6 +15,7 @@ use libp2p::core::muxing::{StreamMuxer, StreamMuxerEvent};
 use parking_lot::Mutex;
 use yamux::ConnectionError;
 
+use super::stream_limits::{LimitedStream, StreamLimits};
 use super::{ByteStream, ChannelStream};
 use crate::Direction;
 use crate::limits::{MAX_CONNECTION_WINDOW_BYTES, MAX_STREAMS_PER_CONNECTION, YAMUX_FRAME_BYTES};
@@ -36,7 +37,7 @@ pub(crate) struct Muxer {
     connection: yamux::Connection<YamuxSide>,
     shared: Arc<Shared>,
     /// Streams that the swarm has not taken yet. `MAX_STREAMS_PER_CONNECTION` bounds them.
-    inbound_streams: VecDeque<yamux::Stream>,
+    inbound_streams: VecDeque<LimitedStream>,
     close_signal: oneshot::Receiver<()>,
 }
 
@@ -45,6 +46,7 @@ impl Muxer {
     pub fn new(
         stream: Box<dyn ByteStream>,
         direction: Direction,
+        limits_streams: bool,
         add_channels: impl FnOnce(Box<dyn ByteStream>) -> ChannelStream,
     ) -> (Self, MuxerControl) {
         let mut config = yamux::Config::default();
@@ -62,6 +64,8 @@ impl Muxer {
         let channels = Mutex::new(add_channels(Box::new(stream)));
         let shared = Arc::new(Shared {
             channels,
+            stream_limits: limits_streams.then(Mutex::default),
+            is_yamux_reading: AtomicBool::new(false),
             wake_state: Arc::default(),
             task: Waker::noop().clone().into(),
         });
@@ -72,23 +76,24 @@ impl Muxer {
 }
 
 impl StreamMuxer for Muxer {
-    type Substream = yamux::Stream;
+    type Substream = LimitedStream;
     type Error = ConnectionError;
 
     /// The swarm calls this after `poll` in the same task, so it needs no waker of its own.
     fn poll_inbound(
         mut self: Pin<&mut Self>,
         _: &mut Context<'_>,
-    ) -> Poll<Result<yamux::Stream, ConnectionError>> {
+    ) -> Poll<Result<LimitedStream, ConnectionError>> {
         self.inbound_streams.pop_front().map_or(Poll::Pending, |stream| Poll::Ready(Ok(stream)))
     }
 
     fn poll_outbound(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
-    ) -> Poll<Result<yamux::Stream, ConnectionError>> {
+    ) -> Poll<Result<LimitedStream, ConnectionError>> {
         self.shared.wake_state.clone().wake();
-        self.connection.poll_new_outbound(context)
+        let stream = ready!(self.connection.poll_new_outbound(context))?;
+        Poll::Ready(Ok(self.shared.limit_stream(stream, Direction::Outbound)))
     }
 
     /// A graceful close would wait forever on a dead link, so the socket is just dropped.
@@ -112,11 +117,18 @@ impl StreamMuxer for Muxer {
             ready!(shared.channels.lock().poll_frames(context))?;
         }
         let waker = Waker::from(shared.wake_state.clone());
-        loop {
-            let stream =
-                ready!(self.connection.poll_next_inbound(&mut Context::from_waker(&waker)));
-            self.inbound_streams.push_back(stream.ok_or(ConnectionError::Closed)??);
+        shared.is_yamux_reading.store(false, Ordering::Relaxed);
+        while let Poll::Ready(stream) =
+            self.connection.poll_next_inbound(&mut Context::from_waker(&waker))
+        {
+            let stream = stream.ok_or(ConnectionError::Closed)??;
+            self.inbound_streams.push_back(shared.limit_stream(stream, Direction::Inbound));
         }
+        // Yamux stops reading while its pong waits for the socket. Frames must not wait with it.
+        if !shared.is_yamux_reading.load(Ordering::Relaxed) {
+            _ = shared.channels.lock().poll_frames(context)?;
+        }
+        Poll::Pending
     }
 }
 
@@ -136,9 +148,20 @@ impl Wake for WakeState {
 
 struct Shared {
     channels: Mutex<ChannelStream>,
+    stream_limits: Option<Mutex<StreamLimits>>,
+    /// Whether yamux's last read is pending.
+    is_yamux_reading: AtomicBool,
     wake_state: Arc<WakeState>,
     /// The waker of the connection's task. The socket holds it, so that frames do not wake yamux.
     task: Mutex<Waker>,
+}
+
+impl Shared {
+    fn limit_stream(&self, stream: yamux::Stream, direction: Direction) -> LimitedStream {
+        let limits = self.stream_limits.as_ref();
+        let _token = limits.map(|limits| limits.lock().add_stream(stream.id().val(), direction));
+        LimitedStream { stream, _token }
+    }
 }
 
 struct YamuxSide(Arc<Shared>);
@@ -149,7 +172,7 @@ impl YamuxSide {
         is_write: bool,
         poll: impl FnOnce(Pin<&mut ChannelStream>, &mut Context<'_>) -> Poll<Output>,
     ) -> Poll<Output> {
-        let Shared { channels, wake_state, task } = &*self.0;
+        let Shared { channels, wake_state, task, .. } = &*self.0;
         let result = poll(Pin::new(&mut channels.lock()), &mut Context::from_waker(&task.lock()));
         wake_state.is_yamux_due.fetch_or(is_write && result.is_pending(), Ordering::Relaxed);
         result
@@ -162,7 +185,14 @@ impl AsyncRead for YamuxSide {
         _: &mut Context<'_>,
         buffer: &mut [u8],
     ) -> Poll<io::Result<usize>> {
-        self.poll_channels(false, |channels, context| channels.poll_read(context, buffer))
+        let result =
+            self.poll_channels(false, |channels, context| channels.poll_read(context, buffer));
+        self.0.is_yamux_reading.store(result.is_pending(), Ordering::Relaxed);
+        let byte_count = ready!(result)?;
+        if let Some(limits) = &self.0.stream_limits {
+            limits.lock().check_bytes(&buffer[..byte_count])?;
+        }
+        Poll::Ready(Ok(byte_count))
     }
 }
 
