@@ -15,6 +15,8 @@ use serde::Serialize;
 use crate::error::{ApiError, ApiResult};
 use crate::schema::{Data, JSON_MEDIA_TYPE, LIGHT_CLIENT_VERSION, SSZ_MEDIA_TYPE};
 
+/// Fits a history record in JSON, the most frequent response.
+pub(crate) const TYPICAL_BODY_BYTES: usize = 6 * 1024;
 const VERSION_HEADER: HeaderName = HeaderName::from_static("eth-consensus-version");
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -151,10 +153,10 @@ impl<T: Serialize + Encode> EncodingCache<T> {
 }
 
 pub(crate) fn serialize_json(value: &impl Serialize) -> Bytes {
-    // Fits a history record, the most frequent response, without reallocation.
-    let mut bytes = Vec::with_capacity(6 * 1024);
+    let mut bytes = Vec::with_capacity(TYPICAL_BODY_BYTES);
     serde_json::to_writer(&mut bytes, value).expect("response types have only string keys");
-    bytes.into()
+    // Limits count a body's length, so it must not keep a larger allocation.
+    bytes.into_boxed_slice().into()
 }
 
 pub(crate) fn encode_json(value: &impl Serialize) -> Encoded {

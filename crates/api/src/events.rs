@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use cassowary_protocol::ChainEvent;
@@ -10,12 +11,11 @@ use futures::{Stream, StreamExt};
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::sync::broadcast::error::RecvError;
-use tokio::sync::{broadcast, mpsc};
+use tokio::sync::{Semaphore, broadcast, mpsc};
 
-use crate::budget::Budget;
 use crate::encoding::{Annotated, serialize_json};
-use crate::error::ApiResult;
-use crate::limits::{EVENT_KEEP_ALIVE_INTERVAL, MAX_SUBSCRIBER_LAG};
+use crate::error::{ApiError, ApiResult};
+use crate::limits::{EVENT_KEEP_ALIVE_INTERVAL, MAX_EVENT_CHANNEL_COUNT, MAX_SUBSCRIBER_LAG};
 use crate::schema::{
     BlockEvent, EventTopic, FinalizedEvent, HEAD_EVENT_VERSION, HeadEvent, LIGHT_CLIENT_VERSION,
     PayloadEvent, ReorgEvent,
@@ -24,9 +24,18 @@ use crate::server::Server;
 
 const COMMENT: Bytes = Bytes::from_static(b":\n\n");
 
+/// A set of topics, with one bit for each.
+type TopicMask = u32;
+const ALL_TOPICS: TopicMask = TopicMask::MAX;
+
+fn get_topic_mask(topic: EventTopic) -> TopicMask {
+    1 << topic as u32
+}
+
+#[derive(Clone)]
 struct Frame {
-    /// `None` for a comment, which every subscriber gets.
-    topic: Option<EventTopic>,
+    /// `ALL_TOPICS` for a comment, which every subscriber gets.
+    topic_mask: TopicMask,
     bytes: Bytes,
 }
 
@@ -34,22 +43,20 @@ impl Frame {
     fn new(topic: EventTopic, data: &impl Serialize) -> Self {
         let prefix = format!("event: {topic}\ndata: ");
         let bytes = [prefix.as_bytes(), &serialize_json(data), b"\n\n"].concat();
-        Self { topic: Some(topic), bytes: bytes.into() }
+        Self { topic_mask: get_topic_mask(topic), bytes: bytes.into() }
     }
 }
 
 pub(crate) struct EventHub {
-    /// One channel for each set of topics, as a bit mask, so that an event wakes only its subscribers.
-    senders: Mutex<BTreeMap<u32, broadcast::Sender<Bytes>>>,
-    subscribers: Budget,
+    /// One channel for each set of topics, so that an event wakes only its subscribers.
+    senders: Mutex<BTreeMap<TopicMask, broadcast::Sender<Frame>>>,
+    subscriber_permits: Arc<Semaphore>,
 }
 
 impl EventHub {
     pub fn new(max_subscriber_count: usize) -> Self {
-        Self {
-            senders: Mutex::default(),
-            subscribers: Budget::new("event subscribers", max_subscriber_count),
-        }
+        let subscriber_permits = Arc::new(Semaphore::new(max_subscriber_count));
+        Self { senders: Mutex::default(), subscriber_permits }
     }
 
     /// Returns a response body. It ends, and never skips an event, if the subscriber lags.
@@ -57,20 +64,28 @@ impl EventHub {
         &self,
         topics: &[EventTopic],
     ) -> ApiResult<impl Stream<Item = Result<Bytes, Infallible>> + use<>> {
-        let reservation = self.subscribers.try_reserve(1)?;
-        let topic_mask = topics.iter().fold(0_u32, |mask, topic| mask | 1 << *topic as u32);
-        let create_sender = || broadcast::Sender::new(MAX_SUBSCRIBER_LAG);
+        let permit = Arc::clone(&self.subscriber_permits).try_acquire_owned();
+        let permit = permit.map_err(|_| ApiError::Busy("event subscribers"))?;
+        let topic_mask = topics.iter().fold(0, |mask, topic| mask | get_topic_mask(*topic));
+        let mut senders = self.senders.lock();
+        let has_channel =
+            senders.len() < MAX_EVENT_CHANNEL_COUNT || senders.contains_key(&topic_mask);
+        let sender = senders.entry(if has_channel { topic_mask } else { ALL_TOPICS });
         let receiver =
-            self.senders.lock().entry(topic_mask).or_insert_with(create_sender).subscribe();
+            sender.or_insert_with(|| broadcast::Sender::new(MAX_SUBSCRIBER_LAG)).subscribe();
         let frames =
-            futures::stream::unfold((receiver, reservation), |mut subscription| async move {
-                match subscription.0.recv().await {
-                    Ok(bytes) => Some((bytes, subscription)),
-                    Err(RecvError::Lagged(_)) => {
-                        metrics::counter!("cassowary_api_lagging_subscribers_total").increment(1);
-                        None
+            futures::stream::unfold((receiver, permit), move |mut subscription| async move {
+                loop {
+                    match subscription.0.recv().await {
+                        Ok(frame) if frame.topic_mask & topic_mask == 0 => {}
+                        Ok(frame) => return Some((frame.bytes, subscription)),
+                        Err(RecvError::Lagged(_)) => {
+                            metrics::counter!("cassowary_api_lagging_subscribers_total")
+                                .increment(1);
+                            return None;
+                        }
+                        Err(RecvError::Closed) => return None,
                     }
-                    Err(RecvError::Closed) => None,
                 }
             });
         Ok(futures::stream::iter([COMMENT]).chain(frames).map(Ok))
@@ -87,8 +102,8 @@ impl EventHub {
 
     fn publish(&self, frame: Frame) {
         for (topic_mask, sender) in self.senders.lock().iter() {
-            if frame.topic.is_none_or(|topic| topic_mask >> topic as u32 & 1 == 1) {
-                _ = sender.send(frame.bytes.clone());
+            if frame.topic_mask & topic_mask != 0 {
+                _ = sender.send(frame.clone());
             }
         }
     }
@@ -109,7 +124,7 @@ impl Server {
                     }
                 }
                 _ = keep_alive_timer.tick() => {
-                    self.events.publish(Frame { topic: None, bytes: COMMENT });
+                    self.events.publish(Frame { topic_mask: ALL_TOPICS, bytes: COMMENT });
                 }
             }
         }
@@ -213,5 +228,26 @@ mod tests {
             .for_each(|index| hub.publish(Frame::new(EventTopic::Block, &index)));
         assert_eq!(stream.next().await, None);
         assert!(hub.subscribe(&[EventTopic::Block]).is_ok());
+    }
+
+    #[tokio::test]
+    async fn topic_sets_beyond_the_channel_limit_get_only_their_topics() {
+        use EventTopic::*;
+        let topics = [HeadV2, Block, ExecutionPayload, FinalizedCheckpoint, ChainReorg];
+        let hub = EventHub::new(32);
+        let subscribe = |mask| {
+            let subset = topics.into_iter().filter(|topic| mask & get_topic_mask(*topic) != 0);
+            let subset = Vec::from_iter(subset);
+            (hub.subscribe(&subset).unwrap(), subset)
+        };
+        let subscriptions: Vec<_> = (1..32).map(subscribe).collect();
+        assert_eq!(hub.senders.lock().len(), MAX_EVENT_CHANNEL_COUNT + 1);
+        topics.iter().for_each(|topic| hub.publish(Frame::new(*topic, &0)));
+        drop(hub);
+        for (stream, subset) in subscriptions {
+            let expected: Vec<_> =
+                subset.iter().map(|topic| Ok(Frame::new(*topic, &0).bytes)).collect();
+            assert_eq!(stream.skip(1).collect::<Vec<_>>().await, expected);
+        }
     }
 }

@@ -1,7 +1,6 @@
 //! The HTTP API and its client. See `docs/api.md`.
 
 mod block_id;
-mod budget;
 pub mod client;
 mod connection;
 mod context;
@@ -9,13 +8,16 @@ mod encoding;
 mod error;
 mod events;
 pub mod limits;
+mod listener;
+mod memory;
 mod parameters;
 mod query;
 mod routes;
 pub mod schema;
 mod server;
 mod socket;
-mod uploads;
+mod tasks;
+mod upload;
 
 pub use block_id::{BlockId, ParseBlockIdError};
 pub use context::{ApiContext, ChainStatus, ForkChoiceDump, Query};

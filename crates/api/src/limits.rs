@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use cassowary_types::p2p::Topic;
 
-/// Open connections, event streams included. Further ones wait in the listener's backlog.
+const MIB: usize = 1024 * 1024;
+
+/// Open connections, event streams included. A further one evicts the longest idle one.
 pub const MAX_CONNECTION_COUNT: usize = 12_288;
 /// Connections that wait to be accepted. The kernel caps it at `net.core.somaxconn`.
 pub const LISTEN_BACKLOG: i32 = 8192;
@@ -22,24 +24,47 @@ pub const REQUEST_BODY_TIMEOUT: Duration = Duration::from_secs(15);
 pub const WRITE_TIMEOUT: Duration = Duration::from_secs(15);
 pub const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
-/// Bodies that the server has read and not yet passed on.
-pub const MAX_BUFFERED_REQUEST_BYTES: usize = 32 * 1024 * 1024;
-/// Undrained responses above `SMALL_BODY_BYTES`, up to `MEDIUM_BODY_BYTES` each.
-pub const MAX_MEDIUM_RESPONSE_BYTES: usize = 16 * 1024 * 1024;
-/// Undrained responses above `MEDIUM_BODY_BYTES`.
-pub const MAX_LARGE_RESPONSE_BYTES: usize = 32 * 1024 * 1024;
+/// All memory that clients can make the server hold. The next five constants divide it.
+pub const MAX_API_BYTES: usize = 88 * MIB;
+/// The task and socket of an idle connection or an event stream.
+pub const CONNECTION_BYTES: usize = 2 * 1024;
+pub const MAX_RECORD_CACHE_BYTES: usize = 6 * MIB;
+/// `MAX_EVENT_CHANNEL_COUNT` channels, and the `MAX_SUBSCRIBER_LAG` events that they share.
+pub const MAX_EVENT_BYTES: usize = 4 * MIB;
+/// The working memory of a read task. One that needs more is charged for it.
+pub const READ_TASK_BYTES: usize = 3 * MIB;
+/// What requests in progress share: their buffers, bodies, responses and larger working memory.
+pub const MAX_REQUEST_MEMORY_BYTES: usize = MAX_API_BYTES
+    - MAX_CONNECTION_COUNT * CONNECTION_BYTES
+    - MAX_RECORD_CACHE_BYTES
+    - MAX_EVENT_BYTES
+    - MAX_BLOCKING_TASK_COUNT * READ_TASK_BYTES;
+/// The charge for any request: hyper's buffers, its headers, its handler and a small body.
+pub const REQUEST_BYTES: usize = 48 * 1024;
+/// The part of `MAX_REQUEST_MEMORY_BYTES` that responses above `MEDIUM_BODY_BYTES` leave free.
+pub const RESERVED_REQUEST_BYTES: usize = 8 * MIB;
+/// New requests that wait for evicted connections to close. Further ones stay in the kernel.
+pub const MAX_PENDING_ADMISSION_COUNT: usize = 32;
+/// A client that transfers more slowly can lose its connection when memory is exhausted.
+pub const MIN_TRANSFER_BYTES_PER_S: u64 = MIB as u64;
+/// How far a client may fall behind that rate, and how long an idle connection is safe from eviction.
+pub const TRANSFER_GRACE_PERIOD: Duration = Duration::from_secs(1);
+/// Unsent bytes in a socket above which the kernel takes no more. The default is 4 MiB.
+pub const MAX_UNSENT_SOCKET_BYTES: u32 = 32 * 1024;
 /// Covers a bootstrap, or the updates of a few periods.
 pub const MEDIUM_BODY_BYTES: usize = 256 * 1024;
-/// A body up to this size counts as part of its connection's buffers.
+/// A body up to this size counts as part of `REQUEST_BYTES`.
 pub const SMALL_BODY_BYTES: usize = 8 * 1024;
 /// JSON is hexadecimal, and so twice as long as SSZ.
 pub const MAX_BID_BODY_BYTES: usize = 4 * Topic::Bid.get_max_message_bytes();
 pub const MAX_ENVELOPE_BODY_BYTES: usize = 2 * Topic::Payload.get_max_message_bytes();
 
-/// Requests that decode or encode blocks, payloads, updates or ranges at one time.
+/// Requests that decode or encode blocks, updates or ranges at one time.
 pub const MAX_BLOCKING_TASK_COUNT: usize = 2;
-/// Requests that wait for one budget. Further ones get 503 at once.
-pub const MAX_WAITING_REQUEST_COUNT: usize = 512;
+/// Reads that need more than `READ_TASK_BYTES`, such as those of payloads, at one time.
+pub const MAX_LARGE_READ_TASK_COUNT: usize = 1;
+/// Requests that wait for one kind of task. Further ones get 503 at once.
+pub const MAX_WAITING_REQUEST_COUNT: usize = 256;
 /// For a blocking task to start, or the head thread to answer a query.
 pub const QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Suggested capacity of `ApiContext::queries`.
@@ -56,10 +81,10 @@ pub const MAX_BID_SLOT_DISTANCE: u64 = 2;
 pub const MAX_PENDING_EVENT_COUNT: usize = 4096;
 /// A subscriber that falls this many events behind is disconnected.
 pub const MAX_SUBSCRIBER_LAG: usize = 1024;
+/// Sets of topics with a channel of their own. Further sets filter the channel of all topics.
+pub const MAX_EVENT_CHANNEL_COUNT: usize = 16;
 pub const EVENT_KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(10);
 
-/// Encoded history records of about 6 KiB each.
-pub const MAX_CACHED_RECORD_COUNT: usize = 2048;
 /// The newest blocks of the fork-choice tree that a response lists.
 pub const MAX_FORK_CHOICE_BLOCK_COUNT: usize = 4096;
 /// Altair's `MAX_REQUEST_LIGHT_CLIENT_UPDATES`.

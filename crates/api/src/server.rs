@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use arc_swap::ArcSwap;
-use bytes::Bytes;
 use cassowary_network::Network;
 use cassowary_protocol::ChainSnapshot;
 use cassowary_storage::{ChainStore, HistoryError, HistoryReader};
@@ -11,25 +10,23 @@ use cassowary_types::{
     LightClientFinalityUpdate, LightClientOptimisticUpdate, NetworkConfig, Root, Slot,
 };
 use metrics_exporter_prometheus::PrometheusHandle;
-use quick_cache::sync::Cache;
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
 
-use crate::budget::Budget;
-use crate::connection::accept_connections;
 use crate::encoding::{Encoded, EncodingCache};
 use crate::error::{ApiError, ApiResult};
 use crate::events::EventHub;
 use crate::limits::{
-    MAX_BID_QUERY_INTERVAL, MAX_BLOCKING_TASK_COUNT, MAX_BUFFERED_REQUEST_BYTES,
-    MAX_CACHED_RECORD_COUNT, MAX_CONNECTION_COUNT, MAX_FORK_CHOICE_QUERY_INTERVAL,
-    MAX_LARGE_RESPONSE_BYTES, MAX_MEDIUM_RESPONSE_BYTES, MAX_SUBSCRIBER_COUNT, MEDIUM_BODY_BYTES,
-    RESERVED_DESCRIPTOR_COUNT, SMALL_BODY_BYTES,
+    MAX_BID_QUERY_INTERVAL, MAX_BLOCKING_TASK_COUNT, MAX_CONNECTION_COUNT,
+    MAX_FORK_CHOICE_QUERY_INTERVAL, MAX_LARGE_READ_TASK_COUNT, MAX_REQUEST_MEMORY_BYTES,
+    MAX_SUBSCRIBER_COUNT, READ_TASK_BYTES, RESERVED_DESCRIPTOR_COUNT,
 };
+use crate::listener::accept_connections;
+use crate::memory::{Account, MemoryBudget};
 use crate::query::PacedQuery;
-use crate::routes::{RecordKey, build_router};
+use crate::routes::{RecordCache, build_router, create_record_cache};
 use crate::schema::BidParent;
-use crate::uploads::Uploads;
+use crate::tasks::{TaskQueue, run_blocking};
 use crate::{ApiContext, ChainStatus, ForkChoiceDump, Query};
 
 pub(crate) struct Server {
@@ -44,16 +41,15 @@ pub(crate) struct Server {
     pub events: EventHub,
     pub finality_update: EncodingCache<LightClientFinalityUpdate>,
     pub optimistic_update: EncodingCache<LightClientOptimisticUpdate>,
-    pub record_cache: Cache<RecordKey, Encoded>,
+    pub record_cache: RecordCache,
     pub fork_choice_query: PacedQuery<(), ForkChoiceDump>,
     pub bid_parents_query: PacedQuery<Slot, Vec<BidParent>>,
-    read_tasks: Budget,
-    /// Separate from `read_tasks`, so that readers cannot delay a reveal.
-    pub submission_tasks: Budget,
-    pub uploads: Uploads,
-    medium_response_bytes: Budget,
-    /// Separate, so that slow readers of payloads cannot lock out light clients.
-    large_response_bytes: Budget,
+    pub memory: Arc<MemoryBudget>,
+    read_tasks: TaskQueue,
+    /// Separate, so that readers of payloads cannot delay light clients.
+    large_read_tasks: TaskQueue,
+    /// Separate, so that readers cannot delay a reveal.
+    pub submission_tasks: TaskQueue,
 }
 
 /// Serves the API on `listener` until the future is dropped.
@@ -74,18 +70,17 @@ pub async fn serve(listener: TcpListener, context: ApiContext) {
         events: EventHub::new(max_connection_count * MAX_SUBSCRIBER_COUNT / MAX_CONNECTION_COUNT),
         finality_update: EncodingCache::default(),
         optimistic_update: EncodingCache::default(),
-        record_cache: Cache::new(MAX_CACHED_RECORD_COUNT),
+        record_cache: create_record_cache(),
         fork_choice_query: PacedQuery::new(MAX_FORK_CHOICE_QUERY_INTERVAL),
         bid_parents_query: PacedQuery::new(MAX_BID_QUERY_INTERVAL),
-        read_tasks: Budget::new("read tasks", MAX_BLOCKING_TASK_COUNT),
-        submission_tasks: Budget::new("submission tasks", MAX_BLOCKING_TASK_COUNT),
-        uploads: Uploads::new(MAX_BUFFERED_REQUEST_BYTES),
-        medium_response_bytes: Budget::new("medium response bytes", MAX_MEDIUM_RESPONSE_BYTES),
-        large_response_bytes: Budget::new("large response bytes", MAX_LARGE_RESPONSE_BYTES),
+        memory: MemoryBudget::new(MAX_REQUEST_MEMORY_BYTES),
+        read_tasks: TaskQueue::new("read tasks", MAX_BLOCKING_TASK_COUNT),
+        large_read_tasks: TaskQueue::new("large read tasks", MAX_LARGE_READ_TASK_COUNT),
+        submission_tasks: TaskQueue::new("submission tasks", MAX_BLOCKING_TASK_COUNT),
     });
     let router = build_router(Arc::clone(&server));
     tokio::join!(
-        accept_connections(listener, router, max_connection_count),
+        accept_connections(listener, router, max_connection_count, Arc::clone(&server.memory)),
         server.publish_events(context.events),
     );
 }
@@ -108,22 +103,28 @@ impl Server {
         self.find_snapshot().ok_or(ApiError::Syncing)
     }
 
-    /// Runs `encode`, which is slow or has a large result, within the task and memory limits.
+    /// Runs `encode`, which is slow but needs at most `READ_TASK_BYTES`, on a blocking thread.
     pub async fn run_read_task(
         self: Arc<Self>,
         encode: impl FnOnce(&Self) -> ApiResult<Encoded> + Send + 'static,
     ) -> ApiResult<Encoded> {
-        let server = Arc::clone(&self);
-        let mut encoded = self.read_tasks.run_blocking(move || encode(&server)).await?.0?;
-        let byte_count = encoded.bytes.len();
-        if byte_count > SMALL_BODY_BYTES {
-            let is_large = byte_count > MEDIUM_BODY_BYTES;
-            let budget =
-                if is_large { &self.large_response_bytes } else { &self.medium_response_bytes };
-            encoded.bytes =
-                Bytes::from_owner(budget.try_reserve(byte_count)?.attach(encoded.bytes));
+        let task_permit = self.read_tasks.reserve_task().await?;
+        run_blocking(task_permit, move || encode(&self)).await?.0
+    }
+
+    /// Is `run_read_task` for an `encode` that needs `working_bytes`, with its result.
+    pub async fn run_large_read_task(
+        self: Arc<Self>,
+        account: &Arc<Account>,
+        working_bytes: usize,
+        encode: impl FnOnce(&Self) -> ApiResult<Encoded> + Send + 'static,
+    ) -> ApiResult<Encoded> {
+        if working_bytes <= READ_TASK_BYTES {
+            return self.run_read_task(encode).await;
         }
-        Ok(encoded)
+        let task_permit = self.large_read_tasks.reserve_task().await?;
+        let charge = account.charge_output(working_bytes).await?;
+        run_blocking((task_permit, charge), move || encode(&self)).await?.0
     }
 
     pub fn is_verified(&self, slot: Slot) -> bool {

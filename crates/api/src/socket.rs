@@ -1,4 +1,4 @@
-//! A connection's socket, with a write timeout.
+//! A connection's socket, with a write timeout. It reports each transfer to the request's account.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
@@ -11,6 +11,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::Sleep;
 
 use crate::limits::WRITE_TIMEOUT;
+use crate::memory::Account;
 
 /// Fails a write that has been blocked for `WRITE_TIMEOUT` in total. Only a flush, which hyper
 /// issues once its buffer is empty, clears the deadline: reading a byte at a time does not.
@@ -20,12 +21,21 @@ pub(crate) struct Socket<Stream> {
     pub unparsed_bytes: Bytes,
     /// Whether a write has blocked since the last flush.
     pub is_blocked: Arc<AtomicBool>,
+    /// Set while a request is in progress.
+    pub account: Option<Arc<Account>>,
     deadline: Option<Pin<Box<Sleep>>>,
 }
 
 impl<Stream> Socket<Stream> {
     pub fn new(stream: Stream) -> Self {
-        Self { stream, unparsed_bytes: Bytes::new(), is_blocked: Arc::default(), deadline: None }
+        let (unparsed_bytes, is_blocked, account, deadline) = Default::default();
+        Self { stream, unparsed_bytes, is_blocked, account, deadline }
+    }
+
+    fn record_transfer(&self, byte_count: usize) {
+        if let Some(account) = self.account.as_ref().filter(|_| byte_count > 0) {
+            account.record_transfer(byte_count);
+        }
     }
 
     fn check_deadline(
@@ -33,7 +43,8 @@ impl<Stream> Socket<Stream> {
         context: &mut Context<'_>,
         result: Poll<io::Result<usize>>,
     ) -> Poll<io::Result<usize>> {
-        if result.is_ready() {
+        if let Poll::Ready(byte_count) = &result {
+            self.record_transfer(*byte_count.as_ref().unwrap_or(&0));
             return result;
         }
         self.is_blocked.store(true, Ordering::Relaxed);
@@ -53,7 +64,10 @@ impl<Stream: AsyncRead + Unpin> AsyncRead for Socket<Stream> {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         if self.unparsed_bytes.is_empty() {
-            return Pin::new(&mut self.stream).poll_read(context, buffer);
+            let filled_bytes = buffer.filled().len();
+            let result = Pin::new(&mut self.stream).poll_read(context, buffer);
+            self.record_transfer(buffer.filled().len() - filled_bytes);
+            return result;
         }
         let length = self.unparsed_bytes.len().min(buffer.remaining());
         buffer.put_slice(&self.unparsed_bytes.split_to(length));

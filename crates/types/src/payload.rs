@@ -9,13 +9,23 @@ use crate::{Gwei, PayloadStatus, Root, Signature, Slot};
 pub(crate) const TRANSACTIONS_DEPTH: usize =
     (MAX_PAYLOAD_BYTES / 32).next_power_of_two().ilog2() as usize;
 
+/// Writes `bytes` in pieces. `hex_var_list` builds two whole strings, each twice their size.
+fn serialize_hex<S: serde::Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_str(&std::fmt::from_fn(|formatter| {
+        formatter.write_str("0x")?;
+        let mut pieces = bytes.chunks(4096).map(alloy_primitives::hex::encode);
+        pieces.try_for_each(|piece| formatter.write_str(&piece))
+    }))
+}
+
 ssz_container! {
     #[derive(Default)]
     pub struct ExecutionPayload {
         pub parent_hash: Root,
         #[serde(with = "serde_utils::quoted_u64")]
         pub slot: Slot,
-        #[serde(with = "ssz_types::serde_utils::hex_var_list")]
+        #[serde(serialize_with = "serialize_hex")]
+        #[serde(deserialize_with = "ssz_types::serde_utils::hex_var_list::deserialize")]
         pub transactions: VariableList<u8, MaxPayloadBytes>,
     }
 

@@ -2,15 +2,17 @@
 
 use std::sync::Arc;
 
+use axum::Extension;
 use axum::extract::State;
 use cassowary_protocol::ChainSnapshot;
 use cassowary_storage::HistoryError;
+use cassowary_types::constants::MAX_PAYLOAD_BYTES;
 use cassowary_types::{Root, SignedBeaconBlock, SignedBeaconBlockHeader, Slot, TreeHash};
 use serde_json::json;
 
-use super::SharedServer;
+use super::{RequestAccount, SharedServer};
 use crate::BlockId;
-use crate::encoding::{Accept, Annotated, Encoded, encode_json};
+use crate::encoding::{Accept, Annotated, Encoded, Format, encode_json};
 use crate::error::{ApiError, ApiResult};
 use crate::parameters::{PathText, QueryString, parse_parameter};
 use crate::schema::{BLOCK_VERSION, HeaderEntry};
@@ -249,18 +251,23 @@ pub async fn get_block(
 
 pub async fn get_envelope(
     State(server): SharedServer,
+    Extension(account): RequestAccount,
     PathText(id): PathText,
     accept: Accept,
 ) -> ApiResult<Encoded> {
-    serve_block_data(server, &id, move |reader, location| {
-        let server = reader.server;
+    let (id, format) = (parse_parameter("block_id", &id)?, accept.get_preferred_format());
+    let encode = move |server: &Server| {
+        let reader = BlockReader::new(server);
+        let location = reader.locate_block(id)?;
         let envelope = location.stored_root.map(|root| server.chain_store.read_payload(root));
         let envelope = match envelope.transpose()?.flatten() {
             Some(envelope) => envelope,
             None => reader.read_history(location, |slot| server.history.get_payload(slot))?,
         };
         let body = Annotated::new(&envelope).with_version(BLOCK_VERSION);
-        Ok(body.with_finality(location.is_finalized).encode(accept.get_preferred_format()))
-    })
-    .await
+        Ok(body.with_finality(location.is_finalized).encode(format))
+    };
+    // The payload, whose size is not known yet, and its encoding.
+    let working_bytes = MAX_PAYLOAD_BYTES * if format == Format::Json { 3 } else { 2 };
+    server.run_large_read_task(&account, working_bytes, encode).await
 }

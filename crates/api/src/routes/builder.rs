@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
+use axum::Extension;
 use axum::extract::{Request, State};
-use axum::http::header::CONTENT_TYPE;
 use bytes::Bytes;
 use cassowary_types::{
     Decode, Domain, Encode, SignedExecutionPayloadBid, SignedExecutionPayloadEnvelope, Slot,
@@ -12,15 +12,17 @@ use cassowary_types::{
 use serde::de::DeserializeOwned;
 use tokio::sync::oneshot;
 
-use super::SharedServer;
+use super::{RequestAccount, SharedServer};
 use crate::Query;
 use crate::encoding::{Encoded, Format, encode_data};
 use crate::error::{ApiError, ApiResult};
 use crate::limits::{MAX_BID_BODY_BYTES, MAX_BID_SLOT_DISTANCE, MAX_ENVELOPE_BODY_BYTES};
+use crate::memory::Account;
 use crate::parameters::{PathText, parse_parameter};
 use crate::query::send_query;
-use crate::schema::{JSON_MEDIA_TYPE, SSZ_MEDIA_TYPE};
 use crate::server::Server;
+use crate::tasks::run_blocking;
+use crate::upload::{Upload, decode_body, parse_content_type, read_upload};
 
 pub async fn get_parents(
     State(server): SharedServer,
@@ -39,14 +41,23 @@ pub async fn get_parents(
     ))
 }
 
-pub async fn submit_bid(State(server): SharedServer, request: Request) -> ApiResult<()> {
+pub async fn submit_bid(
+    State(server): SharedServer,
+    Extension(account): RequestAccount,
+    request: Request,
+) -> ApiResult<()> {
     let build_query = |body, reply| Query::SubmitBid { body, reply };
-    submit_message(server, request, MAX_BID_BODY_BYTES, check_bid, build_query).await
+    submit_message(server, &account, request, MAX_BID_BODY_BYTES, check_bid, build_query).await
 }
 
-pub async fn submit_envelope(State(server): SharedServer, request: Request) -> ApiResult<()> {
+pub async fn submit_envelope(
+    State(server): SharedServer,
+    Extension(account): RequestAccount,
+    request: Request,
+) -> ApiResult<()> {
     let build_query = |body, reply| Query::SubmitEnvelope { body, reply };
-    submit_message(server, request, MAX_ENVELOPE_BODY_BYTES, check_envelope, build_query).await
+    submit_message(server, &account, request, MAX_ENVELOPE_BODY_BYTES, check_envelope, build_query)
+        .await
 }
 
 /// Whether a valid message needs the head thread.
@@ -87,39 +98,27 @@ fn check_envelope(
 
 async fn submit_message<T: Decode + Encode + DeserializeOwned + 'static>(
     server: Arc<Server>,
+    account: &Arc<Account>,
     request: Request,
     max_body_bytes: usize,
     check_message: fn(&Server, &T) -> ApiResult<Novelty>,
     build_query: fn(Bytes, oneshot::Sender<Result<(), String>>) -> Query,
 ) -> ApiResult<()> {
-    let content_type = request.headers().get(CONTENT_TYPE).and_then(|value| value.to_str().ok());
-    let content_type = content_type.map(str::to_ascii_lowercase);
-    let format =
-        match content_type.as_deref().and_then(|value| value.split(';').next()).map(str::trim) {
-            Some(JSON_MEDIA_TYPE) => Format::Json,
-            Some(SSZ_MEDIA_TYPE) => Format::Ssz,
-            _ => return Err(ApiError::UnsupportedMediaType),
-        };
-    let body = server.uploads.read_body(request.into_body(), max_body_bytes).await?;
+    let format = parse_content_type(request.headers())?;
+    let Upload { body, charges } =
+        read_upload(request.into_body(), max_body_bytes, account).await?;
+    let task_permit = server.submission_tasks.reserve_task().await?;
+    // The message, and its hashes or a second encoding.
+    let working_bytes = if format == Format::Json { body.len() } else { 2 * body.len() };
+    account.renew_deadline();
+    let working_charge = account.charge_input(working_bytes).await?;
     let task_server = Arc::clone(&server);
     let task = move || {
-        let report_error = |cause| ApiError::BadRequest(format!("invalid body: {cause:.200}"));
-        let (message, ssz_bytes) = match format {
-            Format::Ssz => (
-                T::from_ssz_bytes(&body).map_err(|error| report_error(format!("{error:?}")))?,
-                body,
-            ),
-            Format::Json => {
-                let message: T = serde_json::from_slice(&body)
-                    .map_err(|error| report_error(error.to_string()))?;
-                let ssz_bytes = message.as_ssz_bytes().into();
-                (message, ssz_bytes)
-            }
-        };
+        let (message, ssz_bytes) = decode_body(body, format)?;
         ApiResult::Ok((check_message(&task_server, &message)?, ssz_bytes))
     };
-    // The reservation lasts until the answer, which bounds the head thread's share too.
-    let (result, _reservation) = server.submission_tasks.run_blocking(task).await?;
+    // These last until the answer, which bounds the head thread's share too.
+    let (result, _guards) = run_blocking((task_permit, charges, working_charge), task).await?;
     match result? {
         (Novelty::Known, _) => Ok(()),
         (Novelty::New, body) => {

@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
+use axum::Extension;
 use axum::extract::State;
 use cassowary_fork_choice::BlockWeights;
 use cassowary_types::{Checkpoint, ExecutionPayloadBid, Gwei, PayloadStatus, Root, Slot};
@@ -10,12 +11,15 @@ use serde::Serialize;
 use serde_json::json;
 use serde_utils::quoted_u64;
 
-use super::SharedServer;
+use super::{RequestAccount, SharedServer};
 use crate::encoding::{Encoded, encode_data};
 use crate::error::ApiResult;
 use crate::limits::MAX_FORK_CHOICE_BLOCK_COUNT;
 use crate::server::Server;
 use crate::{ForkChoiceDump, Query};
+
+/// A block's three nodes and their JSON.
+const BLOCK_WORKING_BYTES: usize = 4 * 1024;
 
 #[derive(Clone, Copy, Serialize)]
 #[serde(rename_all = "lowercase")]
@@ -105,14 +109,20 @@ fn iter_nodes(
     [pending, empty].into_iter().chain(weights.has_payload.then_some(full))
 }
 
-async fn fetch_dump(server: &Server) -> ApiResult<Arc<ForkChoiceDump>> {
+/// Also returns the working memory that a response about the dump needs.
+async fn fetch_dump(server: &Server) -> ApiResult<(Arc<ForkChoiceDump>, usize)> {
     server.require_snapshot()?;
     let build_query = |reply| Query::ForkChoice { reply };
-    server.fork_choice_query.fetch_answer(&server.queries, (), build_query).await
+    let dump = server.fork_choice_query.fetch_answer(&server.queries, (), build_query).await?;
+    let working_bytes = dump.blocks.len().min(MAX_FORK_CHOICE_BLOCK_COUNT) * BLOCK_WORKING_BYTES;
+    Ok((dump, working_bytes))
 }
 
-pub async fn get_fork_choice(State(server): SharedServer) -> ApiResult<Encoded> {
-    let dump = fetch_dump(&server).await?;
+pub async fn get_fork_choice(
+    State(server): SharedServer,
+    Extension(account): RequestAccount,
+) -> ApiResult<Encoded> {
+    let (dump, working_bytes) = fetch_dump(&server).await?;
     let encode = move |_: &Server| {
         let omitted_block_count = dump.blocks.len().saturating_sub(MAX_FORK_CHOICE_BLOCK_COUNT);
         let blocks = &dump.blocks[omitted_block_count..];
@@ -127,12 +137,15 @@ pub async fn get_fork_choice(State(server): SharedServer) -> ApiResult<Encoded> 
             extra_data: json!({ "omitted_block_count": omitted_block_count.to_string() }),
         }))
     };
-    server.run_read_task(encode).await
+    server.run_large_read_task(&account, working_bytes, encode).await
 }
 
 /// Lists each branch, full or empty, that no block extends, newest first.
-pub async fn get_heads(State(server): SharedServer) -> ApiResult<Encoded> {
-    let dump = fetch_dump(&server).await?;
+pub async fn get_heads(
+    State(server): SharedServer,
+    Extension(account): RequestAccount,
+) -> ApiResult<Encoded> {
+    let (dump, working_bytes) = fetch_dump(&server).await?;
     let encode = move |_: &Server| {
         let blocks = dump.blocks.iter().map(|(weights, _)| weights);
         let extended_branches: HashSet<_> = blocks
@@ -156,5 +169,5 @@ pub async fn get_heads(State(server): SharedServer) -> ApiResult<Encoded> {
             });
         Ok(encode_data(leaves.collect::<Vec<_>>()))
     };
-    server.run_read_task(encode).await
+    server.run_large_read_task(&account, working_bytes, encode).await
 }

@@ -3,12 +3,18 @@
 use axum::extract::State;
 use cassowary_storage::{HistoryError, MAX_RECORD_RANGE_SLOTS};
 use cassowary_types::{Root, Slot};
+use quick_cache::Weighter;
+use quick_cache::sync::Cache;
 
 use super::SharedServer;
-use crate::encoding::{Encoded, encode_data};
+use crate::encoding::{Encoded, TYPICAL_BODY_BYTES, encode_data};
 use crate::error::{ApiError, ApiResult};
+use crate::limits::MAX_RECORD_CACHE_BYTES;
 use crate::parameters::{PathText, QueryString, parse_parameter};
 use crate::server::Server;
+
+/// What the cache spends on an entry beside its body.
+const CACHE_ENTRY_BYTES: u64 = 256;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct RecordKey {
@@ -16,6 +22,22 @@ pub struct RecordKey {
     trusted_root: Option<Root>,
     /// A new anchor or a withdrawal changes it, which retires every cached answer.
     coverage_version: u64,
+}
+
+#[derive(Clone)]
+pub struct RecordWeighter;
+
+impl Weighter<RecordKey, Encoded> for RecordWeighter {
+    fn weight(&self, _: &RecordKey, encoded: &Encoded) -> u64 {
+        encoded.bytes.len() as u64 + CACHE_ENTRY_BYTES
+    }
+}
+
+pub type RecordCache = Cache<RecordKey, Encoded, RecordWeighter>;
+
+pub fn create_record_cache() -> RecordCache {
+    let capacity = MAX_RECORD_CACHE_BYTES;
+    Cache::with_weighter(capacity / TYPICAL_BODY_BYTES, capacity as u64, RecordWeighter)
 }
 
 /// Runs on the connection's thread, since a hand-over to another costs as much as the read.

@@ -3,20 +3,26 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use axum::Extension;
 use axum::extract::State;
 use cassowary_protocol::ChainSnapshot;
 use cassowary_storage::HistoryError;
 use cassowary_types::constants::SLOTS_PER_PERIOD;
 use cassowary_types::hash::hash_pair;
-use cassowary_types::{Encode, FORK_VERSION, LightClientUpdate, Period, Root, get_period};
+use cassowary_types::{
+    Encode, FORK_VERSION, LightClientUpdate, Period, Root, get_period, read_system_time,
+};
 
-use super::SharedServer;
+use super::{RequestAccount, SharedServer};
 use crate::encoding::{Accept, Annotated, Encoded, Format, encode_json};
 use crate::error::{ApiError, ApiResult};
 use crate::limits::MAX_UPDATE_COUNT;
 use crate::parameters::{PathText, QueryString, parse_parameter};
 use crate::schema::LIGHT_CLIENT_VERSION;
 use crate::server::Server;
+
+/// An update and its JSON.
+const UPDATE_WORKING_BYTES: usize = 80 * 1024;
 
 pub async fn get_bootstrap(
     State(server): SharedServer,
@@ -57,12 +63,15 @@ fn report_absent_update(snapshot: &ChainSnapshot) -> ApiError {
 
 pub async fn get_updates(
     State(server): SharedServer,
+    Extension(account): RequestAccount,
     query: QueryString,
     accept: Accept,
 ) -> ApiResult<Encoded> {
     let periods = query.parse_range("start_period", u64::MAX)?;
     // The Beacon API caps the count instead of refusing it.
     let periods = periods.start..periods.end.min(periods.start.saturating_add(MAX_UPDATE_COUNT));
+    let current_period = get_period(server.config.get_slot_at(read_system_time()));
+    let update_count = periods.end.min(current_period + 1).saturating_sub(periods.start);
     let encode = move |server: &Server| {
         let updates = collect_updates(server, periods)?;
         // Lodestar cannot decode the SSZ form on a custom network, although it prefers it.
@@ -78,9 +87,9 @@ pub async fn get_updates(
             bytes.extend(fork_digest);
             update.ssz_append(&mut bytes);
         }
-        Ok(Encoded { bytes: bytes.into(), format: Format::Ssz, version: None })
+        Ok(Encoded { bytes: bytes.into_boxed_slice().into(), format: Format::Ssz, version: None })
     };
-    server.run_read_task(encode).await
+    server.run_large_read_task(&account, update_count as usize * UPDATE_WORKING_BYTES, encode).await
 }
 
 /// Returns the updates of all `periods` that provably have one, or an error.

@@ -12,19 +12,21 @@ mod status_page;
 
 use std::sync::Arc;
 
-use axum::Router;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
 use axum::response::IntoResponse;
 use axum::routing::{get, post};
+use axum::{Extension, Router};
 
-pub(crate) use self::history::RecordKey;
+pub(crate) use self::history::{RecordCache, create_record_cache};
 use crate::error::{ApiError, ApiResult};
+use crate::memory::Account;
 use crate::parameters::QueryString;
 use crate::server::Server;
 
 type SharedServer = State<Arc<Server>>;
+type RequestAccount = Extension<Arc<Account>>;
 
 pub(crate) fn build_router(server: Arc<Server>) -> Router {
     Router::new()

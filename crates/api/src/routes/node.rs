@@ -125,5 +125,6 @@ pub async fn get_spec(State(server): SharedServer) -> Encoded {
 }
 
 pub async fn get_metrics(State(server): SharedServer) -> impl IntoResponse {
+    metrics::gauge!("cassowary_api_request_bytes").set(server.memory.get_used_bytes() as f64);
     ([(CONTENT_TYPE, "text/plain; version=0.0.4")], server.metrics.render())
 }

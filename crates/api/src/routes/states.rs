@@ -4,13 +4,14 @@ use std::collections::{BTreeSet, HashSet};
 use std::str::FromStr;
 use std::sync::Arc;
 
+use axum::Extension;
 use axum::extract::State;
 use cassowary_protocol::ChainSnapshot;
 use cassowary_state::BeaconState;
 use cassowary_types::{Epoch, PublicKey, Root};
 use serde_json::{Value, json};
 
-use super::SharedServer;
+use super::{RequestAccount, SharedServer};
 use crate::BlockId;
 use crate::encoding::{Annotated, Encoded, encode_json};
 use crate::error::{ApiError, ApiResult};
@@ -18,6 +19,8 @@ use crate::limits::{MAX_VALIDATOR_ID_COUNT, MAX_VALIDATOR_PAGE_COUNT};
 use crate::parameters::{PathText, QueryString, parse_parameter};
 use crate::server::Server;
 
+/// A validator's `Value` and its JSON.
+const VALIDATOR_WORKING_BYTES: usize = 3 * 1024;
 const STATUS_NAMES: [&str; 13] = [
     "pending",
     "pending_initialized",
@@ -158,6 +161,7 @@ pub async fn get_validator(
 
 pub async fn get_validators(
     State(server): SharedServer,
+    Extension(account): RequestAccount,
     PathText(state_id): PathText,
     query: QueryString,
 ) -> ApiResult<Encoded> {
@@ -181,6 +185,7 @@ pub async fn get_validators(
             return Err(ApiError::BadRequest(message));
         }
     };
+    let working_bytes = (ids.len() + page.clone().count()) * VALIDATOR_WORKING_BYTES;
     let encode = move |_: &Server| {
         let mut indices = resolve_indices(&state, ids);
         indices.extend(page);
@@ -194,5 +199,5 @@ pub async fn get_validators(
             .collect();
         Ok(encode_json(&Annotated::new(data).with_finality(is_finalized)))
     };
-    server.run_read_task(encode).await
+    server.run_large_read_task(&account, working_bytes, encode).await
 }

@@ -7,7 +7,9 @@ use cassowary_network::PeerAddress;
 use cassowary_storage::{ChainStore, OsDisk};
 use cassowary_testnet::checker::record::Observation;
 use cassowary_testnet::devnet::observations::ObservationLog;
-use cassowary_testnet::hostile::live::{Flood, FloodOptions, run_flood_peer, run_retrying_clients};
+use cassowary_testnet::hostile::live::{
+    Flood, FloodOptions, run_flood_peer, run_retrying_clients, run_stalling_clients,
+};
 use cassowary_types::NetworkConfig;
 
 #[derive(clap::Args)]
@@ -36,7 +38,7 @@ pub struct Arguments {
     /// A node of the test network. Repeat the option for several.
     #[arg(long = "peer", value_name = "ADDRESS")]
     peers: Vec<PeerAddress>,
-    /// The API of a node of the test network, for retrying-clients. Repeat the option for several.
+    /// The API of a node of the test network, for the floods of clients. Repeat the option for several.
     #[arg(long = "api", value_name = "URL")]
     api_urls: Vec<String>,
 }
@@ -49,6 +51,9 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let report_attack = |peer_id| log.append(Observation::Attack { peer_id });
     if flood == Flood::RetryingClients {
         return run_retrying_clients(&config, &arguments.api_urls, report_attack).await;
+    }
+    if flood == Flood::StallingClients {
+        return run_stalling_clients(&config, &arguments.api_urls, report_attack).await;
     }
     let disk = Arc::new(OsDisk::open(&arguments.data_dir.join("chain"))?);
     let validators = first_validator..first_validator.saturating_add(arguments.validator_count);

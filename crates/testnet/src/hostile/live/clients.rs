@@ -9,6 +9,14 @@ use tokio::task::JoinSet;
 const CLIENTS_PER_NODE: usize = 4000;
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
+pub(super) async fn wait_until_reachable(url: &str) -> anyhow::Result<ApiClient> {
+    let client = ApiClient::new(url)?;
+    while client.get_bytes("/cassowary/v1/status").await.is_err() {
+        tokio::time::sleep(RETRY_INTERVAL / 10).await;
+    }
+    Ok(client)
+}
+
 /// Runs the clients of each of `api_urls` until the future is dropped.
 pub async fn run_retrying_clients(
     config: &NetworkConfig,
@@ -19,10 +27,7 @@ pub async fn run_retrying_clients(
     let slot_count = config.get_slot_at(read_system_time()).max(1);
     let mut tasks = JoinSet::new();
     for url in api_urls {
-        let client = ApiClient::new(url)?;
-        while client.get_bytes("/cassowary/v1/status").await.is_err() {
-            tokio::time::sleep(RETRY_INTERVAL / 10).await;
-        }
+        let client = wait_until_reachable(url).await?;
         report_attack(format!("clients of {url}"));
         for index in 0..CLIENTS_PER_NODE {
             let client = client.clone();

@@ -136,7 +136,10 @@ impl MessageSource {
                     (0..VOTES_PER_BATCH).map(|_| build_unsigned_vote(draw_slot()?, draw_root()));
                 votes.chain([self.build_orphan_block(draw_slot()?)]).collect()
             }
-            Flood::FalseStatus | Flood::UnreadRequests | Flood::RetryingClients => None,
+            Flood::FalseStatus
+            | Flood::UnreadRequests
+            | Flood::RetryingClients
+            | Flood::StallingClients => None,
         }
     }
 

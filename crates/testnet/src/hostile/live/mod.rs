@@ -4,9 +4,11 @@
 mod clients;
 mod messages;
 mod process;
+mod stalling_clients;
 
 pub use clients::run_retrying_clients;
 pub use process::{FloodOptions, run_flood_peer};
+pub use stalling_clients::run_stalling_clients;
 
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, serde::Serialize, serde::Deserialize,
@@ -31,4 +33,6 @@ pub enum Flood {
     UnreadRequests,
     /// Thousands of HTTP clients that request history and retry without regard to `Retry-After`.
     RetryingClients,
+    /// Thousands of HTTP clients that leave the largest requests incomplete and responses unread.
+    StallingClients,
 }

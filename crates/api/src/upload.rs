@@ -1,0 +1,143 @@
+//! Request bodies: their media type, their memory and their decoding.
+
+use std::sync::Arc;
+
+use axum::body::{Body, HttpBody};
+use axum::http::HeaderMap;
+use axum::http::header::CONTENT_TYPE;
+use bytes::Bytes;
+use cassowary_types::{Decode, Encode};
+use futures::StreamExt;
+use serde::de::DeserializeOwned;
+
+use crate::encoding::Format;
+use crate::error::{ApiError, ApiResult};
+use crate::limits::{REQUEST_BODY_TIMEOUT, SMALL_BODY_BYTES};
+use crate::memory::{Account, Charge};
+use crate::schema::{JSON_MEDIA_TYPE, SSZ_MEDIA_TYPE};
+
+/// A longer JSON body gets an error with a position only, because `serde_json` quotes whole values.
+const MAX_QUOTED_BODY_BYTES: usize = 64 * 1024;
+
+pub(crate) struct Upload {
+    pub body: Bytes,
+    /// Not attached to `body`, because the network keeps a published message for several slots.
+    pub charges: Vec<Charge>,
+}
+
+pub(crate) fn parse_content_type(headers: &HeaderMap) -> ApiResult<Format> {
+    let content_type = headers.get(CONTENT_TYPE).and_then(|value| value.to_str().ok());
+    let media_type = content_type.and_then(|value| value.split(';').next()).unwrap_or_default();
+    match media_type.trim().to_ascii_lowercase().as_str() {
+        JSON_MEDIA_TYPE => Ok(Format::Json),
+        SSZ_MEDIA_TYPE => Ok(Format::Ssz),
+        _ => Err(ApiError::UnsupportedMediaType),
+    }
+}
+
+/// Reads all of `body`. `account` is charged as bytes arrive, not for the declared length.
+pub(crate) async fn read_upload(
+    body: Body,
+    max_bytes: usize,
+    account: &Arc<Account>,
+) -> ApiResult<Upload> {
+    let declared_bytes = body.size_hint().exact().map_or(max_bytes, |length| length as usize);
+    if declared_bytes > max_bytes {
+        return Err(ApiError::BodyTooLarge(max_bytes));
+    }
+    let read_chunks = async {
+        let mut bytes = Vec::with_capacity(declared_bytes.min(SMALL_BODY_BYTES));
+        let (mut chunks, mut charges) = (body.into_data_stream(), Vec::new());
+        while let Some(chunk) = chunks.next().await {
+            let chunk = chunk.map_err(|error| ApiError::BadRequest(error.to_string()))?;
+            let length = bytes.len() + chunk.len();
+            if length > declared_bytes {
+                return Err(ApiError::BodyTooLarge(max_bytes));
+            }
+            if length > bytes.capacity() {
+                let capacity = length.max(2 * bytes.capacity()).min(declared_bytes);
+                charges.push(account.charge_input(capacity - bytes.capacity()).await?);
+                bytes.reserve_exact(capacity - bytes.len());
+            }
+            bytes.extend_from_slice(&chunk);
+        }
+        Ok(Upload { body: bytes.into(), charges })
+    };
+    tokio::time::timeout(REQUEST_BODY_TIMEOUT, read_chunks)
+        .await
+        .map_err(|_| ApiError::BodyTimeout)?
+}
+
+/// Returns the message in `body`, and its SSZ encoding.
+pub(crate) fn decode_body<T: Decode + Encode + DeserializeOwned>(
+    body: Bytes,
+    format: Format,
+) -> ApiResult<(T, Bytes)> {
+    let report_error = |cause: String| ApiError::BadRequest(format!("invalid body: {cause:.200}"));
+    if format == Format::Ssz {
+        let message = T::from_ssz_bytes(&body);
+        return Ok((message.map_err(|error| report_error(format!("{error:?}")))?, body));
+    }
+    let is_long = body.len() > MAX_QUOTED_BODY_BYTES;
+    // No field needs these bytes, which the parser would copy or expand up to sixfold.
+    let is_expanded = |byte: &u8| *byte == b'\\' || *byte >= 0x7f;
+    if let Some(index) = body.iter().position(is_expanded).filter(|_| is_long) {
+        return Err(report_error(format!("byte {index} is an escape or is not printable ASCII")));
+    }
+    let message: T = serde_json::from_slice(&body).map_err(|error| match is_long {
+        true => report_error(format!("error at line {} column {}", error.line(), error.column())),
+        false => report_error(error.to_string()),
+    })?;
+    drop(body);
+    let ssz_bytes = message.as_ssz_bytes().into();
+    Ok((message, ssz_bytes))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::convert::Infallible;
+    use std::pin::pin;
+
+    use futures::poll;
+
+    use super::*;
+    use crate::limits::REQUEST_BYTES;
+    use crate::memory::MemoryBudget;
+
+    const BODY_BYTES: usize = 8 * SMALL_BODY_BYTES;
+
+    /// Returns a body without a declared length that delivers `BODY_BYTES` and never ends.
+    fn create_stalled_body() -> Body {
+        let chunk = futures::stream::iter([Ok::<_, Infallible>(vec![1; BODY_BYTES])]);
+        Body::from_stream(chunk.chain(futures::stream::pending()))
+    }
+
+    #[tokio::test]
+    async fn upload_is_charged_for_the_bytes_that_have_arrived() {
+        let budget = MemoryBudget::new(100 * BODY_BYTES);
+        let admission = budget.admit_request().await.unwrap();
+        {
+            let upload = read_upload(create_stalled_body(), 50 * BODY_BYTES, &admission.account);
+            let mut upload = pin!(upload);
+            assert!(poll!(&mut upload).is_pending());
+            assert_eq!(budget.get_used_bytes(), REQUEST_BYTES + BODY_BYTES - SMALL_BODY_BYTES);
+        }
+        assert_eq!(budget.get_used_bytes(), REQUEST_BYTES);
+    }
+
+    #[tokio::test]
+    async fn undeclared_length_is_limited() {
+        let admission = MemoryBudget::new(100 * BODY_BYTES).admit_request().await.unwrap();
+        let result = read_upload(create_stalled_body(), BODY_BYTES - 1, &admission.account).await;
+        assert!(matches!(result, Err(ApiError::BodyTooLarge(_))));
+    }
+
+    #[test]
+    fn long_json_string_is_not_expanded_into_the_error() {
+        for (character, expected_cause) in [("\u{7f}", "byte 1 is"), ("a", "error at line 1")] {
+            let body = format!("\"{}\"", character.repeat(MAX_QUOTED_BODY_BYTES));
+            let error = decode_body::<u64>(body.into(), Format::Json).unwrap_err().to_string();
+            assert!(error.contains(expected_cause), "{error}");
+        }
+    }
+}
