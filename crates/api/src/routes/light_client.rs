@@ -10,7 +10,8 @@ use cassowary_storage::HistoryError;
 use cassowary_types::constants::SLOTS_PER_PERIOD;
 use cassowary_types::hash::hash_pair;
 use cassowary_types::{
-    Encode, FORK_VERSION, LightClientUpdate, Period, Root, get_period, read_system_time,
+    BeaconBlockHeader, Encode, FORK_VERSION, LightClientUpdate, Period, Root, get_period,
+    read_system_time,
 };
 
 use super::{RequestAccount, SharedServer};
@@ -127,13 +128,29 @@ fn find_final_update(
     }
 }
 
+/// Reads a finalized block's header from history. An absent one has not been backfilled yet.
+fn read_finalized_header(server: &Server, root: Root) -> Result<BeaconBlockHeader, HistoryError> {
+    let read_header =
+        |slot| server.history.get_header(slot).inspect_err(|_| server.request_slot(slot));
+    match server.history.find_block_slot(root).and_then(read_header) {
+        Ok(header) => Ok(header.message),
+        Err(error @ HistoryError::Storage(_)) => Err(error),
+        Err(_) => Err(HistoryError::NotYetVerified),
+    }
+}
+
 fn find_best_update(
     server: &Server,
     snapshot: &ChainSnapshot,
     period: Period,
 ) -> Result<Option<Arc<LightClientUpdate>>, HistoryError> {
-    if let Some(update) = snapshot.get_period_update(period) {
-        return Ok(Some(Arc::clone(update)));
+    if let Some(entry) = snapshot.get_period_update(period) {
+        let mut update = Arc::clone(&entry.update);
+        if let Some(root) = entry.missing_finalized_root {
+            Arc::make_mut(&mut update).finalized_header.beacon =
+                read_finalized_header(server, root)?;
+        }
+        return Ok(Some(update));
     }
     let state = &snapshot.head_state;
     let summaries = state.get_historical_summaries();

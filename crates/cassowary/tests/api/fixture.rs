@@ -132,6 +132,16 @@ impl TestNode {
         store.prune_archived(self.history.archive(anchor, store).unwrap());
     }
 
+    /// Fetches the chunk `index` of history from `holder`.
+    pub fn backfill_chunk(&mut self, holder: &Self, index: u64) {
+        let anchor = self.history.get_anchor().unwrap();
+        let request = anchor.get_chunk_request(index).unwrap();
+        let response = holder.history.get_reader().read_chunk_response(request).unwrap();
+        let chunk = anchor.verify_chunk(request, response).unwrap();
+        self.history.put_chunk(&chunk).unwrap();
+        self.history.commit().unwrap();
+    }
+
     pub fn import_block(&mut self, block: &Arc<SignedBeaconBlock>) {
         let import = self.chain.import_block(Arc::clone(block), block.message.slot, true).unwrap();
         assert_eq!(import.outcome, ImportOutcome::Imported, "slot {}", block.message.slot);

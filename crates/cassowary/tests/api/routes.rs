@@ -41,6 +41,37 @@ async fn latest_updates_are_not_yet_verified_just_after_a_join() {
 }
 
 #[tokio::test]
+async fn joiner_completes_the_best_update_with_a_header_from_before_its_checkpoint() {
+    let mut builder = create_chain_builder(300);
+    let mut holder = TestNode::start(builder.get_config(), builder.get_anchor(), true).await;
+    let mut blocks = Vec::new();
+    for slot in 1..=240 {
+        let sync_participation = if slot == 165 { 1.0 } else { 0.8 };
+        let built = builder.build_block(&BlockOptions { sync_participation, ..Default::default() });
+        blocks.push(built.unwrap());
+    }
+    let import_blocks = |node: &mut TestNode, blocks: &[BuiltBlock]| {
+        for built in blocks {
+            node.import_block(&built.block);
+            node.chain.import_payload(&built.envelope).unwrap();
+        }
+    };
+    import_blocks(&mut holder, &blocks);
+    holder.archive();
+    let anchor = holder.chain.get_finalized_anchor();
+    assert_eq!(anchor.block.message.slot, 160);
+    let mut joiner = TestNode::start(builder.get_config(), anchor, true).await;
+    import_blocks(&mut joiner, &blocks[160..]);
+
+    let path = "/eth/v1/beacon/light_client/updates?start_period=0&count=1";
+    assert_not_yet_verified(&joiner, path).await;
+    joiner.backfill_chunk(&holder, 0);
+    let updates = joiner.client.get_updates(0, 1).await.unwrap();
+    assert_eq!((updates[0].signature_slot, updates[0].finalized_header.beacon.slot), (165, 96));
+    assert_eq!(updates, holder.client.get_updates(0, 1).await.unwrap());
+}
+
+#[tokio::test]
 async fn node_that_has_not_caught_up_serves_history_but_no_head() {
     let (mut node, mut builder, blocks) = start_finalized_node(false).await;
     let finalized = node.chain.get_finalized();

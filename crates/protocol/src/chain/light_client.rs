@@ -14,8 +14,17 @@ use cassowary_types::{
     get_period,
 };
 
+use super::snapshot::PeriodUpdate;
 use super::states::Origin;
 use super::{Chain, ChainEvent, ChainSnapshot};
+
+struct FinalityProof {
+    update: LightClientFinalityUpdate,
+    /// As in `PeriodUpdate`.
+    missing_finalized_root: Option<Root>,
+    /// Of the attested state.
+    field_roots: FieldRoots,
+}
 
 fn compute_field_branch(field_roots: &FieldRoots, field_index: usize) -> Vec<Root> {
     compute_branch(field_roots, field_index, STATE_FIELD_COUNT.ilog2() as usize)
@@ -50,15 +59,15 @@ impl Chain {
             };
             // The signature covers the attested root, so equal aggregates imply equal updates.
             let update = match snapshot.get_period_update(period) {
-                Some(update)
-                    if (update.signature_slot, &update.sync_aggregate)
+                Some(entry)
+                    if (entry.update.signature_slot, &entry.update.sync_aggregate)
                         == (data.signature_slot, &data.sync_aggregate) =>
                 {
-                    Some(update.clone())
+                    Some(entry.clone())
                 }
-                _ => self.build_period_update(data, [head_state, finalized_state])?.map(Arc::new),
+                _ => self.build_period_update(data, [head_state, finalized_state])?,
             };
-            period_updates.extend(update.map(|update| (period, update)));
+            period_updates.extend(update);
         }
         snapshot.period_updates = period_updates;
         Ok(())
@@ -85,7 +94,7 @@ impl Chain {
         snapshot.optimistic_update = Some(optimistic_update.clone());
         events.push(ChainEvent::OptimisticUpdate(optimistic_update));
 
-        let Some((update, _)) =
+        let Some(FinalityProof { update, missing_finalized_root: None, .. }) =
             self.build_finality_update(attested.root, aggregate, signature_slot)?
         else {
             return Ok(());
@@ -103,22 +112,20 @@ impl Chain {
         Ok(())
     }
 
-    /// Also returns the attested state's field roots. Returns `None` if the attested state
-    /// finalizes a block from before this node's anchor.
+    /// Returns `None` if the attested block is not held.
     fn build_finality_update(
         &self,
         attested_root: Root,
         sync_aggregate: &SyncAggregate,
         signature_slot: Slot,
-    ) -> Result<Option<(LightClientFinalityUpdate, FieldRoots)>, StorageError> {
+    ) -> Result<Option<FinalityProof>, StorageError> {
         let Some(attested) = self.tree.get(attested_root) else { return Ok(None) };
-        let finalized_header = match &attested.context.finalized_header {
+        let finalized_root = attested.context.finalized.root;
+        let (finalized_header, missing_finalized_root) = match &attested.context.finalized_header {
             // Altair represents the genesis block by an empty header.
-            _ if attested.context.finalized.root == self.config.genesis_block_root => {
-                BeaconBlockHeader::default()
-            }
-            Some(header) => **header,
-            None => return Ok(None),
+            _ if finalized_root == self.config.genesis_block_root => Default::default(),
+            Some(header) => (**header, None),
+            None => (BeaconBlockHeader::default(), Some(finalized_root)),
         };
         let field_roots = self.store.read_required_record(attested_root)?.field_roots;
         let mut finality_branch = compute_field_branch(&field_roots, FINALIZED_CHECKPOINT_FIELD);
@@ -130,7 +137,7 @@ impl Chain {
             sync_aggregate: sync_aggregate.clone(),
             signature_slot,
         };
-        Ok(Some((update, field_roots)))
+        Ok(Some(FinalityProof { update, missing_finalized_root, field_roots }))
     }
 
     /// Takes the next committee from one of `known_states` if it is of the same period.
@@ -138,9 +145,9 @@ impl Chain {
         &mut self,
         data: &SyncData,
         known_states: [&Arc<BeaconState>; 2],
-    ) -> Result<Option<LightClientUpdate>, StorageError> {
+    ) -> Result<Option<PeriodUpdate>, StorageError> {
         let attested_root = data.attested_block_root;
-        let Some((update, field_roots)) =
+        let Some(FinalityProof { update, missing_finalized_root, field_roots }) =
             self.build_finality_update(attested_root, &data.sync_aggregate, data.signature_slot)?
         else {
             return Ok(None);
@@ -151,7 +158,7 @@ impl Chain {
             None => self.states.load(&self.tree, attested_root, 0, Origin::Local)?,
         };
         let committee_branch = compute_field_branch(&field_roots, NEXT_SYNC_COMMITTEE_FIELD);
-        Ok(Some(LightClientUpdate {
+        let update = Arc::new(LightClientUpdate {
             attested_header: update.attested_header,
             next_sync_committee: state.get_next_sync_committee().clone(),
             next_sync_committee_branch: FixedVector::new(committee_branch).unwrap_or_default(),
@@ -159,6 +166,7 @@ impl Chain {
             finality_branch: update.finality_branch,
             sync_aggregate: update.sync_aggregate,
             signature_slot: update.signature_slot,
-        }))
+        });
+        Ok(Some(PeriodUpdate { period, update, missing_finalized_root }))
     }
 }

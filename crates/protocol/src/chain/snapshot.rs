@@ -9,6 +9,15 @@ use cassowary_types::{
     LightClientUpdate, Period, Root, Slot,
 };
 
+#[derive(Clone, Debug)]
+pub struct PeriodUpdate {
+    pub period: Period,
+    pub update: Arc<LightClientUpdate>,
+    /// The root of the update's `finalized_header`, if that block precedes the node's checkpoint.
+    /// The header is then empty, and must be read from history.
+    pub missing_finalized_root: Option<Root>,
+}
+
 /// The result of one `Chain::update_head`. Everything in it that must be durable is.
 #[derive(Clone, Debug)]
 pub struct ChainSnapshot {
@@ -25,7 +34,7 @@ pub struct ChainSnapshot {
     pub optimistic_update: Option<Arc<LightClientOptimisticUpdate>>,
     /// The best update of each period in which the head state has a better one than the finalized
     /// state, in ascending order. The history store has the others.
-    pub period_updates: Vec<(Period, Arc<LightClientUpdate>)>,
+    pub period_updates: Vec<PeriodUpdate>,
     pub(super) store: ChainStore,
 }
 
@@ -51,7 +60,7 @@ impl ChainSnapshot {
         }
     }
 
-    pub fn get_period_update(&self, period: Period) -> Option<&Arc<LightClientUpdate>> {
-        self.period_updates.iter().find(|entry| entry.0 == period).map(|entry| &entry.1)
+    pub fn get_period_update(&self, period: Period) -> Option<&PeriodUpdate> {
+        self.period_updates.iter().find(|entry| entry.period == period)
     }
 }

@@ -27,9 +27,9 @@ fn light_client_crosses_a_period_boundary_on_unfinalized_updates() {
         let events = node.follow(&[built]);
         let snapshot = node.chain.get_snapshot();
         if let Some(period) = follower.get_next_required_period(get_period(slot))
-            && let Some(update) = snapshot.get_period_update(period)
+            && let Some(entry) = snapshot.get_period_update(period)
         {
-            follower.process_update((**update).clone(), slot).unwrap();
+            follower.process_update((*entry.update).clone(), slot).unwrap();
         }
         for event in events {
             let result = match event {
