@@ -16,7 +16,7 @@ use crate::duties::Duties;
 use crate::import::{Admission, Context, Importer, Source};
 use crate::start::check_descent;
 use crate::sync::Sync;
-use crate::votes::Pools;
+use crate::votes::{Pools, is_batched};
 
 /// The next slot's state is prepared after the slot's votes, and before builders bid on it.
 const PRECOMPUTE_TWELFTHS: u32 = 8;
@@ -47,6 +47,13 @@ fn ends_batch(event: &NetworkEvent) -> bool {
         NetworkEvent::Gossip { topic: Topic::Block | Topic::PayloadHeader, .. }
             | NetworkEvent::Response { .. }
     )
+}
+
+fn get_gossip(event: &NetworkEvent) -> Option<(Topic, &[u8])> {
+    match event {
+        NetworkEvent::Gossip { topic, body, .. } => Some((*topic, body)),
+        _ => None,
+    }
 }
 
 /// The sizes of what peers can make a node hold.
@@ -152,14 +159,35 @@ impl Node {
         read_clock: impl Fn() -> Timestamp,
     ) -> Result<(), ProtocolError> {
         self.detect_time_jump(read_clock());
+        let mut votes = Vec::new();
         for event in events.take(MAX_BATCH_EVENT_COUNT) {
+            let scheme = self.config.signature_scheme;
+            if get_gossip(&event).is_some_and(|(topic, _)| is_batched(scheme, topic)) {
+                votes.push(event);
+                continue;
+            }
+            self.handle_votes(std::mem::take(&mut votes), &read_clock)?;
             let is_last = ends_batch(&event);
             self.handle_event(event, read_clock())?;
             if is_last || self.importer.has_staged_message() {
                 break;
             }
         }
-        Ok(())
+        self.handle_votes(votes, &read_clock)
+    }
+
+    /// Handles consecutive gossip events of votes, whose signatures are verified as one batch.
+    fn handle_votes(
+        &mut self,
+        votes: Vec<NetworkEvent>,
+        read_clock: impl Fn() -> Timestamp,
+    ) -> Result<(), ProtocolError> {
+        if votes.is_empty() {
+            return Ok(());
+        }
+        let Importer { chain, pools, .. } = &mut self.importer;
+        pools.verify_ahead(chain, votes.iter().filter_map(get_gossip), read_clock());
+        votes.into_iter().try_for_each(|event| self.handle_event(event, read_clock()))
     }
 
     pub fn handle_event(

@@ -261,6 +261,8 @@ impl Importer {
         if std::mem::replace(&mut self.current_slot, current_slot) != current_slot {
             self.ready.extend(self.pending.advance_to(current_slot));
         }
+        let messages = self.ready.iter().map(|message| (message.topic, &message.body[..]));
+        self.pools.verify_ahead(&mut self.chain, messages, context.now);
         while let Some(PendingMessage { topic, body, source }) = self.ready.pop_front() {
             match (self.import(topic, body.clone(), source, context)?, source.get_peer()) {
                 (Admission::Accepted, _) if !matches!(source, Source::Response(_)) => {

@@ -83,6 +83,12 @@ impl Delivery<'_, '_> {
                 }
                 for (slot, votes) in slots.iter().zip(answers) {
                     self.peer.vote_targets.retain(|target| target.slot != *slot);
+                    let aggregates =
+                        votes.aggregates.iter().map(|body| (Topic::Aggregate, &body.0[..]));
+                    let ptc_votes =
+                        votes.ptc_votes.iter().map(|body| (Topic::PtcVote, &body.0[..]));
+                    let Importer { chain, pools, .. } = self.importer;
+                    pools.verify_ahead(chain, aggregates.chain(ptc_votes), self.context.now);
                     for body in votes.aggregates {
                         self.has_new_votes |= self.import_message(Topic::Aggregate, body)?;
                     }

@@ -24,6 +24,8 @@ pub const MAX_FORWARDED_VOTES: usize = 2;
 pub const COMPACTION_AGE_SLOTS: Slot = 4;
 /// Validated `AttestationData` values that are cached with their signing roots.
 pub const MAX_CACHED_VOTE_CONTEXTS: usize = 8;
+/// Votes whose signatures are verified together, and whose results are kept.
+pub const MAX_SIGNATURE_BATCH_COUNT: usize = 512;
 /// Pairs of source and target epoch whose voters are tracked, at one bit per validator each.
 pub const MAX_VOTE_LINKS: usize = 24;
 /// Searches for slashing evidence that one aggregate, or one new view slot, can cause.

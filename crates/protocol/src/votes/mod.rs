@@ -5,6 +5,7 @@
 
 mod aggregate;
 mod attestations;
+mod batch;
 mod bids;
 mod limits;
 mod outcome;
@@ -32,6 +33,8 @@ use cassowary_types::{
 
 pub(crate) use self::aggregate::Aggregate;
 use self::attestations::AttestationPool;
+use self::batch::VoteVerifier;
+pub(crate) use self::batch::is_batched;
 pub use self::bids::BidParent;
 use self::bids::BidPool;
 use self::limits::{
@@ -46,7 +49,7 @@ pub(crate) use self::signers::SignerSet;
 use self::slasher::{Slasher, find_evidence};
 use self::slashings::SlashingPool;
 use self::subnet::{SubnetPool, SubnetVote};
-use self::verify::{VoteContexts, check_due, is_signed_by, read_aggregate};
+use self::verify::{VoteContexts, check_due, read_aggregate};
 use crate::chain::Chain;
 
 #[derive(Debug, Default)]
@@ -55,6 +58,7 @@ pub struct Pools {
     view_slot: Slot,
     finalized: Checkpoint,
     contexts: VoteContexts,
+    verifier: VoteVerifier,
     attestations: AttestationPool,
     subnet_votes: SubnetPool,
     ptc_votes: PtcPool,
@@ -155,7 +159,7 @@ impl Pools {
                 let vote = SyncVote::from_ssz_bytes(bytes)?;
                 check_due(chain, vote.slot, now)?;
                 ignore_unless(vote.slot >= first_proposal_input_slot)?;
-                self.sync_votes.insert(chain, &vote)
+                self.sync_votes.insert(chain, &mut self.verifier, &vote)
             }
             Topic::Bid => {
                 let bid = SignedExecutionPayloadBid::from_ssz_bytes(bytes)?;
@@ -180,7 +184,7 @@ impl Pools {
         let context = self.contexts.validate_data(chain, data)?;
         let committee = chain.get_committee_within_budget(&context.shuffling, data.slot)?;
         let is_signed = attestation.fits_committee(committee.len())
-            && is_signed_by(chain, &committee, context.signing_root, &aggregate);
+            && self.verifier.check_signature(chain, &committee, context.signing_root, &aggregate);
         reject_unless(is_signed, "the aggregate's positions or signature are invalid")?;
         let insertion = self.attestations.validate(context, &aggregate)?;
         chain.add_vote(attestation)?;
@@ -227,7 +231,7 @@ impl Pools {
         let context = self.contexts.validate_data(chain, data)?;
         let committee = &chain.get_committee_within_budget(&context.shuffling, data.slot)?;
         let is_signed = attestation.fits_committee(committee.len())
-            && is_signed_by(chain, committee, context.signing_root, &aggregate);
+            && self.verifier.check_signature(chain, committee, context.signing_root, &aggregate);
         reject_unless(is_signed, "the subnet vote's positions or signature are invalid")?;
         let vote = SubnetVote { data, aggregate, subnet, committee, is_local };
         self.subnet_votes.insert(chain, vote, now)
@@ -235,7 +239,7 @@ impl Pools {
 
     fn add_ptc_vote(&mut self, chain: &mut Chain, vote: &PayloadAttestation) -> Validation {
         ignore_unless(vote.data.slot >= self.get_first_counted_slot())?;
-        self.ptc_votes.insert(chain, vote)?;
+        self.ptc_votes.insert(chain, &mut self.verifier, vote)?;
         self.digests.remove(&vote.data.slot);
         Ok(())
     }

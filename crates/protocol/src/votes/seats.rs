@@ -9,10 +9,10 @@ use cassowary_types::{
 };
 
 use super::aggregate::{Aggregate, AggregateSet};
+use super::batch::VoteVerifier;
 use super::limits::{MAX_FORWARDED_VOTES, MAX_SYNC_GROUPS};
 use super::outcome::{GossipOutcome, Validation, check_limit, ignore_unless, reject_unless};
 use super::signers::SignerSet;
-use super::verify::is_signed_by;
 use crate::chain::Chain;
 
 #[derive(Debug)]
@@ -62,7 +62,12 @@ impl PtcPool {
     }
 
     /// Verifies `vote` and adds it to the pool and to fork choice.
-    pub fn insert(&mut self, chain: &mut Chain, vote: &PayloadAttestation) -> Validation {
+    pub fn insert(
+        &mut self,
+        chain: &mut Chain,
+        verifier: &mut VoteVerifier,
+        vote: &PayloadAttestation,
+    ) -> Validation {
         let (data, root) = (vote.data, vote.data.beacon_block_root);
         let group = self.slots.get(&data.slot).and_then(|groups| groups.get(&data));
         let aggregate = read_new_seats(&vote.aggregation_bits, vote.signature, group)?;
@@ -73,7 +78,7 @@ impl PtcPool {
             |group| group.signing_root,
         );
         let members = chain.get_ptc(root)?;
-        let is_signed = is_signed_by(chain, &members, signing_root, &aggregate);
+        let is_signed = verifier.check_signature(chain, &members, signing_root, &aggregate);
         reject_unless(is_signed, "the PTC vote's signature is invalid")?;
         chain.add_ptc_vote(vote);
         insert_aggregate(self.slots.entry(data.slot).or_default(), data, signing_root, aggregate);
@@ -107,7 +112,12 @@ impl SyncPool {
         self.slots.values().map(BTreeMap::len).sum()
     }
 
-    pub fn insert(&mut self, chain: &Chain, vote: &SyncVote) -> Validation {
+    pub fn insert(
+        &mut self,
+        chain: &Chain,
+        verifier: &mut VoteVerifier,
+        vote: &SyncVote,
+    ) -> Validation {
         let root = vote.beacon_block_root;
         let groups = self.slots.get(&vote.slot);
         let group = groups.and_then(|groups| groups.get(&root));
@@ -132,7 +142,7 @@ impl SyncPool {
         );
         let inclusion_slot = vote.slot.saturating_add(1);
         let members = chain.get_head_state().get_sync_committee_indices(inclusion_slot)?;
-        if !is_signed_by(chain, members, signing_root, &aggregate) {
+        if !verifier.check_signature(chain, members, signing_root, &aggregate) {
             // Forks agree only on the committees that the finalized state names.
             let finalized_period = get_period(chain.get_finalized_anchor().state.get_slot());
             ignore_unless(get_period(inclusion_slot) <= finalized_period + 1)?;

@@ -4,7 +4,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use cassowary_state::{
-    BeaconState, BlockOptions, BuiltBlock, ChainBuilder, derive_builder_secret_key, process_slots,
+    BeaconState, BlockOptions, BuiltBlock, ChainBuilder, GenesisOptions, derive_builder_secret_key,
+    process_slots,
 };
 use cassowary_storage::{ChainStore, MemoryDisk};
 use cassowary_types::{BeaconBlockBody, Domain, ExecutionPayloadBid, Root, TreeHash};
@@ -55,7 +56,10 @@ struct Fixture {
 impl Fixture {
     /// The blocks include no votes. The clock is an hour past the last one.
     fn new(validator_count: usize, block_count: usize) -> Self {
-        let builder = ChainBuilder::new(SEED, validator_count);
+        Self::with_builder(ChainBuilder::new(SEED, validator_count), block_count)
+    }
+
+    fn with_builder(builder: ChainBuilder, block_count: usize) -> Self {
         let now = builder.get_config().get_slot_start(block_count as Slot + 300);
         let mut fixture = Self { chain: open_chain(&builder), builder, pools: Pools::new(), now };
         (0..block_count).for_each(|_| drop(fixture.extend_chain(0.0)));
@@ -165,6 +169,50 @@ fn no_message_with_a_changed_byte_or_length_is_accepted() {
         assert_eq!(fixture.submit_bytes(topic, &bytes), Accept, "{topic:?}");
         assert_eq!(fixture.submit_bytes(topic, &bytes), Ignore, "{topic:?}");
     }
+}
+
+#[test]
+fn batch_verification_changes_no_outcome() {
+    let builder = ChainBuilder::with_options(&GenesisOptions {
+        seed: SEED,
+        validator_count: 256,
+        signature_scheme: SignatureScheme::Bls,
+        ..GenesisOptions::default()
+    });
+    let [mut batched, mut single] = [(); 2].map(|()| Fixture::with_builder(builder.clone(), 1));
+    let (builder, data) = (&single.builder, single.build_data());
+    let mut ptc_votes: Vec<_> =
+        (0..12).map(|seat| builder.build_payload_attestation(true, seat..seat + 1)).collect();
+    // The sum of the signatures is unchanged by a swap.
+    (ptc_votes[3].signature, ptc_votes[7].signature) =
+        (ptc_votes[7].signature, ptc_votes[3].signature);
+    ptc_votes[9].signature.0[20] ^= 1;
+    let mut messages: Vec<_> =
+        ptc_votes.iter().map(|vote| (Topic::PtcVote, vote.as_ssz_bytes())).collect();
+    messages.push(messages[0].clone());
+    messages.push((Topic::SyncVote, sign_sync_vote(builder, 1, 0..9).as_ssz_bytes()));
+    messages.push((Topic::SubnetVote(0), single.sign(data, 0..1).as_ssz_bytes()));
+    messages.push((Topic::Aggregate, single.sign(data, 0..4).as_ssz_bytes()));
+    // A valid signature of this batch, under other signers.
+    let replayed =
+        Attestation { signature: single.sign(data, 0..4).signature, ..single.sign(data, 4..8) };
+    messages.push((Topic::Aggregate, replayed.as_ssz_bytes()));
+
+    let view_digest = batched.get_view_digest();
+    let slices = messages.iter().map(|(topic, bytes)| (*topic, &bytes[..]));
+    batched.pools.verify_ahead(&mut batched.chain, slices, batched.now);
+    batched.chain.update_head().unwrap();
+    assert_eq!(batched.get_view_digest(), view_digest);
+    assert_eq!(batched.pools.verifier.count_results(false), 4);
+    assert!(batched.pools.verifier.count_results(true) > 8);
+    let [outcomes, expected] = [&mut batched, &mut single].map(|fixture| {
+        Vec::from_iter(messages.iter().map(|(topic, bytes)| fixture.submit_bytes(*topic, bytes)))
+    });
+    assert_eq!(outcomes, expected);
+    let rejected_indices =
+        (0..outcomes.len()).filter(|index| matches!(outcomes[*index], Reject(_)));
+    assert_eq!(Vec::from_iter(rejected_indices), [3, 7, 9, 16]);
+    assert_eq!(batched.get_view_digest(), single.get_view_digest());
 }
 
 #[test]

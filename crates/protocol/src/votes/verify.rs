@@ -24,6 +24,11 @@ pub fn check_due(chain: &Chain, slot: Slot, now: Timestamp) -> Validation {
     Ok(())
 }
 
+/// Returns whether `aggregate` has signers, all at positions of `members`.
+pub fn fits_members(aggregate: &Aggregate, members: &[ValidatorIndex]) -> bool {
+    aggregate.signers.get_bounds().is_some_and(|(_, highest)| highest < members.len())
+}
+
 /// Returns whether the `members` at the signers' positions signed `signing_root`.
 pub fn is_signed_by(
     chain: &Chain,
@@ -34,7 +39,7 @@ pub fn is_signed_by(
     let keys = chain.get_registry().get_validator_keys();
     let signer_keys = aggregate.signers.iter().map(|position| &keys[members[position] as usize]);
     let scheme = chain.get_config().signature_scheme;
-    aggregate.signers.get_bounds().is_some_and(|(_, highest)| highest < members.len())
+    fits_members(aggregate, members)
         && scheme.fast_aggregate_verify(signer_keys, signing_root, &aggregate.signature)
 }
 

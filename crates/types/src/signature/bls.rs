@@ -5,24 +5,20 @@ use std::sync::LazyLock;
 
 use alloy_primitives::{U256, uint};
 use blst::BLST_ERROR::BLST_SUCCESS;
-use blst::{MultiPoint, Pairing, blst_fp12, blst_p1_affine, blst_p2_affine, min_pk as curve};
+use blst::{MultiPoint, min_pk as curve};
 use parking_lot::RwLock;
 
 use super::{PublicKey, SecretKey, Signature};
 use crate::Root;
 use crate::constants::MAX_VALIDATOR_COUNT;
-use crate::hash::hash_parts;
 
-const SIGNATURE_TAG: &[u8] = b"BLS_SIG_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_";
+pub(super) const SIGNATURE_TAG: &[u8] = b"BLS_SIG_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_";
 const POSSESSION_TAG: &[u8] = b"BLS_POP_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_";
 const GROUP_ORDER: U256 =
     uint!(0x73eda753299d7d483339d80809a1d80553bda402fffe5bfeffffffff00000001_U256);
 /// The first byte of the compressed point at infinity. The other bytes are zero.
 const INFINITY_PREFIX: [u8; 1] = [0xc0];
 const MAX_CACHED_KEY_COUNT: usize = 2 * MAX_VALIDATOR_COUNT;
-/// A sender can search for a favourable batch offline, so the 64 bits that suffice for secret
-/// coefficients do not.
-const COEFFICIENT_BYTES: usize = 16;
 
 /// Decompresses and validates `key`, which costs a square root and a subgroup check unless it is
 /// cached.
@@ -45,7 +41,7 @@ fn decompress_key(key: &PublicKey, should_cache: bool) -> Option<curve::PublicKe
 
 /// Returns `None` unless `signature` is a point of the subgroup other than infinity, which is no
 /// valid key's signature.
-fn validate_signature(signature: &Signature) -> Option<curve::Signature> {
+pub(super) fn validate_signature(signature: &Signature) -> Option<curve::Signature> {
     curve::Signature::sig_validate(signature.0.as_slice(), true).ok()
 }
 
@@ -56,7 +52,7 @@ fn sum_scalars<'a>(secret_keys: impl Iterator<Item = &'a SecretKey>) -> Option<c
     curve::SecretKey::from_bytes(&sum.to_be_bytes::<32>()).ok()
 }
 
-fn sum_keys<'a>(keys: impl Iterator<Item = &'a PublicKey>) -> Option<curve::PublicKey> {
+pub(super) fn sum_keys<'a>(keys: impl Iterator<Item = &'a PublicKey>) -> Option<curve::PublicKey> {
     let keys: Vec<_> = keys.collect();
     // One or two keys can be aggregates that never recur. Longer lists hold only validators' keys.
     let should_cache = keys.len() > 2;
@@ -121,68 +117,6 @@ pub fn fast_aggregate_verify<'a>(
     signature: &Signature,
 ) -> bool {
     verify_bytes(sum_keys(keys), message.as_slice(), SIGNATURE_TAG, signature)
-}
-
-/// Signatures that are verified as one random linear combination, with one final exponentiation.
-#[derive(Default)]
-pub struct Batch {
-    keys_and_messages: Vec<(curve::PublicKey, Root)>,
-    signatures: Vec<curve::Signature>,
-    /// The hash of every key, message and signature. It seeds the coefficients (Fiat-Shamir), so
-    /// nobody knows them before the whole batch is fixed, and no random number generator is needed.
-    transcript: Root,
-}
-
-impl Batch {
-    /// Returns `None` if a key or the signature is not a valid point.
-    pub fn add<'a>(
-        &mut self,
-        keys: impl Iterator<Item = &'a PublicKey>,
-        message: Root,
-        signature: &Signature,
-    ) -> Option<()> {
-        let (key, point) = (sum_keys(keys)?, validate_signature(signature)?);
-        self.transcript =
-            hash_parts(&[&self.transcript.0, &key.compress(), &message.0, &signature.0.0]);
-        self.keys_and_messages.push((key, message));
-        self.signatures.push(point);
-        Some(())
-    }
-
-    /// Checks that the product of `e(c_i * key_i, H(message_i))` is `e(G, sum of c_i * signature_i)`.
-    pub fn verify(&self) -> bool {
-        if self.signatures.is_empty() {
-            return true;
-        }
-        let mut pairing = Pairing::new(true, SIGNATURE_TAG);
-        let mut coefficients = Vec::with_capacity(self.signatures.len() * COEFFICIENT_BYTES);
-        let bit_count = 8 * COEFFICIENT_BYTES;
-        for (index, (key, message)) in (0_u64..).zip(&self.keys_and_messages) {
-            let digest = hash_parts(&[&self.transcript.0, &index.to_le_bytes()]);
-            let coefficient = &digest[..COEFFICIENT_BYTES];
-            coefficients.extend_from_slice(coefficient);
-            let key = blst_p1_affine::from(*key);
-            // `&()` passes no signature: one multi-scalar multiplication of all of them is faster.
-            let status = pairing.mul_n_aggregate(
-                &key,
-                false,
-                &(),
-                false,
-                coefficient,
-                bit_count,
-                &message.0,
-                &[],
-            );
-            if status != BLST_SUCCESS {
-                return false;
-            }
-        }
-        pairing.commit();
-        let signature = self.signatures.mult(&coefficients, bit_count).to_signature();
-        let mut signature_pairing = blst_fp12::default();
-        Pairing::aggregated(&mut signature_pairing, &blst_p2_affine::from(signature));
-        pairing.finalverify(Some(&signature_pairing))
-    }
 }
 
 pub fn aggregate<'a>(signatures: impl Iterator<Item = &'a Signature>) -> Option<Signature> {

@@ -2,6 +2,7 @@
 
 mod batch;
 mod bls;
+mod bls_batch;
 mod stand_in;
 #[cfg(test)]
 mod tests;
