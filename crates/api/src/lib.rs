@@ -7,6 +7,7 @@ mod context;
 mod encoding;
 mod error;
 mod events;
+mod heap;
 pub mod limits;
 mod listener;
 mod memory;

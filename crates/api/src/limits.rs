@@ -49,6 +49,9 @@ pub const MAX_PENDING_ADMISSION_COUNT: usize = 32;
 pub const MIN_TRANSFER_BYTES_PER_S: u64 = MIB as u64;
 /// How far a client may fall behind that rate, and how long an idle connection is safe from eviction.
 pub const TRANSFER_GRACE_PERIOD: Duration = Duration::from_secs(1);
+/// The heap is trimmed after an interval of this length with `MIN_TRIMMED_REQUEST_COUNT` requests at once.
+pub const HEAP_TRIM_INTERVAL: Duration = Duration::from_millis(200);
+pub const MIN_TRIMMED_REQUEST_COUNT: usize = 32;
 /// Unsent bytes in a socket above which the kernel takes no more. The default is 4 MiB.
 pub const MAX_UNSENT_SOCKET_BYTES: u32 = 32 * 1024;
 /// Covers a bootstrap, or the updates of a few periods.
@@ -63,6 +66,9 @@ pub const MAX_ENVELOPE_BODY_BYTES: usize = 2 * Topic::Payload.get_max_message_by
 pub const MAX_BLOCKING_TASK_COUNT: usize = 2;
 /// Reads that need more than `READ_TASK_BYTES`, such as those of payloads, at one time.
 pub const MAX_LARGE_READ_TASK_COUNT: usize = 1;
+/// Blocking threads that all of these tasks need. Each further one would only add a heap arena.
+pub const MAX_BLOCKING_THREAD_COUNT: usize =
+    2 * MAX_BLOCKING_TASK_COUNT + MAX_LARGE_READ_TASK_COUNT;
 /// Requests that wait for one kind of task. Further ones get 503 at once.
 pub const MAX_WAITING_REQUEST_COUNT: usize = 256;
 /// For a blocking task to start, or the head thread to answer a query.

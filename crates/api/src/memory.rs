@@ -40,6 +40,7 @@ pub(crate) struct MemoryBudget {
 struct Ledger {
     charged_bytes: usize,
     balances: HashMap<u64, Balance>,
+    peak_request_count: usize,
 }
 
 struct Balance {
@@ -108,6 +109,12 @@ impl MemoryBudget {
 
     pub fn get_used_bytes(&self) -> usize {
         self.capacity - self.free_bytes.available_permits()
+    }
+
+    /// Returns the most accounts that had charges at one time since the last call.
+    pub fn take_peak_request_count(&self) -> usize {
+        let ledger = &mut *self.ledger.lock();
+        std::mem::replace(&mut ledger.peak_request_count, ledger.balances.len())
     }
 
     fn get_time_us(&self) -> u64 {
@@ -183,6 +190,7 @@ impl Account {
         ledger.charged_bytes += byte_count;
         let create_balance = || Balance { account: Arc::clone(self), byte_count: 0 };
         ledger.balances.entry(self.id).or_insert_with(create_balance).byte_count += byte_count;
+        ledger.peak_request_count = ledger.peak_request_count.max(ledger.balances.len());
         Ok(Charge { account: Arc::clone(self), byte_count, permit: None })
     }
 
@@ -269,7 +277,7 @@ mod tests {
         drop(trickling);
         drop((admission.await.unwrap(), fast));
         assert_eq!(budget.get_used_bytes(), 0);
-        assert!(budget.ledger.lock().balances.is_empty());
+        assert_eq!([(); 2].map(|()| budget.take_peak_request_count()), [2, 0]);
     }
 
     #[tokio::test(start_paused = true)]

@@ -16,6 +16,7 @@ use tokio::sync::mpsc;
 use crate::encoding::{Encoded, EncodingCache};
 use crate::error::{ApiError, ApiResult};
 use crate::events::EventHub;
+use crate::heap::trim_heap_after_floods;
 use crate::limits::{
     MAX_BID_QUERY_INTERVAL, MAX_BLOCKING_TASK_COUNT, MAX_CONNECTION_COUNT,
     MAX_FORK_CHOICE_QUERY_INTERVAL, MAX_LARGE_READ_TASK_COUNT, MAX_REQUEST_MEMORY_BYTES,
@@ -82,6 +83,7 @@ pub async fn serve(listener: TcpListener, context: ApiContext) {
     tokio::join!(
         accept_connections(listener, router, max_connection_count, Arc::clone(&server.memory)),
         server.publish_events(context.events),
+        trim_heap_after_floods(&server.memory),
     );
 }
 

@@ -23,7 +23,7 @@ use crate::status_line::log_status_lines;
 use crate::{Environment, NodeError, NodeOptions};
 
 const MAX_QUEUED_REQUESTED_SLOTS: usize = 256;
-const MAX_API_THREAD_COUNT: usize = 8;
+const MAX_API_THREAD_COUNT: usize = 4;
 const METRICS_UPKEEP_INTERVAL: Duration = Duration::from_secs(10);
 
 fn build_network_options(
@@ -62,6 +62,7 @@ fn start_api(listener: std::net::TcpListener, context: ApiContext) -> std::io::R
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(core_count.min(MAX_API_THREAD_COUNT))
+        .max_blocking_threads(cassowary_api::limits::MAX_BLOCKING_THREAD_COUNT)
         .thread_name("api")
         .on_thread_start(create_priority_hook(API_NICENESS))
         .enable_all()

@@ -61,6 +61,7 @@ async fn joiner_completes_the_best_update_with_a_header_from_before_its_checkpoi
     let anchor = holder.chain.get_finalized_anchor();
     assert_eq!(anchor.block.message.slot, 160);
     let mut joiner = TestNode::start(builder.get_config(), anchor, true).await;
+    joiner.chain.import_payload(&blocks[159].envelope).unwrap();
     import_blocks(&mut joiner, &blocks[160..]);
 
     let path = "/eth/v1/beacon/light_client/updates?start_period=0&count=1";
