@@ -51,6 +51,16 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             let name = format!("verify, per signature of a batch of {count}");
             measure(&name, count, || scheme.verify_batch(black_box(&sets[..count])));
         }
+        let votes: Vec<_> = (keys.iter().zip(builder.get_secret_keys()).take(sets.len()))
+            .map(|(key, secret_key)| {
+                let message = Root::ZERO;
+                SignatureSet { key: *key, message, signature: scheme.sign(secret_key, message) }
+            })
+            .collect();
+        for count in [4, 32, votes.len()] {
+            let name = format!("verify, per vote of a batch of {count} on one message");
+            measure(&name, count, || scheme.verify_batch(black_box(&votes[..count])));
+        }
         measure("aggregate, per signature", sets.len(), || {
             black_box(scheme.aggregate(sets.iter().map(|set| &set.signature))).is_some()
         });

@@ -83,6 +83,26 @@ fn batch_rejects_errors_that_cancel_in_a_plain_sum() {
 }
 
 #[test]
+fn batch_finds_exactly_the_invalid_signatures() {
+    for scheme in SCHEMES {
+        for invalid_indices in [vec![], vec![0], vec![5, 6, 39], Vec::from_iter(0..40)] {
+            let mut batch = SignatureBatch::new(scheme);
+            for index in 0..40 {
+                let mut set = create_set(scheme, index + 1, index % 2);
+                match invalid_indices.iter().position(|invalid_index| *invalid_index == index) {
+                    Some(1) => set.signature.0[9] ^= 1,
+                    Some(_) => set.signature = create_set(scheme, index + 2, index % 2).signature,
+                    None => {}
+                }
+                batch.add([&set.key], set.message, &set.signature);
+            }
+            let expected: Vec<_> = (0..40).map(|index| !invalid_indices.contains(&index)).collect();
+            assert_eq!(batch.verify_each(), expected, "{scheme}");
+        }
+    }
+}
+
+#[test]
 fn bls_rejects_keys_that_sum_to_infinity() {
     let scheme = SignatureScheme::Bls;
     let valid = create_set(scheme, 1, 1);
@@ -93,6 +113,7 @@ fn bls_rejects_keys_that_sum_to_infinity() {
         assert!(batch.add([&valid.key], valid.message, &valid.signature));
         batch.add(&keys, valid.message, &signature);
         assert!(!batch.verify());
+        assert_eq!(batch.verify_each(), [true, false]);
     }
 }
 
