@@ -31,6 +31,9 @@ const START_TIMEOUT: Duration = Duration::from_secs(60);
 const PREPARATION_TIME: Duration = Duration::from_secs(3);
 /// For the last block of a phase to reach the head. A later one counts as infinite.
 const HEAD_TIMEOUT: Duration = Duration::from_secs(5);
+/// Load may add the larger of these to the p99 head latency.
+const MAX_ADDED_HEAD_MS: f64 = 20.0;
+const MAX_ADDED_HEAD_SHARE: f64 = 0.1;
 
 #[derive(Clone, Copy)]
 pub struct HeadOptions {
@@ -48,11 +51,38 @@ pub struct PhaseFigures {
     /// From the start of a block's slot until the node's head is that block or a later one.
     pub joiner_head_ms: Distribution,
     pub holder_head_ms: Distribution,
+    /// What the load adds to the p99 of the idle phase, on the node where it adds more.
+    pub added_head_p99_ms: f64,
+    /// Whether that is at most 10% or 20 ms on both nodes.
+    pub is_head_within_limit: bool,
     /// Of each answer to a client of the joiner.
     pub client_ms: Distribution,
     pub answers_per_s: f64,
+    /// All of the joiner's CPU time in the phase, which includes accepting the connections.
+    pub cpu_us_per_answer: Option<f64>,
     /// Since the joiner's last start.
     pub joiner_peak_rss_mib: f64,
+    /// At the phase's end, since the joiner's last start.
+    #[serde(skip)]
+    joiner_cpu_ms: u64,
+}
+
+/// Fills in the figures that compare each of `phases` with the idle one, which is the second.
+fn compare_with_idle(phases: &mut [PhaseFigures]) {
+    let get_p99s = |phase: &PhaseFigures| [phase.joiner_head_ms.p99, phase.holder_head_ms.p99];
+    let idle_p99s = get_p99s(&phases[1]);
+    let mut previous_cpu_ms = 0;
+    for phase in phases {
+        for (p99, idle_p99) in get_p99s(phase).into_iter().zip(idle_p99s) {
+            let limit_ms = (idle_p99 * MAX_ADDED_HEAD_SHARE).max(MAX_ADDED_HEAD_MS);
+            phase.added_head_p99_ms = phase.added_head_p99_ms.max(p99 - idle_p99);
+            phase.is_head_within_limit &= p99 - idle_p99 <= limit_ms;
+        }
+        let cpu_ms =
+            phase.joiner_cpu_ms - std::mem::replace(&mut previous_cpu_ms, phase.joiner_cpu_ms);
+        let answer_count = phase.client_ms.sample_count as f64;
+        phase.cpu_us_per_answer = (answer_count > 0.0).then(|| cpu_ms as f64 * 1e3 / answer_count);
+    }
 }
 
 /// A running node, with the time in microseconds of its first event of each slot.
@@ -148,6 +178,10 @@ fn summarize_phase(
         holder_head_ms: Distribution::new(holder_head_ms),
         answers_per_s: client_ms.len() as f64 / duration.as_secs_f64(),
         client_ms: Distribution::new(client_ms),
+        added_head_p99_ms: 0.0,
+        is_head_within_limit: true,
+        cpu_us_per_answer: None,
+        joiner_cpu_ms: usage.cpu_ms,
         joiner_peak_rss_mib: usage.peak_rss_kib as f64 / 1024.0,
     })
 }
@@ -214,6 +248,7 @@ async fn run_phases(
         let heads_ms = network.measure_heads_ms(&joiner, &slots).await;
         phases.push(summarize_phase(phase, &joiner, heads_ms, client_ms, duration)?);
     }
+    compare_with_idle(&mut phases);
     Ok(phases)
 }
 

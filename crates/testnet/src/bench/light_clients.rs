@@ -15,6 +15,9 @@ use cassowary_types::{
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 
+use super::connection::{LoadConnection, parse_data};
+
+const OPTIMISTIC_UPDATE_PATH: &str = "/eth/v1/beacon/light_client/optimistic_update";
 /// For the update of the last slot to reach a subscriber. A later one counts as missing.
 const STREAM_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -51,13 +54,12 @@ impl Crowd {
         Ok(elapsed.as_secs_f64() * 1e3)
     }
 
-    async fn poll_updates(&self, client: ApiClient) -> anyhow::Result<BTreeMap<Slot, f64>> {
-        // Connects before the first slot.
-        client.get_optimistic_update().await?;
+    async fn poll_updates(&self, url: &str) -> anyhow::Result<BTreeMap<Slot, f64>> {
+        let mut connection = LoadConnection::connect(url).await?;
         let mut latencies_ms = BTreeMap::new();
         for slot in self.slots.clone() {
             sleep_until(self.config.get_slot_start(slot)).await;
-            let update = client.get_optimistic_update().await?;
+            let update = parse_data(connection.fetch_body(OPTIMISTIC_UPDATE_PATH).await?)?;
             latencies_ms.insert(slot, self.receive_update(slot, update)?);
         }
         Ok(latencies_ms)
@@ -103,7 +105,7 @@ pub(super) async fn run_light_clients(
         let (crowd, url) = (Arc::clone(&crowd), node.get_url().to_owned());
         tasks.spawn(async move {
             match kind {
-                ClientKind::Poller => crowd.poll_updates(ApiClient::new(&url)?).await,
+                ClientKind::Poller => crowd.poll_updates(&url).await,
                 ClientKind::Subscriber => crowd.read_updates(ApiClient::new(&url)?).await,
             }
         });

@@ -1,6 +1,7 @@
 //! Single-machine benchmarks of fork choice and of node processes, with their answers checked.
 
 pub mod backfill;
+mod connection;
 pub mod fork_choice;
 pub mod head;
 mod light_clients;

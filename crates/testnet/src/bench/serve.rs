@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use cassowary_api::client::ApiClient;
+use cassowary_light_client::HistoryRecord;
 use cassowary_types::{Root, Slot};
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
@@ -16,6 +16,7 @@ use tokio::runtime::Runtime;
 use tokio::task::JoinSet;
 
 use super::backfill::{BackfilledNode, split_cores};
+use super::connection::{LoadConnection, parse_data};
 use crate::checker::Distribution;
 use crate::devnet::process::read_usage;
 
@@ -39,6 +40,8 @@ pub struct ServeFigures {
     pub p99_ms: f64,
     /// The node's CPU time, kernel included. It depends less on the machine's load than the rate.
     pub cpu_us_per_record: f64,
+    /// The same of the clients, which parse and verify.
+    pub client_cpu_us_per_record: f64,
     pub peak_rss_mib: f64,
 }
 
@@ -52,16 +55,18 @@ struct Workload {
 
 /// Returns the latency of each request in milliseconds.
 async fn request_records(
-    client: ApiClient,
+    mut connection: LoadConnection,
     workload: Arc<Workload>,
     seed: u64,
 ) -> anyhow::Result<Vec<f64>> {
     let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
     let mut latencies = Vec::new();
+    let query = format!("?trusted_root={}", workload.trusted_root);
     while Instant::now() < workload.end_time {
         let slot = workload.ranked_slots[random.sample(workload.ranks) as usize - 1];
         let start_time = Instant::now();
-        let record = client.get_history_record(slot, Some(workload.trusted_root)).await?;
+        let body = connection.fetch_body(format!("/cassowary/v1/history/{slot}{query}")).await?;
+        let record: HistoryRecord = parse_data(body)?;
         latencies.push(start_time.elapsed().as_secs_f64() * 1e3);
         record.verify(slot, workload.trusted_root)?;
     }
@@ -95,7 +100,8 @@ pub(super) async fn run_record_clients(
     });
     let mut tasks = JoinSet::new();
     for seed in 0..options.connection_count as u64 {
-        tasks.spawn(request_records(ApiClient::new(url)?, Arc::clone(&workload), seed));
+        let connection = LoadConnection::connect(url).await?;
+        tasks.spawn(request_records(connection, Arc::clone(&workload), seed));
     }
     Ok(tasks.join_all().await.into_iter().collect::<anyhow::Result<Vec<_>>>()?.concat())
 }
@@ -106,9 +112,11 @@ pub fn measure_serving(
     options: ServeOptions,
 ) -> anyhow::Result<ServeFigures> {
     let runtime = build_client_runtime(&split_cores(options.node_core_count)?.1)?;
-    let read_node_usage =
-        || read_usage(node.process.get_pid()).context("cannot read the node's resource use");
-    let (start_usage, start_time) = (read_node_usage()?, Instant::now());
+    let read_usages = || {
+        let usages = read_usage(node.process.get_pid()).zip(read_usage(std::process::id()));
+        usages.context("cannot read the resource use of the node and the clients")
+    };
+    let ((start_usage, start_client_usage), start_time) = (read_usages()?, Instant::now());
     let (url, trusted_root) = (node.client.get_url(), node.history.get_finalized_checkpoint().root);
     let latencies_ms = runtime.block_on(run_record_clients(
         url,
@@ -116,7 +124,7 @@ pub fn measure_serving(
         trusted_root,
         options,
     ))?;
-    let (elapsed, usage) = (start_time.elapsed(), read_node_usage()?);
+    let (elapsed, (usage, client_usage)) = (start_time.elapsed(), read_usages()?);
 
     let latency_ms = Distribution::new(latencies_ms);
     let record_count = latency_ms.sample_count as f64;
@@ -126,6 +134,8 @@ pub fn measure_serving(
         p50_ms: latency_ms.p50,
         p99_ms: latency_ms.p99,
         cpu_us_per_record: (usage.cpu_ms - start_usage.cpu_ms) as f64 * 1e3 / record_count,
+        client_cpu_us_per_record: (client_usage.cpu_ms - start_client_usage.cpu_ms) as f64 * 1e3
+            / record_count,
         peak_rss_mib: usage.peak_rss_kib as f64 / 1024.0,
     })
 }

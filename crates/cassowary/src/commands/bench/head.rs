@@ -29,16 +29,21 @@ fn format_percentiles(distribution: &Distribution) -> String {
 
 fn print_phases(phases: &[PhaseFigures]) {
     println!("Latencies are p50/p99 in ms.");
-    println!("phase    blocks  joiner head  holder head      clients answers/s peak MiB");
+    println!(
+        "phase    blocks  joiner head  holder head   added p99      clients answers/s CPU µs peak MiB"
+    );
     for figures in phases {
         println!(
-            "{:<8} {:>6} {:>12} {:>12} {:>12} {:>9.0} {:>8.0}",
+            "{:<8} {:>6} {:>12} {:>12} {:>6.1} {:<4} {:>12} {:>9.0} {:>6} {:>8.0}",
             figures.phase,
             figures.joiner_head_ms.sample_count,
             format_percentiles(&figures.joiner_head_ms),
             format_percentiles(&figures.holder_head_ms),
+            figures.added_head_p99_ms,
+            if figures.is_head_within_limit { "ok" } else { "miss" },
             format_percentiles(&figures.client_ms),
             figures.answers_per_s,
+            figures.cpu_us_per_answer.map_or("-".into(), |cpu_us| format!("{cpu_us:.0}")),
             figures.joiner_peak_rss_mib
         );
     }

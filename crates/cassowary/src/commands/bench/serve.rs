@@ -43,11 +43,12 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         println!("{}", serde_json::to_string(&figures)?);
     } else {
         println!(
-            "{:.0} verified records/s, p50 {:.2} ms, p99 {:.2} ms, {:.1} CPU µs a record, {:.0} MiB peak RSS",
+            "{:.0} verified records/s, p50 {:.2} ms, p99 {:.2} ms, {:.1} CPU µs a record on the node and {:.1} on the clients, {:.0} MiB peak RSS",
             figures.records_per_s,
             figures.p50_ms,
             figures.p99_ms,
             figures.cpu_us_per_record,
+            figures.client_cpu_us_per_record,
             figures.peak_rss_mib
         );
     }
