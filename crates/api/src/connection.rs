@@ -26,7 +26,7 @@ use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -91,7 +91,9 @@ pub(crate) async fn serve_connection(
 /// Returns once `stream` has input. Fails if it stays idle too long, or is evicted.
 async fn wait_for_request(stream: &TcpStream, idle_eviction: &Notify) -> io::Result<()> {
     let start_time = Instant::now();
-    let wait_for_input = || poll_fn(|context| stream.poll_read_ready(context));
+    // Readiness is not enough: tokio reports it for every new connection.
+    let wait_for_input =
+        || poll_fn(|context| stream.poll_peek(context, &mut ReadBuf::new(&mut [0])).map_ok(drop));
     tokio::select! {
         biased;
         result = wait_for_input() => return result,

@@ -147,6 +147,21 @@ async fn incomplete_requests_are_evicted_and_stay_within_the_budget() {
 }
 
 #[tokio::test]
+async fn connections_without_a_request_are_not_charged() {
+    let memory = MemoryBudget::new(2 * REQUEST_BYTES);
+    let address = start_server_with_memory(100, Arc::clone(&memory)).await;
+    let mut streams = Vec::new();
+    for _ in 0..10 {
+        streams.push(TcpStream::connect(address).await.unwrap());
+    }
+    for mut stream in streams.into_iter().rev() {
+        stream.write_all(REQUEST).await.unwrap();
+        assert!(read_response(&mut stream).await.ends_with("answer"));
+        assert_eq!(memory.get_used_bytes(), 0);
+    }
+}
+
+#[tokio::test]
 async fn unread_large_response_gives_way_to_the_next_one() {
     const LARGE_REQUEST: &[u8] = b"GET /large HTTP/1.1\r\nConnection: close\r\n\r\n";
     let address = start_server_with_memory(100, MemoryBudget::new(2 * LARGE_BODY_BYTES)).await;
