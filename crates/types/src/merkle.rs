@@ -81,49 +81,64 @@ pub fn merkleize_batch(trees: impl Iterator<Item = impl AsRef<[u8]>>, depth: usi
     let mut nodes = Vec::new();
     let mut pair_counts = Vec::with_capacity(tree_count);
     for tree in trees {
-        let leaves = tree.as_ref();
-        let pair_count = leaves.len().div_ceil(64).max(1);
+        let (whole_nodes, rest) = tree.as_ref().as_chunks();
+        let pair_count = tree.as_ref().len().div_ceil(64).max(1);
         assert!(pair_count * 2 <= 1 << depth, "{pair_count} leaf pairs exceed depth {depth}");
         if nodes.is_empty() {
-            nodes.reserve(tree_count * pair_count * 64);
+            nodes.reserve(tree_count * pair_count * 2);
         }
-        let end = nodes.len() + pair_count * 64;
-        nodes.extend_from_slice(leaves);
-        nodes.resize(end, 0);
+        let end = nodes.len() + pair_count * 2;
+        nodes.extend_from_slice(whole_nodes);
+        if !rest.is_empty() {
+            nodes.push(Root::right_padding_from(rest).0);
+        }
+        nodes.extend(std::iter::repeat_n([0; 32], end - nodes.len()));
         pair_counts.push(pair_count);
     }
-    let mut parents = vec![0; nodes.len() / 2];
-    hash_blocks(&nodes, &mut parents);
-    for height in 1..depth {
-        let zero_root = get_zero_root(height);
-        let mut remaining_parents = parents.as_slice();
-        nodes.clear();
-        for pair_count in &mut pair_counts {
-            let (level, rest) = remaining_parents.split_at(*pair_count * 32);
-            nodes.extend_from_slice(level);
-            if *pair_count % 2 == 1 {
-                nodes.extend_from_slice(&zero_root.0);
-            }
-            (remaining_parents, *pair_count) = (rest, pair_count.div_ceil(2));
-        }
-        parents.truncate(nodes.len() / 2);
-        hash_blocks(&nodes, &mut parents);
-    }
-    parents.as_chunks().0.iter().copied().map(Root::new).collect()
+    hash_trees(nodes, pair_counts, depth)
 }
 
 /// Returns the root of each container of at least two fields, given the roots of its fields.
 pub fn merkleize_containers<const FIELD_COUNT: usize>(
     containers: impl Iterator<Item = [Root; FIELD_COUNT]>,
 ) -> Vec<Root> {
-    struct Leaves<const COUNT: usize>([[u8; 32]; COUNT]);
-    impl<const COUNT: usize> AsRef<[u8]> for Leaves<COUNT> {
-        fn as_ref(&self) -> &[u8] {
-            self.0.as_flattened()
-        }
+    let pair_count = FIELD_COUNT.div_ceil(2);
+    let mut nodes = Vec::with_capacity(containers.size_hint().0 * pair_count * 2);
+    for fields in containers {
+        nodes.extend(fields.iter().map(|root| root.0));
+        nodes.extend((FIELD_COUNT % 2 == 1).then_some([0; 32]));
     }
-    let depth = FIELD_COUNT.next_power_of_two().ilog2() as usize;
-    merkleize_batch(containers.map(|fields| Leaves(fields.map(|root| root.0))), depth)
+    let pair_counts = vec![pair_count; nodes.len() / (pair_count * 2)];
+    hash_trees(nodes, pair_counts, FIELD_COUNT.next_power_of_two().ilog2() as usize)
+}
+
+/// Returns the roots of trees of `depth`, whose leaves are consecutive pairs of `nodes`.
+fn hash_trees(mut nodes: Vec<[u8; 32]>, mut pair_counts: Vec<usize>, depth: usize) -> Vec<Root> {
+    let mut parents = vec![[0; 32]; nodes.len() / 2];
+    hash_blocks(nodes.as_flattened(), parents.as_flattened_mut());
+    for height in 1..depth {
+        if pair_counts.iter().all(|pair_count| pair_count % 2 == 0) {
+            std::mem::swap(&mut nodes, &mut parents);
+        } else {
+            let zero_root = get_zero_root(height);
+            let mut remaining_parents = parents.as_slice();
+            nodes.clear();
+            for pair_count in &pair_counts {
+                let (level, rest) = remaining_parents.split_at(*pair_count);
+                // A call of `memcpy` costs more than the copy of one node.
+                match level {
+                    [node] => nodes.push(*node),
+                    _ => nodes.extend_from_slice(level),
+                }
+                nodes.extend((pair_count % 2 == 1).then_some(zero_root.0));
+                remaining_parents = rest;
+            }
+        }
+        pair_counts.iter_mut().for_each(|pair_count| *pair_count = pair_count.div_ceil(2));
+        parents.truncate(nodes.len() / 2);
+        hash_blocks(nodes.as_flattened(), parents.as_flattened_mut());
+    }
+    parents.into_iter().map(Root::new).collect()
 }
 
 /// A tree that keeps every level, so that a branch costs no hashing.

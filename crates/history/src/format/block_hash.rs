@@ -3,14 +3,15 @@
 use std::ops::Range;
 
 use cassowary_types::constants::{MaxAttestations, MaxCommitteeSize, MaxPayloadAttestations};
-use cassowary_types::merkle::{merkleize_batch, merkleize_containers, pack_u64};
+use cassowary_types::hash::hash_pair;
+use cassowary_types::merkle::{get_zero_root, merkleize_batch, merkleize_containers, pack_u64};
 use cassowary_types::{
-    BeaconBlockBody, BeaconBlockHeader, Checkpoint, Root, SeatBits, Signature, SignedBeaconBlock,
+    BeaconBlockBody, BeaconBlockHeader, Root, SeatBits, Signature, SignedBeaconBlock,
     TreeHash,
 };
 use typenum::Unsigned;
 
-use super::row::RowBatch;
+use super::row::{AttestationRow, RowBatch};
 
 /// The nodes of a body's Merkle tree that prove its bid and its sync aggregate.
 #[derive(Clone, Copy, Debug)]
@@ -38,17 +39,31 @@ impl BodyNodes {
 }
 
 fn hash_signatures<'a>(signatures: impl Iterator<Item = &'a Signature>) -> Vec<Root> {
-    merkleize_batch(signatures.map(|signature| &signature.0.0), 2)
+    let split_signature = |signature: &Signature| bytemuck::cast::<_, [[u8; 32]; 3]>(signature.0.0);
+    merkleize_containers(signatures.map(|signature| split_signature(signature).map(Root::new)))
 }
 
 fn hash_seat_bits<'a>(bitfields: impl Iterator<Item = &'a SeatBits>) -> Vec<Root> {
     merkleize_batch(bitfields.map(SeatBits::as_slice), 1)
 }
 
-fn hash_checkpoints(checkpoints: impl Iterator<Item = Checkpoint>) -> Vec<Root> {
-    merkleize_containers(
-        checkpoints.map(|checkpoint| [pack_u64(checkpoint.epoch), checkpoint.root]),
-    )
+/// Returns the root of each attestation's data. The votes of an epoch share their checkpoints, so
+/// the subtrees that depend only on those are hashed once for each run of equal pairs.
+fn hash_attestation_data(rows: &[AttestationRow]) -> Vec<Root> {
+    let get_checkpoints = |row: &AttestationRow| [row.data.source, row.data.target];
+    let runs = rows.chunk_by(|left, right| get_checkpoints(left) == get_checkpoints(right));
+    let mut lower_halves = Vec::with_capacity(rows.len());
+    let mut upper_halves = Vec::with_capacity(rows.len());
+    for run in runs {
+        let [source, target] = get_checkpoints(&run[0])
+            .map(|checkpoint| hash_pair(pack_u64(checkpoint.epoch), checkpoint.root));
+        let upper_half = hash_pair(hash_pair(target, Root::ZERO), get_zero_root(1));
+        upper_halves.extend(std::iter::repeat_n(upper_half, run.len()));
+        lower_halves.extend(run.iter().map(|AttestationRow { data, .. }| {
+            [pack_u64(data.slot), pack_u64(data.payload_present.into()), data.beacon_block_root, source]
+        }));
+    }
+    hash_pairs(&merkleize_containers(lower_halves.into_iter()), &upper_halves)
 }
 
 fn hash_pairs(left: &[Root], right: &[Root]) -> Vec<Root> {
@@ -73,13 +88,7 @@ fn hash_attestations(batch: &RowBatch) -> Vec<Root> {
     let bitfields = rows().map(|row| batch.bitfields[row.bitfield.clone()].as_flattened());
     let bitfields = merkleize_batch(bitfields, (MaxCommitteeSize::USIZE / 256).ilog2() as usize);
     let bitfields = mix_in_lengths(&bitfields, rows().map(|row| row.bit_count));
-    let sources = hash_checkpoints(rows().map(|row| row.data.source));
-    let targets = hash_checkpoints(rows().map(|row| row.data.target));
-    let data = merkleize_containers(rows().enumerate().map(|(index, row)| {
-        let (slot, payload_present) =
-            (pack_u64(row.data.slot), pack_u64(row.data.payload_present.into()));
-        [slot, payload_present, row.data.beacon_block_root, sources[index], targets[index]]
-    }));
+    let data = hash_attestation_data(&batch.attestations);
     let signatures = hash_signatures(rows().map(|row| &row.signature));
     let roots = merkleize_containers(rows().enumerate().map(|(index, row)| {
         [pack_u64(row.first_position), bitfields[index], data[index], signatures[index]]
@@ -105,7 +114,7 @@ fn hash_payload_attestations(batch: &RowBatch) -> Vec<Root> {
 }
 
 fn hash_slashings(body: &BeaconBlockBody) -> Root {
-    cassowary_types::hash::hash_pair(
+    hash_pair(
         body.proposer_slashings.tree_hash_root(),
         body.attester_slashings.tree_hash_root(),
     )
