@@ -6,8 +6,7 @@ use cassowary_types::constants::{MaxAttestations, MaxCommitteeSize, MaxPayloadAt
 use cassowary_types::hash::hash_pair;
 use cassowary_types::merkle::{get_zero_root, merkleize_batch, merkleize_containers, pack_u64};
 use cassowary_types::{
-    BeaconBlockBody, BeaconBlockHeader, Root, SeatBits, Signature, SignedBeaconBlock,
-    TreeHash,
+    BeaconBlockBody, BeaconBlockHeader, Root, SeatBits, Signature, SignedBeaconBlock, TreeHash,
 };
 use typenum::Unsigned;
 
@@ -60,7 +59,12 @@ fn hash_attestation_data(rows: &[AttestationRow]) -> Vec<Root> {
         let upper_half = hash_pair(hash_pair(target, Root::ZERO), get_zero_root(1));
         upper_halves.extend(std::iter::repeat_n(upper_half, run.len()));
         lower_halves.extend(run.iter().map(|AttestationRow { data, .. }| {
-            [pack_u64(data.slot), pack_u64(data.payload_present.into()), data.beacon_block_root, source]
+            [
+                pack_u64(data.slot),
+                pack_u64(data.payload_present.into()),
+                data.beacon_block_root,
+                source,
+            ]
         }));
     }
     hash_pairs(&merkleize_containers(lower_halves.into_iter()), &upper_halves)
@@ -114,10 +118,7 @@ fn hash_payload_attestations(batch: &RowBatch) -> Vec<Root> {
 }
 
 fn hash_slashings(body: &BeaconBlockBody) -> Root {
-    hash_pair(
-        body.proposer_slashings.tree_hash_root(),
-        body.attester_slashings.tree_hash_root(),
-    )
+    hash_pair(body.proposer_slashings.tree_hash_root(), body.attester_slashings.tree_hash_root())
 }
 
 /// Returns the root of the right half of each block's body, which holds its four operation lists.

@@ -35,6 +35,10 @@ pub trait DiskFile: Debug + Send + Sync {
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
 
+    /// A hint that lets the device write a range while the caller prepares more. Only `sync` makes
+    /// it durable, and reports its errors.
+    fn start_writeback(&self, _offsets: std::ops::Range<u64>) {}
+
     /// Like `read_at`, but returns false if the range is missing or lost, which is damage. Any other
     /// error says nothing about the data.
     fn try_read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<bool> {

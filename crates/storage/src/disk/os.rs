@@ -144,6 +144,26 @@ impl DiskFile for OsFile {
         name_path(self.file.write_all_at(bytes, offset), &self.path)
     }
 
+    #[cfg(target_os = "linux")]
+    fn start_writeback(&self, offsets: std::ops::Range<u64>) {
+        use std::os::fd::AsRawFd;
+        // The next write continues the last page, and might wait for its writeback.
+        let page_bytes = rustix::param::page_size() as u64;
+        let length = (offsets.end - offsets.end % page_bytes).saturating_sub(offsets.start);
+        if let (Ok(offset), Ok(length @ 1..)) = (offsets.start.try_into(), length.try_into()) {
+            // SAFETY: the call takes no pointer, and `self.file` keeps the descriptor open.
+            #[allow(unsafe_code)]
+            unsafe {
+                libc::sync_file_range(
+                    self.file.as_raw_fd(),
+                    offset,
+                    length,
+                    libc::SYNC_FILE_RANGE_WRITE,
+                );
+            }
+        }
+    }
+
     fn sync(&self) -> io::Result<()> {
         let result = match self.has_failed_sync.load(Ordering::SeqCst) {
             true => Err(io::Error::other("an earlier sync in this directory failed")),

@@ -243,6 +243,7 @@ impl HistoryStore {
         let offset =
             if is_final { self.free_space.allocate_readable(&*file, byte_count)? } else { 0 };
         let extent = Extent::write(&*file, offset, tag, bytes)?;
+        file.start_writeback(offset..extent.get_end_offset());
         if !is_final {
             self.next_file_id += 1;
         }
