@@ -6,6 +6,8 @@ mod proposal;
 mod tests;
 mod voting;
 
+use std::ops::Range;
+
 use cassowary_state::{BlockError, StateError};
 use cassowary_storage::{KeyStore, KeysError, StorageError};
 use cassowary_types::constants::SLOTS_PER_EPOCH;
@@ -24,6 +26,8 @@ use crate::votes::Pools;
 const VOTE_DEADLINE_TWELFTHS: u32 = 3;
 /// Twelfths of a slot after which the PTC reports the payload missing.
 const PTC_DEADLINE_TWELFTHS: u32 = 6;
+/// The votes of at most this many slots are signed late, after the node was too busy for them.
+const MAX_OVERDUE_SLOT_COUNT: Slot = 16;
 
 /// Only `Storage` is fatal. The others cost one duty.
 #[derive(Debug, thiserror::Error)]
@@ -60,6 +64,10 @@ struct SlotProgress {
     has_proposed: bool,
     has_voted: bool,
     has_ptc_voted: bool,
+    /// The preceding slots that ended before their committee votes were attempted.
+    overdue_slots: Range<Slot>,
+    /// Whether signing was allowed at the last `poll`.
+    may_sign: bool,
 }
 
 #[derive(Debug)]
@@ -105,7 +113,7 @@ impl Duties {
 
     /// Withholds signatures until `enable`, for a node that must catch up again.
     pub fn disable(&mut self) {
-        self.is_enabled = false;
+        (self.is_enabled, self.progress.may_sign) = (false, false);
     }
 
     /// Sets how many peers report a clock that is slots behind this node's, if none agrees with it.
@@ -162,6 +170,10 @@ impl Duties {
                     return Ok(Some(proposal));
                 }
             }
+            for overdue_slot in std::mem::take(&mut self.progress.overdue_slots) {
+                let mut voter = Voter { chain, pools, keys: &mut self.keys, commands, now };
+                skip_failed_duty(sign_overdue_votes(&mut voter, overdue_slot, self.start_slot))?;
+            }
             skip_failed_duty(self.poll_votes(chain, pools, now, commands))?;
         }
         for (topic, bytes) in pools.take_due_messages(chain, now)? {
@@ -180,7 +192,11 @@ impl Duties {
             return false;
         }
         if self.progress.slot != slot {
-            self.progress = SlotProgress { slot, ..Default::default() };
+            let previous = std::mem::take(&mut self.progress);
+            let first_slot = previous.slot + Slot::from(previous.has_voted);
+            let first_slot = first_slot.max(slot.saturating_sub(MAX_OVERDUE_SLOT_COUNT));
+            let overdue_slots = if previous.may_sign { first_slot..slot } else { slot..slot };
+            self.progress = SlotProgress { slot, overdue_slots, ..Default::default() };
         }
         // A start slot after both the clock and the chain came from a clock that was ahead.
         self.start_slot = self.start_slot.map(|start_slot| start_slot.min(slot.max(view_slot)));
@@ -188,8 +204,9 @@ impl Duties {
         let committee_size = validator_count.div_ceil(SLOTS_PER_EPOCH);
         let progress =
             NetworkProgress { view_slot, vote_count: pools.get_vote_count(), committee_size };
-        self.clock_guard.allows_signing(slot, progress)
-            && self.start_slot.is_none_or(|start_slot| slot > start_slot)
+        self.progress.may_sign = self.clock_guard.allows_signing(slot, progress)
+            && self.start_slot.is_none_or(|start_slot| slot > start_slot);
+        self.progress.may_sign
     }
 
     fn poll_votes(
@@ -247,6 +264,30 @@ fn sign_head_votes(
         voter.keys.reserve_slot(slot + 1)?;
     } else if head.slot == slot && !voter.find_ptc_seats(head)?.is_empty() {
         voter.keys.reserve_slot(slot)?;
+    }
+    Ok(())
+}
+
+/// Signs the committee votes of the past `slot` for the head's chain. They still count for finality,
+/// which one lost slot can cost an epoch when barely two thirds of the stake are online.
+fn sign_overdue_votes(
+    voter: &mut Voter,
+    slot: Slot,
+    start_slot: Option<Slot>,
+) -> Result<(), DutyError> {
+    let (chain, head) = (&*voter.chain, voter.chain.get_head());
+    let Some(block) = chain.get_ancestor(head.root, slot).and_then(|root| chain.get_block(root))
+    else {
+        return Ok(());
+    };
+    let child = chain.get_branch(head.root, slot, 1).pop().and_then(|root| chain.get_block(root));
+    let status = child.map_or(head.payload_status, |child| child.bid.get_parent_status(&block.bid));
+    let payload_present = block.header.slot < slot && status == PayloadStatus::Full;
+    let state = voter.chain.get_state(block.root, slot)?;
+    let data = state.build_attestation_data(slot, payload_present)?;
+    if is_vote_allowed_after_start(&data, start_slot, voter.keys.has_vote_history()) {
+        metrics::counter!("cassowary_duty_overdue_slots_total").increment(1);
+        voter.sign_votes(&state, data)?;
     }
     Ok(())
 }

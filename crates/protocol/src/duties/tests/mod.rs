@@ -200,6 +200,17 @@ fn a_restarted_node_waits_for_the_next_slot_and_epoch_or_for_a_later_source() {
 }
 
 #[test]
+fn votes_of_slots_that_a_busy_node_skipped_are_signed_late_and_included() {
+    let mut cluster = Cluster::new(1, 256);
+    cluster.run_until(30);
+    cluster.time = cluster.builder.get_config().get_slot_start(34);
+    cluster.run_until(38);
+    assert!(get_votes(&cluster, 0).iter().map(|data| data.slot).eq(0..38));
+    assert_eq!(cluster.get_blocks().iter().map(count_votes).sum::<usize>(), 37 * 8);
+    cluster.assert_nothing_is_slashable();
+}
+
+#[test]
 fn a_validator_whose_vote_was_seen_on_the_network_does_not_vote_again() {
     let mut cluster = Cluster::new(1, 256);
     let state = cluster.builder.get_state().clone();
