@@ -8,7 +8,9 @@ use cassowary_fork_choice::BlockWeights;
 use cassowary_network::Network;
 use cassowary_protocol::{ChainEvent, ChainSnapshot};
 use cassowary_storage::{ChainStore, HistoryReader};
-use cassowary_types::{Checkpoint, ExecutionPayloadBid, NetworkConfig, Slot, Timestamp};
+use cassowary_types::{
+    Checkpoint, ExecutionPayloadBid, NetworkConfig, Slot, Timestamp, read_system_time,
+};
 use metrics_exporter_prometheus::PrometheusHandle;
 use tokio::sync::{mpsc, oneshot};
 
@@ -18,7 +20,17 @@ use crate::schema::BidParent;
 pub struct ChainStatus {
     /// `None` until the node has caught up. Until then no route reveals head or finality.
     pub snapshot: Option<Arc<ChainSnapshot>>,
+    /// The system time at which `snapshot` is outdated unless the head thread has renewed it. After
+    /// a pause of the process, a request can run before that thread has noticed the pause.
+    pub expiry_time: Timestamp,
     pub stored_finalized: Option<Checkpoint>,
+}
+
+impl ChainStatus {
+    /// Returns the snapshot that may be reported now.
+    pub fn get_current_snapshot(&self) -> Option<&Arc<ChainSnapshot>> {
+        self.snapshot.as_ref().filter(|_| read_system_time() < self.expiry_time)
+    }
 }
 
 #[derive(Clone, Debug)]

@@ -98,7 +98,7 @@ fn reserve_file_descriptors() -> usize {
 
 impl Server {
     pub fn find_snapshot(&self) -> Option<Arc<ChainSnapshot>> {
-        self.chain_status.load().snapshot.clone()
+        self.chain_status.load().get_current_snapshot().cloned()
     }
 
     pub fn require_snapshot(&self) -> ApiResult<Arc<ChainSnapshot>> {

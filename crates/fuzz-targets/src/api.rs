@@ -50,7 +50,11 @@ static SERVER: LazyLock<(Runtime, reqwest::Client, String)> = LazyLock::new(|| {
     let config = FIXTURE.config.clone();
     let options =
         NetworkOptions::new([1; 32], config.genesis_block_root, config.get_slot_duration());
-    let status = ChainStatus { snapshot: Some(FIXTURE.snapshot.clone()), stored_finalized: None };
+    let status = ChainStatus {
+        snapshot: Some(FIXTURE.snapshot.clone()),
+        expiry_time: std::time::Duration::MAX,
+        stored_finalized: None,
+    };
     let ((event_sender, events), (network, lanes)) =
         (mpsc::channel(1), Network::start(options).unwrap());
     let context = ApiContext {

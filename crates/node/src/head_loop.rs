@@ -19,6 +19,7 @@ use crate::{Clock, NodeError};
 
 /// Timers run on the monotonic clock, so the loop also wakes to notice a changed system clock.
 const MAX_SLEEP: Duration = Duration::from_secs(1);
+const EXPIRY_RENEWAL_INTERVAL: Duration = Duration::from_millis(100);
 const TIMER_TOLERANCE: Duration = Duration::from_micros(500);
 
 pub struct HeadLoop {
@@ -29,6 +30,8 @@ pub struct HeadLoop {
     pub chain_status: Arc<ArcSwap<ChainStatus>>,
     pub event_sender: mpsc::Sender<(ChainEvent, Timestamp)>,
     pub query_receiver: mpsc::Receiver<Query>,
+    /// The `ChainStatus::expiry_time` to publish.
+    pub expiry_time: Timestamp,
 }
 
 fn describe_refusal(admission: Admission) -> Result<(), String> {
@@ -45,6 +48,8 @@ impl HeadLoop {
         loop {
             // The head is reported before duties run, since they wait for the disk.
             self.flush().await?;
+            // The time is read first: `poll` detects any earlier pause, and a later one passes it.
+            self.expiry_time = read_system_time() + self.node.get_max_call_gap();
             self.node.poll((self.clock)())?;
             self.flush().await?;
 
@@ -88,11 +93,16 @@ impl HeadLoop {
         let snapshot = self.node.get_snapshot();
         let is_synced = snapshot.is_some();
         let stored_finalized = Some(self.node.get_chain().get_finalized());
-        let published = self.chain_status.load_full();
+        let (published, expiry_time) = (self.chain_status.load_full(), self.expiry_time);
         let is_published = published.stored_finalized == stored_finalized
+            && published.expiry_time.abs_diff(expiry_time) < EXPIRY_RENEWAL_INTERVAL
             && published.snapshot.as_ref().map(Arc::as_ptr) == snapshot.as_ref().map(Arc::as_ptr);
         if !is_published {
-            self.chain_status.store(Arc::new(ChainStatus { snapshot, stored_finalized }));
+            self.chain_status.store(Arc::new(ChainStatus {
+                snapshot,
+                expiry_time,
+                stored_finalized,
+            }));
         }
         let time = read_system_time();
         for event in events {

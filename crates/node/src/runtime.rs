@@ -147,7 +147,7 @@ pub async fn run_node(options: NodeOptions, mut environment: Environment) -> Res
 
     let stored_finalized = chain_store.get_finalized();
     let chain_status =
-        Arc::new(ArcSwap::from_pointee(ChainStatus { snapshot: None, stored_finalized }));
+        Arc::new(ArcSwap::from_pointee(ChainStatus { stored_finalized, ..Default::default() }));
     let (event_sender, events) = mpsc::channel(MAX_PENDING_EVENT_COUNT);
     let (queries, query_receiver) = mpsc::channel(MAX_PENDING_QUERY_COUNT);
     let (requested_slots, mut slot_receiver) = mpsc::channel(MAX_QUEUED_REQUESTED_SLOTS);
@@ -185,9 +185,18 @@ pub async fn run_node(options: NodeOptions, mut environment: Environment) -> Res
         }
         history.set_finalized(node.get_chain().get_finalized_anchor().clone());
         let (history, chain_status) = (history.clone(), chain_status.clone());
-        HeadLoop { node, lane, clock, history, chain_status, event_sender, query_receiver }
-            .run()
-            .await
+        HeadLoop {
+            node,
+            lane,
+            clock,
+            history,
+            chain_status,
+            event_sender,
+            query_receiver,
+            expiry_time: Default::default(),
+        }
+        .run()
+        .await
     };
     let forward_requested_slots = async {
         while let Some(slot) = slot_receiver.recv().await {

@@ -138,12 +138,18 @@ impl Node {
         }
     }
 
+    /// Returns the longest gap between two calls that is not a pause. A snapshot is outdated this
+    /// long after the call that preceded it.
+    pub fn get_max_call_gap(&self) -> Duration {
+        (PAUSE_SLOTS * self.config.get_slot_duration()).max(MIN_PAUSE)
+    }
+
     fn detect_time_jump(&mut self, now: Timestamp) {
         let previous_time = std::mem::replace(&mut self.last_time, now);
         let gap = now.saturating_sub(previous_time.max(self.config.get_slot_start(0)));
         if now < previous_time {
             self.sync.reset_timers();
-        } else if gap > (PAUSE_SLOTS * self.config.get_slot_duration()).max(MIN_PAUSE) {
+        } else if gap > self.get_max_call_gap() {
             tracing::warn!(?gap, "the process was paused or the clock jumped; catching up again");
             metrics::counter!("cassowary_node_pauses_total").increment(1);
             self.is_synced = false;

@@ -25,7 +25,7 @@ const GENESIS_FORK_VERSION: [u8; 4] = [0; 4];
 
 pub async fn get_status(State(server): SharedServer) -> Encoded {
     let chain_status = server.chain_status.load();
-    let snapshot = chain_status.snapshot.as_deref();
+    let snapshot = chain_status.get_current_snapshot();
     let coverage = server.history.get_coverage();
     let verified_ranges: Vec<_> =
         coverage.get_verified_ranges().iter().map(|range| (*range.start(), *range.end())).collect();
@@ -80,7 +80,7 @@ pub async fn get_health(State(server): SharedServer, query: QueryString) -> ApiR
         return Err(ApiError::BadRequest(format!("syncing_status is {code}, expected 200 to 599")));
     }
     let chain_status = server.chain_status.load();
-    match (&chain_status.snapshot, chain_status.stored_finalized) {
+    match (chain_status.get_current_snapshot(), chain_status.stored_finalized) {
         (Some(_), _) => Ok(StatusCode::OK),
         (None, Some(_)) => Ok(syncing_code),
         (None, None) => Err(ApiError::Syncing),

@@ -115,11 +115,21 @@ impl TestNode {
         self.start_server(TcpListener::bind(server.address).await.unwrap());
     }
 
+    /// Leaves the status as a pause of the whole process does.
+    pub fn expire_snapshot(&self) {
+        let status = ChainStatus::clone(&self.status.load());
+        self.status.store(Arc::new(ChainStatus { expiry_time: read_system_time(), ..status }));
+    }
+
     pub fn publish_head(&mut self) {
         let events = self.chain.update_head().unwrap();
         let snapshot = self.is_synced.then(|| self.chain.get_snapshot());
         let stored_finalized = Some(self.chain.get_finalized());
-        self.status.store(Arc::new(ChainStatus { snapshot, stored_finalized }));
+        self.status.store(Arc::new(ChainStatus {
+            snapshot,
+            expiry_time: Timestamp::MAX,
+            stored_finalized,
+        }));
         for event in events {
             self.server.as_ref().unwrap().events.try_send((event, read_system_time())).unwrap();
         }

@@ -234,6 +234,17 @@ async fn state_routes_report_checkpoints_and_validators() {
 }
 
 #[tokio::test]
+async fn snapshot_from_before_a_pause_is_not_reported() {
+    let (node, ..) = start_finalized_node(true).await;
+    node.get_json("/eth/v1/beacon/headers/head").await;
+    node.expire_snapshot();
+    for path in ["headers/head", "headers/finalized", "light_client/optimistic_update"] {
+        assert_eq!(node.get_error(&format!("/eth/v1/beacon/{path}")).await.0, 503, "{path}");
+    }
+    assert_eq!(node.get_json("/cassowary/v1/status").await["data"]["head"], json!(null));
+}
+
+#[tokio::test]
 async fn updates_are_json_unless_accept_forbids_it() {
     let (node, builder, _) = start_finalized_node(true).await;
     let url = format!(
@@ -292,6 +303,15 @@ async fn malformed_parameters_get_400_that_names_them() {
     assert_eq!(node.get_error(&format!("/eth/v1/beacon/headers/{max}")).await.0, 404);
     assert_not_yet_verified(&node, &format!("/cassowary/v1/history/{}", max - 1)).await;
     assert_eq!(node.client.get_updates(max - 1, 1).await.unwrap(), []);
+}
+
+#[tokio::test]
+async fn period_numbers_beyond_one_byte_do_not_wrap_to_an_early_period() {
+    let (node, ..) = start_finalized_node(true).await;
+    assert_eq!(node.client.get_updates(0, 256).await.unwrap().len(), 1);
+    for (start_period, count) in [(255, 1), (255, 2), (256, 1), (1 << 32, 1)] {
+        assert_eq!(node.client.get_updates(start_period, count).await.unwrap(), []);
+    }
 }
 
 #[tokio::test]
