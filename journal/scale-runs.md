@@ -84,4 +84,4 @@ same run with every fsync removed fails with four violations of P3, so the test 
 join, on a machine at full load. Its two nodes reported nothing for about 100 slots, and so finalized one epoch
 where it requires two. That matches the 60 s that a node now waits when the only peers that claim to be synced
 deliver nothing, as happens when a whole network starts beside a hostile peer. We did not confirm the cause in
-the logs. It costs time and no answer. The scenario is unchanged and still open.
+the logs. It costs time and no answer. [sync.md](sync.md#the-gate-beside-a-flood) has the cause and the fix.

@@ -44,3 +44,54 @@ a starting node is never written to the keys directory.
 
 The first version of that backoff also applied to block fetches. An existing test caught that silent peers
 could then delay a block more than three times as long, so blocks keep the fixed delay.
+
+## The gate beside a flood
+
+`floods/unknown-blocks` once reported nothing for 100 slots. Its logs were gone, and five more runs, four of them with
+a delayed start, did not repeat it. They showed the mechanism: each orphan block in a peer's gossip became a fetch from
+that peer, which therefore was never drained unless its first status came before its first orphan. If both honest nodes
+lose that race to peers that are already synced, the timeout of 60 s applies. `floods/false-status` has no race: the
+old gate opened at slot 97, the new one before slot 7.
+
+| Option | Result |
+| --- | --- |
+| Shorten the timeout again | Brings back the mass-join violation. |
+| Disregard a peer that refuses a block it named | Honest peers do that after pruning, and a liar can stay silent instead. |
+| Only statuses make claims while the gate is closed (chosen) | Removes this cause. A liar can still use its status. |
+| Let the node's own head decide (chosen) | A head from the start slot or later is as new as any peer's was at the start, so 5 s are safe. |
+
+The second rule also closed two holes, found by reading. One drained peer that claimed to be synced cut the timeout
+to 5 s however old the head was; now it is cut only to the head's age. And a joiner whose peers were all unsynced
+joiners opened after one slot, and then passed for synced; now it waits an eighth of its head's age for a synced peer.
+A network that restarts as a whole pays that eighth.
+
+## Payloads that a peer lacks and does not list
+
+Each status restarted the search from the oldest missing payload, at one round trip per 4. With 400 lost payloads of an
+old fork and time for 48 requests a slot, the node never reached those of its peer's head. Now only payloads that the
+status implies are requested without a limit. The others get 16 misses a round, and the next round continues after them.
+A longer list in the status would only move the limit.
+
+## Blocks that were downloaded many times
+
+The first guess was concurrent requests: peers have different heads, so two requests for different targets, and
+their stragglers, return the same 64 blocks. Allowing one request while far behind gained nothing measurable by itself.
+A trace showed runs of responses that were entirely known. The request named ancestors of the *head*, which stays at the
+checkpoint until payloads arrive, so for every orphaned leaf the server started again from there. It now also names
+ancestors of the newest leaf, starting at the target's slot.
+
+Three joiners of about 1,000 unfinalized blocks from four peers, with 300,000 validators and 100 ms slots, on a loaded
+machine, one run each. The counts are `cassowary_chain_blocks_total` after about 1,250 imported blocks.
+
+| Version | Blocks received again |
+| --- | --- |
+| Before | 1,548 to 2,194 |
+| One request at a time | 2,676 to 4,484, at a higher load and so with more orphans |
+| Also the ancestors of the newest leaf | 2 to 30. The first head came after 3.8 to 4.5 s, against 6.0 to 7.1 s before. |
+
+## A timeout after a heal
+
+In `links` 101057 heads differed for 19.9 s after the links returned. A fetch that was lost just before the heal held
+its peer for the 12 s timeout, and its failure then discarded the status that had arrived meanwhile, so the node waited for
+the next one. The timeout now keeps a newer status, or asks for one at once. The longest disagreement in the 1,200 seeds
+from 100000 is then 12.0 s, in seed 101124, where a partition heals just after the slot's status exchange.

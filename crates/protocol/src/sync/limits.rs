@@ -12,9 +12,16 @@ pub const MAX_STATUS_BYTES: usize = 16 * 1024;
 pub const MAX_KNOWN_ROOT_COUNT: usize = 64;
 /// The leaves among those roots.
 pub const MAX_KNOWN_LEAF_COUNT: usize = 16;
+/// The ancestors among them, of the head and of the newest leaf each. Two more roots are the
+/// finalized block and the peer's last.
+pub const MAX_KNOWN_ANCESTOR_COUNT: usize = (MAX_KNOWN_ROOT_COUNT - MAX_KNOWN_LEAF_COUNT - 2) / 2;
 pub const MAX_BLOCKS_PER_RESPONSE: usize = 64;
 /// Few, so that the payloads of a partition's other side come from several peers at once.
 pub const MAX_PAYLOADS_PER_REQUEST: usize = 4;
+/// Payloads of one kind that a peer's status does not imply, and that it may lack in one round.
+pub const MAX_UNAVAILABLE_PAYLOADS_PER_ROUND: usize = 4 * MAX_PAYLOADS_PER_REQUEST;
+/// Such payloads that are remembered per peer across rounds. The search then starts again.
+pub const MAX_SEARCHED_PAYLOAD_COUNT: usize = 4096;
 pub const MAX_VOTE_SLOTS_PER_REQUEST: usize = 8;
 /// A server adds no further item to a response of this size.
 pub const RESPONSE_TARGET_BYTES: usize = 2 * 1024 * 1024;
@@ -29,6 +36,8 @@ pub const MAX_SLOW_PEER_FETCH_COUNT: usize = MAX_FETCH_COUNT / 2;
 /// Fetches of one kind in flight that are not yet stragglers.
 pub const MAX_ACTIVE_FETCHES_PER_KIND: usize = 2;
 pub const MAX_ACTIVE_PAYLOAD_FETCHES: usize = 5;
+/// The multiple of the straggler delay that a full response of blocks may take.
+pub const FULL_RESPONSE_STRAGGLER_FACTOR: usize = 4;
 /// Bounds how far silent peers can stretch the straggler delay.
 pub const MAX_STRAGGLER_BACKOFF: usize = 3;
 

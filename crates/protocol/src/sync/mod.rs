@@ -5,6 +5,7 @@ mod clock;
 mod gate;
 pub mod limits;
 pub mod messages;
+mod payloads;
 mod peer;
 mod responses;
 mod rotation;
@@ -15,10 +16,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cassowary_types::p2p::*;
-use cassowary_types::{Decode, Encode, NetworkConfig, Timestamp};
+use cassowary_types::{Decode, Encode, NetworkConfig, Slot, Timestamp};
 
 use self::clock::ClockComparison;
-use self::gate::StartupGate;
+use self::gate::{Claim, StartupGate};
 use self::limits::*;
 use self::messages::{ChainRequest, Status, summarize_votes};
 use self::peer::{ActiveFetches, Fetch, Peer};
@@ -52,6 +53,8 @@ pub(crate) struct Sync {
     reported_request_count: Option<usize>,
     /// The peer that is asked first: the last one that delivered.
     preferred_peer: Option<PeerId>,
+    /// See `ActiveFetches::is_far_behind`.
+    is_far_behind: bool,
     /// Whether fetched data has not yet been announced. Gossip does not forward it.
     has_unannounced_data: bool,
     next_announcement_time: Timestamp,
@@ -76,6 +79,7 @@ impl Sync {
             next_request_id: 0,
             reported_request_count: None,
             preferred_peer: None,
+            is_far_behind: false,
             has_unannounced_data: false,
             next_announcement_time: now,
             rotation: Rotation::default(),
@@ -197,6 +201,9 @@ impl Sync {
     pub fn poll(&mut self, importer: &mut Importer, context: &mut Context) {
         for missing in importer.take_missing() {
             match missing {
+                // Until the gate opens, only statuses name blocks. A peer whose gossip names unknown
+                // ones without end would otherwise never be drained.
+                Missing::Block { .. } if self.gate.is_some() => {}
                 Missing::Block { root, holder } => {
                     if let Some(peer) = self.peers.get_mut(&holder) {
                         peer.add_block_target(root, &importer.chain);
@@ -210,6 +217,9 @@ impl Sync {
                 }
             }
         }
+        let newest_slot = importer.chain.iter_blocks(0).next_back().map_or(0, |(slot, _)| slot);
+        self.is_far_behind =
+            newest_slot + (MAX_BLOCKS_PER_RESPONSE as Slot) < self.config.get_slot_at(context.now);
         let mut ids: Vec<PeerId> = self.peers.keys().copied().collect();
         let first_index = ids.iter().position(|id| Some(*id) == self.preferred_peer);
         ids.rotate_left(first_index.unwrap_or(0));
@@ -237,13 +247,16 @@ impl Sync {
             return;
         }
         let active = fetches.filter(|(_, sent)| context.now < sent.straggler_time);
-        let active = ActiveFetches(active.map(|(fetch, _)| fetch).collect());
         let (chain, pools) = (&importer.chain, &mut importer.pools);
+        let active = ActiveFetches {
+            fetches: active.map(|(fetch, _)| fetch).collect(),
+            is_far_behind: self.is_far_behind,
+        };
         let Some(fetch) = peer.select_fetch(chain, &mut || summarize_votes(pools, chain), &active)
         else {
             return;
         };
-        peer.is_fetch_in_flight = true;
+        (peer.is_fetch_in_flight, peer.has_status_since_fetch) = (true, false);
         let body = match &fetch {
             Fetch::FinalizedBlocks { start_slot } => {
                 FinalizedBlocksRequest { start_slot: *start_slot }.as_ssz_bytes()
@@ -310,13 +323,15 @@ impl Sync {
             Some(Fetch::Payloads(_)) => (Service::Chain, MAX_RESPONSE_BYTES, "payloads"),
             Some(Fetch::Votes(_)) => (Service::Chain, MAX_RESPONSE_BYTES, "votes"),
         };
+        tracing::trace!(%peer, ?fetch, "sending a request");
         metrics::counter!("cassowary_sync_requests_total", "kind" => kind).increment(1);
         let id = RequestId(self.next_request_id);
         self.next_request_id += 1;
         let factor = fetch.as_ref().map_or(1, |fetch| {
             let late = self.requests.values().filter(|sent| sent.straggler_time <= context.now);
             let late = late.filter_map(|sent| sent.fetch.as_ref());
-            fetch.get_straggler_factor(late.filter(|other| other.is_same_kind(fetch)).count())
+            let straggler_count = late.filter(|other| other.is_same_kind(fetch)).count();
+            fetch.get_straggler_factor(straggler_count, self.is_far_behind)
         });
         let straggler_time = context.now + self.get_straggler_delay() * factor;
         let is_to_slow_peer = self.peers.get(&peer).is_some_and(|peer| peer.is_slow);
@@ -330,10 +345,15 @@ impl Sync {
         let Some(gate) = &mut self.gate else { return };
         for (id, peer) in &self.peers {
             if let Some(status) = peer.status.as_ref().filter(|_| peer.has_answered) {
-                gate.record_peer(*id, status.is_synced, peer.is_drained(&importer.chain), now);
+                let claim = Claim {
+                    head_slot: status.leaves.first().map_or(0, |head| head.slot),
+                    is_synced: status.is_synced,
+                    is_drained: peer.is_drained(&importer.chain),
+                };
+                gate.record_claim(*id, claim, now);
             }
         }
-        if gate.is_open(now) {
+        if gate.is_open(importer.chain.get_head().slot, now) {
             self.gate = None;
         }
     }

@@ -5,8 +5,9 @@ use std::collections::BTreeSet;
 use cassowary_types::{Root, Slot, Timestamp, get_start_slot};
 
 use super::limits::*;
-use super::messages::{BlocksRequest, Status, VoteSummary, get_short_id};
-use crate::chain::{Chain, MissingPayload};
+use super::messages::{BlocksRequest, Status, VoteSummary};
+use super::payloads::PayloadSearch;
+use crate::chain::Chain;
 
 /// One in this many votes of the current slot may be late or in transit when a status is sent.
 const IN_TRANSIT_VOTE_DIVISOR: u32 = 16;
@@ -21,15 +22,21 @@ pub enum Fetch {
 }
 
 impl Fetch {
+    pub fn is_for_blocks(&self) -> bool {
+        matches!(self, Self::FinalizedBlocks { .. } | Self::Blocks { .. })
+    }
+
     pub fn is_same_kind(&self, other: &Self) -> bool {
         std::mem::discriminant(self) == std::mem::discriminant(other)
     }
 
     /// Returns the multiple of the straggler delay that an answer may take. Earlier stragglers of a
     /// bulk fetch suggest that this node is the bottleneck, which further copies would worsen. A
-    /// block is requested elsewhere at once, since everything else waits for it.
-    pub fn get_straggler_factor(&self, straggler_count: usize) -> u32 {
+    /// block is requested elsewhere at once, since everything else waits for it, unless the node
+    /// `is_far_behind` and the response is therefore a full one.
+    pub fn get_straggler_factor(&self, straggler_count: usize, is_far_behind: bool) -> u32 {
         let size_factor = match self {
+            _ if is_far_behind && self.is_for_blocks() => FULL_RESPONSE_STRAGGLER_FACTOR,
             Self::Blocks { .. } => return 1,
             Self::Payloads(roots) => roots.len(),
             Self::FinalizedBlocks { .. } | Self::Votes(_) => 2,
@@ -53,7 +60,9 @@ pub struct Peer {
     /// it sends by itself may have waited in a buffer while this process was paused.
     pub has_answered: bool,
     pub is_fetch_in_flight: bool,
-    /// Whether the last fetch timed out.
+    /// Whether a status has started a new round since the last fetch was sent.
+    pub has_status_since_fetch: bool,
+    /// Whether the last fetch timed out, or was answered with fewer blocks than fit.
     pub is_slow: bool,
     /// No fetch is sent before this time.
     pub retry_time: Timestamp,
@@ -66,34 +75,46 @@ pub struct Peer {
     pub block_targets: Vec<Root>,
     /// Whether the missing payloads have to be compared with the peer's status.
     pub may_have_payloads: bool,
-    pub unavailable_payloads: BTreeSet<Root>,
+    pub payloads: PayloadSearch,
     /// The slots, newest first, whose votes have not been compared or fetched in this round.
     pub vote_targets: Vec<VoteSummary>,
 }
 
 /// The requests in flight to other peers that are expected to be answered soon.
-pub struct ActiveFetches<'a>(pub Vec<&'a Fetch>);
+pub struct ActiveFetches<'a> {
+    pub fetches: Vec<&'a Fetch>,
+    /// Whether the newest held block is more than a response behind the clock. Every target then
+    /// yields the same next blocks, however the targets differ.
+    pub is_far_behind: bool,
+}
 
 impl ActiveFetches<'_> {
     fn has_capacity(&self, fetch: &Fetch) -> bool {
+        if self.is_far_behind && fetch.is_for_blocks() {
+            return !self.fetches.iter().any(|other| other.is_for_blocks());
+        }
         let max_count = match fetch {
             Fetch::FinalizedBlocks { .. } => 1,
             Fetch::Payloads(_) => MAX_ACTIVE_PAYLOAD_FETCHES,
             _ => MAX_ACTIVE_FETCHES_PER_KIND,
         };
-        self.0.iter().filter(|other| other.is_same_kind(fetch)).count() < max_count
+        self.fetches.iter().filter(|other| other.is_same_kind(fetch)).count() < max_count
     }
 
     fn has_block(&self, root: Root) -> bool {
-        self.0.contains(&&Fetch::Blocks { target: root })
+        self.fetches.contains(&&Fetch::Blocks { target: root })
     }
 
     fn has_payload(&self, root: Root) -> bool {
-        self.0.iter().any(|fetch| matches!(fetch, Fetch::Payloads(roots) if roots.contains(&root)))
+        self.fetches
+            .iter()
+            .any(|fetch| matches!(fetch, Fetch::Payloads(roots) if roots.contains(&root)))
     }
 
     fn has_votes(&self, slot: Slot) -> bool {
-        self.0.iter().any(|fetch| matches!(fetch, Fetch::Votes(slots) if slots.contains(&slot)))
+        self.fetches
+            .iter()
+            .any(|fetch| matches!(fetch, Fetch::Votes(slots) if slots.contains(&slot)))
     }
 }
 
@@ -105,8 +126,8 @@ impl Peer {
         }
         self.vote_targets.clone_from(&status.votes);
         self.may_have_payloads = true;
-        self.unavailable_payloads.clear();
-        self.has_failed = false;
+        self.payloads.start_round();
+        (self.has_failed, self.has_status_since_fetch) = (false, true);
         self.status = Some(status);
     }
 
@@ -160,39 +181,19 @@ impl Peer {
             let target = self.block_targets.iter().find(|root| !active.has_block(**root));
             target.map(|target| Fetch::Blocks { target: *target })
         } else {
-            self.select_payloads(chain, active)
-                .filter(|fetch| active.has_capacity(fetch))
-                .or_else(|| self.select_votes(get_own_votes, active))
+            self.select_payloads(chain, active).or_else(|| self.select_votes(get_own_votes, active))
         };
         fetch.filter(|fetch| active.has_capacity(fetch))
     }
 
     fn select_payloads(&mut self, chain: &Chain, active: &ActiveFetches) -> Option<Fetch> {
         let status = self.status.as_ref().filter(|_| self.may_have_payloads)?;
-        let newest_slot = status.leaves.iter().map(|leaf| leaf.slot).max().unwrap_or(0);
-        // The peer may have received a needed payload since its status listed it as missing. Except
-        // at its tip, those are skipped once `MAX_PAYLOADS_PER_REQUEST` were unavailable in a round.
-        let may_request_listed = self.unavailable_payloads.len() < MAX_PAYLOADS_PER_REQUEST;
-        let may_be_stored = |payload: &MissingPayload| {
-            let is_unfinalized = payload.slot > get_start_slot(status.finalized.epoch)
-                || payload.root == status.finalized.root;
-            let is_listed_missing =
-                || status.missing_payloads.contains(&get_short_id(payload.root));
-            let is_expected = if payload.is_needed {
-                may_request_listed || payload.slot >= newest_slot || !is_listed_missing()
-            } else {
-                payload.slot <= newest_slot && !is_listed_missing()
-            };
-            is_unfinalized && is_expected && !self.unavailable_payloads.contains(&payload.root)
-        };
-        let needed = chain.iter_missing_payloads().filter(|payload| payload.is_needed);
-        let optional = chain.iter_missing_payloads().rev().filter(|payload| !payload.is_needed);
-        let mut candidates = needed.chain(optional).filter(may_be_stored).peekable();
-        self.may_have_payloads = candidates.peek().is_some();
-        let roots =
-            candidates.map(|payload| payload.root).filter(|root| !active.has_payload(*root));
-        let roots: Vec<Root> = roots.take(MAX_PAYLOADS_PER_REQUEST).collect();
-        (!roots.is_empty()).then_some(Fetch::Payloads(roots))
+        if !active.has_capacity(&Fetch::Payloads(Vec::new())) {
+            return None;
+        }
+        let roots = self.payloads.select_roots(status, chain, |root| active.has_payload(root));
+        self.may_have_payloads = roots.is_some();
+        roots.filter(|roots| !roots.is_empty()).map(Fetch::Payloads)
     }
 
     /// A peer with fewer signers fetches from this node first, and then has at least as many.
@@ -222,17 +223,24 @@ impl Peer {
         (!slots.is_empty()).then_some(Fetch::Votes(slots))
     }
 
-    /// Names held blocks densely near the head and sparsely towards the finalized block.
+    /// Names held blocks densely from the target's slot and sparsely towards the finalized block.
+    /// The server starts after the newest that is on the target's chain, so a gap is sent again.
     pub fn build_blocks_request(&self, target: Root, chain: &Chain) -> BlocksRequest {
-        let head = chain.get_head();
-        let ancestor_slots =
-            (0..32).map_while(|exponent| head.slot.checked_sub((1 << exponent) - 1));
-        let mut known_roots = vec![chain.get_finalized().root];
+        let mut peer_leaves = self.status.iter().flat_map(|status| &status.leaves);
+        let target_slot =
+            peer_leaves.find(|leaf| leaf.root == target).map_or(Slot::MAX, |leaf| leaf.slot);
+        let (head, leaves) = (chain.get_head(), chain.get_leaves(MAX_KNOWN_LEAF_COUNT));
+        let mut known_roots = BTreeSet::from([chain.get_finalized().root]);
         known_roots.extend(self.last_block_root.filter(|root| chain.has_block(*root)));
-        known_roots.extend(chain.get_leaves(MAX_KNOWN_LEAF_COUNT).into_iter().map(|leaf| leaf.1));
+        known_roots.extend(leaves.iter().map(|leaf| leaf.1));
         let finalized_slot = get_start_slot(chain.get_finalized().epoch);
-        let ancestor_slots = ancestor_slots.take_while(|slot| *slot > finalized_slot);
-        known_roots.extend(ancestor_slots.filter_map(|slot| chain.get_ancestor(head.root, slot)));
-        BlocksRequest { target, known_roots }
+        // The head stays behind the newest leaf until the payloads have been fetched.
+        for (tip_slot, tip_root) in leaves.into_iter().take(1).chain([(head.slot, head.root)]) {
+            let slots = (0..MAX_KNOWN_ANCESTOR_COUNT)
+                .map_while(|exponent| tip_slot.min(target_slot).checked_sub((1 << exponent) - 1))
+                .take_while(|slot| *slot > finalized_slot);
+            known_roots.extend(slots.filter_map(|slot| chain.get_ancestor(tip_root, slot)));
+        }
+        BlocksRequest { target, known_roots: known_roots.into_iter().collect() }
     }
 }

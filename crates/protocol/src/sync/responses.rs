@@ -8,6 +8,7 @@ use cassowary_types::{
 };
 
 use super::Sync;
+use super::limits::{MAX_BLOCKS_PER_RESPONSE, RESPONSE_TARGET_BYTES};
 use super::messages::{Body, SlotVotes, Status};
 use super::peer::{Fetch, Peer};
 use crate::chain::{IgnoreReason, ImportOutcome};
@@ -51,7 +52,13 @@ impl Delivery<'_, '_> {
     fn import(&mut self, fetch: &Fetch, response: &[u8]) -> Result<(), Failure> {
         match fetch {
             Fetch::FinalizedBlocks { .. } | Fetch::Blocks { .. } => {
-                self.import_blocks(fetch, &Vec::from_ssz_bytes(response)?)
+                let bodies = Vec::from_ssz_bytes(response)?;
+                self.import_blocks(fetch, &bodies)?;
+                // A peer that delivers a few blocks at a time must not remain the only one asked.
+                self.peer.is_slow = bodies.len() < MAX_BLOCKS_PER_RESPONSE
+                    && response.len() < RESPONSE_TARGET_BYTES
+                    && matches!(fetch, Fetch::Blocks { target } if !self.importer.chain.has_block(*target));
+                Ok(())
             }
             Fetch::Payloads(roots) => {
                 let bodies = Vec::<Body>::from_ssz_bytes(response)?.into_iter().take(roots.len());
@@ -72,7 +79,7 @@ impl Delivery<'_, '_> {
                 // A response that is cut at its size limit has new payloads; the rest is asked again.
                 // They are not new if this request was a straggler that another peer has answered.
                 if !roots.iter().any(|root| self.importer.chain.has_payload(*root)) {
-                    self.peer.unavailable_payloads.extend(roots);
+                    self.peer.payloads.record_empty_response();
                 }
                 Ok(())
             }
@@ -210,9 +217,17 @@ impl Sync {
             Failure::Request(RequestError::Refused(Refusal::Busy)) => return Ok(()),
             Failure::Request(error) => {
                 tracing::debug!(peer = %id, ?fetch, %error, "fetch failed");
+                if matches!(fetch, Fetch::FinalizedBlocks { .. }) {
+                    context.commands.push(NetworkCommand::FindHistoryPeers);
+                }
                 match fetch {
-                    Fetch::FinalizedBlocks { .. } => {
-                        context.commands.push(NetworkCommand::FindHistoryPeers);
+                    // The link may have returned after the request was lost. Waiting for the next
+                    // regular status would add up to a slot to the timeout.
+                    _ if error == RequestError::Timeout => {
+                        if peer.has_status_since_fetch {
+                            return Ok(());
+                        }
+                        (peer.next_status_time, peer.is_status_required) = (context.now, true);
                     }
                     // The peer may have pruned this target and still hold the others.
                     Fetch::Blocks { target } if matches!(error, RequestError::Refused(_)) => {

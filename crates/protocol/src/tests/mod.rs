@@ -1,5 +1,7 @@
 //! A `Node` against scripted peers. The simulator runs whole networks.
 
+mod catch_up;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +13,7 @@ use cassowary_types::p2p::*;
 use cassowary_types::{Checkpoint, Decode, Encode, PayloadStatus, Root, Slot, Timestamp};
 
 use crate::start::{Fallback, MissingAnchor};
-use crate::sync::limits::{MAX_FETCH_COUNT, MAX_PAYLOADS_PER_REQUEST, MAX_SLOW_PEER_FETCH_COUNT};
+use crate::sync::limits::*;
 use crate::sync::messages::{Body, ChainRequest, Leaf, Status, get_short_id};
 use crate::{Node, ProtocolError};
 
@@ -42,13 +44,17 @@ struct Harness {
 impl Harness {
     /// Starts in slot 10 with the first `key_count` validators and `peer_count` connected peers.
     fn new(key_count: usize, peer_count: u8) -> Self {
+        Self::start_at(10, key_count, peer_count)
+    }
+
+    fn start_at(slot: Slot, key_count: usize, peer_count: u8) -> Self {
         let (builder, disk) = (ChainBuilder::new(1, VALIDATOR_COUNT), Arc::<MemoryDisk>::default());
         let (config, store) = (builder.get_config().clone(), create_store(disk.clone(), &builder));
         let keys = (0..).zip(&builder.get_secret_keys()[..key_count]);
         let keys =
             keys.map(|(index, key)| ValidatorKey { index, secret_key: key.clone() }).collect();
         let keys = KeyStore::create(&MemoryDisk::default(), &config, keys, 0).unwrap();
-        let now = config.get_slot_start(10);
+        let now = config.get_slot_start(slot);
         let node = Node::open(config, store, keys, true, now).unwrap();
         let (requests, published, reports) = Default::default();
         let mut harness = Self { builder, disk, node, now, requests, published, reports };
@@ -284,7 +290,8 @@ fn peers_whose_fetch_timed_out_are_asked_again_but_leave_room_for_others() {
 
 #[test]
 fn messages_before_their_block_trigger_a_fetch_and_are_forwarded_after_it() {
-    let mut harness = Harness::new(0, 1);
+    let mut harness = Harness::new(0, 3);
+    harness.answer_statuses(&harness.build_status(&[]));
     let built = harness.build_block();
     harness.send_gossip(
         Topic::Aggregate,

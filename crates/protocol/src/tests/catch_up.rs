@@ -1,0 +1,174 @@
+//! Catching up over long chains, and beside peers that are slow or lack much.
+
+use super::*;
+
+impl Harness {
+    /// Returns a node that starts in the slot after `blocks`, and holds none of them.
+    fn start_after(blocks: &[BuiltBlock], peer_count: u8) -> Self {
+        Self::start_at(
+            blocks.iter().map(|built| built.header.slot).max().unwrap() + 1,
+            0,
+            peer_count,
+        )
+    }
+
+    /// Removes and returns the oldest fetch.
+    fn take_fetch(&mut self) -> Option<(OutboundRequest, ChainRequest)> {
+        let is_fetch = |(_, body): &(_, ChainRequest)| !matches!(body, ChainRequest::Status(_));
+        self.requests.iter().position(is_fetch).map(|index| self.requests.remove(index))
+    }
+
+    fn send_response(&mut self, request: &OutboundRequest, bodies: Vec<Vec<u8>>) {
+        let (id, peer, result) = (request.id, request.peer, Ok(bodies.as_ssz_bytes().into()));
+        self.handle_event(NetworkEvent::Response { id, peer, result });
+    }
+
+    /// Answers payload requests from `stored` for one slot, at most `max_count` of them, and then
+    /// sends `status` again. Returns the number of requests.
+    fn run_payload_round(
+        &mut self,
+        status: &Status,
+        stored: &[BuiltBlock],
+        max_count: usize,
+    ) -> usize {
+        let mut request_count = 0;
+        while request_count < max_count
+            && let Some((request, ChainRequest::Payloads(roots))) = self.take_fetch()
+        {
+            let requested = stored.iter().filter(|built| roots.contains(&built.root));
+            self.send_response(&request, requested.map(|it| it.envelope.as_ssz_bytes()).collect());
+            request_count += 1;
+        }
+        self.advance_time(SLOT_DURATION);
+        self.answer_statuses(&Status { clock_slot: self.get_slot(), ..status.clone() });
+        request_count
+    }
+
+    fn import_blocks(&mut self, blocks: &[BuiltBlock]) {
+        let slot = self.get_slot();
+        for built in blocks {
+            self.node.get_chain_mut().import_block(built.block.clone(), slot, true).unwrap();
+        }
+    }
+}
+
+/// Builds blocks without votes, so that nothing is finalized.
+fn build_chain(
+    builder: &mut ChainBuilder,
+    slots: impl Iterator<Item = Slot>,
+    parent_status: PayloadStatus,
+) -> Vec<BuiltBlock> {
+    let build_block = |slot| {
+        let options = BlockOptions {
+            slot: Some(slot),
+            parent_status,
+            participation: 0.0,
+            ..Default::default()
+        };
+        builder.build_block(&options).unwrap()
+    };
+    slots.map(build_block).collect()
+}
+
+fn create_builder() -> ChainBuilder {
+    ChainBuilder::new(1, VALIDATOR_COUNT)
+}
+
+#[test]
+fn lost_payloads_of_a_long_fork_do_not_keep_a_node_from_its_peers_head() {
+    let fork = build_chain(&mut create_builder(), 1..=400, PayloadStatus::Full);
+    let blocks = build_chain(&mut create_builder(), 401..=408, PayloadStatus::Full);
+    let mut harness = Harness::start_after(&blocks, 1);
+    [&fork, &blocks].iter().for_each(|blocks| harness.import_blocks(blocks));
+    let status = harness.build_status(&[&blocks[7]]);
+    harness.answer_statuses(&status);
+    // With a round trip of 250 ms, a slot has time for 48 requests.
+    harness.run_payload_round(&status, &blocks, 48);
+    assert_eq!(harness.node.get_snapshot().unwrap().head.root, blocks[7].root);
+}
+
+#[test]
+fn withheld_payloads_beyond_the_status_list_are_searched_a_few_per_round() {
+    let blocks = build_chain(&mut create_builder(), 1..=500, PayloadStatus::Empty);
+    let mut harness = Harness::start_after(&blocks, 1);
+    harness.import_blocks(&blocks);
+    let listed = blocks.iter().rev().take(MAX_STATUS_MISSING_PAYLOAD_COUNT);
+    let status = Status {
+        missing_payloads: listed.map(|built| get_short_id(built.root)).collect(),
+        ..harness.build_status(&[&blocks[499]])
+    };
+    harness.answer_statuses(&status);
+    let max_request_count = MAX_UNAVAILABLE_PAYLOADS_PER_ROUND / MAX_PAYLOADS_PER_REQUEST + 1;
+    for _ in 0..16 {
+        assert!(harness.run_payload_round(&status, &blocks[..1], 48) <= max_request_count);
+        assert!(harness.node.get_snapshot().is_some());
+    }
+    assert!(harness.node.get_chain().has_payload(blocks[0].root));
+}
+
+#[test]
+fn long_chain_is_requested_from_one_peer_at_a_time_although_their_heads_differ() {
+    let blocks = build_chain(&mut create_builder(), 1..=200, PayloadStatus::Empty);
+    let mut harness = Harness::start_after(&blocks, 4);
+    (0..4).for_each(|index| {
+        harness.send_status(index, harness.build_status(&[&blocks[199 - usize::from(index)]]));
+    });
+    for batch in blocks.chunks(MAX_BLOCKS_PER_RESPONSE).take(2) {
+        (0..3).for_each(|_| harness.advance_time(SLOT_DURATION / 12));
+        assert_eq!(harness.count_fetches(), 1);
+        harness.answer_fetch(&Vec::from_iter(batch.iter().map(|built| &built.block)));
+    }
+    harness.advance_time(SLOT_DURATION / 3);
+    assert_eq!(harness.count_fetches(), 2, "a straggler is repeated");
+}
+
+#[test]
+fn request_for_an_old_fork_names_its_parent_although_the_head_is_far_behind() {
+    let mut builder = create_builder();
+    let mut blocks = build_chain(&mut builder, 1..=100, PayloadStatus::Full);
+    let fork = build_chain(&mut builder.clone(), 101..=101, PayloadStatus::Full);
+    blocks.extend(build_chain(&mut builder, 102..=300, PayloadStatus::Full));
+    let mut harness = Harness::start_after(&blocks, 1);
+    harness.import_blocks(&blocks);
+    harness.answer_statuses(&harness.build_status(&[&blocks[298], &fork[0]]));
+    let Some((_, ChainRequest::Blocks(request))) = harness.take_fetch() else {
+        panic!("expected a request for blocks")
+    };
+    assert!(request.known_roots.contains(&fork[0].header.parent_root));
+}
+
+#[test]
+fn peer_that_trickles_a_long_chain_is_replaced() {
+    let blocks = build_chain(&mut create_builder(), 1..=100, PayloadStatus::Empty);
+    let mut harness = Harness::start_after(&blocks, 2);
+    harness.answer_statuses(&harness.build_status(&[&blocks[99]]));
+    let (request, _) = harness.take_fetch().unwrap();
+    harness.send_response(&request, vec![blocks[0].block.as_ssz_bytes()]);
+    assert_ne!(harness.take_fetch().unwrap().0.peer, request.peer);
+}
+
+#[test]
+fn timeout_of_a_lost_fetch_does_not_discard_a_later_status() {
+    let mut harness = Harness::new(0, 1);
+    let built = harness.build_block();
+    let status = harness.build_status(&[&built]);
+    harness.answer_statuses(&status);
+    harness.send_status(0, status.clone());
+    assert_eq!(harness.answer_requests(false, Err(RequestError::Timeout)), 1);
+    harness.advance_time(SLOT_DURATION / 12);
+    // Without a later status, the node asks for one at once.
+    assert_eq!(harness.answer_requests(false, Err(RequestError::Timeout)), 1);
+    harness.answer_statuses(&status);
+    harness.advance_time(SLOT_DURATION / 12);
+    assert_eq!(harness.count_fetches(), 1);
+}
+
+#[test]
+fn gossip_with_unknown_parents_is_not_a_claim_that_holds_the_gate() {
+    let mut harness = Harness::new(0, 1);
+    let [_, orphan] = [(); 2].map(|()| harness.build_block());
+    harness.send_gossip(Topic::Block, &orphan.block);
+    harness.answer_statuses(&harness.build_status(&[]));
+    harness.advance_time(SLOT_DURATION);
+    assert!(harness.node.get_snapshot().is_some());
+}
