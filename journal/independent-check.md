@@ -77,7 +77,8 @@ without saying so. That follows the documented behaviour since c4cf4da, and adds
 **`inactivity-leak.toml` (d70e921).** Not as strict: it raised `finality_lag_epochs` from 4 to 16. The
 limit is 4 again, and **the one run with it failed**, on a loaded machine: the last finalized epoch was
 563, and 564 was expected. Finality returned in epoch 412 and then trailed by more than 4 epochs in 9
-of 97 samples, by 8 at most. No promise from P1 to P7 was violated. This remains open.
+of 97 samples, by 8 at most. No promise from P1 to P7 was violated. [fault-testing.md](fault-testing.md#the-finality-limit-of-inactivity-leak)
+has the cause.
 Its stall is also shorter than the earlier one of 517 epochs.
 
 ## Not checked
