@@ -45,3 +45,25 @@ The P5 and P6 violations appeared only on an overloaded machine, which makes ove
 - The first `long-outage` gave only the peers a short payload retention, and the first `restart-wiped`
   destroyed every copy of the operator's checkpoint. Both asked for data that no node had. The last two
   rows of the table above record what they showed.
+
+## Review of those corrections
+
+| Scenario | Finding | Now |
+| --- | --- | --- |
+| `crash-loop` | Weaker: at 8 Mbit/s the backfill can end before the last kills. | 2 Mbit/s again, in a run that is 96 slots longer |
+| `restart-wiped` | Weaker: no node lost its signing record any more. | A third restart of all nodes, in which a fifth of the stake loses it. More than a third would wait for the leak by design. |
+| `disks` | Weaker: one node's 503 and lost range gave the two withdrawals that two damaged nodes should. | It also counts the nodes. |
+| `long-outage` | As strict for its case. The first version demanded payloads that no node kept. | Unchanged |
+
+## The finality limit of `inactivity-leak`
+
+The scenario failed with epoch 563 finalized and 564 expected. Load was the first suspect, but a second run gave the same
+two numbers. The leak stops when two thirds are barely online, so an epoch is justified only with the votes of its last
+slot, which the next epoch includes. Epoch N is then justified at the start of N + 2, where the rule for three
+consecutive justified epochs finalizes N - 2. The lag is therefore at least 4: it was exactly 4 in 127 of the 153 epochs
+after the leak, and never less. The run ended with the last slot of epoch 567, while the check counted from 568. It
+demanded a lag of 3, which needs 68.8% online. The run now has 16 more slots. The limit and the expected epoch are the
+same, and any epoch lost near the end still fails it.
+
+The other 26 epochs had a lag of 5 to 9, in 8 episodes. A node whose head thread is busy for a whole 80 ms slot never
+signed that slot's votes, which are 3.1% of the weight. It now signs them late.

@@ -43,11 +43,14 @@ Seeds are those of the commit before each fix; any change to the node or the gen
 The first long run, from seed 10,000, was stopped part of the way with the two `mixed` failures. The run after
 that fix, seeds 16,000 to 25,999, had none. A run of 10,020 seeds from 100,000 on a39555f had two violations,
 `mixed` 106831 and `join` 105751. After their fixes, the same 10,020 seeds and 3,000 new ones from 200,000 had none.
-The checker was not changed. The longest head disagreement was 21.8 s of the 24 s allowed; its seed was not examined.
+The checker was not changed. The longest head disagreement was 21.8 s of the 24 s allowed; [sync.md](sync.md#a-timeout-after-a-heal) has the cause.
 
-Two limits remain near those fixes. Payloads that a peer lacks but does not list (it lists 256, and only for blocks that it
-holds) cost one request per 4 after each status, so some hundreds of them could keep that peer from being drained until
-the gate's timeout. And a peer that answers statuses but fetches nothing still uses up an announcement.
+One limit remains near those fixes: a peer that answers statuses but fetches nothing still uses up an announcement.
+
+The longest catch-ups, up to 559 s, looked like a stall. All five above 200 s that were examined are `outage` runs: in
+seed 100404 one host returns after 1 s and its first peer after 484 s, and a node must not open without a peer. The
+count `max_catch_up_after_last_start_ms` leaves that wait out. Its maximum in 1,200 seeds is 85 s, in seed 100908, where
+a node syncs from genesis across the fixture's 6,700 skipped slots and the regeneration budget spreads them over 7 slots.
 
 Seeds 16,000 to 25,999 took 802 s on 12 threads with the dev profile, which has overflow checks, on a busy AMD EPYC
 machine. They have 1.3 million slots, 4,342 partitions, 18,508 crashes, 4,041 checkpoint downloads and 17,307 forged

@@ -1,5 +1,6 @@
 //! `cassowary simulate`.
 
+use std::collections::BTreeMap;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
@@ -32,6 +33,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         println!("{}", describe_scenario(select_family(first_seed), first_seed));
     }
     let (start_time, totals) = (Instant::now(), Mutex::new(Counters::default()));
+    // The highest value of each count that is a maximum, and its seed.
+    let maxima = Mutex::new(BTreeMap::new());
     let [next_index, run_count, failure_count] = [0; 3].map(AtomicU64::new);
     let run_seeds = || {
         while !(fail_fast && failure_count.load(Ordering::Relaxed) > 0)
@@ -46,13 +49,21 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
                 println!("violation: --family {} --seed {seed}: {violation}", select_family(seed));
             }
             totals.lock().iter_mut().for_each(|totals| totals.merge_counts(&report.counters));
+            for (name, count) in report.counters.iter_maxima() {
+                if let Ok(mut maxima) = maxima.lock() {
+                    let maximum = maxima.entry(name).or_insert((count, seed));
+                    *maximum = (count, seed).max(*maximum);
+                }
+            }
         }
     };
     let thread_count = threads.map_or_else(std::thread::available_parallelism, Ok)?;
     std::thread::scope(|scope| (0..thread_count.get()).for_each(|_| _ = scope.spawn(run_seeds)));
 
+    let maxima = maxima.into_inner()?;
     for (name, count) in totals.into_inner()?.iter_counts().filter(|(_, count)| *count > 0) {
-        println!("{name:32}{count:>14}");
+        let origin = maxima.get(name).map(|(_, seed)| format!("  seed {seed}"));
+        println!("{name:32}{count:>14}{}", origin.unwrap_or_default());
     }
     let (run_count, failure_count) = (run_count.into_inner(), failure_count.into_inner());
     println!("{run_count} runs in {:.1?}, {failure_count} with a violation", start_time.elapsed());

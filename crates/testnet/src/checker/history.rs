@@ -1,5 +1,7 @@
 //! P3 and P4: verified history stays verified, and every answer equals the generated chain.
 
+use std::collections::BTreeSet;
+
 use cassowary_types::{Root, TreeHash};
 
 use super::record::{HistoryProbe, Observation, Record, shorten_root};
@@ -95,4 +97,10 @@ pub(super) fn check_history(analysis: &Analysis, report: &mut Report) {
             _ => {}
         }
     }
+    let withdrawals = run.records.iter().filter(|record| match &record.observation {
+        Observation::HistoryProbe(probe) => probe.was_reported_verified && probe.answer.is_none(),
+        observation => matches!(observation, Observation::RangeLost { .. }),
+    });
+    let names = BTreeSet::from_iter(withdrawals.map(|record| run.get_name(record)));
+    report.add_count("nodes_with_withdrawn_history", names.len() as u64);
 }

@@ -6,6 +6,10 @@ use std::collections::BTreeMap;
 #[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize)]
 pub struct Counters(BTreeMap<&'static str, u64>);
 
+fn is_maximum(name: &str) -> bool {
+    name.starts_with("max_")
+}
+
 impl Counters {
     pub fn get_count(&self, name: &str) -> u64 {
         self.0.get(name).copied().unwrap_or(0)
@@ -13,6 +17,10 @@ impl Counters {
 
     pub fn iter_counts(&self) -> impl Iterator<Item = (&'static str, u64)> {
         self.0.iter().map(|(name, count)| (*name, *count))
+    }
+
+    pub fn iter_maxima(&self) -> impl Iterator<Item = (&'static str, u64)> {
+        self.iter_counts().filter(|(name, _)| is_maximum(name))
     }
 
     pub(super) fn increment(&mut self, name: &'static str) {
@@ -30,7 +38,7 @@ impl Counters {
 
     pub fn merge_counts(&mut self, other: &Self) {
         for (name, count) in other.iter_counts() {
-            match name.starts_with("max_") {
+            match is_maximum(name) {
                 true => self.record_maximum(name, count),
                 false => self.add(name, count),
             }

@@ -98,6 +98,9 @@ impl ConvergenceChecker {
         let do_digests_differ = self.compares_digests
             && pairs.any(|(left, right)| left.view_digest != right.view_digest);
         drop(pairs);
+        if !do_heads_differ && head_duration > SLOT_DURATION / 2 {
+            tracing::debug!(?head_duration, "heads are equal again");
+        }
         for (time, is_different) in
             self.disagreement_times.iter_mut().zip([do_heads_differ, do_digests_differ])
         {

@@ -30,15 +30,17 @@ struct HostRecord {
 
 pub struct RestartChecker {
     hosts: Vec<HostRecord>,
+    last_start_time: Timestamp,
 }
 
 impl RestartChecker {
     pub fn new(host_count: usize) -> Self {
-        Self { hosts: vec![HostRecord::default(); host_count] }
+        Self { hosts: vec![HostRecord::default(); host_count], last_start_time: Timestamp::ZERO }
     }
 
     pub fn record_start(&mut self, host: HostIndex, heads: Vec<(HostIndex, Head)>, now: Timestamp) {
         self.hosts[host].start = Some((now, heads));
+        self.last_start_time = now;
     }
 
     pub fn record_stop(&mut self, host: HostIndex) {
@@ -129,9 +131,13 @@ impl RestartChecker {
             "P6: reported {head:?} before it imported one of its peers' heads {heads:?}"
         );
         network.counters.add("checked_catch_ups", (!heads.is_empty()).into());
-        network
-            .counters
-            .record_maximum("max_catch_up_ms", (network.now - start_time).as_millis() as u64);
+        // In an outage, the first host to return waits for as long as its peers are down.
+        for (name, time) in [
+            ("max_catch_up_ms", start_time),
+            ("max_catch_up_after_last_start_ms", self.last_start_time),
+        ] {
+            network.counters.record_maximum(name, (network.now - time).as_millis() as u64);
+        }
         Ok(())
     }
 }

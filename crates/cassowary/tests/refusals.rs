@@ -1,0 +1,82 @@
+//! A node process that must not start names the cause and leaves the data directory as it was.
+
+#![allow(clippy::unwrap_used)]
+
+use std::collections::BTreeMap;
+use std::io::{BufRead, BufReader};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+
+use cassowary_types::Root;
+
+const NODE: &str = "node --listen 127.0.0.1:0 --api 127.0.0.1:0 --data-dir data";
+const FIRST_NETWORK: &str = "--network first/network.toml --keys-dir first/keys/node-0";
+
+/// A child process, which is killed when the value is dropped.
+struct Process(Child);
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        _ = self.0.kill();
+        _ = self.0.wait();
+    }
+}
+
+/// Returns the process and its log, once a line contains `text` or the process has exited.
+fn run_until_line(directory: &Path, arguments: &str, text: &str) -> (Process, String) {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_cassowary"));
+    command.args(arguments.split_whitespace()).current_dir(directory).env("RUST_LOG", "info");
+    let mut process =
+        Process(command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap());
+    let (mut reader, mut log) = (BufReader::new(process.0.stderr.as_mut().unwrap()), String::new());
+    while !log.contains(text) && reader.read_line(&mut log).unwrap() > 0 {}
+    (process, log)
+}
+
+fn read_files(directory: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let mut files = BTreeMap::new();
+    for path in std::fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()) {
+        match path.is_dir() {
+            true => files.extend(read_files(&path)),
+            false => _ = files.insert(path.clone(), std::fs::read(path).unwrap()),
+        }
+    }
+    files
+}
+
+#[track_caller]
+fn assert_refused(directory: &Path, arguments: &str, cause: &str) {
+    let (mut process, log) = run_until_line(directory, &format!("{NODE} {arguments}"), "synced");
+    assert!(log.contains(cause), "{log}");
+    assert_eq!(process.0.wait().unwrap().code(), Some(1), "{log}");
+}
+
+#[test]
+fn second_process_other_network_and_conflicting_checkpoint_are_refused() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path();
+    for name in ["first", "second"] {
+        let arguments = format!(
+            "genesis --output-dir {name} --signatures stand-in --nodes 2 --slot-ms 200 --genesis-delay 0"
+        );
+        assert!(run_until_line(path, &arguments, "error").0.0.wait().unwrap().success());
+    }
+    let (node, log) = run_until_line(path, &format!("{NODE} {FIRST_NETWORK}"), "synced");
+    assert!(log.contains("synced"), "{log}");
+    assert_refused(
+        path,
+        "--network first/network.toml --keys-dir first/keys/node-1",
+        "in use by another process",
+    );
+    drop(node);
+
+    let files = read_files(&path.join("data"));
+    assert_refused(
+        path,
+        "--network second/network.toml --keys-dir second/keys/node-0",
+        "belongs to the network",
+    );
+    let checkpoint = format!("{FIRST_NETWORK} --checkpoint {}:0", Root::repeat_byte(1));
+    assert_refused(path, &checkpoint, "conflicts with checkpoint");
+    assert!(read_files(&path.join("data")) == files, "a refused node changed the data directory");
+}
