@@ -2,7 +2,7 @@
 
 use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io;
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -10,6 +10,13 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use rustix::io::Errno;
 
 use super::{Disk, DiskFile};
+
+/// The errors of a sync of a directory that is unreadable or on a read-only file system.
+const UNSYNCABLE_KINDS: [io::ErrorKind; 3] = [
+    io::ErrorKind::PermissionDenied,
+    io::ErrorKind::InvalidInput,
+    io::ErrorKind::ReadOnlyFilesystem,
+];
 
 #[derive(Debug)]
 pub struct OsDisk {
@@ -51,26 +58,18 @@ pub fn sync_parent_directory(path: &Path) -> io::Result<()> {
 
 /// Like `fs::create_dir_all`, and makes each new directory durable.
 pub fn create_directory_durably(path: &Path) -> io::Result<()> {
-    if let Some(parent) = std::path::absolute(path)?.parent().filter(|_| !path.is_dir()) {
-        create_directory_durably(parent)?;
-        fs::create_dir_all(path)?;
-        sync_parent_directory(path)?;
+    if path.is_dir() {
+        // An empty directory's creator may have stopped before this sync. A parent that this user
+        // cannot sync is not one that it wrote to.
+        let is_empty = fs::read_dir(path).is_ok_and(|mut entries| entries.next().is_none());
+        return match is_empty.then(|| sync_parent_directory(path)) {
+            Some(Err(error)) if !UNSYNCABLE_KINDS.contains(&error.kind()) => Err(error),
+            _ => Ok(()),
+        };
     }
-    Ok(())
-}
-
-/// Syncs the directories above `path` on its file system, except those that it may not read.
-fn sync_ancestors(path: &Path) -> io::Result<()> {
-    let path = fs::canonicalize(path)?;
-    let device = fs::metadata(&path)?.dev();
-    for ancestor in path.ancestors().skip(1) {
-        match File::open(ancestor) {
-            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {}
-            Ok(directory) if directory.metadata()?.dev() != device => break,
-            directory => directory?.sync_all()?,
-        }
-    }
-    Ok(())
+    std::path::absolute(path)?.parent().map_or(Ok(()), create_directory_durably)?;
+    fs::create_dir_all(path)?;
+    sync_parent_directory(path)
 }
 
 impl OsDisk {
@@ -85,10 +84,6 @@ impl OsDisk {
                 }
                 TryLockError::Error(error) => error,
             })?;
-            // A process may have stopped between creating a directory and syncing its parent.
-            if fs::read_dir(path)?.next().is_none() {
-                sync_ancestors(path)?;
-            }
             Ok(Self { path: path.into(), directory, has_failed_sync: Arc::default() })
         };
         name_path(open_locked(), path)
