@@ -1,0 +1,71 @@
+//! The directories that release 0.1.0 wrote open whole.
+//!
+//! `fixtures/release-0.1.0.tar.zst` holds the directories of one of four nodes of `cassowary genesis
+//! --signatures stand-in --nodes 4 --slot-ms 200`, which was killed in slot 364. The expected values
+//! are that node's last status. The keys are those of a test network.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use cassowary_protocol::Chain;
+use cassowary_storage::{ChainStore, HistoryStore, KeyStore, OsDisk, SnapshotStore, audit_history};
+use cassowary_types::{AttestationData, Checkpoint, NetworkConfig, Root};
+
+const HEAD_ROOT: &str = "0xa3cb549ff35f576b2ec1f1d4a900ffce6e6df08fb3698f910bbd66589d12a67c";
+const FINALIZED_ROOT: &str = "0x22b35ede7cbfe54d9e2724667baf4d2d51a6e0e57dc5eb744d72324f43d29c8d";
+
+fn parse_root(text: &str) -> Root {
+    text.parse().expect("the constant is a root")
+}
+
+fn open_disk(path: &Path) -> Arc<OsDisk> {
+    Arc::new(OsDisk::open(path).expect("the fixture has the directory"))
+}
+
+#[test]
+fn directories_of_release_0_1_0_open_whole() {
+    let directory = tempfile::tempdir().unwrap();
+    let archive =
+        zstd::Decoder::new(&include_bytes!("fixtures/release-0.1.0.tar.zst")[..]).unwrap();
+    tar::Archive::new(archive).unpack(&directory).unwrap();
+    let path = directory.path();
+    let config = NetworkConfig::load(&path.join("network.toml")).unwrap();
+    let finalized = Checkpoint { epoch: 9, root: parse_root(FINALIZED_ROOT) };
+
+    let store = ChainStore::open(open_disk(&path.join("data/chain")), &config).unwrap();
+    let chain = Chain::open(config.clone(), store.clone()).unwrap();
+    assert_eq!((chain.get_finalized(), chain.get_head().root), (finalized, parse_root(HEAD_ROOT)));
+    for (slot, root) in chain.iter_blocks(0).filter(|(slot, _)| *slot < 364) {
+        assert!(store.read_payload(root).unwrap().is_some(), "slot {slot}");
+    }
+
+    let history_disk = open_disk(&path.join("data/history"));
+    let report = audit_history(history_disk.clone()).unwrap();
+    assert_eq!((report.failed_count, report.unchecked_count), (0, 0));
+    let history =
+        HistoryStore::open(history_disk.clone(), config.genesis_block_root, Default::default());
+    let reader = history.unwrap().get_reader();
+    assert!(reader.get_coverage().is_complete());
+    assert_eq!(reader.get_coverage().get_verified_ranges(), [0..=287]);
+    for slot in 0..=287 {
+        reader.get_record(slot, None).unwrap().verify(slot, finalized.root).unwrap();
+    }
+    let snapshots = SnapshotStore::open(history_disk, config.genesis_block_root).unwrap();
+    let snapshot = snapshots.load(0, chain.get_registry()).unwrap().unwrap();
+    snapshot.verify(config.get_genesis_checkpoint(), &config).unwrap();
+
+    let node_key = std::fs::read(path.join("keys/node_key")).unwrap();
+    let mut keys = KeyStore::open_directory(&path.join("keys"), &config).unwrap();
+    assert_eq!((keys.get_keys().len(), &keys.get_node_key()[..]), (16, &node_key[..]));
+    let get_public_key = |index: u32| chain.get_registry().get_validator_key(index.into()).copied();
+    keys.check_registry(config.signature_scheme, get_public_key).unwrap();
+    assert_eq!((keys.get_finality_floor(), keys.has_vote_history()), (Some(finalized), true));
+    // The record refuses what the node may have signed, and nothing later.
+    assert!(!keys.record_block(363).unwrap() && keys.record_block(384).unwrap());
+    let indices: Vec<_> = keys.get_keys().iter().map(|key| key.index).collect();
+    for (epoch, expected_count) in [(10, 0), (12, 16)] {
+        let [source, target] = [epoch - 1, epoch].map(|epoch| Checkpoint { epoch, ..finalized });
+        let vote = AttestationData { slot: epoch * 32, source, target, ..Default::default() };
+        assert_eq!(keys.record_votes(&vote, &indices).unwrap().len(), expected_count);
+    }
+}
