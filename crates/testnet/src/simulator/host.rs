@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use cassowary_protocol::Node;
-use cassowary_storage::{Disk, HistoryOptions, HistoryStore, KeyStore, MemoryDisk, StorageError};
+use cassowary_storage::{Disk, HistoryOptions, HistoryStore, KeyStore, MemoryDisk};
 use cassowary_types::p2p::{HistoryCoverage, NetworkCommand, PeerId};
 use cassowary_types::{Checkpoint, Timestamp};
 use rand::RngExt;
@@ -363,16 +363,9 @@ impl Host {
     /// Returns the restart that follows `error`, if the node is allowed to stop with it.
     fn find_expected_exit(&mut self, error: &anyhow::Error) -> Option<Crash> {
         self.damaged_file_count = self.damaged_file_count.checked_sub(1)?;
-        match error.downcast_ref() {
-            // The damage hit the preamble of a chain file. The operator removes the directory.
-            Some(StorageError::WrongNetwork { .. } | StorageError::UnsupportedVersion { .. }) => {
-                Some(Crash { data: Directory::Empty, ..Crash::EXIT })
-            }
-            // A running node may stop when it finds damage, but it must start with it.
-            _ => (self.process.is_some()
-                && format!("{error:#}").contains("stored data is damaged"))
-            .then_some(Crash::EXIT),
-        }
+        // A running node may stop when it finds damage, but it must start with it.
+        (self.process.is_some() && format!("{error:#}").contains("stored data is damaged"))
+            .then_some(Crash::EXIT)
     }
 
     pub fn handle_input(&mut self, input: Input, world: &mut World) -> Result<()> {
