@@ -11,6 +11,7 @@ mod light_client;
 pub mod limits;
 mod lookup;
 mod outcome;
+mod payload_import;
 mod recent_map;
 mod restore;
 mod snapshot;
@@ -34,11 +35,11 @@ use cassowary_types::{
 };
 
 pub use self::event::{ChainEvent, HeadEvent, ReorgEvent};
-pub use self::import::VerifiedPayload;
 pub use self::lookup::{BlockSummary, FinalityRelation, MissingPayload};
 pub use self::outcome::{
     BlockImport, IgnoreReason, ImportOutcome, InvalidReason, LookupError, OpenError,
 };
+pub use self::payload_import::VerifiedPayload;
 use self::recent_map::RecentMap;
 pub use self::snapshot::ChainSnapshot;
 use self::states::States;

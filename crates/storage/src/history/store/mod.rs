@@ -1,4 +1,7 @@
-//! The writer: write, sync, record in the manifests, sync, and only then publish.
+//! The writer, and the staging of what it receives.
+
+mod commit;
+mod recovery;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -6,23 +9,20 @@ use std::sync::Arc;
 use cassowary_history::{
     CHUNKS_PER_PERIOD, HistoryAnchor, VerifiedChunk, VerifiedPayloads, VerifiedPeriod,
 };
-use cassowary_types::constants::{MAX_PERIOD_COUNT, SLOTS_PER_CHUNK};
-use cassowary_types::{Encode, Period, Root, Slot};
+use cassowary_types::constants::SLOTS_PER_CHUNK;
+use cassowary_types::{Encode, Period, Slot};
 
 use super::coverage::split_chunk_index;
 use super::extent::{Extent, add_checksum_bytes};
 use super::free_space::FreeSpace;
 use super::limits::MANIFEST_RECORD_BYTES;
-use super::manifest::{
-    ChunkEntry, Item, Location, MAIN_FILE_ID, PayloadEntry, PeriodEntry, PeriodManifest,
-};
-use super::metadata::{Metadata, open_existing};
-use super::payload_file::{PayloadFile, get_payload_file_start, parse_payload_file_name};
-use super::retained::{get_retained_file_name, parse_retained_file_name};
+use super::manifest::{ChunkEntry, Item, Location, MAIN_FILE_ID, PeriodEntry};
+use super::metadata::Metadata;
+use super::payload_file::{PayloadFile, get_payload_file_start};
+use super::retained::get_retained_file_name;
 use super::snapshot::{Shared, Snapshot};
-use super::{HistoryCoverage, HistoryOptions, HistoryReader, accept_unavailable};
-use crate::disk::BLOCK_BYTES;
-use crate::{Disk, DiskFile, StorageError};
+use super::{HistoryCoverage, HistoryReader};
+use crate::{DiskFile, StorageError};
 
 const MANIFEST_FILE: &str = "manifest";
 const DATA_FILE_PREFIX: &str = "data-";
@@ -71,86 +71,6 @@ fn find_free_space(coverage: &HistoryCoverage) -> FreeSpace {
 }
 
 impl HistoryStore {
-    /// Opens or creates the store. What it had verified can be read at once, without an anchor.
-    pub fn open(
-        disk: Arc<dyn Disk>,
-        genesis_block_root: Root,
-        options: HistoryOptions,
-    ) -> Result<Self, StorageError> {
-        let metadata = Metadata { genesis_block_root };
-        let mut committed = HistoryCoverage::new(options);
-        let (anchor_sequence, anchor) = metadata.read_anchor(&*disk)?.unzip();
-        committed.anchor = anchor.map(Arc::new);
-        let mut manifest_sequences = BTreeMap::new();
-        if let Some(file) = open_existing(&*disk, MANIFEST_FILE)? {
-            let period_count = file.get_length()?.div_ceil(2 * MANIFEST_RECORD_BYTES);
-            for period in 0..period_count.min(MAX_PERIOD_COUNT as u64) {
-                let copies = [0, 1].map(|sequence| (&*file, get_manifest_offset(period, sequence)));
-                if let Some((sequence, manifest)) =
-                    metadata.read_newest::<PeriodManifest>(copies)?
-                {
-                    manifest_sequences.insert(period, sequence);
-                    *committed.edit_manifest(period) = manifest;
-                }
-            }
-            // A killed process may have written a manifest without syncing it.
-            file.sync()?;
-        }
-        for name in disk.list_files()? {
-            if let Some(file_id) = parse_data_file_name(&name) {
-                committed.files.insert(file_id, disk.open_file(&name)?);
-            } else if parse_retained_file_name(&name).is_some()
-                && let Some((_, anchor)) = metadata.read_anchor_files(&*disk, &[&name])?
-            {
-                committed.retained_anchors.insert(anchor.header.slot, Arc::new(anchor));
-            }
-        }
-        let last_file_id = committed.files.keys().copied().max().unwrap_or(MAIN_FILE_ID);
-        let mut store = Self {
-            manifest_file: disk.open_file(MANIFEST_FILE)?,
-            shared: Arc::new(Shared::new(disk, Arc::new(HistoryCoverage::new(options)))),
-            metadata,
-            anchor: None,
-            staged: committed.clone(),
-            free_space: find_free_space(&committed),
-            committed,
-            manifest_sequences,
-            anchor_sequence: anchor_sequence.unwrap_or(0),
-            next_file_id: last_file_id + 1,
-            unsynced_file_ids: BTreeSet::new(),
-            unsynced_payload_files: BTreeMap::new(),
-            pruned_slot: 0,
-            has_failed_commit: false,
-        };
-        store.withdraw_truncated_items()?;
-        store.record_recent_chunk_roots();
-        store.commit()?;
-        Ok(store)
-    }
-
-    fn withdraw_truncated_items(&mut self) -> Result<(), StorageError> {
-        let mut items = Vec::new();
-        for (item, location) in iter_items(&self.staged) {
-            let file = self.staged.files.get(&location.file_id);
-            if file.map(|file| file.get_length()).transpose()?
-                < Some(location.extent.get_end_offset())
-            {
-                items.push(item);
-            }
-        }
-        for index in 0..self.staged.manifests.len() as u64 * CHUNKS_PER_PERIOD {
-            let entry = self.staged.get_payloads(index);
-            let open_file = || PayloadFile::open(&*self.shared.disk, index * SLOTS_PER_CHUNK);
-            if !entry.slots.is_empty() && open_file()?.0.get_length()? < entry.end_offset {
-                items.extend(entry.slots.iter_slots(index).map(Item::Payload));
-                self.staged.edit_payloads(index).end_offset = 0;
-            }
-        }
-        items.iter().for_each(|item| self.shared.report_damage(*item));
-        self.withdraw_items(items);
-        Ok(())
-    }
-
     /// Removes `items` and frees their space at once. A read through an older manifest or snapshot
     /// finds either the same bytes there or a failed checksum.
     fn withdraw_items(&mut self, items: Vec<Item>) {
@@ -319,21 +239,6 @@ impl HistoryStore {
         Ok(())
     }
 
-    /// Moves the records of periods that have ended to the main file, which closes their own.
-    fn move_finished_periods(&mut self) -> Result<(), StorageError> {
-        for period in 0..self.staged.manifests.len() as u64 {
-            if let Some(entry) = self.staged.manifests[period as usize].record
-                && entry.location.file_id != MAIN_FILE_ID
-                && self.is_period_finished(period)
-                && let Some(bytes) =
-                    accept_unavailable(self.get_staged_snapshot().read_period_bytes(period))?
-            {
-                self.write_period(period, entry.signature_slot, &bytes)?;
-            }
-        }
-        Ok(())
-    }
-
     /// Stores those of `payloads` that are retained and not yet stored.
     pub fn put_payloads(&mut self, payloads: &VerifiedPayloads) -> Result<(), StorageError> {
         self.apply_withdrawals();
@@ -364,110 +269,5 @@ impl HistoryStore {
         }
         self.unsynced_payload_files.insert(start_slot, file.clone());
         Ok(file)
-    }
-
-    /// Also removes the payload files that have left the retention.
-    pub fn commit(&mut self) -> Result<(), StorageError> {
-        if std::mem::replace(&mut self.has_failed_commit, true) {
-            return Err(std::io::Error::other("an earlier history commit failed").into());
-        }
-        self.move_finished_periods()?;
-        self.apply_withdrawals();
-        let retained_anchor_count = self.staged.retained_anchors.len();
-        let unproven_items = self.staged.release_anchors();
-        unproven_items.iter().for_each(|item| self.shared.report_damage(*item));
-        self.withdraw_items(unproven_items);
-        let pruned_slot = get_payload_file_start(self.staged.get_payload_start_slot());
-        for index in self.pruned_slot / SLOTS_PER_CHUNK..pruned_slot / SLOTS_PER_CHUNK {
-            if self.staged.get_payloads(index) != PayloadEntry::default() {
-                *self.staged.edit_payloads(index) = PayloadEntry::default();
-            }
-        }
-        let used_file_ids: BTreeSet<u64> = iter_items(&self.staged)
-            .map(|(_, location)| location.file_id)
-            .filter(|file_id| *file_id != MAIN_FILE_ID)
-            .chain([MAIN_FILE_ID])
-            .collect();
-        let file_count = self.staged.files.len();
-        self.staged.files.retain(|file_id, _| used_file_ids.contains(file_id));
-        let has_unused_files = self.staged.files.len() < file_count
-            || pruned_slot > self.pruned_slot
-            || self.staged.retained_anchors.len() < retained_anchor_count;
-
-        self.sync_data()?;
-        self.write_metadata()?;
-        self.publish();
-        self.has_failed_commit = false;
-
-        self.pruned_slot = pruned_slot;
-        if has_unused_files {
-            for name in self.shared.disk.list_files()? {
-                if parse_data_file_name(&name)
-                    .is_some_and(|file_id| !used_file_ids.contains(&file_id))
-                    || parse_payload_file_name(&name).is_some_and(|slot| slot < pruned_slot)
-                    || parse_retained_file_name(&name)
-                        .is_some_and(|slot| !self.staged.retained_anchors.contains_key(&slot))
-                {
-                    self.shared.disk.remove_file(&name)?;
-                }
-            }
-        }
-        Ok(())
-    }
-
-    fn sync_data(&mut self) -> Result<(), StorageError> {
-        for file_id in std::mem::take(&mut self.unsynced_file_ids) {
-            self.staged.files.get(&file_id).map_or(Ok(()), |file| file.sync())?;
-        }
-        for file in std::mem::take(&mut self.unsynced_payload_files).into_values() {
-            file.0.sync()?;
-        }
-        Ok(())
-    }
-
-    /// Writes the anchor if it changed, then each manifest that changed.
-    fn write_metadata(&mut self) -> Result<(), StorageError> {
-        if let Some(anchor) = &self.staged.anchor
-            && self.committed.anchor.as_ref().is_none_or(|committed| committed.root != anchor.root)
-        {
-            self.anchor_sequence += 1;
-            self.metadata.write_anchor(&*self.shared.disk, self.anchor_sequence, anchor)?;
-        }
-        let mut is_changed = false;
-        for (period, manifest) in (0..).zip(&self.staged.manifests) {
-            if self
-                .committed
-                .manifests
-                .get(period as usize)
-                .is_some_and(|committed| Arc::ptr_eq(committed, manifest))
-            {
-                continue;
-            }
-            let sequence = self.manifest_sequences.entry(period).or_default();
-            *sequence += 1;
-            let mut record = self.metadata.encode_record(*sequence, manifest);
-            record.resize(record.len().next_multiple_of(BLOCK_BYTES), 0);
-            assert!(record.len() as u64 <= MANIFEST_RECORD_BYTES, "a manifest has a bounded size");
-            self.manifest_file.write_at(get_manifest_offset(period, *sequence), &record)?;
-            is_changed = true;
-        }
-        if is_changed {
-            self.manifest_file.sync()?;
-        }
-        self.committed = self.staged.clone();
-        Ok(())
-    }
-
-    fn publish(&mut self) {
-        let shared = self.shared.clone();
-        let mut published = shared.published.write();
-        // Items that readers withdrew during the commit stay withdrawn.
-        self.withdraw_items(std::mem::take(&mut published.withdrawn_items));
-        published.coverage = self.staged.build_snapshot(published.coverage.get_version() + 1);
-        metrics::gauge!("cassowary_history_data_bytes")
-            .set(self.free_space.get_end_offset() as f64);
-        metrics::gauge!("cassowary_history_retained_anchors")
-            .set(self.staged.retained_anchors.len() as f64);
-        metrics::counter!("cassowary_history_commits_total").increment(1);
     }
 }

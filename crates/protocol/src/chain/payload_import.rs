@@ -1,0 +1,136 @@
+//! Import of payloads: verify, store durably, and only then count.
+
+use bytes::Bytes;
+use cassowary_storage::StorageError;
+use cassowary_types::{
+    Decode, ENVELOPE_PREFIX_BYTES, EnvelopeError, ExecutionPayloadBid, PayloadHeader, Root,
+    SignedExecutionPayloadEnvelope, get_start_slot,
+};
+
+use super::{Chain, ChainEvent, IgnoreReason, ImportOutcome};
+
+/// A payload that matches the bid of its held block.
+#[derive(Debug)]
+pub struct VerifiedPayload {
+    block_root: Root,
+    bid: ExecutionPayloadBid,
+    /// The envelope in SSZ.
+    encoding: Bytes,
+}
+
+fn count_payload(outcome: &ImportOutcome) {
+    metrics::counter!("cassowary_chain_payloads_total", "outcome" => outcome.get_label())
+        .increment(1);
+}
+
+impl Chain {
+    /// Verifies the payload of a held block, stores it durably and then adds it to fork choice.
+    pub fn import_payload(
+        &mut self,
+        envelope: &SignedExecutionPayloadEnvelope,
+    ) -> Result<ImportOutcome, StorageError> {
+        Ok(self.import_payloads(std::slice::from_ref(envelope))?.swap_remove(0))
+    }
+
+    /// Like `import_payload` for each of `envelopes`, with one fsync.
+    pub fn import_payloads(
+        &mut self,
+        envelopes: &[SignedExecutionPayloadEnvelope],
+    ) -> Result<Vec<ImportOutcome>, StorageError> {
+        let (mut verified, mut outcomes) = (Vec::<VerifiedPayload>::new(), Vec::new());
+        for envelope in envelopes {
+            let block_root = envelope.message.beacon_block_root;
+            let is_repeated = verified.iter().any(|other| other.block_root == block_root);
+            let result =
+                if is_repeated { Err(ImportOutcome::Known) } else { self.check_payload(envelope) };
+            if let Ok(bid) = result {
+                verified.push(VerifiedPayload {
+                    block_root,
+                    bid,
+                    encoding: envelope.encode().into(),
+                });
+            }
+            outcomes
+                .push(result.inspect_err(count_payload).err().unwrap_or(ImportOutcome::Imported));
+        }
+        self.store_payloads(&verified)?;
+        Ok(outcomes)
+    }
+
+    /// The first half of `import_payload`. It changes nothing, and does not copy the
+    /// transactions out of the envelope's `encoding`. Returns `None` if they would not be imported.
+    pub fn verify_payload(&self, encoding: Bytes) -> Option<VerifiedPayload> {
+        let prefix = encoding.get(..ENVELOPE_PREFIX_BYTES)?;
+        let envelope = SignedExecutionPayloadEnvelope::from_ssz_bytes(prefix).ok()?;
+        let compute_hash = || PayloadHeader::from_envelope_bytes(&encoding)?.compute_payload_hash();
+        let bid = self.check_envelope(&envelope, compute_hash).ok()?;
+        Some(VerifiedPayload { block_root: envelope.message.beacon_block_root, bid, encoding })
+    }
+
+    /// The second half of `import_payload`. No other import or head update may precede it.
+    pub fn store_payload(&mut self, payload: &VerifiedPayload) -> Result<(), StorageError> {
+        self.store_payloads(std::slice::from_ref(payload))
+    }
+
+    /// Returns what `import_payload` would return for the payload whose pieces match `header`.
+    pub fn verify_payload_header(&self, header: &PayloadHeader) -> ImportOutcome {
+        let result = self.check_envelope(&header.envelope, || header.compute_payload_hash());
+        result.err().unwrap_or(ImportOutcome::Imported)
+    }
+
+    /// Records that the payload of the held block `root` is stored durably.
+    pub(super) fn hold_payload(&mut self, root: Root) {
+        if let Some(block) = self.tree.get(root) {
+            self.tree.missing_payloads.remove(&(block.slot, root));
+            self.fork_choice.add_payload(root);
+        }
+    }
+
+    fn check_payload(
+        &self,
+        envelope: &SignedExecutionPayloadEnvelope,
+    ) -> Result<ExecutionPayloadBid, ImportOutcome> {
+        self.check_envelope(envelope, || Some(envelope.message.payload.compute_hash()))
+    }
+
+    /// Returns the bid that `envelope` fulfils.
+    fn check_envelope(
+        &self,
+        envelope: &SignedExecutionPayloadEnvelope,
+        compute_hash: impl FnOnce() -> Option<Root>,
+    ) -> Result<ExecutionPayloadBid, ImportOutcome> {
+        let root = envelope.message.beacon_block_root;
+        let Some(block) = self.tree.get(root) else {
+            let is_old =
+                envelope.message.payload.slot <= get_start_slot(self.get_finalized().epoch);
+            return Err(match is_old {
+                true => ImportOutcome::Ignored(IgnoreReason::Finalized),
+                false => ImportOutcome::MissingParent(root),
+            });
+        };
+        if self.store.has_payload(root) {
+            return Err(ImportOutcome::Known);
+        }
+        let bid = block.read_details().map_err(|_| ImportOutcome::MissingParent(root))?.bid;
+        (self.get_registry())
+            .get_bid_signer(bid.builder_index, block.proposer_index)
+            .ok_or(EnvelopeError::InvalidSignature)
+            .and_then(|signer| {
+                let hash = compute_hash().ok_or(EnvelopeError::FieldMismatch("transactions"))?;
+                envelope.verify_with_hash(hash, root, &bid, signer, &self.config)
+            })
+            .map_err(|error| ImportOutcome::Invalid(error.into()))?;
+        Ok(bid)
+    }
+
+    fn store_payloads(&mut self, payloads: &[VerifiedPayload]) -> Result<(), StorageError> {
+        let records = payloads.iter().map(|it| (it.bid.slot, it.block_root, &it.encoding[..]));
+        self.store.add_encoded_payloads(records)?;
+        for &VerifiedPayload { block_root, bid, .. } in payloads {
+            self.hold_payload(block_root);
+            self.pending_events.push(ChainEvent::Payload { block_root, bid });
+            count_payload(&ImportOutcome::Imported);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,137 @@
+//! The commit: sync the data, record it in the manifests, sync, and only then publish.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use cassowary_types::constants::SLOTS_PER_CHUNK;
+
+use super::{HistoryStore, get_manifest_offset, iter_items, parse_data_file_name};
+use crate::StorageError;
+use crate::disk::BLOCK_BYTES;
+use crate::history::accept_unavailable;
+use crate::history::limits::MANIFEST_RECORD_BYTES;
+use crate::history::manifest::{MAIN_FILE_ID, PayloadEntry};
+use crate::history::payload_file::{get_payload_file_start, parse_payload_file_name};
+use crate::history::retained::parse_retained_file_name;
+
+impl HistoryStore {
+    /// Also removes the payload files that have left the retention.
+    pub fn commit(&mut self) -> Result<(), StorageError> {
+        if std::mem::replace(&mut self.has_failed_commit, true) {
+            return Err(std::io::Error::other("an earlier history commit failed").into());
+        }
+        self.move_finished_periods()?;
+        self.apply_withdrawals();
+        let retained_anchor_count = self.staged.retained_anchors.len();
+        let unproven_items = self.staged.release_anchors();
+        unproven_items.iter().for_each(|item| self.shared.report_damage(*item));
+        self.withdraw_items(unproven_items);
+        let pruned_slot = get_payload_file_start(self.staged.get_payload_start_slot());
+        for index in self.pruned_slot / SLOTS_PER_CHUNK..pruned_slot / SLOTS_PER_CHUNK {
+            if self.staged.get_payloads(index) != PayloadEntry::default() {
+                *self.staged.edit_payloads(index) = PayloadEntry::default();
+            }
+        }
+        let used_file_ids: BTreeSet<u64> = iter_items(&self.staged)
+            .map(|(_, location)| location.file_id)
+            .filter(|file_id| *file_id != MAIN_FILE_ID)
+            .chain([MAIN_FILE_ID])
+            .collect();
+        let file_count = self.staged.files.len();
+        self.staged.files.retain(|file_id, _| used_file_ids.contains(file_id));
+        let has_unused_files = self.staged.files.len() < file_count
+            || pruned_slot > self.pruned_slot
+            || self.staged.retained_anchors.len() < retained_anchor_count;
+
+        self.sync_data()?;
+        self.write_metadata()?;
+        self.publish();
+        self.has_failed_commit = false;
+
+        self.pruned_slot = pruned_slot;
+        if has_unused_files {
+            for name in self.shared.disk.list_files()? {
+                if parse_data_file_name(&name)
+                    .is_some_and(|file_id| !used_file_ids.contains(&file_id))
+                    || parse_payload_file_name(&name).is_some_and(|slot| slot < pruned_slot)
+                    || parse_retained_file_name(&name)
+                        .is_some_and(|slot| !self.staged.retained_anchors.contains_key(&slot))
+                {
+                    self.shared.disk.remove_file(&name)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Moves the records of periods that have ended to the main file, which closes their own.
+    fn move_finished_periods(&mut self) -> Result<(), StorageError> {
+        for period in 0..self.staged.manifests.len() as u64 {
+            if let Some(entry) = self.staged.manifests[period as usize].record
+                && entry.location.file_id != MAIN_FILE_ID
+                && self.is_period_finished(period)
+                && let Some(bytes) =
+                    accept_unavailable(self.get_staged_snapshot().read_period_bytes(period))?
+            {
+                self.write_period(period, entry.signature_slot, &bytes)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn sync_data(&mut self) -> Result<(), StorageError> {
+        for file_id in std::mem::take(&mut self.unsynced_file_ids) {
+            self.staged.files.get(&file_id).map_or(Ok(()), |file| file.sync())?;
+        }
+        for file in std::mem::take(&mut self.unsynced_payload_files).into_values() {
+            file.0.sync()?;
+        }
+        Ok(())
+    }
+
+    /// Writes the anchor if it changed, then each manifest that changed.
+    fn write_metadata(&mut self) -> Result<(), StorageError> {
+        if let Some(anchor) = &self.staged.anchor
+            && self.committed.anchor.as_ref().is_none_or(|committed| committed.root != anchor.root)
+        {
+            self.anchor_sequence += 1;
+            self.metadata.write_anchor(&*self.shared.disk, self.anchor_sequence, anchor)?;
+        }
+        let mut is_changed = false;
+        for (period, manifest) in (0..).zip(&self.staged.manifests) {
+            if self
+                .committed
+                .manifests
+                .get(period as usize)
+                .is_some_and(|committed| Arc::ptr_eq(committed, manifest))
+            {
+                continue;
+            }
+            let sequence = self.manifest_sequences.entry(period).or_default();
+            *sequence += 1;
+            let mut record = self.metadata.encode_record(*sequence, manifest);
+            record.resize(record.len().next_multiple_of(BLOCK_BYTES), 0);
+            assert!(record.len() as u64 <= MANIFEST_RECORD_BYTES, "a manifest has a bounded size");
+            self.manifest_file.write_at(get_manifest_offset(period, *sequence), &record)?;
+            is_changed = true;
+        }
+        if is_changed {
+            self.manifest_file.sync()?;
+        }
+        self.committed = self.staged.clone();
+        Ok(())
+    }
+
+    fn publish(&mut self) {
+        let shared = self.shared.clone();
+        let mut published = shared.published.write();
+        // Items that readers withdrew during the commit stay withdrawn.
+        self.withdraw_items(std::mem::take(&mut published.withdrawn_items));
+        published.coverage = self.staged.build_snapshot(published.coverage.get_version() + 1);
+        metrics::gauge!("cassowary_history_data_bytes")
+            .set(self.free_space.get_end_offset() as f64);
+        metrics::gauge!("cassowary_history_retained_anchors")
+            .set(self.staged.retained_anchors.len() as f64);
+        metrics::counter!("cassowary_history_commits_total").increment(1);
+    }
+}
