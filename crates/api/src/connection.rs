@@ -9,7 +9,7 @@ use std::io::{self, ErrorKind::TimedOut};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::task::Poll;
+use std::task::{Context, Poll};
 
 use axum::Router;
 use axum::body::{Body, HttpBody};
@@ -26,7 +26,7 @@ use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
-use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadBuf};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -34,6 +34,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 use crate::error::{ApiError, ApiResult};
 use crate::limits::{
     MAX_REQUEST_HEAD_BYTES, REQUEST_HEAD_TIMEOUT, SMALL_BODY_BYTES, TRANSFER_GRACE_PERIOD,
+    UNADMITTED_INPUT_BYTES,
 };
 use crate::memory::{Account, Admission, MemoryBudget};
 use crate::socket::Socket;
@@ -74,7 +75,11 @@ pub(crate) async fn serve_connection(
 ) -> io::Result<()> {
     let mut socket = Socket::new(stream);
     loop {
-        wait_for_request(&socket.stream, &context.idle_eviction).await?;
+        socket.unparsed_bytes =
+            wait_for_request(&mut socket.stream, &context.idle_eviction).await?;
+        if socket.unparsed_bytes.is_empty() {
+            return Ok(());
+        }
         // Boxed, so that an idle task does not reserve the space of these futures.
         let admission = Box::pin(context.memory.admit_request()).await;
         let admission = admission.map_err(io::Error::other)?;
@@ -88,21 +93,29 @@ pub(crate) async fn serve_connection(
     }
 }
 
-/// Returns once `stream` has input. Fails if it stays idle too long, or is evicted.
-async fn wait_for_request(stream: &TcpStream, idle_eviction: &Notify) -> io::Result<()> {
+/// Reads the first bytes of a request, without a buffer that an idle connection would hold.
+fn poll_first_bytes(stream: &mut TcpStream, context: &mut Context) -> Poll<io::Result<Bytes>> {
+    let mut bytes = [0; UNADMITTED_INPUT_BYTES];
+    let mut buffer = ReadBuf::new(&mut bytes);
+    let result = Pin::new(stream).poll_read(context, &mut buffer);
+    result.map_ok(|()| Bytes::copy_from_slice(buffer.filled()))
+}
+
+/// Returns the first bytes of the next request, or none at the end of the input. Fails if the
+/// connection stays idle too long, or is evicted.
+async fn wait_for_request(stream: &mut TcpStream, idle_eviction: &Notify) -> io::Result<Bytes> {
     let start_time = Instant::now();
-    // Readiness is not enough: tokio reports it for every new connection.
-    let wait_for_input =
-        || poll_fn(|context| stream.poll_peek(context, &mut ReadBuf::new(&mut [0])).map_ok(drop));
+    // Readiness would not be enough: tokio reports it for every new connection.
+    let mut first_bytes = poll_fn(|context| poll_first_bytes(stream, context));
     tokio::select! {
         biased;
-        result = wait_for_input() => return result,
+        result = &mut first_bytes => return result,
         () = idle_eviction.notified() => {}
         () = sleep_until(start_time + REQUEST_HEAD_TIMEOUT) => return Err(TimedOut.into()),
     }
-    if timeout_at(start_time + TRANSFER_GRACE_PERIOD, wait_for_input()).await.is_ok() {
+    if let Ok(result) = timeout_at(start_time + TRANSFER_GRACE_PERIOD, first_bytes).await {
         idle_eviction.notify_one();
-        return Ok(());
+        return result;
     }
     metrics::counter!("cassowary_api_evictions_total", "limit" => "connections").increment(1);
     Err(TimedOut.into())
@@ -148,6 +161,8 @@ async fn serve_requests(
     });
     let mut connection = http1::Builder::new()
         .timer(TokioTimer::new())
+        // A client may close its sending side and still read the response.
+        .half_close(true)
         .header_read_timeout(REQUEST_HEAD_TIMEOUT)
         .max_buf_size(MAX_REQUEST_HEAD_BYTES)
         .serve_connection(TokioIo::new(socket), service);

@@ -1,73 +1,21 @@
-//! Content negotiation and response bodies.
+//! Response bodies.
 
 use std::sync::Arc;
 
 use arc_swap::ArcSwapOption;
-use axum::extract::FromRequestParts;
-use axum::http::header::{ACCEPT, CONTENT_TYPE};
-use axum::http::request::Parts;
+use axum::http::header::{CONTENT_TYPE, VARY};
 use axum::http::{HeaderName, HeaderValue};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use cassowary_types::Encode;
 use serde::Serialize;
 
-use crate::error::{ApiError, ApiResult};
+use crate::negotiation::Format;
 use crate::schema::{Data, JSON_MEDIA_TYPE, LIGHT_CLIENT_VERSION, SSZ_MEDIA_TYPE};
 
 /// Fits a history record in JSON, the most frequent response.
 pub(crate) const TYPICAL_BODY_BYTES: usize = 6 * 1024;
 const VERSION_HEADER: HeaderName = HeaderName::from_static("eth-consensus-version");
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Format {
-    Json,
-    Ssz,
-}
-
-/// The quality values, from 0 to 1, that a request's `Accept` header gives each format.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Accept {
-    json_quality: f32,
-    ssz_quality: f32,
-}
-
-impl Accept {
-    fn parse(header: &str) -> Self {
-        let (mut json_quality, mut ssz_quality, mut wildcard_quality) = (None, 0.0, 0.0);
-        for media_range in header.to_ascii_lowercase().split(',') {
-            let mut parts = media_range.split(';').map(str::trim);
-            let media_type = parts.next();
-            let quality = parts.find_map(|part| part.strip_prefix("q=")?.parse().ok());
-            match media_type {
-                Some(JSON_MEDIA_TYPE) => json_quality = quality.or(Some(1.0)),
-                Some(SSZ_MEDIA_TYPE) => ssz_quality = quality.unwrap_or(1.0),
-                Some("*/*" | "application/*") => wildcard_quality = quality.unwrap_or(1.0),
-                _ => {}
-            }
-        }
-        Self { json_quality: json_quality.unwrap_or(wildcard_quality), ssz_quality }
-    }
-
-    pub fn allows_json(self) -> bool {
-        self.json_quality > 0.0
-    }
-
-    pub fn get_preferred_format(self) -> Format {
-        if self.ssz_quality >= self.json_quality { Format::Ssz } else { Format::Json }
-    }
-}
-
-impl<S: Send + Sync> FromRequestParts<S> for Accept {
-    type Rejection = ApiError;
-
-    async fn from_request_parts(parts: &mut Parts, _: &S) -> ApiResult<Self> {
-        let header = parts.headers.get(ACCEPT).and_then(|header| header.to_str().ok());
-        let accept = Self::parse(header.unwrap_or("*/*"));
-        let is_acceptable = accept.allows_json() || accept.ssz_quality > 0.0;
-        is_acceptable.then_some(accept).ok_or(ApiError::NotAcceptable)
-    }
-}
 
 /// A JSON body with the Beacon API's optional metadata.
 #[derive(Serialize)]
@@ -97,9 +45,14 @@ impl<T> Annotated<T> {
 
 impl<T: Serialize + Encode> Annotated<&T> {
     pub fn encode(&self, format: Format) -> Encoded {
+        self.encode_with(format, T::as_ssz_bytes)
+    }
+
+    /// Is `encode` for a type that has a faster SSZ encoder than the derived one.
+    pub fn encode_with(&self, format: Format, encode_ssz: fn(&T) -> Vec<u8>) -> Encoded {
         let bytes = match format {
             Format::Json => serialize_json(self),
-            Format::Ssz => self.data.as_ssz_bytes().into(),
+            Format::Ssz => encode_ssz(self.data).into(),
         };
         Encoded { bytes, format, version: self.version }
     }
@@ -121,6 +74,7 @@ impl IntoResponse for Encoded {
             Format::Ssz => const { HeaderValue::from_static(SSZ_MEDIA_TYPE) },
         };
         response.headers_mut().insert(CONTENT_TYPE, media_type);
+        response.headers_mut().insert(VARY, const { HeaderValue::from_static("accept") });
         if let Some(version) = self.version {
             response.headers_mut().insert(VERSION_HEADER, HeaderValue::from_static(version));
         }
@@ -166,25 +120,4 @@ pub(crate) fn encode_json(value: &impl Serialize) -> Encoded {
 /// Encodes `{"data": data}`.
 pub(crate) fn encode_data(data: impl Serialize) -> Encoded {
     encode_json(&Data { data })
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn quality_values_select_the_format() {
-        for (header, expected_format, allows_json) in [
-            ("*/*", Format::Json, true),
-            ("Application/JSON", Format::Json, true),
-            ("application/octet-stream", Format::Ssz, false),
-            ("application/octet-stream;q=1,application/json;q=0.9", Format::Ssz, true),
-            ("application/octet-stream; q=0.5, application/json", Format::Json, true),
-            ("application/json;q=0, */*, application/octet-stream;q=0.1", Format::Ssz, false),
-        ] {
-            let accept = Accept::parse(header);
-            assert_eq!(accept.get_preferred_format(), expected_format, "{header}");
-            assert_eq!(accept.allows_json(), allows_json, "{header}");
-        }
-    }
 }

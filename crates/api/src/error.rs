@@ -18,16 +18,16 @@ pub(crate) enum ApiError {
     NotFound(String),
     #[error("the route does not support this method")]
     MethodNotAllowed,
-    #[error("Accept allows neither application/json nor application/octet-stream")]
-    NotAcceptable,
+    #[error("expected an Accept header that allows {0}")]
+    NotAcceptable(&'static str),
     #[error("the request body did not arrive within its timeout")]
     BodyTimeout,
     #[error("the request body exceeds {0} bytes")]
     BodyTooLarge(usize),
     #[error("id has {0} values, expected at most {MAX_VALIDATOR_ID_COUNT}")]
     TooManyIds(usize),
-    #[error("expected Content-Type application/json or application/octet-stream")]
-    UnsupportedMediaType,
+    #[error("expected Content-Type {0}")]
+    UnsupportedMediaType(&'static str),
     #[error("{0} is not yet verified")]
     NotYetVerified(String),
     #[error("the node has not caught up, so its head and finality are not yet verified")]
@@ -70,11 +70,11 @@ impl ApiError {
             Self::BadRequest(_) => StatusCode::BAD_REQUEST,
             Self::NotFound(_) => StatusCode::NOT_FOUND,
             Self::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
-            Self::NotAcceptable => StatusCode::NOT_ACCEPTABLE,
+            Self::NotAcceptable(_) => StatusCode::NOT_ACCEPTABLE,
             Self::BodyTimeout => StatusCode::REQUEST_TIMEOUT,
             Self::BodyTooLarge(_) => StatusCode::PAYLOAD_TOO_LARGE,
             Self::TooManyIds(_) => StatusCode::URI_TOO_LONG,
-            Self::UnsupportedMediaType => StatusCode::UNSUPPORTED_MEDIA_TYPE,
+            Self::UnsupportedMediaType(_) => StatusCode::UNSUPPORTED_MEDIA_TYPE,
             Self::NotYetVerified(_) | Self::Syncing | Self::Busy(_) => {
                 StatusCode::SERVICE_UNAVAILABLE
             }

@@ -1,6 +1,7 @@
 //! The HTTP API and its client. See `docs/api.md`.
 
 mod block_id;
+mod block_reader;
 pub mod client;
 mod connection;
 mod context;
@@ -11,6 +12,7 @@ mod heap;
 pub mod limits;
 mod listener;
 mod memory;
+mod negotiation;
 mod parameters;
 mod query;
 mod routes;

@@ -52,6 +52,8 @@ pub const TRANSFER_GRACE_PERIOD: Duration = Duration::from_secs(1);
 /// The heap is trimmed after an interval of this length with `MIN_TRIMMED_REQUEST_COUNT` requests at once.
 pub const HEAP_TRIM_INTERVAL: Duration = Duration::from_millis(200);
 pub const MIN_TRIMMED_REQUEST_COUNT: usize = 32;
+/// What is read of a request before its admission. It covers the whole of a typical one.
+pub const UNADMITTED_INPUT_BYTES: usize = 256;
 /// Unsent bytes in a socket above which the kernel takes no more. The default is 4 MiB.
 pub const MAX_UNSENT_SOCKET_BYTES: u32 = 32 * 1024;
 /// Covers a bootstrap, or the updates of a few periods.
@@ -97,7 +99,10 @@ pub const MAX_FORK_CHOICE_BLOCK_COUNT: usize = 4096;
 pub const MAX_UPDATE_COUNT: u64 = 128;
 /// The `id` values of one request, as in the Beacon API.
 pub const MAX_VALIDATOR_ID_COUNT: usize = 64;
+/// The validators of one response, and the `ids` of the `POST` form.
 pub const MAX_VALIDATOR_PAGE_COUNT: u64 = 2048;
+/// The body of the `POST` form. It fits that many public keys.
+pub const MAX_VALIDATOR_FILTER_BYTES: usize = 256 * 1024;
 
 pub const DEFAULT_CLIENT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Below `REQUEST_HEAD_TIMEOUT`, so that the client never reuses a connection as it closes.

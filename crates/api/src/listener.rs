@@ -19,7 +19,7 @@ pub(crate) async fn accept_connections(
     max_connection_count: usize,
     memory: Arc<MemoryBudget>,
 ) {
-    // The default of 128 drops the connections of a crowd, which retry only after a second.
+    // The default of 128 drops the connections of many simultaneous clients, which retry only after a second.
     if let Err(error) = SockRef::from(&listener).listen(LISTEN_BACKLOG) {
         tracing::warn!(%error, "cannot raise the API's listen backlog");
     }

@@ -14,6 +14,17 @@ pub(crate) fn parse_parameter<T: FromStr<Err: Display>>(name: &str, text: &str) 
         .map_err(|error| ApiError::BadRequest(format!("invalid {name} {text:.98}: {error}")))
 }
 
+/// Returns the one of `choices` that equals `text`.
+pub(crate) fn parse_choice(
+    name: &str,
+    text: &str,
+    choices: &[&'static str],
+) -> ApiResult<&'static str> {
+    choices.iter().copied().find(|choice| *choice == text).ok_or_else(|| {
+        ApiError::BadRequest(format!("invalid {name} {text:.98}: expected one of {choices:?}"))
+    })
+}
+
 /// Extracts the route's path parameters as text.
 pub(crate) struct PathText<T = String>(pub T);
 
@@ -71,20 +82,25 @@ impl QueryString {
         name: &str,
         choices: &[&'static str],
     ) -> ApiResult<Vec<&'static str>> {
-        let find_choice = |value: String| {
-            choices.iter().copied().find(|choice| *choice == value).ok_or_else(|| {
-                ApiError::BadRequest(format!(
-                    "invalid {name} {value:.98}: expected one of {choices:?}"
-                ))
-            })
-        };
-        self.parse_list(name)?.into_iter().map(find_choice).collect()
+        self.parse_list(name)?
+            .iter()
+            .map(|value: &String| parse_choice(name, value, choices))
+            .collect()
     }
 
     /// Returns the range that `start_name` and `count` give, with `count` in `1..=max_count`.
     pub fn parse_range(&self, start_name: &str, max_count: u64) -> ApiResult<std::ops::Range<u64>> {
-        let (start, count): (u64, u64) =
-            (self.parse_required(start_name)?, self.parse_required("count")?);
+        self.parse_range_of(start_name, self.parse_required("count")?, max_count)
+    }
+
+    /// Is `parse_range` for a `count` that the caller has parsed.
+    pub fn parse_range_of(
+        &self,
+        start_name: &str,
+        count: u64,
+        max_count: u64,
+    ) -> ApiResult<std::ops::Range<u64>> {
+        let start: u64 = self.parse_required(start_name)?;
         if !(1..=max_count).contains(&count) {
             let message = format!("count is {count}, expected a value from 1 to {max_count}");
             return Err(ApiError::BadRequest(message));

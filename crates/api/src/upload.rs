@@ -1,20 +1,17 @@
-//! Request bodies: their media type, their memory and their decoding.
+//! Request bodies: their memory and their decoding.
 
 use std::sync::Arc;
 
 use axum::body::{Body, HttpBody};
-use axum::http::HeaderMap;
-use axum::http::header::CONTENT_TYPE;
 use bytes::Bytes;
 use cassowary_types::{Decode, Encode};
 use futures::StreamExt;
 use serde::de::DeserializeOwned;
 
-use crate::encoding::Format;
 use crate::error::{ApiError, ApiResult};
 use crate::limits::{REQUEST_BODY_TIMEOUT, SMALL_BODY_BYTES};
 use crate::memory::{Account, Charge};
-use crate::schema::{JSON_MEDIA_TYPE, SSZ_MEDIA_TYPE};
+use crate::negotiation::Format;
 
 /// A longer JSON body gets an error with a position only, because `serde_json` quotes whole values.
 const MAX_QUOTED_BODY_BYTES: usize = 64 * 1024;
@@ -23,16 +20,6 @@ pub(crate) struct Upload {
     pub body: Bytes,
     /// Not attached to `body`, because the network keeps a published message for several slots.
     pub charges: Vec<Charge>,
-}
-
-pub(crate) fn parse_content_type(headers: &HeaderMap) -> ApiResult<Format> {
-    let content_type = headers.get(CONTENT_TYPE).and_then(|value| value.to_str().ok());
-    let media_type = content_type.and_then(|value| value.split(';').next()).unwrap_or_default();
-    match media_type.trim().to_ascii_lowercase().as_str() {
-        JSON_MEDIA_TYPE => Ok(Format::Json),
-        SSZ_MEDIA_TYPE => Ok(Format::Ssz),
-        _ => Err(ApiError::UnsupportedMediaType),
-    }
 }
 
 /// Reads all of `body`. `account` is charged as bytes arrive, not for the declared length.
@@ -68,26 +55,35 @@ pub(crate) async fn read_upload(
         .map_err(|_| ApiError::BodyTimeout)?
 }
 
+fn report_invalid_body(cause: String) -> ApiError {
+    ApiError::BadRequest(format!("invalid body: {cause:.200}"))
+}
+
+pub(crate) fn parse_json<T: DeserializeOwned>(body: &[u8]) -> ApiResult<T> {
+    if body.len() <= MAX_QUOTED_BODY_BYTES {
+        return serde_json::from_slice(body)
+            .map_err(|error| report_invalid_body(error.to_string()));
+    }
+    // No field needs these bytes, which the parser would copy or expand up to sixfold.
+    if let Some(index) = body.iter().position(|byte| *byte == b'\\' || *byte >= 0x7f) {
+        let cause = format!("byte {index} is an escape or is not printable ASCII");
+        return Err(report_invalid_body(cause));
+    }
+    serde_json::from_slice(body).map_err(|error| {
+        report_invalid_body(format!("error at line {} column {}", error.line(), error.column()))
+    })
+}
+
 /// Returns the message in `body`, and its SSZ encoding.
 pub(crate) fn decode_body<T: Decode + Encode + DeserializeOwned>(
     body: Bytes,
     format: Format,
 ) -> ApiResult<(T, Bytes)> {
-    let report_error = |cause: String| ApiError::BadRequest(format!("invalid body: {cause:.200}"));
     if format == Format::Ssz {
         let message = T::from_ssz_bytes(&body);
-        return Ok((message.map_err(|error| report_error(format!("{error:?}")))?, body));
+        return Ok((message.map_err(|error| report_invalid_body(format!("{error:?}")))?, body));
     }
-    let is_long = body.len() > MAX_QUOTED_BODY_BYTES;
-    // No field needs these bytes, which the parser would copy or expand up to sixfold.
-    let is_expanded = |byte: &u8| *byte == b'\\' || *byte >= 0x7f;
-    if let Some(index) = body.iter().position(is_expanded).filter(|_| is_long) {
-        return Err(report_error(format!("byte {index} is an escape or is not printable ASCII")));
-    }
-    let message: T = serde_json::from_slice(&body).map_err(|error| match is_long {
-        true => report_error(format!("error at line {} column {}", error.line(), error.column())),
-        false => report_error(error.to_string()),
-    })?;
+    let message: T = parse_json(&body)?;
     drop(body);
     let ssz_bytes = message.as_ssz_bytes().into();
     Ok((message, ssz_bytes))

@@ -27,6 +27,7 @@ async fn start_server_with_memory(
     let address = listener.local_addr().unwrap();
     let router = Router::new()
         .route("/", get(async || "answer").post(async || "ignored"))
+        .route("/slow", get(async || tokio::time::sleep(ACCEPT_RETRY_INTERVAL).await))
         .route("/large", get(async || "x".repeat(LARGE_BODY_BYTES)))
         .route(
             "/stream",
@@ -186,6 +187,13 @@ async fn new_connection_evicts_the_longest_idle_one() {
     assert_eq!(read_response(&mut old_stream).await, "");
     recent_stream.write_all(REQUEST).await.unwrap();
     assert!(read_response(&mut recent_stream).await.ends_with("answer"));
+}
+
+#[tokio::test]
+async fn client_that_closes_its_sending_side_gets_its_response() {
+    let mut stream = send_request(start_server(1).await, b"GET /slow HTTP/1.1\r\n\r\n").await;
+    stream.shutdown().await.unwrap();
+    assert!(read_response(&mut stream).await.starts_with("HTTP/1.1 200"));
 }
 
 #[tokio::test]

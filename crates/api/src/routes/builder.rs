@@ -6,7 +6,7 @@ use axum::Extension;
 use axum::extract::{Request, State};
 use bytes::Bytes;
 use cassowary_types::{
-    Decode, Domain, Encode, SignedExecutionPayloadBid, SignedExecutionPayloadEnvelope, Slot,
+    Decode, Domain, Encode, Root, SignedExecutionPayloadBid, SignedExecutionPayloadEnvelope, Slot,
     TreeHash, read_system_time,
 };
 use serde::de::DeserializeOwned;
@@ -14,15 +14,20 @@ use tokio::sync::oneshot;
 
 use super::{RequestAccount, SharedServer};
 use crate::Query;
-use crate::encoding::{Encoded, Format, encode_data};
+use crate::encoding::{Encoded, encode_data};
 use crate::error::{ApiError, ApiResult};
 use crate::limits::{MAX_BID_BODY_BYTES, MAX_BID_SLOT_DISTANCE, MAX_ENVELOPE_BODY_BYTES};
 use crate::memory::Account;
-use crate::parameters::{PathText, parse_parameter};
+use crate::negotiation::{Format, parse_content_type};
+use crate::parameters::{PathText, QueryString, parse_choice, parse_parameter};
 use crate::query::send_query;
 use crate::server::Server;
 use crate::tasks::run_blocking;
-use crate::upload::{Upload, decode_body, parse_content_type, read_upload};
+use crate::upload::{Upload, decode_body, read_upload};
+
+/// Every level gets the full checks. The last one adds `check_sole_proposal`.
+const VALIDATION_LEVELS: [&str; 3] = ["gossip", "consensus", EQUIVOCATION_LEVEL];
+const EQUIVOCATION_LEVEL: &str = "consensus_and_equivocation";
 
 pub async fn get_parents(
     State(server): SharedServer,
@@ -53,8 +58,19 @@ pub async fn submit_bid(
 pub async fn submit_envelope(
     State(server): SharedServer,
     Extension(account): RequestAccount,
+    query: QueryString,
     request: Request,
 ) -> ApiResult<()> {
+    const NAME: &str = "broadcast_validation";
+    let level = query.parse_optional::<String>(NAME)?;
+    let level = level.map(|level| parse_choice(NAME, &level, &VALIDATION_LEVELS)).transpose()?;
+    let check_envelope = move |server: &Server, envelope: &SignedExecutionPayloadEnvelope| {
+        let novelty = check_envelope(server, envelope)?;
+        if level == Some(EQUIVOCATION_LEVEL) {
+            check_sole_proposal(server, envelope.message.beacon_block_root)?;
+        }
+        Ok(novelty)
+    };
     let build_query = |body, reply| Query::SubmitEnvelope { body, reply };
     submit_message(server, &account, request, MAX_ENVELOPE_BODY_BYTES, check_envelope, build_query)
         .await
@@ -96,12 +112,32 @@ fn check_envelope(
     Ok(if server.chain_store.has_payload(root) { Novelty::Known } else { Novelty::New })
 }
 
+/// Fails if the node holds another block of the slot and proposer of the block `root`.
+fn check_sole_proposal(server: &Server, root: Root) -> ApiResult<()> {
+    let store = &server.chain_store;
+    let get_slot = |root| store.get_slot_and_parent(root).map(|(slot, _)| slot);
+    let read_proposer =
+        |root| ApiResult::Ok(store.read_block(root)?.map(|it| it.message.proposer_index));
+    let (slot, proposer_index) = (get_slot(root), read_proposer(root)?);
+    for other_root in store.get_unfinalized_roots() {
+        if other_root != root
+            && get_slot(other_root) == slot
+            && read_proposer(other_root)? == proposer_index
+        {
+            let message =
+                format!("block {root} is an equivocation: its proposer also signed {other_root}");
+            return Err(ApiError::BadRequest(message));
+        }
+    }
+    Ok(())
+}
+
 async fn submit_message<T: Decode + Encode + DeserializeOwned + 'static>(
     server: Arc<Server>,
     account: &Arc<Account>,
     request: Request,
     max_body_bytes: usize,
-    check_message: fn(&Server, &T) -> ApiResult<Novelty>,
+    check_message: impl FnOnce(&Server, &T) -> ApiResult<Novelty> + Send + 'static,
     build_query: fn(Bytes, oneshot::Sender<Result<(), String>>) -> Query,
 ) -> ApiResult<()> {
     let format = parse_content_type(request.headers())?;

@@ -15,9 +15,10 @@ use cassowary_types::{
 };
 
 use super::{RequestAccount, SharedServer};
-use crate::encoding::{Accept, Annotated, Encoded, Format, encode_json};
+use crate::encoding::{Annotated, Encoded, encode_json};
 use crate::error::{ApiError, ApiResult};
 use crate::limits::MAX_UPDATE_COUNT;
+use crate::negotiation::{Accept, Format};
 use crate::parameters::{PathText, QueryString, parse_parameter};
 use crate::schema::LIGHT_CLIENT_VERSION;
 use crate::server::Server;
@@ -68,9 +69,9 @@ pub async fn get_updates(
     query: QueryString,
     accept: Accept,
 ) -> ApiResult<Encoded> {
-    let periods = query.parse_range("start_period", u64::MAX)?;
     // The Beacon API caps the count instead of refusing it.
-    let periods = periods.start..periods.end.min(periods.start.saturating_add(MAX_UPDATE_COUNT));
+    let count = query.parse_required::<u64>("count")?.min(MAX_UPDATE_COUNT);
+    let periods = query.parse_range_of("start_period", count, MAX_UPDATE_COUNT)?;
     let current_period = get_period(server.config.get_slot_at(read_system_time()));
     let update_count = periods.end.min(current_period + 1).saturating_sub(periods.start);
     let encode = move |server: &Server| {

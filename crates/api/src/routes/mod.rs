@@ -9,12 +9,14 @@ mod network;
 mod node;
 mod states;
 mod status_page;
+mod validators;
 
 use std::sync::Arc;
 
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
+use axum::middleware::from_extractor;
 use axum::response::IntoResponse;
 use axum::routing::{get, post};
 use axum::{Extension, Router};
@@ -22,6 +24,7 @@ use axum::{Extension, Router};
 pub(crate) use self::history::{RecordCache, create_record_cache};
 use crate::error::{ApiError, ApiResult};
 use crate::memory::Account;
+use crate::negotiation::AcceptJson;
 use crate::parameters::QueryString;
 use crate::server::Server;
 
@@ -29,6 +32,27 @@ type SharedServer = State<Arc<Server>>;
 type RequestAccount = Extension<Arc<Account>>;
 
 pub(crate) fn build_router(server: Arc<Server>) -> Router {
+    // The Beacon API's routes that have no SSZ form.
+    let json_routes = Router::new()
+        .route("/eth/v1/node/version", get(node::get_version))
+        .route("/eth/v1/node/syncing", get(node::get_syncing))
+        .route("/eth/v1/node/identity", get(network::get_identity))
+        .route("/eth/v1/node/peers", get(network::get_peers))
+        .route("/eth/v1/node/peer_count", get(network::get_peer_count))
+        .route("/eth/v1/config/spec", get(node::get_spec))
+        .route("/eth/v1/beacon/genesis", get(node::get_genesis))
+        .route("/eth/v1/beacon/headers", get(blocks::get_headers))
+        .route("/eth/v1/beacon/headers/{block_id}", get(blocks::get_header))
+        .route("/eth/v1/beacon/blocks/{block_id}/root", get(blocks::get_root))
+        .route("/eth/v1/beacon/states/{state_id}/finality_checkpoints", get(states::get_finality))
+        .route(
+            "/eth/v1/beacon/states/{state_id}/validators",
+            get(validators::get_validators).post(validators::search_validators),
+        )
+        .route("/eth/v1/beacon/states/{state_id}/validators/{id}", get(validators::get_validator))
+        .route("/eth/v2/debug/beacon/heads", get(debug::get_heads))
+        .route("/eth/v2/debug/fork_choice", get(debug::get_fork_choice))
+        .route_layer(from_extractor::<AcceptJson>());
     Router::new()
         .route("/", get(status_page::get_page))
         .route("/assets/{name}", get(status_page::get_asset))
@@ -38,31 +62,17 @@ pub(crate) fn build_router(server: Arc<Server>) -> Router {
         .route("/cassowary/v1/history", get(history::get_records))
         .route("/cassowary/v1/history/{slot}", get(history::get_record))
         .route("/cassowary/v1/builder/parents/{slot}", get(builder::get_parents))
-        .route("/eth/v1/node/version", get(node::get_version))
-        .route("/eth/v1/node/syncing", get(node::get_syncing))
         .route("/eth/v1/node/health", get(node::get_health))
-        .route("/eth/v1/node/identity", get(network::get_identity))
-        .route("/eth/v1/node/peers", get(network::get_peers))
-        .route("/eth/v1/node/peer_count", get(network::get_peer_count))
-        .route("/eth/v1/config/spec", get(node::get_spec))
-        .route("/eth/v1/beacon/genesis", get(node::get_genesis))
-        .route("/eth/v1/beacon/headers", get(blocks::get_headers))
-        .route("/eth/v1/beacon/headers/{block_id}", get(blocks::get_header))
         .route("/eth/v2/beacon/blocks/{block_id}", get(blocks::get_block))
-        .route("/eth/v1/beacon/blocks/{block_id}/root", get(blocks::get_root))
         .route("/eth/v1/beacon/execution_payload_envelopes/{block_id}", get(blocks::get_envelope))
         .route("/eth/v1/beacon/execution_payload_envelopes", post(builder::submit_envelope))
         .route("/eth/v1/beacon/execution_payload_bids", post(builder::submit_bid))
-        .route("/eth/v1/beacon/states/{state_id}/finality_checkpoints", get(states::get_finality))
-        .route("/eth/v1/beacon/states/{state_id}/validators", get(states::get_validators))
-        .route("/eth/v1/beacon/states/{state_id}/validators/{id}", get(states::get_validator))
         .route("/eth/v1/beacon/light_client/bootstrap/{root}", get(light_client::get_bootstrap))
         .route("/eth/v1/beacon/light_client/updates", get(light_client::get_updates))
         .route("/eth/v1/beacon/light_client/finality_update", get(light_client::get_finality))
         .route("/eth/v1/beacon/light_client/optimistic_update", get(light_client::get_optimistic))
-        .route("/eth/v2/debug/beacon/heads", get(debug::get_heads))
-        .route("/eth/v2/debug/fork_choice", get(debug::get_fork_choice))
         .route("/eth/v1/events", get(subscribe_to_events))
+        .merge(json_routes)
         .fallback(async || ApiError::NotFound("no such route".into()))
         .method_not_allowed_fallback(async || ApiError::MethodNotAllowed)
         .with_state(server)

@@ -1,48 +1,24 @@
-//! Checkpoints and validators of the two states that the API holds: head and finalized.
+//! The two states that the API holds, head and finalized, and their checkpoints.
 
-use std::collections::{BTreeSet, HashSet};
-use std::str::FromStr;
 use std::sync::Arc;
 
-use axum::Extension;
 use axum::extract::State;
 use cassowary_protocol::ChainSnapshot;
 use cassowary_state::BeaconState;
-use cassowary_types::{Epoch, PublicKey, Root};
-use serde_json::{Value, json};
+use serde_json::json;
 
-use super::{RequestAccount, SharedServer};
+use super::SharedServer;
 use crate::BlockId;
 use crate::encoding::{Annotated, Encoded, encode_json};
 use crate::error::{ApiError, ApiResult};
-use crate::limits::{MAX_VALIDATOR_ID_COUNT, MAX_VALIDATOR_PAGE_COUNT};
-use crate::parameters::{PathText, QueryString, parse_parameter};
-use crate::server::Server;
+use crate::parameters::{PathText, parse_parameter};
 
-/// A validator's `Value` and its JSON.
-const VALIDATOR_WORKING_BYTES: usize = 3 * 1024;
-const STATUS_NAMES: [&str; 13] = [
-    "pending",
-    "pending_initialized",
-    "pending_queued",
-    "active",
-    "active_ongoing",
-    "active_exiting",
-    "active_slashed",
-    "exited",
-    "exited_unslashed",
-    "exited_slashed",
-    "withdrawal",
-    "withdrawal_possible",
-    "withdrawal_done",
-];
-
-struct SelectedState {
-    state: Arc<BeaconState>,
-    is_finalized: bool,
+pub struct SelectedState {
+    pub state: Arc<BeaconState>,
+    pub is_finalized: bool,
 }
 
-fn select_state(snapshot: &ChainSnapshot, id: BlockId) -> ApiResult<SelectedState> {
+pub fn select_state(snapshot: &ChainSnapshot, id: BlockId) -> ApiResult<SelectedState> {
     let (head, finalized) = (&snapshot.head_header, &snapshot.finalized.block.message);
     let names_block = |slot, state_root| match id {
         BlockId::Genesis => slot == 0,
@@ -79,125 +55,4 @@ pub async fn get_finality(
         "finalized": finalized,
     });
     Ok(encode_json(&Annotated::new(data).with_finality(is_finalized)))
-}
-
-enum ValidatorId {
-    Index(u64),
-    Key(PublicKey),
-}
-
-impl FromStr for ValidatorId {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let id = match text.starts_with("0x") {
-            true => text.parse().ok().map(|bytes| Self::Key(PublicKey(bytes))),
-            false => text.parse().ok().map(Self::Index),
-        };
-        id.ok_or("expected an index or a 0x-prefixed 48-byte public key")
-    }
-}
-
-fn resolve_indices(state: &BeaconState, ids: Vec<ValidatorId>) -> BTreeSet<u64> {
-    let (mut indices, mut keys) = (BTreeSet::new(), HashSet::new());
-    for id in ids {
-        match id {
-            ValidatorId::Index(index) => indices.insert(index),
-            ValidatorId::Key(key) => keys.insert(key),
-        };
-    }
-    if !keys.is_empty() {
-        let registry_keys = (0..).zip(state.get_registry().get_validator_keys());
-        indices.extend(registry_keys.filter(|(_, key)| keys.contains(key)).map(|(index, _)| index));
-    }
-    indices
-}
-
-/// Returns a validator's status and JSON form. Every validator is active from genesis.
-fn describe_validator(state: &BeaconState, index: u64) -> Option<(&'static str, Value)> {
-    let validator = state.get_validator(index)?;
-    let exit_epoch = validator.exit_epoch.unwrap_or(Epoch::MAX);
-    let status = match (exit_epoch <= state.get_epoch(), validator.is_slashed) {
-        (true, true) => "exited_slashed",
-        (true, false) => "exited_unslashed",
-        (false, true) => "active_slashed",
-        (false, false) if validator.exit_epoch.is_some() => "active_exiting",
-        (false, false) => "active_ongoing",
-    };
-    let description = json!({
-        "index": index.to_string(),
-        "balance": validator.balance.to_string(),
-        "status": status,
-        "validator": {
-            "pubkey": validator.key,
-            "withdrawal_credentials": Root::ZERO,
-            "effective_balance": validator.effective_balance.to_string(),
-            "slashed": validator.is_slashed,
-            "activation_eligibility_epoch": "0",
-            "activation_epoch": "0",
-            "exit_epoch": exit_epoch.to_string(),
-            "withdrawable_epoch": Epoch::MAX.to_string(),
-        },
-    });
-    Some((status, description))
-}
-
-pub async fn get_validator(
-    State(server): SharedServer,
-    PathText((state_id, id)): PathText<(String, String)>,
-) -> ApiResult<Encoded> {
-    let (state_id, id) = (parse_parameter("state_id", &state_id)?, parse_parameter("id", &id)?);
-    let SelectedState { state, is_finalized } =
-        select_state(&*server.require_snapshot()?, state_id)?;
-    let encode = move |_: &Server| {
-        let index = resolve_indices(&state, vec![id]).pop_first();
-        let (_, data) = index
-            .and_then(|index| describe_validator(&state, index))
-            .ok_or_else(|| ApiError::NotFound("no such validator".into()))?;
-        Ok(encode_json(&Annotated::new(data).with_finality(is_finalized)))
-    };
-    server.run_read_task(encode).await
-}
-
-pub async fn get_validators(
-    State(server): SharedServer,
-    Extension(account): RequestAccount,
-    PathText(state_id): PathText,
-    query: QueryString,
-) -> ApiResult<Encoded> {
-    let state_id = parse_parameter("state_id", &state_id)?;
-    let ids: Vec<ValidatorId> = query.parse_list("id")?;
-    if ids.len() > MAX_VALIDATOR_ID_COUNT {
-        return Err(ApiError::TooManyIds(ids.len()));
-    }
-    let statuses = query.parse_choices("status", &STATUS_NAMES)?;
-    let SelectedState { state, is_finalized } =
-        select_state(&*server.require_snapshot()?, state_id)?;
-    let validator_count = state.get_validator_count() as u64;
-    let page = match query.parse_optional::<u64>("start_index")? {
-        Some(_) => query.parse_range("start_index", MAX_VALIDATOR_PAGE_COUNT)?,
-        None if !ids.is_empty() => 0..0,
-        None if validator_count <= MAX_VALIDATOR_PAGE_COUNT => 0..validator_count,
-        None => {
-            let message = format!(
-                "there are {validator_count} validators: give id, or start_index and count"
-            );
-            return Err(ApiError::BadRequest(message));
-        }
-    };
-    let working_bytes = (ids.len() + page.clone().count()) * VALIDATOR_WORKING_BYTES;
-    let encode = move |_: &Server| {
-        let mut indices = resolve_indices(&state, ids);
-        indices.extend(page);
-        let data: Vec<Value> = indices
-            .into_iter()
-            .filter_map(|index| describe_validator(&state, index))
-            .filter(|(status, _)| {
-                statuses.is_empty() || statuses.iter().any(|prefix| status.starts_with(prefix))
-            })
-            .map(|(_, description)| description)
-            .collect();
-        Ok(encode_json(&Annotated::new(data).with_finality(is_finalized)))
-    };
-    server.run_large_read_task(&account, working_bytes, encode).await
 }

@@ -6,3 +6,4 @@ mod builder;
 mod fixture;
 mod light_client;
 mod routes;
+mod specification;

@@ -27,7 +27,7 @@ use crate::devnet::{find_free_ports, obtain_history};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const START_TIMEOUT: Duration = Duration::from_secs(60);
-/// For the first processes to load their state, and for a crowd to connect.
+/// For the first processes to load their state, and for the light clients to connect.
 const PREPARATION_TIME: Duration = Duration::from_secs(3);
 /// For the last block of a phase to reach the head. A later one counts as infinite.
 const HEAD_TIMEOUT: Duration = Duration::from_secs(5);

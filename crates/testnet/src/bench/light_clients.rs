@@ -1,4 +1,4 @@
-//! A crowd of light clients on one node, each with a connection of its own.
+//! Many light clients on one node, each with a connection of its own.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -29,7 +29,7 @@ pub(super) enum ClientKind {
     Subscriber,
 }
 
-struct Crowd {
+struct ClientGroup {
     config: NetworkConfig,
     slots: Range<Slot>,
     /// The first update that any client received, by its `signature_slot`.
@@ -40,7 +40,7 @@ pub(super) async fn sleep_until(time: Timestamp) {
     tokio::time::sleep(time.saturating_sub(read_system_time())).await;
 }
 
-impl Crowd {
+impl ClientGroup {
     /// Returns the milliseconds since the start of `slot`.
     fn receive_update(
         &self,
@@ -99,19 +99,19 @@ pub(super) async fn run_light_clients(
     config: &NetworkConfig,
     slots: Range<Slot>,
 ) -> anyhow::Result<Vec<f64>> {
-    let crowd = Arc::new(Crowd { config: config.clone(), slots, updates: Mutex::default() });
+    let group = Arc::new(ClientGroup { config: config.clone(), slots, updates: Mutex::default() });
     let mut tasks = JoinSet::new();
     for _ in 0..client_count {
-        let (crowd, url) = (Arc::clone(&crowd), node.get_url().to_owned());
+        let (group, url) = (Arc::clone(&group), node.get_url().to_owned());
         tasks.spawn(async move {
             match kind {
-                ClientKind::Poller => crowd.poll_updates(&url).await,
-                ClientKind::Subscriber => crowd.read_updates(ApiClient::new(&url)?).await,
+                ClientKind::Poller => group.poll_updates(&url).await,
+                ClientKind::Subscriber => group.read_updates(ApiClient::new(&url)?).await,
             }
         });
     }
     let results = tasks.join_all().await.into_iter().collect::<anyhow::Result<Vec<_>>>()?;
-    let updates = std::mem::take(&mut *crowd.updates.lock());
+    let updates = std::mem::take(&mut *group.updates.lock());
     for (slot, update) in &updates {
         let block = proposer.get_block(BlockId::Slot(*slot)).await?.message;
         ensure!(
@@ -121,9 +121,9 @@ pub(super) async fn run_light_clients(
         );
     }
     let slots: Vec<Slot> = match kind {
-        ClientKind::Poller => crowd.slots.clone().collect(),
+        ClientKind::Poller => group.slots.clone().collect(),
         ClientKind::Subscriber => {
-            updates.range(crowd.slots.clone()).map(|(slot, _)| *slot).collect()
+            updates.range(group.slots.clone()).map(|(slot, _)| *slot).collect()
         }
     };
     let samples = results.iter().flat_map(|latencies_ms| {

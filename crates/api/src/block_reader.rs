@@ -1,0 +1,207 @@
+//! Finds and reads blocks, from verified history or the chain store.
+
+use std::sync::Arc;
+
+use cassowary_protocol::ChainSnapshot;
+use cassowary_storage::HistoryError;
+use cassowary_types::{
+    Root, SignedBeaconBlock, SignedBeaconBlockHeader, SignedExecutionPayloadEnvelope, Slot,
+    TreeHash,
+};
+
+use crate::BlockId;
+use crate::error::{ApiError, ApiResult};
+use crate::schema::HeaderEntry;
+use crate::server::Server;
+
+/// Where a block is, and its relation to the head.
+#[derive(Clone, Copy)]
+pub(crate) struct BlockLocation {
+    slot: Slot,
+    /// The block's key in the chain store, or `None` if it is to be read from history.
+    stored_root: Option<Root>,
+    is_canonical: bool,
+    pub is_finalized: bool,
+}
+
+impl BlockLocation {
+    fn in_history(slot: Slot) -> Self {
+        Self { slot, stored_root: None, is_canonical: true, is_finalized: true }
+    }
+}
+
+/// Reads blocks as of one snapshot. Without a snapshot it reads only history, which reveals
+/// nothing about the head.
+pub(crate) struct BlockReader<'a> {
+    server: &'a Server,
+    snapshot: Option<Arc<ChainSnapshot>>,
+}
+
+impl<'a> BlockReader<'a> {
+    pub fn new(server: &'a Server) -> Self {
+        Self { server, snapshot: server.find_snapshot() }
+    }
+
+    fn require_snapshot(&self) -> ApiResult<&ChainSnapshot> {
+        self.snapshot.as_deref().ok_or(ApiError::Syncing)
+    }
+
+    pub fn locate_block(&self, id: BlockId) -> ApiResult<BlockLocation> {
+        match id {
+            BlockId::Head => self.locate_root(self.require_snapshot()?.head.root),
+            BlockId::Justified => self.locate_root(self.require_snapshot()?.justified.root),
+            BlockId::Finalized => {
+                self.locate_root(self.require_snapshot()?.finalized.checkpoint.root)
+            }
+            BlockId::Genesis => self.locate_slot(0),
+            BlockId::Slot(slot) => self.locate_slot(slot),
+            BlockId::Root(root) => self.locate_root(root),
+        }
+    }
+
+    fn locate_stored_root(&self, root: Root) -> Option<BlockLocation> {
+        let snapshot = self.snapshot.as_ref()?;
+        let (slot, _) = self.server.chain_store.get_slot_and_parent(root)?;
+        let is_canonical = self.find_canonical_root(slot) == Some(root);
+        let is_finalized = is_canonical && slot <= snapshot.finalized.block.message.slot;
+        Some(BlockLocation { slot, stored_root: Some(root), is_canonical, is_finalized })
+    }
+
+    fn find_canonical_root(&self, slot: Slot) -> Option<Root> {
+        let find_finalized = || Some(self.server.chain_store.get_finalized_root_at(slot)?.1);
+        self.snapshot.as_ref()?.get_canonical_root(slot).or_else(find_finalized)
+    }
+
+    fn locate_root(&self, root: Root) -> ApiResult<BlockLocation> {
+        if let Some(location) = self.locate_stored_root(root) {
+            return Ok(location);
+        }
+        let slot = self.server.history.find_block_slot(root);
+        Ok(BlockLocation::in_history(
+            slot.map_err(|error| self.server.convert_root_error(error, root))?,
+        ))
+    }
+
+    fn locate_slot(&self, slot: Slot) -> ApiResult<BlockLocation> {
+        match self.find_canonical_root(slot).and_then(|root| self.locate_stored_root(root)) {
+            Some(location) if location.slot == slot => Ok(location),
+            Some(_) => Err(ApiError::NotFound(format!("the chain has no block in slot {slot}"))),
+            None => Ok(BlockLocation::in_history(slot)),
+        }
+    }
+
+    /// Reads a finalized block's data from history, which holds it once the chain store does not.
+    fn read_history<T>(
+        &self,
+        location: BlockLocation,
+        read: impl FnOnce(Slot) -> Result<T, HistoryError>,
+    ) -> ApiResult<T> {
+        if !location.is_finalized {
+            return Err(ApiError::NotFound("the node does not store the data".into()));
+        }
+        read(location.slot).map_err(|error| self.server.convert_slot_error(error, location.slot))
+    }
+
+    fn read_stored_block(
+        &self,
+        location: BlockLocation,
+    ) -> ApiResult<Option<Arc<SignedBeaconBlock>>> {
+        let block = location.stored_root.map(|root| self.server.chain_store.read_block(root));
+        Ok(block.transpose()?.flatten())
+    }
+
+    pub fn read_block(&self, location: BlockLocation) -> ApiResult<Arc<SignedBeaconBlock>> {
+        match self.read_stored_block(location)? {
+            Some(block) => Ok(block),
+            None => {
+                Ok(self.read_history(location, |slot| self.server.history.get_block(slot))?.into())
+            }
+        }
+    }
+
+    pub fn read_envelope(
+        &self,
+        location: BlockLocation,
+    ) -> ApiResult<SignedExecutionPayloadEnvelope> {
+        let envelope = location.stored_root.map(|root| self.server.chain_store.read_payload(root));
+        match envelope.transpose()?.flatten() {
+            Some(envelope) => Ok(envelope),
+            None => self.read_history(location, |slot| self.server.history.get_payload(slot)),
+        }
+    }
+
+    pub fn read_header(&self, location: BlockLocation) -> ApiResult<HeaderEntry> {
+        let header = match self.read_stored_block(location)? {
+            Some(block) => SignedBeaconBlockHeader {
+                message: block.message.compute_header(),
+                signature: block.signature,
+            },
+            None => self.read_history(location, |slot| self.server.history.get_header(slot))?,
+        };
+        let root = header.message.tree_hash_root();
+        Ok(HeaderEntry { root, canonical: location.is_canonical, header })
+    }
+
+    /// Returns the finalized block that follows `slot`, if the finalized block is later than it.
+    fn locate_finalized_successor(&self, slot: Slot) -> ApiResult<Option<BlockLocation>> {
+        if slot >= self.require_snapshot()?.finalized.block.message.slot {
+            return Ok(None);
+        }
+        let store = &self.server.chain_store;
+        if store.get_finalized_root_at(slot).is_some() {
+            let successors = store.get_finalized_roots(slot + 1..Slot::MAX, 1);
+            return Ok(successors.first().and_then(|(_, root)| self.locate_stored_root(*root)));
+        }
+        let blocks = self.server.history.get_blocks(slot + 1);
+        let blocks = blocks.map_err(|error| self.server.convert_slot_error(error, slot + 1))?;
+        let successor =
+            blocks.first().ok_or(ApiError::NotYetVerified(format!("slot {}", slot + 1)))?;
+        Ok(Some(BlockLocation::in_history(successor.message.slot)))
+    }
+
+    /// Returns the headers that match both filters, of which at least one is set.
+    pub fn search_headers(
+        &self,
+        slot: Option<Slot>,
+        parent_root: Option<Root>,
+    ) -> ApiResult<Vec<(HeaderEntry, bool)>> {
+        let mut locations = match (slot, parent_root) {
+            (Some(slot), _) => Vec::from_iter(allow_absent(self.locate_slot(slot))?),
+            (None, Some(root)) => match allow_absent(self.locate_root(root))? {
+                Some(parent) => Vec::from_iter(self.locate_finalized_successor(parent.slot)?),
+                None => Vec::new(),
+            },
+            (None, None) => vec![self.locate_block(BlockId::Head)?],
+        };
+        let matches = |block_slot, block_parent_root| {
+            slot.is_none_or(|slot| slot == block_slot)
+                && parent_root.is_none_or(|root| root == block_parent_root)
+        };
+        if slot.is_some() || parent_root.is_some() {
+            let store = &self.server.chain_store;
+            let first_root = locations.first().and_then(|location| location.stored_root);
+            let is_match = |root: &Root| {
+                let entry = store.get_slot_and_parent(*root);
+                Some(*root) != first_root && entry.is_some_and(|(slot, root)| matches(slot, root))
+            };
+            let roots = store.get_unfinalized_roots().into_iter().filter(is_match);
+            locations.extend(roots.filter_map(|root| self.locate_stored_root(root)));
+        }
+        let mut headers = Vec::new();
+        for location in locations {
+            if let Some(entry) = allow_absent(self.read_header(location))?
+                && matches(entry.header.message.slot, entry.header.message.parent_root)
+            {
+                headers.push((entry, location.is_finalized));
+            }
+        }
+        Ok(headers)
+    }
+}
+
+fn allow_absent<T>(result: ApiResult<T>) -> ApiResult<Option<T>> {
+    match result {
+        Err(ApiError::NotFound(_)) => Ok(None),
+        result => result.map(Some),
+    }
+}
