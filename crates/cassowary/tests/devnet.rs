@@ -260,3 +260,9 @@ fn host_with_an_exported_history_resumes_after_losing_its_launcher() {
         ("joiners_completed", 1),
     ]);
 }
+
+#[test]
+fn empty_scenario_file_is_refused() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    assert!(format!("{:#}", Scenario::load(file.path()).unwrap_err()).contains("has no keys"));
+}

@@ -138,7 +138,12 @@ impl Default for Checks {
 
 impl Scenario {
     pub fn load(path: &Path) -> anyhow::Result<Self> {
-        let read = || anyhow::Ok(toml::from_str(&std::fs::read_to_string(path)?)?);
+        let read = || {
+            let text = std::fs::read_to_string(path)?;
+            // Every key is optional, so a truncated file would run the default scenario and pass.
+            ensure!(!text.parse::<toml::Table>()?.is_empty(), "the file has no keys");
+            anyhow::Ok(toml::from_str(&text)?)
+        };
         read().with_context(|| format!("cannot load scenario {}", path.display()))
     }
 
