@@ -8,7 +8,7 @@ use indexmap::IndexMap;
 
 use crate::digest::SetDigest;
 use crate::path_tree::{NodeIndex, PathTree};
-use crate::{Block, Parameters};
+use crate::{Block, Parameters, PrunedBlock};
 
 /// Parents precede children, and the finalized block is 0. Pruning renumbers the blocks.
 pub(crate) type BlockIndex = u32;
@@ -279,13 +279,12 @@ impl BlockTree {
     }
 
     /// Keeps `finalized_index` and its descendants whose chain has no other block up to
-    /// `finalized_slot`, all without weight. Returns each block's new index, and the removed blocks
-    /// with whether they are ancestors of the finalized one.
+    /// `finalized_slot`, all without weight. Returns each block's new index, and the removed blocks.
     pub fn prune(
         &mut self,
         finalized_index: BlockIndex,
         finalized_slot: Slot,
-    ) -> (Vec<Option<BlockIndex>>, Vec<(Block, bool)>) {
+    ) -> (Vec<Option<BlockIndex>>, Vec<PrunedBlock>) {
         let empty_tree = Self { filter: self.filter, ..Self::new(self.parameters) };
         let old = std::mem::replace(self, empty_tree);
         let mut new_indices: Vec<Option<BlockIndex>> = Vec::with_capacity(old.blocks.len());
@@ -298,7 +297,7 @@ impl BlockTree {
             } else {
                 new_indices.push(None);
                 let is_finalized = old.get_ancestor(finalized_index, block.slot) == index;
-                removed.push((block, is_finalized));
+                removed.push(PrunedBlock { root: block.root, slot: block.slot, is_finalized });
             }
         }
         (new_indices, removed)

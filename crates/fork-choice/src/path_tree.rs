@@ -3,7 +3,8 @@
 //! The tree is partitioned into downward paths. A child that starts a path of its own is a *side
 //! child*. A weight change or a descent costs one segment-tree operation per path that it crosses.
 //! A side path that grows to more than twice the length of the rest of its parent's path swaps
-//! with that rest, which keeps the number of crossed paths small.
+//! with that rest, which keeps the number of crossed paths small. A side child that is a leaf,
+//! as one of each block's branches is, has no `Path` until it gets a child.
 
 use std::collections::BinaryHeap;
 use std::num::NonZeroU32;
@@ -13,6 +14,9 @@ use cassowary_types::{Gwei, Root};
 use crate::path::{Path, Segment};
 
 pub(crate) type NodeIndex = u32;
+
+/// The `path_index` of a side child that is a leaf.
+const NO_PATH: u32 = u32::MAX;
 
 /// An `Option<NodeIndex>` in four bytes.
 #[derive(Clone, Copy)]
@@ -59,6 +63,8 @@ pub(crate) struct PathTree {
     priorities: Vec<Root>,
     /// The first node of each path with staged segments. A side path's is higher than its parent's.
     staged_paths: BinaryHeap<NodeIndex>,
+    /// The parents of the leaves without a path whose weight `add_weights` has changed.
+    staged_parents: Vec<NodeIndex>,
 }
 
 impl PathTree {
@@ -67,11 +73,9 @@ impl PathTree {
         let index = self.nodes.len() as NodeIndex;
         let next_sibling = parent.and_then(|parent| self.get(parent).first_child.get());
         let path_index = match parent {
-            Some(parent) if next_sibling.is_none() => self.get(parent).path_index,
-            _ => {
-                self.paths.push(Path::new());
-                self.paths.len() as u32 - 1
-            }
+            Some(parent) if next_sibling.is_none() => self.ensure_path(parent),
+            Some(_) => NO_PATH,
+            None => self.add_path(),
         };
         let priority_index = self.insert_priority(priority);
         self.nodes.push(Node {
@@ -80,7 +84,8 @@ impl PathTree {
             next_sibling: Link::new(next_sibling),
             best_side_child: Link::new(None),
             path_index,
-            position: self.paths[path_index as usize].push(index) as u32,
+            position: self.paths.get_mut(path_index as usize).map_or(0, |path| path.push(index))
+                as u32,
             viable_count: is_viable.into(),
             weight: 0,
             side_weight: 0,
@@ -94,7 +99,9 @@ impl PathTree {
         node.viable_count = next_sibling.map_or(0, |_| node.viable_count) + u32::from(is_viable);
         self.rerank_child(parent, index, true);
         self.propagate_viability(parent, was_viable);
-        self.rebalance_paths(path_index);
+        if path_index != NO_PATH {
+            self.rebalance_paths(path_index);
+        }
     }
 
     /// Does nothing if the node has a child.
@@ -107,7 +114,9 @@ impl PathTree {
     }
 
     pub fn get_subtree_weight(&self, index: NodeIndex) -> Gwei {
-        self.get_path(index).get_weight_from(self.get(index).position as usize)
+        let node = self.get(index);
+        self.find_path(node)
+            .map_or(node.weight, |path| path.get_weight_from(node.position as usize))
     }
 
     /// Adds to each listed node's own weight, modulo 2^64. A node may be listed more than once. Each
@@ -117,7 +126,18 @@ impl PathTree {
             let node = self.get_mut(index);
             node.weight = node.weight.wrapping_add(change);
             let weight = node.weight.wrapping_add(node.side_weight);
-            self.stage_segment(index).weight = weight;
+            match node.parent.get().filter(|_| node.path_index == NO_PATH) {
+                Some(parent) => {
+                    let side_weight = &mut self.get_mut(parent).side_weight;
+                    *side_weight = side_weight.wrapping_add(change);
+                    self.staged_parents.push(parent);
+                }
+                None => self.stage_segment(index).weight = weight,
+            }
+        }
+        while let Some(parent) = self.staged_parents.pop() {
+            self.get_mut(parent).best_side_child = Link::new(self.find_best_side_child(parent));
+            *self.stage_segment(parent) = self.compute_segment(parent);
         }
         while let Some(side_child) = self.staged_paths.pop() {
             let path = &mut self.paths[self.nodes[side_child as usize].path_index as usize];
@@ -145,7 +165,9 @@ impl PathTree {
             return None;
         }
         loop {
-            let exit = self.get_path(index).find_exit(self.get(index).position as usize);
+            let node = self.get(index);
+            let Some(path) = self.find_path(node) else { return Some(index) };
+            let exit = path.find_exit(node.position as usize);
             match self.get(exit).best_side_child.get() {
                 Some(side_child) => index = side_child,
                 None => return Some(exit),
@@ -174,6 +196,25 @@ impl PathTree {
         }) as u32
     }
 
+    fn add_path(&mut self) -> u32 {
+        self.paths.push(Path::new());
+        self.paths.len() as u32 - 1
+    }
+
+    /// Returns the path index of the node `index`, which gets a path if it has none.
+    fn ensure_path(&mut self, index: NodeIndex) -> u32 {
+        if self.get(index).path_index == NO_PATH {
+            let path_index = self.add_path();
+            self.append_nodes(path_index, &[index]);
+        }
+        self.get(index).path_index
+    }
+
+    fn find_path(&self, node: &Node) -> Option<&Path> {
+        self.paths.get(node.path_index as usize)
+    }
+
+    /// The node `index` must have a path.
     fn get_path(&self, index: NodeIndex) -> &Path {
         &self.paths[self.get(index).path_index as usize]
     }
@@ -185,7 +226,8 @@ impl PathTree {
     }
 
     fn get_side_rank(&self, side_child: NodeIndex) -> (Gwei, &Root) {
-        (self.get_path(side_child).get_total_weight(), self.get_priority(self.get(side_child)))
+        let node = self.get(side_child);
+        (self.find_path(node).map_or(node.weight, Path::get_total_weight), self.get_priority(node))
     }
 
     fn find_best_side_child(&self, index: NodeIndex) -> Option<NodeIndex> {
@@ -226,8 +268,11 @@ impl PathTree {
     }
 
     fn refresh_segment(&mut self, index: NodeIndex) {
-        let (node, segment) = (&self.nodes[index as usize], self.compute_segment(index));
-        self.paths[node.path_index as usize].set_segment(node.position as usize, segment);
+        let Node { path_index, position, .. } = *self.get(index);
+        if path_index != NO_PATH {
+            let segment = self.compute_segment(index);
+            self.paths[path_index as usize].set_segment(position as usize, segment);
+        }
     }
 
     fn compute_segment(&self, index: NodeIndex) -> Segment {

@@ -53,6 +53,12 @@ pub struct PrunedBlock {
     pub is_finalized: bool,
 }
 
+impl PrunedBlock {
+    fn from_orphan(block: &Block) -> Self {
+        Self { root: block.root, slot: block.slot, is_finalized: false }
+    }
+}
+
 impl ForkChoice {
     /// Returns a fork choice that holds only `anchor`, without its payload, and keeps every vote in
     /// memory.
@@ -226,7 +232,7 @@ impl ForkChoice {
             for child in self.unconnected.remove_children(parent_root, has_payload) {
                 let block = child.block;
                 if block.slot <= parent_slot {
-                    self.discard_blocks(vec![(block, false)]);
+                    self.discard_blocks(vec![PrunedBlock::from_orphan(&block)]);
                     continue;
                 }
                 self.insert_live_block(block, child.votes.load(&self.spill));
@@ -270,21 +276,21 @@ impl ForkChoice {
         self.votes.prune(&new_indices, &self.tree, finalized_slot);
         self.seats.remove_before(self.parameters.get_epoch(self.tree.get(0).get_slot()));
         let stale_blocks = self.unconnected.remove_through_slot(finalized_slot);
-        removed.extend(stale_blocks.into_iter().map(|stale| (stale.block, false)));
+        removed
+            .extend(stale_blocks.into_iter().map(|stale| PrunedBlock::from_orphan(&stale.block)));
         self.discard_blocks(removed);
     }
 
-    /// Reports `blocks`, each with its `is_finalized` flag, and their unconnected descendants as
-    /// pruned.
-    fn discard_blocks(&mut self, mut blocks: Vec<(Block, bool)>) {
+    /// Reports `blocks` and their unconnected descendants as pruned.
+    fn discard_blocks(&mut self, mut blocks: Vec<PrunedBlock>) {
         let mut next_index = 0;
-        while let Some(&(Block { root, slot, .. }, is_finalized)) = blocks.get(next_index) {
+        while let Some(&PrunedBlock { root, .. }) = blocks.get(next_index) {
             next_index += 1;
             self.early_payloads.remove(root);
-            self.pruned_blocks.push(PrunedBlock { root, slot, is_finalized });
             let children = self.unconnected.remove_children(root, true);
-            blocks.extend(children.into_iter().map(|child| (child.block, false)));
+            blocks.extend(children.iter().map(|child| PrunedBlock::from_orphan(&child.block)));
         }
+        self.pruned_blocks.append(&mut blocks);
     }
 
     fn record_metrics(&self) {
