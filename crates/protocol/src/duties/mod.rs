@@ -193,7 +193,9 @@ impl Duties {
         }
         if self.progress.slot != slot {
             let previous = std::mem::take(&mut self.progress);
-            let first_slot = previous.slot + Slot::from(previous.has_voted);
+            // A proposal goes first, and can itself last until the next slot.
+            let first_slot = (previous.overdue_slots.min())
+                .unwrap_or(previous.slot + Slot::from(previous.has_voted));
             let first_slot = first_slot.max(slot.saturating_sub(MAX_OVERDUE_SLOT_COUNT));
             let overdue_slots = if previous.may_sign { first_slot..slot } else { slot..slot };
             self.progress = SlotProgress { slot, overdue_slots, ..Default::default() };

@@ -203,7 +203,12 @@ fn a_restarted_node_waits_for_the_next_slot_and_epoch_or_for_a_later_source() {
 fn votes_of_slots_that_a_busy_node_skipped_are_signed_late_and_included() {
     let mut cluster = Cluster::new(1, 256);
     cluster.run_until(30);
-    cluster.time = cluster.builder.get_config().get_slot_start(34);
+    // The node is busy until slot 32, and then with a proposal that comes too late.
+    let (config, node) = (cluster.builder.get_config(), &mut cluster.nodes[0]);
+    let now = config.get_slot_start(32);
+    let proposal = node.duties.poll(&mut node.chain, &mut node.pools, now, &mut Vec::new());
+    assert!(proposal.unwrap().is_some());
+    cluster.time = config.get_slot_start(34);
     cluster.run_until(38);
     assert!(get_votes(&cluster, 0).iter().map(|data| data.slot).eq(0..38));
     assert_eq!(cluster.get_blocks().iter().map(count_votes).sum::<usize>(), 37 * 8);
