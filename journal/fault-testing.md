@@ -50,9 +50,9 @@ The P5 and P6 violations appeared only on an overloaded machine, which makes ove
 
 | Scenario | Finding | Now |
 | --- | --- | --- |
-| `crash-loop` | Weaker: at 8 Mbit/s the backfill can end before the last kills. | 2 Mbit/s again, in a run that is 96 slots longer |
+| `crash-loop` | Weaker: at 8 Mbit/s the backfill can end before the last kills. | 2 Mbit/s again, in a run that is twice as long |
 | `restart-wiped` | Weaker: no node lost its signing record any more. | A third restart of all nodes, in which a fifth of the stake loses it. More than a third would wait for the leak by design. |
-| `disks` | Weaker: one node's 503 and lost range gave the two withdrawals that two damaged nodes should. | It also counts the nodes. |
+| `disks` | Weaker: one node's 503 and lost range gave the two withdrawals that two damaged nodes should. | It also counts the nodes. The first such run saw only one, although both logged withdrawals: the truncated file was fetched again between two polls. The victims now download at 8 Mbit/s. |
 | `long-outage` | As strict for its case. The first version demanded payloads that no node kept. | Unchanged |
 
 ## The finality limit of `inactivity-leak`
@@ -66,4 +66,7 @@ demanded a lag of 3, which needs 68.8% online. The run now has 16 more slots. Th
 same, and any epoch lost near the end still fails it.
 
 The other 26 epochs had a lag of 5 to 9, in 8 episodes. A node whose head thread is busy for a whole 80 ms slot never
-signed that slot's votes, which are 3.1% of the weight. It now signs them late.
+signed that slot's votes, which are 3.1% of the weight. It now signs them late. The next run passed, at a load of up to
+106, but still had 7 episodes. Its blocks showed two causes. A stall inside the proposal, which goes first, dropped the slots
+that were already overdue; that is fixed. And in at least two episodes an early slot's votes had another target than the rest of the
+epoch, as after a reorg of its first block. Those cannot be signed again. The scenario can therefore still fail on an overloaded machine.
