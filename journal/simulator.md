@@ -33,6 +33,7 @@ Seeds are those of the commit before each fix; any change to the node or the gen
 | `mixed` 13925, 14893 | A status listed 16 leaves. Forty slots without gossip left 17 or 18, and a node that restarted on an empty disk never got the oldest. Heads were equal, but such a block's votes and checkpoints can count. | A status lists 64. Rotating through all leaves would make every node fetch a flood again and again, so a limit stays. | `mixed` 13925 is a fixed seed |
 | `mixed` 106831 | An empty answer to a full payload request ended the round, and the peer counted as drained. A restarted node had an old fork with 7 lost payloads. They sorted first, so it opened the gate at slot 764 without having asked for the payloads that led to its peers' head at 795 (P6). The rule was wrong before; a39555f exposed it by reducing a request from 16 payloads to 4. | The round goes on. Only payloads that the peer's status lists as missing are skipped after 4 unavailable ones, so that withheld payloads do not cost a request each. | `peer_that_lacks_a_whole_request_…`, `payloads_that_a_status_lists_…`, a fixed seed |
 | `join` 105751 | Announcements went to the 4 peers with the oldest exchange, also those that never answer a status. Beside 12 such peers, 18 of the last 24 announcements went to them, and a payload that one node held took 3 slots to reach all. Two such payloads in a row kept digests apart for 48.2 s (P5); heads were equal. Vote repair, the first suspect, was not involved. | Peers that never answered are selected last. They get a status in every slot anyway. | `peers_that_never_answered_…`, a fixed seed |
+| `join` 700213 | Peers on trial were asked in the order of their failures. After a partition every honest holder had one timeout, and renewed forgers with none took all the shared credit: 3,000 bans in 250 slots and no progress. | They take turns by waiting time, which includes the backoff. | `peer_that_timed_out_once_…`, a fixed seed |
 | Reading | A paused node signed and reported from its old view as soon as it resumed. | A gap of over two slots closes the start-up gate again. | `paused_node_is_silent_…`, the P6 check after pauses |
 | Reading | The gate accepted statuses that a peer had sent by itself, which after a pause come from the socket buffer. | Only answers to requests from after the jump count. | The same |
 | Reading | Any fetched block counted as progress at the gate, so a false claim backed by each new block never timed out. | Only data from before the start counts. | `blocks_from_after_the_start_…` |

@@ -8,6 +8,8 @@ pub mod limits;
 mod peer;
 mod scheduler;
 mod selection;
+#[cfg(test)]
+mod tests;
 mod trials;
 mod uploads;
 

@@ -396,17 +396,13 @@ impl Scheduler {
     fn assign_items(&mut self, stall_time: Duration, now: Timestamp, actions: &mut Vec<Action>) {
         self.trial_credit.refill(self.iterate_proven_peers().count(), stall_time, now);
 
-        // Proven peers by throughput, then peers on trial by their failures and waiting time.
+        // Proven peers by throughput, then peers on trial by their waiting time. Failures count only
+        // through the backoff: new identities have none, and would always take the credit first.
         let mut ready_peers: Vec<_> = (self.peers.iter())
             .filter(|(_, peer)| peer.ready_time <= now && !peer.inventory.is_empty())
             .map(|(id, peer)| {
                 let rate = if peer.is_on_trial() { 0.0 } else { peer.response_rate };
-                (
-                    std::cmp::Reverse((rate * 1000.0) as u64),
-                    peer.failure_count,
-                    peer.ready_time,
-                    *id,
-                )
+                (std::cmp::Reverse((rate * 1000.0) as u64), peer.ready_time, *id)
             })
             .collect();
         ready_peers.sort_unstable();

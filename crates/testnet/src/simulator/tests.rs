@@ -96,7 +96,7 @@ fn network_resumes_after_every_node_has_stopped() {
 fn joiners_backfill_among_hostile_peers() {
     let names = "checkpoint_downloads skipped_slot_checkpoints period_start_checkpoints \
                  forged_responses bans renewed_identities";
-    check_seeds(Family::Join, [1, 2, 14, 21, 105_751], names);
+    check_seeds(Family::Join, [1, 2, 14, 21, 105_751, 700_213], names);
 }
 
 #[test]
