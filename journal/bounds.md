@@ -53,8 +53,8 @@ at a bounded rate.
 
 The first run of 266 epochs took a joiner to 264 MiB, of which `malloc_stats` showed 98 MiB in use: the
 rest was free memory in glibc's arenas. A later build, with pinned thresholds (`small-node.md`) and the
-relay, used 154 MiB. A follower grew by 4 to 5.5 KB a block. That was not reduced: the included votes
-alone are 1.2 KB of bits, and moving them to disk needs a store behind fork choice.
+relay, used 154 MiB. A follower grew by 4 to 5.5 KB a block. `unfinalized-memory.md` describes how that
+was reduced.
 
 With 33.6% of the stake offline, the leak restored finality in epoch 517, at 160 MiB. The formula gives
 511 epochs for an effective balance to fall from 32 to 31. With 40% it would take about 3,100. A second

@@ -34,16 +34,15 @@ two calls together with a lost data directory.
 
 ## Left as it is
 
+Three further findings, on `EIO`, `mkdir` and the chain log's lock, were fixed later (`disk-damage.md`).
+
 | Finding | Why |
 | --- | --- |
-| `EIO` on a read is an error, not damage. Btrfs and ZFS report a flipped bit that way, so the item is never withdrawn. | The replacement would be written over the same bad block, and a failed write stops the node. It needs free space that can exclude a range. Nothing wrong is served. |
-| A kill between `mkdir` and the parent's sync is not repaired by the next start. | It also needs a power loss before the file system's next commit, at the first start only. |
 | `updates` leaves out a period that provably has none, although the Beacon API asks for consecutive periods. | Stopping at the gap would be a short list, which clients read as the end. |
 | `YAMUX_FRAME_BYTES` was chosen so that two frames fill one noise message of 64,511 bytes. The relay's record headers came later, and two frames now take 64,520. | Noise continues in its next message, so it costs at most one short message per flush. The measured rates are those of this value. |
 | Four stores frame and checksum their records in their own way, and two keep two copies. | The layouts differ, so one implementation means new stored formats. |
 | `generate` beside `devnet --generate-only`. | Both are a few lines over one function. The first needs no valid scenario; the second exports for other hosts. |
 | Three test modules spell out a `NetworkConfig`. | Sharing nine lines would put test code into `types`. The other tests use `ChainBuilder`. |
-| A history worker holds the chain log's lock during the fsync of a full segment, at low priority. | It happens once per 8 MiB of log at most; it was not measured. |
 
 ## Files as people save them
 

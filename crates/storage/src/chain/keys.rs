@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use cassowary_state::Registry;
+use cassowary_types::constants::MAX_VALIDATOR_COUNT;
 use cassowary_types::{Encode, PublicKey, Root};
 
 use super::preamble::PREAMBLE_BYTES;
@@ -25,7 +26,8 @@ impl ChainStore {
         let mut offset = PREAMBLE_BYTES;
         let mut read_next = || file.read_next(&mut offset, RecordKind::Keys, Root::ZERO);
         let (validator_count, builder_keys): (u32, _) = decode_stored(&read_next()?, Root::ZERO)?;
-        let mut validator_keys = Vec::with_capacity(validator_count as usize);
+        let mut validator_keys =
+            Vec::with_capacity(MAX_VALIDATOR_COUNT.min(validator_count as usize));
         while validator_keys.len() < validator_count as usize {
             validator_keys.extend(decode_stored::<Vec<PublicKey>>(&read_next()?, Root::ZERO)?);
         }

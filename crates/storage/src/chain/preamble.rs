@@ -5,6 +5,8 @@ use cassowary_types::{Decode, Root};
 
 use crate::{DiskFile, StorageError};
 
+/// One file with another version reads as damage. A later version must therefore reach the preambles
+/// of two files before any record of its format is written.
 pub const CHAIN_FORMAT_VERSION: u32 = 1;
 pub const PREAMBLE_BYTES: u64 = 36;
 const STORE_NAME: &str = "the chain store";

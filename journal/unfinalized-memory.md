@@ -1,0 +1,64 @@
+# Memory without finality
+
+## Problem
+
+Only finality removes blocks, and each cost about 5 KB: 246 MiB at 40,000 blocks, before networking.
+From the sizes of the types, about half was votes: a 1.2 KB bitmap and a list of late voters for each
+block, with their groups and committee handles. The rest was spread over five structures that each kept
+roots, checkpoints or a header for every block.
+
+All figures are `chain_timing restart` on `generate DIR N 0.3 100`, at 300,000 validators, on a busy
+32-vCPU machine. The peak varied by under 1% between runs. The head and the view digest are the same in
+every row, and also after 130 further blocks have restored finality.
+
+| Build | 10,000 blocks | 40,000 | 80,000 | 40,000, then finality |
+| --- | --- | --- | --- | --- |
+| Release 0.1.0 | not measured | 246 MiB | 438 MiB | 269 MiB |
+| Scratch file, and indices in place of roots | 63 MiB | 106 MiB | 157 MiB | 128 MiB |
+| Also no path for a block's unused branch | 62 MiB | 101 MiB | 145 MiB | not measured |
+
+The changes of the second row were measured only together. The slope fell from 5.0 to 1.2 KB a block.
+The block that restores finality took 330 ms, and 256 ms before, in one run each: pruning now reads
+every spilled epoch to take its votes out of the digest.
+
+## Options for the votes
+
+Only the last was built.
+
+| Option | Why not |
+| --- | --- |
+| Drop old votes once every voter has a later one | Pruning can remove the later vote and uncover the earlier one, and the digest must lose exactly what it gained. |
+| Read included votes back from the stored blocks | Expired gossip is in no block, and must return if pruning lowers the view slot. |
+| A memory-mapped heap | It needs `unsafe`, turns a read error into a signal, and the pages still count as resident. |
+| Spill whole epochs behind a trait (chosen) | Fork choice still does no I/O itself, and a property test runs it with nothing resident against one that never spills. |
+
+The unit is an epoch, because an index entry for each slot would itself cost 50 bytes a block. A
+committee handle for each slot cost more than that, so one handle now derives the others of its shuffling.
+A late vote loads its epoch, and the 8 most recently loaded stay, so syncing an old fork does not thrash.
+
+## What remains
+
+The goal was a few hundred bytes a block, and it was missed. These sizes are computed from the types,
+and explain about two thirds of the measured slope. The rest was not attributed; the state cache, which
+is bounded at 48 MiB, may still have been growing with the inactivity leak.
+
+| Structure | Bytes a block |
+| --- | --- |
+| Fork choice: three nodes and a priority | 176 |
+| Fork choice: the main path's segment tree | 70 to 135 |
+| Fork choice: the block and its indices | 115 |
+| Fork choice: vote targets | 60 to 120 |
+| The chain's tree | 140 |
+| The store's index | 125 |
+
+A fixed bound needs these on disk too. Fork choice would have to collapse an old run without forks
+into one node and split it when a message names a block inside, and the two root indices would become
+an on-disk hash table. Neither was tried.
+
+## Restart
+
+It is no faster: three alternating runs of 40,000 blocks took 48, 50 and 42 s, against 48, 46 and 39 s
+for the release. `bench fork-choice` differed by less than its noise. The profile has no cheap part:
+28% is hashing, 25% is the epoch transition, 7% counts votes and 5%
+shuffles. Storing each block's checkpoints and shuffling seeds would skip the replay, at the price of a
+new record kind. That was not built, because the restart takes four slots after five days without finality.
