@@ -18,6 +18,10 @@ fn main() {
         ("no hostile peer", Scenario { hostile_count: 0, ..REFERENCE }),
         ("all arrive at once", Scenario { arrival_window: Duration::from_secs(1), ..REFERENCE }),
         ("holders at 12 Mbit/s", Scenario { holder_mbit_s: 12.0, ..REFERENCE }),
+        (
+            "400 chunks, holders at 5 Mbit/s",
+            Scenario { chunk_count: 400, holder_mbit_s: 5.0, ..REFERENCE },
+        ),
         ("one joiner", Scenario { joiner_count: 1, ..REFERENCE }),
         ("30 joiners", Scenario { joiner_count: 30, ..REFERENCE }),
         ("30 joiners, newest first", Scenario { joiner_count: 30, ..newest_first }),

@@ -49,9 +49,10 @@ pub const STALLED_TRIAL_INTERVAL: Duration = Duration::from_millis(125);
 pub const MIN_SOURCE_COUNT: usize = 4;
 pub const DOWNLOAD_STALL_TIME: Duration = Duration::from_secs(2);
 
-/// The node looks for more peers until this many deliver, and protects as many from eviction.
+/// The node protects this many delivering peers from eviction. With as many, a stall starts no search.
 pub const TARGET_SOURCE_COUNT: usize = 12;
-/// While items arrive, it also stops at this many peers that have missing items or are downloading.
+/// It searches until this many peers have missing items or are downloading. Busy peers share their
+/// upload equally, so a node that accepts no inbound connection needs as many as any other.
 pub const MAX_CANDIDATE_COUNT: usize = 24;
 /// Up to this many missing items, it first waits `SMALL_DOWNLOAD_SEARCH_DELAY` for its own peers.
 pub const SMALL_DOWNLOAD_ITEM_COUNT: u64 = 8;
@@ -92,3 +93,13 @@ pub const UPLOAD_STALL_TIME: Duration = Duration::from_secs(2);
 /// until it reads one sooner. The last `MAX_UNREAD_PEERS` are remembered across reconnections.
 pub const UNREAD_RESPONSE_TIME: Duration = Duration::from_secs(10);
 pub const MAX_UNREAD_PEERS: usize = 256;
+
+/// The upload is congested for this time after a request has timed out in its queue.
+pub const CONGESTION_TIME: Duration = Duration::from_secs(3);
+/// How long, and how many, uploaded items a congested holder leaves out of its announcements.
+pub const RECENT_UPLOAD_TIME: Duration = Duration::from_secs(30);
+pub const MAX_RECENT_UPLOADS: usize = 1024;
+/// It announces them to a peer that has requested no other item in this time.
+pub const MAX_HIDING_TIME: Duration = Duration::from_secs(5);
+/// How long it answers busy to a peer that asks for a checkpoint which other joiners serve.
+pub const CHECKPOINT_DEFERRAL_TIME: Duration = Duration::from_secs(2);

@@ -7,6 +7,7 @@ mod inventory;
 pub mod limits;
 mod peer;
 mod scheduler;
+mod seeding;
 mod selection;
 #[cfg(test)]
 mod tests;
@@ -15,5 +16,6 @@ mod uploads;
 
 pub use inventory::{Inventory, Item, ItemKind, ItemSet, PAYLOAD_ITEM_SLOTS};
 pub use scheduler::{Action, Failure, Scheduler, SchedulerOptions, Ticket};
+pub use seeding::RecentUploads;
 pub use selection::DownloadOrder;
 pub use uploads::{UploadClass, UploadQueue};

@@ -1,5 +1,6 @@
 //! What the scheduler knows about one peer: its inventory, throughput and recent failures.
 
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use cassowary_types::Timestamp;
@@ -46,6 +47,13 @@ impl Peer {
             busy_count: 0,
             ready_time: now,
         }
+    }
+
+    /// Returns the items that count towards rarity. A peer that has finished has all of them, but
+    /// leaves out those that it has just uploaded, which are not the rarest.
+    pub fn get_counted_items(&self) -> &Inventory {
+        static NO_ITEMS: LazyLock<Inventory> = LazyLock::new(Inventory::default);
+        if self.is_downloading { &self.inventory } else { &NO_ITEMS }
     }
 
     pub fn is_on_trial(&self) -> bool {

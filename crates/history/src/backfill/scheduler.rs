@@ -196,7 +196,7 @@ impl Scheduler {
     pub fn remove_peer(&mut self, peer: PeerId) {
         self.protected_peers.remove(&peer);
         if let Some(removed) = self.peers.remove(&peer) {
-            self.selector.update_holders(&removed.inventory, &Inventory::default());
+            self.selector.update_holders(removed.get_counted_items(), &Inventory::default());
             self.source_change_time.take_if(|_| !removed.is_on_trial());
         }
     }
@@ -214,13 +214,14 @@ impl Scheduler {
         let is_ignored = is_downloading && self.selector.order == DownloadOrder::HoldersOnly;
         let inventory = if is_ignored { Some(Inventory::default()) } else { inventory };
         let inventory = inventory.filter(|inventory| *inventory != peer.inventory);
-        peer.is_downloading = is_downloading;
         peer.schedule_poll(is_downloading || inventory.is_some(), now);
+        let old_items = peer.get_counted_items().clone();
+        peer.is_downloading = is_downloading;
         if let Some(inventory) = inventory {
-            self.selector.update_holders(&peer.inventory, &inventory);
             peer.claim_class = ClaimClass::classify_inventory(&inventory);
             peer.inventory = inventory;
         }
+        self.selector.update_holders(&old_items, peer.get_counted_items());
     }
 
     /// Moves the next `Action::Poll` of `peer` to `time` if it is later.
@@ -289,9 +290,9 @@ impl Scheduler {
                 return peer.back_off(peer.busy_count, MAX_BUSY_BACKOFF, jitter, now);
             }
             Failure::Unavailable => {
-                let old_inventory = peer.inventory.clone();
+                let old_items = peer.get_counted_items().clone();
                 peer.inventory.remove(request.item);
-                self.selector.update_holders(&old_inventory, &peer.inventory);
+                self.selector.update_holders(&old_items, peer.get_counted_items());
             }
             Failure::NoResponse => (peer.verified_count, peer.response_rate) = (0, 0.0),
         }
@@ -364,8 +365,8 @@ impl Scheduler {
                 && (!peer.is_on_trial() || self.trial_credit.has_credit(peer.claim_class));
             candidate_count += usize::from((has_items || peer.is_downloading) && is_usable);
         }
-        source_count < TARGET_SOURCE_COUNT
-            && (candidate_count < MAX_CANDIDATE_COUNT || stall_time > DOWNLOAD_STALL_TIME)
+        candidate_count < MAX_CANDIDATE_COUNT
+            || (source_count < TARGET_SOURCE_COUNT && stall_time > DOWNLOAD_STALL_TIME)
     }
 
     fn set_deadline(&mut self, time: Timestamp) {

@@ -53,6 +53,7 @@ pub struct UploadQueue<Request> {
     virtual_time: u64,
     /// The peers whose last response took `UNREAD_RESPONSE_TIME` or more, oldest first.
     unread_peers: VecDeque<PeerId>,
+    congestion_end_time: Timestamp,
     window: usize,
     mean_response_bytes: usize,
     refused: Vec<(InboundId, Request)>,
@@ -71,6 +72,7 @@ impl<Request> Default for UploadQueue<Request> {
             finish_tags: BTreeMap::new(),
             virtual_time: 0,
             unread_peers: VecDeque::new(),
+            congestion_end_time: Timestamp::ZERO,
             window: *UPLOAD_WINDOW_RANGE.start(),
             mean_response_bytes: DEFAULT_RESPONSE_BYTES / 4,
             refused: Vec::new(),
@@ -187,8 +189,18 @@ impl<Request> UploadQueue<Request> {
     pub fn take_refused(&mut self, now: Timestamp) -> Vec<(InboundId, Request)> {
         let is_expired =
             |waiting: &mut Waiting<Request>| waiting.arrival_time + MAX_UPLOAD_QUEUE_TIME <= now;
-        self.refused.extend(self.waiting.extract_if(.., is_expired).map(Waiting::into_request));
+        for waiting in self.waiting.extract_if(.., is_expired) {
+            if !self.unread_peers.contains(&waiting.peer) {
+                self.congestion_end_time = now + CONGESTION_TIME;
+            }
+            self.refused.push(waiting.into_request());
+        }
         std::mem::take(&mut self.refused)
+    }
+
+    /// Returns whether peers ask for more than the upload carries.
+    pub fn is_congested(&self, now: Timestamp) -> bool {
+        now < self.congestion_end_time
     }
 
     /// Returns the number of queued requests, and the bytes being read or sent.

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use cassowary_history::backfill::limits::{MAX_REQUESTS, MAX_RESERVED_BYTES, MAX_UPLOAD_BYTES};
 use cassowary_history::backfill::{
-    Action, DownloadOrder, Failure, Inventory, Item, ItemKind, Scheduler, SchedulerOptions, Ticket,
-    UploadClass, UploadQueue,
+    Action, DownloadOrder, Failure, Inventory, Item, ItemKind, RecentUploads, Scheduler,
+    SchedulerOptions, Ticket, UploadClass, UploadQueue,
 };
 use cassowary_types::p2p::{InboundId, PeerId};
 use cassowary_types::{Root, Timestamp};
@@ -90,6 +90,7 @@ struct Node {
     held: Inventory,
     scheduler: Scheduler,
     uploads: UploadQueue<Request>,
+    recent_uploads: RecentUploads,
     peers: Vec<usize>,
     received_bytes: usize,
     has_input: bool,
@@ -169,6 +170,7 @@ impl Swarm {
                 held: everything.clone(),
                 scheduler: Scheduler::new(options),
                 uploads: UploadQueue::default(),
+                recent_uploads: RecentUploads::default(),
                 peers: Vec::new(),
                 received_bytes: 0,
                 has_input: true,
@@ -282,6 +284,7 @@ impl Swarm {
         let node = &mut self.nodes[index];
         while let Some((id, request)) = node.uploads.pop(now) {
             node.uploads.start_sending(id, CHUNK_BYTES, now);
+            node.recent_uploads.record_upload(request.item, now);
             self.transfers.push((request, CHUNK_BYTES as f64));
         }
         let (request_count, reserved_bytes) = node.scheduler.get_load();
@@ -304,10 +307,17 @@ impl Swarm {
                 self.get_node_for_input(index).scheduler.add_peer(peer, now)
             }
             Event::Poll(index, peer) => {
-                let server = &self.nodes[get_index(peer)];
+                let server = &mut self.nodes[get_index(peer)];
                 let is_downloading =
                     server.role != Role::Holder && server.completion_time.is_none();
-                let event = Event::Availability(index, peer, server.held.clone(), is_downloading);
+                let mut held = server.held.clone();
+                let hidden = server.recent_uploads.get_hidden_items(create_peer_id(index, 0), now);
+                if let Some(items) =
+                    hidden.filter(|_| !is_downloading && server.uploads.is_congested(now))
+                {
+                    items.iterate_difference(&Inventory::default()).for_each(|it| held.remove(it));
+                }
+                let event = Event::Availability(index, peer, held, is_downloading);
                 self.schedule(get_delay(index, get_index(peer)), event);
             }
             Event::Availability(index, peer, inventory, is_downloading) => {
@@ -317,7 +327,8 @@ impl Swarm {
             Event::Request(request) => {
                 let (server, client) =
                     (get_index(request.server), create_peer_id(request.client, 0));
-                let uploads = &mut self.get_node_for_input(server).uploads;
+                let Node { uploads, recent_uploads, .. } = self.get_node_for_input(server);
+                recent_uploads.record_request(client, request.item, now);
                 uploads.push(request.id, client, UploadClass::Backfill, 1 << 20, request, now);
             }
             Event::Response(request) => {

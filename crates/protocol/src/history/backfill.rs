@@ -17,7 +17,7 @@ use cassowary_state::Anchor;
 use cassowary_storage::HistoryReader;
 use cassowary_types::constants::SLOTS_PER_EPOCH;
 use cassowary_types::p2p::{HistoryCoverage, NetworkCommand, PeerId, RequestError};
-use cassowary_types::{Decode, DecodeError, Encode, Slot, Timestamp};
+use cassowary_types::{Decode, DecodeError, Slot, Timestamp};
 
 use super::coverage::{MissingPayloads, build_availability, list_claims, list_missing};
 use super::jobs::{ItemRequest, Task, VerifiedItem, Written};
@@ -58,7 +58,7 @@ pub(super) struct Backfill {
     /// The version of the coverage from which the missing items were listed.
     coverage_version: Option<u64>,
     next_refresh_time: Timestamp,
-    availability: Bytes,
+    availability: Availability,
     advertised: HistoryCoverage,
     progress: HistoryProgress,
     /// When the current download began, and the items that it has stored.
@@ -77,16 +77,15 @@ impl Backfill {
             missing_payloads: MissingPayloads::new(),
             coverage_version: None,
             next_refresh_time: Timestamp::ZERO,
-            availability: Availability::default().as_ssz_bytes().into(),
+            availability: Availability::default(),
             advertised: HistoryCoverage::default(),
             progress: HistoryProgress::default(),
             download: None,
         }
     }
 
-    /// Returns the encoded `Availability` of this node.
-    pub fn get_availability(&self) -> Bytes {
-        self.availability.clone()
+    pub fn get_availability(&self) -> &Availability {
+        &self.availability
     }
 
     pub fn get_progress(&self) -> HistoryProgress {
@@ -231,7 +230,7 @@ impl Backfill {
         self.coverage_version = Some(coverage.get_version());
         self.next_refresh_time =
             now + MIN_REFRESH_INTERVAL + REFRESH_TIME_PER_ITEM.mul_f64(missing_count as f64);
-        self.availability = availability.as_ssz_bytes().into();
+        self.availability = availability.clone();
 
         let advertised = if !missing[ItemKind::Chunk].is_empty() {
             HistoryCoverage::Partial

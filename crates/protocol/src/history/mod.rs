@@ -152,6 +152,9 @@ impl HistoryService {
                 let request = server::InboundRequest { id, peer, service, body };
                 let availability = self.backfill.get_availability();
                 self.server.handle_request(request, availability, &mut self.outbox, now);
+                if !self.peers.contains(&peer) {
+                    self.server.recent_uploads.remove_peer(peer);
+                }
             }
             NetworkEvent::ResponseFinished(id) => self.server.uploads.finish(id, now),
             NetworkEvent::Response { id, peer, result } => {
@@ -232,7 +235,7 @@ impl HistoryService {
         self.add_older_snapshot(now);
         self.poll_checkpoint_download(now);
         self.backfill.poll(&mut self.outbox, now);
-        self.server.poll(&mut self.outbox, now);
+        self.server.poll(self.backfill.get_availability().anchor_slot, &mut self.outbox, now);
         let download_deadline = self.download.as_ref().and_then(|it| it.scheduler.get_deadline());
         let deadlines =
             [download_deadline, self.backfill.get_deadline(), self.server.get_deadline(now)];
@@ -282,7 +285,7 @@ impl HistoryService {
     fn remove_peer(&mut self, peer: PeerId) {
         self.peers.remove(&peer);
         self.backfill.scheduler.remove_peer(peer);
-        self.server.uploads.remove_peer(peer);
+        self.server.remove_peer(peer);
         self.download.iter_mut().for_each(|download| download.remove_peer(peer));
     }
 }

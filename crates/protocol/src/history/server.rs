@@ -1,16 +1,18 @@
 //! Answers the requests of `Service::History` and `Service::FinalizedBlocks`.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use cassowary_history::backfill::limits::MAX_RESPONSE_BYTES;
-use cassowary_history::backfill::{UploadClass, UploadQueue};
-use cassowary_history::messages::{HistoryQuery, HistoryRequest};
+use cassowary_history::backfill::{Item, RecentUploads, UploadClass, UploadQueue};
+use cassowary_history::messages::{Availability, HistoryQuery, HistoryRequest};
 use cassowary_state::MAX_PIECE_BYTES;
 use cassowary_storage::SnapshotStore;
 use cassowary_types::p2p::{
     FinalizedBlocksRequest, InboundId, MAX_FINALIZED_BLOCKS_RESPONSE_BYTES, PeerId, Refusal,
     Service,
 };
-use cassowary_types::{Decode, Encode, Timestamp};
+use cassowary_types::{Decode, Encode, Slot, Timestamp};
 
 use super::jobs::{Read, Task};
 use super::outbox::Outbox;
@@ -26,6 +28,9 @@ pub(super) struct InboundRequest {
 pub(super) struct Server {
     pub uploads: UploadQueue<Read>,
     pub states: ServedStates,
+    pub recent_uploads: RecentUploads,
+    /// The items of the running read jobs.
+    read_items: BTreeMap<InboundId, Item>,
 }
 
 /// How a request is answered: from memory, or by a job that reads at most the given bytes.
@@ -36,13 +41,19 @@ enum Answer {
 
 impl Server {
     pub fn new(snapshots: SnapshotStore) -> Self {
-        Self { uploads: UploadQueue::default(), states: ServedStates::new(snapshots) }
+        let (uploads, recent_uploads, read_items) = Default::default();
+        Self { uploads, states: ServedStates::new(snapshots), recent_uploads, read_items }
+    }
+
+    pub fn remove_peer(&mut self, peer: PeerId) {
+        self.uploads.remove_peer(peer);
+        self.recent_uploads.remove_peer(peer);
     }
 
     pub fn handle_request(
         &mut self,
         request: InboundRequest,
-        availability: Bytes,
+        availability: &Availability,
         outbox: &mut Outbox,
         now: Timestamp,
     ) {
@@ -59,7 +70,7 @@ impl Server {
     fn choose_answer(
         &mut self,
         request: &InboundRequest,
-        availability: Bytes,
+        availability: &Availability,
         now: Timestamp,
     ) -> Result<Answer, Refusal> {
         if request.service == Service::FinalizedBlocks {
@@ -75,18 +86,36 @@ impl Server {
         let HistoryRequest { max_response_bytes, query } =
             Decode::from_ssz_bytes(&request.body).map_err(|_| Refusal::InvalidRequest)?;
         let max_bytes = MAX_RESPONSE_BYTES.min(max_response_bytes as usize);
+        let is_seeding = !availability.is_downloading && self.uploads.is_congested(now);
+        let (peer, recent_uploads) = (request.peer, &mut self.recent_uploads);
         Ok(match query {
-            HistoryQuery::Availability(_) => Answer::Immediate(availability),
+            HistoryQuery::Availability(_) => {
+                let mut availability = availability.clone();
+                if let Some(items) =
+                    recent_uploads.get_hidden_items(peer, now).filter(|_| is_seeding)
+                {
+                    availability.remove_items(items);
+                }
+                Answer::Immediate(availability.as_ssz_bytes().into())
+            }
             HistoryQuery::CheckpointStatus(request) => {
-                Answer::Immediate(self.states.get_status(request, now)?.as_ssz_bytes().into())
+                let status = self.states.get_status(request, now)?;
+                if recent_uploads.should_defer_checkpoint(peer, request.checkpoint.epoch, now)
+                    && is_seeding
+                {
+                    return Err(Refusal::Busy);
+                }
+                Answer::Immediate(status.as_ssz_bytes().into())
             }
             HistoryQuery::CheckpointPiece(request) => {
                 let anchor = self.states.get_anchor(request.checkpoint, now);
                 let anchor = anchor.ok_or(Refusal::Unavailable)?;
+                recent_uploads.record_checkpoint_upload(request.checkpoint.epoch, now);
                 let read = Read::CheckpointPiece { anchor, index: request.index };
                 Answer::Queued(UploadClass::Joining, MAX_PIECE_BYTES, read)
             }
             query => {
+                query.get_item().inspect(|item| recent_uploads.record_request(peer, *item, now));
                 Answer::Queued(UploadClass::Backfill, max_bytes, Read::Item { query, max_bytes })
             }
         })
@@ -100,8 +129,10 @@ impl Server {
         outbox: &mut Outbox,
         now: Timestamp,
     ) {
+        let item = self.read_items.remove(&id);
         match &result {
             Ok(response) => {
+                item.inspect(|item| self.recent_uploads.record_upload(*item, now));
                 self.uploads.start_sending(id, response.len(), now);
                 metrics::counter!("cassowary_history_served_bytes_total")
                     .increment(response.len() as u64);
@@ -111,8 +142,13 @@ impl Server {
         outbox.respond(id, result);
     }
 
-    pub fn poll(&mut self, outbox: &mut Outbox, now: Timestamp) {
+    pub fn poll(&mut self, anchor_slot: Slot, outbox: &mut Outbox, now: Timestamp) {
         while let Some((id, read)) = self.uploads.pop(now) {
+            if let Read::Item { query, .. } = &read {
+                // An empty response succeeds for any slot, so success does not bound the index.
+                let item = query.get_item().filter(|item| item.get_slots().start <= anchor_slot);
+                self.read_items.extend(item.map(|item| (id, item)));
+            }
             outbox.start_job(Task::Read { id, read });
         }
         for (id, _) in self.uploads.take_refused(now) {

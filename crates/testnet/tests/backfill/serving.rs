@@ -88,3 +88,15 @@ fn requested_slot_is_fetched_first() {
     });
     assert!(network.nodes[&joiner].reader.get_coverage().get_verified_ranges()[0].contains(&300));
 }
+
+#[test]
+fn payload_request_far_beyond_the_anchor_leaves_the_holder_serving() {
+    let mut network = Network::new(8);
+    let holder = network.add_holder();
+    let query = HistoryQuery::Payloads(cassowary_history::PayloadRequest { slots: vec![1 << 62] });
+    let request = HistoryRequest { max_response_bytes: 1 << 20, query };
+    let response = network.query(holder, Service::History, request.as_ssz_bytes());
+    assert!(response.unwrap_or_default().is_empty());
+    let joiner = network.add_joiner(LAST_EPOCH);
+    network.run_until_complete(joiner);
+}
