@@ -269,3 +269,29 @@ fn damaged_frames_cause_no_panic_and_no_other_payload() {
     let payloads = messages.filter(|message| message.1 == Topic::Payload).map(|message| message.2);
     assert_eq!(Vec::from_iter(payloads), [envelope]);
 }
+
+#[test]
+fn votes_with_two_senders_share_announcements_and_those_with_one_do_not_wait() {
+    let [single_count, double_count] = [1, 2].map(|sender_count| {
+        let mut fixture = Fixture::new();
+        let listener = PeerId(Root::repeat_byte(3));
+        fixture.relay.add_peer(listener, Direction::Inbound, false, fixture.now);
+        fixture.send_frame(listener, Frame::Interest { subscribed: u128::MAX, pushed: 0 });
+        let mut announcements = Vec::new();
+        for index in 0..20 {
+            let votes = Frame::Messages(vec![(Topic::Aggregate, vec![index.min(11)].into())]);
+            PEERS[..sender_count].iter().for_each(|peer| fixture.send_frame(*peer, votes.clone()));
+            let (frames, messages) = fixture.advance_time();
+            for (id, ..) in messages {
+                fixture.relay.apply_verdict(id, Verdict::Accept, fixture.now);
+            }
+            announcements.extend(frames.into_iter().filter_map(|(_, frame)| match frame {
+                Frame::Announce(ids) => Some(ids),
+                _ => None,
+            }));
+        }
+        assert_eq!(announcements.concat().len(), 12);
+        announcements.len()
+    });
+    assert_eq!((single_count, double_count), (12, 5));
+}

@@ -265,8 +265,8 @@ impl Relay {
                 peer.delivered |= get_topic_mask(topic);
             }
         }
-        // Pushed sync votes are slow enough for an announcement to overtake them.
-        if let Some(index) = announcer.filter(|_| topic != Topic::SyncVote) {
+        // Pushed background votes are slow enough for an announcement to overtake them.
+        if let Some(index) = announcer.filter(|_| class != Class::Background) {
             self.mark_preferred(index, topic, now);
         }
         if topic == Topic::PayloadHeader && !self.start_transfer(id, now) {

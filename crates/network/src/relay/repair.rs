@@ -28,6 +28,7 @@ struct Pull {
 pub(super) struct Repair {
     /// For each `Class`, accepted messages with their announcement times, oldest first.
     unannounced: [VecDeque<(Timestamp, ContentId)>; Class::ALL.len()],
+    next_round_at: Timestamp,
     pulls: BTreeMap<ContentId, Pull>,
     /// Pulls that each peer started since the last heartbeat, plus its older open ones.
     pull_counts: BTreeMap<PeerIndex, usize>,
@@ -54,7 +55,27 @@ impl Relay {
         }
     }
 
+    /// A round costs several packets. While votes arrive from two providers on average, pushing
+    /// works around this node, and they wait for a block's round or for a quarter of a slot.
+    fn is_announcement_due(&self, now: Timestamp) -> bool {
+        let (mut message_count, mut copy_count) = (0, 0);
+        for (queue, class) in self.repair.unannounced.iter().zip(Class::ALL) {
+            for (_, id) in queue.iter().take_while(|(time, _)| *time <= now) {
+                if class == Class::Immediate || now >= self.repair.next_round_at {
+                    return true;
+                }
+                message_count += 1;
+                copy_count += self.messages.get(*id).map_or(0, |message| message.senders.len());
+            }
+        }
+        copy_count < 2 * message_count
+    }
+
     pub(super) fn send_announcements(&mut self, now: Timestamp) {
+        if !self.is_announcement_due(now) {
+            return;
+        }
+        self.repair.next_round_at = now + self.config.slot_duration / 4;
         let mut peers: Vec<_> =
             self.peers.iter().map(|(index, peer)| (*index, peer.subscribed, Vec::new())).collect();
         peers.shuffle(&mut self.random);
