@@ -25,6 +25,7 @@ fn create_relay(index: usize, input: &mut Input) -> Relay {
         slot_duration: Duration::from_secs(1),
         forwards_pieces: !input.draw_rare(),
         is_latency_aware: true,
+        resident_payload_bytes: 64 * 1024,
         tuning: Tuning::default(),
         seed: index as u64,
     };

@@ -143,6 +143,8 @@ pub const MAX_CACHED_MESSAGE_BYTES: usize = 8 * MIB;
 pub const MAX_PAYLOAD_TRANSFERS: usize = 64;
 /// Uncompressed bytes. A payload occupies up to twice its size until it is complete.
 pub const MAX_CACHED_PAYLOAD_BYTES: usize = 24 * MIB;
+/// The buffer that stays resident for the assembly of one payload.
+pub const RESIDENT_PAYLOAD_BYTES: usize = 2 * MIB;
 /// Announced messages that have been requested.
 pub const MAX_PULLS: usize = 16_384;
 pub const MAX_PULLS_PER_PEER: usize = 4096;

@@ -113,7 +113,8 @@ const PEERS: [PeerId; 2] = [PeerId(Root::repeat_byte(1)), PeerId(Root::repeat_by
 impl Fixture {
     fn new() -> Self {
         let (now, random) = (Timestamp::ZERO, Xoshiro256PlusPlus::seed_from_u64(1));
-        let mut fixture = Self { relay: Relay::new(create_config(), now), now, random };
+        let config = RelayConfig { resident_payload_bytes: PAYLOAD_BYTES * 2, ..create_config() };
+        let mut fixture = Self { relay: Relay::new(config, now), now, random };
         TOPICS.into_iter().for_each(|topic| fixture.relay.subscribe_topic(topic));
         for peer in PEERS {
             fixture.relay.add_peer(peer, Direction::Inbound, false, now);
@@ -130,6 +131,10 @@ impl Fixture {
     /// Returns the frames sent and the messages delivered within the next second.
     fn advance_time(&mut self) -> (Vec<(PeerId, Frame)>, Vec<Delivery>) {
         self.now += Duration::from_secs(1);
+        self.run_timers()
+    }
+
+    fn run_timers(&mut self) -> (Vec<(PeerId, Frame)>, Vec<Delivery>) {
         self.relay.run_timers(self.now);
         let (mut frames, mut messages) = (Vec::new(), Vec::new());
         while let Some(action) = self.relay.poll_action() {
@@ -294,4 +299,22 @@ fn votes_with_two_senders_share_announcements_and_those_with_one_do_not_wait() {
         announcements.len()
     });
     assert_eq!((single_count, double_count), (12, 5));
+}
+
+#[test]
+fn large_header_from_this_host_reaches_other_hosts_later_even_without_a_piece() {
+    for (byte_count, is_colocated, is_delayed) in
+        [(2_000_000, true, true), (2_000_000, false, false), (PAYLOAD_BYTES, true, false)]
+    {
+        let mut fixture = Fixture::new();
+        fixture.relay.add_peer(PEERS[0], Direction::Inbound, is_colocated, fixture.now);
+        let envelope = create_envelope(byte_count, &mut fixture.random);
+        let header = Fixture::split_envelope(&envelope).swap_remove(0);
+        fixture.send_frame(PEERS[0], header.clone());
+        let header_id = fixture.advance_time().1[0].0;
+        fixture.relay.apply_verdict(header_id, Verdict::Accept, fixture.now);
+        let forwarded = (PEERS[1], header);
+        assert_eq!(fixture.run_timers().0.contains(&forwarded), !is_delayed);
+        assert_eq!(fixture.advance_time().0.contains(&forwarded), is_delayed);
+    }
 }

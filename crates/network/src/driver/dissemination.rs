@@ -11,7 +11,7 @@ use metrics::{counter, gauge};
 use super::Driver;
 use crate::gossip::{Gossip, GossipBehaviour, GossipOutput};
 use crate::lane::LaneId;
-use crate::limits::{MAX_QUEUED_BYTES, MAX_QUEUED_BYTES_PER_PEER};
+use crate::limits::{MAX_QUEUED_BYTES, MAX_QUEUED_BYTES_PER_PEER, RESIDENT_PAYLOAD_BYTES};
 use crate::peers::Observation;
 use crate::relay::{Relay, RelayAction, RelayConfig, Tuning, Violation};
 use crate::requests::InlineFrame;
@@ -37,6 +37,7 @@ impl Disseminator {
             slot_duration,
             forwards_pieces: dissemination != Dissemination::WholePayloads,
             is_latency_aware: dissemination != Dissemination::RandomPeers,
+            resident_payload_bytes: RESIDENT_PAYLOAD_BYTES,
             tuning: Tuning::default(),
             seed: rand::random(),
         };

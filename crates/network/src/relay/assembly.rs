@@ -6,6 +6,7 @@ use bytes::Bytes;
 use cassowary_types::{ENVELOPE_PREFIX_BYTES, PIECE_BYTES, PayloadHeader, compute_piece_root};
 use zstd::bulk::Decompressor;
 
+use super::buffer::{Buffer, BufferPool};
 use super::wire::{ContentId, Frame, PIECE_PREFIX_BYTES, PieceSet};
 
 const COMPRESSION_LEVEL: i32 = 1;
@@ -16,7 +17,7 @@ pub(super) struct Assembly {
     frames: Vec<Option<Arc<Bytes>>>,
     missing_count: usize,
     /// The encoded envelope, from the first piece until `take_envelope`.
-    envelope: Vec<u8>,
+    envelope: Option<Buffer>,
     /// Exists as long as `envelope`.
     decompressor: Option<Decompressor<'static>>,
 }
@@ -29,7 +30,7 @@ impl Assembly {
             header,
             frames: vec![None; missing_count],
             missing_count,
-            envelope: Vec::new(),
+            envelope: None,
             decompressor: None,
         }
     }
@@ -49,7 +50,7 @@ impl Assembly {
             header,
             frames: frames.collect(),
             missing_count: 0,
-            envelope: Vec::new(),
+            envelope: None,
             decompressor: None,
         }
     }
@@ -70,20 +71,22 @@ impl Assembly {
         (0..self.frames.len()).filter(|index| self.frames[*index].is_none()).collect()
     }
 
-    fn allocate_envelope(&mut self) {
-        if self.envelope.is_empty() {
-            self.envelope = vec![0; ENVELOPE_PREFIX_BYTES + self.get_byte_count()];
-            self.envelope[..ENVELOPE_PREFIX_BYTES].copy_from_slice(&self.header.envelope.encode());
-        }
+    fn allocate_envelope(header: &PayloadHeader, pool: &BufferPool) -> Buffer {
+        let mut buffer =
+            pool.take_buffer(ENVELOPE_PREFIX_BYTES + header.transaction_bytes as usize);
+        buffer.as_mut()[..ENVELOPE_PREFIX_BYTES].copy_from_slice(&header.envelope.encode());
+        buffer
     }
 
     /// Adds the encoded piece `frame`. Returns whether it is new, or `None` if it is invalid.
-    pub fn add_piece(&mut self, index: usize, frame: Bytes) -> Option<bool> {
+    pub fn add_piece(&mut self, index: usize, frame: Bytes, pool: &BufferPool) -> Option<bool> {
         if self.frames.get(index)?.is_some() {
             return Some(false);
         }
-        self.allocate_envelope();
-        let piece = self.envelope[ENVELOPE_PREFIX_BYTES..].chunks_mut(PIECE_BYTES).nth(index)?;
+        let envelope =
+            self.envelope.get_or_insert_with(|| Self::allocate_envelope(&self.header, pool));
+        let piece =
+            envelope.as_mut()[ENVELOPE_PREFIX_BYTES..].chunks_mut(PIECE_BYTES).nth(index)?;
         let data = frame.get(PIECE_PREFIX_BYTES..).filter(|data| data.len() <= piece.len())?;
         if data.len() == piece.len() {
             piece.copy_from_slice(data);
@@ -104,9 +107,8 @@ impl Assembly {
     }
 
     /// Returns the encoded envelope. Call it once, after `add_piece` has added every piece.
-    pub fn take_envelope(&mut self) -> Bytes {
-        self.allocate_envelope();
+    pub fn take_envelope(&mut self, pool: &BufferPool) -> Bytes {
         self.decompressor = None;
-        std::mem::take(&mut self.envelope).into()
+        self.envelope.take().unwrap_or_else(|| Self::allocate_envelope(&self.header, pool)).freeze()
     }
 }

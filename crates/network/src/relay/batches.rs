@@ -81,13 +81,13 @@ impl Batch {
 /// The seats of the valid PTC votes for the newest data. A peer that gets what this node forwards
 /// has a majority when this node has, so the votes after that are not urgent.
 #[derive(Default)]
-pub(super) struct PtcTally {
+pub(super) struct PtcSeatCounter {
     data: PayloadAttestationData,
     seats: SeatBits,
     has_majority: bool,
 }
 
-impl PtcTally {
+impl PtcSeatCounter {
     pub fn add_vote(&mut self, body: &[u8]) {
         let Ok(vote) = PayloadAttestation::from_ssz_bytes(body) else { return };
         let get_rank = |data: &PayloadAttestationData| (data.slot, data.payload_present);
@@ -113,7 +113,7 @@ impl Relay {
             Block | Payload | PayloadHeader | ProposerSlashing | AttesterSlashing => {
                 Class::Immediate
             }
-            PtcVote if self.ptc_tally.is_surplus(body) => Class::Background,
+            PtcVote if self.ptc_seats.is_surplus(body) => Class::Background,
             PtcVote => Class::PtcVote,
             Bid => Class::Bid,
             SubnetVote(_) => Class::SubnetVote,
@@ -187,7 +187,7 @@ impl Relay {
         }
     }
 
-    fn forward_messages(&mut self, messages: &[(ContentId, Vec<PeerIndex>)]) {
+    pub(super) fn forward_messages(&mut self, messages: &[(ContentId, Vec<PeerIndex>)]) {
         let has_seeds = messages.iter().any(|(_, seeds)| !seeds.is_empty());
         let peers = self.peers.iter().filter(|(_, peer)| has_seeds || peer.pushed != 0);
         let mut batches: Vec<_> =
@@ -196,8 +196,10 @@ impl Relay {
         for (id, seeds) in messages {
             let Some(message) = self.messages.get_mut(*id) else { continue };
             let mask = get_topic_mask(message.topic);
+            let delayed_peers = self.transfers.get(id).map_or(&[][..], |it| &it.delayed_peers);
             for (index, pushed, batch) in &mut batches {
-                if (*pushed & mask != 0 || seeds.contains(index)) && message.add_receiver(*index) {
+                let is_pushed = *pushed & mask != 0 && !delayed_peers.contains(index);
+                if (is_pushed || seeds.contains(index)) && message.add_receiver(*index) {
                     batch.push((message.topic, message.body.clone()));
                     if message.topic == Topic::PayloadHeader && message.senders.is_empty() {
                         piece_receivers.push((*index, *id));

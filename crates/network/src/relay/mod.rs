@@ -5,6 +5,7 @@
 
 mod assembly;
 mod batches;
+mod buffer;
 mod cache;
 mod counters;
 mod payloads;
@@ -23,7 +24,8 @@ use metrics::gauge;
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
-use self::batches::{Batch, Class, PtcTally};
+use self::batches::{Batch, Class, PtcSeatCounter};
+use self::buffer::BufferPool;
 use self::cache::MessageCache;
 use self::counters::Counters;
 use self::payloads::{Transfer, decode_header};
@@ -45,6 +47,8 @@ pub struct Tuning {
     pub ptc_batches_per_slot: u32,
     /// Time without a new piece after which a node looks for another source.
     pub piece_timeout: Duration,
+    /// How long a payload's header is withheld from most other hosts, for each megabyte.
+    pub header_delay_per_megabyte: Duration,
 }
 
 impl Default for Tuning {
@@ -52,9 +56,10 @@ impl Default for Tuning {
         Self {
             block_provider_counts: (4, 2),
             vote_provider_counts: (2, 1),
-            subnet_provider_count: 4,
+            subnet_provider_count: 3,
             ptc_batches_per_slot: 200,
             piece_timeout: Duration::from_millis(200),
+            header_delay_per_megabyte: Duration::from_millis(75),
         }
     }
 }
@@ -65,6 +70,7 @@ pub struct RelayConfig {
     /// If false, a payload's header is forwarded only after the whole payload has been validated.
     pub forwards_pieces: bool,
     pub is_latency_aware: bool,
+    pub resident_payload_bytes: usize,
     pub tuning: Tuning,
     pub seed: u64,
 }
@@ -116,8 +122,9 @@ pub struct Relay {
     unvalidated: Unvalidated<Candidate>,
     unpublished: Unpublished,
     batches: [Batch; Class::ALL.len()],
-    ptc_tally: PtcTally,
+    ptc_seats: PtcSeatCounter,
     transfers: BTreeMap<ContentId, Transfer>,
+    buffers: BufferPool,
     repair: Repair,
     next_heartbeat_at: Timestamp,
     next_review_at: Timestamp,
@@ -142,8 +149,9 @@ impl Relay {
             unvalidated: Unvalidated::default(),
             unpublished: Unpublished::new(config.slot_duration),
             batches: Default::default(),
-            ptc_tally: PtcTally::default(),
+            ptc_seats: PtcSeatCounter::default(),
             transfers: BTreeMap::new(),
+            buffers: BufferPool::new(config.resident_payload_bytes),
             repair: Repair::default(),
             next_heartbeat_at: now + phase / 12,
             next_review_at: now + phase,
@@ -183,6 +191,7 @@ impl Relay {
             self.retry_unpublished(now);
         }
         self.check_transfers(now);
+        self.forward_delayed_headers(now);
         self.run_batches(now);
     }
 
@@ -255,7 +264,7 @@ impl Relay {
     fn accept_message(&mut self, topic: Topic, candidate: Candidate, now: Timestamp) {
         let Candidate { id, class, body, announcer } = candidate;
         if topic == Topic::PtcVote {
-            self.ptc_tally.add_vote(&body);
+            self.ptc_seats.add_vote(&body);
         }
         let message = self.messages.insert(id, topic, body, now);
         message.is_accepted = true;

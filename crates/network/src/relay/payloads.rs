@@ -18,6 +18,11 @@ use super::wire::{ContentId, Frame, PieceSet, compute_content_id, get_topic_mask
 use super::{Relay, RelayAction, Violation};
 use crate::limits::*;
 
+/// A shorter delay of a header is not worth its wake-up.
+const MIN_HEADER_DELAY: Duration = Duration::from_millis(30);
+/// The longest delay, which adds to each hop where the early receivers are silent.
+const MAX_HEADER_DELAY: Duration = Duration::from_millis(200);
+
 /// What one peer has asked of one payload.
 #[derive(Default)]
 struct Upload {
@@ -42,6 +47,9 @@ pub(super) struct Transfer {
     stalls_at: Option<Timestamp>,
     stall_count: u32,
     is_stalled: bool,
+    /// The peers that get the header only at `delay_ends_at`.
+    pub delayed_peers: Vec<PeerIndex>,
+    delay_ends_at: Option<Timestamp>,
 }
 
 impl Transfer {
@@ -58,11 +66,13 @@ impl Transfer {
             stalls_at: None,
             stall_count: 0,
             is_stalled: false,
+            delayed_peers: Vec::new(),
+            delay_ends_at: None,
         }
     }
 
     pub fn get_deadline(&self) -> Option<Timestamp> {
-        self.stalls_at
+        self.stalls_at.into_iter().chain(self.delay_ends_at).min()
     }
 
     /// Doubles with each stall, so that a slow network does not add load to itself.
@@ -133,14 +143,45 @@ impl Relay {
             return true;
         }
         source.inspect(|index| self.send_frame(*index, &Frame::RequestPieces { id, pieces }));
+        if self.config.forwards_pieces && source.is_some_and(|index| self.is_colocated(index)) {
+            self.delay_header(id, now);
+        }
         self.config.forwards_pieces
+    }
+
+    /// A header outruns the pieces. If every node of a host forwarded it at once, the first hosts
+    /// would each have to upload dozens of copies.
+    fn delay_header(&mut self, id: ContentId, now: Timestamp) {
+        let byte_count = self.transfers.get(&id).map_or(0, |it| it.assembly.get_byte_count());
+        let delay = self.config.tuning.header_delay_per_megabyte * byte_count as u32 / 1_000_000;
+        if delay < MIN_HEADER_DELAY {
+            return;
+        }
+        let peers = self.select_delayed_peers();
+        if let Some(transfer) = self.transfers.get_mut(&id).filter(|_| !peers.is_empty()) {
+            transfer.delayed_peers = peers;
+            transfer.delay_ends_at = Some(now + delay.min(MAX_HEADER_DELAY));
+        }
+    }
+
+    pub(super) fn forward_delayed_headers(&mut self, now: Timestamp) {
+        let mut headers = Vec::new();
+        for (id, transfer) in &mut self.transfers {
+            if transfer.delay_ends_at.take_if(|time| *time <= now).is_some() {
+                transfer.delayed_peers.clear();
+                headers.push((*id, Vec::new()));
+            }
+        }
+        if !headers.is_empty() {
+            self.forward_messages(&headers);
+        }
     }
 
     fn finish_transfer(&mut self, id: ContentId, sender: Option<PeerIndex>, now: Timestamp) {
         let peer = sender.and_then(|index| self.peers.get(&index)).map(|peer| peer.id);
         // Without a connected sender, the chain's own repair fetches the payload.
         if let (Some(transfer), Some(peer)) = (self.transfers.get_mut(&id), peer) {
-            let envelope = transfer.assembly.take_envelope();
+            let envelope = transfer.assembly.take_envelope(&self.buffers);
             self.deliver_payload(peer, id, envelope, now);
         }
     }
@@ -162,7 +203,11 @@ impl Relay {
             self.insert_transfer(id, Transfer::new(Assembly::new(header), now));
         }
         let Some(transfer) = self.transfers.get_mut(&id) else { return Ok(()) };
-        if !transfer.assembly.add_piece(index, frame).ok_or(Violation::InvalidPiece)? {
+        if !transfer
+            .assembly
+            .add_piece(index, frame, &self.buffers)
+            .ok_or(Violation::InvalidPiece)?
+        {
             counter!("cassowary_relay_duplicate_pieces_total").increment(1);
             return Ok(());
         }

@@ -28,6 +28,8 @@ const NEAR_REFERENCE_RANK: usize = 3;
 /// Pings that a new peer gets soon. Their minimum excludes queueing delay.
 const INITIAL_PING_COUNT: u32 = 3;
 const PINGS_PER_HEARTBEAT: usize = 4;
+/// The share of near peers that get a large payload's header without delay.
+const UNDELAYED_SHARE: f64 = 1.0 / 3.0;
 
 /// Topics that a node marks a peer for, until a time.
 #[derive(Clone, Copy, Default)]
@@ -235,6 +237,19 @@ impl Relay {
         peers.shuffle(&mut self.random);
         peers.sort_by_key(|(_, peer)| is_near(peer));
         peers.into_iter().take(count).map(|(index, _)| *index).collect()
+    }
+
+    pub(super) fn is_colocated(&self, index: PeerIndex) -> bool {
+        self.peers.get(&index).is_some_and(|peer| peer.is_colocated)
+    }
+
+    /// Returns the receivers of payload headers on other hosts, except a random share of the near.
+    pub(super) fn select_delayed_peers(&mut self) -> Vec<PeerIndex> {
+        let (mask, is_near) = (get_topic_mask(Topic::PayloadHeader), self.build_near_test());
+        let peers = self.peers.iter().filter(|(_, it)| it.pushed & mask != 0 && !it.is_colocated);
+        let peers =
+            peers.filter(|(_, it)| !(is_near(it) && self.random.random_bool(UNDELAYED_SHARE)));
+        peers.map(|(index, _)| *index).collect()
     }
 
     /// Selects the providers of every group, and tells the peers whose role has changed.

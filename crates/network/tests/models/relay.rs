@@ -129,7 +129,14 @@ fn get_index(peer: PeerId) -> usize {
 
 pub fn create_config() -> RelayConfig {
     let (slot_duration, tuning) = (SLOT_DURATION, Tuning::default());
-    RelayConfig { slot_duration, forwards_pieces: true, is_latency_aware: true, tuning, seed: 1 }
+    RelayConfig {
+        slot_duration,
+        forwards_pieces: true,
+        is_latency_aware: true,
+        resident_payload_bytes: 0,
+        tuning,
+        seed: 1,
+    }
 }
 
 impl Model {
