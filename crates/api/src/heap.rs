@@ -3,17 +3,18 @@
 //! glibc keeps freed pages in the arena of the thread that allocated them. Under a flood each of the
 //! API's threads would keep its own peak, and together twice the budget. See `journal/api.md`.
 
-use crate::limits::{HEAP_TRIM_INTERVAL, MIN_TRIMMED_REQUEST_COUNT};
+use crate::limits::HEAP_TRIM_INTERVAL;
 use crate::memory::MemoryBudget;
 
 /// Trims after each interval with many concurrent requests, and never otherwise: it briefly locks
 /// every arena, also the head thread's.
 pub(crate) async fn trim_heap_after_floods(memory: &MemoryBudget) {
     loop {
+        // An idle node must not pay for the timer's wake-ups.
+        memory.wait_for_flood().await;
         tokio::time::sleep(HEAP_TRIM_INTERVAL).await;
-        if memory.take_peak_request_count() >= MIN_TRIMMED_REQUEST_COUNT {
-            trim_heap();
-        }
+        memory.take_peak_request_count();
+        trim_heap();
     }
 }
 

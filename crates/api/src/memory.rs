@@ -13,13 +13,13 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use bytes::Bytes;
 use futures::future::{AbortHandle, AbortRegistration};
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
 use crate::error::{ApiError, ApiResult};
 use crate::limits::{
-    MAX_PENDING_ADMISSION_COUNT, MEDIUM_BODY_BYTES, MIN_TRANSFER_BYTES_PER_S, REQUEST_BYTES,
-    RESERVED_REQUEST_BYTES, TRANSFER_GRACE_PERIOD,
+    MAX_PENDING_ADMISSION_COUNT, MEDIUM_BODY_BYTES, MIN_TRANSFER_BYTES_PER_S,
+    MIN_TRIMMED_REQUEST_COUNT, REQUEST_BYTES, RESERVED_REQUEST_BYTES, TRANSFER_GRACE_PERIOD,
 };
 
 const EXHAUSTED: ApiError = ApiError::Busy("request memory");
@@ -31,6 +31,7 @@ pub(crate) struct MemoryBudget {
     /// Keeps a burst of new requests from evicting each other while they wait for `free_bytes`.
     admissions: Semaphore,
     ledger: Mutex<Ledger>,
+    flood_started: Notify,
     next_account_id: AtomicU64,
     start_time: Instant,
 }
@@ -88,6 +89,7 @@ impl MemoryBudget {
             free_bytes: Arc::new(Semaphore::new(capacity)),
             admissions: Semaphore::new(MAX_PENDING_ADMISSION_COUNT),
             ledger: Mutex::default(),
+            flood_started: Notify::new(),
             next_account_id: AtomicU64::new(0),
             start_time: Instant::now(),
         })
@@ -109,6 +111,13 @@ impl MemoryBudget {
 
     pub fn get_used_bytes(&self) -> usize {
         self.capacity - self.free_bytes.available_permits()
+    }
+
+    /// Waits until `take_peak_request_count` would return at least `MIN_TRIMMED_REQUEST_COUNT`.
+    pub async fn wait_for_flood(&self) {
+        while self.ledger.lock().peak_request_count < MIN_TRIMMED_REQUEST_COUNT {
+            self.flood_started.notified().await;
+        }
     }
 
     /// Returns the most accounts that had charges at one time since the last call.
@@ -191,6 +200,9 @@ impl Account {
         let create_balance = || Balance { account: Arc::clone(self), byte_count: 0 };
         ledger.balances.entry(self.id).or_insert_with(create_balance).byte_count += byte_count;
         ledger.peak_request_count = ledger.peak_request_count.max(ledger.balances.len());
+        if ledger.peak_request_count >= MIN_TRIMMED_REQUEST_COUNT {
+            self.budget.flood_started.notify_one();
+        }
         Ok(Charge { account: Arc::clone(self), byte_count, permit: None })
     }
 
