@@ -61,6 +61,9 @@ pub const MAX_INBOUND_HANDSHAKES: usize = 128;
 pub const HANDSHAKE_GRACE_PERIOD: Duration = Duration::from_secs(4);
 pub const MIN_CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 pub const MIN_RECONNECT_TIMEOUT: Duration = Duration::from_millis(400);
+pub const MIN_IDLE_TIMEOUT: Duration = Duration::from_secs(4);
+/// It lets TCP retransmit twice on a short path.
+pub const MIN_ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_millis(700);
 pub const HANDSHAKE_ABORT_INTERVAL: Duration = Duration::from_millis(5);
 /// A handshake may take two slots, within these bounds. Repeating it would only add to an overload.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(6);

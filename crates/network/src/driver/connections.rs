@@ -190,7 +190,11 @@ impl Driver {
     }
 
     fn close_failed_connection(&mut self, peer: PeerId) {
-        self.manager.lock().handle_disconnect(peer, self.read_clock());
+        let now = self.read_clock();
+        match self.connections.get(&peer).is_some_and(|it| it.control.has_timed_out()) {
+            true => self.manager.lock().handle_connection_timeout(peer, now),
+            false => self.manager.lock().handle_disconnect(peer, now),
+        }
         self.remove_connection(peer);
     }
 

@@ -155,6 +155,7 @@ impl Driver {
             link_conditions: options.link_conditions,
             handshake_timeout: (options.slot_duration * 2)
                 .clamp(HANDSHAKE_TIMEOUT, MAX_HANDSHAKE_TIMEOUT),
+            acknowledgement_timeout: manager.get_acknowledgement_timeout(),
             events: task_sender.clone(),
         });
 

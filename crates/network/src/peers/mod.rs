@@ -131,7 +131,14 @@ impl PeerManager {
     /// Returns the time without a received byte after which a connection counts as dead. Its
     /// minimum keeps a busy machine from dropping healthy connections when slots are short.
     pub fn get_idle_timeout(&self) -> Duration {
-        (self.config.slot_duration * 7 / 4).max(Duration::from_secs(4))
+        (self.config.slot_duration * 7 / 4).max(MIN_IDLE_TIMEOUT)
+    }
+
+    /// Returns how long TCP may retransmit, if the idle timeout lasts too many slots to end its
+    /// backoff in time for a healed partition. A busy peer's kernel still acknowledges.
+    pub fn get_acknowledgement_timeout(&self) -> Option<Duration> {
+        (self.get_idle_timeout() == MIN_IDLE_TIMEOUT)
+            .then(|| self.config.slot_duration.max(MIN_ACKNOWLEDGEMENT_TIMEOUT))
     }
 
     /// Reports the local address of a connection, by which peers on this host are recognized.
@@ -191,6 +198,11 @@ impl PeerManager {
     /// Reports that the connection to `peer` closed without a `PeerAction::Disconnect`.
     pub fn handle_disconnect(&mut self, peer: PeerId, now: Timestamp) {
         self.lose_peer(peer, false, now);
+    }
+
+    /// Is `handle_disconnect` for a connection that exceeded the acknowledgement timeout.
+    pub fn handle_connection_timeout(&mut self, peer: PeerId, now: Timestamp) {
+        self.lose_peer(peer, true, now);
     }
 
     /// Answers a connected peer's `PeerAction::Exchange`.

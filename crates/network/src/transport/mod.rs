@@ -5,6 +5,7 @@
 
 mod channels;
 mod handoff;
+mod health;
 mod link;
 mod muxer;
 mod socket;
@@ -66,6 +67,7 @@ pub(crate) struct Connector {
     pub noise: noise::Config,
     pub link_conditions: Option<watch::Receiver<LinkConditions>>,
     pub handshake_timeout: Duration,
+    pub acknowledgement_timeout: Option<Duration>,
     pub events: mpsc::Sender<TaskEvent>,
 }
 
@@ -186,7 +188,9 @@ impl Connector {
     ) -> io::Result<SecureConnection> {
         let (remote_address, local_ip) =
             (socket.peer_addr()?, socket.local_addr()?.ip().to_canonical());
-        let (socket, noise) = (Socket::new(socket)?, self.noise.clone());
+        // Loopback loses no packet, so only a full receive buffer could exceed the timeout.
+        let timeout = self.acknowledgement_timeout.filter(|_| !local_ip.is_loopback());
+        let (socket, noise) = (Socket::new(socket, timeout)?, self.noise.clone());
         let result = match is_dialer {
             true => noise.upgrade_outbound(socket, "/noise").await,
             false => noise.upgrade_inbound(socket, "/noise").await,

@@ -15,6 +15,7 @@ use libp2p::core::muxing::{StreamMuxer, StreamMuxerEvent};
 use parking_lot::Mutex;
 use yamux::ConnectionError;
 
+use super::health::{Health, MonitoredStream};
 use super::stream_limits::{LimitedStream, StreamLimits};
 use super::{ByteStream, ChannelStream};
 use crate::Direction;
@@ -22,14 +23,18 @@ use crate::limits::{MAX_CONNECTION_WINDOW_BYTES, MAX_STREAMS_PER_CONNECTION, YAM
 
 /// The driver's handle to a connection. Dropping it closes the connection at once.
 pub(crate) struct MuxerControl {
-    has_received: Arc<AtomicBool>,
+    health: Arc<Health>,
     _close_on_drop: oneshot::Sender<()>,
 }
 
 impl MuxerControl {
     /// Returns true if a byte arrived since the last call.
     pub fn take_activity(&self) -> bool {
-        self.has_received.swap(false, Ordering::Relaxed)
+        self.health.has_received.swap(false, Ordering::Relaxed)
+    }
+
+    pub fn has_timed_out(&self) -> bool {
+        self.health.has_timed_out.load(Ordering::Relaxed)
     }
 }
 
@@ -58,8 +63,8 @@ impl Muxer {
             Direction::Inbound => yamux::Mode::Server,
             Direction::Outbound => yamux::Mode::Client,
         };
-        let has_received = Arc::new(AtomicBool::new(false));
-        let stream = MonitoredStream { stream, has_received: has_received.clone() };
+        let health = Arc::<Health>::default();
+        let stream = MonitoredStream { stream, health: health.clone() };
         let (_close_on_drop, close_signal) = oneshot::channel();
         let channels = Mutex::new(add_channels(Box::new(stream)));
         let shared = Arc::new(Shared {
@@ -71,7 +76,7 @@ impl Muxer {
         });
         let connection = yamux::Connection::new(YamuxSide(shared.clone()), config, mode);
         let muxer = Self { connection, shared, inbound_streams: VecDeque::new(), close_signal };
-        (muxer, MuxerControl { has_received, _close_on_drop })
+        (muxer, MuxerControl { health, _close_on_drop })
     }
 }
 
@@ -211,41 +216,5 @@ impl AsyncWrite for YamuxSide {
 
     fn poll_close(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
         self.poll_channels(true, |channels, context| channels.poll_close(context))
-    }
-}
-
-/// Records that bytes arrive, which proves that the connection is alive.
-struct MonitoredStream {
-    stream: Box<dyn ByteStream>,
-    has_received: Arc<AtomicBool>,
-}
-
-impl AsyncRead for MonitoredStream {
-    fn poll_read(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        buffer: &mut [u8],
-    ) -> Poll<io::Result<usize>> {
-        let result = ready!(Pin::new(&mut self.stream).poll_read(context, buffer));
-        self.has_received.store(true, Ordering::Relaxed);
-        Poll::Ready(result)
-    }
-}
-
-impl AsyncWrite for MonitoredStream {
-    fn poll_write(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        buffer: &[u8],
-    ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write(context, buffer)
-    }
-
-    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_flush(context)
-    }
-
-    fn poll_close(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_close(context)
     }
 }

@@ -4,6 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use metrics::{Counter, counter};
 use tokio::io::{AsyncRead, AsyncWrite, BufReader, ReadBuf};
@@ -63,7 +64,7 @@ pub(super) struct Socket {
 }
 
 impl Socket {
-    pub fn new(stream: TcpStream) -> io::Result<Self> {
+    pub fn new(stream: TcpStream, acknowledgement_timeout: Option<Duration>) -> io::Result<Self> {
         stream.set_nodelay(true)?;
         #[cfg(target_os = "linux")]
         if let Err(cause) =
@@ -76,6 +77,8 @@ impl Socket {
         if let Err(cause) = socket2::SockRef::from(&stream).set_tcp_thin_linear_timeouts(true) {
             tracing::debug!(%cause, "cannot set TCP_THIN_LINEAR_TIMEOUTS");
         }
+        #[cfg(target_os = "linux")]
+        socket2::SockRef::from(&stream).set_tcp_user_timeout(acknowledgement_timeout)?;
         Ok(Self {
             stream: BufReader::with_capacity(SOCKET_READ_BUFFER_BYTES, stream),
             received_bytes: counter!("cassowary_network_received_bytes_total"),
@@ -122,5 +125,40 @@ impl futures::AsyncWrite for Socket {
 
     fn poll_close(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         Pin::new(&mut self.stream).poll_shutdown(context)
+    }
+}
+
+#[cfg(test)]
+#[cfg(target_os = "linux")]
+mod tests {
+    use futures::AsyncWriteExt;
+
+    use super::*;
+
+    async fn connect_pair() -> [TcpStream; 2] {
+        let listener = bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
+        let dialer = connect_socket(listener.local_addr().unwrap()).await.unwrap();
+        [dialer, listener.accept().await.unwrap().0]
+    }
+
+    #[tokio::test]
+    async fn both_ends_have_a_large_receive_buffer_and_wake_for_one_byte() {
+        let streams = connect_pair().await;
+        for (index, stream) in streams.iter().enumerate() {
+            let buffer_bytes = socket2::SockRef::from(stream).recv_buffer_size().unwrap();
+            assert!(buffer_bytes >= INITIAL_RECEIVE_WINDOW_BYTES, "{buffer_bytes} bytes");
+            streams[1 - index].writable().await.unwrap();
+            streams[1 - index].try_write(&[0]).unwrap();
+            stream.readable().await.unwrap();
+        }
+    }
+
+    #[tokio::test]
+    async fn unacknowledged_bytes_time_out() {
+        let [dialer, _unread_stream] = connect_pair().await;
+        let mut socket = Socket::new(dialer, Some(MIN_ACKNOWLEDGEMENT_TIMEOUT)).unwrap();
+        let bytes = vec![0; 64 * 1024 * 1024];
+        let result = tokio::time::timeout(Duration::from_secs(60), socket.write_all(&bytes)).await;
+        assert_eq!(result.unwrap().unwrap_err().kind(), io::ErrorKind::TimedOut);
     }
 }
