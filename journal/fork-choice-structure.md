@@ -78,12 +78,44 @@ that load took the place of the vote array's in the profile. At 3,000,000 valida
 because 1,024 deferred aggregates are a twentieth of the epoch. A limit of 4,096 made no measurable
 difference at 300,000.
 
+## An epoch of changed votes
+
+After the changes above, `all_votes_ms` was 3.0 to 4.8 ms against a target of 3, and 80 ms at 3,000,000
+validators. The deferred list held 1,024 aggregates, so an epoch passed over the validators twice, or twenty
+times at the larger size, and each pass loaded every cache line of latest votes again.
+
+The first table alternates release builds of the three commits, seven runs each, on the 32-vCPU machine at
+a load average of 20 to 66. No idle machine was available. The same binary runs at one of two speeds, 1.6 times
+apart, probably according to the load on the core's other thread. The naive recount of the same run follows
+that, so the ratio to it is the steadier figure.
+
+| Change | All votes, ms, in order of the runs | Median ratio to the naive recount |
+| --- | --- | --- |
+| Before | 4.74, 2.96, 3.17, 4.27, 3.07, 3.36, 4.67 | 0.58 |
+| Unite the deferred aggregates of a group, and count the groups of a shuffling in tiles of 32,768 positions | 3.69, 2.36, 2.38, 2.32, 2.27, 3.52, 3.53 | 0.43 |
+| Also pass runs of set bits as slices of the committee, and list changed targets in a second pass | 2.65, 1.63, 2.46, 1.55, 1.54, 2.48, 2.61 | 0.30 |
+
+The benchmark's committees vote in full, which favours runs. In a copy of it with a random 2% absent, five
+alternating runs took 2.3 to 3.7 ms before and 1.1 to 2.0 ms after. The single-aggregate figures did not
+change beyond their noise.
+
+What did not work, from three or four alternating runs each:
+
+| Attempt | Result |
+| --- | --- |
+| One fused loop without the gather arrays, with a branch for a target's first change | All votes as fast as the chosen form, but one aggregate took 10 to 12 µs instead of 7 to 8 |
+| The fused loop without that branch | All votes 2.7 to 2.8 ms against 2.3 to 2.7, and one aggregate 8 to 10 µs |
+| Reading each tile's latest votes and balances sequentially first, as a prefetch | No difference at any tile size |
+| Tiles of 4,096 positions, which fit the L1 cache | Counting took about 35% longer; 8,192 about 10% longer; 131,072 the same |
+
+The wrong guess was that cache misses were nearly all of the cost. With every line loaded once, counting
+still took 7 ns per vote, and the rest of the gain came from fewer instructions and dependent stores.
+
 ## Roofline and what remains
 
-A vote needs three loads: its member, its latest vote and its balance. They are about two thirds of the
-time of counting votes, and the arrays (3 MB) exceed the 1 MiB L2 cache, so the figure follows the other
-tenants' use of the L3 cache: 2.4 to 8.7 ms for the same binary. The 3 ms target allows 10 ns per vote,
-and 5 of 17 runs met it. A plain array update takes 0.6 ms, but it reads no member list and no balance.
+A plain array update of 300,000 votes takes 0.6 ms. It receives no aggregates, and reads no member list and no
+balance. Of the 1.5 ms at the faster speed, 0.6 ms admits the 2,080 aggregates (a B-tree lookup, a difference and
+two unions each), and 0.9 ms counts the votes, at 3 ns each.
 
-Not tried: huge pages, and packing the balance into the vote's word, which would limit the table to
-about a million targets.
+Not tried: huge pages, AVX-512 gathers, and packing the balance into the vote's word, which would limit the
+table to about a million targets.
