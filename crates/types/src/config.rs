@@ -85,6 +85,11 @@ impl NetworkConfig {
         Duration::from_millis(self.slot_duration_ms)
     }
 
+    /// Returns how long before the start of its slot, on the local clock, a message is accepted.
+    pub fn get_clock_tolerance(&self) -> Duration {
+        self.get_slot_duration() / 24
+    }
+
     /// Returns the slot that contains `time`, or 0 before genesis.
     pub fn get_slot_at(&self, time: Timestamp) -> Slot {
         let elapsed = time.saturating_sub(Duration::from_secs(self.genesis_time));

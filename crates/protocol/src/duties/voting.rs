@@ -4,13 +4,13 @@ use cassowary_state::BeaconState;
 use cassowary_storage::KeyStore;
 use cassowary_types::p2p::{NetworkCommand, Topic};
 use cassowary_types::{
-    AttestationData, Domain, Encode, Head, PayloadAttestationData, Root, Slot, SyncVote, Timestamp,
-    TreeHash, ValidatorIndex, get_subnet,
+    AttestationData, Domain, Encode, Head, PayloadAttestationData, PositionSet, Root, Slot,
+    SyncVote, Timestamp, TreeHash, ValidatorIndex, get_subnet,
 };
 
 use super::DutyError;
 use crate::chain::Chain;
-use crate::votes::{Aggregate, Pools, SignerSet};
+use crate::votes::{Aggregate, Pools};
 
 /// A local validator and its position or seat in a committee.
 type Member = (usize, ValidatorIndex);
@@ -120,7 +120,7 @@ impl Voter<'_> {
         let secret_keys = members.iter().filter_map(|(_, index)| self.keys.get_secret_key(*index));
         let signing_root = config.get_signing_root(domain, object_root);
         Aggregate {
-            signers: SignerSet::from_positions(members.iter().map(|(position, _)| *position)),
+            signers: PositionSet::from_positions(members.iter().map(|(position, _)| *position)),
             signature: config.signature_scheme.sign_aggregate(secret_keys, signing_root),
         }
     }

@@ -21,9 +21,6 @@ use self::pending::{PendingMessage, PendingQueue};
 use crate::chain::{Chain, IgnoreReason, ImportOutcome};
 use crate::votes::{GossipOutcome, Pools};
 
-/// A block is imported this share of a slot before its slot starts on the local clock.
-const CLOCK_DISPARITY_DIVISOR: u32 = 24;
-
 /// The time of an event, and the commands that handling it yields.
 pub struct Context<'a> {
     pub now: Timestamp,
@@ -247,7 +244,7 @@ impl Importer {
     /// Returns the highest slot whose block is due at `now`.
     fn get_latest_block_slot(&self, now: Timestamp) -> Slot {
         let config = self.chain.get_config();
-        config.get_slot_at(now + config.get_slot_duration() / CLOCK_DISPARITY_DIVISOR)
+        config.get_slot_at(now + config.get_clock_tolerance())
     }
 
     fn pool_block_votes(&mut self) -> Result<(), StorageError> {

@@ -3,16 +3,14 @@
 use std::cmp::Reverse;
 
 use cassowary_types::{
-    Attestation, AttestationData, BitList, PayloadAttestation, PayloadAttestationData, Signature,
-    SignatureScheme,
+    Attestation, AttestationData, BitList, PayloadAttestation, PayloadAttestationData, PositionSet,
+    Signature, SignatureScheme,
 };
-
-use super::signers::SignerSet;
 
 /// A verified signature of a message that its container names.
 #[derive(Clone, Debug)]
 pub struct Aggregate {
-    pub signers: SignerSet,
+    pub signers: PositionSet,
     pub signature: Signature,
 }
 
@@ -46,9 +44,9 @@ pub fn merge_aggregates<'a>(
 ) -> Vec<Aggregate> {
     let mut remaining: Vec<&Aggregate> = parts.into_iter().collect();
     remaining.sort_by_cached_key(|part| Reverse(part.signers.count_members()));
-    let (mut merged, mut covered) = (Vec::new(), SignerSet::default());
+    let (mut merged, mut covered) = (Vec::new(), PositionSet::default());
     while !remaining.is_empty() {
-        let (mut signers, mut signatures) = (SignerSet::default(), Vec::new());
+        let (mut signers, mut signatures) = (PositionSet::default(), Vec::new());
         remaining.retain(|part| {
             if part.signers.is_subset(&covered) {
                 return false;
@@ -75,13 +73,13 @@ pub fn merge_aggregates<'a>(
 /// aggregate overlaps more of those that arrive later.
 #[derive(Debug, Default)]
 pub struct AggregateSet {
-    signers: SignerSet,
+    signers: PositionSet,
     parts: Vec<Aggregate>,
     parts_bytes: usize,
 }
 
 impl AggregateSet {
-    pub fn get_signers(&self) -> &SignerSet {
+    pub fn get_signers(&self) -> &PositionSet {
         &self.signers
     }
 

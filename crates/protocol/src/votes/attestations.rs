@@ -4,16 +4,16 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::RangeBounds;
 
+use cassowary_fork_choice::MAX_VOTES_PER_VALIDATOR_SLOT;
 use cassowary_state::Shuffling;
-use cassowary_types::{AttestationData, SignatureScheme, Slot};
+use cassowary_types::{AttestationData, PositionSet, SignatureScheme, Slot};
 
 use super::aggregate::{Aggregate, AggregateSet};
 use super::limits::{
-    MAX_BYTES_PER_SIGNER, MAX_DISTINCT_VOTES, MAX_EVIDENCE_GROUPS_PER_SLOT, MAX_FORWARDED_VOTES,
-    MAX_SLOT_VOTE_BYTES, MAX_UNCOMPACTED_BYTES, MAX_VOTE_SLOTS,
+    MAX_BYTES_PER_SIGNER, MAX_EVIDENCE_GROUPS_PER_SLOT, MAX_FORWARDED_VOTES, MAX_SLOT_VOTE_BYTES,
+    MAX_UNCOMPACTED_BYTES, MAX_VOTE_SLOTS,
 };
 use super::outcome::{Validation, check_limit, count_limit_drop};
-use super::signers::SignerSet;
 use super::verify::VoteContext;
 
 const GROUP_OVERHEAD_BYTES: usize = size_of::<(AttestationData, VoteGroup)>();
@@ -36,7 +36,7 @@ struct SlotVotes {
 /// What an aggregate added to the pool.
 #[derive(Debug)]
 pub struct Insertion {
-    pub new_signers: SignerSet,
+    pub new_signers: PositionSet,
     /// False if both sides of each new signer's conflict have been forwarded before.
     pub is_forwarded: bool,
 }
@@ -47,11 +47,11 @@ pub struct AttestationPool {
 }
 
 impl AttestationPool {
-    pub fn get_signers(&self, data: &AttestationData) -> Option<&SignerSet> {
+    pub fn get_signers(&self, data: &AttestationData) -> Option<&PositionSet> {
         Some(self.slots.get(&data.slot)?.groups.get(data)?.aggregates.get_signers())
     }
 
-    pub fn has_signers(&self, data: &AttestationData, signers: &SignerSet) -> bool {
+    pub fn has_signers(&self, data: &AttestationData, signers: &PositionSet) -> bool {
         self.get_signers(data).is_some_and(|known| signers.is_subset(known))
     }
 
@@ -74,7 +74,7 @@ impl AttestationPool {
         let (new_signers, group_bytes) = match votes.groups.get(&context.data) {
             Some(group) => {
                 let positions = aggregate.signers.iter_difference(group.aggregates.get_signers());
-                (SignerSet::from_positions(positions), 0)
+                (PositionSet::from_positions(positions), 0)
             }
             None => (aggregate.signers.clone(), GROUP_OVERHEAD_BYTES),
         };
@@ -159,10 +159,10 @@ impl SlotVotes {
     fn check_equivocations(
         &self,
         context: &VoteContext,
-        new_signers: &SignerSet,
+        new_signers: &PositionSet,
     ) -> Validation<bool> {
         let get_branch = |data: &AttestationData| (data.beacon_block_root, data.payload_present);
-        let overlapping_groups: Vec<(bool, &SignerSet)> = (self.groups.iter())
+        let overlapping_groups: Vec<(bool, &PositionSet)> = (self.groups.iter())
             .filter(|(_, group)| group.shuffling.get_id() == context.shuffling.get_id())
             .map(|(data, group)| {
                 (get_branch(data) == get_branch(&context.data), group.aggregates.get_signers())
@@ -177,8 +177,8 @@ impl SlotVotes {
                 return Ok(true);
             }
             let same_branch_count = votes.filter(|(is_same_branch, _)| *is_same_branch).count();
-            is_below_cap |=
-                vote_count < MAX_DISTINCT_VOTES && same_branch_count < MAX_FORWARDED_VOTES;
+            is_below_cap |= vote_count < MAX_VOTES_PER_VALIDATOR_SLOT
+                && same_branch_count < MAX_FORWARDED_VOTES;
         }
         check_limit(is_below_cap, "distinct_votes").map(|()| false)
     }

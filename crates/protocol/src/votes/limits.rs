@@ -2,8 +2,6 @@
 
 use cassowary_types::{Epoch, Slot};
 
-/// A message is due this fraction of a slot before its slot starts.
-pub const CLOCK_TOLERANCE_DIVISOR: u32 = 24;
 /// Epochs before the view slot's whose votes are kept as evidence of slashable votes.
 pub const EVIDENCE_EPOCHS: Epoch = 8;
 /// Vote data of one slot that stay as evidence after the vote window: those with the most signers.
@@ -16,8 +14,6 @@ pub const MAX_SLOT_VOTE_BYTES: usize = 256 * 1024;
 pub const MAX_UNCOMPACTED_BYTES: usize = 96 * 1024;
 /// Bytes that an aggregate may cost per new signer once `MAX_SLOT_VOTE_BYTES` is reached.
 pub const MAX_BYTES_PER_SIGNER: usize = 16;
-/// Distinct votes of one validator in one slot.
-pub const MAX_DISTINCT_VOTES: usize = 8;
 /// The two sides of a conflict.
 pub const MAX_FORWARDED_VOTES: usize = 2;
 /// Age, from the view slot, at which a slot's aggregates are merged.

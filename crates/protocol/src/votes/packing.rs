@@ -8,13 +8,13 @@ use cassowary_state::{
 };
 use cassowary_types::{
     Attestation, AttestationData, AttesterSlashing, BeaconBlockBody, Domain, PayloadAttestation,
-    ProposerSlashing, SignedExecutionPayloadBid, SyncAggregate, VariableList, get_start_slot,
+    PositionSet, ProposerSlashing, SignedExecutionPayloadBid, SyncAggregate, VariableList,
+    get_start_slot,
 };
 use typenum::Unsigned;
 
 use super::aggregate::{Aggregate, merge_aggregates};
 use super::attestations::VoteGroup;
-use super::signers::SignerSet;
 use super::verify::is_signed_by;
 use super::{BidParent, Pools};
 use crate::chain::Chain;
@@ -159,7 +159,7 @@ fn merge_new_votes(
             .filter(|(gain, _)| *gain > 0)
     };
     let new_parts = group.aggregates.get_parts().iter().filter(|part| evaluate(part).is_some());
-    let mut covered = SignerSet::default();
+    let mut covered = PositionSet::default();
     (merge_aggregates(new_parts, config.signature_scheme).iter())
         .filter_map(|aggregate| {
             let (gain, attestation) = evaluate(aggregate)?;

@@ -4,15 +4,14 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use cassowary_types::{
-    Domain, PayloadAttestation, PayloadAttestationData, Root, SeatBits, Signature, SignatureScheme,
-    Slot, SyncVote, TreeHash, get_period,
+    Domain, PayloadAttestation, PayloadAttestationData, PositionSet, Root, SeatBits, Signature,
+    SignatureScheme, Slot, SyncVote, TreeHash, get_period,
 };
 
 use super::aggregate::{Aggregate, AggregateSet};
 use super::batch::VoteVerifier;
 use super::limits::{MAX_FORWARDED_VOTES, MAX_SYNC_GROUPS};
 use super::outcome::{GossipOutcome, Validation, check_limit, ignore_unless, reject_unless};
-use super::signers::SignerSet;
 use crate::chain::Chain;
 
 #[derive(Debug)]
@@ -30,7 +29,7 @@ fn read_new_seats(
     signature: Signature,
     group: Option<&SeatGroup>,
 ) -> Validation<Aggregate> {
-    let signers = SignerSet::from_seats(seats);
+    let signers = PositionSet::from_seats(seats);
     reject_unless(!signers.is_empty(), "the vote has no signer")?;
     ignore_unless(group.is_none_or(|group| !signers.is_subset(group.aggregates.get_signers())))?;
     Ok(Aggregate { signers, signature })

@@ -7,14 +7,14 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use cassowary_types::{
-    Attestation, AttestationData, NetworkConfig, Slot, Timestamp, ValidatorIndex, get_subnet,
+    Attestation, AttestationData, NetworkConfig, PositionSet, Slot, Timestamp, ValidatorIndex,
+    get_subnet,
 };
 
 use super::aggregate::{Aggregate, merge_aggregates};
 use super::attestations::AttestationPool;
 use super::limits::{MAX_FORWARDED_VOTES, MAX_SUBNET_GROUPS};
 use super::outcome::{Validation, count_limit_drop, ignore_unless, reject_unless};
-use super::signers::SignerSet;
 use crate::chain::Chain;
 
 /// Twelfths of a slot between two turns of one role.
@@ -75,7 +75,7 @@ struct SubnetGroup {
     /// Whether this node hosts the primary and the backup aggregator.
     is_primary: bool,
     is_backup: bool,
-    signers: SignerSet,
+    signers: PositionSet,
     /// Votes that this node may have to publish, in order of arrival.
     pending: Vec<PendingVote>,
 }
@@ -133,7 +133,12 @@ impl SubnetPool {
     }
 
     /// Ignores a vote that adds no signer, or only signers with two other votes.
-    pub fn check_new(&self, data: &AttestationData, subnet: u8, signers: &SignerSet) -> Validation {
+    pub fn check_new(
+        &self,
+        data: &AttestationData,
+        subnet: u8,
+        signers: &PositionSet,
+    ) -> Validation {
         let groups = self.groups.get(&(data.slot, subnet)).map_or(&[][..], Vec::as_slice);
         let is_new = |position| {
             let mut votes = groups.iter().filter(|group| group.signers.contains(position));
@@ -162,7 +167,7 @@ impl SubnetPool {
                 member_count: members.len(),
                 is_primary,
                 is_backup,
-                signers: SignerSet::default(),
+                signers: PositionSet::default(),
                 pending: Vec::new(),
             });
         }

@@ -8,7 +8,7 @@ use cassowary_state::{
     process_slots,
 };
 use cassowary_storage::{ChainStore, MemoryDisk};
-use cassowary_types::{BeaconBlockBody, Domain, ExecutionPayloadBid, Root, TreeHash};
+use cassowary_types::{BeaconBlockBody, Domain, ExecutionPayloadBid, PositionSet, Root, TreeHash};
 
 use super::GossipOutcome::{Accept, Future, Ignore, Reject, UnknownBlock};
 use super::*;
@@ -29,7 +29,7 @@ pub(crate) fn sign_vote(
     positions: impl IntoIterator<Item = usize>,
 ) -> Attestation {
     let (committee, signers) =
-        (state.get_committee(data.slot).unwrap(), SignerSet::from_positions(positions));
+        (state.get_committee(data.slot).unwrap(), PositionSet::from_positions(positions));
     let validators = signers.iter().map(|position| committee[position]);
     let signature = builder.sign(validators, Domain::Attester, data.tree_hash_root());
     Aggregate { signers, signature }.to_attestation(data).unwrap()
@@ -42,7 +42,7 @@ pub(crate) fn sign_sync_vote(builder: &ChainBuilder, slot: Slot, seats: Range<us
         slot,
         beacon_block_root: root,
         signature: builder.sign(members[seats.clone()].to_vec(), Domain::SyncCommittee, root),
-        aggregation_bits: SignerSet::from_positions(seats).to_seats(),
+        aggregation_bits: PositionSet::from_positions(seats).to_seats(),
     }
 }
 

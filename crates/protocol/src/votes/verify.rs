@@ -4,21 +4,19 @@ use std::collections::VecDeque;
 
 use cassowary_state::Shuffling;
 use cassowary_types::{
-    Attestation, AttestationData, Domain, Root, Slot, Timestamp, TreeHash, ValidatorIndex,
-    get_epoch,
+    Attestation, AttestationData, Domain, PositionSet, Root, Slot, Timestamp, TreeHash,
+    ValidatorIndex, get_epoch,
 };
 
 use super::aggregate::Aggregate;
-use super::limits::{CLOCK_TOLERANCE_DIVISOR, MAX_CACHED_VOTE_CONTEXTS};
+use super::limits::MAX_CACHED_VOTE_CONTEXTS;
 use super::outcome::{GossipOutcome, Validation, ignore_unless, reject_unless};
-use super::signers::SignerSet;
 use crate::chain::Chain;
 
 /// Defers a message of `slot` that is not due at `now`.
 pub fn check_due(chain: &Chain, slot: Slot, now: Timestamp) -> Validation {
     let config = chain.get_config();
-    let tolerance = config.get_slot_duration() / CLOCK_TOLERANCE_DIVISOR;
-    if config.get_slot_start(slot) > now.saturating_add(tolerance) {
+    if config.get_slot_start(slot) > now.saturating_add(config.get_clock_tolerance()) {
         return Err(GossipOutcome::Future(slot).into());
     }
     Ok(())
@@ -46,7 +44,7 @@ pub fn is_signed_by(
 /// Returns the unverified signers and signature of `attestation`.
 pub fn read_aggregate(attestation: &Attestation) -> Validation<Aggregate> {
     reject_unless(attestation.fits_committee(u32::MAX as usize), "first_position is too large")?;
-    let signers = SignerSet::from_positions(attestation.iter_positions());
+    let signers = PositionSet::from_positions(attestation.iter_positions());
     reject_unless(!signers.is_empty(), "the vote has no signer")?;
     Ok(Aggregate { signers, signature: attestation.signature })
 }
