@@ -125,7 +125,7 @@ impl Availability {
         self.periods.remove_indices(&items[ItemKind::Period]);
         self.recent_periods.retain(|request| !items[ItemKind::Period].contains(request.period));
         let no_items = ItemSet::default();
-        let mut gaps = (items[ItemKind::Payloads].iterate_difference(&no_items))
+        let mut gaps = (items[ItemKind::Payloads].iter_difference(&no_items))
             .map(|index| Item { kind: ItemKind::Payloads, index }.get_slots())
             .peekable();
         let mut ranges = Vec::new();

@@ -57,7 +57,7 @@ pub struct ItemSet {
 }
 
 /// Returns the indices of the set bits of the word at `word_index`, in ascending order.
-pub(super) fn iterate_word(word_index: usize, mut word: u64) -> impl Iterator<Item = u64> {
+pub(super) fn iter_word(word_index: usize, mut word: u64) -> impl Iterator<Item = u64> {
     std::iter::from_fn(move || {
         let bit = (word != 0).then(|| word.trailing_zeros())?;
         word &= word - 1;
@@ -118,9 +118,9 @@ impl ItemSet {
     }
 
     /// Returns the indices that are not in `other`, in ascending order.
-    pub fn iterate_difference<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = u64> + 'a {
+    pub fn iter_difference<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = u64> + 'a {
         let words = self.words.iter().enumerate();
-        words.flat_map(|(index, word)| iterate_word(index, word & !other.get_word(index)))
+        words.flat_map(|(index, word)| iter_word(index, word & !other.get_word(index)))
     }
 
     pub(super) fn get_word(&self, word_index: usize) -> u64 {
@@ -175,9 +175,9 @@ impl Inventory {
         words.any(|(word, other_word)| word & other_word != 0)
     }
 
-    pub fn iterate_difference<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = Item> + 'a {
+    pub fn iter_difference<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = Item> + 'a {
         ItemKind::ALL.into_iter().flat_map(|kind| {
-            self[kind].iterate_difference(&other[kind]).map(move |index| Item { kind, index })
+            self[kind].iter_difference(&other[kind]).map(move |index| Item { kind, index })
         })
     }
 }

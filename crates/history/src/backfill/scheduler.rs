@@ -147,7 +147,7 @@ impl Scheduler {
 
     /// Replaces the missing items. If there are new ones, every peer is polled again soon.
     pub fn set_missing(&mut self, missing: Inventory, now: Timestamp) {
-        if missing.iterate_difference(&self.selector.missing).next().is_some() {
+        if missing.iter_difference(&self.selector.missing).next().is_some() {
             self.peers.values_mut().for_each(|peer| peer.poll_soon(now));
         }
         self.selector.set_missing(missing);
@@ -179,7 +179,7 @@ impl Scheduler {
         self.peers.values().any(|peer| peer.inventory.intersects(&self.selector.missing))
     }
 
-    pub fn iterate_proven_peers(&self) -> impl Iterator<Item = PeerId> {
+    pub fn iter_proven_peers(&self) -> impl Iterator<Item = PeerId> {
         self.peers.iter().filter(|(_, peer)| !peer.is_on_trial()).map(|(id, _)| *id)
     }
 
@@ -395,7 +395,7 @@ impl Scheduler {
     }
 
     fn assign_items(&mut self, stall_time: Duration, now: Timestamp, actions: &mut Vec<Action>) {
-        self.trial_credit.refill(self.iterate_proven_peers().count(), stall_time, now);
+        self.trial_credit.refill(self.iter_proven_peers().count(), stall_time, now);
 
         // Proven peers by throughput, then peers on trial by their waiting time. Failures count only
         // through the backoff: new identities have none, and would always take the credit first.

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use rand::{Rng, RngExt};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
-use super::inventory::{Inventory, Item, ItemKind, iterate_word};
+use super::inventory::{Inventory, Item, ItemKind, iter_word};
 use super::limits::{MAX_PRIORITIZED_ITEMS, MAX_SCANNED_CANDIDATES, RECENT_ITEM_COUNT};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -69,10 +69,10 @@ impl Selector {
         for kind in ItemKind::ALL {
             self.extend_ranks(kind, new[kind].get_end());
             let ranks = &mut self.ranks[kind as usize];
-            for index in new[kind].iterate_difference(&old[kind]) {
+            for index in new[kind].iter_difference(&old[kind]) {
                 ranks[index as usize] += ONE_HOLDER;
             }
-            for index in old[kind].iterate_difference(&new[kind]) {
+            for index in old[kind].iter_difference(&new[kind]) {
                 ranks[index as usize] -= ONE_HOLDER;
             }
         }
@@ -113,18 +113,18 @@ impl Selector {
         let (available, missing) = (&available[kind], &self.missing[kind]);
         let word_count = available.get_word_count().min(missing.get_word_count());
         let requested = &self.requested[kind];
-        let iterate_candidates = |index| {
+        let iter_candidates = |index| {
             let word = available.get_word(index) & missing.get_word(index);
-            iterate_word(index, word & !requested.get_word(index))
+            iter_word(index, word & !requested.get_word(index))
         };
         if self.order != DownloadOrder::RarestFirst {
-            return (0..word_count).rev().find_map(|index| iterate_candidates(index).last());
+            return (0..word_count).rev().find_map(|index| iter_candidates(index).last());
         }
         let ranks = &self.ranks[kind as usize];
         let first_word = self.random.random_range(0..=word_count);
         let (mut best, mut scanned_count) = (None::<(Rank, u64)>, 0);
         for word_index in (first_word..word_count).chain(0..first_word) {
-            for index in iterate_candidates(word_index) {
+            for index in iter_candidates(word_index) {
                 let rank = ranks[index as usize];
                 if best.is_none_or(|(best_rank, _)| rank < best_rank) {
                     best = Some((rank, index));

@@ -131,14 +131,14 @@ pub fn run_swarm(scenario: Scenario) -> Report {
     let joiner_count = scenario.joiner_count as f64;
     let bound_s = (history_bytes / JOINER_DOWNLOAD.min(holder_upload))
         .max(joiner_count * history_bytes / (holder_upload + joiner_count * JOINER_UPLOAD));
-    while swarm.iterate_joiners().any(|node| node.completion_time.is_none()) {
+    while swarm.iter_joiners().any(|node| node.completion_time.is_none()) {
         assert!(swarm.now.as_secs_f64() < 100.0 * bound_s, "the swarm does not complete");
         swarm.run_tick();
     }
     let get_time = |node: &Node| (node.completion_time.unwrap() - node.arrival_time).as_secs_f64();
-    let mut times_s: Vec<_> = swarm.iterate_joiners().map(get_time).collect();
+    let mut times_s: Vec<_> = swarm.iter_joiners().map(get_time).collect();
     times_s.sort_by(f64::total_cmp);
-    let ratios = || swarm.iterate_joiners().map(|node| node.received_bytes as f64 / history_bytes);
+    let ratios = || swarm.iter_joiners().map(|node| node.received_bytes as f64 / history_bytes);
     Report {
         bound_s,
         times_s,
@@ -196,7 +196,7 @@ impl Swarm {
         }
     }
 
-    fn iterate_joiners(&self) -> impl Iterator<Item = &Node> {
+    fn iter_joiners(&self) -> impl Iterator<Item = &Node> {
         self.nodes.iter().filter(|node| node.role == Role::Joiner)
     }
 
@@ -315,7 +315,7 @@ impl Swarm {
                 if let Some(items) =
                     hidden.filter(|_| !is_downloading && server.uploads.is_congested(now))
                 {
-                    items.iterate_difference(&Inventory::default()).for_each(|it| held.remove(it));
+                    items.iter_difference(&Inventory::default()).for_each(|it| held.remove(it));
                 }
                 let event = Event::Availability(index, peer, held, is_downloading);
                 self.schedule(get_delay(index, get_index(peer)), event);

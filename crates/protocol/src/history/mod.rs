@@ -246,7 +246,7 @@ impl HistoryService {
     fn poll_checkpoint_download(&mut self, now: Timestamp) {
         let Some(download) = &mut self.download else { return };
         if let Some(result) = download.take_result() {
-            for peer in download.scheduler.iterate_proven_peers() {
+            for peer in download.scheduler.iter_proven_peers() {
                 self.backfill.scheduler.mark_proven(peer);
             }
             self.outbox.forget_checkpoint_requests();
