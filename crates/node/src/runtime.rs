@@ -9,7 +9,9 @@ use cassowary_api::limits::{MAX_PENDING_EVENT_COUNT, MAX_PENDING_QUERY_COUNT};
 use cassowary_api::{ApiContext, ChainStatus};
 use cassowary_network::{Lane, Network, NetworkOptions, PeerAddress};
 use cassowary_protocol::Node;
-use cassowary_storage::{ChainStore, HistoryStore, KeyStore, OsDisk, SnapshotStore};
+use cassowary_storage::{
+    CHAIN_DIRECTORY, ChainStore, HISTORY_DIRECTORY, HistoryStore, KeyStore, OsDisk, SnapshotStore,
+};
 use cassowary_types::SignatureScheme;
 use cassowary_types::p2p::{NetworkCommand, NetworkEvent, PeerId, Refusal};
 use metrics_exporter_prometheus::PrometheusBuilder;
@@ -25,6 +27,21 @@ use crate::{Environment, NodeError, NodeOptions};
 const MAX_QUEUED_REQUESTED_SLOTS: usize = 256;
 const MAX_API_THREAD_COUNT: usize = 4;
 const METRICS_UPKEEP_INTERVAL: Duration = Duration::from_secs(10);
+
+fn open_stores(options: &NodeOptions) -> Result<HistoryStores, NodeError> {
+    let genesis_root = options.config.genesis_block_root;
+    let open_disk = |name| OsDisk::open(&options.data_directory.join(name)).map(Arc::new);
+    let chain = ChainStore::open(open_disk(CHAIN_DIRECTORY)?, &options.config)?;
+    let history_disk = open_disk(HISTORY_DIRECTORY)?;
+    let history = HistoryStore::open(history_disk.clone(), genesis_root, options.history)?;
+    let snapshots = SnapshotStore::open(history_disk, genesis_root)?;
+    Ok(HistoryStores { history, snapshots, chain })
+}
+
+fn has_other_boot_node(options: &NetworkOptions) -> bool {
+    let own_addresses = [options.listen_address.as_ref(), options.advertised_address.as_ref()];
+    options.boot_nodes.iter().any(|address| !own_addresses.contains(&Some(address)))
+}
 
 fn build_network_options(
     options: &NodeOptions,
@@ -106,32 +123,22 @@ async fn idle_lane(lane: &mut Lane, peers: &mut BTreeSet<PeerId>) {
 pub async fn run_node(options: NodeOptions, mut environment: Environment) -> Result<(), NodeError> {
     let config = options.config.clone();
     options.check_directories()?;
-    let data_directory = &options.data_directory;
     let metrics = PrometheusBuilder::new().install_recorder()?;
-    let chain_store =
-        ChainStore::open(Arc::new(OsDisk::open(&data_directory.join("chain"))?), &config)?;
-    let history_disk = Arc::new(OsDisk::open(&data_directory.join("history"))?);
-    let history_store =
-        HistoryStore::open(history_disk.clone(), config.genesis_block_root, options.history)?;
-    let snapshots = SnapshotStore::open(history_disk, config.genesis_block_root)?;
-    let history_reader = history_store.get_reader();
+    let stores = open_stores(&options)?;
+    let (chain_store, history_reader) = (stores.chain.clone(), stores.history.get_reader());
     let keys = KeyStore::open_directory(&options.keys_directory, &config)?;
     let address = options.api_address;
     let listener = std::net::TcpListener::bind(address)
         .map_err(|cause| NodeError::ApiAddress { address, cause })?;
 
     let network_options = build_network_options(&options, &keys, &mut environment)?;
-    let own_addresses = [&options.listen_address, &options.advertised_address];
-    let is_peer_required = network_options
-        .boot_nodes
-        .iter()
-        .any(|address| !own_addresses.iter().any(|own| own.as_ref() == Some(address)));
+    let is_peer_required = has_other_boot_node(&network_options);
     let (network, lanes) = Network::start(network_options)?;
     let mut lane = (environment.wrap_live_lane)(lanes.live);
     let history = HistoryHandle::start(
         config.clone(),
         HistoryDriverOptions { order: options.download_order, ..HistoryDriverOptions::default() },
-        HistoryStores { history: history_store, snapshots, chain: chain_store.clone() },
+        stores,
         lanes.history,
     )?;
     tracing::info!(

@@ -17,3 +17,8 @@ pub use history::*;
 pub use keys::{KeyStore, KeysError, ValidatorKey, json_file};
 pub use scratch::{ScratchFile, ScratchRecord};
 pub use snapshots::*;
+
+/// The subdirectory of a data directory that holds the [`ChainStore`].
+pub const CHAIN_DIRECTORY: &str = "chain";
+/// The subdirectory that holds the [`HistoryStore`] and the [`SnapshotStore`].
+pub const HISTORY_DIRECTORY: &str = "history";

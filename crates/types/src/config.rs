@@ -8,6 +8,10 @@ use serde::{Deserialize, Serialize};
 use crate::{Checkpoint, Root, SignatureScheme, Slot};
 
 pub const NETWORK_FORMAT_VERSION: u32 = 1;
+/// The name under which a new network's file is written.
+pub const NETWORK_FILE: &str = "network.toml";
+/// The anchor file of genesis, which is looked up beside the network file.
+pub const GENESIS_FILE: &str = "genesis.ssz";
 const SLOT_DURATION_RANGE_MS: std::ops::RangeInclusive<u64> = 50..=3_600_000;
 
 /// Time since the Unix epoch. State machines receive it as an argument and read no clock.

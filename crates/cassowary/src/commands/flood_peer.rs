@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use cassowary_network::PeerAddress;
-use cassowary_storage::{ChainStore, OsDisk};
+use cassowary_storage::{CHAIN_DIRECTORY, ChainStore, OsDisk};
 use cassowary_testnet::checker::record::Observation;
 use cassowary_testnet::devnet::observations::ObservationLog;
 use cassowary_testnet::hostile::live::{
@@ -55,7 +55,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     if flood == Flood::StallingClients {
         return run_stalling_clients(&config, &arguments.api_urls, report_attack).await;
     }
-    let disk = Arc::new(OsDisk::open(&arguments.data_dir.join("chain"))?);
+    let disk = Arc::new(OsDisk::open(&arguments.data_dir.join(CHAIN_DIRECTORY))?);
     let validators = first_validator..first_validator.saturating_add(arguments.validator_count);
     let options =
         FloodOptions { flood, key_seed, validators, listen_address: arguments.listen, peers };

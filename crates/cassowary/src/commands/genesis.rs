@@ -9,7 +9,9 @@ use cassowary_network::PeerAddress;
 use cassowary_node::builder::BuilderKey;
 use cassowary_state::{Anchor, GenesisParameters, create_genesis};
 use cassowary_storage::{KeyStore, ValidatorKey, create_directory_durably, sync_parent_directory};
-use cassowary_types::{Gwei, NetworkConfig, SignatureScheme, read_system_time};
+use cassowary_types::{
+    GENESIS_FILE, Gwei, NETWORK_FILE, NetworkConfig, SignatureScheme, read_system_time,
+};
 
 use crate::key_files::{
     PUBLIC_KEYS_FILE, PublicKeys, SecretKeys, check_output_directory, generate_secret_keys,
@@ -95,7 +97,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
 
     write_network(output_dir, &config, &anchor, &public_keys, secret_keys, *nodes)
         .with_context(|| format!("cannot write {}", output_dir.display()))?;
-    println!("network file: {}", output_dir.join("network.toml").display());
+    println!("network file: {}", output_dir.join(NETWORK_FILE).display());
     println!("signature scheme: {scheme}");
     println!("genesis time: {}", config.genesis_time);
     println!("genesis checkpoint: {}", anchor.checkpoint);
@@ -128,8 +130,8 @@ fn write_network(
         BuilderKey { builder_index, secret_key }.save(&path, config)?;
     }
     public_keys.save(&output_directory.join(PUBLIC_KEYS_FILE))?;
-    anchor.save(&output_directory.join("genesis.ssz"))?;
-    let network_path = output_directory.join("network.toml");
+    anchor.save(&output_directory.join(GENESIS_FILE))?;
+    let network_path = output_directory.join(NETWORK_FILE);
     config.save(&network_path)?;
     Ok(sync_parent_directory(&network_path)?)
 }

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use cassowary_storage::{OsDisk, audit_history};
+use cassowary_storage::{HISTORY_DIRECTORY, OsDisk, audit_history};
 use cassowary_types::TreeHash;
 
 #[derive(clap::Subcommand)]
@@ -20,7 +20,7 @@ pub enum Command {
 
 pub fn run(command: Command) -> anyhow::Result<()> {
     let Command::Verify { data_dir } = command;
-    verify_history(&data_dir.join("history"))
+    verify_history(&data_dir.join(HISTORY_DIRECTORY))
 }
 
 fn verify_history(directory: &Path) -> anyhow::Result<()> {

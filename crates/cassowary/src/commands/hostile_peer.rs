@@ -6,7 +6,9 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use cassowary_network::PeerAddress;
 use cassowary_state::derive_secret_key;
-use cassowary_storage::{ChainStore, HistoryOptions, HistoryStore, OsDisk};
+use cassowary_storage::{
+    CHAIN_DIRECTORY, ChainStore, HISTORY_DIRECTORY, HistoryOptions, HistoryStore, OsDisk,
+};
 use cassowary_testnet::devnet::observations::ObservationLog;
 use cassowary_testnet::hostile::history::{
     Behaviour, Forger, ForgerOptions, HostilePeerOptions, run_hostile_peer,
@@ -46,7 +48,7 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let config = NetworkConfig::load(&arguments.network)?;
     let open_disk = |name| OsDisk::open(&arguments.data_dir.join(name)).map(Arc::new);
-    let anchor = ChainStore::open(open_disk("chain")?, &config)?
+    let anchor = ChainStore::open(open_disk(CHAIN_DIRECTORY)?, &config)?
         .load_anchor()?
         .with_context(|| format!("--data-dir {} holds no chain", arguments.data_dir.display()))?;
     let first_key =
@@ -57,8 +59,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         arguments.seed
     );
     let keep_everything = HistoryOptions { history_slots: None, payload_retention: None };
-    let store =
-        HistoryStore::open(open_disk("history")?, config.genesis_block_root, keep_everything)?;
+    let store = HistoryStore::open(
+        open_disk(HISTORY_DIRECTORY)?,
+        config.genesis_block_root,
+        keep_everything,
+    )?;
     let forger_options = ForgerOptions {
         behaviour: arguments.behaviour,
         honest_response_count: arguments.honest_responses,

@@ -7,7 +7,7 @@ use anyhow::{Context, ensure};
 use cassowary_node::builder::BuilderKey;
 use cassowary_state::{Anchor, GenesisParameters};
 use cassowary_storage::{KeyStore, ValidatorKey, create_directory_durably};
-use cassowary_types::{NetworkConfig, PublicKey, SecretKey, SignatureScheme};
+use cassowary_types::{GENESIS_FILE, NetworkConfig, PublicKey, SecretKey, SignatureScheme};
 
 use crate::key_files::{
     KeyWithProof, PUBLIC_KEYS_FILE, PublicKeys, SECRET_KEYS_FILE, SecretKeys,
@@ -81,7 +81,7 @@ fn install_keys(arguments: InstallArguments) -> anyhow::Result<()> {
         key_scheme == scheme,
         "--secret-keys is for {key_scheme}, but the network uses {scheme}"
     );
-    let anchor = Anchor::load(&network.with_file_name("genesis.ssz"))?;
+    let anchor = Anchor::load(&network.with_file_name(GENESIS_FILE))?;
     anchor.verify(config.get_genesis_checkpoint(), &config)?;
     let registry = anchor.state.get_registry();
 

@@ -8,7 +8,7 @@ use cassowary_network::{Dissemination, PeerAddress};
 use cassowary_node::history::DownloadOrder;
 use cassowary_node::{Environment, NodeOptions, run_node};
 use cassowary_storage::HistoryOptions;
-use cassowary_types::{Checkpoint, NetworkConfig};
+use cassowary_types::{Checkpoint, GENESIS_FILE, NetworkConfig};
 
 use crate::shutdown::wait_for_shutdown_signal;
 use crate::slot_count::SlotCount;
@@ -106,7 +106,7 @@ impl Arguments {
         }
         Ok(NodeOptions {
             config: NetworkConfig::load(&self.network)?,
-            genesis_file: self.network.parent().unwrap_or(Path::new(".")).join("genesis.ssz"),
+            genesis_file: self.network.parent().unwrap_or(Path::new(".")).join(GENESIS_FILE),
             data_directory: self.data_dir,
             keys_directory: self.keys_dir,
             checkpoint: self.checkpoint,

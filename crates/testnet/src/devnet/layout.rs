@@ -5,6 +5,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 
+use cassowary_types::NETWORK_FILE;
+
 use super::plan::{Plan, ProcessPlan};
 use super::scenario::Scenario;
 
@@ -67,7 +69,7 @@ impl Layout {
     }
 
     pub fn get_network_file(&self) -> PathBuf {
-        self.0.join("network.toml")
+        self.0.join(NETWORK_FILE)
     }
 
     pub fn get_cluster_file(&self) -> PathBuf {

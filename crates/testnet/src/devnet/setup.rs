@@ -8,7 +8,7 @@ use std::path::Path;
 use anyhow::{Context, ensure};
 use cassowary_node::builder::BuilderKey;
 use cassowary_state::{derive_builder_secret_key, derive_secret_key};
-use cassowary_storage::{KeyStore, ValidatorKey};
+use cassowary_storage::{HISTORY_DIRECTORY, KeyStore, ValidatorKey};
 use cassowary_types::Checkpoint;
 use clap::ValueEnum;
 
@@ -40,7 +40,7 @@ impl Setup<'_> {
         match (process.role, self.plan.get_class(process).has_history) {
             (Role::Node | Role::Hostile, true) => {
                 ensure!(
-                    self.history.get_data_directory().join("history").exists(),
+                    self.history.get_data_directory().join(HISTORY_DIRECTORY).exists(),
                     "{} holds the history, but the cache has only the exported part of it",
                     process.name
                 );

@@ -16,10 +16,13 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use cassowary_state::{Anchor, ChainBuilder, GenesisOptions};
 use cassowary_storage::{
-    CHAIN_FORMAT_VERSION, HISTORY_FORMAT_VERSION, HistoryOptions, SNAPSHOT_FORMAT_VERSION,
+    CHAIN_DIRECTORY, CHAIN_FORMAT_VERSION, HISTORY_DIRECTORY, HISTORY_FORMAT_VERSION,
+    HistoryOptions, SNAPSHOT_FORMAT_VERSION,
 };
 use cassowary_types::constants::{MAX_PERIOD_COUNT, SLOTS_PER_PERIOD};
-use cassowary_types::{Checkpoint, NetworkConfig, SignatureScheme, Slot, Timestamp};
+use cassowary_types::{
+    Checkpoint, GENESIS_FILE, NETWORK_FILE, NetworkConfig, SignatureScheme, Slot, Timestamp,
+};
 
 pub use self::ground_truth::{GroundTruth, SlotTruth};
 
@@ -29,8 +32,6 @@ pub const BUILDER_COUNT: usize = 4;
 /// Leaves enough epochs on each side of a gap to finalize.
 const MAX_GAP_SLOT_COUNT: u64 = SLOTS_PER_PERIOD - 512;
 
-const NETWORK_FILE: &str = "network.toml";
-const GENESIS_FILE: &str = "genesis.ssz";
 const ANCHOR_FILE: &str = "anchor.ssz";
 const CHECKPOINTS_FILE: &str = "checkpoints.txt";
 const GROUND_TRUTH_FILE: &str = "ground_truth.bin";
@@ -256,13 +257,13 @@ impl GeneratedHistory {
 
     /// Copies `chain/` and `history/` into `output_directory`, which must not have them yet.
     pub fn copy_data_directory(&self, output_directory: &Path) -> std::io::Result<()> {
-        self.copy_store("chain", output_directory)?;
-        self.copy_store("history", output_directory)
+        self.copy_store(CHAIN_DIRECTORY, output_directory)?;
+        self.copy_store(HISTORY_DIRECTORY, output_directory)
     }
 
     /// Copies only `chain/`, for a node that starts at the tip without any history.
     pub fn copy_chain_directory(&self, output_directory: &Path) -> std::io::Result<()> {
-        self.copy_store("chain", output_directory)
+        self.copy_store(CHAIN_DIRECTORY, output_directory)
     }
 
     /// Writes into `cache_directory` the part of this history that suffices for nodes without

@@ -9,8 +9,8 @@ use anyhow::ensure;
 use cassowary_history::HistoryAnchor;
 use cassowary_state::{Anchor, BuiltBlock, ChainBuilder, apply_block};
 use cassowary_storage::{
-    BlockSource, ChainStore, HistoryOptions, HistoryStore, OsDisk, SERVED_CHECKPOINT_EPOCHS,
-    SNAPSHOT_INTERVAL_EPOCHS, SnapshotStore, StorageError,
+    BlockSource, CHAIN_DIRECTORY, ChainStore, HISTORY_DIRECTORY, HistoryOptions, HistoryStore,
+    OsDisk, SERVED_CHECKPOINT_EPOCHS, SNAPSHOT_INTERVAL_EPOCHS, SnapshotStore, StorageError,
 };
 use cassowary_types::constants::SLOTS_PER_PERIOD;
 use cassowary_types::*;
@@ -90,7 +90,7 @@ impl Writer {
     ) -> anyhow::Result<Self> {
         let (config, genesis) = (builder.get_config().clone(), builder.get_anchor());
         let (root, state) = (genesis.checkpoint.root, &genesis.state);
-        let disk = Arc::new(OsDisk::open(&directory.join(DATA_DIRECTORY).join("history"))?);
+        let disk = Arc::new(OsDisk::open(&directory.join(DATA_DIRECTORY).join(HISTORY_DIRECTORY))?);
         let history_options =
             HistoryOptions { history_slots: None, payload_retention: options.payload_retention };
         let genesis_block = GeneratedBlock {
@@ -196,7 +196,7 @@ impl Writer {
 
     /// Stores `anchor` and the blocks after it, which are applied again with every signature check.
     fn write_chain_store(&self, anchor: &Anchor) -> anyhow::Result<()> {
-        let disk = OsDisk::open(&self.directory.join(DATA_DIRECTORY).join("chain"))?;
+        let disk = OsDisk::open(&self.directory.join(DATA_DIRECTORY).join(CHAIN_DIRECTORY))?;
         let store = ChainStore::open(Arc::new(disk), &self.config)?;
         store.initialize(anchor)?;
         let mut state = (*anchor.state).clone();
