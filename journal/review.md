@@ -44,6 +44,42 @@ Three further findings, on `EIO`, `mkdir` and the chain log's lock, were fixed l
 | `generate` beside `devnet --generate-only`. | Both are a few lines over one function. The first needs no valid scenario; the second exports for other hosts. |
 | Three test modules spell out a `NetworkConfig`. | Sharing nine lines would put test code into `types`. The other tests use `ChainBuilder`. |
 
+## Structure, read a second time
+
+A model that had written none of the code followed a block, a vote and a chunk with `docs/architecture.md`, and scanned for repeated lines,
+repeated names, unused items and dependencies, and calls that can panic. Matching lines found almost only boilerplate. The real
+duplicates were written in other words, and showed as equal names or equal constants.
+
+| Finding | Change |
+| --- | --- |
+| The vote pools and fork choice each had a trimmed bitmap with the same operations and encoding. The state aligned aggregation bits a third time. | One `PositionSet` in `types`, with the pools' property test extended to the rest |
+| The state had its own Merkle level loop. | `merkleize_from_height` in `types` |
+| The clock tolerance was defined for blocks and again for votes. Fork choice stated the cap of 8 votes, and nothing read that constant. | One definition of each |
+| Eleven files spelled out `chain`, `history`, `genesis.ssz` or `network.toml`. | Constants in `storage` and `types` |
+| The fork-choice benchmark lived in the command line crate and parsed `/proc` itself. | It is in `testnet` with the others, and uses `procfs`. |
+| `state::builder` built test chains; everywhere else a builder makes payloads. | `chain_builder` |
+| `genesis --boot-node` accepted any text, and every node then refused the network file. | It is parsed first. The test fails without that. |
+| Names such as `Crowd`, `Tally` and `has_victim`; `iterate_*` beside `iter_*` | Renamed |
+
+These had no finding:
+
+- The crates depend only downwards. `protocol` and the crates below it name no clock, thread or unseeded generator.
+- Each `expect` and `assert` outside tests guards a constant or a length that the code itself chose. The `clamp`, `%`, `range` and
+  `split_to` calls that looked reachable from input were traced to their bounds. Plain indexing was read in the state's codecs and
+  block processing, the chunk verifier and the history store, and not elsewhere.
+- A scan finds an assertion or a checking helper in every test. None is ignored, and none bounds a wall time except by a timeout against hanging.
+- Nineteen extreme values for `devnet` and `bench` flags gave an error or a valid run, and no panic.
+
+| Left as it is | Why |
+| --- | --- |
+| `run_node` has about 100 lines. | It wires up the threads in order, without a branch. |
+| `backfill/scheduler.rs` has 514 lines; no other file has 500. | It is one state machine, and its peers, selection and inventory are already apart. |
+| Backfill's inventory is a third bit set. | It holds item indices and supports removal, so it shares only the loop over a word. |
+| Stream wrappers repeat the three methods of `AsyncWrite`. | A macro or a dependency would save 15 lines each. |
+| `GLOBAL_TOPICS` exists twice. | One list is the subscriptions; the other is the relay's wire numbering, with `PayloadHeader` for `Payload`. |
+| About seven public functions have callers only in tests. | They inspect or set up state across a crate or module boundary. |
+| One chain file with another version number is read as damaged; two are refused. | The preamble has no checksum, and a flipped bit must not stop the node. A new format must reach two files before it writes a record. |
+
 ## Files as people save them
 
 Each file was rewritten with other line ends, scripts, spacing and typing mistakes, and given to the
