@@ -87,8 +87,10 @@ pub const MAX_UPLOAD_BYTES: usize = 64 * MIB;
 pub const UPLOAD_WINDOW_RANGE: std::ops::RangeInclusive<usize> = 4..=32;
 /// The upload window shrinks when a response takes longer than this to send.
 pub const TARGET_UPLOAD_TIME: Duration = Duration::from_millis(900);
-/// A response that is unsent after this time leaves the window, and its peer gets no other.
-pub const UPLOAD_STALL_TIME: Duration = Duration::from_secs(2);
+/// A response that is unsent after twice the mean time, within these bounds, leaves the window, and
+/// its peer gets no other. With a fixed time, a slow link would start ever more responses.
+pub const MIN_UPLOAD_STALL_TIME: Duration = Duration::from_secs(2);
+pub const MAX_UPLOAD_STALL_TIME: Duration = Duration::from_secs(8);
 /// A peer that has not read a response after this time is served only when no other peer waits,
 /// until it reads one sooner. The last `MAX_UNREAD_PEERS` are remembered across reconnections.
 pub const UNREAD_RESPONSE_TIME: Duration = Duration::from_secs(10);

@@ -4,6 +4,7 @@
 //! equal bytes. A peer that does not read its responses delays no other.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use cassowary_types::Timestamp;
 use cassowary_types::p2p::{InboundId, PeerId};
@@ -56,6 +57,7 @@ pub struct UploadQueue<Request> {
     congestion_end_time: Timestamp,
     window: usize,
     mean_response_bytes: usize,
+    mean_upload_time: Duration,
     refused: Vec<(InboundId, Request)>,
 }
 
@@ -75,6 +77,7 @@ impl<Request> Default for UploadQueue<Request> {
             congestion_end_time: Timestamp::ZERO,
             window: *UPLOAD_WINDOW_RANGE.start(),
             mean_response_bytes: DEFAULT_RESPONSE_BYTES / 4,
+            mean_upload_time: TARGET_UPLOAD_TIME,
             refused: Vec::new(),
         }
     }
@@ -109,12 +112,17 @@ impl<Request> UploadQueue<Request> {
         self.waiting.iter().filter(|waiting| waiting.peer == peer).count()
     }
 
+    fn get_stall_time(&self, upload: &Upload) -> Timestamp {
+        upload.start_time
+            + (self.mean_upload_time * 2).clamp(MIN_UPLOAD_STALL_TIME, MAX_UPLOAD_STALL_TIME)
+    }
+
     /// Returns the next request to serve. `start_sending` or `cancel` must follow.
     pub fn pop(&mut self, now: Timestamp) -> Option<(InboundId, Request)> {
         if self.waiting.is_empty() {
             return None;
         }
-        let is_stalled = |upload: &Upload| upload.start_time + UPLOAD_STALL_TIME <= now;
+        let is_stalled = |upload: &Upload| self.get_stall_time(upload) <= now;
         if self.uploads.values().filter(|upload| !is_stalled(upload)).count() >= self.window {
             return None;
         }
@@ -169,6 +177,8 @@ impl<Request> UploadQueue<Request> {
             self.unread_peers.push_back(upload.peer);
             self.unread_peers.drain(..self.unread_peers.len().saturating_sub(MAX_UNREAD_PEERS));
         }
+        self.mean_upload_time =
+            (self.mean_upload_time * 3 + duration.min(MAX_UPLOAD_STALL_TIME / 2)) / 4;
         let is_slow = duration > TARGET_UPLOAD_TIME;
         let window = if is_slow { self.window - 1 } else { self.window + 1 };
         self.window = window.clamp(*UPLOAD_WINDOW_RANGE.start(), *UPLOAD_WINDOW_RANGE.end());
@@ -211,15 +221,13 @@ impl<Request> UploadQueue<Request> {
     /// Returns the time at which `pop` and `take_refused` must be called again at the latest.
     pub fn get_deadline(&self, now: Timestamp) -> Option<Timestamp> {
         let expiry_time = self.waiting.first()?.arrival_time + MAX_UPLOAD_QUEUE_TIME;
-        let stall_times = self.uploads.values().map(|upload| upload.start_time + UPLOAD_STALL_TIME);
+        let stall_times = self.uploads.values().map(|upload| self.get_stall_time(upload));
         stall_times.filter(|time| *time > now).chain([expiry_time]).min()
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use cassowary_types::Root;
 
     use super::*;

@@ -33,6 +33,12 @@ fn forgers_waste_a_small_share_of_a_short_history_that_arrives_slowly() {
 }
 
 #[test]
+fn holders_whose_responses_take_seconds_do_not_start_ever_more_of_them() {
+    let report = run_swarm(Scenario { chunk_count: 400, holder_mbit_s: 5.0, ..SMALL });
+    assert!(get_p99_ratio(&report) <= 1.5, "{report:?}");
+}
+
+#[test]
 fn slow_holders_upload_each_chunk_about_once() {
     let report = run_swarm(Scenario { holder_mbit_s: 12.0, chunk_count: 600, ..SMALL });
     assert!(report.holder_upload_ratio <= 1.3, "{report:?}");

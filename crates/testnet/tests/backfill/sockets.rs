@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use cassowary_history::ChunkRequest;
-use cassowary_history::backfill::limits::UPLOAD_STALL_TIME;
+use cassowary_history::backfill::limits::MIN_UPLOAD_STALL_TIME;
 use cassowary_history::messages::{HistoryQuery, HistoryRequest};
 use cassowary_network::{Lane, Network, NetworkOptions};
 use cassowary_testnet::hostile::history::{
@@ -98,7 +98,7 @@ async fn unread_response_stays_in_transit() {
         lane.commands.send(NetworkCommand::Respond { id, result }).await.unwrap();
         let wait_for_end =
             async { while let NetworkEvent::Request { .. } = lane.events.recv().await.unwrap() {} };
-        assert!(tokio::time::timeout(2 * UPLOAD_STALL_TIME, wait_for_end).await.is_err());
+        assert!(tokio::time::timeout(2 * MIN_UPLOAD_STALL_TIME, wait_for_end).await.is_err());
     })
     .await;
 }
