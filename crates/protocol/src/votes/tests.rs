@@ -7,7 +7,8 @@ use cassowary_state::{
     BeaconState, BlockOptions, BuiltBlock, ChainBuilder, GenesisOptions, derive_builder_secret_key,
     process_slots,
 };
-use cassowary_storage::{ChainStore, MemoryDisk};
+use cassowary_storage::{ChainStore, KeyStore, MemoryDisk};
+use cassowary_types::p2p::{MessageId, NetworkCommand, NetworkEvent, PeerId, Verdict};
 use cassowary_types::{BeaconBlockBody, Domain, ExecutionPayloadBid, PositionSet, Root, TreeHash};
 
 use super::GossipOutcome::{Accept, Future, Ignore, Reject, UnknownBlock};
@@ -44,6 +45,15 @@ pub(crate) fn sign_sync_vote(builder: &ChainBuilder, slot: Slot, seats: Range<us
         signature: builder.sign(members[seats.clone()].to_vec(), Domain::SyncCommittee, root),
         aggregation_bits: PositionSet::from_positions(seats).to_seats(),
     }
+}
+
+fn create_bls_builder() -> ChainBuilder {
+    ChainBuilder::with_options(&GenesisOptions {
+        seed: SEED,
+        validator_count: 256,
+        signature_scheme: SignatureScheme::Bls,
+        ..GenesisOptions::default()
+    })
 }
 
 struct Fixture {
@@ -173,12 +183,7 @@ fn no_message_with_a_changed_byte_or_length_is_accepted() {
 
 #[test]
 fn batch_verification_changes_no_outcome() {
-    let builder = ChainBuilder::with_options(&GenesisOptions {
-        seed: SEED,
-        validator_count: 256,
-        signature_scheme: SignatureScheme::Bls,
-        ..GenesisOptions::default()
-    });
+    let builder = create_bls_builder();
     let [mut batched, mut single] = [(); 2].map(|()| Fixture::with_builder(builder.clone(), 1));
     let (builder, data) = (&single.builder, single.build_data());
     let mut ptc_votes: Vec<_> =
@@ -397,4 +402,38 @@ fn the_pools_stay_bounded_without_finality() {
     assert!(fixture.pools.get_digests(&fixture.chain).len() <= 64);
     let oldest_slot = fixture.pools.attestations.iter_groups(..).next().unwrap().0.slot;
     assert!(oldest_slot >= 512 - get_start_slot(EVIDENCE_EPOCHS));
+}
+
+#[test]
+fn node_gives_each_vote_of_a_batch_its_own_verdict() {
+    let mut builder = create_bls_builder();
+    let store = open_chain(&builder).get_store().clone();
+    let (config, block) =
+        (builder.get_config().clone(), builder.build_blocks(1).unwrap().remove(0));
+    let keys = KeyStore::create(&MemoryDisk::default(), &config, Vec::new(), 0).unwrap();
+    let now = config.get_slot_start(1);
+    let mut node = crate::Node::open(config, store, keys, false, now).unwrap();
+    node.submit(Topic::Block, block.block.as_ssz_bytes().into(), now).unwrap();
+    node.update_head().unwrap();
+    node.take_commands();
+
+    let mut votes: Vec<_> =
+        (0..8).map(|seat| builder.build_payload_attestation(true, seat..seat + 1)).collect();
+    votes[2].data.payload_present = false;
+    let mut messages: Vec<_> =
+        votes.iter().map(|vote| (Topic::PtcVote, vote.as_ssz_bytes())).collect();
+    messages.insert(5, (Topic::Bid, Vec::new()));
+    let events = (0..).zip(messages).map(|(id, (topic, bytes))| NetworkEvent::Gossip {
+        id: MessageId(id),
+        peer: PeerId(Root::ZERO),
+        topic,
+        body: bytes.into(),
+    });
+    node.handle_batch(events, || now).unwrap();
+    let verdicts = node.take_commands().into_iter().filter_map(|command| match command {
+        NetworkCommand::ReportVerdict { id, verdict } => Some((id.0, verdict)),
+        _ => None,
+    });
+    let get_verdict = |id| if [2, 5].contains(&id) { Verdict::Reject } else { Verdict::Accept };
+    assert_eq!(Vec::from_iter(verdicts), Vec::from_iter((0..9).map(|id| (id, get_verdict(id)))));
 }
