@@ -97,16 +97,21 @@ impl MemoryBudget {
 
     pub async fn admit_request(self: &Arc<Self>) -> ApiResult<Admission> {
         let _permit = self.admissions.acquire().await;
-        let (connection, eviction) = AbortHandle::new_pair();
-        let account = Arc::new(Account {
-            id: self.next_account_id.fetch_add(1, Ordering::Relaxed),
-            budget: Arc::clone(self),
-            deadline_us: AtomicU64::new(0),
-            connection,
-        });
-        account.renew_deadline();
-        let charge = account.charge_input(REQUEST_BYTES).await?;
-        Ok(Admission { account, charge, eviction })
+        loop {
+            let (connection, eviction) = AbortHandle::new_pair();
+            let account = Arc::new(Account {
+                id: self.next_account_id.fetch_add(1, Ordering::Relaxed),
+                budget: Arc::clone(self),
+                deadline_us: AtomicU64::new(0),
+                connection,
+            });
+            account.renew_deadline();
+            let charge = account.charge_input(REQUEST_BYTES).await?;
+            // A request that was evicted while it waited here has not been slow, and loses nothing.
+            if !account.connection.is_aborted() {
+                return Ok(Admission { account, charge, eviction });
+            }
+        }
     }
 
     pub fn get_used_bytes(&self) -> usize {
@@ -312,6 +317,18 @@ mod tests {
         assert!(second.account.charge_output(LARGE_BYTES).await.is_ok());
         assert!(is_evicted(&first));
         drop(unwritten_bytes);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn request_that_is_evicted_before_its_admission_is_admitted_later() {
+        let budget = MemoryBudget::new(2 * REQUEST_BYTES);
+        let stalled = budget.admit_request().await.unwrap();
+        let uploader = budget.admit_request().await.unwrap();
+        let mut admission = pin!(budget.admit_request());
+        assert!(poll!(&mut admission).is_pending());
+        assert!(poll!(pin!(uploader.account.charge_input(REQUEST_BYTES))).is_pending());
+        drop(stalled);
+        assert!(!is_evicted(&admission.await.unwrap()));
     }
 
     #[tokio::test(start_paused = true)]
