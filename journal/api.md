@@ -19,7 +19,7 @@ from a 32-core AMD EPYC virtual machine that other builds and tests kept at a lo
 Connections leave 4,096 file descriptors to the node, because a node that cannot open a file stops.
 The first rule, half of the limit, allowed only 8,333 event streams under a hard limit of 20,000.
 
-## A crowd of light clients
+## Many light clients
 
 A single-threaded Python client on loopback, against a node of a running devnet:
 
@@ -96,6 +96,68 @@ for 15 s while a reveal waited. Charging for received bytes alone lets a client 
 signature covers the whole envelope, so it cannot authenticate the start of one. Evicting the largest
 upload would pick the honest one among 250 slightly smaller ones. The oldest is evicted instead: to
 displace a reveal, a client must send 16 MiB while the reveal is in transit.
+
+That budget is now part of the one below.
+
+## One memory budget
+
+Each limit held by itself, but their sum did not: an unfinished request holds over 16 KiB, and 12,288
+connections can have one. The JSON of a 10 MiB payload also took 70 MiB on its way, in each of two tasks.
+The flood `stalling-clients` mixes incomplete 16 KiB heads, unread responses of every size, and complete
+and stalled 20 MiB uploads. Peak RSS of a joiner with 12,000 of them and 10,000 light clients, on a chain
+where a quarter of the payloads have 10 MiB:
+
+| | Peak MiB | Pollers' p99 in the worst slot |
+| --- | --- | --- |
+| Separate limits | 416 | 10 s, the client's timeout |
+| One budget | 276, 291 | 2.3 s, 2.3 s |
+| With heap trimming, and 4 + 5 threads instead of 8 + any number (kept) | 195, 191 | 0.8 s, 1.3 s |
+
+The last two changes were not measured apart. A node with 1,080,000 slots went from 147 to 202 MiB under
+20,000 such clients.
+
+| Option | Verdict |
+| --- | --- |
+| Fewer connections | Not built: 10,000 light clients need them. |
+| Make new requests wait for memory | Not built: 1,000 stalled heads would stop the API for 30 s. |
+| Leave incomplete heads in the kernel, with `MSG_PEEK` | Not built: a stalled body or an unread response holds the same buffers. |
+| Evict the oldest connection | Not built: 1,000 cheap connections would evict a reveal in transit. |
+| Evict the connection furthest behind a minimum rate (chosen) | Holding memory costs bandwidth. Credit is capped at 1 s, so a burst buys no stall. |
+
+Large responses evict only overdue connections: five honest downloads of 10 MiB would otherwise evict
+each other, and none would finish.
+
+Three guesses were wrong:
+
+- That bounding live bytes bounds RSS. With 48 MiB charged, 14 threads each kept about 8 MiB in their
+  glibc arena. `malloc_trim` now runs every 200 ms while 32 or more requests are in progress.
+- That a readable socket has input. tokio reports every new connection as readable, so 10,000 pollers
+  that connected early were charged, and evicted each other. The first bytes are now read before the charge.
+- That only slow clients are evicted. A 40 MiB charge for an upload also hit requests that still waited
+  for their admission. They now wait again. One of 64 fast clients still lost its connection in a
+  minute of flood; the likely cause is a task that yielded while it was charged.
+
+## Polling
+
+10,000 pollers cost the node about 39 µs each, including their connection. The profile is 71% kernel:
+the loopback delivery of each response and the wake-up of its client, which a remote client would pay
+for itself. The node's own code is 18% and the allocator 10%, with no function above 4%; the response
+is encoded once a slot. Bypassing hyper and axum could thus save a quarter at most, and was not built.
+
+## The benchmark's client
+
+On 8 cores the rate was limited by the clients, which spent twice the node's CPU on a record, much of it
+in `reqwest`'s pool, URL parser and task hand-over. The loads now use a plain keep-alive connection, and
+still parse and verify every answer. Alternating runs on 8 cores that other work shared (load average
+over 50), with 100,000 slots:
+
+| Client | Its CPU µs per record | Records a second |
+| --- | --- | --- |
+| `ApiClient` | 77, 82, 98 | 28,500, 25,100, 27,000 |
+| Plain connection (kept) | 41, 45, 38 | 30,000, 30,500, 33,500 |
+
+The node's own cost did not change: 29 to 37 µs before and 34 to 37 after. An SSZ form of records would
+save JSON's share on both sides, but the target is about the JSON route.
 
 ## Thread priority
 

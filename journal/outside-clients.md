@@ -32,8 +32,9 @@ last epoch before a gap is justified in an epoch without blocks. The plain Caspe
 
 - Lodestar, the specification, Prometheus and Schemathesis needed no change to the node.
 - `updates` for the current period answered 503 for about 3 s on a joiner whose backfill was complete.
-  The likely cause, from reading the code: the best update lay after the joiner's checkpoint, and its
-  finalized header before it, so neither the chain nor the history could build it. A better live update
-  ended the wait. The answer is allowed, so the tests retry, as clients must.
+  The best update lay after the joiner's checkpoint, and its finalized header before it, so neither the
+  chain nor the history could build it. The chain now publishes the update with that header's root, and
+  the API reads the header from history. Giving the chain a history reader would have put disk reads on
+  the head thread.
 - The tests take 104 to 118 s. Most of that is the wait for a live block to be finalized at 1 s a slot,
   the shortest duration that `SECONDS_PER_SLOT` states exactly.

@@ -21,6 +21,24 @@ two calls together with a lost data directory.
 
 `redb` had no caller and is removed, with two unused functions.
 
+### A second reading of the API
+
+Against `ethereum/beacon-APIs` at 03779f5, Altair's `sync-protocol.md`, and the behaviour of hyper and tokio.
+
+| Assumption | Fact | Change |
+| --- | --- | --- |
+| Unknown query keys are harmless. | With `broadcast_validation=consensus_and_equivocation`, the envelope of an equivocation must not be broadcast. | It gets 400. |
+| Only routes with an SSZ form read `Accept`. | Any route should answer 406. | The JSON-only routes do. |
+| `Accept` is one line, and a wildcard means JSON. | Lines form one list, the most specific range counts, and an empty header accepts anything. | One parser follows those rules, and responses have `Vary`. |
+| The `POST` form of `validators` is optional. | It is part of the route, and the only way to name more than 64. | Added. |
+| `updates` caps `count`. | A large one overflowed first, and got 400. | It is capped first. |
+| A client that closes its sending side has left. | hyper then drops the response, unless `half_close` is set. | Set. |
+| An HTTP/1.0 event stream is rare. | It is not for a proxy that speaks 1.0, and it kept hyper's buffers. | It is written without hyper too. |
+| A JSON error is short. | `serde_json` quotes the whole value, with escapes of up to six bytes for one. | Long bodies are checked for such bytes first. |
+
+The follower's validation and the light-client containers had no mismatch. These differences stay, and
+`docs/api.md` states them: a dropped bid gets 200, only two states are served, and `updates` is never partial.
+
 ## Checked, without a finding
 
 - The state's field positions, each row of the table of history checks, and the write order of payloads,
@@ -89,7 +107,7 @@ command that reads it.
 | --- | --- | --- | --- | --- |
 | `node.toml` | 28 | 19 | 6 | 3 change the text of `data_dir`, which then names another directory |
 | `network.toml` | 27 | 19 | 8 | |
-| A scenario | 29 | 15 | 13 | An empty file runs the default scenario, since every key is optional |
+| A scenario | 29 | 15 | 13 | An empty file ran the default scenario, since every key is optional. It is now refused |
 | `validator_keys.json` | 17 | 11 | 6 | |
 | `public_keys.json` | 17 | 11 | 6 | |
 

@@ -55,9 +55,32 @@ appeared in an aggregate yet, which the batch figures above exclude.
 | In the genesis state, checked by every node | Not built: 29 MB more, and minutes of CPU at each first start, for keys that never change. |
 | In `public_keys.json` beside the genesis state (chosen) | `genesis` checks them, and each party checks all of them again in `keys install`. |
 
-## Not done
+## Gossip votes
 
-A large network delivers about 1,138 gossip signatures a slot, which the protocol thread verifies one by
-one: an estimated 1.3 to 2.4 s. Nearly all share one of three messages. A batch over one message needs
-two pairings in all, plus a decompression and a subgroup check for each signature, so it should be
-several times cheaper. It needs the pools to hold votes briefly before they give gossip its verdict.
+A large network delivers about 1,138 gossip signatures a slot, nearly all over three messages. Verified
+one by one they cost the protocol thread about 2 s. A batch needs one hash to the curve and one Miller
+loop per message, plus a decompression, a subgroup check and two multiplications per signature.
+
+| Design | Verdict |
+| --- | --- |
+| Hold votes for some milliseconds, to fill batches | Not built: it adds latency at every hop, and a timer to the state machine. |
+| Verify on other threads | Not built: it saves no CPU, and a node of a large test network has none to spare. |
+| A second validator that extracts keys and signing roots | Not built: it repeats the rules of four topics. |
+| Run the usual validation twice: first collecting signatures, then with their results (chosen) | The batch is whatever is queued, so an idle node adds no delay. Results are keyed by signature, message and signers, so a stale one is still true. |
+
+Thread CPU time for 512 PTC votes, 512 sync votes and 114 aggregates of four signers through
+`Node::handle_batch`, with cached keys. Three alternating runs of the dev profile at a load average of 50:
+
+| Queued votes | ms |
+| --- | --- |
+| 1, which is the former path | 1,736, 1,967, 2,076 |
+| 4 | 560, 895, 675 |
+| 32 | 228, 351, 260 |
+| 256 | 160, 235, 163 |
+| 256, one of them invalid | 359, 554, 492 |
+| 256, all invalid | 2,534, 3,290, 3,347 |
+
+A failed batch is split in four, not in two: if all signatures are invalid, that takes 1.33 checks for
+each instead of 2. Their senders are then banned. Votes that waited for their block, and those of a
+repair response, are batched too. The stand-in scheme never enters this path. The batch sizes of a
+full-size BLS network have not been measured.
