@@ -95,6 +95,9 @@ that, so the ratio to it is the steadier figure.
 | Unite the deferred aggregates of a group, and count the groups of a shuffling in tiles of 32,768 positions | 3.69, 2.36, 2.38, 2.32, 2.27, 3.52, 3.53 | 0.43 |
 | Also pass runs of set bits as slices of the committee, and list changed targets in a second pass | 2.65, 1.63, 2.46, 1.55, 1.54, 2.48, 2.61 | 0.30 |
 
+Five more alternating runs at a load of 22 to 24, after the later changes to the tree and the position set, took 2.95 to
+3.11 ms before and 1.52 to 2.61 ms after. At 3,000,000 validators the time fell from 62 to 81 ms to 21 to 27 ms.
+
 The benchmark's committees vote in full, which favours runs. In a copy of it with a random 2% absent, five
 alternating runs took 2.3 to 3.7 ms before and 1.1 to 2.0 ms after. The single-aggregate figures did not
 change beyond their noise.
