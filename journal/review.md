@@ -48,7 +48,7 @@ The follower's validation and the light-client containers had no mismatch. These
 - `ssz_types` checks vector lengths in JSON too, so a server cannot send a light client a short committee.
 - Yamux's window assertion and its stream limit, which closes the connection; the swarm's limit of
   negotiating streams; noise's message size. The gossipsub settings were not compared with its source
-  again.
+  again. A second reading found two mismatches with yamux ([live-path.md](live-path.md#what-the-libraries-really-do)).
 
 ## Left as it is
 

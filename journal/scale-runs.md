@@ -37,7 +37,7 @@ On 33 three-core hosts each, at the same time and with the same seed (ms, p50 / 
 
 The model had predicted that pieces win by a tenth at the median. They lose there by 60 ms and tie at the
 p99, which is the figure that counts; their maximum was lower, 576 against 728 ms. One run of 20 payloads does not
-settle it, so pieces stay the default. Sending payloads below some size whole is the next thing to try.
+settle it, so pieces stay the default. Sending payloads below some size whole has not been tried; [live-path.md](live-path.md) explains why.
 
 ## The first 6,000-node run
 

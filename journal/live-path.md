@@ -1,0 +1,112 @@
+# Large payloads and CPU time per slot
+
+## Problem
+
+At 6,000 nodes, reveal to stored had a p99 of 720 ms against 600, and a node with validators used
+106 ms of CPU time a slot against 80.
+
+The records put the payload tail in one slot. Slot 2 had a median of 945 ms; outside the partition, no
+other payload had one above 301 ms. With this seed that payload has 2 MB, and it is the first large one.
+
+## Instruments
+
+- **Machines**: 1,000 nodes on 33 three-core virtual machines for each variant, side by side, with
+  `hosts/thousand-nodes.toml`, 20 slots and `large_share = 0.3`. Each variant ran once, and the machines'
+  speeds differ. Slots 4 to 19 have five payloads of 2 MB.
+- **Namespaces**: 240 nodes in 12 network namespaces, joined by TUN devices with an MTU of 60,000 and real
+  delay. `LinkConditions` delays bytes above TCP, so it hides every window effect. Other jobs made these
+  latencies useless, but the counts repeat.
+- **Loopback**: 60 nodes with 65,536 validators and 4 s slots, the variants at the same time, three times.
+
+## Large payloads
+
+A half-compressible 2 MB payload is about 1.1 MB on the wire. Its bound is one crossing of 50 ms, 65 ms
+at the 17 MB/s to which BBR paces a nearly idle 100 ms link, about three hops of 10 ms, and the CPU time of
+ten nodes on a core. Two hashes, the cipher and zstd take about 9 ms a node, so the bound is near 235 ms.
+
+| Machines; reveal to stored in ms | First large payload, p50 / p99 | Later ones, p50 | Their p99 | Slots 4 to 19, p99 |
+| --- | --- | --- | --- | --- |
+| Before | 987 / 1,444 | 444 to 516 | 710 to 964 | 800 |
+| Receive window, fewer copies and wake-ups | 667 / 975 | 293 to 370 | 546 to 656 | 544 |
+| The same in a second run, with fewer announcements | 708 / 1,006 | 357 to 434 | 540 to 694 | 549 |
+| Also the resident buffer | 629 / 954 | 279 to 408 | 486 to 645 | 561 |
+| Also delayed headers (final) | 638 / 908 | 299 to 421 | 457 to 565 | 494 |
+
+**The receive window.** We expected slow start after idle, but BBR has none. The limit was the
+receiver: Linux opens its window from 60 KB, and the sender halves its segments to fit. One connection over
+100 ms, time from a request to the last of 1.3 MB, once each:
+
+| Socket | First transfer | Second |
+| --- | --- | --- |
+| Default (BBR) | 557 ms | 178 ms |
+| `SO_RCVBUF` of 4 MiB | 211 ms | 142 ms |
+| `SO_RCVLOWAT` raised and reset | 212 ms | 142 ms |
+| Reno | 609 ms | 302 ms |
+| Reno with `SO_RCVBUF` | 305 ms | 306 ms |
+
+The low-water mark won, because `SO_RCVBUF` turns autotuning off and is capped at 208 KiB on many systems. Only
+one recent kernel was tried; one that caps the first window gains less.
+
+**Fresh pages.** The chain decoded the envelope, hashed it by whole levels and encoded it again. It now
+verifies and stores the received bytes, and the relay assembles them in a buffer that stays resident. Page
+faults per slot fell from 252 to 150 with the first change and to 51 with the second, for 2 MiB of PSS.
+
+**Fan-out.** The header reached all 30 nodes of the builder's host within milliseconds, so up to 60 remote
+nodes asked that host for the payload. Its own nodes then finished over 220 ms, where a quiet host needs 55.
+Delaying the header for most other hosts lowered the p99 by about 60 ms, in one run. The relay's model
+disagrees (823 ms without the delay, 879 with it, and 910 against 989 with a fifth of the nodes lying). Its
+cores are the only bottleneck, and it has no congestion window. We followed the machines.
+
+**What remains.** The first large payload of a run still takes 270 ms longer than later ones, even within
+the builder's host, where no window matters. We suspect guest memory and disk blocks that the hypervisor
+has never backed: page zeroing leads the head thread's profile. That is not confirmed. Writing payloads with
+`O_DIRECT` would avoid the page cache's share, and is not built.
+
+Whole payloads below some size were not tried. Small payloads already meet the target, and their two modes,
+near 75 and 180 ms, suggest that the cost is a request across sites rather than the pieces.
+
+## CPU time
+
+The profile is flat: no function of ours has 2%. A follower's threads were scheduled 440 times a slot, at about
+110 µs each, so the lever is the number of wake-ups.
+
+| Loopback; ms per slot, medians | Follower | With validators |
+| --- | --- | --- |
+| Before | 26.1 to 28.0 | 36.0 to 37.9 |
+| Receive window alone | 26.0 to 28.0 | 35.9 to 38.7 |
+| Shared batches, single-wake timers, four status times, rare announcements, late heartbeats | 19.8 to 20.8 | 26.1 to 28.0 |
+| Without the last two, with one wake-up per batch | 21.6 to 22.6 | 29.7 to 30.7 |
+| Final, with other work on the node | 21.6 to 22.5 | 28.9 |
+
+On the machines, the fourth row took followers from 61 to 48 ms and nodes with validators from 83 to 66 ms.
+The changes of the third row were not timed one by one, but each has its own count:
+
+| Change | Effect per node and slot |
+| --- | --- |
+| One timer releases every waiting class; sync votes and later PTC votes wait 600 ms | 109 frames of messages become 85 |
+| A `timerfd` in place of tokio's wheel, which wakes once more for each level that a timer descends; the tick in phase with the heartbeat; four status times instead of one for each peer | With the first row, the network thread runs 267 times instead of 313 |
+| One wake-up per batch between the threads | The head thread runs 59 times instead of 134, and the network thread 194. That saves up to a tenth of the head thread's CPU time, which is within the noise of the total. |
+| Announcements wait while votes arrive twice | 18.5 frames become 8.5, and 27.6 become 13.6 with validators. About 1 ms. |
+| Three subnet providers instead of four | 108 frames become 106, which is noise |
+| No idle timer for the API's heap trimming | That 200 ms timer had just been added, and cost 8 ms a slot on the machines |
+
+Two savings failed the relay's tests and were withdrawn. With announcements always a quarter of a slot apart,
+half of the nodes being silent kept a PTC majority from some node for a whole slot. With heartbeats that wait half an
+interval for another wake-up, a payload arrived a slot late after a partition.
+
+Not built: frames on a task of their own, past libp2p's swarm, which lists a connection's protocols on every
+poll, would save about 4%. Two vote providers instead of three would save an estimated fifth of the frames, but
+leave 4% of the nodes without votes when a fifth are silent.
+
+## What the libraries really do
+
+Read against yamux 0.14.1, libp2p-swarm 0.48 and libp2p-noise 0.47. Gossipsub was not read.
+
+| We assumed | In fact | Now |
+| --- | --- | --- |
+| Yamux's windows bound its memory. | It keeps each unread frame in its own allocation. One-byte frames take about 64 times the window, or 2 GB on one connection by calculation. | Frames must average 256 bytes, and a peer's stream carries one request. |
+| Relay frames never wait for yamux. | Yamux stops reading while its pong waits for the socket, and its reads moved the frames. | The muxer then reads frames itself. |
+| Linear timeouts keep TCP's backoff short. | They apply only with few segments in flight (inferred, not traced). With 500 ms slots a connection outlived a 2 s partition, and heads needed up to 3.1 slots. | With short slots, `TCP_USER_TIMEOUT` closes it. In namespaces that drop packets, 5 of 10 heals were late before and none after. |
+
+A peer can still hold 128 streams with 65 KiB each for up to a minute, and the `gossipsub` variant has no limit on
+small frames.
