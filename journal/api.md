@@ -148,15 +148,17 @@ is encoded once a slot. Bypassing hyper and axum could thus save a quarter at mo
 
 On 8 cores the rate was limited by the clients, which spent twice the node's CPU on a record, much of it
 in `reqwest`'s pool, URL parser and task hand-over. The loads now use a plain keep-alive connection, and
-still parse and verify every answer. Alternating runs on 8 cores that other work shared (load average
-over 50), with 100,000 slots:
+still parse and verify every answer. Alternating runs with 1,080,000 slots on 8 cores that other work
+shared, at a load average of 15 to 23. The second binary also has the memory budget.
 
-| Client | Its CPU µs per record | Records a second |
-| --- | --- | --- |
-| `ApiClient` | 77, 82, 98 | 28,500, 25,100, 27,000 |
-| Plain connection (kept) | 41, 45, 38 | 30,000, 30,500, 33,500 |
+| Client | Its CPU µs per record | The node's | Thousands of records a second |
+| --- | --- | --- | --- |
+| `ApiClient` | 74 to 97 | 51 to 63 | 30.6, 39.8, 48.9, 33.3, 35.0, 31.8 |
+| Plain connection (kept) | 41 to 53 | 42 to 52 | 66.3, 73.0, 28.9, 63.5, 69.4, 64.3 |
 
-The node's own cost did not change: 29 to 37 µs before and 34 to 37 after. An SSZ form of records would
+At a load average over 50, with 100,000 slots, the rates were 25,100 to 28,500 and 30,000 to 33,500, and
+the node's cost was the same for both. The gain is thus the benchmark's: the node was never the limit,
+and probably costs less here only because it sleeps less. An SSZ form of records would
 save JSON's share on both sides, but the target is about the JSON route.
 
 ## Thread priority
