@@ -69,4 +69,5 @@ The other 26 epochs had a lag of 5 to 9, in 8 episodes. A node whose head thread
 signed that slot's votes, which are 3.1% of the weight. It now signs them late. The next run passed, at a load of up to
 106, but still had 7 episodes. Its blocks showed two causes. A stall inside the proposal, which goes first, dropped the slots
 that were already overdue; that is fixed. And in at least two episodes an early slot's votes had another target than the rest of the
-epoch, as after a reorg of its first block. Those cannot be signed again. The scenario can therefore still fail on an overloaded machine.
+epoch, as after a reorg of its first block. Those cannot be signed again. The scenario can therefore still fail on an
+overloaded machine. The run after that fix had a lag of 4 in all 153 epochs, but also a much lower load.
