@@ -39,6 +39,24 @@ The first version was no faster than `hashtree`. The compiler had merged the byt
 transposition into 200 more shuffles, and built the initial state through memory, where failed store
 forwarding took 6% of the time.
 
+## Fewer copies and early writeback
+
+In a new profile, SHA-256 was 47% of the workers' time, the bitfields 15%, and copies and allocation around
+the hash 15%. Three alternating runs with one holder, at a load average of 45 to 115:
+
+| Build | CPU time | Wall time |
+| --- | --- | --- |
+| Before | 15.95, 15.63, 15.84 s | 7.2, 8.2, 6.7 s |
+| Levels swap buffers, containers have fixed-size leaves, and a run of equal checkpoints is hashed once | 14.83, 15.45, 15.20 s | 5.7, 7.8, 5.7 s |
+| Also `sync_file_range` after each item | 15.47, 15.02, 14.98 s | 8.2, 6.2, 6.4 s |
+
+The first gains about 4% of the CPU time. The wall times say nothing at this load, so the second has no
+measured gain. It is meant for a slow disk, where the device was idle while a job copied its items.
+
+The 8-core machine's miss is probably not CPU time: it used 2.4 of 4 cores, and `dd` on fresh machines of its
+kind needs 6.5 to 8.2 s for the same bytes, but 1.4 to 3.3 s to overwrite them. Dropping written pages from
+the cache might avoid that first-touch cost. It was not tried, because peers ask for those pages next.
+
 ## Not changed
 
 - The start and the tail: 0.4 s pass before the first request, and 0.03 s after the last commit.

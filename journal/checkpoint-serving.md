@@ -69,3 +69,10 @@ On processes it was tried only at 10 Mbit/s, with 40 joiners and one run each: t
 checkpoint to the head fell from 10 s to 8 s, and the slowest join from 43 s to 40 s. At such a low limit,
 backfill's waiting frames alone can exceed 0.3 s, so the priority does little. At 100 Mbit/s they are
 under 0.1 s.
+
+## States from before a join
+
+A joiner had no snapshot before its own checkpoint, so for 256 epochs the older states stayed with the
+original holders. Downloading all 8 snapshots would cost a holder 8 replays and 26 MB for each joiner. The
+joiner downloads the oldest, at an epoch that all joiners share, and replays the others from its own blocks.
+It takes one step for each finalized checkpoint, after its backfill, so this does not help the same mass join.

@@ -170,3 +170,32 @@ connection took 0.04 to 0.34 s before the change and 0.02 to 0.05 s after it, an
 within 0.6 to 1.2 s and 0.4 to 1.3 s (three runs each). In the records of the ten machines, payloads
 keep arriving from 1 s to 5 s after the heal, so most of the time goes to fetching the other side's
 payloads over 100 ms round trips.
+
+## Pacing history
+
+The first window had a minimum of 128 KiB and grew by 64 KiB a round on each connection. It was measured with
+one connection. Twelve on a 200 Mbit/s link put a block's round trip at 68 ms in the median and 247 ms at
+p99, against 24 ms idle. A second connection for history would not help, since the queue is at the bottleneck.
+
+On a virtual link (200 and 50 Mbit/s, 20 and 100 ms, 1 and 12 connections):
+
+| Design | p99 of the queue | Utilization |
+| --- | --- | --- |
+| Proportional steps and pacing, with frames of a quarter window | Up to 14 ms | 20 to 96%: one 32 KB frame looks like a queue on a slow link |
+| Frames of 3 ms, and growth that accelerates while the queue is empty | 23 to 43 ms | 92 to 95% |
+| The round trip follows the last 3 acknowledgements; a round grows by the whole step to the target | 9 to 20 ms | 94 to 97% |
+| By half of it | 5 to 11 ms | 96 to 98% |
+| By 0.3 of it (chosen) | 4 to 10 ms | 95 to 99% |
+
+32 connections that start together at 50 Mbit/s still have a p99 of 54 to 276 ms, probably because the first
+acknowledgement needs 64 KiB. On processes, `scenarios/saturated-link.toml` went from a p99 of 234 to 245 ms
+to 32 to 36 ms, with 21 to 27 ms idle, and its slowest join from 21 s to between 27 and 29 s. With one holder
+and no delay (`bench head` behind the same limit), the old window added 6 to 7 ms in three runs, and the new
+one 12 ms in one; a load spike spoiled its second.
+
+The least rate is a quarter of an operator's upload limit, so that a busy host's delays cannot throttle a
+limited swarm. That was a precaution, and was not measured by itself.
+
+On unlimited loopback the wait was in the network thread. It now reads 64 KiB of a connection in a turn, not
+256, and polls the sockets every 8 tasks, not 16. With 4 servers the p99 went from 45 ms to 23 ms on a loaded
+machine, one run each.

@@ -98,3 +98,45 @@ joiners do not evict the peers that bring them blocks. In the model that moved t
 The hostile `trickle` peer ran at 1.25 KB/s, but the rate limit pays for whole 32 KB frames, so its first
 byte was due after the request's timeout. It now sends a frame every 4 s, and a test counts its bytes on
 a real socket.
+
+## 300 joiners among 400 hostile peers
+
+`scenarios/hosts/outnumbered-join.toml`, one run a row, with a bound of 71 s. The rows differ in hosts too.
+
+| Commit | Hosts | p99 to head | p99 to verified | p99 of the bytes, relative to the fewest |
+| --- | --- | --- | --- | --- |
+| Before | 81 | 116 s; three joiners never finished | 154 s | 1.19 |
+| 92f858b: checkpoint searches every 2 s | 33 | 76 s | 125 s | 1.20 |
+| 9fa0635: sources, slots, scores and credit | 33 | 33 s | 131 s | 1.10 |
+| 082388d: also pacing | 60 | 31 s | 119 s | 1.12 |
+
+**Finding honest peers.** Four of 404 nodes that advertised complete history were honest, and no dial
+preferred the partial ones. A joiner's own dials counted against the 8 slots for others'
+searches, so full joiners refused each other. Answering polls earned the same score as delivering chunks.
+A served epoch in the peer record was rejected, because a hostile peer can claim any. Nodes instead recommend
+the peers that they have verified: a lying majority then costs its share of the dials, not nearly all of them.
+
+**Bytes.** 60 forged chunks are 1.4% of the reference history and 16% of this one. The credit now follows
+progress. It is split by whether a claim has gaps, so that forgers of one kind cannot block the trials of
+the other; forgers of both kinds would get both credits. Sorting unproven peers by their failures first was a
+mistake that the simulator found: new identities have none, so an honest peer with one timeout never had a turn.
+
+**Seeding.** The logs showed 1.5 new chunks a second while joiners arrived, of a possible 10. The first guess
+was that each new joiner took the same checkpoint, period records and newest chunks from the holders.
+
+| Change | Model: 400 chunks, holders at 5 Mbit/s, p99 / bound | Holder uploads |
+| --- | --- | --- |
+| Neither | 2.38 | 1.92 |
+| A congested holder hides recent uploads | 2.44 | 2.02 |
+| The stall time follows the link | 1.28 | 1.24 |
+| Both | 1.26 | 1.22 |
+
+The larger cause in the model was the fixed stall time. Four responses took over 2 s, so all counted as unread,
+and the holder started four more every 2 s. The model has no checkpoints or period records, so it cannot show most
+of what hiding is for. With one holder and 72 joiner processes, hiding and deferring checkpoints gave 12%
+verified after 48 s against 9%, and a slowest head of 21 s against 16 s (one run each). The first version
+of hiding was 2.7 times the bound in the small model: an item that one holder hid looked rarest at the others.
+Rarity now counts only downloading peers.
+
+**Joiners without inbound connections** got 3 chunks a second, and the others 7. They were behind, so every
+peer had something for them, and they stopped searching at 12 sources. All now search up to 24 candidates.
