@@ -29,8 +29,8 @@ ten nodes on a core. Two hashes, the cipher and zstd take about 9 ms a node, so 
 | Before | 987 / 1,444 | 444 to 516 | 710 to 964 | 800 |
 | Receive window, fewer copies and wake-ups | 667 / 975 | 293 to 370 | 546 to 656 | 544 |
 | The same in a second run, with fewer announcements | 708 / 1,006 | 357 to 434 | 540 to 694 | 549 |
-| Also the resident buffer | 629 / 954 | 279 to 408 | 486 to 645 | 561 |
-| Also delayed headers (final) | 638 / 908 | 299 to 421 | 457 to 565 | 494 |
+| Also the resident buffer (final) | 629 / 954 | 279 to 408 | 486 to 645 | 561 |
+| Also delayed headers (off) | 638 / 908 | 299 to 421 | 457 to 565 | 494 |
 
 **The receive window.** We expected slow start after idle, but BBR has none. The limit was the
 receiver: Linux opens its window from 60 KB, and the sender halves its segments to fit. One connection over
@@ -54,8 +54,10 @@ faults per slot fell from 252 to 150 with the first change and to 51 with the se
 **Fan-out.** The header reached all 30 nodes of the builder's host within milliseconds, so up to 60 remote
 nodes asked that host for the payload. Its own nodes then finished over 220 ms, where a quiet host needs 55.
 Delaying the header for most other hosts lowered the p99 by about 60 ms, in one run. The relay's model
-disagrees (823 ms without the delay, 879 with it, and 910 against 989 with a fifth of the nodes lying). Its
-cores are the only bottleneck, and it has no congestion window. We followed the machines.
+disagrees: at 720 nodes the p99 is 823 ms without the delay and 879 with it, or 910 against 989 with a fifth
+of the nodes lying. At 6,000 nodes it is 1,156 against 1,313, and 466 against 567 for 600 KB, because the thinner
+tree needs more hops. The model has no uplink limit, but the machines' medians did not improve either, and
+they had a sixth of the reference's hosts. The delay is off: `Tuning::header_delay_per_megabyte`.
 
 **What remains.** The first large payload of a run still takes 270 ms longer than later ones, even within
 the builder's host, where no window matters. We suspect guest memory and disk blocks that the hypervisor

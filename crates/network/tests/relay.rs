@@ -113,7 +113,9 @@ const PEERS: [PeerId; 2] = [PeerId(Root::repeat_byte(1)), PeerId(Root::repeat_by
 impl Fixture {
     fn new() -> Self {
         let (now, random) = (Timestamp::ZERO, Xoshiro256PlusPlus::seed_from_u64(1));
-        let config = RelayConfig { resident_payload_bytes: PAYLOAD_BYTES * 2, ..create_config() };
+        let mut config =
+            RelayConfig { resident_payload_bytes: PAYLOAD_BYTES * 2, ..create_config() };
+        config.tuning.header_delay_per_megabyte = Duration::from_millis(75);
         let mut fixture = Self { relay: Relay::new(config, now), now, random };
         TOPICS.into_iter().for_each(|topic| fixture.relay.subscribe_topic(topic));
         for peer in PEERS {

@@ -47,7 +47,10 @@ pub struct Tuning {
     pub ptc_batches_per_slot: u32,
     /// Time without a new piece after which a node looks for another source.
     pub piece_timeout: Duration,
-    /// How long a payload's header is withheld from most other hosts, for each megabyte.
+    /// How long a payload's header is withheld from most other hosts, for each megabyte. 75 ms
+    /// lowered the p99 of 2 MB payloads by an eighth on 33 hosts. It is zero because the model of
+    /// 250 hosts loses as much; set it if hosts' uplinks are the bottleneck. See
+    /// `journal/live-path.md`.
     pub header_delay_per_megabyte: Duration,
 }
 
@@ -59,7 +62,7 @@ impl Default for Tuning {
             subnet_provider_count: 3,
             ptc_batches_per_slot: 200,
             piece_timeout: Duration::from_millis(200),
-            header_delay_per_megabyte: Duration::from_millis(75),
+            header_delay_per_megabyte: Duration::ZERO,
         }
     }
 }
