@@ -109,6 +109,7 @@ a real socket.
 | 92f858b: checkpoint searches every 2 s | 33 | 76 s | 125 s | 1.20 |
 | 9fa0635: sources, slots, scores and credit | 33 | 33 s | 131 s | 1.10 |
 | 082388d: also pacing | 60 | 31 s | 119 s | 1.12 |
+| e97a6de: also the changes to seeding, and 24 candidates | 60 | 29.5 s | 116 s | 1.09 |
 
 **Finding honest peers.** Four of 404 nodes that advertised complete history were honest, and no dial
 preferred the partial ones. A joiner's own dials counted against the 8 slots for others'
@@ -140,3 +141,6 @@ Rarity now counts only downloading peers.
 
 **Joiners without inbound connections** got 3 chunks a second, and the others 7. They were behind, so every
 peer had something for them, and they stopped searching at 12 sources. All now search up to 24 candidates.
+That gave them about 4 chunks a second, and they are still the only joiners above 1.5 times the bound. Peers
+that say they are downloading but announce nothing counted as candidates, and a fifth of the hostile ones do
+that. They no longer count; this came after the last run, and its gain is not measured.

@@ -363,7 +363,9 @@ impl Scheduler {
             source_count += usize::from(has_items && !peer.is_on_trial());
             let is_usable = peer.failure_count == 0
                 && (!peer.is_on_trial() || self.trial_credit.has_credit(peer.claim_class));
-            candidate_count += usize::from((has_items || peer.is_downloading) && is_usable);
+            // Anyone can say that it is downloading, and without items it never gets a trial.
+            let is_growing = peer.is_downloading && !peer.inventory.is_empty();
+            candidate_count += usize::from((has_items || is_growing) && is_usable);
         }
         candidate_count < MAX_CANDIDATE_COUNT
             || (source_count < TARGET_SOURCE_COUNT && stall_time > DOWNLOAD_STALL_TIME)

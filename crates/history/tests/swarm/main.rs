@@ -6,7 +6,9 @@ mod model;
 
 use std::time::Duration;
 
-use cassowary_history::backfill::DownloadOrder;
+use cassowary_history::backfill::{Action, DownloadOrder, Inventory, ItemKind, Scheduler};
+use cassowary_types::p2p::PeerId;
+use cassowary_types::{Root, Timestamp};
 use model::{REFERENCE, Scenario, get_p99_ratio, run_swarm};
 
 const SMALL: Scenario = Scenario {
@@ -51,4 +53,17 @@ fn newest_first_completes_and_costs_the_holders_more() {
     let rarest_first = run_swarm(scenario);
     let newest_first = run_swarm(Scenario { order: DownloadOrder::NewestFirst, ..scenario });
     assert!(newest_first.holder_upload_ratio > rarest_first.holder_upload_ratio);
+}
+
+#[test]
+fn downloading_peers_that_announce_nothing_do_not_end_the_search() {
+    let (mut scheduler, now) = (Scheduler::new(Default::default()), Timestamp::ZERO);
+    let mut missing = Inventory::default();
+    missing[ItemKind::Chunk] = (0..100).collect();
+    scheduler.set_missing(missing, now);
+    for peer in (0..40).map(|byte| PeerId(Root::repeat_byte(byte))) {
+        scheduler.add_peer(peer, now);
+        scheduler.handle_availability(peer, Some(Inventory::default()), true, now);
+    }
+    assert!(scheduler.poll_actions(now).contains(&Action::FindPeers));
 }
