@@ -113,3 +113,31 @@ command that reads it.
 
 None crashed, and each refusal names a key, a value or a position. JSON key files may now start with a
 byte order mark, as TOML files already could.
+
+## The changes since 0.1.0, read by a second model
+
+These findings are model-labelled. A model that wrote none of the code read the changes from 92f858b to
+31b5fae for wrong answers, lost data, panics and unbounded memory. It found no bug. The probes below ran
+once each, and are not in the test suite.
+
+| Probe | Result |
+| --- | --- |
+| A `Chain` whose scratch file fails reads, flips bits, or tears writes with a full disk: 24 runs of 1,405 blocks with an old fork | Failed writes changed no view. A failed read gave an error before any differing view, and a restart restored the expected one. |
+| `spilling_changes_no_head_weight_or_digest` with 30,000 seeds | No difference |
+| The simulator's `damage`, `crash` and `rollback` families, 40 seeds each from 9,100,000 | No violation |
+| 944 API requests with boundary and malformed values, on a BLS node | No panic and no status 500 |
+| The child of each of 235 blocks, by `parent_root` | All as expected |
+| 20 head requests sent during a pause of 6 s | All answered with status 503 |
+
+The simulator's rule for damaged preambles, `crash-loop`, `restart-wiped` and `disks` are stricter than
+before; these scenarios were read and not run. Three checks allow more than they did:
+
+| Check | Difference |
+| --- | --- |
+| The send window's link test | It requires 90% utilization and bounds the p99 delay, where it required 95.2% and bounded the maximum. It covers ten links instead of one. The former link still meets the former limits, with 96.1% and 7.3 ms. |
+| The refusal of another format version | It changes two files, because one is read as damage. |
+| `inactivity-leak` | The same epoch is expected, with 16 more slots to finalize it. `fault-testing.md` shows that the former demand was unreachable. |
+
+Two costs were left as they are. A header search and `consensus_and_equivocation` sort all unfinalized
+blocks under the store's read lock, for each request. One unreadable block in a payload file's table or end
+empties that whole file at the next append, and peers must then supply its payloads again.
