@@ -1,0 +1,47 @@
+# Journal
+
+Each entry has one design decision or review: the problem, the options with their measurements, and what failed.
+Its figures are those of the code at the time. [performance.md](../docs/performance.md) has the current ones.
+
+## Structure and chain
+
+- [architecture](architecture.md): Where the sans-IO boundary runs
+- [state-layout](state-layout.md): A state layout in which a block changes few bytes
+- [state-cost](state-cost.md): The cost of the state transition and the generator
+- [state-regeneration](state-regeneration.md): Which states stay in memory, and what peers can make a node compute
+- [signatures](signatures.md): BLS, batch verification and proofs of possession
+- [fork-choice-rule](fork-choice-rule.md): Departures from Gloas that make the head a function of the messages
+- [fork-choice-structure](fork-choice-structure.md): The data structure of fork choice
+- [vote-aggregation](vote-aggregation.md): Vote aggregation and the pools
+- [signing-record](signing-record.md): Slashing protection with one small record
+- [sync](sync.md): One mechanism for repair and catching up; the start-up gate
+
+## Storage and history
+
+- [chain-store](chain-store.md): A log, and finality without a state write
+- [unfinalized-memory](unfinalized-memory.md): Memory without finality, and the scratch file
+- [disk-damage](disk-damage.md): Recovery from damaged files and unreadable disk blocks
+- [chunk-format](chunk-format.md): The chunk encoding and its verification speed
+- [history-store](history-store.md): Durable history that is provable against any checkpoint
+- [checkpoint-serving](checkpoint-serving.md): Serving old checkpoint states
+- [swarm](swarm.md): Backfill as a swarm, among hostile peers
+- [backfill-speed](backfill-speed.md): One joiner's CPU time
+
+## Network and node
+
+- [network](network.md): Admission, discovery and transfer speed
+- [dissemination](dissemination.md): A relay instead of gossipsub; pacing of history transfers
+- [live-path](live-path.md): Large payloads and CPU time per slot
+- [small-node](small-node.md): A following node's memory and CPU time
+- [api](api.md): Serving clients without delaying the head
+- [bounds](bounds.md): Bounds under floods; the fuzzing runs
+
+## Tests and reviews
+
+- [baseline](baseline.md): The first complete version, which later ones are timed against
+- [scale-runs](scale-runs.md): From 200 to 6,000 nodes on separate machines
+- [simulator](simulator.md): The simulator, its long runs and the bugs that it found
+- [fault-testing](fault-testing.md): Fault testing on real processes
+- [outside-clients](outside-clients.md): Testing with Lodestar and other outside clients
+- [independent-check](independent-check.md): A check of the promises with a separate client
+- [review](review.md): Assumptions about libraries and the file system; the code's structure
