@@ -77,3 +77,23 @@ The 14 targets of `docs/fuzzing.md` found no failure. The decoders already had t
 byte, and all defects above were costs of valid input, which a fuzzer with 128 validators does not
 measure. The `node` target runs under 60 scripts a second and was still gaining edges when it stopped,
 so it is the one to run longer. Line coverage was not measured.
+
+The runs took 3 to 7 minutes each, nine of them for `node` and two for `history-service`, on a loaded 32-vCPU
+Zen 5 virtual machine. Edges are libFuzzer's `cov`, which includes dependencies and the target itself.
+
+| Target | Executions | Edges |
+| --- | --- | --- |
+| `chunk` | 270,000 | 2,321 |
+| `period` | 358,000 | 788 |
+| `payloads` | 1,469,000 | 1,182 |
+| `anchor-file` | 270,000 | 2,145 |
+| `state-pieces` | 30,000 | 1,881 |
+| `history-service` | 5,200 | 10,746 |
+| `node` | 49,000 | 18,892 |
+| `relay` | 149,000 | 3,169 |
+| `stored-chain` | 4,900 | 6,098 |
+| `stored-history` | 7,100 | 6,231 |
+| `stored-keys` | 1,661,000 | 843 |
+| `api` | 180,000 | 11,188 |
+| `history-record` | 438,000 | 2,634 |
+| `light-client` | 38,000 | 972 |

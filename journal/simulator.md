@@ -57,6 +57,14 @@ Seeds 16,000 to 25,999 took 802 s on 12 threads with the dev profile, which has 
 machine. They have 1.3 million slots, 4,342 partitions, 18,508 crashes, 4,041 checkpoint downloads and 17,307 forged
 responses. Heads differed for at most 15.3 s while the links worked; the limit is 24 s.
 
+| Commit | `cassowary simulate` | Violations | Longest head disagreement, of 24 s allowed |
+| --- | --- | --- | --- |
+| aa1e071 | `--seed 100000 --count 10020`, `--seed 200000 --count 3000` | 0 | 21.8 s, from a cause that is since fixed |
+| a571b53 | `--seed 800000 --count 1320` | 0 | 10.9 s |
+| fe5d614 | `--seed 900000 --count 660` | 0 | 10.6 s |
+
+With a planted bug, about half or more of the 24 seeds of `check-simulator` fail.
+
 ## Decisions on known gaps
 
 **A node that is cut off keeps signing.** It cannot tell a partition from a network that lost validators, and the
