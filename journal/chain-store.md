@@ -8,7 +8,7 @@ durable, with its blocks and state, before the block that advances it becomes th
 
 ## Log or `redb`
 
-The design suggested `redb`. Both ran 400 rounds of a 5 KB block without an fsync and a 130 KB payload
+The first candidate was `redb`. Both ran 400 rounds of a 5 KB block without an fsync and a 130 KB payload
 with one, three times alternately, on a disk shared with other jobs (`redb` 5 with a 2 MiB cache).
 
 | | Block, p50 | Block, p99 | Payload, p50 | Payload, p99 | File for 54 MB of data |

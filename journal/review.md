@@ -1,7 +1,7 @@
 # Review of assumptions and structure
 
 The code was read against the sources of `ssz_types`, the Beacon API's route definitions, Linux's rules
-for fsync, and the design's fixed parts, by a reader who had written none of it. Neither the simulator
+for fsync, and the protocol's requirements, by a model that had written none of it. Neither the simulator
 nor the fault runs had found the first two mismatches: one needs two threads, the other a kill between
 two calls together with a lost data directory.
 

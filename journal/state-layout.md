@@ -13,7 +13,7 @@ the `transition_cost` example.
 
 | Question | Rejected | Chosen |
 | --- | --- | --- |
-| Registry | A list of validator containers in a persistent tree: `milhouse` took 102 MiB in the design study. | Flat columns in 4 KiB copy-on-write chunks with cached roots. A state adds 22 KB to its parent, or 2.6 MB across an epoch. All-zero chunks share one allocation, so inactivity scores and flags cost only pointers on a healthy chain. |
+| Registry | A list of validator containers in a persistent tree: `milhouse` took 102 MiB in an earlier trial. | Flat columns in 4 KiB copy-on-write chunks with cached roots. A state adds 22 KB to its parent, or 2.6 MB across an epoch. All-zero chunks share one allocation, so inactivity scores and flags cost only pointers on a healthy chain. |
 | Participation | A byte per validator: each block dirties all 74 chunks. | Bits by committee position: a slot's flags are 3.5 KB. The cost is that rewards and slashing need the shuffling to map positions back. |
 | Unrealized justification | A pass over the validators per block. | Running `flag_weights` in the state: 0.1 to 0.2 µs. Slashing subtracts from them, and an epoch that changes an effective balance recounts them. A test compares them with a recount after every block of a random chain. |
 | Proposer and sync rewards | Paying per block dirties up to 513 of the 586 balance chunks. | Counted in `pending_rewards`, paid per epoch. |
