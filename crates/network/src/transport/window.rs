@@ -201,12 +201,12 @@ mod tests {
     const TRANSFER_DURATION: Duration = Duration::from_secs(30);
 
     /// Sends on `connection_count` connections through one link, on the virtual clock. Returns the
-    /// link's utilization, and the p99 of its queueing delay after the first tenth of the time.
+    /// link's utilization, and its queueing delays after the first tenth of the time, sorted.
     async fn share_link(
         mbit_s: f64,
         round_trip_ms: u64,
         connection_count: usize,
-    ) -> (f64, Duration) {
+    ) -> (f64, Vec<Duration>) {
         let (round_trip, started_at) = (Duration::from_millis(round_trip_ms), Instant::now());
         let link = Mutex::new((started_at, Duration::ZERO, Vec::new()));
         let send_frames = async || {
@@ -237,7 +237,14 @@ mod tests {
         futures::future::join_all((0..connection_count).map(|_| send_frames())).await;
         let (_, busy_time, mut delays) = link.into_inner();
         delays.sort();
-        (busy_time.div_duration_f64(started_at.elapsed()), delays[delays.len() * 99 / 100])
+        (busy_time.div_duration_f64(started_at.elapsed()), delays)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn window_fills_a_link_and_keeps_its_queue_short() {
+        let (utilization, delays) = share_link(175.0, 100, 1).await;
+        assert!(utilization > 1.0 / 1.05, "{utilization}");
+        assert!(delays.iter().all(|delay| *delay < Duration::from_millis(20)));
     }
 
     #[tokio::test(start_paused = true)]
@@ -246,8 +253,9 @@ mod tests {
             [(200.0, 1), (200.0, 12), (200.0, 32), (50.0, 1), (50.0, 12)]
         {
             for round_trip_ms in [20, 100] {
-                let (utilization, delay) =
+                let (utilization, delays) =
                     share_link(mbit_s, round_trip_ms, connection_count).await;
+                let delay = delays[delays.len() * 99 / 100];
                 assert!(
                     utilization > 0.9 && delay < 2 * QUEUEING_DELAY_TARGET,
                     "{mbit_s} Mbit/s, {round_trip_ms} ms, {connection_count}: {utilization}, {delay:?}"
