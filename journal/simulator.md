@@ -44,6 +44,8 @@ Seeds are those of the commit before each fix; any change to the node or the gen
 The first long run, from seed 10,000, was stopped part of the way with the two `mixed` failures. The run after
 that fix, seeds 16,000 to 25,999, had none. A run of 10,020 seeds from 100,000 on a39555f had two violations,
 `mixed` 106831 and `join` 105751. After their fixes, the same 10,020 seeds and 3,000 new ones from 200,000 had none.
+On 31b5fae, `cassowary simulate --seed 2000000 --count 10010` had none, in 346 s on 24 cores. Its longest disagreement
+of heads was 12.7 s of the allowed 24.
 The checker was not changed. The longest head disagreement was 21.8 s of the 24 s allowed; [sync.md](sync.md#a-timeout-after-a-heal) has the cause.
 
 One limit remains near those fixes: a peer that answers statuses but fetches nothing still uses up an announcement.
