@@ -64,3 +64,12 @@ the cache might avoid that first-touch cost. It was not tried, because peers ask
   decoding rows directly into transposed hash inputs, a rewrite of the verifier.
 - A 1 KiB payload costs about 23 µs with `--payload-retention all`, more than a block. It was not
   profiled.
+
+## The 8-core machine
+
+On one 8-core virtual machine, 0.1.0 took 10.3 to 11.3 s and 25 CPU seconds, and `baseline` 10.9 to 11.9 s. On
+another of the same kind, 31b5fae took 4.5 to 5.9 s, but `baseline` also took only 6.6 to 9.5 s. So most of the
+difference is the machine, and early writeback has no gain of its own on record. The second machine had
+written the history twice before, and first writes on these machines are 2 to 6 times slower than later ones.
+
+Ten times the slots took 9.9 times the CPU time, and 114 MiB against 68.

@@ -82,7 +82,8 @@ with a wrong clock only restores the earlier rule, which counts arriving votes.
 protects them.
 
 **A flipped bit in a chain file's preamble** reads as another network (`damage` 150). The node refuses the directory and
-answers nothing wrong. Telling the two apart needs a checksum there, which is a format change; it is not made.
+answers nothing wrong. Telling the two apart needs a checksum there, which is a format change; it was not made then.
+[disk-damage.md](disk-damage.md) has the later fix.
 
 ## Wrong guesses and checker mistakes
 
