@@ -71,3 +71,11 @@ signed that slot's votes, which are 3.1% of the weight. It now signs them late. 
 that were already overdue; that is fixed. And in at least two episodes an early slot's votes had another target than the rest of the
 epoch, as after a reorg of its first block. Those cannot be signed again. The scenario can therefore still fail on an
 overloaded machine. The run after that fix had a lag of 4 in all 153 epochs, but also a much lower load.
+
+## Every scenario on one build
+
+On 31b5fae, each of the 39 scenarios that fit one machine ran once, alone on a 4-core virtual machine, and none had a
+violation. `mass-join` needs more disk, and `machines` last ran on a build before 0.1.0.
+
+The simulator's `skipped-fsync` bug had begun to fail with P2 instead of the expected P6, probably because it also
+skipped the sync of the prebuilt chain. It now skips only the sync of payloads.

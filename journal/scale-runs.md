@@ -66,6 +66,36 @@ The earliest `block` event on any host then comes from the slowest clock, and in
 step all clocks to one host's first, which leaves under 0.5 ms. The comparison of pieces and whole payloads above
 carries that error.
 
+## The third 6,000-node run
+
+On 31b5fae, with aligned clocks and the changes of [live-path.md](live-path.md). There was no violation.
+
+| Whole run | Second run | Third |
+| --- | --- | --- |
+| Block to head, p99 | 225 ms | 134 ms |
+| Reveal to stored, p99; in the steady phase | 720; 1,127 ms | 412; 579 ms |
+| Reveal to full head, p99 | 1,244 ms | 798 ms |
+| CPU per slot, median without and with validators | 75, 106 ms | 61, 84 ms |
+| Joiner's start to head, p99 | 23.9 s | 29.6 s |
+| Start to verified, p99, relative to the bound | 1.42 | 1.39 |
+
+The gain in block to head is probably all the clocks': at 1,000 nodes, the two builds side by side gave 96 and 93 ms.
+The time to the head rose, perhaps because congested holders now defer common checkpoints, and has no margin left.
+
+Two misses remain. CPU time per slot is above 80 ms for half of the nodes with validators. Verifying a slot's votes
+and importing its block and payload take about 5 ms, so the rest is the network: some hundreds of wake-ups at about
+110 µs each on these machines. And the mass join raises the p99 of block to head from 109 to 144 ms. On one idle
+machine a backfill adds 1 ms, and behind a saturated link 10 ms, so we attribute it to the hosts' CPUs, which were
+62% busy at the median and 90% at most. History workers already run at a low priority, but decryption on the
+network thread, the kernel and the tunnel do not. Joiners on hosts of their own would test that.
+
+With aligned clocks at 1,000 nodes, whole payloads again did slightly better than pieces: 91 / 250 ms against
+97 / 308 ms to stored, and a tenth less CPU time. That run has no 2 MB payload in its measured slots, which is where
+pieces are expected to win, and a different group of hosts ran each variant. Pieces stay the default.
+
+Version 0.1.0 also ran with emulated delays on one machine: 200 nodes on 8 cores had a p99 of 114, 226 and 358 ms to the
+head, stored and the full head, and 1,000 nodes on 32 cores had 147, 363 and 665 ms.
+
 ## A host that failed silently
 
 In a comparison on six hosts, one launcher stopped at once, because its builder had no node beside it. The

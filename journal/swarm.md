@@ -110,6 +110,7 @@ a real socket.
 | 9fa0635: sources, slots, scores and credit | 33 | 33 s | 131 s | 1.10 |
 | 082388d: also pacing | 60 | 31 s | 119 s | 1.12 |
 | e97a6de: also the changes to seeding, and 24 candidates | 60 | 29.5 s | 116 s | 1.09 |
+| 31b5fae: peers without items are no candidates | 60 | 38 s | 112 s | 1.09 |
 
 **Finding honest peers.** Four of 404 nodes that advertised complete history were honest, and no dial
 preferred the partial ones. A joiner's own dials counted against the 8 slots for others'
@@ -143,4 +144,12 @@ Rarity now counts only downloading peers.
 peer had something for them, and they stopped searching at 12 sources. All now search up to 24 candidates.
 That gave them about 4 chunks a second, and they are still the only joiners above 1.5 times the bound. Peers
 that say they are downloading but announce nothing counted as candidates, and a fifth of the hostile ones do
-that. They no longer count; this came after the last run, and its gain is not measured.
+that. They no longer count. In one run, the p99 to verified fell by 4 s and that to the head rose by 9 s; neither
+is known to exceed the variation between runs. Ten of the 75 and five of the other 225 were above 1.5 times the bound.
+
+**The holders alone.** The same scenario with `--backfill-order holders-only` verified 0.5% on the median joiner in
+256 s. Beside the expected violations of progress, the checker reported one of P4: no node had banned a
+`fake-history` peer. Those peers claim to be downloading, so joiners in this mode never ask them for a chunk. Their
+attacks were recorded up to 47 s before the run began, when only the `unread-requests` peers send chunk requests. So a
+hostile peer counts an answer to another hostile peer as an attack. That can fail a run falsely, as here. It cannot
+hide an accepted forgery, since the ban is still required. It is not fixed.
