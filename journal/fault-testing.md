@@ -75,7 +75,7 @@ overloaded machine. The run after that fix had a lag of 4 in all 153 epochs, but
 ## Every scenario on one build
 
 On 31b5fae, each of the 39 scenarios that fit one machine ran once, alone on a 4-core virtual machine, and none had a
-violation. `mass-join` needs more disk, and `machines` last ran on a build before 0.1.0.
+violation. `mass-join` needs more disk. `machines` ran on ten hosts with real power loss, also without one.
 
 The simulator's `skipped-fsync` bug had begun to fail with P2 instead of the expected P6, probably because it also
 skipped the sync of the prebuilt chain. It now skips only the sync of payloads.

@@ -84,3 +84,10 @@ A failed batch is split in four, not in two: if all signatures are invalid, that
 each instead of 2. Their senders are then banned. Votes that waited for their block, and those of a
 repair response, are batched too. The stand-in scheme never enters this path. The batch sizes of a
 full-size BLS network have not been measured.
+
+## A stall after the start
+
+In a run of 31b5fae with 300,000 validators on two nodes, one node logged no slot for 32 s, starting 38 s after
+its start, and then followed normally. Decompressing every key takes 23 to 25 s on one thread, and happens on the head
+thread at first use, so that is the likely cause; it was not profiled. An earlier run did not show it. Filling the
+key cache on a background thread at the start would remove it, and is not built.
