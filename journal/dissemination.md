@@ -199,3 +199,8 @@ limited swarm. That was a precaution, and was not measured by itself.
 On unlimited loopback the wait was in the network thread. It now reads 64 KiB of a connection in a turn, not
 256, and polls the sockets every 8 tasks, not 16. With 4 servers the p99 went from 45 ms to 23 ms on a loaded
 machine, one run each.
+
+## Not yet measured
+
+Lying relays have run only in the model, and silent ones only in the model and the `dissemination` example, whose
+networks share a process. A lying relay drops single frames, and the real network has no hook for that.
