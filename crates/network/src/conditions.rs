@@ -1,9 +1,14 @@
 //! Link faults for test networks.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use cassowary_types::p2p::PeerId;
+
+/// Returns what is sent instead of an encoded `relay::Frame`, or `None` to drop it.
+pub type FrameFilter = Arc<dyn Fn(Bytes) -> Option<Bytes> + Send + Sync>;
 
 /// The faults of the link between this node and one peer.
 ///

@@ -19,7 +19,7 @@ mod waiting;
 mod wakeups;
 
 pub use address::{AddressError, PeerAddress};
-pub use conditions::{LinkCondition, LinkConditions};
+pub use conditions::{FrameFilter, LinkCondition, LinkConditions};
 pub use handle::{Lane, Lanes, LocalIdentity, Network, StartError};
 pub use identity::{derive_peer_id, format_peer_id};
 pub use options::{Dissemination, NetworkOptions};

@@ -3,13 +3,15 @@
 use std::time::Duration;
 
 use cassowary_types::Root;
+use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-use crate::{LinkConditions, PeerAddress};
+use crate::{FrameFilter, LinkConditions, PeerAddress};
 
 /// How gossip messages travel. The three relay variants interoperate; gossipsub does not with them.
 /// `journal/dissemination.md` has the measurements of each.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
 pub enum Dissemination {
     /// Batched votes, payloads in pieces and mostly near providers.
     #[default]
@@ -17,12 +19,15 @@ pub enum Dissemination {
     /// Announce-then-pull: a node offers a payload only once it has all of it. No node then waits
     /// for a peer that is itself waiting. Off because every hop adds a round trip and a whole
     /// transfer; turn it on if many peers forward headers and withhold their pieces.
+    #[value(help = "The relay, but a payload is offered only once it is complete")]
     WholePayloads,
     /// Providers are chosen without regard to their round trip, so being near gains an attacker
     /// nothing. Off because it is slower across regions; turn it on if near peers are suspect.
+    #[value(help = "The relay, but providers are chosen without regard to latency")]
     RandomPeers,
     /// The standard protocol, as a reference. Off because it needs several times the CPU time and
     /// bytes, and its send queues have no byte limit; turn it on, on all nodes, only to compare.
+    #[value(help = "For comparison. Every node of the network must use it")]
     Gossipsub,
 }
 
@@ -54,6 +59,8 @@ pub struct NetworkOptions {
     /// byte; turn it on to partition or delay nodes that share a machine. See
     /// `journal/network.md`.
     pub link_conditions: Option<watch::Receiver<LinkConditions>>,
+    /// Lets a test network turn this node into a faulty relay.
+    pub frame_filter: Option<FrameFilter>,
 }
 
 impl NetworkOptions {
@@ -72,6 +79,7 @@ impl NetworkOptions {
             upload_mbit_s: None,
             download_mbit_s: None,
             link_conditions: None,
+            frame_filter: None,
         }
     }
 }

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use cassowary_network::{Dissemination, Lane, LinkConditions, PeerAddress};
+use cassowary_network::{Dissemination, FrameFilter, Lane, LinkConditions, PeerAddress};
 use cassowary_storage::HistoryOptions;
 use cassowary_types::{Checkpoint, NetworkConfig, Timestamp, read_system_time};
 use tokio::sync::watch;
@@ -64,6 +64,7 @@ pub type Clock = Arc<dyn Fn() -> Timestamp + Send + Sync>;
 pub struct Environment {
     pub clock: Clock,
     pub link_conditions: Option<watch::Receiver<LinkConditions>>,
+    pub frame_filter: Option<FrameFilter>,
     /// Sits between the protocol and the network. It is called inside a tokio runtime.
     pub wrap_live_lane: Box<dyn FnOnce(Lane) -> Lane>,
 }
@@ -73,6 +74,7 @@ impl Default for Environment {
         Self {
             clock: Arc::new(read_system_time),
             link_conditions: None,
+            frame_filter: None,
             wrap_live_lane: Box::new(|lane| lane),
         }
     }

@@ -66,6 +66,7 @@ fn build_network_options(
         upload_mbit_s: options.upload_mbit_s,
         download_mbit_s: options.download_mbit_s,
         link_conditions: environment.link_conditions.take(),
+        frame_filter: environment.frame_filter.take(),
         ..NetworkOptions::new(
             keys.get_node_key(),
             config.genesis_block_root,

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::ensure;
+use cassowary_network::Dissemination;
 use cassowary_testnet::checker::Report;
 use cassowary_testnet::devnet::builder::run_scenario_builder;
 use cassowary_testnet::devnet::environment::build_environment;
@@ -50,6 +51,9 @@ pub struct Arguments {
     /// [default: stand-in]
     #[arg(long, value_name = "stand-in|bls")]
     signatures: Option<SignatureScheme>,
+    /// How blocks, payloads and votes travel between the nodes [default: relay].
+    #[arg(long, value_name = "NAME")]
+    dissemination: Option<Dissemination>,
     /// Holds data directories, logs and the report. Its previous run is deleted.
     #[arg(long, default_value = "devnet")]
     dir: PathBuf,
@@ -137,6 +141,7 @@ impl Arguments {
         scenario.validators = self.validators.unwrap_or(scenario.validators);
         scenario.history_slots = self.history_slots.unwrap_or(scenario.history_slots);
         scenario.slot_ms = self.slot_ms.unwrap_or(scenario.slot_ms);
+        scenario.dissemination = self.dissemination.unwrap_or(scenario.dissemination);
         scenario.slots = self.slots.unwrap_or(scenario.slots);
         scenario.seed = self.seed.unwrap_or(scenario.seed);
         scenario.signatures = self.signatures.unwrap_or(scenario.signatures);

@@ -23,18 +23,6 @@ enum BackfillOrder {
     HoldersOnly,
 }
 
-#[derive(Clone, Copy, clap::ValueEnum)]
-enum DisseminationName {
-    /// Batched votes, payloads in pieces and mostly near providers.
-    Relay,
-    /// The relay, but a payload is offered only once it is complete. Slower.
-    WholePayloads,
-    /// The relay, but providers are chosen without regard to latency. Slower.
-    RandomPeers,
-    /// For comparison. Every node of the network must use it.
-    Gossipsub,
-}
-
 #[derive(clap::Args)]
 #[command(args_override_self = true)]
 pub struct Arguments {
@@ -77,7 +65,7 @@ pub struct Arguments {
     target_peers: u16,
     /// How blocks, payloads and votes travel.
     #[arg(long, value_name = "NAME", default_value = "relay")]
-    dissemination: DisseminationName,
+    dissemination: Dissemination,
     /// Slots of blocks to backfill before the checkpoint.
     #[arg(long, value_name = "SLOTS|all", default_value = "all")]
     history_slots: SlotCount,
@@ -113,12 +101,7 @@ impl Arguments {
             checkpoint_file: self.checkpoint_file,
             peers: self.peers,
             target_peer_count: self.target_peers.into(),
-            dissemination: match self.dissemination {
-                DisseminationName::Relay => Dissemination::Relay,
-                DisseminationName::WholePayloads => Dissemination::WholePayloads,
-                DisseminationName::RandomPeers => Dissemination::RandomPeers,
-                DisseminationName::Gossipsub => Dissemination::Gossipsub,
-            },
+            dissemination: self.dissemination,
             listen_address: (!self.no_listen).then_some(self.listen),
             advertised_address: self.advertise,
             api_address: self.api,

@@ -175,8 +175,18 @@ impl Driver {
         let now = self.read_clock();
         self.disseminator.get_relay().into_iter().for_each(|relay| relay.run_timers(now));
         while let Some(action) = self.disseminator.get_relay().and_then(Relay::poll_action) {
-            self.run_relay_action(action);
+            self.filter_action(action).into_iter().for_each(|it| self.run_relay_action(it));
         }
+    }
+
+    fn filter_action(&self, action: RelayAction) -> Option<RelayAction> {
+        let Some(filter_frame) = &self.frame_filter else { return Some(action) };
+        let (peer, frame) = match action {
+            RelayAction::Send { peer, frame } => (peer, frame),
+            RelayAction::SendPiece { peer, frame } => (peer, Bytes::clone(&frame)),
+            RelayAction::Deliver(_) => return Some(action),
+        };
+        Some(RelayAction::Send { peer, frame: filter_frame(frame)? })
     }
 
     fn run_relay_action(&mut self, action: RelayAction) {

@@ -35,8 +35,8 @@ use crate::requests::{
 };
 use crate::transport::{Connector, Handoff, ReceivedFrame, SecureConnection};
 use crate::{
-    DeadlineTimer, DeferrableWaker, Lane, Lanes, NetworkOptions, PeerAddress, PeerTable,
-    defer_wakeups,
+    DeadlineTimer, DeferrableWaker, FrameFilter, Lane, Lanes, NetworkOptions, PeerAddress,
+    PeerTable, defer_wakeups,
 };
 
 /// Rounds of inputs that the driver handles before it lets the connection tasks run.
@@ -101,6 +101,7 @@ pub(crate) struct Driver {
     handoff: Handoff,
     connector: Arc<Connector>,
     disseminator: Disseminator,
+    frame_filter: Option<FrameFilter>,
     timer: DeadlineTimer,
     command_waker: DeferrableWaker,
     frame_sender: mpsc::Sender<ReceivedFrame>,
@@ -189,6 +190,7 @@ impl Driver {
             handoff,
             connector,
             disseminator,
+            frame_filter: options.frame_filter,
             timer,
             command_waker: DeferrableWaker::default(),
             frame_sender,

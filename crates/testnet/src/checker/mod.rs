@@ -14,6 +14,7 @@ mod latency;
 pub mod proof;
 pub mod record;
 pub mod record_file;
+mod relays;
 mod report;
 mod restarts;
 mod series;
@@ -133,6 +134,7 @@ pub fn check_run(run: &Run) -> Report {
         usage::check_usage,
         duties::check_vote_times,
         joins::check_joins,
+        relays::check_relays,
         chain::measure_chain,
         latency::measure_latency,
         series::measure_series,

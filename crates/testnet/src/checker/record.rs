@@ -71,6 +71,10 @@ pub enum Observation {
     Downloaded {
         byte_count: u64,
     },
+    /// What the node has received from peers since it started.
+    Traffic {
+        byte_count: u64,
+    },
     Ban {
         peer_id: String,
         reason: String,

@@ -19,14 +19,29 @@ fn measure_clients(run: &Run, report: &mut Report) {
     report.add_figure("light_client_slot_p99_ms", latencies_ms);
 }
 
+/// `samples` are times and values of a counter. It decreases at a restart, and that interval is
+/// left out.
+fn compute_rate_per_slot(run: &Run, samples: &[(u64, u64)]) -> Option<f64> {
+    let intervals = samples
+        .windows(2)
+        .filter_map(|pair| Some((pair[1].1.checked_sub(pair[0].1)?, pair[1].0 - pair[0].0)));
+    let (increase, elapsed_us) =
+        intervals.fold((0, 0), |sum, interval| (sum.0 + interval.0, sum.1 + interval.1));
+    (elapsed_us > 0).then(|| increase as f64 * run.get_slot_us() as f64 / elapsed_us as f64)
+}
+
 pub(super) fn check_usage(Analysis { run, .. }: &Analysis, report: &mut Report) {
     measure_clients(run, report);
     let mut samples: BTreeMap<usize, Vec<(u64, UsageSample)>> = BTreeMap::new();
+    let mut traffic: BTreeMap<usize, Vec<(u64, u64)>> = BTreeMap::new();
     let mut figures: BTreeMap<String, Vec<f64>> = BTreeMap::new();
     for record in run.records.iter().filter(|record| record.time_us >= run.start_time_us) {
         match record.observation {
             Observation::Usage(usage) => {
                 samples.entry(record.process).or_default().push((record.time_us, usage))
+            }
+            Observation::Traffic { byte_count } => {
+                traffic.entry(record.process).or_default().push((record.time_us, byte_count))
             }
             Observation::HostUsage { busy_percent, available_mib } => {
                 figures.entry("host_cpu_percent".into()).or_default().push(busy_percent.into());
@@ -54,14 +69,13 @@ pub(super) fn check_usage(Analysis { run, .. }: &Analysis, report: &mut Report) 
         };
         add("pss_mib", get_max_mib(|usage| usage.pss_kib));
         add("peak_rss_mib", peak_mib);
-        // The CPU time decreases at a restart, and that interval is left out.
-        let intervals = samples.windows(2).filter_map(|pair| {
-            Some((pair[1].1.cpu_ms.checked_sub(pair[0].1.cpu_ms)?, pair[1].0 - pair[0].0))
-        });
-        let (cpu_ms, elapsed_us) =
-            intervals.fold((0, 0), |sum, interval| (sum.0 + interval.0, sum.1 + interval.1));
-        if elapsed_us > 0 {
-            add("cpu_ms_per_slot", cpu_ms as f64 * run.get_slot_us() as f64 / elapsed_us as f64);
+        let cpu_times_ms = Vec::from_iter(samples.iter().map(|(time, it)| (*time, it.cpu_ms)));
+        if let Some(cpu_ms) = compute_rate_per_slot(run, &cpu_times_ms) {
+            add("cpu_ms_per_slot", cpu_ms);
+        }
+        if let Some(byte_count) = traffic.get(&index).and_then(|it| compute_rate_per_slot(run, it))
+        {
+            add("received_kb_per_slot", byte_count / 1000.0);
         }
     }
     figures.into_iter().for_each(|(name, values)| report.add_figure(&name, values));

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::{Arc, Once};
 use std::time::Duration;
 
-use cassowary_network::{LinkCondition, LinkConditions};
+use cassowary_network::{Dissemination, LinkCondition, LinkConditions, format_peer_id};
 use cassowary_node::{Clock, Environment};
 use cassowary_types::{NetworkConfig, Timestamp, read_system_time};
 use tokio::sync::watch;
@@ -99,7 +99,7 @@ impl Member<'_> {
             ..LinkCondition::default()
         };
         let peers =
-            self.plan.processes.iter().filter(|peer| peer.is_honest_node()).filter_map(|peer| {
+            self.plan.processes.iter().filter(|peer| peer.has_node_key()).filter_map(|peer| {
                 let is_local = peer.site_index == self.process.site_index;
                 let condition = LinkCondition {
                     is_inbound_blocked: is_blocked(peer.index, own_index),
@@ -145,7 +145,12 @@ pub fn build_environment(directory: &Path, name: &str) -> anyhow::Result<Environ
     if plan.needs_link_conditions(process) {
         environment.link_conditions = Some(member.start_link_schedule()?);
     }
-    if plan.needs_faulty_lane(process) {
+    if let Some(behaviour) = plan.get_class(process).get_relay_behaviour(process.member_index) {
+        let peer_id = format_peer_id(plan.derive_peer_id(process));
+        let report_attack = move || log.append(Observation::Attack { peer_id: peer_id.clone() });
+        let uses_gossipsub = plan.scenario.dissemination == Dissemination::Gossipsub;
+        behaviour.apply(&mut environment, uses_gossipsub, report_attack);
+    } else if plan.needs_faulty_lane(process) {
         let lane = FaultyLane {
             load: plan.scenario.votes.clone(),
             slot_duration: config.get_slot_duration(),

@@ -55,6 +55,11 @@ impl ProcessPlan {
         matches!(self.role, Role::Node | Role::Joiner)
     }
 
+    /// Returns whether the process is a node or a faulty relay, whose peer id the plan derives.
+    pub fn has_node_key(&self) -> bool {
+        self.is_honest_node() || self.role == Role::Relay
+    }
+
     pub fn get_api_address(&self) -> String {
         format!("{}:{}", self.api_ip, self.api_port)
     }
@@ -234,7 +239,7 @@ impl Plan {
         format!("{}:{}", self.hosts[process.host_index], process.listen_port)
     }
 
-    /// Returns the seed of an honest node's identity, by which link conditions name it.
+    /// Returns the seed of a node's identity, by which link conditions name it.
     pub fn derive_node_key(&self, process: &ProcessPlan) -> [u8; 32] {
         hash_parts(&[b"node key", &self.scenario.seed.to_le_bytes(), process.name.as_bytes()]).0
     }
@@ -281,7 +286,8 @@ impl Plan {
 
     /// Returns whether `process` runs as `devnet-node` instead of `node`.
     pub fn needs_environment(&self, process: &ProcessPlan) -> bool {
-        self.needs_link_conditions(process)
+        process.role == Role::Relay
+            || self.needs_link_conditions(process)
             || self.needs_faulty_lane(process)
             || [FaultKind::Clock, FaultKind::FullDisk]
                 .into_iter()

@@ -225,6 +225,7 @@ impl Recorder {
             }
             if is_due(scenario.recording.usage_interval_slots) {
                 self.record_peers(&mut banned_peers).await;
+                self.record_traffic().await;
             }
         }
     }
@@ -298,16 +299,27 @@ impl Recorder {
         self.sink.record(Observation::HistoryProbe(probe.into())).await;
     }
 
+    async fn read_counter(&self, name: &str) -> Option<u64> {
+        let metrics = self.client.get_bytes("/metrics").await.ok()?;
+        let metrics = String::from_utf8_lossy(&metrics);
+        metrics.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' ')?.parse().ok())
+    }
+
     async fn record_download(&self) {
-        if self.plan.processes[self.sink.process].role != Role::Joiner {
-            return;
-        }
-        let metrics = self.client.get_bytes("/metrics").await.unwrap_or_default();
-        let byte_count = String::from_utf8_lossy(&metrics).lines().find_map(|line| {
-            line.strip_prefix("cassowary_history_downloaded_bytes_total ")?.parse().ok()
-        });
-        if let Some(byte_count) = byte_count {
+        if self.plan.processes[self.sink.process].role == Role::Joiner
+            && let Some(byte_count) =
+                self.read_counter("cassowary_history_downloaded_bytes_total").await
+        {
             self.sink.record(Observation::Downloaded { byte_count }).await;
+        }
+    }
+
+    async fn record_traffic(&self) {
+        if self.plan.scenario.recording.traffic
+            && let Some(byte_count) =
+                self.read_counter("cassowary_network_received_bytes_total").await
+        {
+            self.sink.record(Observation::Traffic { byte_count }).await;
         }
     }
 

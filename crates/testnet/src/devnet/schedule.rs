@@ -33,7 +33,7 @@ impl ScheduledFault {
 }
 
 fn resolve_sides(plan: &Plan, fault: &Fault) -> anyhow::Result<BTreeMap<usize, usize>> {
-    let is_node = |index: &usize| plan.processes[*index].is_honest_node();
+    let is_node = |index: &usize| plan.processes[*index].has_node_key();
     if fault.kind != FaultKind::Partition {
         let mut targets = plan.select_processes(&fault.targets)?;
         if !matches!(fault.kind, FaultKind::Kill | FaultKind::Pause) {

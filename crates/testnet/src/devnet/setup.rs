@@ -6,6 +6,7 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
+use cassowary_network::Dissemination;
 use cassowary_node::builder::BuilderKey;
 use cassowary_state::{derive_builder_secret_key, derive_secret_key};
 use cassowary_storage::{HISTORY_DIRECTORY, KeyStore, ValidatorKey};
@@ -38,7 +39,7 @@ impl Setup<'_> {
         fs::create_dir_all(&keys_directory)?;
         fs::create_dir_all(&data_directory)?;
         match (process.role, self.plan.get_class(process).has_history) {
-            (Role::Node | Role::Hostile, true) => {
+            (Role::Node | Role::Hostile | Role::Relay, true) => {
                 ensure!(
                     self.history.get_data_directory().join(HISTORY_DIRECTORY).exists(),
                     "{} holds the history, but the cache has only the exported part of it",
@@ -46,12 +47,12 @@ impl Setup<'_> {
                 );
                 self.history.copy_data_directory(&data_directory)?
             }
-            (Role::Node | Role::Hostile, false) => {
+            (Role::Node | Role::Hostile | Role::Relay, false) => {
                 self.history.copy_chain_directory(&data_directory)?
             }
             (Role::Joiner | Role::Builder, _) => {}
         }
-        if process.is_honest_node() {
+        if process.has_node_key() {
             let mut options = fs::File::options();
             options.write(true).create_new(true).mode(0o600);
             let mut file = options.open(keys_directory.join("node_key"))?;
@@ -103,8 +104,10 @@ impl Setup<'_> {
         let (scenario, class) = (&self.plan.scenario, self.plan.get_class(process));
         let flood = class.get_flood(process.member_index);
         let subcommand = match process.role {
-            Role::Node | Role::Joiner if self.plan.needs_environment(process) => "devnet-node",
-            Role::Node | Role::Joiner => "node",
+            Role::Node | Role::Joiner | Role::Relay if self.plan.needs_environment(process) => {
+                "devnet-node"
+            }
+            Role::Node | Role::Joiner | Role::Relay => "node",
             Role::Builder => "devnet-builder",
             Role::Hostile if flood.is_some() => "flood-peer",
             Role::Hostile => "hostile-peer",
@@ -150,6 +153,10 @@ impl Setup<'_> {
             add("checkpoint", self.get_checkpoint(process)?.to_string());
             let retention = if class.has_history { scenario.payload_retention } else { 0 };
             add("payload-retention", retention.to_string());
+            if scenario.dissemination != Dissemination::default() {
+                let name = scenario.dissemination.to_possible_value();
+                add("dissemination", name.context("the variant has no name")?.get_name().into());
+            }
             if !class.has_history {
                 add("history-slots", "0".into());
             }
@@ -159,7 +166,7 @@ impl Setup<'_> {
                 limit.into_iter().for_each(|limit| add(name, limit.to_string()));
             }
         }
-        if process.is_honest_node() && !class.accepts_inbound {
+        if process.has_node_key() && !class.accepts_inbound {
             argv.push("--no-listen".into());
         }
         argv.extend(class.arguments.iter().cloned());

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use super::load::LightClientLoad;
 use crate::hostile::history::Behaviour;
 use crate::hostile::live::Flood;
+use crate::hostile::relay::RelayBehaviour;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -17,6 +18,8 @@ pub enum Role {
     Joiner,
     Builder,
     Hostile,
+    /// Follows the chain like a node, but withholds or changes what it should forward.
+    Relay,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -49,6 +52,8 @@ pub struct NodeClass {
     pub behaviours: Vec<Behaviour>,
     /// Replaces `behaviours` with floods of the live chain, which sign for the class's `stake`.
     pub floods: Vec<Flood>,
+    /// The behaviours of members with the role relay, assigned in rotation.
+    pub relay_behaviours: Vec<RelayBehaviour>,
     /// First and last index of the hosts that run the members. Defaults to all hosts.
     pub hosts: Option<[usize; 2]>,
     /// Further command-line arguments of each member.
@@ -80,6 +85,7 @@ impl NodeClass {
             light_clients: LightClientLoad::default(),
             behaviours: vec![Behaviour::FakeHistory],
             floods: Vec::new(),
+            relay_behaviours: Vec::new(),
             hosts: None,
             arguments: Vec::new(),
         }
@@ -95,6 +101,10 @@ impl NodeClass {
 
     pub fn get_flood(&self, member_index: usize) -> Option<Flood> {
         Some(self.floods[member_index.checked_rem(self.floods.len())?])
+    }
+
+    pub fn get_relay_behaviour(&self, member_index: usize) -> Option<RelayBehaviour> {
+        Some(self.relay_behaviours[member_index.checked_rem(self.relay_behaviours.len())?])
     }
 
     pub(super) fn validate(&self, run_slots: u64) -> anyhow::Result<()> {
@@ -117,6 +127,10 @@ impl NodeClass {
         ensure!(
             self.duplicates_keys_of.is_none() || (self.role == Role::Node && self.stake == 0.0),
             "duplicates_keys_of needs the role node and no stake"
+        );
+        ensure!(
+            self.relay_behaviours.is_empty() != (self.role == Role::Relay),
+            "the role relay needs relay_behaviours, and no other role has them"
         );
         ensure!(!self.behaviours.is_empty(), "behaviours is empty");
         let [first_slot, last_slot] = self.start_slots;

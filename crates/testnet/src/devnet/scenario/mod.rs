@@ -9,6 +9,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use cassowary_network::Dissemination;
 use cassowary_types::SignatureScheme;
 use cassowary_types::constants::MAX_VALIDATOR_COUNT;
 use serde::{Deserialize, Serialize};
@@ -40,6 +41,7 @@ pub struct Scenario {
     pub boot_nodes: Vec<String>,
     /// How many of the boot nodes each process dials.
     pub boot_nodes_per_process: usize,
+    pub dissemination: Dissemination,
     pub payloads: PayloadLoad,
     pub votes: VoteLoad,
     pub sites: Sites,
@@ -73,6 +75,8 @@ pub struct Recording {
     pub usage_interval_slots: u64,
     /// Records the votes that each node publishes, through `devnet-node`.
     pub votes: bool,
+    /// Records the bytes that each node has received, from its metrics.
+    pub traffic: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -102,6 +106,7 @@ impl Default for Scenario {
             payload_retention: 8192,
             boot_nodes: Vec::new(),
             boot_nodes_per_process: 4,
+            dissemination: Dissemination::default(),
             payloads: PayloadLoad::default(),
             votes: VoteLoad::default(),
             sites: Sites::default(),
@@ -121,7 +126,13 @@ impl Default for Scenario {
 
 impl Default for Recording {
     fn default() -> Self {
-        Self { polls_per_slot: 4, probe_interval_slots: 1, usage_interval_slots: 4, votes: false }
+        Self {
+            polls_per_slot: 4,
+            probe_interval_slots: 1,
+            usage_interval_slots: 4,
+            votes: false,
+            traffic: false,
+        }
     }
 }
 
