@@ -112,8 +112,6 @@ async fn main() -> Result<()> {
         let (network, lanes) = Network::start(NetworkOptions {
             listen_address: Some("127.0.0.1:0".parse()?),
             boot_nodes: boot_node.into_iter().collect(),
-            target_peer_count: 16,
-            max_peer_count: 48,
             dissemination,
             link_conditions: Some(watch::channel(conditions).1),
             ..NetworkOptions::new(seed, Root::ZERO, SLOT_DURATION)

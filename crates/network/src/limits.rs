@@ -16,6 +16,9 @@ pub const TASK_CHANNEL_CAPACITY: usize = 256;
 
 // Peers
 
+pub const DEFAULT_TARGET_PEER_COUNT: u16 = 16;
+/// A node's `max_peer_count` as a multiple of its `target_peer_count`.
+pub const MAX_PEER_COUNT_FACTOR: usize = 3;
 /// Peers beyond `max_peer_count`, and peers of each priority that are exempt from eviction.
 pub const RESERVED_PEER_COUNT: usize = 8;
 /// Slots for which a peer that was admitted with a priority is exempt from eviction.

@@ -6,6 +6,7 @@ use cassowary_types::Root;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
+use crate::limits::{DEFAULT_TARGET_PEER_COUNT, MAX_PEER_COUNT_FACTOR};
 use crate::{FrameFilter, LinkConditions, PeerAddress};
 
 /// How gossip messages travel. The three relay variants interoperate; gossipsub does not with them.
@@ -66,6 +67,7 @@ pub struct NetworkOptions {
 impl NetworkOptions {
     /// Returns options with the default peer counts, no addresses and no bandwidth limits.
     pub fn new(identity_seed: [u8; 32], genesis_root: Root, slot_duration: Duration) -> Self {
+        let target_peer_count = DEFAULT_TARGET_PEER_COUNT.into();
         Self {
             identity_seed,
             genesis_root,
@@ -73,8 +75,8 @@ impl NetworkOptions {
             listen_address: None,
             advertised_address: None,
             boot_nodes: Vec::new(),
-            target_peer_count: 12,
-            max_peer_count: 40,
+            target_peer_count,
+            max_peer_count: MAX_PEER_COUNT_FACTOR * target_peer_count,
             dissemination: Dissemination::default(),
             upload_mbit_s: None,
             download_mbit_s: None,

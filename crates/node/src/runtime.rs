@@ -7,6 +7,7 @@ use std::time::Duration;
 use arc_swap::ArcSwap;
 use cassowary_api::limits::{MAX_PENDING_EVENT_COUNT, MAX_PENDING_QUERY_COUNT};
 use cassowary_api::{ApiContext, ChainStatus};
+use cassowary_network::limits::MAX_PEER_COUNT_FACTOR;
 use cassowary_network::{Lane, Network, NetworkOptions, PeerAddress};
 use cassowary_protocol::Node;
 use cassowary_storage::{
@@ -61,7 +62,7 @@ fn build_network_options(
             .chain(boot_nodes)
             .collect::<Result<_, _>>()?,
         target_peer_count: options.target_peer_count,
-        max_peer_count: 3 * options.target_peer_count,
+        max_peer_count: MAX_PEER_COUNT_FACTOR * options.target_peer_count,
         dissemination: options.dissemination,
         upload_mbit_s: options.upload_mbit_s,
         download_mbit_s: options.download_mbit_s,

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
+use cassowary_network::limits::DEFAULT_TARGET_PEER_COUNT;
 use cassowary_network::{Dissemination, PeerAddress};
 use cassowary_node::history::DownloadOrder;
 use cassowary_node::{Environment, NodeOptions, run_node};
@@ -61,7 +62,7 @@ pub struct Arguments {
     #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:5052")]
     api: SocketAddr,
     /// The node dials until it has this many peers, and accepts three times as many.
-    #[arg(long, value_name = "COUNT", default_value_t = 16, value_parser = clap::value_parser!(u16).range(1..=256))]
+    #[arg(long, value_name = "COUNT", default_value_t = DEFAULT_TARGET_PEER_COUNT, value_parser = clap::value_parser!(u16).range(1..=256))]
     target_peers: u16,
     /// How blocks, payloads and votes travel.
     #[arg(long, value_name = "NAME", default_value = "relay")]

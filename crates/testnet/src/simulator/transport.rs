@@ -6,6 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use cassowary_network::limits::MAX_PEER_COUNT_FACTOR;
 use cassowary_network::limits::{MAX_UNPUBLISHED_MESSAGES, UNPUBLISHED_RETENTION_SLOTS};
 use cassowary_network::peers::{
     DialTarget, Observation, PeerAction, PeerManager, PeerManagerConfig,
@@ -99,7 +100,7 @@ impl Transport {
                 boot_node_count: scenario.boot_node_count,
                 slot_duration: SLOT_DURATION,
                 target_peer_count: scenario.target_peer_count,
-                max_peer_count: 3 * scenario.target_peer_count,
+                max_peer_count: MAX_PEER_COUNT_FACTOR * scenario.target_peer_count,
                 seed: process_id,
             }),
             connections: BTreeMap::new(),
