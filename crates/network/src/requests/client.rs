@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cassowary_types::p2p::{MAX_REQUEST_BYTES, Refusal, RequestError};
+use futures::AsyncWriteExt;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
 use super::framing::{read_body, read_header, write_message};
@@ -102,6 +103,9 @@ impl Client {
         let (sender, receiver) = oneshot::channel();
         channel.open_requests.send((protocol, sender)).await.ok();
         let mut stream = receiver.await.map_err(|_| RequestError::Disconnected)?;
+        // This sends the protocol name. While that is unsent, multistream-select panics on reading
+        // a confirmation, which a peer can send in advance together with a reset.
+        stream.flush().await.map_err(|_| RequestError::Disconnected)?;
         // A busy server refuses without reading, so a response may follow a failed write.
         write_message(&mut stream, &Ok(body), &RateLimiter::default(), None, MAX_REQUEST_TIMEOUT)
             .await

@@ -6,6 +6,8 @@ mod inline;
 mod rate;
 mod server;
 mod streams;
+#[cfg(test)]
+mod tests;
 
 pub(crate) use self::client::{Client, PeerChannel};
 pub(crate) use self::inline::{InlineFrame, InlineRequests};
