@@ -162,6 +162,17 @@ pub const MAX_PULL_ANNOUNCERS: usize = 8;
 /// overflows is disconnected.
 pub const MAX_QUEUED_PAYLOADS_PER_PEER: usize = 16;
 pub const MAX_QUEUED_MESSAGES_PER_PEER: usize = 4096;
+/// Time for a message to leave that queue, and again to be written. It bounds the queue's bytes.
+pub const GOSSIP_SEND_TIMEOUT: Duration = Duration::from_secs(12);
+/// Gossipsub's inbound streams on one connection, and the frames that may wait on each of them.
+pub const MAX_GOSSIP_STREAMS: usize = 2;
+pub const MAX_UNREAD_GOSSIP_FRAMES: usize = 16_384;
+/// Messages that were not accepted and that gossipsub still remembers, for blocks and payloads and
+/// again for the other topics. Beyond half of it, only peers below their share are heard.
+pub const MAX_IGNORED_IDS: usize = 131_072;
+pub const IGNORED_ID_PEER_SHARE: usize = 1024;
+/// Gossipsub keeps a delivery record for this time, which has no setting.
+pub const IGNORED_ID_DURATION: Duration = Duration::from_secs(120);
 /// Messages that wait for their verdict. One peer may use half of each limit.
 pub const MAX_UNVALIDATED_MESSAGES: usize = 16_384;
 pub const MAX_UNVALIDATED_BYTES: usize = 64 * MIB;

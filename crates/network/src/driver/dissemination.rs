@@ -5,11 +5,10 @@ use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use cassowary_types::p2p::{MessageId, Offense, PeerId, Topic, Verdict};
-use libp2p::gossipsub;
 use metrics::{counter, gauge};
 
 use super::Driver;
-use crate::gossip::{Gossip, GossipBehaviour, GossipOutput};
+use crate::gossip::{Gossip, GossipBehaviour, GossipEvent, GossipOutput};
 use crate::lane::LaneId;
 use crate::limits::{MAX_QUEUED_BYTES, MAX_QUEUED_BYTES_PER_PEER, RESIDENT_PAYLOAD_BYTES};
 use crate::peers::Observation;
@@ -93,7 +92,7 @@ impl Driver {
         let now = self.read_clock();
         let message = self.dispatch(
             |relay| relay.apply_verdict(id, verdict, now),
-            |gossip, behaviour| gossip.apply_verdict(behaviour, id, verdict),
+            |gossip, behaviour| gossip.apply_verdict(behaviour, id, verdict, now),
         );
         let Some((peer, topic)) = message else { return };
         let mut manager = self.manager.lock();
@@ -130,16 +129,16 @@ impl Driver {
         );
     }
 
-    pub(super) fn handle_gossipsub_event(&mut self, event: gossipsub::Event) {
+    pub(super) fn handle_gossipsub_event(&mut self, event: GossipEvent) {
         let now = self.read_clock();
         match self
             .dispatch(|_| None, |gossip, behaviour| gossip.handle_event(behaviour, event, now))
         {
-            Some(GossipOutput::Message(peer, event)) => {
+            Some(GossipOutput::Message(event)) => {
                 counter!("cassowary_gossip_received_total").increment(1);
-                self.charge_messages(peer, 1);
-                event.into_iter().for_each(|it| self.get_lane(LaneId::Live).events.push_event(it));
+                self.get_lane(LaneId::Live).events.push_event(event);
             }
+            Some(GossipOutput::Received(peer, count)) => self.charge_messages(peer, count),
             Some(GossipOutput::Stalled(peer)) => self.close_stalled_connection(peer),
             None => {}
         }

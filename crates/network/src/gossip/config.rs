@@ -1,19 +1,14 @@
 //! Gossipsub's parameters, topic names and message ids.
 
-use std::collections::HashMap;
-use std::io;
-use std::sync::Arc;
 use std::time::Duration;
 
 use cassowary_types::Root;
 use cassowary_types::constants::MAX_SUBNET_COUNT;
 use cassowary_types::p2p::Topic;
 use libp2p::gossipsub::{
-    self, ConfigBuilder, DataTransform, IdentTopic, Message, MessageAuthenticity, PeerScoreParams,
-    PeerScoreThresholds, RawMessage, TopicHash, ValidationMode, Version,
-    WhitelistSubscriptionFilter,
+    self, ConfigBuilder, IdentTopic, IdentityTransform, Message, MessageAuthenticity,
+    PeerScoreParams, PeerScoreThresholds, ValidationMode, Version, WhitelistSubscriptionFilter,
 };
-use parking_lot::RwLock;
 use sha2::{Digest, Sha256};
 
 use crate::limits::*;
@@ -23,13 +18,14 @@ use crate::requests::format_protocol_name;
 /// the next message after a message of the largest size.
 const TRANSMIT_SIZE_MARGIN: usize = 64 * 1024;
 /// With 32 bytes, `MAX_IDS_PER_CONTROL_MESSAGE` ids would exceed the control message limit.
-const MESSAGE_ID_BYTES: usize = 20;
+/// No topic name is longer.
+pub(super) const MESSAGE_ID_BYTES: usize = 20;
 
-pub(super) type Gossipsub = gossipsub::Behaviour<SubscribedTopics, WhitelistSubscriptionFilter>;
+pub(super) type Gossipsub = gossipsub::Behaviour<IdentityTransform, WhitelistSubscriptionFilter>;
 
 /// Payloads have a gossipsub instance, and so a stream and a send queue, of their own. Votes and
 /// blocks then never wait behind a payload, and a short queue bounds the payload bytes of a peer.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Instance {
     Consensus,
     Payload,
@@ -40,7 +36,7 @@ impl Instance {
         if topic == Topic::Payload { Self::Payload } else { Self::Consensus }
     }
 
-    fn list_topics(self) -> impl Iterator<Item = Topic> {
+    pub fn list_topics(self) -> impl Iterator<Item = Topic> {
         use Topic::*;
         [Block, Payload, Bid, Aggregate, PtcVote, SyncVote, ProposerSlashing, AttesterSlashing]
             .into_iter()
@@ -64,37 +60,8 @@ pub(super) fn get_gossipsub_topic(topic: Topic) -> IdentTopic {
     })
 }
 
-/// The subscribed topics. As a `DataTransform` it drops messages of other topics and oversized
-/// ones, which gossipsub would otherwise cache without asking for a verdict.
-#[derive(Clone, Default)]
-pub(crate) struct SubscribedTopics(Arc<RwLock<HashMap<TopicHash, Topic>>>);
-
-impl SubscribedTopics {
-    pub(super) fn insert_topic(&self, topic: Topic) {
-        self.0.write().insert(get_gossipsub_topic(topic).hash(), topic);
-    }
-
-    pub(super) fn find_topic(&self, hash: &TopicHash) -> Option<Topic> {
-        self.0.read().get(hash).copied()
-    }
-}
-
-impl DataTransform for SubscribedTopics {
-    fn inbound_transform(&self, raw: RawMessage) -> io::Result<Message> {
-        // The data is the body and one byte for its generation.
-        let is_valid =
-            |topic: Topic| (1..=topic.get_max_message_bytes() + 1).contains(&raw.data.len());
-        if raw.key.is_some() || !self.find_topic(&raw.topic).is_some_and(is_valid) {
-            metrics::counter!("cassowary_gossip_dropped_total", "cause" => "topic_or_size")
-                .increment(1);
-            return Err(io::ErrorKind::InvalidData.into());
-        }
-        Ok(Message { source: None, data: raw.data, sequence_number: None, topic: raw.topic })
-    }
-
-    fn outbound_transform(&self, _: &TopicHash, data: Vec<u8>) -> io::Result<Vec<u8>> {
-        Ok(data)
-    }
+pub(super) fn get_prune_backoff(slot_duration: Duration) -> Duration {
+    Duration::from_secs(slot_duration.as_secs().clamp(1, 60))
 }
 
 fn compute_message_id(message: &Message) -> gossipsub::MessageId {
@@ -104,15 +71,14 @@ fn compute_message_id(message: &Message) -> gossipsub::MessageId {
 
 pub(super) fn build_gossipsub(
     instance: Instance,
-    subscribed_topics: SubscribedTopics,
     genesis_root: Root,
     slot_duration: Duration,
 ) -> Gossipsub {
     let heartbeat = (slot_duration / 12).clamp(Duration::from_millis(100), Duration::from_secs(1));
     // A message is forwarded only if its verdict arrives while it is in the cache.
     let cache_duration = (slot_duration / 2).clamp(Duration::from_secs(3), Duration::from_secs(6));
-    let backoff = Duration::from_secs(slot_duration.as_secs().clamp(1, 60));
-    let queue_duration = slot_duration.clamp(Duration::from_secs(5), Duration::from_secs(12));
+    let backoff = get_prune_backoff(slot_duration);
+    let queue_duration = slot_duration.clamp(Duration::from_secs(5), GOSSIP_SEND_TIMEOUT);
     let max_message_bytes = instance.list_topics().map(Topic::get_max_message_bytes).max();
     let mut builder = ConfigBuilder::default();
     match instance {
@@ -130,6 +96,8 @@ pub(super) fn build_gossipsub(
         .validate_messages()
         .message_id_fn(compute_message_id)
         .max_transmit_size(max_message_bytes.unwrap_or(0) + TRANSMIT_SIZE_MARGIN)
+        // Gossipsub sends one message in each RPC, and `Gossip::filter_rpc` admits one at a time.
+        .max_publish_messages(1)
         .max_control_messages_sent(MAX_IDS_PER_CONTROL_MESSAGE)
         .max_ihave_messages_heartbeat(2 * instance.list_topics().count().max(5))
         .publish_queue_duration(queue_duration)
@@ -152,13 +120,9 @@ pub(super) fn build_gossipsub(
         .expect("the parameters are consistent for every slot duration");
     let topics = instance.list_topics().map(|topic| get_gossipsub_topic(topic).hash());
     let filter = WhitelistSubscriptionFilter(topics.collect());
-    let mut gossipsub = Gossipsub::new_with_subscription_filter_and_transform(
-        MessageAuthenticity::Anonymous,
-        config,
-        filter,
-        subscribed_topics,
-    )
-    .expect("anonymous messages match the validation mode");
+    let mut gossipsub =
+        Gossipsub::new_with_subscription_filter(MessageAuthenticity::Anonymous, config, filter)
+            .expect("anonymous messages match the validation mode");
     // Without scoring, gossipsub never expires an unanswered IWANT: the entry leaks and the message
     // is never requested again. The peer manager scores peers, so all penalties here are zero.
     let parameters = PeerScoreParams {
