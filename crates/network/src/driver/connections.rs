@@ -128,9 +128,8 @@ impl Driver {
         tracing::debug!(%peer, address = %connection.remote_address, ?direction, "peer connected");
         let send_queue = SendQueue::new(self.queued_bytes.clone());
         let send_window = Arc::new(SendWindow::new(self.upload_mbit_s));
-        // Gossipsub's streams are long-lived and carry small frames.
-        let limits_streams = self.disseminator.get_relay().is_some();
-        let (muxer, control) = Muxer::new(connection.stream, direction, limits_streams, |stream| {
+        let is_relay = self.disseminator.get_relay().is_some();
+        let (muxer, control) = Muxer::new(connection.stream, direction, is_relay, |stream| {
             ChannelStream::new(
                 stream,
                 peer,

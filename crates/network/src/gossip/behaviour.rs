@@ -26,7 +26,7 @@ type OutboundProtocol = <Handler as ConnectionHandler>::OutboundProtocol;
 pub(crate) enum GossipEvent {
     Behaviour(gossipsub::Event),
     /// Gossipsub has not seen it yet.
-    Handler(Box<InterceptedEvent>),
+    Handler(InterceptedEvent),
 }
 
 #[derive(Debug)]
@@ -92,7 +92,7 @@ impl NetworkBehaviour for Interceptor {
         self.events.push_back(match result {
             Ok(event) => {
                 let event = InterceptedEvent { instance: self.instance, peer, connection, event };
-                ToSwarm::GenerateEvent(GossipEvent::Handler(event.into()))
+                ToSwarm::GenerateEvent(GossipEvent::Handler(event))
             }
             Err(StreamFailure) => {
                 metrics::counter!("cassowary_gossip_stalled_peers_total").increment(1);

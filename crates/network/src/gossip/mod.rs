@@ -141,7 +141,7 @@ impl Gossip {
     ) -> Option<GossipOutput> {
         let event = match event {
             GossipEvent::Behaviour(event) => event,
-            GossipEvent::Handler(event) => return self.forward_event(behaviour, *event),
+            GossipEvent::Handler(event) => return self.forward_event(behaviour, event),
         };
         match event {
             gossipsub::Event::Message { propagation_source, message_id, message } => {

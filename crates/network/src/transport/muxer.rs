@@ -47,11 +47,12 @@ pub(crate) struct Muxer {
 }
 
 impl Muxer {
-    /// `add_channels` puts the relay's frames between yamux and `stream`.
+    /// `add_channels` puts the relay's frames between yamux and `stream`. `has_only_requests` is
+    /// false if gossipsub uses streams too.
     pub fn new(
         stream: Box<dyn ByteStream>,
         direction: Direction,
-        limits_streams: bool,
+        has_only_requests: bool,
         add_channels: impl FnOnce(Box<dyn ByteStream>) -> ChannelStream,
     ) -> (Self, MuxerControl) {
         let mut config = yamux::Config::default();
@@ -69,7 +70,7 @@ impl Muxer {
         let channels = Mutex::new(add_channels(Box::new(stream)));
         let shared = Arc::new(Shared {
             channels,
-            stream_limits: limits_streams.then(Mutex::default),
+            stream_limits: StreamLimits::new(has_only_requests).into(),
             is_yamux_reading: AtomicBool::new(false),
             wake_state: Arc::default(),
             task: Waker::noop().clone().into(),
@@ -153,7 +154,7 @@ impl Wake for WakeState {
 
 struct Shared {
     channels: Mutex<ChannelStream>,
-    stream_limits: Option<Mutex<StreamLimits>>,
+    stream_limits: Mutex<StreamLimits>,
     /// Whether yamux's last read is pending.
     is_yamux_reading: AtomicBool,
     wake_state: Arc<WakeState>,
@@ -163,9 +164,7 @@ struct Shared {
 
 impl Shared {
     fn limit_stream(&self, stream: yamux::Stream, direction: Direction) -> LimitedStream {
-        let limits = self.stream_limits.as_ref();
-        let _token = limits.map(|limits| limits.lock().add_stream(stream.id().val(), direction));
-        LimitedStream { stream, _token }
+        self.stream_limits.lock().add_stream(stream, direction)
     }
 }
 
@@ -194,9 +193,7 @@ impl AsyncRead for YamuxSide {
             self.poll_channels(false, |channels, context| channels.poll_read(context, buffer));
         self.0.is_yamux_reading.store(result.is_pending(), Ordering::Relaxed);
         let byte_count = ready!(result)?;
-        if let Some(limits) = &self.0.stream_limits {
-            limits.lock().check_bytes(&buffer[..byte_count])?;
-        }
+        self.0.stream_limits.lock().check_bytes(&buffer[..byte_count])?;
         Poll::Ready(Ok(byte_count))
     }
 }

@@ -2,18 +2,23 @@
 //!
 //! Yamux's window counts only bytes, but it keeps each unread frame in its own allocation. One-byte
 //! frames would thus occupy 64 times the window. This module reads the frame headers beside yamux.
+//!
+//! Gossipsub's inbound streams are long-lived and carry small frames. With that variant, the first
+//! streams that exceed a request's limits count as such, and only their unread frames are limited.
 
 use std::collections::HashMap;
 use std::io;
 use std::pin::Pin;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 
 use bytes::Buf;
-use futures::{AsyncRead, AsyncWrite};
+use futures::{AsyncRead, AsyncWrite, FutureExt};
+use tokio::time::{Sleep, sleep};
 
 use crate::Direction;
-use crate::limits::{MAX_REQUEST_STREAM_BYTES, MAX_SMALL_FRAME_COUNT, MIN_MEAN_FRAME_BYTES};
+use crate::limits::*;
 
 /// The version, the type, 16 bits of flags, the stream id and the length, all big-endian.
 const HEADER_BYTES: usize = 12;
@@ -23,7 +28,9 @@ const MAX_CREDIT_BYTES: usize = MAX_SMALL_FRAME_COUNT * MIN_MEAN_FRAME_BYTES;
 
 struct Allowance {
     /// Dead once the stream is dropped, after which yamux discards its frames.
-    stream: Weak<()>,
+    unread_frame_count: Weak<AtomicUsize>,
+    direction: Direction,
+    is_gossip: bool,
     /// A frame adds its length and takes `MIN_MEAN_FRAME_BYTES`.
     credit_bytes: usize,
     remaining_bytes: usize,
@@ -31,6 +38,7 @@ struct Allowance {
 
 #[derive(Default)]
 pub(super) struct StreamLimits {
+    has_only_requests: bool,
     allowances: HashMap<u32, Allowance>,
     header: [u8; HEADER_BYTES],
     header_length: usize,
@@ -40,18 +48,28 @@ pub(super) struct StreamLimits {
 }
 
 impl StreamLimits {
-    /// Call it before yamux reads on. The limits apply while the returned value exists.
-    pub fn add_stream(&mut self, id: u32, direction: Direction) -> Arc<()> {
-        self.allowances.retain(|_, allowance| allowance.stream.strong_count() > 0);
+    pub fn new(has_only_requests: bool) -> Self {
+        Self { has_only_requests, ..Default::default() }
+    }
+
+    /// Call it before yamux reads on.
+    pub fn add_stream(&mut self, stream: yamux::Stream, direction: Direction) -> LimitedStream {
+        self.allowances.retain(|_, allowance| allowance.is_open());
         let remaining_bytes = match direction {
             Direction::Inbound => MAX_REQUEST_STREAM_BYTES.saturating_sub(self.opening_bytes),
             Direction::Outbound => usize::MAX,
         };
-        let token = Arc::new(());
-        let stream = Arc::downgrade(&token);
-        let allowance = Allowance { stream, credit_bytes: MAX_CREDIT_BYTES, remaining_bytes };
-        self.allowances.insert(id, allowance);
-        token
+        let unread_frame_count = Arc::default();
+        let allowance = Allowance {
+            unread_frame_count: Arc::downgrade(&unread_frame_count),
+            direction,
+            is_gossip: false,
+            credit_bytes: MAX_CREDIT_BYTES,
+            remaining_bytes,
+        };
+        self.allowances.insert(stream.id().val(), allowance);
+        let has_send_timeout = !self.has_only_requests && direction == Direction::Outbound;
+        LimitedStream { stream, unread_frame_count, has_send_timeout, send_timer: None }
     }
 
     /// Takes the next bytes that yamux reads, in slices of any length.
@@ -76,22 +94,41 @@ impl StreamLimits {
         let length = if frame_type == DATA_TYPE { fields.get_u32() as usize } else { 0 };
         self.remaining_body_bytes = length;
         let is_opening = flags & SYN_FLAG != 0;
-        let is_allowed = match self.allowances.get_mut(&id) {
-            _ if is_opening => {
-                self.opening_bytes = length;
-                length <= MAX_REQUEST_STREAM_BYTES
-            }
-            Some(allowance) if length > 0 => allowance.charge_frame(length).is_some(),
-            _ => true,
+        let is_allowed = if is_opening {
+            self.opening_bytes = length;
+            length <= MAX_REQUEST_STREAM_BYTES
+        } else {
+            length == 0 || self.admit_frame(id, length)
         };
         is_allowed.then_some(()).ok_or_else(|| {
             metrics::counter!("cassowary_stream_limit_closures_total").increment(1);
             io::Error::other(format!("a frame of {length} bytes exceeds the limits of stream {id}"))
         })
     }
+
+    fn admit_frame(&mut self, id: u32, length: usize) -> bool {
+        let Some(allowance) = self.allowances.get_mut(&id) else { return true };
+        if allowance.is_gossip {
+            let count = allowance.unread_frame_count.upgrade();
+            return count.is_none_or(|count| {
+                count.fetch_add(1, Ordering::Relaxed) < MAX_UNREAD_GOSSIP_FRAMES
+            });
+        }
+        if allowance.charge_frame(length).is_some() {
+            return true;
+        }
+        allowance.is_gossip = !self.has_only_requests && allowance.direction == Direction::Inbound;
+        allowance.is_gossip
+            && self.allowances.values().filter(|it| it.is_gossip && it.is_open()).count()
+                <= MAX_GOSSIP_STREAMS
+    }
 }
 
 impl Allowance {
+    fn is_open(&self) -> bool {
+        self.unread_frame_count.strong_count() > 0
+    }
+
     fn charge_frame(&mut self, length: usize) -> Option<()> {
         self.remaining_bytes = self.remaining_bytes.checked_sub(length)?;
         let credit_bytes = (self.credit_bytes + length).checked_sub(MIN_MEAN_FRAME_BYTES)?;
@@ -101,9 +138,28 @@ impl Allowance {
 }
 
 pub(crate) struct LimitedStream {
-    pub(super) stream: yamux::Stream,
-    /// The result of `StreamLimits::add_stream`.
-    pub(super) _token: Option<Arc<()>>,
+    stream: yamux::Stream,
+    /// Frames since the stream's buffer was last found empty.
+    unread_frame_count: Arc<AtomicUsize>,
+    /// Gossipsub checks the age of a queued message only after it has written the previous one.
+    has_send_timeout: bool,
+    /// Runs from the first write that waits until the next flush.
+    send_timer: Option<Pin<Box<Sleep>>>,
+}
+
+impl LimitedStream {
+    fn apply_send_timeout<Output>(
+        &mut self,
+        context: &mut Context<'_>,
+        result: Poll<io::Result<Output>>,
+    ) -> Poll<io::Result<Output>> {
+        if result.is_ready() || !self.has_send_timeout {
+            return result;
+        }
+        let timer = self.send_timer.get_or_insert_with(|| Box::pin(sleep(GOSSIP_SEND_TIMEOUT)));
+        ready!(timer.poll_unpin(context));
+        Poll::Ready(Err(io::ErrorKind::TimedOut.into()))
+    }
 }
 
 impl AsyncRead for LimitedStream {
@@ -112,7 +168,11 @@ impl AsyncRead for LimitedStream {
         context: &mut Context<'_>,
         buffer: &mut [u8],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_read(context, buffer)
+        let result = Pin::new(&mut self.stream).poll_read(context, buffer);
+        if result.is_pending() {
+            self.unread_frame_count.store(0, Ordering::Relaxed);
+        }
+        result
     }
 }
 
@@ -122,11 +182,16 @@ impl AsyncWrite for LimitedStream {
         context: &mut Context<'_>,
         buffer: &[u8],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write(context, buffer)
+        let result = Pin::new(&mut self.stream).poll_write(context, buffer);
+        self.apply_send_timeout(context, result)
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_flush(context)
+        let result = Pin::new(&mut self.stream).poll_flush(context);
+        if result.is_ready() {
+            self.send_timer = None;
+        }
+        self.apply_send_timeout(context, result)
     }
 
     fn poll_close(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {

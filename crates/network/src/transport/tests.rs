@@ -6,7 +6,7 @@ use std::task::{Context, Poll, Waker};
 use cassowary_types::p2p::MAX_REQUEST_BYTES;
 use futures::FutureExt;
 use libp2p::core::muxing::StreamMuxer;
-use tokio::io::{AsyncWriteExt, DuplexStream};
+use tokio::io::{AsyncWriteExt as _, DuplexStream};
 use tokio_util::compat::TokioAsyncReadCompatExt;
 
 use super::*;
@@ -27,13 +27,19 @@ struct Fixture {
 
 impl Fixture {
     fn new() -> Self {
+        Self::with_streams(true)
+    }
+
+    fn with_streams(has_only_requests: bool) -> Self {
         let (peer, socket) = tokio::io::duplex(SOCKET_BYTES);
         let (queue, (sender, frames)) = (SendQueue::new(Arc::default()), mpsc::channel(1));
         let (id, window) = (PeerId(Default::default()), Arc::new(SendWindow::new(None)));
-        let (muxer, _control) =
-            Muxer::new(Box::new(socket.compat()), Direction::Inbound, true, |stream| {
-                ChannelStream::new(stream, id, queue.clone(), sender, window)
-            });
+        let (muxer, _control) = Muxer::new(
+            Box::new(socket.compat()),
+            Direction::Inbound,
+            has_only_requests,
+            |stream| ChannelStream::new(stream, id, queue.clone(), sender, window),
+        );
         Self { muxer, _control, peer, queue, frames }
     }
 
@@ -51,6 +57,14 @@ impl Fixture {
         self.receive_record(&frame[..5], false) && self.receive_record(&frame[5..], false)
     }
 
+    fn open_stream(&mut self) -> <Muxer as StreamMuxer>::Substream {
+        let context = &mut Context::from_waker(Waker::noop());
+        let Poll::Ready(Ok(stream)) = Pin::new(&mut self.muxer).poll_outbound(context) else {
+            panic!("cannot open a stream");
+        };
+        stream
+    }
+
     fn count_accepted_frames(&mut self, id: u8, length: usize) -> usize {
         (0..1000).take_while(|_| self.receive_yamux_frame(DATA, 0, id, length)).count()
     }
@@ -63,14 +77,58 @@ fn tiny_frames_close_the_connection_on_either_kind_of_stream() {
     assert_eq!(fixture.count_accepted_frames(1, 1), MAX_SMALL_FRAME_COUNT);
 
     let mut fixture = Fixture::new();
-    let context = &mut Context::from_waker(Waker::noop());
-    let Poll::Ready(Ok(_stream)) = Pin::new(&mut fixture.muxer).poll_outbound(context) else {
-        panic!("cannot open a stream");
-    };
+    let _stream = fixture.open_stream();
     // Neither a large frame nor the frames of an unknown stream raise the limit.
     assert!(fixture.receive_yamux_frame(DATA, 0, 2, 2 * MAX_REQUEST_BYTES));
     assert_eq!(fixture.count_accepted_frames(4, 1000), 1000);
     assert_eq!(fixture.count_accepted_frames(2, 1), MAX_SMALL_FRAME_COUNT);
+}
+
+#[test]
+fn gossipsub_may_send_tiny_frames_on_two_inbound_streams_only() {
+    let mut fixture = Fixture::with_streams(false);
+    for (id, expected_count) in [(1, 1000), (3, 1000), (5, MAX_SMALL_FRAME_COUNT)] {
+        assert!(fixture.receive_yamux_frame(DATA, SYN, id, 0));
+        assert_eq!(fixture.count_accepted_frames(id, 1), expected_count);
+    }
+    // Gossipsub never reads from its outbound streams.
+    let mut fixture = Fixture::with_streams(false);
+    let _stream = fixture.open_stream();
+    assert_eq!(fixture.count_accepted_frames(2, 1), MAX_SMALL_FRAME_COUNT);
+}
+
+#[test]
+fn gossip_stream_is_limited_by_its_unread_frames() {
+    let mut fixture = Fixture::with_streams(false);
+    assert!(fixture.receive_yamux_frame(DATA, SYN, 1, 0));
+    let context = &mut Context::from_waker(Waker::noop());
+    let Poll::Ready(Ok(mut stream)) = Pin::new(&mut fixture.muxer).poll_inbound(context) else {
+        panic!("no inbound stream");
+    };
+    for _ in 0..2 * MAX_UNREAD_GOSSIP_FRAMES / 1000 {
+        assert_eq!(fixture.count_accepted_frames(1, 1), 1000);
+        assert!(stream.read_to_end(&mut Vec::new()).now_or_never().is_none());
+    }
+    let frames = 0..2 * MAX_UNREAD_GOSSIP_FRAMES;
+    let accepted_count = frames.take_while(|_| fixture.receive_yamux_frame(DATA, 0, 1, 1)).count();
+    assert_eq!(accepted_count, MAX_UNREAD_GOSSIP_FRAMES);
+}
+
+#[tokio::test(start_paused = true)]
+async fn gossip_write_fails_only_if_it_is_not_flushed_in_time() {
+    let mut fixture = Fixture::with_streams(false);
+    let mut stream = fixture.open_stream();
+    let context = &mut Context::from_waker(Waker::noop());
+    while stream.write(&[0]).now_or_never().is_some() {}
+    assert!(Pin::new(&mut fixture.muxer).poll(context).is_pending());
+    stream.flush().await.unwrap();
+    tokio::time::sleep(GOSSIP_SEND_TIMEOUT).await;
+
+    let body = vec![0; SOCKET_BYTES];
+    let mut write = stream.write_all(&body);
+    assert!(timeout(GOSSIP_SEND_TIMEOUT / 2, &mut write).await.is_err());
+    let result = timeout(GOSSIP_SEND_TIMEOUT, write).await.expect("the write has no timeout");
+    assert_eq!(result.unwrap_err().kind(), io::ErrorKind::TimedOut);
 }
 
 #[test]

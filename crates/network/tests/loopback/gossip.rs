@@ -117,7 +117,16 @@ async fn largest_messages_are_relayed_and_larger_ones_are_not_sent() {
 
 #[tokio::test]
 async fn burst_arrives_completely_at_a_consumer_that_reads_late() {
-    let [first, mut middle, mut last] = start_line(Topic::PtcVote).await;
+    check_burst(start_line(Topic::PtcVote).await).await;
+}
+
+#[tokio::test]
+async fn burst_of_small_gossipsub_frames_arrives_completely() {
+    let nodes = start_line_with(Topic::PtcVote, Dissemination::Gossipsub, LONG_SLOT_DURATION);
+    check_burst(nodes.await).await;
+}
+
+async fn check_burst([first, mut middle, mut last]: [TestNode; 3]) {
     let message_count = 3000;
     for index in 0..message_count {
         publish_message(&first, Topic::PtcVote, &index.to_string().into()).await;
