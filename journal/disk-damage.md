@@ -31,13 +31,27 @@ write to a part of a page reads it first, fails, and stops the node, again after
 | Never reuse space | Each flipped bit leaks a chunk. |
 | Read a gap before reusing it (chosen) | No state, and one read for a rare event. |
 
-The same rule applies elsewhere. Manifests are padded to whole blocks. Anchors, keys and an unusable
-payload file are truncated first. The chain log no longer truncates a torn end but starts a new
+The same rule applies elsewhere. Manifests are padded to whole blocks. Anchors and keys
+are truncated first. The chain log no longer truncates a torn end but starts a new
 segment, which also keeps the records behind an error that turns out to be transient.
 
 `MemoryDisk` models such a block. On real processes, `strace -e inject=pread64:error=EIO` on the
 history data, the manifest and the chain log each ended with a synced node and complete history. That
 injects read errors only; no device with real bad sectors was tested.
+
+### Payload files
+
+An append writes to two existing disk blocks: one of the table, and the file's last. If either was unreadable, the
+file was truncated, which lost up to 1,024 payloads. A truncation by one byte likewise withdrew the whole last chunk.
+
+| Option | Result |
+| --- | --- |
+| Append at the next block boundary | Does not help the table, and a file system may read the old last block to extend the file. |
+| Copy the readable payloads to a new file | Needs a rename or a second name in the format, and copies 130 MB. |
+| Overwrite the unreadable block with zeros (chosen) | A write of a whole block needs no read. The store then withdraws the payloads whose entry is gone or whose extent reaches the block. |
+
+A block of the table still costs the 256 payloads that it indexes, although their bytes are intact: an envelope has
+no header from which a scan could find it.
 
 ## A block that does not replay
 

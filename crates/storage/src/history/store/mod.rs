@@ -15,7 +15,7 @@ use cassowary_types::{Encode, Period, Slot};
 use super::coverage::split_chunk_index;
 use super::extent::{Extent, add_checksum_bytes};
 use super::free_space::FreeSpace;
-use super::limits::MANIFEST_RECORD_BYTES;
+use super::limits::{MANIFEST_RECORD_BYTES, SLOTS_PER_PAYLOAD_FILE};
 use super::manifest::{ChunkEntry, Item, Location, MAIN_FILE_ID, PeriodEntry};
 use super::metadata::Metadata;
 use super::payload_file::{PayloadFile, get_payload_file_start};
@@ -257,15 +257,18 @@ impl HistoryStore {
         Ok(())
     }
 
-    /// Opens the payload file from `start_slot` for appends. One that cannot take them is emptied.
+    /// Opens the payload file from `start_slot` for appends, and repairs it if it cannot take them.
     fn open_payload_file(&mut self, start_slot: Slot) -> Result<PayloadFile, StorageError> {
         if let Some(file) = self.unsynced_payload_files.get(&start_slot) {
             return Ok(file.clone());
         }
         let file = PayloadFile::open(&*self.shared.disk, start_slot)?;
-        if !file.is_appendable()? {
-            file.0.set_length(0)?;
-            self.withdraw_truncated_items()?;
+        if let Some(intact_length) = file.replace_unreadable_blocks()? {
+            for slot in
+                (start_slot..start_slot + SLOTS_PER_PAYLOAD_FILE).step_by(SLOTS_PER_CHUNK as usize)
+            {
+                self.withdraw_lost_payloads(&file, slot / SLOTS_PER_CHUNK, intact_length)?;
+            }
         }
         self.unsynced_payload_files.insert(start_slot, file.clone());
         Ok(file)

@@ -78,7 +78,7 @@ impl HistoryStore {
         Ok(store)
     }
 
-    pub(super) fn withdraw_truncated_items(&mut self) -> Result<(), StorageError> {
+    fn withdraw_truncated_items(&mut self) -> Result<(), StorageError> {
         let mut items = Vec::new();
         for (item, location) in iter_items(&self.staged) {
             let file = self.staged.files.get(&location.file_id);
@@ -88,13 +88,37 @@ impl HistoryStore {
                 items.push(item);
             }
         }
+        items.iter().for_each(|item| self.shared.report_damage(*item));
+        self.withdraw_items(items);
         for index in 0..self.staged.manifests.len() as u64 * CHUNKS_PER_PERIOD {
             let entry = self.staged.get_payloads(index);
-            let open_file = || PayloadFile::open(&*self.shared.disk, index * SLOTS_PER_CHUNK);
-            if !entry.slots.is_empty() && open_file()?.0.get_length()? < entry.end_offset {
-                items.extend(entry.slots.iter_slots(index).map(Item::Payload));
-                self.staged.edit_payloads(index).end_offset = 0;
+            if !entry.slots.is_empty() {
+                let file = PayloadFile::open(&*self.shared.disk, index * SLOTS_PER_CHUNK)?;
+                let length = file.0.get_length()?;
+                if length < entry.end_offset {
+                    self.withdraw_lost_payloads(&file, index, length)?;
+                }
             }
+        }
+        Ok(())
+    }
+
+    /// Withdraws the payloads of chunk `index` that have no table entry in `file`, or that end after
+    /// `intact_length`.
+    pub(super) fn withdraw_lost_payloads(
+        &mut self,
+        file: &PayloadFile,
+        index: u64,
+        intact_length: u64,
+    ) -> Result<(), StorageError> {
+        let (entry, mut items) = (self.staged.get_payloads(index), Vec::new());
+        for slot in entry.slots.iter_slots(index) {
+            if file.read_extent(slot, intact_length)?.is_none() {
+                items.push(Item::Payload(slot));
+            }
+        }
+        if entry.end_offset > intact_length {
+            self.staged.edit_payloads(index).end_offset = intact_length;
         }
         items.iter().for_each(|item| self.shared.report_damage(*item));
         self.withdraw_items(items);

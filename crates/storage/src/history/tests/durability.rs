@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use super::*;
 use crate::Disk;
+use crate::history::payload_file::PayloadFile;
 
 fn iter_verified_slots(coverage: &HistoryCoverage) -> impl Iterator<Item = Slot> + '_ {
     coverage.get_verified_ranges().iter().cloned().flatten()
@@ -147,12 +148,51 @@ fn unreadable_data_is_withdrawn_and_stored_elsewhere() {
             read_all_history(&store.get_reader(), &peer, ANCHOR_SLOT);
             store.commit().expect(name);
             if is_peer_available {
-                // The first round can empty a payload file.
-                (0..2).for_each(|_| backfill(&mut store, &peer).expect(name));
+                backfill(&mut store, &peer).expect(name);
                 assert!(store.get_reader().get_coverage().is_complete(), "{name}");
             }
         }
         assert_eq!(audit_history(disk).unwrap().failed_count, 0, "{name}");
+    }
+}
+
+#[test]
+fn damage_to_a_payload_file_loses_only_the_payloads_that_it_covers() {
+    const NAME: &str = "payloads-0000000000";
+    let (holder, intact_disk) = CHAIN.create_holder(600);
+    let coverage = holder.get_reader().get_coverage();
+    let slots: Vec<Slot> = (0..600).filter(|slot| coverage.has_payload(*slot)).collect();
+    let file = PayloadFile::open(&*intact_disk, 0).unwrap();
+    let length = file.0.get_length().unwrap();
+    let find_slots_past = |offset: u64| -> Vec<Slot> {
+        let get_end = |slot| file.read_extent(slot, length).unwrap().unwrap().get_end_offset();
+        slots.iter().copied().filter(|slot| get_end(*slot) > offset).collect()
+    };
+    let second_chunk_slots = slots.iter().copied().filter(|slot| (256..512).contains(slot));
+    for (offset, is_truncated, expected_slots) in [
+        (4096, false, second_chunk_slots.collect()),
+        (length - 1, false, find_slots_past((length - 1) / 4096 * 4096)),
+        (length - 1, true, find_slots_past(length - 1)),
+    ] {
+        let disk = Arc::new(intact_disk.copy_synced());
+        match is_truncated {
+            true => disk.open_file(NAME).unwrap().set_length(offset).unwrap(),
+            false => disk.make_unreadable(NAME, offset),
+        }
+        let mut store = CHAIN.open_store(disk.clone(), KEEP_ALL);
+        CHAIN.archive(&mut store, 600, 610).unwrap();
+        // The repair is durable.
+        let disk = Arc::new(disk.copy_synced());
+        let mut store = CHAIN.open_store(disk.clone(), KEEP_ALL);
+        let coverage = store.get_reader().get_coverage();
+        let lost_slots: Vec<Slot> =
+            slots.iter().copied().filter(|slot| !coverage.has_payload(*slot)).collect();
+        assert!(!lost_slots.is_empty());
+        assert_eq!(lost_slots, expected_slots, "offset {offset}, truncated: {is_truncated}");
+        assert_eq!(audit_history(disk).unwrap().failed_count, 0);
+        store.set_anchor(CHAIN.get_anchor(610)).unwrap();
+        backfill(&mut store, &HOLDER).unwrap();
+        assert!(store.get_reader().get_coverage().is_complete());
     }
 }
 
