@@ -5,6 +5,7 @@ mod error;
 mod head_loop;
 pub mod history;
 mod join;
+mod key_cache;
 mod options;
 mod priority;
 mod runtime;

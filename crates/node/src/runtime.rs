@@ -21,6 +21,7 @@ use tokio::sync::mpsc;
 use crate::head_loop::HeadLoop;
 use crate::history::{HistoryDriverOptions, HistoryHandle, HistoryStores};
 use crate::join::Join;
+use crate::key_cache::start_caching_keys;
 use crate::priority::{API_NICENESS, create_priority_hook};
 use crate::status_line::log_status_lines;
 use crate::{Environment, NodeError, NodeOptions};
@@ -189,6 +190,8 @@ pub async fn run_node(options: NodeOptions, mut environment: Environment) -> Res
         let clock = environment.clock;
         let mut node =
             Node::open(config.clone(), chain_store.clone(), keys, is_peer_required, clock())?;
+        let head_state = &node.get_chain().get_snapshot().head_state;
+        start_caching_keys(head_state, config.get_slot_at(clock()), config.signature_scheme)?;
         for peer in peers {
             node.handle_event(NetworkEvent::PeerConnected(peer), clock())?;
         }

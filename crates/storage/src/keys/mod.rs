@@ -18,6 +18,9 @@ use serde::{Deserialize, Serialize};
 use self::record::{RecordFiles, SigningRecord};
 use crate::{Disk, OsDisk, StorageError};
 
+/// Keys that `check_registry` checks at once. A mismatch costs this many key derivations.
+const KEY_PAIR_BATCH_SIZE: usize = 4096;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ValidatorKey {
@@ -139,11 +142,17 @@ impl KeyStore {
         scheme: SignatureScheme,
         get_public_key: impl Fn(ValidatorIndex) -> Option<PublicKey>,
     ) -> Result<(), KeysError> {
-        self.keys.iter().try_for_each(|key| match get_public_key(key.index) {
-            None => Err(KeysError::UnknownValidator(key.index)),
-            Some(expected) if expected == scheme.derive_public_key(&key.secret_key) => Ok(()),
-            Some(_) => Err(KeysError::KeyMismatch(key.index)),
-        })
+        for keys in self.keys.chunks(KEY_PAIR_BATCH_SIZE) {
+            let pairs = keys.iter().map(|key| match get_public_key(key.index) {
+                Some(public_key) => Ok((&key.secret_key, public_key)),
+                None => Err(KeysError::UnknownValidator(key.index)),
+            });
+            if let Some(offset) = scheme.find_mismatched_key(&pairs.collect::<Result<Vec<_>, _>>()?)
+            {
+                return Err(KeysError::KeyMismatch(keys[offset].index));
+            }
+        }
+        Ok(())
     }
 
     /// Returns the seed of the node's Ed25519 network identity.

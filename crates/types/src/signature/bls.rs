@@ -11,6 +11,7 @@ use parking_lot::RwLock;
 use super::{PublicKey, SecretKey, Signature};
 use crate::Root;
 use crate::constants::MAX_VALIDATOR_COUNT;
+use crate::hash::hash_parts;
 
 pub(super) const SIGNATURE_TAG: &[u8] = b"BLS_SIG_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_";
 const POSSESSION_TAG: &[u8] = b"BLS_POP_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_";
@@ -20,11 +21,13 @@ const GROUP_ORDER: U256 =
 const INFINITY_PREFIX: [u8; 1] = [0xc0];
 const MAX_CACHED_KEY_COUNT: usize = 2 * MAX_VALIDATOR_COUNT;
 
+/// Valid keys and their points. Its contents affect only the cost of a call.
+static POINTS: LazyLock<RwLock<HashMap<PublicKey, curve::PublicKey>>> =
+    LazyLock::new(RwLock::default);
+
 /// Decompresses and validates `key`, which costs a square root and a subgroup check unless it is
 /// cached.
 fn decompress_key(key: &PublicKey, should_cache: bool) -> Option<curve::PublicKey> {
-    static POINTS: LazyLock<RwLock<HashMap<PublicKey, curve::PublicKey>>> =
-        LazyLock::new(RwLock::default);
     if let Some(point) = POINTS.read().get(key) {
         return Some(*point);
     }
@@ -37,6 +40,20 @@ fn decompress_key(key: &PublicKey, should_cache: bool) -> Option<curve::PublicKe
         points.insert(*key, point);
     }
     Some(point)
+}
+
+pub fn reserve_key_cache(key_count: usize) {
+    let mut points = POINTS.write();
+    let missing_count = key_count.min(MAX_CACHED_KEY_COUNT).saturating_sub(points.len());
+    points.reserve(missing_count);
+}
+
+pub fn cache_key(key: &PublicKey) {
+    decompress_key(key, true);
+}
+
+pub fn is_key_cached(key: &PublicKey) -> bool {
+    POINTS.read().contains_key(key)
 }
 
 /// Returns `None` unless `signature` is a point of the subgroup other than infinity, which is no
@@ -88,6 +105,26 @@ pub fn derive_public_key(secret_key: &SecretKey) -> PublicKey {
         || alloy_primitives::FixedBytes::right_padding_from(&INFINITY_PREFIX),
         |scalar| scalar.sk_to_pk().compress().into(),
     ))
+}
+
+/// Returns whether the sum of `c_i * key_i` is the public key of the sum of `c_i * secret_key_i`,
+/// for 64-bit coefficients `c_i` that depend only on the public keys. It skips the subgroup checks,
+/// so a key that differs from the derived one by a point of small order can pass. No signature
+/// verifies under such a key.
+pub fn is_linear_combination_equal(pairs: &[(&SecretKey, PublicKey)]) -> bool {
+    let (mut points, mut coefficients, mut scalar) = (Vec::new(), Vec::new(), U256::ZERO);
+    for (index, (secret_key, key)) in (0_u64..).zip(pairs) {
+        let Ok(point) = curve::PublicKey::uncompress(key.0.as_slice()) else { return false };
+        let digest = hash_parts(&[key.0.as_slice(), &index.to_le_bytes()]);
+        let coefficient = &digest[..size_of::<u64>()];
+        let term = U256::from_be_bytes(secret_key.0.0)
+            .mul_mod(U256::from_le_slice(coefficient), GROUP_ORDER);
+        scalar = scalar.add_mod(term, GROUP_ORDER);
+        points.push(point);
+        coefficients.extend_from_slice(coefficient);
+    }
+    let sum = points.mult(&coefficients, u64::BITS as usize).to_public_key();
+    derive_public_key(&SecretKey(scalar.into())).0 == sum.compress()
 }
 
 pub fn is_valid_key(key: &PublicKey) -> bool {

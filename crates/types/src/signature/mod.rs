@@ -101,6 +101,39 @@ impl SignatureScheme {
         dispatch!(self, derive_public_key(secret_key))
     }
 
+    /// Returns the index of the first pair whose public key is not that of its secret key. Under BLS
+    /// it is several times cheaper than deriving each key, if all match; see `journal/signatures.md`.
+    pub fn find_mismatched_key(self, pairs: &[(&SecretKey, PublicKey)]) -> Option<usize> {
+        if self == Self::Bls && pairs.len() > 1 && bls::is_linear_combination_equal(pairs) {
+            return None;
+        }
+        pairs.iter().position(|(secret_key, key)| self.derive_public_key(secret_key) != *key)
+    }
+
+    /// Returns whether the first use of a key is expensive, and `cache_key` removes that cost.
+    pub fn has_key_cache(self) -> bool {
+        self == Self::Bls
+    }
+
+    /// Sizes the process's key cache for `key_count` keys, so that no insertion rehashes it.
+    pub fn reserve_key_cache(self, key_count: usize) {
+        if self.has_key_cache() {
+            bls::reserve_key_cache(key_count);
+        }
+    }
+
+    /// Does the work of the first use of `key`. It changes the result of no other call but
+    /// `is_key_cached`.
+    pub fn cache_key(self, key: &PublicKey) {
+        if self.has_key_cache() {
+            bls::cache_key(key);
+        }
+    }
+
+    pub fn is_key_cached(self, key: &PublicKey) -> bool {
+        self.has_key_cache() && bls::is_key_cached(key)
+    }
+
     /// Returns whether `key` encodes an element of the key group other than the identity.
     pub fn is_valid_key(self, key: &PublicKey) -> bool {
         dispatch!(self, is_valid_key(key))

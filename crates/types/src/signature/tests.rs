@@ -143,3 +143,26 @@ fn proof_of_possession_binds_one_key() {
         assert!(!scheme.verify_possession(&identity, &scheme.get_empty_signature()));
     }
 }
+
+#[test]
+fn mismatched_key_is_found_and_matching_keys_need_no_derivation() {
+    let secret_keys: Vec<_> =
+        (1..=40).map(|byte| SecretKey(FixedBytes::repeat_byte(byte * 6))).collect();
+    for scheme in SCHEMES {
+        let pairs = secret_keys.iter().map(|key| (key, scheme.derive_public_key(key)));
+        let pairs: Vec<_> = pairs.collect();
+        assert_eq!(scheme.find_mismatched_key(&[]), None);
+        assert_eq!(scheme.find_mismatched_key(&pairs), None);
+        if scheme == SignatureScheme::Bls {
+            assert!(bls::is_linear_combination_equal(&pairs));
+        }
+        // A plain sum would not detect the swap.
+        let mut swapped_pairs = pairs.clone();
+        (swapped_pairs[7].0, swapped_pairs[30].0) = (pairs[30].0, pairs[7].0);
+        assert_eq!(scheme.find_mismatched_key(&swapped_pairs), Some(7));
+        for key in [PublicKey::default(), scheme.negate_key(&pairs[2].1)] {
+            let invalid_pairs = [pairs[0], pairs[1], (pairs[2].0, key)];
+            assert_eq!(scheme.find_mismatched_key(&invalid_pairs), Some(2));
+        }
+    }
+}
