@@ -39,5 +39,5 @@ pub use state::{BeaconState, Validator};
 pub use transition::{
     AppliedBlock, SignatureCheck, apply_block, check_attestation, check_attester_slashing,
     check_bid, check_payload_attestation, check_proposer_slashing, complete_block,
-    count_new_participants, process_slots,
+    find_new_participants, process_slots,
 };

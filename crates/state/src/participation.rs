@@ -38,9 +38,13 @@ impl Participation {
         self.get_word_range(slot, flag).map(|index| self.0.get(index))
     }
 
+    /// Returns the bits of the committee positions from `64 * index`.
+    pub fn get_word(&self, slot: Slot, flag: usize, index: usize) -> u64 {
+        self.0.get(self.get_word_range(slot, flag).start + index)
+    }
+
     pub fn has_flag(&self, slot: Slot, flag: usize, position: usize) -> bool {
-        let word = self.0.get(self.get_word_range(slot, flag).start + position / 64);
-        word >> (position % 64) & 1 == 1
+        self.get_word(slot, flag, position / 64) >> (position % 64) & 1 == 1
     }
 
     /// Sets `flag` at the positions in `words`, and returns those that did not have it.

@@ -2,7 +2,9 @@
 
 use std::ops::Range;
 
-use crate::{SeatBits, iter_set_bits};
+use typenum::Unsigned;
+
+use crate::{BitList, SeatBits, iter_set_bits};
 
 /// A bitmap that stores only the words from its first set bit to its last.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -54,6 +56,29 @@ impl PositionSet {
             let _ = seats.set(seat, true);
         }
         seats
+    }
+
+    /// Returns the lowest member, and a list whose bit `i` stands for that position plus `i`.
+    /// Returns `None` if the set is empty or spans more than `Limit` positions.
+    pub fn to_bit_list<Limit: Unsigned + Clone>(&self) -> Option<(usize, BitList<Limit>)> {
+        let (lowest, highest) = self.get_bounds()?;
+        let bit_count = highest - lowest + 1;
+        let shift_word = |index| {
+            let pair =
+                u128::from(self.get_word(index + 1)) << 64 | u128::from(self.get_word(index));
+            ((pair >> (lowest % 64)) as u64).to_le_bytes()
+        };
+        let mut bytes = self.get_word_range().map(shift_word).collect::<Vec<_>>().into_flattened();
+        // SSZ marks the length with one further set bit.
+        bytes.resize(bit_count / 8 + 1, 0);
+        bytes[bit_count / 8] |= 1 << (bit_count % 8);
+        Some((lowest, BitList::from_bytes(bytes.into()).ok()?))
+    }
+
+    /// Returns the members whose bit is set in `get_mask` of their word's index.
+    pub fn filter_words(&self, get_mask: impl Fn(usize) -> u64) -> Self {
+        let words: Vec<_> = self.iter_words().map(|(index, word)| word & get_mask(index)).collect();
+        Self::from_words(self.first_word, &words)
     }
 
     fn from_words(first_word: usize, words: &[u64]) -> Self {
@@ -252,6 +277,14 @@ mod tests {
             let shifted = left.iter().map(|position| position + offset);
             let unaligned_set = PositionSet::from_bytes(offset, left_set.to_seats().as_slice());
             prop_assert_eq!(unaligned_set, PositionSet::from_positions(shifted));
+            let intersection = left_set.filter_words(|index| right_set.get_word(index));
+            prop_assert_eq!(intersection, convert(&(&left & &right)));
+            let span = left_set.get_bounds().map(|(lowest, highest)| highest - lowest + 1);
+            let list = left_set.to_bit_list::<typenum::U256>();
+            prop_assert_eq!(list.as_ref().map(|it| it.1.len()), span.filter(|span| *span <= 256));
+            if let Some((lowest, bits)) = list {
+                prop_assert_eq!(&PositionSet::from_bytes(lowest, bits.as_slice()), &left_set);
+            }
             left_set.insert_all(&right_set);
             prop_assert_eq!(left_set, convert(&(&left | &right)));
         }

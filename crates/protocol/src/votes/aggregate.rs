@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use cassowary_types::{
-    Attestation, AttestationData, BitList, PayloadAttestation, PayloadAttestationData, PositionSet,
+    Attestation, AttestationData, PayloadAttestation, PayloadAttestationData, PositionSet,
     Signature, SignatureScheme,
 };
 
@@ -17,11 +17,7 @@ pub struct Aggregate {
 impl Aggregate {
     /// Returns `None` if there is no signer, or the signers span more than a committee.
     pub fn to_attestation(&self, data: AttestationData) -> Option<Attestation> {
-        let (lowest, highest) = self.signers.get_bounds()?;
-        let mut aggregation_bits = BitList::with_capacity(highest - lowest + 1).ok()?;
-        for position in self.signers.iter() {
-            aggregation_bits.set(position - lowest, true).ok()?;
-        }
+        let (lowest, aggregation_bits) = self.signers.to_bit_list()?;
         let first_position = lowest as u64;
         Some(Attestation { first_position, aggregation_bits, data, signature: self.signature })
     }

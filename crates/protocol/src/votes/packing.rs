@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use cassowary_state::{
     BeaconState, check_attestation, check_attester_slashing, check_bid, check_payload_attestation,
-    check_proposer_slashing, count_new_participants,
+    check_proposer_slashing, find_new_participants,
 };
 use cassowary_types::{
     Attestation, AttestationData, AttesterSlashing, BeaconBlockBody, Domain, PayloadAttestation,
@@ -13,7 +13,7 @@ use cassowary_types::{
 };
 use typenum::Unsigned;
 
-use super::aggregate::{Aggregate, merge_aggregates};
+use super::aggregate::merge_aggregates;
 use super::attestations::VoteGroup;
 use super::verify::is_signed_by;
 use super::{BidParent, Pools};
@@ -152,20 +152,19 @@ fn merge_new_votes(
     if !shuffling.is_ok_and(|shuffling| shuffling.get_id() == group.shuffling.get_id()) {
         return Vec::new();
     }
-    let evaluate = |aggregate: &Aggregate| {
-        let attestation = aggregate.to_attestation(*data)?;
-        check_attestation(state, &attestation, config, false).ok()?;
-        Some((count_new_participants(state, &attestation), attestation))
-            .filter(|(gain, _)| *gain > 0)
-    };
-    let new_parts = group.aggregates.get_parts().iter().filter(|part| evaluate(part).is_some());
+    let new_signers = find_new_participants(state, data, group.aggregates.get_signers());
+    let parts = group.aggregates.get_parts().iter();
+    let new_parts = parts.filter(|part| !part.signers.is_disjoint(&new_signers));
     let mut covered = PositionSet::default();
     (merge_aggregates(new_parts, config.signature_scheme).iter())
         .filter_map(|aggregate| {
-            let (gain, attestation) = evaluate(aggregate)?;
-            let uncovered_count = aggregate.signers.iter_difference(&covered).count();
-            covered.insert_all(&aggregate.signers);
-            Some((gain.min(uncovered_count), attestation))
+            let attestation = aggregate.to_attestation(*data)?;
+            check_attestation(state, &attestation, config, false).ok()?;
+            let signers = &aggregate.signers;
+            let new_count = signers.count_members() - signers.count_difference(&new_signers);
+            let gain = new_count.min(signers.count_difference(&covered));
+            covered.insert_all(signers);
+            Some((gain, attestation))
         })
         .collect()
 }

@@ -4,7 +4,7 @@ use cassowary_types::constants::{FINALIZED_CHECKPOINT_FIELD, SLOTS_PER_PERIOD};
 use cassowary_types::*;
 
 use super::*;
-use crate::{BeaconState, MAX_CACHED_SHUFFLING_COUNT, count_new_participants, process_slots};
+use crate::{BeaconState, MAX_CACHED_SHUFFLING_COUNT, find_new_participants, process_slots};
 
 fn advance_state(builder: &ChainBuilder, slot: Slot) -> BeaconState {
     let mut state = (**builder.get_state()).clone();
@@ -166,7 +166,10 @@ fn vote_for_an_unknown_block_is_included_and_earns_only_the_source_flag() {
     build_block_at(&mut fork, 32);
     let vote = fork.build_attestation(32, false, |_| true).unwrap();
     let mut state = advance_state(&builder, 33);
-    assert_eq!(count_new_participants(&state, &vote), 128);
+    let signers = PositionSet::from_positions(vote.iter_positions());
+    assert_eq!(find_new_participants(&state, &vote.data, &signers).count_members(), 128);
+    let outsiders = PositionSet::from_positions([0, 128]);
+    assert!(find_new_participants(&state, &vote.data, &outsiders).is_empty());
 
     let options = BlockOptions { slot: Some(33), participation: 0.0, ..Default::default() };
     let mut block = builder.build_block(&options).unwrap().block.message.clone();
@@ -174,7 +177,7 @@ fn vote_for_an_unknown_block_is_included_and_earns_only_the_source_flag() {
     block.body.attestations.push(vote.clone()).unwrap();
     crate::complete_block(&mut state, &mut block, builder.get_config()).unwrap();
     assert_eq!(*state.fields.flag_weights.current_epoch, [128 * 32, 0, 0]);
-    assert_eq!(count_new_participants(&state, &vote), 0);
+    assert!(find_new_participants(&state, &vote.data, &signers).is_empty());
 }
 
 #[test]

@@ -45,31 +45,32 @@ pub fn check_attestation<'a>(
     verifier.verify(keys, Domain::Attester, compute_root, &attestation.signature)
 }
 
-/// Counts the signers for whom inclusion at `state`'s slot would set a new participation flag. It
-/// is 0 for an attestation that `check_attestation` rejects without verifying the signature.
-pub fn count_new_participants(state: &BeaconState, attestation: &Attestation) -> usize {
-    let data = &attestation.data;
+/// Returns those of `signers`, which are committee positions, for whom including a vote with `data`
+/// at `state`'s slot would set a new participation flag. It is empty if the slot, target epoch or
+/// source of `data` is invalid, or a signer is outside the committee.
+pub fn find_new_participants(
+    state: &BeaconState,
+    data: &AttestationData,
+    signers: &PositionSet,
+) -> PositionSet {
     let epoch = get_epoch(data.slot);
     let is_includable = data.slot < state.get_slot()
         && data.target.epoch == epoch
         && state.get_vote_source(epoch) == Ok(data.source)
         && state.get_shuffling(epoch).is_ok_and(|shuffling| {
-            attestation.fits_committee(shuffling.get_committee_size(data.slot))
+            let committee_size = shuffling.get_committee_size(data.slot);
+            signers.get_bounds().is_some_and(|(_, highest)| highest < committee_size)
         });
     if !is_includable {
-        return 0;
+        return PositionSet::default();
     }
     // The head flag is earned only with the other two, so it adds no participant.
     let flags = state.get_earned_flags(data, PayloadStatus::Empty);
-    let signer_words = align_bits(attestation);
-    let mut new_words = vec![0; signer_words.len()];
-    for flag in [SOURCE_FLAG, TARGET_FLAG].into_iter().filter(|flag| flags[*flag]) {
-        let old_words = state.get_participation(epoch).iter_words(data.slot, flag);
-        for ((new_word, word), old_word) in new_words.iter_mut().zip(&signer_words).zip(old_words) {
-            *new_word |= word & !old_word;
-        }
-    }
-    new_words.iter().map(|word| word.count_ones() as usize).sum()
+    let participation = state.get_participation(epoch);
+    signers.filter_words(|index| {
+        let earned_flags = [SOURCE_FLAG, TARGET_FLAG].into_iter().filter(|flag| flags[*flag]);
+        earned_flags.fold(0, |mask, flag| mask | !participation.get_word(data.slot, flag, index))
+    })
 }
 
 /// Returns the signers as words of committee positions, counted from position 0.

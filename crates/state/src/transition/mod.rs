@@ -14,7 +14,7 @@ mod verifier;
 use cassowary_types::constants::{MAX_PERIOD_COUNT, SLOTS_PER_EPOCH, SLOTS_PER_PERIOD};
 use cassowary_types::{NetworkConfig, Slot, TreeHash};
 
-pub use attestation::{check_attestation, count_new_participants};
+pub use attestation::{check_attestation, find_new_participants};
 pub use block::{AppliedBlock, apply_block, complete_block};
 pub use operations::{check_bid, check_payload_attestation};
 pub use slashing::{check_attester_slashing, check_proposer_slashing};
