@@ -10,6 +10,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use cassowary_protocol::chain::limits::STORED_STATE_INTERVAL;
 use cassowary_protocol::chain::{Chain, ImportOutcome};
 use cassowary_state::{BlockOptions, ChainBuilder, GenesisOptions};
 use cassowary_storage::{ChainStore, OsDisk};
@@ -37,6 +38,9 @@ fn generate(directory: &Path, block_count: usize, options: &BlockOptions) -> Res
         let built = builder.build_block(options)?;
         store.add_block(&built.block, &built.state)?;
         store.add_payload(&built.envelope)?;
+        if built.header.slot.is_multiple_of(STORED_STATE_INTERVAL) {
+            store.add_state(built.root, &built.state)?;
+        }
     }
     Ok(())
 }

@@ -26,7 +26,7 @@ pub const EXITED: u8 = 4;
 pub type SeatIndices = FixedVector<ValidatorIndex, U512>;
 
 /// Everything that determines an epoch's committees.
-#[derive(Clone, Copy, Debug, Default, Encode, Decode, TreeHash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode, TreeHash)]
 pub struct EpochSeed {
     pub seed: Root,
     /// A hash chain over the validators that are inactive in the epoch.

@@ -37,7 +37,7 @@ pub use registry::Registry;
 pub use shuffling::{Committee, Shuffling};
 pub use state::{BeaconState, Validator};
 pub use transition::{
-    AppliedBlock, SignatureCheck, apply_block, check_attestation, check_attester_slashing,
-    check_bid, check_payload_attestation, check_proposer_slashing, complete_block,
-    find_new_participants, process_slots,
+    AppliedBlock, SignatureCheck, StalledBlock, apply_block, check_attestation,
+    check_attester_slashing, check_bid, check_payload_attestation, check_proposer_slashing,
+    complete_block, derive_stalled_blocks, find_new_participants, process_slots,
 };

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cassowary_state::{BeaconState, Shuffling, StateError};
+use cassowary_state::{BeaconState, Shuffling, StalledBlock, StateError};
 use cassowary_storage::{ScratchFile, ScratchRecord, StorageError};
 use cassowary_types::{
     BeaconBlockHeader, Checkpoint, Decode, Encode, Epoch, ExecutionPayloadBid, PayloadStatus, Root,
@@ -10,7 +10,7 @@ use cassowary_types::{
 };
 
 /// What a post-state says about finality and committees. Most blocks share it with their parent.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct BranchContext {
     pub justified: Checkpoint,
     pub unrealized_justified: Checkpoint,
@@ -100,17 +100,51 @@ impl HeldBlock {
         finalized_header: Option<Arc<BeaconBlockHeader>>,
     ) -> Result<Self, super::LookupError> {
         let (header, bid) = (state.get_latest_block_header(), *state.get_latest_bid());
+        let context = BranchContext::derive(state, parent, finalized_header)?;
+        Ok(Self::from_parts(
+            state.get_latest_block_root(),
+            BlockDetails { header, bid },
+            context,
+            parent,
+        )?)
+    }
+
+    /// Describes `block`, a child of `parent` with the bid `bid`.
+    pub fn from_stalled(
+        block: StalledBlock,
+        bid: ExecutionPayloadBid,
+        parent: &HeldBlock,
+    ) -> Result<Self, StorageError> {
+        let context = block.shufflings.map_or_else(
+            || parent.context.clone(),
+            |shufflings| Arc::new(BranchContext { shufflings, ..(*parent.context).clone() }),
+        );
+        Self::from_parts(
+            block.root,
+            BlockDetails { header: block.header, bid },
+            context,
+            Some(parent),
+        )
+    }
+
+    fn from_parts(
+        root: Root,
+        details: BlockDetails,
+        context: Arc<BranchContext>,
+        parent: Option<&HeldBlock>,
+    ) -> Result<Self, StorageError> {
+        let BlockDetails { header, bid } = details;
         let parent_bid = parent.map(HeldBlock::read_details).transpose()?.map(|parent| parent.bid);
         Ok(Self {
-            root: state.get_latest_block_root(),
+            root,
             slot: header.slot,
             proposer_index: header.proposer_index,
             parent_status: parent_bid
                 .map_or(PayloadStatus::Empty, |parent_bid| bid.get_parent_status(&parent_bid)),
             has_full_child: false,
-            context: BranchContext::derive(state, parent, finalized_header)?,
+            context,
             links: Links::default(),
-            details: StoredDetails::Resident(Box::new(BlockDetails { header, bid })),
+            details: StoredDetails::Resident(Box::new(details)),
         })
     }
 

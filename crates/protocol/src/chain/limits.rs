@@ -18,6 +18,8 @@ pub const MAX_UNCONNECTED_VOTES: usize = 1024;
 
 /// Slots between the stored states of a branch, which bound the replay of a regeneration.
 pub const STORED_STATE_INTERVAL: Slot = 256;
+/// Blocks between two stored states that a start reads at once, to restore them without a replay.
+pub const MAX_STALLED_RUN_BLOCKS: usize = 2 * STORED_STATE_INTERVAL as usize;
 /// Imports stop storing states in an interval that has this many.
 pub const MAX_STORED_STATES_PER_INTERVAL: usize = 3;
 

@@ -1,13 +1,13 @@
 //! Rebuilds the chain from its store at start-up.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use cassowary_state::Anchor;
+use cassowary_state::{Anchor, derive_stalled_blocks};
 use cassowary_storage::{ChainStore, StorageError};
-use cassowary_types::{Head, NetworkConfig, PayloadStatus, Root};
+use cassowary_types::{Head, NetworkConfig, PayloadStatus, Root, Slot};
 
-use super::limits::{MAX_CACHED_PTCS, MAX_CACHED_SHUFFLINGS};
+use super::limits::{MAX_CACHED_PTCS, MAX_CACHED_SHUFFLINGS, MAX_STALLED_RUN_BLOCKS};
 use super::recent_map::RecentMap;
 use super::state_cache::Pin;
 use super::states::{Origin, States};
@@ -21,26 +21,40 @@ impl Chain {
     /// The stored blocks can advance finality, so read it from the returned chain. A block that is
     /// unreadable or does not replay is dropped with its descendants, and sync fetches them again.
     pub fn open(config: NetworkConfig, store: ChainStore) -> Result<Self, OpenError> {
+        let (chain, replayed_count) = Self::restore(config, store)?;
+        let block_count = chain.tree.get_block_count();
+        tracing::debug!(block_count, replayed_count, "restored the chain");
+        Ok(chain)
+    }
+
+    /// Returns the chain, and the number of blocks that needed a replay.
+    pub(super) fn restore(
+        config: NetworkConfig,
+        store: ChainStore,
+    ) -> Result<(Self, usize), OpenError> {
         let anchor = store.load_anchor()?.ok_or(OpenError::Uninitialized)?;
         'attempts: loop {
             let mut chain = Self::start_at(config.clone(), store.clone(), anchor.clone())
                 .map_err(StorageError::from)?;
             chain.restore_payload(anchor.checkpoint.root);
-            for root in store.get_unfinalized_roots() {
-                match chain.restore_block(root) {
+            let roots = store.get_unfinalized_roots();
+            let run_ends = find_run_ends(&store, &roots, anchor.checkpoint.root);
+            let mut replayed_count = 0;
+            for root in roots {
+                match chain.restore_block(root, run_ends.get(&root).copied()) {
                     // The failure may have left the block half inserted, so `chain` is discarded.
                     Err(StorageError::Damaged(cause)) => {
                         tracing::warn!(%root, cause, "dropping a stored block and its descendants");
                         store.withdraw_block(root);
                         continue 'attempts;
                     }
-                    result => result?,
+                    result => replayed_count += usize::from(result?),
                 }
             }
             chain.update_head()?;
             // The state file of a dropped block must be gone before that block is imported again.
             store.reclaim_space()?;
-            return Ok(chain);
+            return Ok((chain, replayed_count));
         }
     }
 
@@ -90,7 +104,15 @@ impl Chain {
         })
     }
 
-    fn restore_block(&mut self, root: Root) -> Result<(), StorageError> {
+    /// `run_end` is the last block of the run that starts with `root`, if there is one. Returns whether
+    /// the block was replayed.
+    fn restore_block(&mut self, root: Root, run_end: Option<Root>) -> Result<bool, StorageError> {
+        if let Some(end_root) = run_end {
+            self.restore_stalled_run(root, end_root)?;
+        }
+        if self.has_block(root) {
+            return Ok(false);
+        }
         let block = self.store.read_required_record(root)?.block;
         let (slot, parent_root) = (block.message.slot, block.message.parent_root);
         let parent_state = self.states.load(&self.tree, parent_root, slot, Origin::Local)?;
@@ -98,6 +120,87 @@ impl Chain {
         self.store.replay_block(&mut state, root)?;
         self.hold_block(root, &block, Arc::new(state))?;
         self.restore_payload(root);
+        Ok(true)
+    }
+
+    /// Holds the blocks from `first_root` to `end_root` without a replay, or none of them if they
+    /// can have changed a checkpoint or something is damaged. See `journal/unfinalized-memory.md`.
+    fn restore_stalled_run(
+        &mut self,
+        first_root: Root,
+        end_root: Root,
+    ) -> Result<(), StorageError> {
+        let roots = list_run(&self.store, end_root, |root| root == first_root).unwrap_or_default();
+        let read_run = || {
+            let read_block = |root: &Root| Ok(self.store.read_required_record(*root)?.block);
+            let blocks = roots.iter().map(read_block).collect::<Result<Vec<_>, StorageError>>()?;
+            Ok((blocks, self.store.read_state(end_root)?))
+        };
+        let (blocks, end_state) = match read_run() {
+            // The replay then finds which block to drop.
+            Err(StorageError::Damaged(_)) => return Ok(()),
+            result => result?,
+        };
+        let Some((_, start_root)) = self.store.get_slot_and_parent(first_root) else {
+            return Ok(());
+        };
+        let start_state = self.states.load(&self.tree, start_root, 0, Origin::Local)?;
+        let Some(run) = derive_stalled_blocks(&start_state, &blocks, &end_state)
+            .filter(|run| run.iter().map(|block| &block.root).eq(&roots))
+        else {
+            return Ok(());
+        };
+        for (stalled_block, block) in run.into_iter().zip(&blocks) {
+            let (root, bid) =
+                (stalled_block.root, &block.message.body.signed_execution_payload_bid);
+            self.tree.insert_stalled(stalled_block, bid.message)?;
+            self.add_to_fork_choice(root, block)?;
+            self.restore_payload(root);
+        }
+        // States from different files share no memory, and a fork can read this one again.
+        if start_root != self.get_finalized().root {
+            self.states.cache.retain(|root| root != start_root);
+        }
+        self.states.cache.insert(end_root, Arc::new(end_state));
         Ok(())
     }
+}
+
+/// Returns the stored blocks from the newest ancestor that `is_first` accepts to `end_root`, oldest
+/// first, or `None` if they are more than `MAX_STALLED_RUN_BLOCKS`.
+fn list_run(
+    store: &ChainStore,
+    end_root: Root,
+    is_first: impl Fn(Root) -> bool,
+) -> Option<Vec<Root>> {
+    let get_parent = |root: &Root| Some(store.get_slot_and_parent(*root)?.1);
+    let mut roots = Vec::new();
+    for root in std::iter::successors(Some(end_root), get_parent).take(MAX_STALLED_RUN_BLOCKS) {
+        roots.push(root);
+        if is_first(root) {
+            roots.reverse();
+            return Some(roots);
+        }
+    }
+    None
+}
+
+/// Maps the first block of each run of `roots` to its last. A run follows `anchor_root` or a block
+/// with a stored state, and ends with the next such block. The newest blocks are in no run, because
+/// only a replay caches their states and PTCs.
+fn find_run_ends(store: &ChainStore, roots: &[Root], anchor_root: Root) -> BTreeMap<Root, Root> {
+    let get_slot = |root: &Root| store.get_slot_and_parent(*root).map_or(0, |(slot, _)| slot);
+    let newest_slot = roots.iter().map(get_slot).max().unwrap_or(0);
+    let is_first = |root| {
+        let parent = store.get_slot_and_parent(root);
+        parent.is_some_and(|(_, parent_root)| {
+            parent_root == anchor_root || store.has_state(parent_root)
+        })
+    };
+    (roots.iter())
+        .filter(|root| {
+            store.has_state(**root) && get_slot(root) + MAX_CACHED_PTCS as Slot <= newest_slot
+        })
+        .filter_map(|root| Some((*list_run(store, *root, is_first)?.first()?, *root)))
+        .collect()
 }

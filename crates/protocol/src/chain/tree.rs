@@ -5,9 +5,9 @@ use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 
 use cassowary_fork_choice as fork_choice;
-use cassowary_state::BeaconState;
+use cassowary_state::{BeaconState, StalledBlock};
 use cassowary_storage::ScratchFile;
-use cassowary_types::{BeaconBlockHeader, PayloadStatus, Root, Slot};
+use cassowary_types::{BeaconBlockHeader, ExecutionPayloadBid, PayloadStatus, Root, Slot};
 use hashbrown::HashTable;
 
 use super::LookupError;
@@ -49,7 +49,23 @@ impl BlockTree {
     ) -> Result<(), LookupError> {
         let parent_index = self.find_index(state.get_latest_block_header().parent_root);
         let parent = parent_index.map(|index| self.get_at(index));
-        let block = HeldBlock::new(state, parent, finalized_header)?;
+        self.hold_block(HeldBlock::new(state, parent, finalized_header)?, parent_index);
+        Ok(())
+    }
+
+    /// Adds `block`, a child of a held block, with the bid `bid`.
+    pub fn insert_stalled(
+        &mut self,
+        block: StalledBlock,
+        bid: ExecutionPayloadBid,
+    ) -> Result<(), LookupError> {
+        let parent_root = block.header.parent_root;
+        let index = self.find_index(parent_root).ok_or(LookupError::UnknownBlock(parent_root))?;
+        self.hold_block(HeldBlock::from_stalled(block, bid, self.get_at(index))?, Some(index));
+        Ok(())
+    }
+
+    fn hold_block(&mut self, block: HeldBlock, parent_index: Option<u32>) {
         if block.slot > 0 {
             self.missing_payloads.insert((block.slot, block.root));
         }
@@ -57,7 +73,6 @@ impl BlockTree {
         if let Some(index) = self.blocks.len().checked_sub(MAX_RESIDENT_HEADERS + 1) {
             self.blocks[index].spill_details(&self.scratch);
         }
-        Ok(())
     }
 
     pub fn get_block_count(&self) -> usize {

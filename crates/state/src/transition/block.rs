@@ -2,10 +2,10 @@
 
 use std::cell::RefCell;
 
-use cassowary_types::hash::hash_parts;
 use cassowary_types::merkle::pack_u64;
 use cassowary_types::*;
 
+use super::duties::mix_randao;
 use super::verifier::{SignatureCheck, Verifier};
 use super::{check_bid, check_payload_attestation, process_slots};
 use crate::fields::merkleize_fields;
@@ -144,9 +144,7 @@ impl BeaconState {
         verifier
             .verify(key, Domain::Randao, || pack_u64(self.get_epoch()), reveal)
             .map_err(|_| BlockError::InvalidSignature("randao_reveal"))?;
-        // Chained and not XORed: on a small network one proposer's reveals would cancel in pairs.
-        let mix = &mut self.fields.randao_mix;
-        *mix = hash_parts(&[mix.as_slice(), reveal.0.as_slice()]);
+        self.fields.randao_mix = mix_randao(self.fields.randao_mix, reveal);
         Ok(())
     }
 }

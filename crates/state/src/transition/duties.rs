@@ -2,27 +2,46 @@
 
 use cassowary_types::constants::{PTC_SIZE, SLOTS_PER_EPOCH, SYNC_COMMITTEE_SIZE};
 use cassowary_types::hash::hash_parts;
-use cassowary_types::{Epoch, FixedVector, Period, SignatureScheme, SyncCommittee};
+use cassowary_types::{
+    Epoch, FixedVector, Period, Root, Signature, SignatureScheme, SyncCommittee,
+};
 
 use crate::BeaconState;
-use crate::fields::EpochSeed;
+use crate::fields::{Columns, EpochSeed};
 use crate::hashed::Hashed;
 use crate::selection::Purpose;
+
+/// Drops the oldest of the three `epoch_seeds` and appends that of `epoch`. The exit queue of
+/// `columns` may be that of a later state.
+pub(super) fn push_epoch_seed(
+    epoch_seeds: &mut [EpochSeed],
+    epoch: Epoch,
+    randao_mix: Root,
+    columns: &Columns,
+) {
+    let seed = hash_parts(&[randao_mix.as_slice(), &epoch.to_le_bytes()]);
+    let previous = epoch_seeds[2];
+    let exited_count = columns.count_exits_until(epoch);
+    let exits_digest = (previous.exited_count as usize..exited_count)
+        .map(|position| columns.exit_indices.get(position))
+        .fold(previous.exits_digest, |digest, index| {
+            hash_parts(&[digest.as_slice(), &index.to_le_bytes()])
+        });
+    epoch_seeds.rotate_left(1);
+    epoch_seeds[2] = EpochSeed { seed, exits_digest, exited_count: exited_count as u64 };
+}
+
+/// Chained and not XORed: on a small network one proposer's reveals would cancel in pairs.
+pub(super) fn mix_randao(randao_mix: Root, reveal: &Signature) -> Root {
+    hash_parts(&[randao_mix.as_slice(), reveal.0.as_slice()])
+}
 
 impl BeaconState {
     /// Drops the oldest seed and epoch of proposers, and appends those of `epoch`.
     pub(crate) fn push_epoch_duties(&mut self, epoch: Epoch) {
-        let seed = hash_parts(&[self.fields.randao_mix.as_slice(), &epoch.to_le_bytes()]);
-        let previous = self.fields.epoch_seeds[2];
-        let exited_count = self.columns.count_exits_until(epoch);
-        let exits_digest = (previous.exited_count as usize..exited_count)
-            .map(|position| self.columns.exit_indices.get(position))
-            .fold(previous.exits_digest, |digest, index| {
-                hash_parts(&[digest.as_slice(), &index.to_le_bytes()])
-            });
         let epoch_seeds = self.fields.epoch_seeds.make_mut();
-        epoch_seeds.rotate_left(1);
-        epoch_seeds[2] = EpochSeed { seed, exits_digest, exited_count: exited_count as u64 };
+        push_epoch_seed(epoch_seeds, epoch, self.fields.randao_mix, &self.columns);
+        let seed = epoch_seeds[2].seed;
 
         let slot_count = SLOTS_PER_EPOCH as usize;
         let proposers = self.select_validators(seed, Purpose::Proposer, 0, slot_count);

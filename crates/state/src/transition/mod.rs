@@ -8,6 +8,7 @@ mod finality;
 mod operations;
 mod rewards;
 mod slashing;
+mod stalled;
 mod sync;
 mod verifier;
 
@@ -18,6 +19,7 @@ pub use attestation::{check_attestation, find_new_participants};
 pub use block::{AppliedBlock, apply_block, complete_block};
 pub use operations::{check_bid, check_payload_attestation};
 pub use slashing::{check_attester_slashing, check_proposer_slashing};
+pub use stalled::{StalledBlock, derive_stalled_blocks};
 pub use verifier::SignatureCheck;
 
 use crate::{BeaconState, StateError};

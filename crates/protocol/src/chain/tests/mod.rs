@@ -6,6 +6,7 @@ mod finality;
 mod import;
 mod light_client;
 mod restart;
+mod stalled_restart;
 
 use cassowary_state::{BlockOptions, BuiltBlock, ChainBuilder};
 use cassowary_storage::MemoryDisk;
