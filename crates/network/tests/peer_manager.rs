@@ -215,3 +215,39 @@ fn lost_peer_whose_dials_time_out_is_redialled_without_a_gap() {
         node.handle_dial_failure(target, now);
     }
 }
+
+#[test]
+fn redialled_inbound_peers_do_not_displace_the_outbound_half() {
+    let mut simulation = Simulation::new(40, 16, 16);
+    simulation.run_slots(1);
+    let honest_peers: Vec<_> = simulation.list_peers(5).map(get_peer_id).collect();
+    let (node, mut now) = (&mut simulation.nodes[5], simulation.now);
+    // Each new identity claims a reconnection, closes its connection, and accepts the redial.
+    for index in 1000..1200 {
+        let (peer, address) = (get_peer_id(index), get_address(index));
+        let record = PeerRecord::new(peer, Some(address));
+        let hello = Hello {
+            record,
+            is_reconnecting: true,
+            needs_records: false,
+            needed_subnets: 0,
+            needs_history: false,
+        };
+        node.handle_inbound_hello(peer, address, &hello, now);
+        node.handle_disconnect(peer, now);
+        now += Duration::from_secs(1);
+        for entry in node.get_peer_table().peers {
+            node.record_activity(entry.peer, now);
+        }
+        node.handle_tick(now);
+        let target = DialTarget::Peer(peer, address);
+        while let Some(action) = node.poll_action() {
+            if action == PeerAction::Dial(target) {
+                let reply = HelloReply { record, is_accepted: true, records: Vec::new() };
+                node.handle_dial_reply(target, peer, address, &reply, now);
+            }
+        }
+    }
+    let honest_count = honest_peers.iter().filter(|peer| node.is_connected(**peer)).count();
+    assert!(honest_count >= 8, "{honest_count} honest peers are left");
+}

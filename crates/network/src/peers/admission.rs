@@ -45,13 +45,13 @@ impl PeerManager {
             || match priority {
                 Some(_) => self.peers.len() < self.config.max_peer_count + RESERVED_PEER_COUNT,
                 None => {
-                    let outbound_count = self.count_outbound_peers();
-                    let missing_count = self.get_outbound_target().saturating_sub(outbound_count);
+                    let selected_count = self.count_selected_peers();
+                    let missing_count = self.get_selected_target().saturating_sub(selected_count);
                     self.peers.len() + missing_count < self.config.max_peer_count
                 }
             };
         let is_accepted = has_capacity
-            && self.admit_peer(record, remote_address, Direction::Inbound, priority, now);
+            && self.admit_peer(record, remote_address, Direction::Inbound, false, priority, now);
         if !is_accepted {
             counter!("cassowary_peer_refusals_total").increment(1);
         }
@@ -110,6 +110,7 @@ impl PeerManager {
         record: PeerRecord,
         remote_address: SocketAddr,
         direction: Direction,
+        is_selected: bool,
         priority: Option<Priority>,
         now: Timestamp,
     ) -> bool {
@@ -124,11 +125,15 @@ impl PeerManager {
         if is_duplicate || self.is_refused(peer) {
             return false;
         }
+        let is_selected = is_selected
+            || self.peers.get(&peer).is_some_and(|existing| existing.is_selected)
+            || self.lost_peers.iter().any(|lost| lost.peer == peer && lost.is_selected);
         self.lost_peers.retain(|lost| lost.peer != peer);
         let state = Peer {
             record,
             remote_address,
             direction,
+            is_selected,
             connected_at: now,
             received_at: now,
             score: self.peers.get(&peer).map_or(0, |existing| existing.score),
@@ -154,25 +159,25 @@ impl PeerManager {
     }
 
     /// Returns the number of peers that this node selects itself, which resists an eclipse.
-    pub(super) fn get_outbound_target(&self) -> usize {
+    pub(super) fn get_selected_target(&self) -> usize {
         self.config.target_peer_count / 2
     }
 
-    pub(super) fn count_outbound_peers(&self) -> usize {
-        self.peers.values().filter(|peer| peer.direction == Direction::Outbound).count()
+    pub(super) fn count_selected_peers(&self) -> usize {
+        self.peers.values().filter(|peer| peer.is_selected).count()
     }
 
     /// Evicts down to `max_peer_count`, and exempt peers only beyond the reserved slots.
     pub(super) fn evict_excess_peers(&mut self, now: Timestamp) {
         while self.peers.len() > self.config.max_peer_count {
             let scarce_subnets = self.get_subnets_below(SUBNET_PEER_COUNT + 1);
-            let is_outbound_scarce = self.count_outbound_peers() <= self.get_outbound_target();
+            let are_selected_scarce = self.count_selected_peers() <= self.get_selected_target();
             let is_over_reserve =
                 self.peers.len() > self.config.max_peer_count + RESERVED_PEER_COUNT;
             let ranks = self.peers.iter().map(|(peer, state)| {
                 let is_exempt = state.is_protected
                     || self.get_priority(state, now).is_some()
-                    || (is_outbound_scarce && state.direction == Direction::Outbound);
+                    || (are_selected_scarce && state.is_selected);
                 let is_on_scarce_subnet = state.record.subnets & scarce_subnets != 0;
                 // A link that healed a partition may be the only one between the two sides.
                 let is_repaired = state.priority == Some(Priority::Reconnect) && state.score >= 0;

@@ -39,6 +39,7 @@ impl BootNode {
 /// A peer whose connection failed. It is redialled until it answers or is displaced.
 pub(super) struct LostPeer {
     pub peer: PeerId,
+    pub is_selected: bool,
     address: SocketAddr,
     /// The connection timed out, as in a partition, and was not closed by the peer.
     is_timed_out: bool,
@@ -98,7 +99,7 @@ impl PeerManager {
         reply: &HelloReply,
         now: Timestamp,
     ) -> bool {
-        self.dials.remove(&target);
+        let is_selected = self.dials.remove(&target) == Some(true);
         let record = self.store_reply(peer, remote_address, reply, now);
         let has_history = record.get_history() != HistoryCoverage::Recent;
         let priority = if self.is_reconnect(target, peer) {
@@ -119,7 +120,14 @@ impl PeerManager {
         }
         self.address_book.defer_dial(peer, now + redial_delay);
         let is_admitted = reply.is_accepted
-            && self.admit_peer(record, remote_address, Direction::Outbound, priority, now);
+            && self.admit_peer(
+                record,
+                remote_address,
+                Direction::Outbound,
+                is_selected,
+                priority,
+                now,
+            );
         if is_admitted && has_history {
             let search = &mut self.history_search;
             search.missing_peer_count = search.missing_peer_count.saturating_sub(1);
@@ -167,7 +175,8 @@ impl PeerManager {
         let dialled_address =
             (state.direction == Direction::Outbound).then_some(state.remote_address);
         let Some(address) = dialled_address.or(state.record.get_address()) else { return };
-        self.lost_peers.push(LostPeer { peer, address, is_timed_out, retry_at: now });
+        let is_selected = state.is_selected;
+        self.lost_peers.push(LostPeer { peer, is_selected, address, is_timed_out, retry_at: now });
         if self.lost_peers.len() > MAX_LOST_PEERS {
             // Churn on this side of a partition must not displace the peers on the other side.
             let index = self.lost_peers.iter().position(|lost| !lost.is_timed_out);
@@ -195,10 +204,10 @@ impl PeerManager {
         self.start_dials(now);
     }
 
-    /// Returns how many peers are missing to reach the total target and the outbound target.
+    /// Returns how many peers are missing to reach the total target and that of selected peers.
     fn count_missing_peers(&self) -> usize {
         let missing_count = self.config.target_peer_count.saturating_sub(self.peers.len());
-        missing_count.max(self.get_outbound_target().saturating_sub(self.count_outbound_peers()))
+        missing_count.max(self.get_selected_target().saturating_sub(self.count_selected_peers()))
     }
 
     fn needs_peers(&self, now: Timestamp) -> bool {
@@ -243,22 +252,24 @@ impl PeerManager {
         let retry_at = now + self.get_lost_peer_interval();
         let due_targets: Vec<_> = (self.lost_peers.iter_mut())
             .filter(|lost| lost.retry_at <= now)
-            .filter(|lost| !self.dials.contains(&DialTarget::Peer(lost.peer, lost.address)))
+            .filter(|lost| !self.dials.contains_key(&DialTarget::Peer(lost.peer, lost.address)))
             .map(|lost| {
                 lost.retry_at = retry_at;
-                DialTarget::Peer(lost.peer, lost.address)
+                (DialTarget::Peer(lost.peer, lost.address), lost.is_selected)
             })
             .collect();
-        due_targets.into_iter().for_each(|target| self.start_dial(target));
+        due_targets
+            .into_iter()
+            .for_each(|(target, is_selected)| self.start_dial(target, is_selected));
     }
 
-    fn start_dial(&mut self, target: DialTarget) {
+    fn start_dial(&mut self, target: DialTarget, is_selected: bool) {
         let is_same_node = |other: &DialTarget| {
             let peer = self.get_target_peer(target);
             *other == target || (peer.is_some() && peer == self.get_target_peer(*other))
         };
-        if !self.dials.iter().any(is_same_node) {
-            self.dials.insert(target);
+        if !self.dials.keys().any(is_same_node) {
+            self.dials.insert(target, is_selected);
             self.actions.push_back(PeerAction::Dial(target));
         }
     }
@@ -294,7 +305,7 @@ impl PeerManager {
             may_query &=
                 !is_due || boot.is_unreachable || boot.peer.is_some_and(|it| self.is_refused(it));
             match boot.peer {
-                _ if !is_due || self.dials.contains(&target) => {}
+                _ if !is_due || self.dials.contains_key(&target) => {}
                 Some(peer) if self.is_refused(peer) => {}
                 Some(peer) if self.is_connected(peer) => {
                     self.record_boot_contact(index, now);
@@ -305,7 +316,7 @@ impl PeerManager {
                     let refresh_at = self.draw_refresh_time(now);
                     let boot = &mut self.boot_nodes[index];
                     (boot.contacted_at, boot.refresh_at) = (Some(now), refresh_at);
-                    self.start_dial(target);
+                    self.start_dial(target, true);
                 }
             }
         }
@@ -338,7 +349,7 @@ impl PeerManager {
     /// Dials from the address book: first for subnets, then on this host, then for history, then at random.
     fn dial_candidates(&mut self, now: Timestamp) {
         let is_lost = |peer| self.lost_peers.iter().any(|lost| lost.peer == peer);
-        let pending_peers: Vec<_> = (self.dials.iter())
+        let pending_peers: Vec<_> = (self.dials.keys())
             .filter_map(|target| match target {
                 DialTarget::Peer(peer, _) if !is_lost(*peer) => Some(*peer),
                 _ => None,
@@ -391,7 +402,7 @@ impl PeerManager {
 
         for record in selected {
             if let Some(address) = record.get_address() {
-                self.start_dial(DialTarget::Peer(record.get_peer(), address));
+                self.start_dial(DialTarget::Peer(record.get_peer(), address), true);
             }
         }
     }

@@ -18,7 +18,7 @@ mod history_search;
 mod messages;
 mod reputation;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
@@ -73,6 +73,9 @@ struct Peer {
     record: PeerRecord,
     remote_address: SocketAddr,
     direction: Direction,
+    /// This node picked the peer itself. A redial keeps the value, since a peer that dialled this
+    /// node can cause one by closing its connection.
+    is_selected: bool,
     connected_at: Timestamp,
     received_at: Timestamp,
     score: i32,
@@ -93,7 +96,8 @@ pub struct PeerManager {
     address_book: AddressBook,
     boot_nodes: Vec<BootNode>,
     lost_peers: Vec<LostPeer>,
-    dials: BTreeSet<DialTarget>,
+    /// Each dial in flight, with the `Peer::is_selected` that it gives.
+    dials: BTreeMap<DialTarget, bool>,
     history_search: HistorySearch,
     bans: ExpiringTable<String>,
     /// Peers that this node disconnected on purpose, and refuses for a few slots.
@@ -113,7 +117,7 @@ impl PeerManager {
             address_book: AddressBook::default(),
             boot_nodes: vec![BootNode::default(); config.boot_node_count],
             lost_peers: Vec::new(),
-            dials: BTreeSet::new(),
+            dials: BTreeMap::new(),
             history_search: HistorySearch::default(),
             bans: ExpiringTable::new(MAX_BANS),
             cooldowns: ExpiringTable::new(MAX_COOLDOWNS),
