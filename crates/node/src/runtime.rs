@@ -1,21 +1,25 @@
 //! Opens the stores, starts the network, history and API threads, and runs the head loop.
 
 use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use cassowary_api::limits::{MAX_PENDING_EVENT_COUNT, MAX_PENDING_QUERY_COUNT};
-use cassowary_api::{ApiContext, ChainStatus};
+use cassowary_api::{ApiContext, ChainStatus, Query};
 use cassowary_network::limits::MAX_PEER_COUNT_FACTOR;
 use cassowary_network::{Lane, Network, NetworkOptions, PeerAddress};
 use cassowary_protocol::Node;
+use cassowary_protocol::chain::ChainEvent;
 use cassowary_storage::{
-    CHAIN_DIRECTORY, ChainStore, HISTORY_DIRECTORY, HistoryStore, KeyStore, OsDisk, SnapshotStore,
+    CHAIN_DIRECTORY, ChainStore, HISTORY_DIRECTORY, HistoryReader, HistoryStore, KeyStore, OsDisk,
+    SnapshotStore,
 };
-use cassowary_types::SignatureScheme;
 use cassowary_types::p2p::{NetworkCommand, NetworkEvent, PeerId, Refusal};
-use metrics_exporter_prometheus::PrometheusBuilder;
+use cassowary_types::{NetworkConfig, SignatureScheme, Slot, Timestamp};
+use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
 use tokio::sync::mpsc;
 
 use crate::head_loop::HeadLoop;
@@ -77,6 +81,54 @@ fn build_network_options(
     })
 }
 
+fn log_start(config: &NetworkConfig, network: &Network, api_address: SocketAddr, keys: &KeyStore) {
+    tracing::info!(
+        listen = network.get_identity().listen_address.as_ref().map(tracing::field::display),
+        api = %api_address,
+        validator_count = keys.get_keys().len(),
+        signatures = %config.signature_scheme,
+        "started the node"
+    );
+    if config.signature_scheme == SignatureScheme::StandIn {
+        tracing::warn!("this network uses stand-in signatures, which anyone can forge");
+    }
+}
+
+/// The node's ends of the channels in an `ApiContext`.
+struct ApiChannels {
+    chain_status: Arc<ArcSwap<ChainStatus>>,
+    event_sender: mpsc::Sender<(ChainEvent, Timestamp)>,
+    query_receiver: mpsc::Receiver<Query>,
+    slot_receiver: mpsc::Receiver<Slot>,
+}
+
+fn create_api_context(
+    config: &NetworkConfig,
+    chain_store: &ChainStore,
+    history: &HistoryReader,
+    network: &Network,
+    metrics: PrometheusHandle,
+) -> (ApiContext, ApiChannels) {
+    let stored_finalized = chain_store.get_finalized();
+    let chain_status =
+        Arc::new(ArcSwap::from_pointee(ChainStatus { stored_finalized, ..Default::default() }));
+    let (event_sender, events) = mpsc::channel(MAX_PENDING_EVENT_COUNT);
+    let (queries, query_receiver) = mpsc::channel(MAX_PENDING_QUERY_COUNT);
+    let (requested_slots, slot_receiver) = mpsc::channel(MAX_QUEUED_REQUESTED_SLOTS);
+    let context = ApiContext {
+        config: config.clone(),
+        chain_status: chain_status.clone(),
+        events,
+        queries,
+        requested_slots,
+        chain_store: chain_store.clone(),
+        history: history.clone(),
+        network: network.clone(),
+        metrics,
+    };
+    (context, ApiChannels { chain_status, event_sender, query_receiver, slot_receiver })
+}
+
 /// Serves the API on its own threads until the process ends.
 fn start_api(listener: std::net::TcpListener, context: ApiContext) -> std::io::Result<()> {
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
@@ -120,6 +172,26 @@ async fn idle_lane(lane: &mut Lane, peers: &mut BTreeSet<PeerId>) {
     }
 }
 
+/// Initializes the chain store, and returns the peers that are connected by then.
+async fn wait_for_anchor(join: Join<'_>, lane: &mut Lane) -> Result<BTreeSet<PeerId>, NodeError> {
+    let mut peers = BTreeSet::new();
+    tokio::select! {
+        result = join.initialize_store() => result?,
+        () = idle_lane(lane, &mut peers) => return Err(NodeError::NetworkStopped),
+    }
+    Ok(peers)
+}
+
+async fn forward_requested_slots(
+    mut slot_receiver: mpsc::Receiver<Slot>,
+    history: &HistoryHandle,
+) -> Infallible {
+    while let Some(slot) = slot_receiver.recv().await {
+        history.prioritize_slot(slot);
+    }
+    std::future::pending().await
+}
+
 /// Runs a node, one per process, until an error or until the future is dropped. Every write that
 /// matters is durable before it is reported, so dropping the future is a clean shutdown. The head
 /// loop blocks its thread during imports: give it a runtime of its own.
@@ -144,38 +216,13 @@ pub async fn run_node(options: NodeOptions, mut environment: Environment) -> Res
         stores,
         lanes.history,
     )?;
-    tracing::info!(
-        listen = network.get_identity().listen_address.as_ref().map(tracing::field::display),
-        api = %listener.local_addr()?,
-        validator_count = keys.get_keys().len(),
-        signatures = %config.signature_scheme,
-        "started the node"
-    );
-    if config.signature_scheme == SignatureScheme::StandIn {
-        tracing::warn!("this network uses stand-in signatures, which anyone can forge");
-    }
-
-    let stored_finalized = chain_store.get_finalized();
-    let chain_status =
-        Arc::new(ArcSwap::from_pointee(ChainStatus { stored_finalized, ..Default::default() }));
-    let (event_sender, events) = mpsc::channel(MAX_PENDING_EVENT_COUNT);
-    let (queries, query_receiver) = mpsc::channel(MAX_PENDING_QUERY_COUNT);
-    let (requested_slots, mut slot_receiver) = mpsc::channel(MAX_QUEUED_REQUESTED_SLOTS);
-    let context = ApiContext {
-        config: config.clone(),
-        chain_status: chain_status.clone(),
-        events,
-        queries,
-        requested_slots,
-        chain_store: chain_store.clone(),
-        history: history_reader.clone(),
-        network: network.clone(),
-        metrics,
-    };
+    log_start(&config, &network, listener.local_addr()?, &keys);
+    let (context, api) =
+        create_api_context(&config, &chain_store, &history_reader, &network, metrics);
     start_api(listener, context)?;
+    let ApiChannels { chain_status, event_sender, query_receiver, slot_receiver } = api;
 
     let follow_chain = async {
-        let mut peers = BTreeSet::new();
         let join = Join {
             options: &options,
             store: &chain_store,
@@ -183,10 +230,7 @@ pub async fn run_node(options: NodeOptions, mut environment: Environment) -> Res
             history_reader: &history_reader,
             finality_floor: keys.get_finality_floor(),
         };
-        tokio::select! {
-            result = join.initialize_store() => result?,
-            () = idle_lane(&mut lane, &mut peers) => return Err(NodeError::NetworkStopped),
-        }
+        let peers = wait_for_anchor(join, &mut lane).await?;
         let clock = environment.clock;
         let mut node =
             Node::open(config.clone(), chain_store.clone(), keys, is_peer_required, clock())?;
@@ -210,16 +254,10 @@ pub async fn run_node(options: NodeOptions, mut environment: Environment) -> Res
         .run()
         .await
     };
-    let forward_requested_slots = async {
-        while let Some(slot) = slot_receiver.recv().await {
-            history.prioritize_slot(slot);
-        }
-        std::future::pending().await
-    };
     tokio::select! {
         result = follow_chain => result,
         error = history.wait_for_failure() => Err(NodeError::History(error)),
-        result = forward_requested_slots => result,
+        never = forward_requested_slots(slot_receiver, &history) => match never {},
         never = log_status_lines(&config, &chain_status, &network, &history) => match never {},
     }
 }
