@@ -48,7 +48,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { flood, seed: key_seed, first_validator, peers, .. } = arguments;
     let config = NetworkConfig::load(&arguments.network)?;
     let log = ObservationLog::open(&arguments.observation_file)?;
-    let report_attack = |peer_id| log.append(Observation::Attack { peer_id });
+    let report_attack = |peer_id| log.append(Observation::Attack { peer_id, target_peer_id: None });
     if flood == Flood::RetryingClients {
         return run_retrying_clients(&config, &arguments.api_urls, report_attack).await;
     }

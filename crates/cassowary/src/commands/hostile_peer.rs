@@ -39,7 +39,7 @@ pub struct Arguments {
     peers: Vec<PeerAddress>,
     #[arg(long, value_name = "ADDRESS")]
     listen: Option<PeerAddress>,
-    /// Receives a line for each identity that has attacked.
+    /// Receives a line for each identity and each peer that it has attacked.
     #[arg(long, value_name = "FILE")]
     observation_file: Option<PathBuf>,
 }

@@ -30,7 +30,9 @@ fn check_bans(analysis: &Analysis, report: &mut Report) {
     let (mut banned_peers, mut attacks) = (HashSet::new(), Vec::new());
     for record in run.records {
         match &record.observation {
-            Observation::Attack { peer_id } => attacks.push((record.process, peer_id)),
+            Observation::Attack { peer_id, target_peer_id } => {
+                attacks.push((record.process, peer_id, target_peer_id));
+            }
             Observation::Ban { peer_id, reason } => {
                 report.count("peer_bans");
                 banned_peers.insert(peer_id);
@@ -45,6 +47,13 @@ fn check_bans(analysis: &Analysis, report: &mut Report) {
             _ => {}
         }
     }
+    // Hostile peers also answer each other's floods of requests, and ban nobody. Only a target that
+    // is itself a recorded attacker is excluded, so a node with an unexpected identity still counts.
+    let hostile_peers: HashSet<_> = attacks.iter().map(|(_, peer_id, _)| *peer_id).collect();
+    let attacks: HashSet<_> = (attacks.into_iter())
+        .filter(|(.., target)| target.as_ref().is_none_or(|id| !hostile_peers.contains(id)))
+        .map(|(process, peer_id, _)| (process, peer_id))
+        .collect();
     // Whether any peer with the behaviour attacked, and whether any was banned for it.
     let mut outcomes: BTreeMap<String, (Behaviour, bool, bool)> = BTreeMap::new();
     for process in plan.processes.iter().filter(|process| process.role == Role::Hostile) {

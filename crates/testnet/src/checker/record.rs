@@ -90,9 +90,11 @@ pub enum Observation {
         slot: Slot,
         timing: RevealTiming,
     },
-    /// The first attack of a hostile identity.
+    /// The first attack of a hostile identity on one peer.
     Attack {
         peer_id: String,
+        /// The peer whose request was answered. `None` for a flood or a relay.
+        target_peer_id: Option<String>,
     },
     Vote(VoteSample),
 }

@@ -19,7 +19,7 @@ pub(super) fn check_relays(analysis: &Analysis, report: &mut Report) {
     let mut banned_peers = HashSet::new();
     for record in run.records {
         match (&record.observation, get_behaviour(record.process)) {
-            (Observation::Attack { peer_id }, Some(behaviour)) => {
+            (Observation::Attack { peer_id, .. }, Some(behaviour)) => {
                 attackers.entry(behaviour).or_default().insert(peer_id);
             }
             (Observation::Ban { peer_id, .. }, _) => _ = banned_peers.insert(peer_id),

@@ -47,6 +47,10 @@ fn create_block(slot: Slot) -> BlockSummary {
     BlockSummary { root, slot, parent_root, ..BlockSummary::default() }
 }
 
+fn create_attack(peer_id: &str, target_peer_id: Option<&str>) -> Observation {
+    Observation::Attack { peer_id: peer_id.into(), target_peer_id: target_peer_id.map(Into::into) }
+}
+
 fn create_probe(change: impl FnOnce(&mut HistoryAnswer)) -> Observation {
     let mut answer = HistoryAnswer {
         header_tag: shorten_root(get_root(7)),
@@ -103,7 +107,7 @@ impl Fixture {
             }
         }
         fixture.add(JOINER, 2.0, create_probe(|_| {}));
-        fixture.add(HOSTILE_PEER, 1.0, Observation::Attack { peer_id: "forger".into() });
+        fixture.add(HOSTILE_PEER, 1.0, create_attack("forger", Some("node")));
         fixture.add(
             JOINER,
             2.0,
@@ -392,6 +396,20 @@ fn hostile_peer_must_attack_and_be_banned() {
     fixture.assert_violates(Promise::P4, "no node banned one");
     fixture.remove_records(HOSTILE_PEER, 0..SLOT_COUNT);
     fixture.assert_violates(Promise::Coverage, "got to attack");
+}
+
+#[test]
+fn answer_to_another_hostile_peer_is_not_an_attack() {
+    let mut fixture = Fixture::new("");
+    fixture.records.retain(|record| !matches!(record.observation, Observation::Ban { .. }));
+    fixture.remove_records(HOSTILE_PEER, 0..SLOT_COUNT);
+    fixture.add(0, 0.5, create_attack("flooder", None));
+    fixture.add(HOSTILE_PEER, 1.0, create_attack("forger", Some("flooder")));
+    fixture.assert_violates(Promise::Coverage, "got to attack");
+    assert_eq!(fixture.check().violation_count, 1);
+
+    fixture.add(HOSTILE_PEER, 2.0, create_attack("forger", Some("node")));
+    fixture.assert_violates(Promise::P4, "no node banned one");
 }
 
 #[test]

@@ -147,7 +147,9 @@ pub fn build_environment(directory: &Path, name: &str) -> anyhow::Result<Environ
     }
     if let Some(behaviour) = plan.get_class(process).get_relay_behaviour(process.member_index) {
         let peer_id = format_peer_id(plan.derive_peer_id(process));
-        let report_attack = move || log.append(Observation::Attack { peer_id: peer_id.clone() });
+        let report_attack = move || {
+            log.append(Observation::Attack { peer_id: peer_id.clone(), target_peer_id: None })
+        };
         let uses_gossipsub = plan.scenario.dissemination == Dissemination::Gossipsub;
         behaviour.apply(&mut environment, uses_gossipsub, report_attack);
     } else if plan.needs_faulty_lane(process) {

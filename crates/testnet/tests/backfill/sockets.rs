@@ -13,7 +13,7 @@ use cassowary_testnet::hostile::history::{
 };
 use cassowary_types::Encode;
 use cassowary_types::p2p::{
-    NetworkCommand, NetworkEvent, OutboundRequest, RequestError, RequestId, Service,
+    NetworkCommand, NetworkEvent, OutboundRequest, PeerId, RequestError, RequestId, Service,
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -60,22 +60,23 @@ async fn run_attack(behaviour: Behaviour, test: impl AsyncFnOnce(Lane, &AtomicUs
     }
 }
 
+fn build_request(peer: PeerId, query: HistoryQuery) -> NetworkCommand {
+    NetworkCommand::Request(OutboundRequest {
+        id: RequestId(0),
+        peer,
+        service: Service::History,
+        body: HistoryRequest { max_response_bytes: 1 << 20, query }.as_ssz_bytes().into(),
+        max_response_bytes: 1 << 20,
+        timeout: Duration::from_secs(12),
+    })
+}
+
 #[tokio::test]
 async fn trickled_response_arrives_in_part_and_times_out() {
     run_attack(Behaviour::Trickle, async |mut lane, byte_count| {
         let Some(NetworkEvent::PeerConnected(peer)) = lane.events.recv().await else { panic!() };
         let chunk = ChunkRequest { index: 1, slot_count: 256, has_branch: true };
-        let body =
-            HistoryRequest { max_response_bytes: 1 << 20, query: HistoryQuery::Chunk(chunk) };
-        let request = OutboundRequest {
-            id: RequestId(0),
-            peer,
-            service: Service::History,
-            body: body.as_ssz_bytes().into(),
-            max_response_bytes: 1 << 20,
-            timeout: Duration::from_secs(12),
-        };
-        lane.commands.send(NetworkCommand::Request(request)).await.unwrap();
+        lane.commands.send(build_request(peer, HistoryQuery::Chunk(chunk))).await.unwrap();
         let Some(NetworkEvent::Response { result, .. }) = lane.events.recv().await else {
             panic!()
         };
@@ -87,8 +88,11 @@ async fn trickled_response_arrives_in_part_and_times_out() {
 }
 
 #[tokio::test]
-async fn unread_response_stays_in_transit() {
+async fn flood_starts_after_a_request_and_its_unread_response_stays_in_transit() {
     run_attack(Behaviour::UnreadRequests, async |mut lane, _| {
+        let Some(NetworkEvent::PeerConnected(peer)) = lane.events.recv().await else { panic!() };
+        assert!(tokio::time::timeout(Duration::from_secs(1), lane.events.recv()).await.is_err());
+        lane.commands.send(build_request(peer, HistoryQuery::Availability(0))).await.unwrap();
         let id = loop {
             if let NetworkEvent::Request { id, .. } = lane.events.recv().await.unwrap() {
                 break id;
@@ -96,8 +100,11 @@ async fn unread_response_stays_in_transit() {
         };
         let result = Ok(vec![0; 400_000].into());
         lane.commands.send(NetworkCommand::Respond { id, result }).await.unwrap();
-        let wait_for_end =
-            async { while let NetworkEvent::Request { .. } = lane.events.recv().await.unwrap() {} };
+        let wait_for_end = async {
+            while let NetworkEvent::Request { .. } | NetworkEvent::Response { .. } =
+                lane.events.recv().await.unwrap()
+            {}
+        };
         assert!(tokio::time::timeout(2 * MIN_UPLOAD_STALL_TIME, wait_for_end).await.is_err());
     })
     .await;

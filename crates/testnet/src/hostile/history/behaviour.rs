@@ -43,7 +43,7 @@ pub enum Behaviour {
     Trickle,
     /// Announces everything and answers no request for it.
     Silent,
-    /// Sends chunk requests without pause and reads the responses at about 1 KB a second.
+    /// Sends chunk requests to nodes without pause and reads the responses at about 1 KB a second.
     UnreadRequests,
     /// Opens connections under ever new identities, and some that never finish their handshake.
     ConnectionFlood,

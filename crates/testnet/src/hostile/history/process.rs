@@ -38,22 +38,36 @@ pub struct HostilePeerOptions {
     pub peers: Vec<PeerAddress>,
     /// Takes a new identity whenever a peer that was lied to disconnects.
     pub renews_identity: bool,
-    /// Receives the first attack of each identity.
+    /// Receives the first attack of each identity on each connection.
     pub log: Option<ObservationLog>,
 }
 
 impl HostilePeerOptions {
-    /// Records an attack by `identity`, unless an earlier call has taken it.
-    fn record_attack(&self, identity: &mut Option<PeerId>) {
-        if let Some((peer, log)) = identity.take().zip(self.log.as_ref()) {
-            log.append(Observation::Attack { peer_id: format_peer_id(peer) });
-        }
-    }
-
     fn build_network_options(&self, config: &NetworkConfig) -> NetworkOptions {
         let slot_duration = config.get_slot_duration();
         let options = NetworkOptions::new(rand::random(), config.genesis_block_root, slot_duration);
         NetworkOptions { boot_nodes: self.peers.clone(), ..options }
+    }
+}
+
+/// Records the attacks of one identity.
+struct AttackRecorder<'a> {
+    log: Option<&'a ObservationLog>,
+    identity: PeerId,
+    recorded_targets: BTreeSet<Option<PeerId>>,
+}
+
+impl<'a> AttackRecorder<'a> {
+    fn new(options: &'a HostilePeerOptions, identity: PeerId) -> Self {
+        Self { log: options.log.as_ref(), identity, recorded_targets: BTreeSet::new() }
+    }
+
+    /// Records the first attack on `target`, which is `None` for a flood.
+    fn record_attack(&mut self, target: Option<PeerId>) {
+        if let Some(log) = self.log.filter(|_| self.recorded_targets.insert(target)) {
+            let peer_id = format_peer_id(self.identity);
+            log.append(Observation::Attack { peer_id, target_peer_id: target.map(format_peer_id) });
+        }
     }
 }
 
@@ -101,10 +115,13 @@ async fn serve_requests(
     identity: PeerId,
     options: &HostilePeerOptions,
 ) -> anyhow::Result<()> {
-    let mut unrecorded_identity = Some(identity);
+    let mut recorder = AttackRecorder::new(options, identity);
     history.commands.send(NetworkCommand::AdvertiseHistory(HistoryCoverage::Complete)).await?;
     let chunk_count = forger.build_availability().anchor_slot / SLOTS_PER_CHUNK;
     let (mut peers, mut deceived_peers) = (BTreeSet::new(), BTreeSet::new());
+    // Every node sends a request when it connects, and no hostile history peer does. A flood of
+    // those would use up the upload of a trickling one before a node gets its availability.
+    let mut flood_targets = BTreeSet::new();
     let mut ticks = tokio::time::interval(TICK_INTERVAL);
     let mut request_ids = 0..;
     loop {
@@ -114,7 +131,8 @@ async fn serve_requests(
                     let verdict = Verdict::Ignore;
                     live.commands.send(NetworkCommand::ReportVerdict { id, verdict }).await?;
                 }
-                NetworkEvent::Request { id, .. } => {
+                NetworkEvent::Request { id, peer, .. } => {
+                    flood_targets.insert(peer);
                     let result = Err(Refusal::Unavailable);
                     live.commands.send(NetworkCommand::Respond { id, result }).await?;
                 }
@@ -122,12 +140,13 @@ async fn serve_requests(
             },
             Some(event) = history.events.recv() => match event {
                 NetworkEvent::Request { id, peer, service, body } => {
+                    flood_targets.insert(peer);
                     let reply = forger.handle_request(peer, service, &body);
                     let is_denial = forger.get_behaviour() == Behaviour::DenyPayloads;
                     match reply {
                         Reply::Correct(_) => {}
                         Reply::Refused(_) if !is_denial => {}
-                        _ => options.record_attack(&mut unrecorded_identity),
+                        _ => recorder.record_attack(Some(peer)),
                     }
                     let result = match reply {
                         Reply::Forged(response) => {
@@ -143,7 +162,9 @@ async fn serve_requests(
                 NetworkEvent::PeerConnected(peer) => _ = peers.insert(peer),
                 NetworkEvent::PeerDisconnected(peer) => {
                     peers.remove(&peer);
+                    flood_targets.remove(&peer);
                     forger.forget_peer(peer);
+                    recorder.recorded_targets.remove(&Some(peer));
                     if deceived_peers.remove(&peer) && options.renews_identity {
                         peers.iter().for_each(|peer| forger.forget_peer(*peer));
                         return Ok(());
@@ -154,8 +175,8 @@ async fn serve_requests(
             _ = ticks.tick() => {
                 history.commands.send(NetworkCommand::FindHistoryPeers).await?;
                 let is_flooding = forger.get_behaviour() == Behaviour::UnreadRequests;
-                for peer in peers.iter().filter(|_| is_flooding) {
-                    options.record_attack(&mut unrecorded_identity);
+                for peer in flood_targets.intersection(&peers).filter(|_| is_flooding) {
+                    recorder.record_attack(None);
                     for id in request_ids.by_ref().take(UNREAD_REQUESTS_PER_TICK as usize) {
                         history.commands.send(build_chunk_request(*peer, id, chunk_count)).await?;
                     }
@@ -185,7 +206,7 @@ async fn flood_connections(
 ) -> anyhow::Result<()> {
     let (mut identities, mut sockets) = (VecDeque::new(), VecDeque::new());
     let mut ticks = tokio::time::interval(TICK_INTERVAL);
-    let mut unrecorded_identity = Some(PeerId(Default::default()));
+    let mut recorder = AttackRecorder::new(options, PeerId(Default::default()));
     loop {
         ticks.tick().await;
         for address in options.peers.iter().cycle().take(FLOOD_CONNECTIONS_PER_TICK) {
@@ -193,7 +214,7 @@ async fn flood_connections(
             let connection = TcpStream::connect((address.host.as_str(), address.port));
             if let Ok(Ok(socket)) = tokio::time::timeout(TICK_INTERVAL / 10, connection).await {
                 sockets.push_front(socket);
-                options.record_attack(&mut unrecorded_identity);
+                recorder.record_attack(None);
             }
         }
         identities.truncate(MAX_FLOOD_IDENTITIES);
