@@ -21,7 +21,7 @@ use cassowary_types::{Decode, Encode, NetworkConfig, Slot, Timestamp};
 use self::clock::ClockComparison;
 use self::gate::{Claim, StartupGate};
 use self::limits::*;
-use self::messages::{ChainRequest, Status, summarize_votes};
+use self::messages::{ChainRequest, Leaf, Status};
 use self::peer::{ActiveFetches, Fetch, Peer};
 use self::rotation::Rotation;
 use self::server::ServingBudget;
@@ -206,7 +206,7 @@ impl Sync {
                 Missing::Block { .. } if self.gate.is_some() => {}
                 Missing::Block { root, holder } => {
                     if let Some(peer) = self.peers.get_mut(&holder) {
-                        peer.add_block_target(root, &importer.chain);
+                        peer.add_block_target(Leaf { slot: Slot::MAX, root }, &importer.chain);
                     }
                 }
                 Missing::Payload { holder } => {
@@ -252,8 +252,7 @@ impl Sync {
             fetches: active.map(|(fetch, _)| fetch).collect(),
             is_far_behind: self.is_far_behind,
         };
-        let Some(fetch) = peer.select_fetch(chain, &mut || summarize_votes(pools, chain), &active)
-        else {
+        let Some(fetch) = peer.select_fetch(chain, pools, &active) else {
             return;
         };
         (peer.is_fetch_in_flight, peer.has_status_since_fetch) = (true, false);

@@ -5,9 +5,10 @@ use std::collections::BTreeSet;
 use cassowary_types::{Root, Slot, Timestamp, get_start_slot};
 
 use super::limits::*;
-use super::messages::{BlocksRequest, Status, VoteSummary};
+use super::messages::{BlocksRequest, Leaf, Status, VoteSummary, summarize_votes};
 use super::payloads::PayloadSearch;
 use crate::chain::Chain;
+use crate::votes::Pools;
 
 /// One in this many votes of the current slot may be late or in transit when a status is sent.
 const IN_TRANSIT_VOTE_DIVISOR: u32 = 16;
@@ -72,7 +73,8 @@ pub struct Peer {
     pub finalized_cursor: Slot,
     /// The last block that the peer delivered.
     pub last_block_root: Option<Root>,
-    pub block_targets: Vec<Root>,
+    /// The slot is `Slot::MAX` unless a status has named it.
+    pub block_targets: Vec<Leaf>,
     /// Whether the missing payloads have to be compared with the peer's status.
     pub may_have_payloads: bool,
     pub payloads: PayloadSearch,
@@ -122,7 +124,7 @@ impl Peer {
     pub fn start_round(&mut self, status: Status, chain: &Chain) {
         let finalized_slot = get_start_slot(chain.get_finalized().epoch);
         for leaf in status.leaves.iter().rev().filter(|leaf| leaf.slot > finalized_slot) {
-            self.add_block_target(leaf.root, chain);
+            self.add_block_target(*leaf, chain);
         }
         self.vote_targets.clone_from(&status.votes);
         self.may_have_payloads = true;
@@ -131,10 +133,11 @@ impl Peer {
         self.status = Some(status);
     }
 
-    /// Makes `root` the next block to fetch, and forgets the oldest target beyond the limit.
-    pub fn add_block_target(&mut self, root: Root, chain: &Chain) {
-        if !chain.has_block(root) && !self.block_targets.contains(&root) {
-            self.block_targets.insert(0, root);
+    /// Makes `target` the next block to fetch, and forgets the oldest target beyond the limit.
+    pub fn add_block_target(&mut self, target: Leaf, chain: &Chain) {
+        let is_listed = self.block_targets.iter().any(|other| other.root == target.root);
+        if !chain.has_block(target.root) && !is_listed {
+            self.block_targets.insert(0, target);
             self.block_targets.truncate(MAX_BLOCK_TARGETS_PER_PEER);
         }
     }
@@ -169,19 +172,21 @@ impl Peer {
     pub fn select_fetch(
         &mut self,
         chain: &Chain,
-        get_own_votes: &mut dyn FnMut() -> Vec<VoteSummary>,
+        pools: &mut Pools,
         active: &ActiveFetches,
     ) -> Option<Fetch> {
-        self.block_targets.retain(|root| !chain.has_block(*root));
+        // A block that was imported, finalized and pruned since its status is not missing.
+        let finalized_slot = get_start_slot(chain.get_finalized().epoch);
+        self.block_targets.retain(|it| it.slot > finalized_slot && !chain.has_block(it.root));
         let fetch = if self.is_far_ahead(chain) {
             let first_slot = chain.get_finalized_anchor().block.message.slot + 1;
             let start_slot = self.finalized_cursor.max(first_slot);
             (!self.has_failed).then_some(Fetch::FinalizedBlocks { start_slot })
         } else if !self.block_targets.is_empty() {
-            let target = self.block_targets.iter().find(|root| !active.has_block(**root));
-            target.map(|target| Fetch::Blocks { target: *target })
+            let target = self.block_targets.iter().find(|target| !active.has_block(target.root));
+            target.map(|target| Fetch::Blocks { target: target.root })
         } else {
-            self.select_payloads(chain, active).or_else(|| self.select_votes(get_own_votes, active))
+            self.select_payloads(chain, active).or_else(|| self.select_votes(chain, pools, active))
         };
         fetch.filter(|fetch| active.has_capacity(fetch))
     }
@@ -199,13 +204,16 @@ impl Peer {
     /// A peer with fewer signers fetches from this node first, and then has at least as many.
     fn select_votes(
         &mut self,
-        get_own_votes: &mut dyn FnMut() -> Vec<VoteSummary>,
+        chain: &Chain,
+        pools: &mut Pools,
         active: &ActiveFetches,
     ) -> Option<Fetch> {
         if self.vote_targets.is_empty() {
             return None;
         }
-        let own_votes = get_own_votes();
+        let own_votes = summarize_votes(pools, chain);
+        // A peer that is catching up lists old slots, whose votes `pools` would ignore.
+        self.vote_targets.retain(|target| target.slot >= pools.get_first_counted_slot());
         let clock_slot = self.status.as_ref().map(|status| status.clock_slot);
         self.vote_targets.retain(|target| {
             let own = own_votes.iter().find(|own| own.slot == target.slot);

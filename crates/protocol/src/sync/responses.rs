@@ -145,7 +145,7 @@ impl Delivery<'_, '_> {
                     let finalized_slot =
                         self.importer.chain.get_finalized_anchor().block.message.slot;
                     if slot > finalized_slot || !has_child {
-                        self.peer.block_targets.retain(|root| root != target);
+                        self.peer.block_targets.retain(|it| it.root != *target);
                         return Ok(());
                     }
                 }
@@ -197,6 +197,7 @@ impl Sync {
             return Ok(());
         };
 
+        tracing::trace!(peer = %id, ?fetch, byte_count = ?result.as_ref().map(Bytes::len), "a fetch ended");
         peer.is_fetch_in_flight = false;
         peer.is_slow = result == Err(RequestError::Timeout);
         let mut delivery =
@@ -220,6 +221,10 @@ impl Sync {
                 if matches!(fetch, Fetch::FinalizedBlocks { .. }) {
                     context.commands.push(NetworkCommand::FindHistoryPeers);
                 }
+                // Only a new status can drain the peer, and the regular one is up to a slot away.
+                if self.gate.is_some() && matches!(error, RequestError::Refused(_)) {
+                    peer.next_status_time = peer.next_status_time.min(retry_time);
+                }
                 match fetch {
                     // The link may have returned after the request was lost. Waiting for the next
                     // regular status would add up to a slot to the timeout.
@@ -231,7 +236,7 @@ impl Sync {
                     }
                     // The peer may have pruned this target and still hold the others.
                     Fetch::Blocks { target } if matches!(error, RequestError::Refused(_)) => {
-                        peer.block_targets.retain(|root| *root != target);
+                        peer.block_targets.retain(|it| it.root != target);
                         peer.has_failed = true;
                         return Ok(());
                     }

@@ -1,6 +1,7 @@
 //! Catching up over long chains, and beside peers that are slow or lack much.
 
 use super::*;
+use crate::sync::messages::VoteSummary;
 
 impl Harness {
     /// Returns a node that starts in the slot after `blocks`, and holds none of them.
@@ -171,4 +172,53 @@ fn gossip_with_unknown_parents_is_not_a_claim_that_holds_the_gate() {
     harness.answer_statuses(&harness.build_status(&[]));
     harness.advance_time(SLOT_DURATION);
     assert!(harness.node.get_snapshot().is_some());
+}
+
+#[test]
+fn refused_fetch_holds_the_gate_only_until_an_early_status() {
+    let mut harness = Harness::new(0, 3);
+    let built = harness.build_block();
+    let status = harness.build_status(&[]);
+    let (request, _) = harness.requests.remove(0);
+    let (id, peer) = (request.id, request.peer);
+    let result = Ok(harness.build_status(&[&built]).as_ssz_bytes().into());
+    harness.handle_event(NetworkEvent::Response { id, peer, result });
+    harness.answer_statuses(&status);
+    assert_eq!(harness.answer_requests(false, Err(Refusal::Unavailable.into())), 1);
+    assert!(harness.node.get_snapshot().is_none());
+    harness.advance_time(SLOT_DURATION / 12);
+    harness.answer_statuses(&status);
+    assert!(harness.node.get_snapshot().is_some());
+}
+
+#[test]
+fn votes_before_the_vote_window_are_not_fetched() {
+    let blocks = build_chain(&mut create_builder(), 1..=100, PayloadStatus::Empty);
+    let mut harness = Harness::start_after(&blocks, 1);
+    harness.import_blocks(&blocks);
+    harness.poll_node();
+    let votes = [64, 63].map(|slot| VoteSummary { slot, signer_count: 1, digest: 1 }).into();
+    harness.answer_statuses(&Status { votes, ..harness.build_status(&[]) });
+    let mut fetches = Vec::new();
+    while let Some((request, body)) = harness.take_fetch() {
+        match body {
+            ChainRequest::Votes(slots) => fetches.push(slots),
+            _ => harness.send_response(&request, Vec::new()),
+        }
+    }
+    assert_eq!(fetches, [[64]]);
+}
+
+#[test]
+fn leaf_that_was_finalized_since_its_status_is_not_fetched() {
+    let blocks = create_builder().build_blocks(160).unwrap();
+    let mut harness = Harness::start_after(&blocks, 2);
+    harness.send_status(0, harness.build_status(&[&blocks[159]]));
+    harness.send_status(1, harness.build_status(&[&blocks[9]]));
+    assert_eq!(harness.take_fetch().unwrap().0.peer, get_peer(0));
+    harness.import_blocks(&blocks);
+    harness.poll_node();
+    assert!(!harness.node.get_chain().has_block(blocks[9].root));
+    let mut fetches = std::iter::from_fn(|| harness.take_fetch());
+    assert!(!fetches.any(|(_, body)| matches!(body, ChainRequest::Blocks(_))));
 }

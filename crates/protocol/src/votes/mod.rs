@@ -243,7 +243,7 @@ impl Pools {
     }
 
     /// Returns the first slot whose votes count in fork choice without being in a block.
-    fn get_first_counted_slot(&self) -> Slot {
+    pub fn get_first_counted_slot(&self) -> Slot {
         get_start_slot(get_epoch(self.view_slot).saturating_sub(1))
     }
 
