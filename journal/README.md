@@ -31,6 +31,7 @@ Its figures are those of the code at the time. [performance.md](../docs/performa
 
 - [network](network.md): Admission, discovery and transfer speed
 - [dissemination](dissemination.md): A relay instead of gossipsub; pacing of history transfers
+- [gossipsub](gossipsub.md): What gossipsub and multistream-select really do, and the bounds around them
 - [live-path](live-path.md): Large payloads and CPU time per slot
 - [small-node](small-node.md): A following node's memory and CPU time
 - [api](api.md): Serving clients without delaying the head

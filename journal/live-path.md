@@ -110,5 +110,4 @@ Read against yamux 0.14.1, libp2p-swarm 0.48 and libp2p-noise 0.47. Gossipsub wa
 | Relay frames never wait for yamux. | Yamux stops reading while its pong waits for the socket, and its reads moved the frames. | The muxer then reads frames itself. |
 | Linear timeouts keep TCP's backoff short. | They apply only with few segments in flight (inferred, not traced). With 500 ms slots a connection outlived a 2 s partition, and heads needed up to 3.1 slots. | With short slots, `TCP_USER_TIMEOUT` closes it. In namespaces that drop packets, 5 of 10 heals were late before and none after. |
 
-A peer can still hold 128 streams with 65 KiB each for up to a minute, and the `gossipsub` variant has no limit on
-small frames.
+A peer can still hold 128 streams with 65 KiB each for up to a minute. [gossipsub.md](gossipsub.md) covers that variant.
