@@ -50,9 +50,9 @@ fn main() -> Result<()> {
     let mut model = Model::new(node_count, nodes_per_core, local_dial_count, config);
     for (index, node) in model.nodes.iter_mut().enumerate() {
         node.behaviour = match (index.wrapping_mul(0x9e37_79b9) >> 16) % 100 {
-            percent if percent < silent_percent => Behaviour::Silent,
-            percent if percent < silent_percent + lying_percent => Behaviour::Lying,
-            _ => Behaviour::Honest,
+            percent if percent < silent_percent => Some(RelayBehaviour::Silent),
+            percent if percent < silent_percent + lying_percent => Some(RelayBehaviour::Lying),
+            _ => None,
         };
     }
     let (mut latencies, mut records) = ([const { Vec::new() }; 4], Vec::new());

@@ -54,12 +54,13 @@ fn every_variant_delivers_each_message_once_and_one_copy_of_the_payload() {
 
 #[test]
 fn messages_arrive_although_half_of_the_nodes_are_hostile() {
-    for behaviour in [Behaviour::Silent, Behaviour::Lying, Behaviour::Corrupting] {
+    use RelayBehaviour::*;
+    for behaviour in [Silent, Lying, Corrupting] {
         let mut model = Model::new(NETWORK_SIZE, 1, 0, create_config());
-        model.nodes.iter_mut().step_by(2).for_each(|node| node.behaviour = behaviour);
+        model.nodes.iter_mut().step_by(2).for_each(|node| node.behaviour = Some(behaviour));
         (0..6).for_each(|_| check_slot(&mut model));
         check_all_votes_arrived(&model);
-        assert_eq!(model.violations.is_empty(), behaviour != Behaviour::Corrupting);
+        assert_eq!(model.violations.is_empty(), behaviour != Corrupting);
         assert!(model.violations.iter().all(|(_, offender)| offender % 2 == 0));
     }
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use cassowary_network::Direction;
 use cassowary_network::relay::*;
+pub use cassowary_testnet::hostile::relay::RelayBehaviour;
 use cassowary_types::p2p::*;
 use cassowary_types::{Root, Timestamp};
 use rand::{RngExt, SeedableRng};
@@ -29,40 +30,6 @@ const WIRE_BYTE_COST: Duration = Duration::from_nanos(4);
 const VOTE_COST: Duration = Duration::from_micros(8);
 const BLOCK_COST: Duration = Duration::from_micros(1500);
 const PAYLOAD_BYTE_COST: Duration = Duration::from_nanos(4);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Behaviour {
-    Honest,
-    /// Subscribes and answers pings, but forwards nothing.
-    Silent,
-    /// Forwards payload headers, announces messages and claims payloads, but sends nothing else.
-    Lying,
-    /// Changes one byte of each piece.
-    Corrupting,
-}
-
-impl Behaviour {
-    fn filter_frame(self, bytes: Bytes) -> Option<Bytes> {
-        if self == Self::Honest {
-            return Some(bytes);
-        }
-        match (self, Frame::decode(bytes.clone()).unwrap()) {
-            (Self::Corrupting, Frame::Piece { .. }) => {
-                let mut bytes = bytes.to_vec();
-                *bytes.last_mut().unwrap() ^= 1;
-                Some(bytes.into())
-            }
-            (Self::Corrupting, _)
-            | (_, Frame::Interest { .. } | Frame::Ping(_) | Frame::Pong(_))
-            | (Self::Lying, Frame::Announce(_) | Frame::HavePayload(_)) => Some(bytes),
-            (Self::Lying, Frame::Messages(mut messages)) => {
-                messages.retain(|(topic, _)| *topic == Topic::PayloadHeader);
-                Some(Frame::Messages(messages).encode())
-            }
-            _ => None,
-        }
-    }
-}
 
 enum Input {
     Packet(usize, Vec<Bytes>),
@@ -93,7 +60,8 @@ pub struct Record {
 
 pub struct Node {
     relay: Relay,
-    pub behaviour: Behaviour,
+    /// `None` is honest.
+    pub behaviour: Option<RelayBehaviour>,
     pub record: Record,
     inputs: Vec<Input>,
     timer: Timestamp,
@@ -153,7 +121,7 @@ impl Model {
             let mut relay = Relay::new(RelayConfig { seed, ..config }, Timestamp::ZERO);
             TOPICS.into_iter().for_each(|topic| relay.subscribe_topic(topic));
             let (record, inputs, timer, sync_vote, ptc_vote) = Default::default();
-            Node { relay, behaviour: Behaviour::Honest, record, inputs, timer, sync_vote, ptc_vote }
+            Node { relay, behaviour: None, record, inputs, timer, sync_vote, ptc_vote }
         };
         let mut model = Self {
             nodes: (0..node_count).map(create_node).collect(),
@@ -224,7 +192,7 @@ impl Model {
     fn draw_honest_node(&mut self) -> usize {
         loop {
             let index = self.random.random_range(0..self.nodes.len());
-            if self.nodes[index].behaviour == Behaviour::Honest {
+            if self.nodes[index].behaviour.is_none() {
                 return index;
             }
         }
@@ -343,7 +311,7 @@ impl Model {
                         continue;
                     }
                 };
-                let frame = node.behaviour.filter_frame(frame);
+                let frame = node.behaviour.map_or(Some(frame.clone()), |it| it.filter_frame(frame));
                 frame.into_iter().for_each(|frame| packets.entry(peer).or_default().push(frame));
             }
             for (peer, frames) in packets {
@@ -413,7 +381,7 @@ impl Model {
     }
 
     pub fn iter_honest_records(&self) -> impl Iterator<Item = &Record> {
-        let nodes = self.nodes.iter().filter(|node| node.behaviour == Behaviour::Honest);
+        let nodes = self.nodes.iter().filter(|node| node.behaviour.is_none());
         nodes.map(|node| &node.record)
     }
 }
