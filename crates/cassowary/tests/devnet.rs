@@ -170,6 +170,11 @@ fn degenerate_sizes_run_without_a_violation() {
 }
 
 #[test]
+fn chain_finalizes_although_half_of_the_nodes_are_faulty_relays() {
+    run_scenario("faulty-relays.toml", &[("epochs_finalized", 1)]);
+}
+
+#[test]
 fn restarts_on_any_disk_keep_the_promises() {
     run_scenario("restarts.toml", &[("faults_in_effect", 7), ("first_heads_compared", 5)]);
 }

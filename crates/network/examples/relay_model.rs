@@ -37,6 +37,9 @@ fn main() -> Result<()> {
     tuning.ptc_batches_per_slot = take("ptc_batches", tuning.ptc_batches_per_slot as usize) as u32;
     let timeout_ms = take("piece_timeout_ms", tuning.piece_timeout.as_millis() as usize);
     tuning.piece_timeout = Duration::from_millis(timeout_ms as u64);
+    let timeout_ms =
+        take("first_piece_timeout_ms", tuning.first_piece_timeout.as_millis() as usize);
+    tuning.first_piece_timeout = Duration::from_millis(timeout_ms as u64);
     let delay_ms = take("header_delay_ms", tuning.header_delay_per_megabyte.as_millis() as usize);
     tuning.header_delay_per_megabyte = Duration::from_millis(delay_ms as u64);
     let (node_count, slot_count) = (take("nodes", 6000), take("slots", 4));

@@ -157,6 +157,21 @@ impl Fixture {
         (frames, messages)
     }
 
+    /// Reconnects both peers, which answer their first ping after `round_trip`.
+    fn measure_round_trips(&mut self, round_trip: Duration) {
+        for peer in PEERS {
+            self.relay.add_peer(peer, Direction::Inbound, false, self.now);
+            self.send_frame(peer, Frame::Interest { subscribed: u128::MAX, pushed: u128::MAX });
+        }
+        let frames = self.run_timers().0;
+        self.now += round_trip;
+        for (peer, frame) in frames {
+            if let Frame::Ping(nonce) = frame {
+                self.send_frame(peer, Frame::Pong(nonce));
+            }
+        }
+    }
+
     /// Returns the header and the pieces that a publisher of `envelope` sends to one peer.
     fn split_envelope(envelope: &Bytes) -> Vec<Frame> {
         let mut publisher = Self::new();
@@ -194,6 +209,39 @@ fn pieces_are_forwarded_once_after_the_verdict_and_before_the_payload_is_complet
     fixture.send_frame(PEERS[0], last_piece);
     let (frames, messages) = fixture.advance_time();
     assert_eq!((count_pieces(&frames), &messages[0].2), (1, &envelope));
+}
+
+#[test]
+fn source_that_withholds_or_trickles_pieces_is_replaced_by_a_near_holder() {
+    for (piece_interval_ms, expected_query_ms) in
+        [(None, Some(160)), (Some(150), Some(230)), (Some(10), None)]
+    {
+        let mut fixture = Fixture::new();
+        let envelope = create_envelope(1_000_000, &mut fixture.random);
+        let mut frames = Fixture::split_envelope(&envelope).into_iter();
+        fixture.measure_round_trips(Duration::from_millis(20));
+        fixture.send_frame(PEERS[0], frames.next().unwrap());
+        let header_id = fixture.run_timers().1[0].0;
+        fixture.relay.apply_verdict(header_id, Verdict::Accept, fixture.now);
+        let query = (10..2000).step_by(10).find_map(|elapsed_ms| {
+            fixture.now += Duration::from_millis(10);
+            if piece_interval_ms
+                .is_some_and(|interval_ms| elapsed_ms % interval_ms == 10 % interval_ms)
+            {
+                frames.next().into_iter().for_each(|piece| fixture.send_frame(PEERS[0], piece));
+            }
+            fixture.run_timers().0.into_iter().find_map(|sent| match sent {
+                (peer, Frame::QueryPayload(id)) if peer == PEERS[1] => Some((elapsed_ms, id)),
+                _ => None,
+            })
+        });
+        assert_eq!(query.map(|(elapsed_ms, _)| elapsed_ms), expected_query_ms);
+        if let Some((_, id)) = query {
+            fixture.send_frame(PEERS[1], Frame::HavePayload(id));
+            let frames = fixture.run_timers().0;
+            assert!(matches!(frames[0], (peer, Frame::RequestPieces { .. }) if peer == PEERS[1]));
+        }
+    }
 }
 
 #[test]

@@ -47,6 +47,8 @@ pub struct Tuning {
     pub ptc_batches_per_slot: u32,
     /// Time without a new piece after which a node looks for another source.
     pub piece_timeout: Duration,
+    /// The same for a source's first piece, beyond its round trip and a time for each piece.
+    pub first_piece_timeout: Duration,
     /// How long a payload's header is withheld from most other hosts, for each megabyte. 75 ms
     /// lowered the p99 of 2 MB payloads by an eighth on 33 hosts. It is zero because the model of
     /// 250 hosts loses as much; set it if hosts' uplinks are the bottleneck. See
@@ -62,6 +64,7 @@ impl Default for Tuning {
             subnet_provider_count: 3,
             ptc_batches_per_slot: 200,
             piece_timeout: Duration::from_millis(200),
+            first_piece_timeout: Duration::from_millis(45),
             header_delay_per_megabyte: Duration::ZERO,
         }
     }

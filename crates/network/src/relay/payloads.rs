@@ -13,15 +13,22 @@ use cassowary_types::{Decode, Encode, MAX_PIECE_COUNT, PayloadHeader, Timestamp}
 use metrics::counter;
 
 use super::assembly::Assembly;
-use super::peers::PeerIndex;
+use super::peers::{Peer, PeerIndex};
 use super::wire::{ContentId, Frame, PieceSet, compute_content_id, get_topic_mask};
-use super::{Relay, RelayAction, Violation};
+use super::{Relay, RelayAction, Tuning, Violation};
 use crate::limits::*;
 
 /// A shorter delay of a header is not worth its wake-up.
 const MIN_HEADER_DELAY: Duration = Duration::from_millis(30);
 /// The longest delay, which adds to each hop where the early receivers are silent.
 const MAX_HEADER_DELAY: Duration = Duration::from_millis(200);
+
+/// A source that is slower than this on average stalls, so trickling pieces holds nobody for long.
+const TIME_PER_PIECE: Duration = Duration::from_millis(20);
+/// A larger payload keeps the cores and links before an honest source busy for longer.
+const QUEUEING_TIME_PER_PIECE: Duration = Duration::from_millis(3);
+/// A larger payload mostly stalls because cores are busy, and more queries then make it slower.
+const MAX_WIDELY_QUERIED_BYTES: usize = 1 << 20;
 
 /// What one peer has asked of one payload.
 #[derive(Default)]
@@ -47,6 +54,8 @@ pub(super) struct Transfer {
     stalls_at: Option<Timestamp>,
     stall_count: u32,
     is_stalled: bool,
+    /// A piece has arrived since the last change of `source`.
+    has_source_sent: bool,
     /// The peers that get the header only at `delay_ends_at`.
     pub delayed_peers: Vec<PeerIndex>,
     delay_ends_at: Option<Timestamp>,
@@ -66,6 +75,7 @@ impl Transfer {
             stalls_at: None,
             stall_count: 0,
             is_stalled: false,
+            has_source_sent: false,
             delayed_peers: Vec::new(),
             delay_ends_at: None,
         }
@@ -76,9 +86,31 @@ impl Transfer {
     }
 
     /// Doubles with each stall, so that a slow network does not add load to itself.
+    fn scale_timeout(&self, timeout: Duration) -> Duration {
+        timeout * (1 << self.stall_count.min(3))
+    }
+
     fn restart_timer(&mut self, timeout: Duration, now: Timestamp) {
         let is_waiting = self.is_accepted && !self.assembly.is_complete();
-        self.stalls_at = is_waiting.then(|| now + timeout * (1 << self.stall_count.min(3)));
+        self.stalls_at = is_waiting.then(|| now + self.scale_timeout(timeout));
+    }
+
+    /// A source that withholds a payload sends no piece at all, which shows soon after a round trip.
+    fn start_source_timer(&mut self, tuning: &Tuning, source: Option<&Peer>, now: Timestamp) {
+        let queueing_time = QUEUEING_TIME_PER_PIECE * self.assembly.get_frames().len() as u32;
+        let round_trip = source.and_then(|peer| peer.round_trip).unwrap_or(tuning.piece_timeout);
+        let timeout = round_trip + tuning.first_piece_timeout + queueing_time;
+        self.has_source_sent = false;
+        self.restart_timer(timeout.min(tuning.piece_timeout), now);
+    }
+
+    /// A source's first piece earns it the whole `timeout`, and each later one `TIME_PER_PIECE`.
+    fn extend_timer(&mut self, timeout: Duration, now: Timestamp) {
+        let previous = self.stalls_at.filter(|_| self.has_source_sent);
+        let limit = previous.map(|time| time + self.scale_timeout(TIME_PER_PIECE));
+        self.has_source_sent = true;
+        self.restart_timer(timeout, now);
+        self.stalls_at = self.stalls_at.map(|time| time.min(limit.unwrap_or(time)));
     }
 }
 
@@ -136,7 +168,8 @@ impl Relay {
         }
         let Some(transfer) = self.transfers.get_mut(&id) else { return false };
         (transfer.is_accepted, transfer.source) = (true, source);
-        transfer.restart_timer(self.config.tuning.piece_timeout, now);
+        let peer = source.and_then(|index| self.peers.get(&index));
+        transfer.start_source_timer(&self.config.tuning, peer, now);
         let pieces = transfer.assembly.get_missing_pieces();
         if transfer.assembly.is_complete() {
             self.finish_transfer(id, source, now);
@@ -212,7 +245,7 @@ impl Relay {
             return Ok(());
         }
         (transfer.updated_at, transfer.is_stalled) = (now, false);
-        transfer.restart_timer(self.config.tuning.piece_timeout, now);
+        transfer.extend_timer(self.config.tuning.piece_timeout, now);
         if transfer.is_accepted {
             let is_complete = transfer.assembly.is_complete();
             self.serve_uploads(id, None);
@@ -297,7 +330,7 @@ impl Relay {
         let (old_source, pieces) =
             (transfer.source.replace(source), transfer.assembly.get_missing_pieces());
         transfer.is_stalled = false;
-        transfer.restart_timer(self.config.tuning.piece_timeout, now);
+        transfer.start_source_timer(&self.config.tuning, self.peers.get(&source), now);
         counter!("cassowary_relay_source_changes_total").increment(1);
         self.send_frame(source, &Frame::RequestPieces { id, pieces });
         if let Some(index) = old_source {
@@ -334,14 +367,19 @@ impl Relay {
         }
     }
 
-    /// Asks the senders of the header, and from the second stall on every subscriber. A peer that
+    /// Asks the senders of the header and the near peers on other hosts, because the senders often
+    /// wait behind the same source. From the second stall on it asks every subscriber. A peer that
     /// lacks the header drops the query, so it is repeated.
     fn query_holders(&mut self, id: ContentId) {
+        let is_near = self.build_near_test();
         let Some(transfer) = self.transfers.get_mut(&id) else { return };
         let senders = self.messages.get(id).map_or(&[][..], |message| &message.senders);
         let mask = get_topic_mask(Topic::PayloadHeader);
+        let is_small = transfer.assembly.get_byte_count() <= MAX_WIDELY_QUERIED_BYTES;
         let peers = self.peers.iter().filter(|(index, peer)| {
-            (senders.contains(index) || (transfer.stall_count > 1 && peer.subscribed & mask != 0))
+            let is_in_scope =
+                transfer.stall_count > 1 || (is_small && is_near(peer) && !peer.is_colocated);
+            (senders.contains(index) || (is_in_scope && peer.subscribed & mask != 0))
                 && !transfer.responders.contains(index)
                 && Some(**index) != transfer.source
         });

@@ -52,7 +52,7 @@ impl Mark {
 pub(super) struct Peer {
     pub id: PeerId,
     direction: Direction,
-    is_colocated: bool,
+    pub is_colocated: bool,
     pub subscribed: TopicMask,
     /// The topics that the peer asks this node to push.
     pub pushed: TopicMask,
@@ -71,7 +71,7 @@ pub(super) struct Peer {
     is_reconnected: bool,
     /// Random. Of equal peers, the lowest are providers.
     rank: u32,
-    round_trip: Option<Duration>,
+    pub round_trip: Option<Duration>,
     ping: Option<(u64, Timestamp)>,
     ping_count: u32,
 }
@@ -218,7 +218,7 @@ impl Relay {
         self.is_selection_due = true;
     }
 
-    fn build_near_test(&self) -> impl Fn(&Peer) -> bool + use<> {
+    pub(super) fn build_near_test(&self) -> impl Fn(&Peer) -> bool + use<> {
         let remote_peers = self.peers.values().filter(|peer| !peer.is_colocated);
         let mut round_trips: Vec<_> = remote_peers.filter_map(|it| it.round_trip).collect();
         round_trips.sort_unstable();

@@ -153,7 +153,10 @@ impl Setup<'_> {
             add("checkpoint", self.get_checkpoint(process)?.to_string());
             let retention = if class.has_history { scenario.payload_retention } else { 0 };
             add("payload-retention", retention.to_string());
-            if scenario.dissemination != Dissemination::default() {
+            // A liar has no reason to hold a header back until it has the whole payload.
+            let forwards_headers_early = process.role == Role::Relay
+                && scenario.dissemination == Dissemination::WholePayloads;
+            if scenario.dissemination != Dissemination::default() && !forwards_headers_early {
                 let name = scenario.dissemination.to_possible_value();
                 add("dissemination", name.context("the variant has no name")?.get_name().into());
             }
