@@ -170,7 +170,7 @@ fn degenerate_sizes_run_without_a_violation() {
 }
 
 #[test]
-fn chain_finalizes_although_half_of_the_nodes_are_faulty_relays() {
+fn chain_finalizes_among_faulty_relays() {
     run_scenario("faulty-relays.toml", &[("epochs_finalized", 1)]);
 }
 

@@ -223,9 +223,11 @@ impl Sync {
         let mut ids: Vec<PeerId> = self.peers.keys().copied().collect();
         let first_index = ids.iter().position(|id| Some(*id) == self.preferred_peer);
         ids.rotate_left(first_index.unwrap_or(0));
-        // Slow peers come last, and take turns for their share of the fetches.
-        ids.sort_by_key(|id| {
-            Some(&self.peers[id]).filter(|peer| peer.is_slow).map(|peer| peer.retry_time)
+        // Slow peers come last, and take turns for their share of the fetches. A peer's head comes
+        // before any peer's other leaves.
+        ids.sort_by_cached_key(|id| {
+            let peer = &self.peers[id];
+            (peer.is_slow.then_some(peer.retry_time), !peer.has_head_targets())
         });
         for id in &ids {
             self.send_fetch(*id, importer, context);

@@ -33,6 +33,13 @@ impl Availability {
     }
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Scope {
+    /// The payloads that the peer's status implies, and the needed ones that it lists.
+    HeadChain,
+    All,
+}
+
 #[derive(Debug, Default)]
 pub struct PayloadSearch {
     /// The payloads that the peer did not have in this round.
@@ -75,6 +82,7 @@ impl PayloadSearch {
     /// if the round has nothing left, not even among those.
     pub fn select_roots(
         &mut self,
+        scope: Scope,
         status: &Status,
         chain: &Chain,
         is_requested: impl Fn(Root) -> bool,
@@ -86,7 +94,9 @@ impl PayloadSearch {
             .filter(|payload| !self.unavailable_roots.contains(&payload.root))
             .filter_map(|payload| Some((payload.root, classifier.classify_payload(payload)?)))
             .filter(|(root, availability)| {
-                self.has_budget(*availability)
+                (scope == Scope::All
+                    || matches!(availability, Availability::Implied | Availability::Listed))
+                    && self.has_budget(*availability)
                     && !(*availability == Availability::Unknown
                         && self.searched_roots.contains(root))
             })

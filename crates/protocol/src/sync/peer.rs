@@ -6,7 +6,7 @@ use cassowary_types::{Root, Slot, Timestamp, get_start_slot};
 
 use super::limits::*;
 use super::messages::{BlocksRequest, Leaf, Status, VoteSummary, summarize_votes};
-use super::payloads::PayloadSearch;
+use super::payloads::{PayloadSearch, Scope};
 use crate::chain::Chain;
 use crate::votes::Pools;
 
@@ -77,9 +77,13 @@ pub struct Peer {
     pub block_targets: Vec<Leaf>,
     /// Whether the missing payloads have to be compared with the peer's status.
     pub may_have_payloads: bool,
+    /// The same for those on the chain of its head.
+    pub may_have_head_payloads: bool,
     pub payloads: PayloadSearch,
     /// The slots, newest first, whose votes have not been compared or fetched in this round.
     pub vote_targets: Vec<VoteSummary>,
+    /// Whether other leaves (0), other payloads (1) or votes (2) are fetched next.
+    pub next_turn: usize,
 }
 
 /// The requests in flight to other peers that are expected to be answered soon.
@@ -123,22 +127,26 @@ impl ActiveFetches<'_> {
 impl Peer {
     pub fn start_round(&mut self, status: Status, chain: &Chain) {
         let finalized_slot = get_start_slot(chain.get_finalized().epoch);
-        for leaf in status.leaves.iter().rev().filter(|leaf| leaf.slot > finalized_slot) {
-            self.add_block_target(*leaf, chain);
-        }
+        let leaves = status.leaves.iter().rev().filter(|leaf| leaf.slot > finalized_slot);
+        let leaves = Vec::from_iter(leaves.copied());
         self.vote_targets.clone_from(&status.votes);
-        self.may_have_payloads = true;
+        self.status = Some(status);
+        leaves.into_iter().for_each(|leaf| self.add_block_target(leaf, chain));
+        (self.may_have_payloads, self.may_have_head_payloads) = (true, true);
         self.payloads.start_round();
         (self.has_failed, self.has_status_since_fetch) = (false, true);
-        self.status = Some(status);
     }
 
-    /// Makes `target` the next block to fetch, and forgets the oldest target beyond the limit.
+    /// Makes `target` the next block to fetch after the peer's head. Beyond the limit, it forgets the
+    /// oldest other target.
     pub fn add_block_target(&mut self, target: Leaf, chain: &Chain) {
-        let is_listed = self.block_targets.iter().any(|other| other.root == target.root);
-        if !chain.has_block(target.root) && !is_listed {
+        if !chain.has_block(target.root) && !self.has_block_target(target.root) {
             self.block_targets.insert(0, target);
-            self.block_targets.truncate(MAX_BLOCK_TARGETS_PER_PEER);
+        }
+        if self.block_targets.len() > MAX_BLOCK_TARGETS_PER_PEER {
+            let head = self.get_head_root();
+            let index = self.block_targets.iter().rposition(|it| Some(it.root) != head);
+            index.inspect(|index| _ = self.block_targets.remove(*index));
         }
     }
 
@@ -147,7 +155,7 @@ impl Peer {
         self.has_failed = true;
         self.block_targets.clear();
         self.vote_targets.clear();
-        self.may_have_payloads = false;
+        (self.may_have_payloads, self.may_have_head_payloads) = (false, false);
     }
 
     /// Returns whether the peer's finalized block is beyond the held blocks.
@@ -167,8 +175,26 @@ impl Peer {
             && !self.is_far_ahead(chain)
     }
 
+    fn get_head_root(&self) -> Option<Root> {
+        Some(self.status.as_ref()?.leaves.first()?.root)
+    }
+
+    fn is_head_a_target(&self) -> bool {
+        self.get_head_root().is_some_and(|root| self.has_block_target(root))
+    }
+
+    fn has_block_target(&self, root: Root) -> bool {
+        self.block_targets.iter().any(|target| target.root == root)
+    }
+
+    /// Returns whether blocks or payloads of the chain of the peer's head may be missing.
+    pub fn has_head_targets(&self) -> bool {
+        self.may_have_head_payloads || self.is_head_a_target()
+    }
+
     /// Drops the targets that are no longer missing, and returns the next request for the rest.
-    /// Blocks come first, since payloads and votes can only be verified against them.
+    /// The chain of the peer's head comes first, and its blocks before its payloads. Equivocators
+    /// can add other leaves without end, so those take turns with the remaining payloads and votes.
     pub fn select_fetch(
         &mut self,
         chain: &Chain,
@@ -178,26 +204,53 @@ impl Peer {
         // A block that was imported, finalized and pruned since its status is not missing.
         let finalized_slot = get_start_slot(chain.get_finalized().epoch);
         self.block_targets.retain(|it| it.slot > finalized_slot && !chain.has_block(it.root));
-        let fetch = if self.is_far_ahead(chain) {
+        if self.is_far_ahead(chain) {
             let first_slot = chain.get_finalized_anchor().block.message.slot + 1;
             let start_slot = self.finalized_cursor.max(first_slot);
-            (!self.has_failed).then_some(Fetch::FinalizedBlocks { start_slot })
-        } else if !self.block_targets.is_empty() {
-            let target = self.block_targets.iter().find(|target| !active.has_block(target.root));
-            target.map(|target| Fetch::Blocks { target: target.root })
-        } else {
-            self.select_payloads(chain, active).or_else(|| self.select_votes(chain, pools, active))
-        };
-        fetch.filter(|fetch| active.has_capacity(fetch))
+            let fetch = Fetch::FinalizedBlocks { start_slot };
+            return (!self.has_failed && active.has_capacity(&fetch)).then_some(fetch);
+        }
+        if self.is_head_a_target() || (active.is_far_behind && !self.block_targets.is_empty()) {
+            return self.select_blocks(active);
+        }
+        if let Some(fetch) = self.select_payloads(Scope::HeadChain, chain, active) {
+            return Some(fetch);
+        }
+        let first_turn = if self.block_targets.is_empty() { 0 } else { self.next_turn };
+        (first_turn..first_turn + 3).find_map(|turn| {
+            let fetch = match turn % 3 {
+                0 => self.select_blocks(active),
+                1 => self.select_payloads(Scope::All, chain, active),
+                _ => self.select_votes(chain, pools, active),
+            };
+            fetch.inspect(|_| self.next_turn = (turn + 1) % 3)
+        })
     }
 
-    fn select_payloads(&mut self, chain: &Chain, active: &ActiveFetches) -> Option<Fetch> {
-        let status = self.status.as_ref().filter(|_| self.may_have_payloads)?;
+    fn select_blocks(&self, active: &ActiveFetches) -> Option<Fetch> {
+        let head = self.get_head_root().filter(|_| self.is_head_a_target());
+        let mut roots = head.into_iter().chain(self.block_targets.iter().map(|it| it.root));
+        let target = roots.find(|root| !active.has_block(*root))?;
+        Some(Fetch::Blocks { target }).filter(|fetch| active.has_capacity(fetch))
+    }
+
+    fn select_payloads(
+        &mut self,
+        scope: Scope,
+        chain: &Chain,
+        active: &ActiveFetches,
+    ) -> Option<Fetch> {
+        let may_have_any = match scope {
+            Scope::HeadChain => &mut self.may_have_head_payloads,
+            Scope::All => &mut self.may_have_payloads,
+        };
+        let status = self.status.as_ref().filter(|_| *may_have_any)?;
         if !active.has_capacity(&Fetch::Payloads(Vec::new())) {
             return None;
         }
-        let roots = self.payloads.select_roots(status, chain, |root| active.has_payload(root));
-        self.may_have_payloads = roots.is_some();
+        let is_requested = |root| active.has_payload(root);
+        let roots = self.payloads.select_roots(scope, status, chain, is_requested);
+        *may_have_any = roots.is_some();
         roots.filter(|roots| !roots.is_empty()).map(Fetch::Payloads)
     }
 
@@ -228,7 +281,7 @@ impl Peer {
         let slots = self.vote_targets.iter().map(|target| target.slot);
         let slots = slots.filter(|slot| !active.has_votes(*slot));
         let slots: Vec<Slot> = slots.take(MAX_VOTE_SLOTS_PER_REQUEST).collect();
-        (!slots.is_empty()).then_some(Fetch::Votes(slots))
+        (!slots.is_empty()).then_some(Fetch::Votes(slots)).filter(|it| active.has_capacity(it))
     }
 
     /// Names held blocks densely from the target's slot and sparsely towards the finalized block.

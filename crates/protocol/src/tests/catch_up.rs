@@ -1,7 +1,7 @@
 //! Catching up over long chains, and beside peers that are slow or lack much.
 
 use super::*;
-use crate::sync::messages::VoteSummary;
+use crate::sync::messages::{SlotVotes, VoteSummary};
 
 impl Harness {
     /// Returns a node that starts in the slot after `blocks`, and holds none of them.
@@ -131,7 +131,7 @@ fn request_for_an_old_fork_names_its_parent_although_the_head_is_far_behind() {
     blocks.extend(build_chain(&mut builder, 102..=300, PayloadStatus::Full));
     let mut harness = Harness::start_after(&blocks, 1);
     harness.import_blocks(&blocks);
-    harness.answer_statuses(&harness.build_status(&[&blocks[298], &fork[0]]));
+    harness.answer_statuses(&harness.build_status(&[&fork[0], &blocks[298]]));
     let Some((_, ChainRequest::Blocks(request))) = harness.take_fetch() else {
         panic!("expected a request for blocks")
     };
@@ -221,4 +221,44 @@ fn leaf_that_was_finalized_since_its_status_is_not_fetched() {
     assert!(!harness.node.get_chain().has_block(blocks[9].root));
     let mut fetches = std::iter::from_fn(|| harness.take_fetch());
     assert!(!fetches.any(|(_, body)| matches!(body, ChainRequest::Blocks(_))));
+}
+
+#[test]
+fn endless_other_leaves_delay_neither_the_head_chain_nor_the_votes() {
+    let mut harness = Harness::new(0, 1);
+    let genesis_state = harness.builder.get_anchor().state.clone();
+    let [first, second] = [(); 2].map(|()| harness.build_block());
+    let siblings = Vec::from_iter((0..8).map(|index| {
+        let options = BlockOptions { graffiti: Root::repeat_byte(index + 1), ..Default::default() };
+        harness.builder.fork_at(genesis_state.clone()).build_block(&options).unwrap()
+    }));
+    let votes = vec![VoteSummary { slot: 2, signer_count: 1000, digest: 1 }];
+    harness.answer_statuses(&Status { votes: votes.clone(), ..harness.build_status(&[&second]) });
+    let mut requests = Vec::new();
+    for sibling in &siblings {
+        harness.send_status(
+            0,
+            Status { votes: votes.clone(), ..harness.build_status(&[&second, sibling]) },
+        );
+        let is_fetch = |body: &&ChainRequest| !matches!(body, ChainRequest::Status(_));
+        let request = harness.requests.iter().map(|it| &it.1).find(is_fetch).unwrap().clone();
+        let mut blocks = siblings.iter().chain([&first, &second]);
+        match &request {
+            ChainRequest::Blocks(request) if request.target == second.root => {
+                harness.answer_fetch(&[&first.block, &second.block])
+            }
+            ChainRequest::Blocks(request) => {
+                harness.answer_fetch(&[&blocks.find(|it| it.root == request.target).unwrap().block])
+            }
+            ChainRequest::Payloads(roots) => {
+                let blocks = blocks.filter(|it| roots.contains(&it.root));
+                harness.answer_fetch(&Vec::from_iter(blocks.map(|it| &it.envelope)))
+            }
+            _ => harness.answer_fetch(&[&SlotVotes::default()]),
+        }
+        requests.push(request);
+    }
+    assert_eq!(requests[1], ChainRequest::Payloads(vec![first.root, second.root]));
+    assert!(matches!(requests[2], ChainRequest::Blocks(_)));
+    assert!(requests.contains(&ChainRequest::Votes(vec![2])), "{requests:?}");
 }
