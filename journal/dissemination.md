@@ -200,7 +200,27 @@ On unlimited loopback the wait was in the network thread. It now reads 64 KiB of
 256, and polls the sockets every 8 tasks, not 16. With 4 servers the p99 went from 45 ms to 23 ms on a loaded
 machine, one run each.
 
-## Not yet measured
+## Liars
 
-Lying relays have run only in the model, and silent ones only in the model and the `dissemination` example, whose
-networks share a process. A lying relay drops single frames, and the real network has no hook for that.
+The first run with lying relays as real processes (200 nodes, a fifth lying) stored payloads in 69 ms at the median and 297
+at p99. The tail is the 200 ms timeout. In the model, with ten nodes on a host, it was worse: a node asked only the senders of
+the header for another source, and those are mostly on its own host, waiting behind the same liar.
+
+Model, 1,200 nodes, 12 slots, one seed; reveal to stored, p50/p99 in ms:
+
+| Design | 130 KB | With 20% lying | 600 KB, 20% lying | 600 KB, 24 nodes on a core |
+| --- | --- | --- | --- | --- |
+| Before | 105/204 | 247/487 | 241/514 | 232/384 |
+| First piece due after a round trip and 60 ms | 105/204 | 183/438 | 218/465 | 233/386 |
+| Also marks only sources that claimed the whole payload | 106/206 | 210/510 | 246/526 | 231/383 |
+| Old timeout; the first stall also asks the near peers on other hosts | 105/204 | 273/357 | 295/422 | 231/390 |
+| 60 ms, and it asks every peer | 104/209 | 171/300 | 205/358 | 246/454 |
+| 60 ms, and it asks the near peers | 105/206 | 176/292 | 207/331 | 240/393 |
+| The same with 45 ms and 3 ms for each piece (chosen) | 106/206 | 170/293 | 225/362 | 232/411 |
+
+With 2 MB and 24 nodes on a core, the second-last row raised the p99 of an honest network from 918 to 1,019 ms: there a
+stall means a busy core, and each change of source adds duplicates. The time for each piece removed most of the duplicates,
+but the wider queries still cost 80 ms, so they stop at 1 MiB. With three seeds, 2 MB payloads then behave exactly as before.
+
+Reading the timer showed a worse attack than the modelled one. Every piece restarted it, so a source that sent one piece each
+199 ms could hold a node for 12 s on 2 MB. A piece now buys 20 ms. Only a unit test covers that.

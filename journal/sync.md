@@ -95,3 +95,18 @@ In `links` 101057 heads differed for 19.9 s after the links returned. A fetch th
 its peer for the 12 s timeout, and its failure then discarded the status that had arrived meanwhile, so the node waited for
 the next one. The timeout now keeps a newer status, or asks for one at once. The longest disagreement in the 1,200 seeds
 from 100000 is then 12.0 s, in seed 101124, where a partition heals just after the slot's status exchange.
+
+## A heal under a flood of equivocations
+
+The independent check cut a network for 7 s while validators with 14% of the stake flooded one side with conflicting
+blocks. Heads were equal 20.8, 7.0 and 2.1 slots of 600 ms after the heals. The project's own scenarios had missed it,
+because their hostile peers reach both sides of a partition.
+
+A peer was asked for payloads and votes only once it had no block target left. Each status lists up to 63 leaves, and each
+vote can name another, so the list never emptied: nodes imported 150 to 200 conflicting blocks in 5 s, while the ten honest
+blocks of the other side stayed unconnected without their payloads.
+
+The chain of a peer's head now comes first, and peers with such work get the free request slots first. Other leaves, other
+payloads and votes take turns. Putting the other leaves strictly last was rejected, since equivocating votes keep the vote
+digests different and would starve the leaves in turn. With five nodes on a loaded machine, one of three heals had taken 3.4
+slots; seven heals then took at most 0.63.
