@@ -191,3 +191,15 @@ in the node's identity, which the Beacon API marks optional.
 Failing over from one node to the next costs a timeout per paused node, and a reveal has 3 s. The
 builder therefore uses all of its nodes at once. It stores nothing: contents are a function of its key
 and the slot, so after a restart it reads the head block and generates that payload again.
+
+## Work that grew with the unfinalized chain
+
+| Route | Work for each request | Now |
+| --- | --- | --- |
+| `headers?slot=`, `headers?parent_root=`, an envelope with `consensus_and_equivocation` | Sorted all blocks under the store's lock, which an import needs | Two secondary indices |
+| Any block route, for a slot over a period before the head | One locked lookup for each block in between | A skip pointer crosses 256 slots |
+| `debug/fork_choice`, `debug/beacon/heads` | The head thread copied every block, and the API dropped all but 4,096 | It copies 4,096. `heads` thus omits older leaves. |
+
+Sets of full keys would add about 170 bytes to each unfinalized block, an eighth of its memory. The
+indices hold a 4-byte key and the entry's 4-byte index instead, and a reader compares the entry. The
+ancestor search still grows, by a step for each 256 slots: a logarithmic one also needs each block's depth.

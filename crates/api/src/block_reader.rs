@@ -177,16 +177,18 @@ impl<'a> BlockReader<'a> {
             slot.is_none_or(|slot| slot == block_slot)
                 && parent_root.is_none_or(|root| root == block_parent_root)
         };
-        if slot.is_some() || parent_root.is_some() {
-            let store = &self.server.chain_store;
-            let first_root = locations.first().and_then(|location| location.stored_root);
-            let is_match = |root: &Root| {
-                let entry = store.get_slot_and_parent(*root);
-                Some(*root) != first_root && entry.is_some_and(|(slot, root)| matches(slot, root))
-            };
-            let roots = store.get_unfinalized_roots().into_iter().filter(is_match);
-            locations.extend(roots.filter_map(|root| self.locate_stored_root(root)));
-        }
+        let store = &self.server.chain_store;
+        let mut roots = match (slot, parent_root) {
+            (Some(slot), _) => store.get_unfinalized_roots_at(slot),
+            (None, Some(root)) => store.get_unfinalized_children(root),
+            (None, None) => Vec::new(),
+        };
+        let first_root = locations.first().and_then(|location| location.stored_root);
+        roots.retain(|root| {
+            let entry = store.get_slot_and_parent(*root);
+            Some(*root) != first_root && entry.is_some_and(|(slot, root)| matches(slot, root))
+        });
+        locations.extend(roots.into_iter().filter_map(|root| self.locate_stored_root(root)));
         let mut headers = Vec::new();
         for location in locations {
             if let Some(entry) = allow_absent(self.read_header(location))?

@@ -6,14 +6,15 @@ use arc_swap::ArcSwap;
 use bytes::Bytes;
 use cassowary_fork_choice::BlockWeights;
 use cassowary_network::Network;
-use cassowary_protocol::{ChainEvent, ChainSnapshot};
-use cassowary_storage::{ChainStore, HistoryReader};
+use cassowary_protocol::{Chain, ChainEvent, ChainSnapshot};
+use cassowary_storage::{ChainStore, HistoryReader, StorageError};
 use cassowary_types::{
     Checkpoint, ExecutionPayloadBid, NetworkConfig, Slot, Timestamp, read_system_time,
 };
 use metrics_exporter_prometheus::PrometheusHandle;
 use tokio::sync::{mpsc, oneshot};
 
+use crate::limits::MAX_FORK_CHOICE_BLOCK_COUNT;
 use crate::schema::BidParent;
 
 #[derive(Clone, Debug, Default)]
@@ -37,8 +38,22 @@ impl ChainStatus {
 pub struct ForkChoiceDump {
     pub justified: Checkpoint,
     pub finalized: Checkpoint,
-    /// The live blocks in slot order, each with its bid.
+    /// The newest `MAX_FORK_CHOICE_BLOCK_COUNT` live blocks in slot order, each with its bid.
     pub blocks: Vec<(BlockWeights, ExecutionPayloadBid)>,
+    pub omitted_block_count: usize,
+}
+
+impl ForkChoiceDump {
+    /// Runs on the head thread, in a time that does not grow with the unfinalized chain.
+    pub fn from_chain(chain: &mut Chain) -> Result<Self, StorageError> {
+        let (justified, finalized) = (chain.get_snapshot().justified, chain.get_finalized());
+        let (omitted_block_count, weights) =
+            chain.dump_newest_blocks(MAX_FORK_CHOICE_BLOCK_COUNT)?;
+        let blocks = (weights.into_iter())
+            .filter_map(|weights| Some((weights, chain.get_block(weights.block.root)?.bid)))
+            .collect();
+        Ok(Self { justified, finalized, blocks, omitted_block_count })
+    }
 }
 
 /// A request to the head thread. Dropping `reply` answers the client with 503.

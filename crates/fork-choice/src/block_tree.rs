@@ -207,6 +207,14 @@ impl BlockTree {
         self.by_slot.range((to_key(first_slot), 0)..).map(|key| key.1)
     }
 
+    /// Returns the number of blocks before the newest `max_count`, and those in slot order.
+    pub fn select_newest(&self, max_count: usize) -> (usize, Vec<BlockIndex>) {
+        let mut indices =
+            Vec::from_iter(self.by_slot.iter().rev().take(max_count).map(|key| key.1));
+        indices.reverse();
+        (self.by_slot.len() - indices.len(), indices)
+    }
+
     pub fn iter_leaves(&self) -> impl Iterator<Item = Block> {
         self.leaves.values().rev().map(|&index| self.get_block(index))
     }

@@ -69,6 +69,15 @@ impl ForkChoice {
         &mut self,
         load_balances: impl FnOnce(Checkpoint) -> Result<Vec<Gwei>, E>,
     ) -> Result<Vec<BlockWeights>, E> {
+        Ok(self.dump_newest_blocks(usize::MAX, load_balances)?.1)
+    }
+
+    /// Returns the number of omitted blocks, and the last `max_count` of [`Self::dump_tree`].
+    pub fn dump_newest_blocks<E: From<ForkChoiceError>>(
+        &mut self,
+        max_count: usize,
+        load_balances: impl FnOnce(Checkpoint) -> Result<Vec<Gwei>, E>,
+    ) -> Result<(usize, Vec<BlockWeights>), E> {
         self.prepare_evaluation(self.get_view_slot(), load_balances)?;
         self.flush_weights();
         let describe_block = |index| {
@@ -84,9 +93,10 @@ impl ForkChoice {
                 ptc_missing_count: self.get_ptc_seat_count(block.root, false),
             }
         };
-        let blocks = self.tree.iter_from_slot(0).map(describe_block).collect();
+        let (omitted_count, indices) = self.tree.select_newest(max_count);
+        let blocks = indices.into_iter().map(describe_block).collect();
         self.spill.check_reads()?;
-        Ok(blocks)
+        Ok((omitted_count, blocks))
     }
 
     fn prepare_evaluation<E: From<ForkChoiceError>>(

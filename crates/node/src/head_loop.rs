@@ -121,14 +121,7 @@ impl HeadLoop {
         let now = (self.clock)();
         match query {
             Query::ForkChoice { reply } => {
-                let chain = self.node.get_chain();
-                let snapshot = chain.get_snapshot();
-                let (justified, finalized) = (snapshot.justified, chain.get_finalized());
-                let weights = self.node.get_chain_mut().dump_fork_choice()?.into_iter();
-                let chain = self.node.get_chain();
-                let blocks = weights
-                    .filter_map(|block| Some((block, chain.get_block(block.block.root)?.bid)));
-                _ = reply.send(ForkChoiceDump { justified, finalized, blocks: blocks.collect() });
+                _ = reply.send(ForkChoiceDump::from_chain(self.node.get_chain_mut())?);
             }
             Query::BidParents { slot, reply } => {
                 let parents = get_bid_parents(self.node.get_chain_mut(), slot)?.into_iter();

@@ -115,15 +115,12 @@ fn check_envelope(
 /// Fails if the node holds another block of the slot and proposer of the block `root`.
 fn check_sole_proposal(server: &Server, root: Root) -> ApiResult<()> {
     let store = &server.chain_store;
-    let get_slot = |root| store.get_slot_and_parent(root).map(|(slot, _)| slot);
+    let Some((slot, _)) = store.get_slot_and_parent(root) else { return Ok(()) };
     let read_proposer =
         |root| ApiResult::Ok(store.read_block(root)?.map(|it| it.message.proposer_index));
-    let (slot, proposer_index) = (get_slot(root), read_proposer(root)?);
-    for other_root in store.get_unfinalized_roots() {
-        if other_root != root
-            && get_slot(other_root) == slot
-            && read_proposer(other_root)? == proposer_index
-        {
+    let proposer_index = read_proposer(root)?;
+    for other_root in store.get_unfinalized_roots_at(slot) {
+        if other_root != root && read_proposer(other_root)? == proposer_index {
             let message =
                 format!("block {root} is an equivocation: its proposer also signed {other_root}");
             return Err(ApiError::BadRequest(message));

@@ -114,7 +114,7 @@ async fn fetch_dump(server: &Server) -> ApiResult<(Arc<ForkChoiceDump>, usize)> 
     server.require_snapshot()?;
     let build_query = |reply| Query::ForkChoice { reply };
     let dump = server.fork_choice_query.fetch_answer(&server.queries, (), build_query).await?;
-    let working_bytes = dump.blocks.len().min(MAX_FORK_CHOICE_BLOCK_COUNT) * BLOCK_WORKING_BYTES;
+    let working_bytes = dump.blocks.len() * BLOCK_WORKING_BYTES;
     Ok((dump, working_bytes))
 }
 
@@ -124,8 +124,7 @@ pub async fn get_fork_choice(
 ) -> ApiResult<Encoded> {
     let (dump, working_bytes) = fetch_dump(&server).await?;
     let encode = move |_: &Server| {
-        let omitted_block_count = dump.blocks.len().saturating_sub(MAX_FORK_CHOICE_BLOCK_COUNT);
-        let blocks = &dump.blocks[omitted_block_count..];
+        let ForkChoiceDump { blocks, omitted_block_count, .. } = &*dump;
         let roots: HashSet<Root> = blocks.iter().map(|(weights, _)| weights.block.root).collect();
         let nodes = blocks.iter().flat_map(|(weights, bid)| {
             iter_nodes(weights, bid, roots.contains(&weights.block.parent_root))
@@ -140,7 +139,7 @@ pub async fn get_fork_choice(
     server.run_large_read_task(&account, working_bytes, encode).await
 }
 
-/// Lists each branch, full or empty, that no block extends, newest first.
+/// Lists each branch of the dump, full or empty, that no block extends, newest first.
 pub async fn get_heads(
     State(server): SharedServer,
     Extension(account): RequestAccount,

@@ -181,12 +181,7 @@ impl TestNode {
             tokio::time::timeout(TEST_TIMEOUT, self.server.as_mut().unwrap().queries.recv());
         match query.await.unwrap().unwrap() {
             Query::ForkChoice { reply } => {
-                let (snapshot, tree) =
-                    (self.chain.get_snapshot(), self.chain.dump_fork_choice().unwrap());
-                let get_bid = |root| self.chain.get_block(root).unwrap().bid;
-                let blocks = tree.iter().map(|entry| (*entry, get_bid(entry.block.root))).collect();
-                let (justified, finalized) = (snapshot.justified, snapshot.finalized.checkpoint);
-                let _ = reply.send(ForkChoiceDump { justified, finalized, blocks });
+                let _ = reply.send(ForkChoiceDump::from_chain(&mut self.chain).unwrap());
             }
             Query::BidParents { reply, .. } => {
                 let head = self.chain.get_block(self.chain.get_head().root).unwrap();

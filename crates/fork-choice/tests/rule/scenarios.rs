@@ -389,4 +389,8 @@ fn gossip_of_more_groups_than_can_be_deferred_counts_once_in_every_tile() {
     let voted_blocks = blocks.iter().filter(|entry| entry.block.slot == 1);
     let weights = HashMap::from_iter(voted_blocks.map(|entry| (entry.block.root, entry.weight)));
     assert_eq!(weights, expected_weights);
+
+    let load_balances = |key| scenario.network.load_balances(key);
+    let newest_blocks = scenario.fork_choice.dump_newest_blocks(2, load_balances).unwrap();
+    assert_eq!(newest_blocks, (blocks.len() - 2, blocks[blocks.len() - 2..].to_vec()));
 }

@@ -48,16 +48,10 @@ impl ChainSnapshot {
         if slot < self.finalized.block.message.slot {
             return self.finalized.state.get_block_root(slot);
         }
-        // Finality is more than a period behind, so follow parent links from the oldest known root.
+        // Finality is more than a period behind, so search from the oldest known root.
         let oldest_slot =
             self.head.slot.checked_sub(cassowary_types::constants::SLOTS_PER_PERIOD)?;
-        let mut root = self.head_state.get_block_root(oldest_slot)?;
-        loop {
-            match self.store.get_slot_and_parent(root)? {
-                (block_slot, _) if block_slot <= slot => return Some(root),
-                (_, parent_root) => root = parent_root,
-            }
-        }
+        self.store.find_ancestor_root(self.head_state.get_block_root(oldest_slot)?, slot)
     }
 
     pub fn get_period_update(&self, period: Period) -> Option<&PeriodUpdate> {

@@ -125,6 +125,15 @@ impl Chain {
         Ok(self.fork_choice.dump_tree(load)?)
     }
 
+    /// Returns the number of omitted blocks, and the last `max_count` of `dump_fork_choice`.
+    pub fn dump_newest_blocks(
+        &mut self,
+        max_count: usize,
+    ) -> Result<(usize, Vec<BlockWeights>), StorageError> {
+        let load = |checkpoint| load_weights(&mut self.states, &self.tree, checkpoint);
+        Ok(self.fork_choice.dump_newest_blocks(max_count, load)?)
+    }
+
     pub(super) fn add_to_fork_choice(
         &mut self,
         root: Root,

@@ -6,11 +6,14 @@ use cassowary_types::{Checkpoint, Root, Slot, get_start_slot};
 use indexmap::IndexMap;
 
 use super::log::Location;
+use super::lookup::BlockLookup;
 
 #[derive(Debug)]
 pub struct BlockEntry {
     pub slot: Slot,
     pub parent_root: Root,
+    /// An ancestor, at the oldest the last one before the block's range of `SKIP_INTERVAL_SLOTS`.
+    pub skip_root: Root,
     pub block: Location,
     pub payload: Option<Location>,
 }
@@ -27,7 +30,9 @@ pub struct Finality {
 #[derive(Debug, Default)]
 pub struct Index {
     /// Dense, unlike a `HashMap`, whose empty buckets are as large as the full ones.
+    /// Only `insert_block` and `remove_block` change its keys, because `lookup` holds its indices.
     pub blocks: IndexMap<Root, BlockEntry>,
+    pub lookup: BlockLookup,
     /// Consecutive blocks that end with the finalized one.
     pub finalized_roots: BTreeMap<Slot, Root>,
     /// The blocks whose post-state has a file, with their slots.
@@ -42,8 +47,20 @@ impl Index {
         match self.blocks.get_mut(&root) {
             Some(entry) => entry.block = block,
             None => {
-                self.blocks.insert(root, BlockEntry { slot, parent_root, block, payload: None });
+                let skip_root = self.compute_skip_root(slot, parent_root);
+                let entry = BlockEntry { slot, parent_root, skip_root, block, payload: None };
+                self.lookup.insert(self.blocks.len(), &entry);
+                self.blocks.insert(root, entry);
             }
+        }
+    }
+
+    fn remove_block(&mut self, root: Root) {
+        let Some((block_index, _, entry)) = self.blocks.swap_remove_full(&root) else { return };
+        self.lookup.remove(block_index, &entry);
+        if let Some((_, moved_entry)) = self.blocks.get_index(block_index) {
+            self.lookup.remove(self.blocks.len(), moved_entry);
+            self.lookup.insert(block_index, moved_entry);
         }
     }
 
@@ -61,7 +78,7 @@ impl Index {
             || self.blocks.get(&root).is_some_and(|entry| !self.is_finalized(entry.slot, root))
     }
 
-    fn is_finalized(&self, slot: Slot, root: Root) -> bool {
+    pub fn is_finalized(&self, slot: Slot, root: Root) -> bool {
         self.finalized_roots.get(&slot) == Some(&root)
     }
 
@@ -93,7 +110,7 @@ impl Index {
         // Only a new anchor leaves finalized blocks that are not linked to the checkpoint.
         let first_unlinked_slot = common_slot.map_or(0, |slot| slot + 1);
         for root in self.finalized_roots.split_off(&first_unlinked_slot).into_values() {
-            self.blocks.swap_remove(&root);
+            self.remove_block(root);
         }
         self.finalized_roots.extend(new_roots);
         self.finality = Some(finality);
@@ -102,7 +119,7 @@ impl Index {
 
     /// Drops the unfinalized block `root` and its descendants.
     pub fn remove_branch(&mut self, root: Root) {
-        self.blocks.swap_remove(&root);
+        self.remove_block(root);
         self.remove_orphans();
     }
 
@@ -116,7 +133,7 @@ impl Index {
             if live_roots.contains(&parent_root) && slot > get_start_slot(checkpoint.epoch) {
                 live_roots.insert(root);
             } else {
-                self.blocks.swap_remove(&root);
+                self.remove_block(root);
             }
         }
         self.blocks.shrink_to(self.blocks.len() * 4);
@@ -131,7 +148,7 @@ impl Index {
         if let Some((&first_kept_slot, _)) = self.finalized_roots.range(..end_slot).next_back() {
             let kept_roots = self.finalized_roots.split_off(&first_kept_slot);
             for root in std::mem::replace(&mut self.finalized_roots, kept_roots).into_values() {
-                self.blocks.swap_remove(&root);
+                self.remove_block(root);
             }
         }
     }

@@ -8,6 +8,7 @@ mod anchor;
 mod index;
 mod keys;
 mod log;
+mod lookup;
 mod preamble;
 mod record_file;
 mod recovery;
