@@ -88,7 +88,10 @@ impl LightClients {
         match result {
             Ok(_) => totals.sample.answer_count += 1,
             Err(ClientError::Status { code: 404 | 503, .. }) => totals.sample.refusal_count += 1,
-            Err(_) => totals.sample.failure_count += 1,
+            Err(error) => {
+                tracing::debug!(?error, elapsed = ?request_time.elapsed(), "a light client's request failed");
+                totals.sample.failure_count += 1;
+            }
         }
         totals.latencies_ms.push(request_time.elapsed().as_secs_f64() * 1000.0);
     }
