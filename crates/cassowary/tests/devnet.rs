@@ -109,6 +109,16 @@ impl Workspace {
         }
     }
 
+    /// Waits for a progress line of `min_slot` or later, and returns the latest line's slot. A
+    /// launcher that is delayed, as by an fsync, prints a later slot than its interval implies.
+    fn wait_for_slot(&self, min_slot: u64) -> u64 {
+        let parse_slot = |line: &str| line.strip_prefix("slot ")?.split_once('/')?.0.parse().ok();
+        wait_until(&format!("slot {min_slot}"), || {
+            let slot = self.read_text("log").lines().filter_map(parse_slot).max();
+            slot.filter(|slot| *slot >= min_slot)
+        })
+    }
+
     fn list_processes(&self, directory: &str) -> Vec<Value> {
         let cluster =
             wait_until("cluster.json", || self.read_json(&format!("{directory}/cluster.json")));
@@ -196,12 +206,10 @@ fn outside_script_can_pause_kill_wipe_and_restart_nodes() {
         "devnet --nodes 3 --joiners 0 --hostile 0 --validators 256 --history-slots 1024 --slot-ms 500 --slots 40",
     );
     let processes = workspace.list_processes("devnet");
-    let wait_for_line =
-        |text: &str| wait_until(text, || workspace.read_text("log").contains(text).then_some(()));
-    wait_for_line("slot 9/40");
+    let fault_slot = workspace.wait_for_slot(9);
     send_signal(&processes[0], Signal::STOP);
     send_signal(&processes[1], Signal::KILL);
-    wait_for_line("slot 17/40");
+    workspace.wait_for_slot(fault_slot + 8);
     send_signal(&processes[0], Signal::CONT);
     std::fs::remove_dir_all(processes[1]["data_dir"].as_str().unwrap()).unwrap();
     let argv: Vec<String> = serde_json::from_value(processes[1]["argv"].clone()).unwrap();
@@ -214,6 +222,14 @@ fn outside_script_can_pause_kill_wipe_and_restart_nodes() {
         ("unscheduled_faults", 2),
         ("restarts_caught_up", 1),
     ]);
+}
+
+#[test]
+fn progress_line_of_a_delayed_launcher_ends_the_wait_for_a_slot() {
+    let workspace = Workspace::new();
+    let log = "slot 1/40: 3 nodes synced\nslot 10/40: 3 nodes synced\n";
+    std::fs::write(workspace.get_path("log"), log).unwrap();
+    assert_eq!(workspace.wait_for_slot(9), 10);
 }
 
 #[test]
@@ -245,7 +261,7 @@ fn host_with_an_exported_history_resumes_after_losing_its_launcher() {
     let first_launcher = workspace.start(&format!("{host} --host-index 0 --cache-dir cache"));
     let mut lost_launcher = workspace.start(&second_host);
     let processes = workspace.list_processes("second");
-    wait_until("slot 9", || workspace.read_text("log").contains("slot 9/56").then_some(()));
+    workspace.wait_for_slot(9);
     lost_launcher.0.kill().unwrap();
     lost_launcher.0.wait().unwrap();
     processes.iter().for_each(|process| send_signal(process, Signal::KILL));
