@@ -144,7 +144,8 @@ pub const MAX_QUEUED_BYTES: usize = 32 * MIB;
 pub const MAX_QUEUED_PIECES_PER_PEER: usize = 4096;
 /// Messages and payloads are cached for one slot, and at least this long.
 pub const MIN_CACHE_DURATION: Duration = Duration::from_secs(5);
-pub const MAX_CACHED_MESSAGES: usize = 32_768;
+/// Half the capacity of a hash table with 65,536 buckets. With more, removals make the table double.
+pub const MAX_CACHED_MESSAGES: usize = 28_672;
 pub const MAX_CACHED_MESSAGE_BYTES: usize = 8 * MIB;
 pub const MAX_PAYLOAD_TRANSFERS: usize = 64;
 /// Uncompressed bytes. A payload occupies up to twice its size until it is complete.

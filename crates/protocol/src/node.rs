@@ -16,6 +16,7 @@ use crate::duties::Duties;
 use crate::import::{Admission, Context, Importer, Source};
 use crate::start::check_descent;
 use crate::sync::Sync;
+use crate::sync::limits::RESPONSE_TARGET_BYTES;
 use crate::votes::{Pools, is_batched};
 
 /// The next slot's state is prepared after the slot's votes, and before builders bid on it.
@@ -175,7 +176,12 @@ impl Node {
             self.handle_votes(std::mem::take(&mut votes), &read_clock)?;
             let is_last = ends_batch(&event);
             self.handle_event(event, read_clock())?;
-            if is_last || self.importer.has_staged_message() {
+            // The network's byte limits apply to a response only once it has the command.
+            let has_large_response = matches!(
+                self.commands.last(),
+                Some(NetworkCommand::Respond { result: Ok(body), .. }) if body.len() >= RESPONSE_TARGET_BYTES
+            );
+            if is_last || has_large_response || self.importer.has_staged_message() {
                 break;
             }
         }

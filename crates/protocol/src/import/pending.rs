@@ -50,8 +50,6 @@ impl PendingQueue {
         sender.keys.insert(sequence_number, (dependency, current_slot));
         sender.byte_count += byte_count;
         self.byte_count += byte_count;
-        // A slice of a response would keep the whole response in memory.
-        let message = PendingMessage { body: Bytes::copy_from_slice(&message.body), ..message };
         self.messages.insert((dependency, sequence_number), message);
 
         while self.byte_count > MAX_PENDING_BYTES {
@@ -63,6 +61,11 @@ impl PendingQueue {
             };
             self.remove((*dependency, *number));
             metrics::counter!("cassowary_pending_messages_dropped_total").increment(1);
+        }
+        // A slice of a response would keep the whole response in memory. It is copied after the
+        // eviction, so that the copy fits within the limit.
+        if let Some(message) = self.messages.get_mut(&(dependency, sequence_number)) {
+            message.body = Bytes::copy_from_slice(&message.body);
         }
     }
 

@@ -52,8 +52,8 @@ impl ServingBudget {
     }
 }
 
-/// Encodes a list of the first of `items`, up to the one that reaches `RESPONSE_TARGET_BYTES`.
-fn encode_prefix<Item: Encode>(items: impl Iterator<Item = Item>) -> Bytes {
+/// Returns the first of `items`, up to the one that reaches `RESPONSE_TARGET_BYTES`.
+fn take_prefix<Item: Encode>(items: impl Iterator<Item = Item>) -> Vec<Item> {
     let mut byte_count = 0;
     let mut prefix = Vec::new();
     for item in items {
@@ -63,7 +63,16 @@ fn encode_prefix<Item: Encode>(items: impl Iterator<Item = Item>) -> Bytes {
             break;
         }
     }
-    prefix.as_ssz_bytes().into()
+    prefix
+}
+
+/// Encodes the list `bodies` in the allocation of the last one, which alone can have 10 MiB.
+fn encode_bodies(mut bodies: Vec<Body>) -> Bytes {
+    let mut bytes = Vec::from(bodies.last_mut().map(std::mem::take).unwrap_or_default());
+    let leading_bytes = bodies.as_ssz_bytes();
+    bytes.reserve_exact(leading_bytes.len());
+    bytes.splice(..0, leading_bytes);
+    bytes.into()
 }
 
 /// Treats an item that cannot be read as not stored.
@@ -85,16 +94,16 @@ pub fn serve_blocks(chain: &Chain, request: &BlocksRequest) -> Result<Bytes, Ref
     let roots =
         chain.get_branch(request.target, known_slots.max().unwrap_or(0), MAX_BLOCKS_PER_RESPONSE);
     let read_block = |root| discard_error(chain.get_store().read_block_bytes(root));
-    Ok(encode_prefix(roots.into_iter().map_while(read_block)))
+    Ok(encode_bodies(take_prefix(roots.into_iter().map_while(read_block))))
 }
 
 pub fn serve_payloads(chain: &Chain, roots: &[Root]) -> Bytes {
     let read_payload = |root: &Root| discard_error(chain.get_store().read_payload_bytes(*root));
-    encode_prefix(roots.iter().filter_map(read_payload))
+    encode_bodies(take_prefix(roots.iter().filter_map(read_payload)))
 }
 
 pub fn serve_votes(chain: &Chain, pools: &Pools, slots: &[Slot]) -> Bytes {
-    encode_prefix(slots.iter().map(|slot| {
+    let prefix = take_prefix(slots.iter().map(|slot| {
         let mut votes = SlotVotes::default();
         for (topic, body) in pools.get_repair_messages(chain, *slot) {
             match topic {
@@ -103,5 +112,24 @@ pub fn serve_votes(chain: &Chain, pools: &Pools, slots: &[Slot]) -> Bytes {
             }
         }
         votes
-    }))
+    }));
+    prefix.as_ssz_bytes().into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn bodies_are_encoded_as_a_list_in_the_allocation_of_the_last() {
+        let bodies = [vec![1; 3], vec![], vec![2; 5]].map(Body::from);
+        for count in 0..=bodies.len() {
+            let list = bodies[..count].to_vec();
+            assert_eq!(encode_bodies(list.clone()), list.as_ssz_bytes());
+        }
+        let mut last_body = Vec::with_capacity(64);
+        last_body.push(3);
+        let address = last_body.as_ptr();
+        assert_eq!(encode_bodies(vec![bodies[0].clone(), last_body.into()]).as_ptr(), address);
+    }
 }

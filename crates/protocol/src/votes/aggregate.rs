@@ -97,6 +97,8 @@ impl AggregateSet {
         }
         self.signers.insert_all(&aggregate.signers);
         self.parts_bytes += aggregate.get_size_bytes();
+        // Most sets of a flood keep one part, and a first `push` would reserve four.
+        self.parts.reserve_exact(usize::from(self.parts.is_empty()));
         self.parts.push(aggregate);
     }
 
@@ -107,11 +109,25 @@ impl AggregateSet {
     /// Replaces the parts with their merged form, unless that is larger.
     pub fn compact_parts(&mut self, scheme: SignatureScheme) {
         if self.parts.len() > 1 {
-            let parts = self.merge_parts(scheme);
+            let mut parts = self.merge_parts(scheme);
+            parts.shrink_to_fit();
             let parts_bytes = parts.iter().map(Aggregate::get_size_bytes).sum();
             if parts_bytes <= self.parts_bytes {
                 (self.parts, self.parts_bytes) = (parts, parts_bytes);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn set_with_one_part_allocates_only_what_it_counts() {
+        let mut set = AggregateSet::default();
+        let signers = PositionSet::from_positions([0]);
+        set.insert(Aggregate { signers, signature: Signature::default() });
+        assert_eq!(set.parts.capacity(), 1);
     }
 }
