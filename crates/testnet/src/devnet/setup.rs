@@ -141,10 +141,12 @@ impl Setup<'_> {
             if flood.is_some() {
                 add("first-validator", process.validators.start.to_string());
                 add("validator-count", process.validators.len().to_string());
-                let joiners = self.plan.processes.iter().filter(|other| {
-                    other.role == Role::Joiner && other.host_index == process.host_index
+                let targets = self.plan.processes.iter().filter(|other| {
+                    let has_clients = !self.plan.get_class(other).light_clients.is_empty();
+                    (other.role == Role::Joiner || has_clients)
+                        && other.host_index == process.host_index
                 });
-                joiners.for_each(|joiner| add("api", joiner.get_api_address()));
+                targets.for_each(|target| add("api", target.get_api_address()));
             }
             add("observation-file", format_path(&self.layout.get_observation_file(process)));
         } else {
