@@ -177,6 +177,8 @@ pub const IGNORED_ID_DURATION: Duration = Duration::from_secs(120);
 /// Messages that wait for their verdict. One peer may use half of each limit.
 pub const MAX_UNVALIDATED_MESSAGES: usize = 16_384;
 pub const MAX_UNVALIDATED_BYTES: usize = 64 * MIB;
+/// Blocks and attester slashings. Only payloads need more of a peer's half of the total.
+pub const MAX_UNVALIDATED_BLOCK_BYTES_PER_PEER: usize = 4 * MIB;
 pub const VERDICT_TIMEOUT: Duration = Duration::from_secs(60);
 /// Messages, ids and other frames that one peer may send within `GOSSIP_RATE_INTERVAL`.
 pub const MAX_MESSAGES_PER_INTERVAL: usize = 50_000;

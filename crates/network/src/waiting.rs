@@ -14,6 +14,12 @@ use crate::limits::*;
 struct Usage {
     message_count: usize,
     byte_count: usize,
+    block_byte_count: usize,
+}
+
+/// Returns the bytes of a message that count towards `MAX_UNVALIDATED_BLOCK_BYTES_PER_PEER`.
+fn count_block_bytes(topic: Topic, byte_count: usize) -> usize {
+    if matches!(topic, Topic::Block | Topic::AttesterSlashing) { byte_count } else { 0 }
 }
 
 struct UnvalidatedMessage<State> {
@@ -50,7 +56,10 @@ impl<State> Unvalidated<State> {
                 && usage.byte_count + byte_count <= MAX_UNVALIDATED_BYTES / 8 * eighths / divisor
         };
         let peer_usage = self.peer_usage.get(&peer).copied().unwrap_or_default();
-        let is_admitted = has_space(peer_usage, 2) && has_space(self.total_usage, 1);
+        let is_admitted = has_space(peer_usage, 2)
+            && has_space(self.total_usage, 1)
+            && peer_usage.block_byte_count + count_block_bytes(topic, byte_count)
+                <= MAX_UNVALIDATED_BLOCK_BYTES_PER_PEER;
         if !is_admitted {
             counter!("cassowary_gossip_dropped_total", "cause" => "unvalidated_limit").increment(1);
         }
@@ -69,6 +78,7 @@ impl<State> Unvalidated<State> {
         for usage in [self.peer_usage.entry(peer).or_default(), &mut self.total_usage] {
             usage.message_count += 1;
             usage.byte_count += body.len();
+            usage.block_byte_count += count_block_bytes(topic, body.len());
         }
         self.next_id += 1;
         let (id, byte_count) = (MessageId(self.next_id), body.len());
@@ -83,6 +93,7 @@ impl<State> Unvalidated<State> {
         for usage in [&mut *peer_usage, &mut self.total_usage] {
             usage.message_count -= 1;
             usage.byte_count -= message.byte_count;
+            usage.block_byte_count -= count_block_bytes(message.topic, message.byte_count);
         }
         if peer_usage.message_count == 0 {
             self.peer_usage.remove(&message.peer);
@@ -157,5 +168,30 @@ impl Unpublished {
             !is_taken
         });
         messages
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cassowary_types::Root;
+
+    use super::*;
+
+    #[test]
+    fn blocks_of_one_peer_wait_only_within_their_own_limit() {
+        const BLOCK_BYTES: usize = MAX_UNVALIDATED_BLOCK_BYTES_PER_PEER / 8;
+        let [peer, other_peer] = [1, 2].map(|byte| PeerId(Root::repeat_byte(byte)));
+        let mut messages = Unvalidated::default();
+        for _ in 0..8 {
+            assert!(messages.admit_message(peer, Topic::Block, BLOCK_BYTES));
+            let body = vec![0; BLOCK_BYTES].into();
+            messages.insert_message(peer, Topic::Block, body, (), Timestamp::ZERO);
+        }
+        assert!(!messages.admit_message(peer, Topic::Block, 1));
+        assert!(!messages.admit_message(peer, Topic::AttesterSlashing, 1));
+        assert!(messages.admit_message(peer, Topic::Payload, 10 << 20));
+        assert!(messages.admit_message(other_peer, Topic::Block, BLOCK_BYTES));
+        messages.remove_message(MessageId(1));
+        assert!(messages.admit_message(peer, Topic::Block, BLOCK_BYTES));
     }
 }
