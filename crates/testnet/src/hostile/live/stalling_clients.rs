@@ -1,5 +1,7 @@
 //! HTTP clients that make a node hold as much memory as they can.
 
+use std::net::{Ipv4Addr, SocketAddr};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use anyhow::Context;
@@ -20,6 +22,8 @@ const UPLOADER_INTERVAL: usize = 100;
 const MAX_STALL_DURATION: Duration = Duration::from_secs(20);
 const RECEIVE_BUFFER_BYTES: u32 = 4096;
 const PIPELINED_REQUEST_COUNT: usize = 64;
+/// Above Linux's ephemeral ports, of which a bound one is unavailable to `connect` on every address.
+const SOURCE_PORTS: RangeInclusive<u16> = 61_000..=65_535;
 const TOPICS: [&str; 7] = [
     "head_v2",
     "block",
@@ -81,12 +85,22 @@ async fn send_upload(stream: &mut TcpStream) -> std::io::Result<()> {
     stream.write_all(b"\"").await
 }
 
+/// On loopback, the socket gets a source address of its own. Flood and light clients would otherwise
+/// exhaust the ephemeral ports of 127.0.0.1 together, which a remote flood cannot do.
+fn create_socket(address: SocketAddr) -> std::io::Result<TcpSocket> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
+    if address.is_ipv4() && address.ip().is_loopback() {
+        let source_address = Ipv4Addr::new(127, 1, rand::random(), rand::random());
+        socket.bind((source_address, rand::random_range(SOURCE_PORTS)).into())?;
+    }
+    Ok(socket)
+}
+
 /// Connects and sends, and then holds the connection until the future is dropped.
-async fn stall_connection(address: std::net::SocketAddr, index: usize, slot: Slot) {
+async fn stall_connection(address: SocketAddr, index: usize, slot: Slot) {
     let send_requests = async {
-        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-        socket.set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
-        let mut stream = socket.connect(address).await?;
+        let mut stream = create_socket(address)?.connect(address).await?;
         match index % UPLOADER_INTERVAL {
             0 => send_upload(&mut stream).await?,
             _ => stream.write_all(build_requests(index, slot).as_bytes()).await?,
@@ -125,4 +139,17 @@ pub async fn run_stalling_clients(
     }
     anyhow::ensure!(tasks.join_next().await.is_some(), "stalling-clients needs at least one --api");
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn loopback_flood_uses_no_port_of_the_light_clients() {
+        let socket = create_socket((Ipv4Addr::LOCALHOST, 5052).into()).unwrap();
+        let source = socket.local_addr().unwrap();
+        assert!(source.ip().is_loopback() && source.ip() != Ipv4Addr::LOCALHOST);
+        assert!(SOURCE_PORTS.contains(&source.port()));
+    }
 }
