@@ -65,6 +65,8 @@ pub const HANDSHAKE_GRACE_PERIOD: Duration = Duration::from_secs(4);
 pub const MIN_CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 pub const MIN_RECONNECT_TIMEOUT: Duration = Duration::from_millis(400);
 pub const MIN_IDLE_TIMEOUT: Duration = Duration::from_secs(4);
+/// Slots without a received byte after which a peer that is not a provider is pinged.
+pub const LONG_PING_INTERVAL_SLOTS: u32 = 4;
 /// It lets TCP retransmit twice on a short path.
 pub const MIN_ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_millis(700);
 pub const HANDSHAKE_ABORT_INTERVAL: Duration = Duration::from_millis(5);

@@ -228,6 +228,11 @@ impl Driver {
             self.rate_interval_started_at = Instant::now();
         }
         let mut manager = self.manager.lock();
+        if let Some(relay) = self.disseminator.get_relay() {
+            for (peer, is_provider) in relay.iter_remote_provider_flags(now) {
+                manager.set_provider(peer, is_provider);
+            }
+        }
         for (peer, connection) in &mut self.connections {
             if connection.control.take_activity() {
                 manager.record_activity(*peer, now);

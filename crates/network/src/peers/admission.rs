@@ -135,7 +135,7 @@ impl PeerManager {
             direction,
             is_selected,
             connected_at: now,
-            received_at: now,
+            liveness: super::Liveness::new(now),
             score: self.peers.get(&peer).map_or(0, |existing| existing.score),
             is_protected: false,
             priority,

@@ -15,6 +15,7 @@ mod address_book;
 mod admission;
 mod dialing;
 mod history_search;
+mod liveness;
 mod messages;
 mod reputation;
 
@@ -31,6 +32,7 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 use self::address_book::AddressBook;
 use self::admission::Priority;
 use self::dialing::{BootNode, HistorySearch, LostPeer};
+use self::liveness::Liveness;
 pub use self::messages::{Hello, HelloReply, PeerRecord};
 pub use self::reputation::Observation;
 use self::reputation::{ESTABLISHED_SCORE, ExpiringTable, MIN_SCORE};
@@ -77,7 +79,7 @@ struct Peer {
     /// node can cause one by closing its connection.
     is_selected: bool,
     connected_at: Timestamp,
-    received_at: Timestamp,
+    liveness: Liveness,
     score: i32,
     is_protected: bool,
     /// Exempts the peer from eviction for a time after `connected_at`.
@@ -104,6 +106,8 @@ pub struct PeerManager {
     cooldowns: ExpiringTable<()>,
     next_slot_at: Timestamp,
     next_query_at: Timestamp,
+    /// Until this time, every peer has the short ping interval.
+    short_pings_end_at: Timestamp,
     actions: VecDeque<PeerAction>,
 }
 
@@ -123,6 +127,7 @@ impl PeerManager {
             cooldowns: ExpiringTable::new(MAX_COOLDOWNS),
             next_slot_at: Timestamp::ZERO,
             next_query_at: Timestamp::ZERO,
+            short_pings_end_at: Timestamp::ZERO,
             actions: VecDeque::new(),
             config,
         }
@@ -174,31 +179,6 @@ impl PeerManager {
         gauge!("cassowary_peer_dials").set(self.dials.len() as f64);
     }
 
-    /// Drops dead connections, and pings the peers that are idle or have an outdated record.
-    fn check_liveness(&mut self, now: Timestamp) {
-        let timeout = self.get_idle_timeout();
-        // Statuses arrive once a slot, so a healthy peer needs no ping.
-        let ping_time = (timeout / 2).max(self.config.slot_duration * 9 / 8);
-        for peer in self.peers.keys().copied().collect::<Vec<_>>() {
-            let Some(state) = self.peers.get_mut(&peer) else { continue };
-            let idle_time = now.saturating_sub(state.received_at);
-            if idle_time >= timeout {
-                self.lose_peer(peer, true, now);
-                self.actions.push_back(PeerAction::Disconnect(peer));
-            } else if std::mem::take(&mut state.is_record_outdated) || idle_time >= ping_time {
-                let hello = self.create_hello(false, now);
-                self.actions.push_back(PeerAction::Exchange { peer, hello });
-            }
-        }
-    }
-
-    /// Reports that a byte from `peer` arrived at `time`.
-    pub fn record_activity(&mut self, peer: PeerId, time: Timestamp) {
-        if let Some(state) = self.peers.get_mut(&peer) {
-            state.received_at = state.received_at.max(time);
-        }
-    }
-
     /// Reports that the connection to `peer` closed without a `PeerAction::Disconnect`.
     pub fn handle_disconnect(&mut self, peer: PeerId, now: Timestamp) {
         self.lose_peer(peer, false, now);
@@ -206,6 +186,7 @@ impl PeerManager {
 
     /// Is `handle_disconnect` for a connection that exceeded the acknowledgement timeout.
     pub fn handle_connection_timeout(&mut self, peer: PeerId, now: Timestamp) {
+        self.shorten_ping_intervals(now);
         self.lose_peer(peer, true, now);
     }
 
@@ -321,6 +302,9 @@ impl PeerManager {
     }
 
     pub fn record_observation(&mut self, peer: PeerId, observation: Observation, now: Timestamp) {
+        if observation == Observation::Timeout {
+            self.shorten_ping_intervals(now);
+        }
         let Some(state) = self.peers.get_mut(&peer) else { return };
         state.score = observation.apply_to_score(state.score);
         if state.score == MIN_SCORE {

@@ -149,6 +149,18 @@ impl Relay {
         self.peers.get(self.peer_indices.get(&id)?)?.round_trip
     }
 
+    /// Yields each peer, and whether it is a provider on another host. One that was replaced for
+    /// its silence still counts, because its connection may be dead.
+    pub fn iter_remote_provider_flags(
+        &self,
+        now: Timestamp,
+    ) -> impl Iterator<Item = (PeerId, bool)> {
+        self.peers.values().map(move |peer| {
+            let is_provider = peer.provided != 0 || peer.silent.applies(TopicMask::MAX, now);
+            (peer.id, is_provider && !peer.is_colocated)
+        })
+    }
+
     pub(super) fn mark_silent(&mut self, index: PeerIndex, topic: Topic, now: Timestamp) {
         if let Some(peer) = self.peers.get_mut(&index) {
             peer.silent.add_topics(get_topic_mask(topic), now, self.config.slot_duration);
