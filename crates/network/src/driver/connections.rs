@@ -171,6 +171,7 @@ impl Driver {
         let libp2p_peer = convert_to_libp2p(peer);
         self.swarm.behaviour_mut().streams.register_connection(libp2p_peer, receiver);
         self.handoff.add_connection(&mut self.swarm, libp2p_peer, muxer, direction);
+        self.swarm_waker.wake();
         self.swarm_peers.insert(peer);
         true
     }

@@ -34,6 +34,7 @@ use crate::requests::{
     Client, Protocol, RateLimiter, Server, ServerEvent, Streams, format_protocol_name,
 };
 use crate::transport::{Connector, Handoff, ReceivedFrame, SecureConnection};
+use crate::wakeups::FlaggedWaker;
 use crate::{
     DeadlineTimer, DeferrableWaker, FrameFilter, Lane, Lanes, NetworkOptions, PeerAddress,
     PeerTable, defer_wakeups,
@@ -98,6 +99,7 @@ struct LaneState {
 
 pub(crate) struct Driver {
     swarm: Swarm<Behaviour>,
+    swarm_waker: FlaggedWaker,
     handoff: Handoff,
     connector: Arc<Connector>,
     disseminator: Disseminator,
@@ -187,6 +189,7 @@ impl Driver {
         let manager = Arc::new(Mutex::new(manager));
         let driver = Self {
             swarm,
+            swarm_waker: FlaggedWaker::default(),
             handoff,
             connector,
             disseminator,
@@ -259,7 +262,7 @@ impl Driver {
                 self.handle_tick();
                 has_progress = true;
             }
-            if let Poll::Ready(Some(event)) = self.swarm.poll_next_unpin(context) {
+            if let Poll::Ready(Some(event)) = self.poll_swarm(context) {
                 self.handle_swarm_event(event);
                 has_progress = true;
             }
@@ -274,6 +277,16 @@ impl Driver {
         }
         context.waker().wake_by_ref();
         Poll::Pending
+    }
+
+    /// Gossipsub's commands queue work without a wake-up, so its swarm is always polled.
+    fn poll_swarm(&mut self, context: &Context<'_>) -> Poll<Option<SwarmEvent<BehaviourEvent>>> {
+        if !self.swarm_waker.take_wakeup(context) && self.disseminator.get_relay().is_some() {
+            return Poll::Pending;
+        }
+        let event = ready!(self.swarm.poll_next_unpin(&mut self.swarm_waker.get_context()));
+        self.swarm_waker.wake();
+        Poll::Ready(event)
     }
 
     fn poll_timer(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {

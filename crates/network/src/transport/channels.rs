@@ -123,6 +123,8 @@ pub(crate) struct ChannelStream {
     window: Arc<SendWindow>,
     /// Received yamux bytes that have not been acknowledged.
     unacknowledged_byte_count: usize,
+    /// Whether yamux's reads or writes have left something to send since `take_flush_request`.
+    is_flush_requested: bool,
     /// The rest of the record that is being written.
     unwritten: Chain<io::Cursor<[u8; HEADER_BYTES]>, Bytes>,
 }
@@ -150,8 +152,13 @@ impl ChannelStream {
             read_state: NEXT_HEADER,
             window,
             unacknowledged_byte_count: 0,
+            is_flush_requested: false,
             unwritten,
         }
+    }
+
+    pub fn take_flush_request(&mut self) -> bool {
+        std::mem::take(&mut self.is_flush_requested)
     }
 
     /// Writes the current record and every queued frame.
@@ -249,6 +256,7 @@ impl AsyncRead for ChannelStream {
             stream,
             read_state: ReadState::Yamux { remaining_count },
             unacknowledged_byte_count,
+            is_flush_requested,
             ..
         } = self.get_mut()
         else {
@@ -259,6 +267,7 @@ impl AsyncRead for ChannelStream {
         *remaining_count -= byte_count;
         // Yamux flushes after each frame that it reads, which sends the acknowledgement.
         *unacknowledged_byte_count += byte_count;
+        *is_flush_requested |= *unacknowledged_byte_count >= WINDOW_UNIT_BYTES;
         Poll::Ready(Ok(byte_count))
     }
 }
@@ -269,6 +278,7 @@ impl AsyncWrite for ChannelStream {
         context: &mut Context<'_>,
         buffer: &[u8],
     ) -> Poll<io::Result<usize>> {
+        self.is_flush_requested = true;
         ready!(self.poll_write_records(context))?;
         let body = &buffer[..buffer.len().min(MAX_RECORD_BYTES)];
         if !body.is_empty() {

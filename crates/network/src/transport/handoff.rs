@@ -39,6 +39,7 @@ impl Handoff {
         muxer: Muxer,
         direction: Direction,
     ) {
+        tokio::spawn(muxer.create_frame_task());
         let output = (peer, StreamMuxerBox::new(muxer));
         match direction {
             Direction::Inbound => self.0.lock().inbound.push_back(output),

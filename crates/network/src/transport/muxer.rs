@@ -1,15 +1,17 @@
 //! Yamux as a libp2p muxer. `libp2p-yamux` offers no setting for the receive window, which
 //! defaults to 1 GiB, or for the frame size.
+//!
+//! A connection has two tasks. The *frame task* owns the socket's waker, moves the relay's frames
+//! and does every flush. The swarm's task runs yamux, and wakes only if a stream has work.
 
 use std::collections::VecDeque;
 use std::io;
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::task::{Context, Poll, Wake, Waker, ready};
+use std::task::{Context, Poll, ready};
 
 use futures::channel::oneshot;
-use futures::task::AtomicWaker;
 use futures::{AsyncRead, AsyncWrite, FutureExt};
 use libp2p::core::muxing::{StreamMuxer, StreamMuxerEvent};
 use parking_lot::Mutex;
@@ -20,6 +22,7 @@ use super::stream_limits::{LimitedStream, StreamLimits};
 use super::{ByteStream, ChannelStream};
 use crate::Direction;
 use crate::limits::{MAX_CONNECTION_WINDOW_BYTES, MAX_STREAMS_PER_CONNECTION, YAMUX_FRAME_BYTES};
+use crate::wakeups::FlaggedWaker;
 
 /// The driver's handle to a connection. Dropping it closes the connection at once.
 pub(crate) struct MuxerControl {
@@ -72,12 +75,23 @@ impl Muxer {
             channels,
             stream_limits: StreamLimits::new(has_only_requests).into(),
             is_yamux_reading: AtomicBool::new(false),
-            wake_state: Arc::default(),
-            task: Waker::noop().clone().into(),
+            is_yamux_writing: AtomicBool::new(false),
+            yamux_waker: FlaggedWaker::default(),
+            frame_waker: FlaggedWaker::default(),
+            failure: Mutex::default(),
         });
         let connection = yamux::Connection::new(YamuxSide(shared.clone()), config, mode);
         let muxer = Self { connection, shared, inbound_streams: VecDeque::new(), close_signal };
         (muxer, MuxerControl { health, _close_on_drop })
+    }
+
+    /// Returns the frame task, which must be spawned. It ends when the muxer fails or is dropped.
+    pub fn create_frame_task(&self) -> impl Future<Output = ()> + use<> {
+        let shared = Arc::downgrade(&self.shared);
+        std::future::poll_fn(move |context| match shared.upgrade() {
+            Some(shared) => shared.poll_frame_task(context),
+            None => Poll::Ready(()),
+        })
     }
 }
 
@@ -97,7 +111,7 @@ impl StreamMuxer for Muxer {
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
     ) -> Poll<Result<LimitedStream, ConnectionError>> {
-        self.shared.wake_state.clone().wake();
+        self.shared.yamux_waker.wake();
         let stream = ready!(self.connection.poll_new_outbound(context))?;
         Poll::Ready(Ok(self.shared.limit_stream(stream, Direction::Outbound)))
     }
@@ -114,41 +128,28 @@ impl StreamMuxer for Muxer {
         if self.close_signal.poll_unpin(context).is_ready() {
             return Poll::Ready(Err(ConnectionError::Closed));
         }
-        // Yamux pings whenever it is polled after 10 s, so it is polled only when it has work.
         let shared = self.shared.clone();
-        shared.wake_state.task.register(context.waker());
-        shared.task.lock().clone_from(context.waker());
-        // Its own reads and flushes move the frames too.
-        if !shared.wake_state.is_yamux_due.swap(false, Ordering::Relaxed) {
-            ready!(shared.channels.lock().poll_frames(context))?;
+        let is_yamux_due = shared.yamux_waker.take_wakeup(context);
+        if let Some(cause) = shared.failure.lock().take() {
+            return Poll::Ready(Err(cause.into()));
         }
-        let waker = Waker::from(shared.wake_state.clone());
+        // Yamux pings whenever it is polled after 10 s, so it is polled only when it has work.
+        if !is_yamux_due {
+            return Poll::Pending;
+        }
         shared.is_yamux_reading.store(false, Ordering::Relaxed);
         while let Poll::Ready(stream) =
-            self.connection.poll_next_inbound(&mut Context::from_waker(&waker))
+            self.connection.poll_next_inbound(&mut shared.yamux_waker.get_context())
         {
             let stream = stream.ok_or(ConnectionError::Closed)??;
             self.inbound_streams.push_back(shared.limit_stream(stream, Direction::Inbound));
         }
-        // Yamux stops reading while its pong waits for the socket. Frames must not wait with it.
+        // Yamux's reads move the frames behind its bytes, but it stops reading while its pong waits
+        // for the socket. Frames must not wait with it.
         if !shared.is_yamux_reading.load(Ordering::Relaxed) {
-            _ = shared.channels.lock().poll_frames(context)?;
+            _ = shared.channels.lock().poll_frames(&mut shared.frame_waker.get_context())?;
         }
         Poll::Pending
-    }
-}
-
-/// The waker of yamux.
-#[derive(Default)]
-struct WakeState {
-    is_yamux_due: AtomicBool,
-    task: AtomicWaker,
-}
-
-impl Wake for WakeState {
-    fn wake(self: Arc<Self>) {
-        self.is_yamux_due.store(true, Ordering::Relaxed);
-        self.task.wake();
     }
 }
 
@@ -157,12 +158,35 @@ struct Shared {
     stream_limits: Mutex<StreamLimits>,
     /// Whether yamux's last read is pending.
     is_yamux_reading: AtomicBool,
-    wake_state: Arc<WakeState>,
-    /// The waker of the connection's task. The socket holds it, so that frames do not wake yamux.
-    task: Mutex<Waker>,
+    /// Whether yamux waits for the socket to take a write.
+    is_yamux_writing: AtomicBool,
+    yamux_waker: FlaggedWaker,
+    /// The only waker that `channels` is polled with.
+    frame_waker: FlaggedWaker,
+    /// The error that ended the frame task, until the muxer has reported it.
+    failure: Mutex<Option<io::Error>>,
+}
+
+impl Drop for Shared {
+    fn drop(&mut self) {
+        self.frame_waker.wake();
+    }
 }
 
 impl Shared {
+    fn poll_frame_task(&self, context: &Context<'_>) -> Poll<()> {
+        self.frame_waker.take_wakeup(context);
+        let result = self.channels.lock().poll_frames(&mut self.frame_waker.get_context());
+        if self.is_yamux_writing.swap(false, Ordering::Relaxed) {
+            self.yamux_waker.wake();
+        }
+        let result = ready!(result);
+        let has_failed = result.is_err();
+        *self.failure.lock() = result.err();
+        self.yamux_waker.wake();
+        if has_failed { Poll::Ready(()) } else { Poll::Pending }
+    }
+
     fn limit_stream(&self, stream: yamux::Stream, direction: Direction) -> LimitedStream {
         self.stream_limits.lock().add_stream(stream, direction)
     }
@@ -176,9 +200,9 @@ impl YamuxSide {
         is_write: bool,
         poll: impl FnOnce(Pin<&mut ChannelStream>, &mut Context<'_>) -> Poll<Output>,
     ) -> Poll<Output> {
-        let Shared { channels, wake_state, task, .. } = &*self.0;
-        let result = poll(Pin::new(&mut channels.lock()), &mut Context::from_waker(&task.lock()));
-        wake_state.is_yamux_due.fetch_or(is_write && result.is_pending(), Ordering::Relaxed);
+        let Shared { channels, is_yamux_writing, frame_waker, .. } = &*self.0;
+        let result = poll(Pin::new(&mut channels.lock()), &mut frame_waker.get_context());
+        is_yamux_writing.fetch_or(is_write && result.is_pending(), Ordering::Relaxed);
         result
     }
 }
@@ -207,8 +231,13 @@ impl AsyncWrite for YamuxSide {
         self.poll_channels(true, |channels, context| channels.poll_write(context, buffer))
     }
 
+    /// Yamux flushes after each frame, and most are a few bytes. The frame task flushes instead,
+    /// once the other ready tasks have run, so that their frames share a packet.
     fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
-        self.poll_channels(true, |channels, context| channels.poll_flush(context))
+        if self.0.channels.lock().take_flush_request() {
+            _ = pin!(tokio::task::yield_now()).poll(&mut self.0.frame_waker.get_context());
+        }
+        Poll::Ready(Ok(()))
     }
 
     fn poll_close(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {

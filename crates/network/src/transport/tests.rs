@@ -19,6 +19,7 @@ const SYN: u8 = 1;
 
 struct Fixture {
     muxer: Muxer,
+    frame_task: Pin<Box<dyn Future<Output = ()>>>,
     _control: MuxerControl,
     peer: DuplexStream,
     queue: Arc<SendQueue>,
@@ -40,14 +41,22 @@ impl Fixture {
             has_only_requests,
             |stream| ChannelStream::new(stream, id, queue.clone(), sender, window),
         );
-        Self { muxer, _control, peer, queue, frames }
+        let frame_task = Box::pin(muxer.create_frame_task().fuse());
+        Self { muxer, frame_task, _control, peer, queue, frames }
     }
 
     /// Returns whether the connection is still open.
     fn receive_record(&mut self, body: &[u8], is_frame: bool) -> bool {
         let header = ((body.len() as u32) << 1 | u32::from(is_frame)).to_le_bytes();
         self.peer.write_all(&[&header, body].concat()).now_or_never().unwrap().unwrap();
-        Pin::new(&mut self.muxer).poll(&mut Context::from_waker(Waker::noop())).is_pending()
+        self.poll_tasks()
+    }
+
+    /// Returns whether the connection is still open.
+    fn poll_tasks(&mut self) -> bool {
+        let context = &mut Context::from_waker(Waker::noop());
+        _ = self.frame_task.as_mut().poll(context);
+        Pin::new(&mut self.muxer).poll(context).is_pending()
     }
 
     fn receive_yamux_frame(&mut self, frame_type: u8, flags: u8, id: u8, length: usize) -> bool {
@@ -147,4 +156,44 @@ fn frames_arrive_while_a_pong_waits_for_the_socket() {
     assert!(fixture.receive_yamux_frame(PING, SYN, 0, 0));
     assert!(fixture.receive_record(b"block", true));
     assert_eq!(fixture.frames.try_recv().map(|it| it.frame), Ok("block".into()));
+}
+
+#[test]
+fn yamux_frames_of_one_round_share_a_flush() {
+    let (mut peer, socket) = tokio::io::duplex(SOCKET_BYTES);
+    let socket = futures::io::BufWriter::new(socket.compat());
+    let (queue, (sender, _frames)) = (SendQueue::new(Arc::default()), mpsc::channel(1));
+    let (mut muxer, _control) = Muxer::new(Box::new(socket), Direction::Inbound, true, |stream| {
+        let window = Arc::new(SendWindow::new(None));
+        ChannelStream::new(stream, PeerId(Default::default()), queue, sender, window)
+    });
+    let context = &mut Context::from_waker(Waker::noop());
+    let mut streams = Vec::new();
+    for _ in 0..3 {
+        let Poll::Ready(Ok(mut stream)) = Pin::new(&mut muxer).poll_outbound(context) else {
+            panic!("cannot open a stream");
+        };
+        futures::AsyncWriteExt::write_all(&mut stream, b"request").now_or_never().unwrap().unwrap();
+        assert!(Pin::new(&mut muxer).poll(context).is_pending());
+        streams.push(stream);
+    }
+    let mut bytes = Vec::new();
+    let mut read_bytes = || tokio::io::AsyncReadExt::read_buf(&mut peer, &mut bytes).now_or_never();
+    assert!(read_bytes().is_none());
+    assert!(muxer.create_frame_task().now_or_never().is_none());
+    while read_bytes().is_some() {}
+    assert_eq!(bytes.windows(7).filter(|window| window == b"request").count(), 3);
+}
+
+#[test]
+fn closed_socket_fails_the_muxer_and_dropped_muxer_ends_the_frame_task() {
+    let mut fixture = Fixture::new();
+    assert!(fixture.poll_tasks());
+    fixture.peer.shutdown().now_or_never().unwrap().unwrap();
+    assert!(!fixture.poll_tasks());
+
+    let Fixture { muxer, mut frame_task, peer: _peer, frames: _frames, .. } = Fixture::new();
+    assert!((&mut frame_task).now_or_never().is_none());
+    drop(muxer);
+    assert!(frame_task.now_or_never().is_some());
 }
