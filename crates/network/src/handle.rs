@@ -7,6 +7,7 @@ use std::thread::JoinHandle;
 
 use cassowary_types::p2p::{NetworkCommand, NetworkEvent, PeerId};
 use tokio::net::TcpListener;
+use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
 
 use crate::driver::{Driver, PeerTableReader};
@@ -68,6 +69,7 @@ pub enum StartError {
 pub struct Network {
     identity: LocalIdentity,
     peer_table: PeerTableReader,
+    runtime: Handle,
     _thread: Arc<NetworkThread>,
 }
 
@@ -105,7 +107,7 @@ impl Network {
                 match timer.and_then(|timer| Ok((timer, bind_node(&options)?))) {
                     Ok((timer, (identity, listener, manager))) => {
                         let (driver, lanes, peer_table) = Driver::new(options, manager, timer);
-                        sender.send(Ok((identity, lanes, peer_table))).ok();
+                        sender.send(Ok((identity, lanes, peer_table, Handle::current()))).ok();
                         driver.run(listener, shutdown_receiver).await;
                     }
                     Err(error) => drop(sender.send(Err(error))),
@@ -117,13 +119,20 @@ impl Network {
         let builder = std::thread::Builder::new().name("network".into());
         let handle = Some(builder.spawn(run_thread).map_err(StartError::Thread)?);
         let _thread = Arc::new(NetworkThread { shutdown, handle });
-        let (identity, lanes, peer_table) =
+        let (identity, lanes, peer_table, runtime) =
             receiver.recv().map_err(|cause| StartError::Thread(io::Error::other(cause)))??;
-        Ok((Self { identity, peer_table, _thread }, lanes))
+        Ok((Self { identity, peer_table, runtime, _thread }, lanes))
     }
 
     pub fn get_identity(&self) -> &LocalIdentity {
         &self.identity
+    }
+
+    /// Calls `function` in the network's runtime: the tasks that it spawns run on the network's
+    /// thread, and must not block.
+    pub fn call_in_runtime<Output>(&self, function: impl FnOnce() -> Output) -> Output {
+        let _guard = self.runtime.enter();
+        function()
     }
 
     /// Returns the current peers and bans.

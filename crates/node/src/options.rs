@@ -65,7 +65,8 @@ pub struct Environment {
     pub clock: Clock,
     pub link_conditions: Option<watch::Receiver<LinkConditions>>,
     pub frame_filter: Option<FrameFilter>,
-    /// Sits between the protocol and the network. It is called inside a tokio runtime.
+    /// Sits between the protocol and the network. The tasks that it spawns run on the network's
+    /// thread.
     pub wrap_live_lane: Box<dyn FnOnce(Lane) -> Lane>,
 }
 

@@ -209,7 +209,7 @@ pub async fn run_node(options: NodeOptions, mut environment: Environment) -> Res
     let network_options = build_network_options(&options, &keys, &mut environment)?;
     let is_peer_required = has_other_boot_node(&network_options);
     let (network, lanes) = Network::start(network_options)?;
-    let mut lane = (environment.wrap_live_lane)(lanes.live);
+    let mut lane = network.call_in_runtime(|| (environment.wrap_live_lane)(lanes.live));
     let history = HistoryHandle::start(
         config.clone(),
         HistoryDriverOptions { order: options.download_order, ..HistoryDriverOptions::default() },

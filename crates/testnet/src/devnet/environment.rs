@@ -164,7 +164,7 @@ pub fn build_environment(directory: &Path, name: &str) -> anyhow::Result<Environ
             log,
             received_votes: Default::default(),
         };
-        environment.wrap_live_lane = lane.into_wrapper()?;
+        environment.wrap_live_lane = lane.into_wrapper();
     }
     Ok(environment)
 }

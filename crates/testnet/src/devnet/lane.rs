@@ -31,7 +31,7 @@ pub(super) struct FaultyLane {
     /// A vote that is published within one of these is sent twice at its end.
     pub vote_holds: Vec<FaultWindow>,
     pub payload_drops: Vec<FaultWindow>,
-    /// Without it, events take no detour through the lane's thread.
+    /// Without it, events take no detour through the lane's task.
     pub filters_events: bool,
     pub records_votes: bool,
     pub log: Arc<ObservationLog>,
@@ -40,24 +40,21 @@ pub(super) struct FaultyLane {
 }
 
 impl FaultyLane {
-    /// The lane runs on its own thread, because the head loop blocks the node's during imports.
-    pub fn into_wrapper(self) -> std::io::Result<Box<dyn FnOnce(Lane) -> Lane>> {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build()?;
-        let handle = runtime.handle().clone();
-        let run_thread = move || runtime.block_on(std::future::pending::<()>());
-        std::thread::Builder::new().name("lane".into()).spawn(run_thread)?;
-        Ok(Box::new(move |Lane { commands: network, mut events }| {
+    /// The lane runs on the network's thread. A thread of its own would add wake-ups that a real
+    /// node does not have.
+    pub fn into_wrapper(self) -> Box<dyn FnOnce(Lane) -> Lane> {
+        Box::new(move |Lane { commands: network, mut events }| {
             let lane = Arc::new(self);
             if lane.filters_events {
                 let (sender, receiver) = mpsc::channel(CHANNEL_CAPACITY);
                 let source = std::mem::replace(&mut events, receiver);
                 let forward = lane.clone().forward_events(source, sender, network.clone());
-                handle.spawn(forward_in_batches(forward));
+                tokio::spawn(forward_in_batches(forward));
             }
             let (commands, receiver) = mpsc::channel(CHANNEL_CAPACITY);
-            handle.spawn(forward_in_batches(lane.forward_commands(receiver, network)));
+            tokio::spawn(forward_in_batches(lane.forward_commands(receiver, network)));
             Lane { commands, events }
-        }))
+        })
     }
 
     /// Returns the times at which a vote is sent, or none if it is sent at once.
