@@ -58,6 +58,11 @@ async fn start_line_with(
     // A message from the last node proves that the middle one knows its subscription.
     publish_message(&nodes[2], Topic::SyncVote, &"ready".into()).await;
     receive_gossip(&mut nodes[1], Verdict::Ignore).await;
+    // Gossipsub has a second instance for payloads, whose subscriptions use another stream.
+    if (dissemination, topic) == (Dissemination::Gossipsub, Topic::Payload) {
+        publish_message(&nodes[2], topic, &"ready".into()).await;
+        receive_gossip(&mut nodes[1], Verdict::Ignore).await;
+    }
     nodes
 }
 
