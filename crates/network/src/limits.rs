@@ -132,6 +132,9 @@ pub const RESPONSE_READ_TIMEOUT: Duration = Duration::from_secs(10);
 pub const MIN_READ_BYTES_PER_SECOND: usize = 64 * KIB;
 /// Unused bandwidth that a rate limit saves up.
 pub const RATE_BURST_DURATION: Duration = Duration::from_millis(50);
+/// Bulk history is not sent for this fraction of each slot, and for at most `MAX_HISTORY_PAUSE`.
+pub const SLOT_TO_HISTORY_PAUSE_RATIO: u32 = 48;
+pub const MAX_HISTORY_PAUSE: Duration = Duration::from_millis(250);
 
 // Relay
 

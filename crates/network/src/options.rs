@@ -40,6 +40,8 @@ pub struct NetworkOptions {
     pub genesis_root: Root,
     /// Heartbeat, redial and liveness intervals derive from it.
     pub slot_duration: Duration,
+    /// With it, history uploads pause at the start of each slot, while the block spreads.
+    pub genesis_time: Option<cassowary_types::Timestamp>,
     /// `None` accepts no inbound connection. Port 0 selects a free port.
     pub listen_address: Option<PeerAddress>,
     /// The address that others dial. Default: the listen address, in which peers replace an
@@ -72,6 +74,7 @@ impl NetworkOptions {
             identity_seed,
             genesis_root,
             slot_duration,
+            genesis_time: None,
             listen_address: None,
             advertised_address: None,
             boot_nodes: Vec::new(),

@@ -73,6 +73,7 @@ fn build_network_options(
         download_mbit_s: options.download_mbit_s,
         link_conditions: environment.link_conditions.take(),
         frame_filter: environment.frame_filter.take(),
+        genesis_time: Some(config.get_slot_start(0)),
         ..NetworkOptions::new(
             keys.get_node_key(),
             config.genesis_block_root,

@@ -31,7 +31,7 @@ use crate::lane::{EventQueue, LaneId};
 use crate::limits::*;
 use crate::peers::{DialTarget, Hello, HelloReply, Observation, PeerManager};
 use crate::requests::{
-    Client, Protocol, RateLimiter, Server, ServerEvent, Streams, format_protocol_name,
+    Client, HistoryPause, Protocol, RateLimiter, Server, ServerEvent, Streams, format_protocol_name,
 };
 use crate::transport::{Connector, Handoff, ReceivedFrame, SecureConnection};
 use crate::wakeups::FlaggedWaker;
@@ -172,19 +172,21 @@ impl Driver {
         let swarm =
             Swarm::new(handoff.clone().boxed(), behaviour, keypair.public().to_peer_id(), config);
 
-        let create_lane = |upload_mbit_s, download_mbit_s| {
+        let create_lane = |[upload_limiter, download_limiter]: [RateLimiter; 2]| {
             let (command_sender, commands) = mpsc::channel(COMMAND_CHANNEL_CAPACITY);
             let (event_sender, events) = mpsc::channel(EVENT_CHANNEL_CAPACITY);
             let state = LaneState {
                 commands,
                 events: EventQueue::new(event_sender),
-                client: Client::new(RateLimiter::new(download_mbit_s)),
-                server: Server::new(RateLimiter::new(upload_mbit_s), task_sender.clone()),
+                client: Client::new(download_limiter),
+                server: Server::new(upload_limiter, task_sender.clone()),
             };
             (state, Lane { commands: command_sender, events })
         };
-        let (live_state, live) = create_lane(None, None);
-        let (history_state, history) = create_lane(options.upload_mbit_s, options.download_mbit_s);
+        let (live_state, live) = create_lane(Default::default());
+        let pause = options.genesis_time.map(|time| HistoryPause::new(time, options.slot_duration));
+        let rates = [options.upload_mbit_s, options.download_mbit_s];
+        let (history_state, history) = create_lane(RateLimiter::create_pair(rates, pause));
 
         let manager = Arc::new(Mutex::new(manager));
         let driver = Self {

@@ -3,6 +3,7 @@
 mod client;
 mod framing;
 mod inline;
+mod pause;
 mod rate;
 mod server;
 mod streams;
@@ -11,6 +12,7 @@ mod tests;
 
 pub(crate) use self::client::{Client, PeerChannel};
 pub(crate) use self::inline::{InlineFrame, InlineRequests};
+pub(crate) use self::pause::HistoryPause;
 pub(crate) use self::rate::RateLimiter;
 pub(crate) use self::server::{Server, ServerEvent};
 pub(crate) use self::streams::{

@@ -1,4 +1,4 @@
-//! The operator's bandwidth limits.
+//! The operator's bandwidth limits, and the pause of history at the start of a slot.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,7 +7,7 @@ use cassowary_types::p2p::Service;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::Protocol;
+use super::{HistoryPause, Protocol};
 use crate::limits::RATE_BURST_DURATION;
 
 /// Transfers up to this size are announcements and the like. They count against the limit, but
@@ -23,6 +23,9 @@ const MAX_FINALIZED_BLOCKS_DEBT: Duration = Duration::from_millis(300);
 pub(crate) struct RateLimiter {
     bucket: Option<Arc<Bucket>>,
     is_for_finalized_blocks: bool,
+    /// Unused time that the bucket saves up besides `RATE_BURST_DURATION`.
+    credit_duration: Duration,
+    pause: Option<HistoryPause>,
 }
 
 struct Bucket {
@@ -39,22 +42,40 @@ impl RateLimiter {
                 paid_at: Mutex::new(Instant::now()),
             })
         });
-        Self { bucket, is_for_finalized_blocks: false }
+        Self { bucket, ..Self::default() }
+    }
+
+    /// Returns the limiters of the history lane's uploads and downloads. Only uploads pause, and
+    /// both save up the bytes of a pause, so that the mean rates stay at the limits.
+    pub fn create_pair(mbit_s: [Option<f64>; 2], pause: Option<HistoryPause>) -> [Self; 2] {
+        let credit_duration = pause.map_or(Duration::ZERO, |pause| pause.get_duration());
+        let [upload, download] = mbit_s.map(|rate| Self { credit_duration, ..Self::new(rate) });
+        [Self { pause, ..upload }, download]
     }
 
     /// Returns a handle of the same bucket with the priority of `protocol`.
     pub fn with_protocol(&self, protocol: Protocol) -> Self {
         let is_for_finalized_blocks = protocol == Protocol::Service(Service::FinalizedBlocks);
-        Self { bucket: self.bucket.clone(), is_for_finalized_blocks }
+        Self { is_for_finalized_blocks, ..self.clone() }
     }
 
     /// Waits until `byte_count` bytes may be transferred.
     pub async fn acquire_bytes(&self, byte_count: usize) {
+        self.wait_for_bucket(byte_count).await;
+        if byte_count > PRIORITY_BYTES
+            && !self.is_for_finalized_blocks
+            && let Some(delay) = self.pause.and_then(|pause| pause.get_remaining_time())
+        {
+            tokio::time::sleep(delay).await;
+        }
+    }
+
+    async fn wait_for_bucket(&self, byte_count: usize) {
         let Some(bucket) = &self.bucket else { return };
         let now = Instant::now();
         let paid_at = {
             let mut paid_at = bucket.paid_at.lock();
-            *paid_at = (*paid_at).max(now)
+            *paid_at = (*paid_at).max(now.checked_sub(self.credit_duration).unwrap_or(now))
                 + Duration::from_secs_f64(byte_count as f64 / bucket.bytes_per_second);
             *paid_at
         };
@@ -93,6 +114,42 @@ mod tests {
         let (durations, flood_duration) =
             futures::join!(backfill(), transfer(Service::FinalizedBlocks, 8000));
         assert!(durations.iter().all(|duration| *duration < flood_duration / 2), "{durations:?}");
+    }
+
+    /// Returns the milliseconds of virtual time that `future` takes.
+    async fn measure_millis(future: impl Future<Output = ()>) -> u128 {
+        let started_at = Instant::now();
+        future.await;
+        started_at.elapsed().as_millis()
+    }
+
+    /// Returns the pause of 12 s slots at `offset_ms` from the start of a slot.
+    fn create_pause(offset_ms: i64) -> Option<HistoryPause> {
+        Some(HistoryPause {
+            genesis_time: Duration::from_millis((12_000 - offset_ms) as u64),
+            slot_duration: Duration::from_secs(12),
+            read_time: || Duration::from_secs(120),
+        })
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_bulk_history_uploads_pause_around_the_start_of_a_slot() {
+        for (offset_ms, expected_ms) in [(-63, 0), (-62, 250), (0, 188), (187, 1), (188, 0)] {
+            let [upload, download] = RateLimiter::create_pair([None; 2], create_pause(offset_ms));
+            assert_eq!(measure_millis(upload.acquire_bytes(32_000)).await, expected_ms);
+            let blocks = upload.with_protocol(Protocol::Service(Service::FinalizedBlocks));
+            for (limiter, byte_count) in [(blocks, 32_000), (download, 32_000), (upload, 100)] {
+                assert_eq!(measure_millis(limiter.acquire_bytes(byte_count)).await, 0);
+            }
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn both_limits_save_up_the_bytes_of_one_pause() {
+        for limiter in RateLimiter::create_pair([Some(8.0); 2], create_pause(6000)) {
+            tokio::time::sleep(Duration::from_secs(60)).await;
+            assert_eq!(measure_millis(limiter.acquire_bytes(1_000_000)).await, 1000 - 250 - 50);
+        }
     }
 
     #[tokio::test(start_paused = true)]
