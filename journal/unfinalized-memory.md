@@ -57,8 +57,32 @@ an on-disk hash table. Neither was tried.
 
 ## Restart
 
-It is no faster: three alternating runs of 40,000 blocks took 48, 50 and 42 s, against 48, 46 and 39 s
-for the release. `bench fork-choice` differed by less than its noise. The profile has no cheap part:
-28% is hashing, 25% is the epoch transition, 7% counts votes and 5%
-shuffles. Storing each block's checkpoints and shuffling seeds would skip the replay, at the price of a
-new record kind. That was not built, because the restart takes four slots after five days without finality.
+The scratch file left it unchanged: three alternating runs of 40,000 blocks took 48, 50 and 42 s, against 48, 46 and 39 s
+for release 0.1.0. The profile of a replay has no cheap part: 28% is hashing, 25% is the epoch transition, 7% counts
+votes and 5% shuffles. But of each post-state the chain keeps only three checkpoints and three shuffling handles.
+
+| Option | Result |
+| --- | --- |
+| Replay the runs between stored states on several threads | Not built: it saves no CPU time, and puts threads into the state machine. |
+| An optional file with each block's checkpoints and seeds | Not built: it would also cover forks, but needs a format and pruning, trusts values that nothing checks, and does not help a directory of an earlier release. |
+| Derive them from the stored states on both sides of a run (chosen) | No new data. |
+
+If both states have the same checkpoints, so has every block between them. Justified and finalized epochs never decrease,
+and an unrealized justification can vanish only through a slashing, so a run with a slashing is replayed; a test builds
+that case. Seeds follow from the RANDAO reveals, and the exited validators from the later state's append-only exit queue.
+The derived seeds must equal those of the later state. The replay's other purpose was to find a block that was corrupted
+before its checksum was computed. The hash chain from one state to the other finds that too.
+
+`generate` now stores a state every 256 slots, as a node does. Three alternating runs on the same directories, at a
+load average of 70 to 95, with equal view digests:
+
+| Blocks | Replay | Derived | Peak RSS, replay and derived |
+| --- | --- | --- | --- |
+| 10,000 | 6.6, 8.5, 7.0 s | 3.0, 3.1, 2.7 s | 62 and 62 MiB |
+| 40,000 | 33, 29, 30 s | 9.2, 7.9, 10.4 s | 100 and 102 MiB |
+| 80,000 | 68, 65, 65 s | 19.4, 19.5, 19.7 s | 147 and 150 MiB |
+
+Of what remains, about a third counts each block's votes in fork choice, 12% shuffles, and about 17% hashes
+blocks and stored states. Counting only each validator's last vote would still need every shuffling, since nothing else shows that an
+offline validator has no vote. A fork inside a run regenerates its parent's state, so with an orphan in every 256 slots
+much of the gain is lost. That case was not measured.

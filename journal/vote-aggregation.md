@@ -56,3 +56,17 @@ full-history slasher needs a database and was left out.
 
 An aggregate takes 4.9 µs including fork choice, and a slot's gossip 2.2 ms of the node's 80 ms. Each
 distinct data is validated and hashed once. Nothing was tuned further.
+
+## Packing
+
+Packing took 7 to 10 ms on the proposer, so every node's head waited for it. To learn whether a pooled aggregate adds
+a vote, it built an attestation bit by bit and ran the inclusion checks, for each aggregate of up to 63 slots. Nearly all
+of them were already included.
+
+The state now returns the new signers of a whole group as words, each aggregate is tested against them, and only merged
+results become attestations, by shifting words. The two changes were measured only together. Three alternating runs of
+`vote_timing` gave 7.45, 6.93 and 7.30 ms before, and 0.33 ms each after.
+
+A block merges about 1,000 aggregates and seat votes. At one or two cache misses of 100 ns each, the floor is 0.1 to 0.2 ms.
+Under BLS, adding their signatures costs 32 to 42 µs each, which would dominate on a large network. Merging them before the
+slot starts was not built: a merged aggregate overlaps more of the late ones.
