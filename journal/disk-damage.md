@@ -60,6 +60,23 @@ descendants and starts over. The first guess, that damaged states, keys and fina
 repair either, was wrong: the start-up already downloaded the checkpoint again. It only lacked a test,
 which now damages each file in four ways.
 
+## Repair while running
+
+A node that read a damaged block or a full head's payload exited, and needed a supervisor although a start repairs both.
+
+| Option | Result |
+| --- | --- |
+| Fetch the one block and retry | Not built: every caller would need a state that waits for it, and finality could not advance meanwhile. |
+| Remove the branch from fork choice | Not built: fork choice cannot forget a block or payload, and the error may have left it half updated. |
+| Restore the chain, pools and sync in place, as at a start (chosen) | It reuses the start's code and its gate, and keeps the signing record and the connections. |
+
+Request identifiers continue, so that an old response is ignored. The log moves to a new segment first: a start reads a
+segment only up to a damaged header, and would lose the refetched blocks behind it. A lost finalized state still ends the
+process, because the checkpoint download belongs to the driver's start-up.
+
+The simulator allows one repair for each damaged file, so a repair cannot hide a bug that reports damage. In 120 `damage`
+seeds from 1,000, nodes repaired themselves 12 times and exited once.
+
 ## Lesser mismatches
 
 | Finding | Change |

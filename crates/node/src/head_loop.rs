@@ -1,5 +1,6 @@
 //! Drives the protocol state machine with network events, API queries and timers.
 
+use std::convert::Infallible;
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -9,7 +10,7 @@ use cassowary_api::schema::BidParent;
 use cassowary_api::{ChainStatus, ForkChoiceDump, Query};
 use cassowary_network::{DeadlineTimer, DeferrableWaker, Lane, defer_wakeups};
 use cassowary_protocol::duties::get_bid_parents;
-use cassowary_protocol::{Admission, ChainEvent, Node};
+use cassowary_protocol::{Admission, ChainEvent, Node, ProtocolError};
 use cassowary_types::p2p::{NetworkEvent, Topic};
 use cassowary_types::{Timestamp, read_system_time};
 use tokio::sync::mpsc;
@@ -43,6 +44,17 @@ fn describe_refusal(admission: Admission) -> Result<(), String> {
 
 impl HeadLoop {
     pub async fn run(mut self) -> Result<(), NodeError> {
+        loop {
+            let Err(error) = self.run_until_error().await;
+            let NodeError::Protocol(error) = error else { return Err(error) };
+            // The repair can take seconds, during which the API must report no head.
+            let status = ChainStatus { snapshot: None, ..**self.chain_status.load() };
+            self.chain_status.store(Arc::new(status));
+            self.node = self.node.repair(error, (self.clock)())?;
+        }
+    }
+
+    async fn run_until_error(&mut self) -> Result<Infallible, NodeError> {
         let (mut timer, mut deadline) = (DeadlineTimer::new()?, Instant::now());
         let event_waker = DeferrableWaker::default();
         loop {
@@ -121,10 +133,13 @@ impl HeadLoop {
         let now = (self.clock)();
         match query {
             Query::ForkChoice { reply } => {
-                _ = reply.send(ForkChoiceDump::from_chain(self.node.get_chain_mut())?);
+                let dump = ForkChoiceDump::from_chain(self.node.get_chain_mut());
+                _ = reply.send(dump.map_err(ProtocolError::from)?);
             }
             Query::BidParents { slot, reply } => {
-                let parents = get_bid_parents(self.node.get_chain_mut(), slot)?.into_iter();
+                let parents = get_bid_parents(self.node.get_chain_mut(), slot)
+                    .map_err(ProtocolError::from)?
+                    .into_iter();
                 let parents = parents.map(|parent| BidParent {
                     parent_block_root: parent.parent_block_root,
                     parent_payload_hash: parent.parent_payload_hash,

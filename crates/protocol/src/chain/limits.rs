@@ -46,3 +46,6 @@ pub const FREE_BLOCKS_PER_SLOT: usize = 2;
 /// limit, draw on an allowance of this size. Gossip may use only the upper half.
 pub const MAX_SURPLUS_BLOCKS: u64 = 8192;
 pub const SURPLUS_BLOCKS_PER_SLOT: u64 = 2;
+
+/// Restorations of a running node's chain after damage. One more in the same epoch stops the node.
+pub const MAX_REPAIRS_PER_EPOCH: usize = 4;

@@ -94,16 +94,22 @@ impl Duties {
         keys.check_registry(config.signature_scheme, |index| {
             registry.get_validator_key(index.into()).copied()
         })?;
-        pools.set_local_validators(keys.get_keys().iter().map(|key| key.index).collect());
         let is_after_genesis = start_time >= config.get_slot_start(0);
-        Ok(Self {
+        let duties = Self {
             start_slot: is_after_genesis.then(|| config.get_slot_at(start_time)),
             config,
             keys,
             is_enabled: false,
             clock_guard: ClockGuard::default(),
             progress: SlotProgress::default(),
-        })
+        };
+        duties.register_validators(pools);
+        Ok(duties)
+    }
+
+    /// Tells `pools` which validators are local.
+    pub fn register_validators(&self, pools: &mut Pools) {
+        pools.set_local_validators(self.keys.get_keys().iter().map(|key| key.index).collect());
     }
 
     /// Allows signing. Call it once the node has caught up.

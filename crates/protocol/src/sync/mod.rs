@@ -90,6 +90,16 @@ impl Sync {
         }
     }
 
+    /// Returns the sync of a node that starts at `now` with the same peers. It ignores the responses
+    /// to the requests of `self`.
+    pub fn restart(self, now: Timestamp) -> Self {
+        Self {
+            peers: self.peers.into_keys().map(|id| (id, Peer::default())).collect(),
+            next_request_id: self.next_request_id,
+            ..Self::new(self.config, self.is_peer_required, now)
+        }
+    }
+
     /// Returns whether the node has imported what its first peers could deliver.
     pub fn is_caught_up(&self) -> bool {
         self.gate.is_none()

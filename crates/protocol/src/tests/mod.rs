@@ -1,6 +1,7 @@
 //! A `Node` against scripted peers. The simulator runs whole networks.
 
 mod catch_up;
+mod repair;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use cassowary_history::checkpoint::CheckpointError;
 use cassowary_state::{BlockOptions, BuiltBlock, ChainBuilder};
-use cassowary_storage::{ChainStore, Disk, HistoryStore, KeyStore, MemoryDisk, ValidatorKey};
+use cassowary_storage::{ChainStore, HistoryStore, KeyStore, MemoryDisk, ValidatorKey};
 use cassowary_types::p2p::*;
 use cassowary_types::{Checkpoint, Decode, Encode, PayloadStatus, Root, Slot, Timestamp};
 
@@ -321,20 +322,6 @@ fn offenses_in_statuses_and_responses_are_reported_by_kind() {
         .send_status(0, Status { finalized: Checkpoint { epoch: 0, root: built.root }, ..status });
     let offenses = [Offense::BrokenClaim, Offense::InvalidData, Offense::ConflictingFinality];
     assert_eq!(harness.reports, offenses.map(|offense| (get_peer(0), offense)));
-}
-
-#[test]
-fn full_head_whose_payload_is_found_damaged_stops_the_node() {
-    let mut harness = Harness::new(0, 1);
-    let built = harness.build_block();
-    harness.send_gossip(Topic::Block, &built.block);
-    harness.send_gossip(Topic::Payload, &built.envelope);
-    harness.send_gossip(Topic::PtcVote, &harness.builder.build_payload_attestation(true, 0..512));
-    let log = harness.disk.open_file("log-000000000001").unwrap();
-    log.write_at(log.get_length().unwrap() - 1, &[1]).unwrap();
-    log.write_at(log.get_length().unwrap() - 2, &[2]).unwrap();
-    assert!(harness.node.get_chain().get_store().read_payload_bytes(built.root).is_err());
-    assert!(matches!(harness.node.update_head(), Err(ProtocolError::Storage(_))));
 }
 
 #[test]

@@ -107,6 +107,13 @@ impl Log {
         Ok(())
     }
 
+    /// Syncs the tail, and makes the next append start a new segment.
+    pub fn seal_tail(&mut self) -> Result<(), StorageError> {
+        self.sync()?;
+        self.tail = None;
+        Ok(())
+    }
+
     /// Takes the segments that no `Location` refers to, without a system call. The last one stays,
     /// because the next segment's number follows from it.
     pub fn take_unused_segments(&mut self) -> Vec<Arc<Segment>> {

@@ -131,6 +131,12 @@ impl ChainStore {
         self.0.log.lock().rotate()
     }
 
+    /// Sends later records to a new log segment. Call it after damage, because a start reads a
+    /// segment only up to a damaged record header.
+    pub fn seal_log(&self) -> Result<(), StorageError> {
+        self.0.log.lock().seal_tail()
+    }
+
     /// Removes the files that hold only pruned data.
     pub fn reclaim_space(&self) -> Result<(), StorageError> {
         let unused_segments = self.0.log.lock().take_unused_segments();

@@ -423,7 +423,9 @@ impl Host {
                 is_awake = true;
             }
             (Input::Submit { topic, body, is_forwarded }, Program::Node(process)) => {
-                process.submit_message(topic, body, is_forwarded, environment)?;
+                process
+                    .submit_message(topic, body, is_forwarded, environment)
+                    .or_else(|error| process.repair_node(error, environment))?;
                 is_awake = true;
             }
             (Input::Job(_) | Input::Submit { .. }, Program::Forger { .. }) => {}

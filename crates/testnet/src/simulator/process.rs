@@ -10,7 +10,7 @@ use cassowary_protocol::history::{
     HistoryService, HistoryStores, Job, JobContext, Output, SchedulerOptions,
 };
 use cassowary_protocol::start::{Fallback, MissingAnchor};
-use cassowary_protocol::{Admission, ChainEvent, Node};
+use cassowary_protocol::{Admission, ChainEvent, Node, ProtocolError};
 use cassowary_state::{Anchor, derive_secret_key};
 use cassowary_storage::{
     ChainStore, HistoryOptions, HistoryReader, HistoryStore, KeyStore, SnapshotStore, ValidatorKey,
@@ -197,7 +197,8 @@ impl NodeProcess {
     pub fn run_until_idle(&mut self, environment: &mut Environment) -> Result<Option<Duration>> {
         for _ in 0..MAX_PASS_COUNT {
             self.run_history_pass(environment)?;
-            self.run_live_pass(environment)?;
+            self.run_live_pass(environment)
+                .or_else(|error| self.repair_node(error, environment))?;
             let node_delay = self
                 .node
                 .as_ref()
@@ -213,6 +214,20 @@ impl NodeProcess {
             }
         }
         anyhow::bail!("P7: the node is still busy after {MAX_PASS_COUNT} passes at one instant")
+    }
+
+    /// Continues after `error` if the node can repair it.
+    pub fn repair_node(
+        &mut self,
+        error: anyhow::Error,
+        environment: &mut Environment,
+    ) -> Result<()> {
+        let error = error.downcast::<ProtocolError>()?;
+        let Some(node) = self.node.take() else { return Err(error.into()) };
+        let node = self.node.insert(node.repair(error, environment.clock)?);
+        let Environment { transport, network, checker, .. } = environment;
+        network.counters.increment("repairs");
+        checker.check_repair(transport.host, node.get_chain(), network.now)
     }
 
     fn run_history_pass(&mut self, environment: &mut Environment) -> Result<()> {

@@ -81,6 +81,14 @@ impl Checker {
         self.restarts.record_stop(host);
     }
 
+    /// Call it when `host` has repaired `chain`. It must then catch up as after a start.
+    pub fn check_repair(&mut self, host: HostIndex, chain: &Chain, now: Timestamp) -> Result<()> {
+        self.restarts.check_repair(host)?;
+        self.record_stop(host);
+        self.record_start(host, now);
+        self.add_stored_blocks(chain)
+    }
+
     pub fn record_directories(&mut self, host: HostIndex, data: Directory, keys: Directory) {
         self.restarts.record_directories(host, data, keys);
         self.history.record_directory(host, data);

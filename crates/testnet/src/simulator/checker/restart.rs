@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use cassowary_protocol::{ChainSnapshot, Node};
 use cassowary_storage::ChainStore;
 use cassowary_types::{
@@ -24,6 +24,8 @@ struct HostRecord {
     full_blocks: BTreeSet<(Slot, Root)>,
     /// Whether the data directory may have lost what it held.
     is_damaged: bool,
+    /// Each damaged file allows one repair.
+    allowed_repair_count: usize,
     /// Until the first report: the start time, and the heads that the other hosts had then.
     start: Option<(Timestamp, Vec<(HostIndex, Head)>)>,
 }
@@ -61,6 +63,13 @@ impl RestartChecker {
 
     pub fn record_damage(&mut self, host: HostIndex) {
         self.hosts[host].is_damaged = true;
+        self.hosts[host].allowed_repair_count += 1;
+    }
+
+    pub fn check_repair(&mut self, host: HostIndex) -> Result<()> {
+        let count = &mut self.hosts[host].allowed_repair_count;
+        *count = count.checked_sub(1).context("P6: repaired its chain, but no file was damaged")?;
+        Ok(())
     }
 
     pub fn check_recovery(

@@ -1,6 +1,9 @@
 //! The state machine of a node's live protocol. A driver repeats: `handle_batch`, `update_head`,
 //! `poll`, `update_head`. Before each `update_head` it sends what `take_commands` returns, so that a
-//! block or payload is forwarded before `update_head` imports it.
+//! block or payload is forwarded before `update_head` imports it. After an error it calls
+//! `repair`.
+
+mod repair;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use cassowary_storage::{ChainStore, KeyStore};
 use cassowary_types::p2p::{NetworkCommand, NetworkEvent, Refusal, Service, Topic, Verdict};
-use cassowary_types::{Encode, NetworkConfig, Slot, Timestamp};
+use cassowary_types::{Encode, Epoch, NetworkConfig, Slot, Timestamp};
 
 use crate::ProtocolError;
 use crate::chain::{Chain, ChainEvent, ChainSnapshot};
@@ -81,6 +84,8 @@ pub struct Node {
     last_time: Timestamp,
     /// Whether the last `poll` returned early, so that its block is published before its import.
     is_poll_unfinished: bool,
+    /// The clock's epoch at the last repair, and the repairs in that epoch.
+    recent_repairs: (Epoch, usize),
 }
 
 impl Node {
@@ -109,6 +114,7 @@ impl Node {
             last_poll_time: now,
             last_time: now,
             is_poll_unfinished: false,
+            recent_repairs: (0, 0),
         })
     }
 

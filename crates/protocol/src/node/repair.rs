@@ -1,0 +1,47 @@
+//! Recovery from damaged chain data without a new process. See `journal/disk-damage.md`.
+
+use cassowary_storage::StorageError;
+use cassowary_types::{Timestamp, get_epoch};
+
+use super::Node;
+use crate::ProtocolError;
+use crate::chain::limits::MAX_REPAIRS_PER_EPOCH;
+use crate::chain::{Chain, ChainEvent};
+use crate::import::Importer;
+use crate::votes::Pools;
+
+impl Node {
+    /// Continues after `error`, which another method has returned, if it reports damaged data. The
+    /// chain is restored as at a start, which drops what is damaged, and the node catches up before
+    /// it reports or signs again. Fails for any other error, and if the finalized state is lost.
+    pub fn repair(mut self, error: ProtocolError, now: Timestamp) -> Result<Self, ProtocolError> {
+        let epoch = get_epoch(self.config.get_slot_at(now));
+        let repair_count = if self.recent_repairs.0 == epoch { self.recent_repairs.1 } else { 0 };
+        let is_damage = matches!(error, ProtocolError::Storage(StorageError::Damaged(_)));
+        if !is_damage || repair_count >= MAX_REPAIRS_PER_EPOCH {
+            return Err(error);
+        }
+        tracing::warn!(%error, "restoring the chain without the damaged data");
+        metrics::counter!("cassowary_chain_repairs_total").increment(1);
+        let (store, finalized) =
+            (self.get_chain().get_store().clone(), self.get_chain().get_finalized());
+        store.seal_log()?;
+        // The error may have left both half updated, and new pools let peers redeliver every vote.
+        drop(self.importer);
+        let (chain, mut pools) = (Chain::open(self.config.clone(), store)?, Pools::new());
+        self.duties.register_validators(&mut pools);
+        self.duties.disable();
+        self.events.retain(|event| matches!(event, ChainEvent::Finalized(_)));
+        if chain.get_finalized() != finalized {
+            self.events.push(ChainEvent::Finalized(chain.get_finalized_anchor().clone()));
+        }
+        Ok(Self {
+            importer: Importer::new(chain, pools),
+            sync: self.sync.restart(now),
+            is_synced: false,
+            is_poll_unfinished: true,
+            recent_repairs: (epoch, repair_count + 1),
+            ..self
+        })
+    }
+}

@@ -1,0 +1,117 @@
+//! A running node continues after it has read damaged data.
+
+use cassowary_storage::{Disk, StorageError};
+
+use super::*;
+use crate::chain::Chain;
+use crate::chain::limits::MAX_REPAIRS_PER_EPOCH;
+
+const LOG_NAME: &str = "log-000000000001";
+
+fn get_log_length(harness: &Harness) -> u64 {
+    harness.disk.open_file(LOG_NAME).unwrap().get_length().unwrap()
+}
+
+fn damage_log(harness: &Harness, offset: u64) {
+    let log = harness.disk.open_file(LOG_NAME).unwrap();
+    log.write_at(offset, b"damaged").unwrap();
+    log.sync().unwrap();
+}
+
+fn create_damage_error() -> ProtocolError {
+    StorageError::Damaged("a test record".into()).into()
+}
+
+#[test]
+fn damaged_payload_of_a_full_head_is_fetched_again() {
+    let mut harness = Harness::new(0, 3);
+    harness.answer_statuses(&harness.build_status(&[]));
+    let built = harness.build_block();
+    harness.send_gossip(Topic::Block, &built.block);
+    harness.send_gossip(Topic::Payload, &built.envelope);
+    let ptc_vote = harness.builder.build_payload_attestation(true, 0..512);
+    harness.send_gossip(Topic::PtcVote, &ptc_vote);
+    let expected = harness.node.get_snapshot().unwrap();
+    assert_eq!(expected.head.payload_status, PayloadStatus::Full);
+    damage_log(&harness, get_log_length(&harness) - 7);
+    assert!(harness.node.get_chain().get_store().read_payload_bytes(built.root).is_err());
+
+    let error = harness.node.update_head().unwrap_err();
+    harness.node = harness.node.repair(error, harness.now).unwrap();
+    harness.poll_node();
+    assert!(harness.node.get_snapshot().is_none());
+    harness.answer_statuses(&harness.build_status(&[&built]));
+    harness.answer_fetch(&[&built.envelope]);
+    harness.send_gossip(Topic::PtcVote, &ptc_vote);
+    let actual = harness.node.get_snapshot().unwrap();
+    assert_eq!((actual.head, actual.view_digest), (expected.head, expected.view_digest));
+}
+
+#[test]
+fn damaged_block_that_finality_needs_is_fetched_again_durably() {
+    let mut harness = Harness::start_at(129, 0, 3);
+    harness.answer_statuses(&harness.build_status(&[]));
+    let blocks = harness.builder.build_blocks(128).unwrap();
+    let mut header_offsets = Vec::new();
+    for built in &blocks[..127] {
+        header_offsets.push(get_log_length(&harness));
+        harness.send_gossip(Topic::Block, &built.block);
+        harness.send_gossip(Topic::Payload, &built.envelope);
+    }
+    // The last block finalizes that of slot 64. The node is waiting for a status at that time.
+    damage_log(&harness, header_offsets[63]);
+    harness.advance_time(SLOT_DURATION);
+    assert!(!harness.requests.is_empty());
+    let body = blocks[127].block.as_ssz_bytes().into();
+    harness.node.submit(Topic::Block, body, harness.now).unwrap();
+    let error =
+        harness.node.update_head().and_then(|_| harness.node.poll(harness.now)).unwrap_err();
+    harness.node = harness.node.repair(error, harness.now).unwrap();
+    assert_eq!(harness.node.get_chain().get_head().slot, 63);
+
+    // The response to a request from before the repair does not end the catch-up.
+    harness.answer_statuses(&harness.build_status(&[]));
+    assert!(harness.node.get_snapshot().is_none());
+    for built in &blocks[63..] {
+        harness.send_gossip(Topic::Block, &built.block);
+        harness.send_gossip(Topic::Payload, &built.envelope);
+    }
+    harness.answer_statuses(&harness.build_status(&[&blocks[127]]));
+    let snapshot = harness.node.get_snapshot().unwrap();
+    assert_eq!((snapshot.head.root, snapshot.finalized.checkpoint.epoch), (blocks[127].root, 2));
+    assert_eq!(harness.reports, []);
+
+    let config = harness.builder.get_config();
+    let store = ChainStore::open(Arc::new(harness.disk.copy_synced()), config).unwrap();
+    assert_eq!(Chain::open(config.clone(), store).unwrap().get_head().root, blocks[127].root);
+}
+
+#[test]
+fn repaired_node_signs_only_after_it_has_caught_up() {
+    let mut harness = Harness::new(VALIDATOR_COUNT, 3);
+    harness.answer_statuses(&harness.build_status(&[]));
+    harness.node = harness.node.repair(create_damage_error(), harness.now).unwrap();
+    harness.advance_time(SLOT_DURATION);
+    assert_eq!(harness.published, []);
+    harness.answer_statuses(&harness.build_status(&[]));
+    assert!(harness.published.contains(&Topic::Block));
+}
+
+#[test]
+fn other_errors_recurring_damage_and_a_lost_finalized_state_stop_the_node() {
+    let Harness { node, now, .. } = Harness::new(0, 1);
+    assert!(node.repair(StorageError::from(std::io::Error::other("full")).into(), now).is_err());
+
+    let Harness { mut node, mut now, .. } = Harness::new(0, 1);
+    for _ in 0..2 {
+        now += 32 * SLOT_DURATION;
+        for _ in 0..MAX_REPAIRS_PER_EPOCH {
+            node = node.repair(create_damage_error(), now).unwrap();
+        }
+    }
+    assert!(node.repair(create_damage_error(), now).is_err());
+
+    let harness = Harness::new(0, 1);
+    harness.disk.make_unreadable(&format!("state-{}", harness.builder.get_head_root()), 0);
+    assert!(harness.node.repair(create_damage_error(), harness.now).is_err());
+}
