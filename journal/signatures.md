@@ -88,6 +88,27 @@ full-size BLS network have not been measured.
 ## A stall after the start
 
 In a run of 31b5fae with 300,000 validators on two nodes, one node logged no slot for 32 s, starting 38 s after
-its start, and then followed normally. Decompressing every key takes 23 to 25 s on one thread, and happens on the head
-thread at first use, so that is the likely cause; it was not profiled. An earlier run did not show it. Filling the
-key cache on a background thread at the start would remove it, and is not built.
+its start. The guess was the first use of the keys, but one committee a slot costs only 0.8 s. A repeat under `perf`, and
+another with the head threads' stacks sampled by `gdb`, showed three stalls:
+
+| Head thread of | Time | Cause |
+| --- | --- | --- |
+| A node with 190,555 validators | 21 s | `check_registry` derived each local public key. Nobody had suspected it. |
+| The joiner | 23 s | Its first blocks carried the votes of every committee, so it decompressed every key. |
+| Both nodes, once the joiner had those votes | 15 s | Vote repair fetched them, with the same effect. This was the reported stall. |
+
+| Option | Result |
+| --- | --- |
+| Check the local keys in the background | Not built: a wrong key must be found before it signs, so duties would wait as long. |
+| Check them as one linear combination with 64-bit coefficients, 4,096 at a time (chosen) | From the start to the first status line: 4.1 and 4.8 s, against 20.9 s. A failed batch is checked key by key. |
+| Skip each key's subgroup check, and check only sums | Not built: it would save most of the 80 µs, but changes which signatures are valid for a crafted genesis. |
+| Fill the cache before the head loop starts | Not built: it delays every start by the whole fill. |
+| Fill it on up to four threads of low priority (chosen) | The cache changes no result, so the state machine stays deterministic. The stand-in scheme starts no thread. |
+
+The linear combination skips the subgroup checks, so a registry key that differs from the local one by a point of small
+order can pass it. `genesis` refuses such a key, and no signature verifies under it.
+
+In two runs of 48 slots with 96 to 97% of the machine busy, no sample was missing, and the slowest full head took 144 and
+85 ms. The joiner still shares the decompression with its first sync, and the background threads get little of a saturated
+machine: it reached the head after 17.6 and 12.4 s, against 22.9 s on a less busy one. The 12.4 s were the start-up wait, which the
+stand-in scheme has too.
