@@ -6,7 +6,7 @@
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::io::{self, ErrorKind::TimedOut};
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::task::{Context, Poll};
@@ -28,16 +28,17 @@ use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
-use tokio::sync::Notify;
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::task::coop::has_budget_remaining;
+use tokio::time::sleep;
 
 use crate::error::{ApiError, ApiResult};
+use crate::idle::IdleConnections;
 use crate::limits::{
-    MAX_REQUEST_HEAD_BYTES, REQUEST_HEAD_TIMEOUT, SMALL_BODY_BYTES, TRANSFER_GRACE_PERIOD,
-    UNADMITTED_INPUT_BYTES,
+    MAX_REQUEST_HEAD_BYTES, REQUEST_HEAD_TIMEOUT, SMALL_BODY_BYTES, UNADMITTED_INPUT_BYTES,
 };
 use crate::memory::{Account, Admission, MemoryBudget};
 use crate::socket::Socket;
+use crate::subscribers::ClientAddress;
 
 /// What happens to a connection once hyper has flushed its response.
 enum Continuation {
@@ -65,27 +66,28 @@ impl Drop for BodyGuard {
 pub(crate) struct ConnectionContext {
     pub router: Router,
     pub memory: Arc<MemoryBudget>,
-    /// Each notification closes one idle connection. `Notify` wakes the longest waiting one.
-    pub idle_eviction: Notify,
+    pub idle_connections: IdleConnections,
 }
 
 pub(crate) async fn serve_connection(
     stream: TcpStream,
+    address: ClientAddress,
     context: &ConnectionContext,
 ) -> io::Result<()> {
     let mut socket = Socket::new(stream);
     loop {
         socket.unparsed_bytes =
-            wait_for_request(&mut socket.stream, &context.idle_eviction).await?;
+            wait_for_request(&mut socket.stream, &context.idle_connections).await?;
         if socket.unparsed_bytes.is_empty() {
             return Ok(());
         }
         // Boxed, so that an idle task does not reserve the space of these futures.
         let admission = Box::pin(context.memory.admit_request()).await;
         let admission = admission.map_err(io::Error::other)?;
-        socket = match Box::pin(serve_admitted(socket, admission, &context.router)).await? {
+        socket = match Box::pin(serve_admitted(socket, address, admission, context)).await? {
             Some((socket, Continuation::AwaitRequest)) => socket,
             Some((socket, Continuation::StreamBody { body, is_chunked })) => {
+                let _registration = context.idle_connections.register_stream();
                 return Box::pin(stream_body(socket, body, is_chunked)).await;
             }
             None => return Ok(()),
@@ -103,34 +105,34 @@ fn poll_first_bytes(stream: &mut TcpStream, context: &mut Context) -> Poll<io::R
 
 /// Returns the first bytes of the next request, or none at the end of the input. Fails if the
 /// connection stays idle too long, or is evicted.
-async fn wait_for_request(stream: &mut TcpStream, idle_eviction: &Notify) -> io::Result<Bytes> {
-    let start_time = Instant::now();
-    // Readiness would not be enough: tokio reports it for every new connection.
-    let mut first_bytes = poll_fn(|context| poll_first_bytes(stream, context));
+async fn wait_for_request(
+    stream: &mut TcpStream,
+    idle_connections: &IdleConnections,
+) -> io::Result<Bytes> {
+    let (_registration, eviction) = idle_connections.register_idle();
     tokio::select! {
         biased;
-        result = &mut first_bytes => return result,
-        () = idle_eviction.notified() => {}
-        () = sleep_until(start_time + REQUEST_HEAD_TIMEOUT) => return Err(TimedOut.into()),
+        // Readiness would not be enough: tokio reports it for every new connection.
+        result = poll_fn(|context| poll_first_bytes(stream, context)) => return result,
+        _ = eviction => {
+            metrics::counter!("cassowary_api_evictions_total", "limit" => "connections").increment(1);
+        }
+        () = sleep(REQUEST_HEAD_TIMEOUT) => {}
     }
-    if let Ok(result) = timeout_at(start_time + TRANSFER_GRACE_PERIOD, first_bytes).await {
-        idle_eviction.notify_one();
-        return result;
-    }
-    metrics::counter!("cassowary_api_evictions_total", "limit" => "connections").increment(1);
     Err(TimedOut.into())
 }
 
 /// Serves requests until no input is buffered. Returns `None` if the connection has ended.
 async fn serve_admitted(
     mut socket: Socket<TcpStream>,
+    address: ClientAddress,
     Admission { account, charge: _charge, eviction }: Admission,
-    router: &Router,
+    context: &ConnectionContext,
 ) -> io::Result<Option<(Socket<TcpStream>, Continuation)>> {
     socket.account = Some(Arc::clone(&account));
     let serve = async {
         loop {
-            match serve_requests(socket, router, &account).await? {
+            match serve_requests(socket, address, context, &account).await? {
                 Some((next_socket, Continuation::AwaitRequest))
                     if !next_socket.unparsed_bytes.is_empty() =>
                 {
@@ -144,20 +146,31 @@ async fn serve_admitted(
             }
         }
     };
+    let mut serve = pin!(serve);
+    let serve = poll_fn(|context| {
+        let result = serve.as_mut().poll(context);
+        // Without budget, the runtime has forced the task to yield.
+        if result.is_pending() && has_budget_remaining() {
+            account.record_wait();
+        }
+        result
+    });
     Abortable::new(serve, eviction).await.map_err(io::Error::other)?
 }
 
 /// Runs hyper until it no longer needs `socket`. Returns `None` if the connection has ended.
 async fn serve_requests(
     socket: Socket<TcpStream>,
-    router: &Router,
+    address: ClientAddress,
+    context: &ConnectionContext,
     account: &Arc<Account>,
 ) -> io::Result<Option<(Socket<TcpStream>, Continuation)>> {
     let (is_blocked, continuation) =
         (Arc::clone(&socket.is_blocked), SharedContinuation::default());
-    let service = service_fn(|request| {
+    let service = service_fn(|mut request: Request<Incoming>| {
+        request.extensions_mut().insert(address);
         *continuation.lock() = None;
-        answer_request(router.clone(), request, Arc::clone(account), Arc::clone(&continuation))
+        answer_request(context, request, Arc::clone(account), Arc::clone(&continuation))
     });
     let mut connection = http1::Builder::new()
         .timer(TokioTimer::new())
@@ -183,7 +196,7 @@ async fn serve_requests(
 }
 
 async fn answer_request(
-    router: Router,
+    context: &ConnectionContext,
     mut request: Request<Incoming>,
     account: Arc<Account>,
     continuation: SharedContinuation,
@@ -193,7 +206,7 @@ async fn answer_request(
     // Only hyper knows where a request's body ends, and whether HTTP/1.0 keeps a connection.
     let is_plain = request.body().is_end_stream() && request.method() == Method::GET;
     let is_http_11 = request.version() == Version::HTTP_11;
-    let mut response = TowerToHyperService::new(router).call(request).await?;
+    let mut response = TowerToHyperService::new(context.router.clone()).call(request).await?;
     match response.body().size_hint().exact() {
         Some(byte_count) if byte_count as usize > SMALL_BODY_BYTES => {
             let result = charge_response(response, byte_count as usize, &account).await;
@@ -209,6 +222,11 @@ async fn answer_request(
         _ => {}
     }
     if !(is_plain && is_http_11) {
+        return Ok(response);
+    }
+    if !context.idle_connections.allows_keep_alive() {
+        metrics::counter!("cassowary_api_keep_alive_refusals_total").increment(1);
+        response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         return Ok(response);
     }
     let guard = BodyGuard(continuation);

@@ -2,25 +2,26 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use cassowary_protocol::ChainEvent;
 use cassowary_types::{Timestamp, get_epoch};
+use futures::stream::Abortable;
 use futures::{Stream, StreamExt};
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::sync::broadcast::error::RecvError;
-use tokio::sync::{Semaphore, broadcast, mpsc};
+use tokio::sync::{broadcast, mpsc};
 
 use crate::encoding::{Annotated, serialize_json};
-use crate::error::{ApiError, ApiResult};
+use crate::error::ApiResult;
 use crate::limits::{EVENT_KEEP_ALIVE_INTERVAL, MAX_EVENT_CHANNEL_COUNT, MAX_SUBSCRIBER_LAG};
 use crate::schema::{
     BlockEvent, EventTopic, FinalizedEvent, HEAD_EVENT_VERSION, HeadEvent, LIGHT_CLIENT_VERSION,
     PayloadEvent, ReorgEvent,
 };
 use crate::server::Server;
+use crate::subscribers::{ClientAddress, Subscribers};
 
 const COMMENT: Bytes = Bytes::from_static(b":\n\n");
 
@@ -50,22 +51,21 @@ impl Frame {
 pub(crate) struct EventHub {
     /// One channel for each set of topics, so that an event wakes only its subscribers.
     senders: Mutex<BTreeMap<TopicMask, broadcast::Sender<Frame>>>,
-    subscriber_permits: Arc<Semaphore>,
+    subscribers: Subscribers,
 }
 
 impl EventHub {
     pub fn new(max_subscriber_count: usize) -> Self {
-        let subscriber_permits = Arc::new(Semaphore::new(max_subscriber_count));
-        Self { senders: Mutex::default(), subscriber_permits }
+        Self { senders: Mutex::default(), subscribers: Subscribers::new(max_subscriber_count) }
     }
 
-    /// Returns a response body. It ends, and never skips an event, if the subscriber lags.
+    /// Returns a response body. It ends, and never skips an event, if the subscriber lags or is evicted.
     pub fn subscribe(
         &self,
+        address: ClientAddress,
         topics: &[EventTopic],
     ) -> ApiResult<impl Stream<Item = Result<Bytes, Infallible>> + use<>> {
-        let permit = Arc::clone(&self.subscriber_permits).try_acquire_owned();
-        let permit = permit.map_err(|_| ApiError::Busy("event subscribers"))?;
+        let (permit, eviction) = self.subscribers.admit_stream(address)?;
         let topic_mask = topics.iter().fold(0, |mask, topic| mask | get_topic_mask(*topic));
         let mut senders = self.senders.lock();
         let has_channel =
@@ -88,7 +88,7 @@ impl EventHub {
                     }
                 }
             });
-        Ok(futures::stream::iter([COMMENT]).chain(frames).map(Ok))
+        Ok(futures::stream::iter([COMMENT]).chain(Abortable::new(frames, eviction)).map(Ok))
     }
 
     /// Returns the number of subscribers, and drops the channels that have none.
@@ -214,11 +214,15 @@ mod tests {
 
     use super::*;
 
+    fn get_address() -> ClientAddress {
+        std::net::IpAddr::from([127, 0, 0, 1]).into()
+    }
+
     #[tokio::test]
     async fn lagging_subscriber_is_disconnected_and_frees_its_reservation() {
         let hub = EventHub::new(1);
-        let mut stream = pin!(hub.subscribe(&[EventTopic::Block]).unwrap());
-        assert!(hub.subscribe(&[EventTopic::Block]).is_err());
+        let mut stream = pin!(hub.subscribe(get_address(), &[EventTopic::Block]).unwrap());
+        assert!(hub.subscribe(get_address(), &[EventTopic::Block]).is_err());
         (0..=MAX_SUBSCRIBER_LAG)
             .for_each(|index| hub.publish(Frame::new(EventTopic::HeadV2, &index)));
         hub.publish(Frame::new(EventTopic::Block, &1));
@@ -227,7 +231,7 @@ mod tests {
         (0..=MAX_SUBSCRIBER_LAG)
             .for_each(|index| hub.publish(Frame::new(EventTopic::Block, &index)));
         assert_eq!(stream.next().await, None);
-        assert!(hub.subscribe(&[EventTopic::Block]).is_ok());
+        assert!(hub.subscribe(get_address(), &[EventTopic::Block]).is_ok());
     }
 
     #[tokio::test]
@@ -238,7 +242,7 @@ mod tests {
         let subscribe = |mask| {
             let subset = topics.into_iter().filter(|topic| mask & get_topic_mask(*topic) != 0);
             let subset = Vec::from_iter(subset);
-            (hub.subscribe(&subset).unwrap(), subset)
+            (hub.subscribe(get_address(), &subset).unwrap(), subset)
         };
         let subscriptions: Vec<_> = (1..32).map(subscribe).collect();
         assert_eq!(hub.senders.lock().len(), MAX_EVENT_CHANNEL_COUNT + 1);

@@ -9,6 +9,7 @@ mod encoding;
 mod error;
 mod events;
 mod heap;
+mod idle;
 pub mod limits;
 mod listener;
 mod memory;
@@ -19,6 +20,7 @@ mod routes;
 pub mod schema;
 mod server;
 mod socket;
+mod subscribers;
 mod tasks;
 mod upload;
 

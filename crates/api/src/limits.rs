@@ -6,13 +6,25 @@ use cassowary_types::p2p::Topic;
 
 const MIB: usize = 1024 * 1024;
 
-/// Open connections, event streams included. A further one evicts the longest idle one.
+/// Open connections, event streams included. A further one waits in the listen backlog.
 pub const MAX_CONNECTION_COUNT: usize = 12_288;
+/// Idle connections and event streams at which responses get `Connection: close`.
+pub const MAX_PERSISTENT_CONNECTION_COUNT: usize = 10_752;
+/// Idle connections and event streams up to which none is evicted. The remaining connections
+/// outnumber the requests that fit in `MAX_REQUEST_MEMORY_BYTES`, which may all stall.
+pub const IDLE_EVICTION_THRESHOLD_COUNT: usize = 11_136;
+const _: () = assert!(
+    MAX_CONNECTION_COUNT - IDLE_EVICTION_THRESHOLD_COUNT > MAX_REQUEST_MEMORY_BYTES / REQUEST_BYTES
+);
+/// How long new connections wait without a break before idle ones are evicted for them.
+pub const IDLE_EVICTION_DELAY: Duration = Duration::from_secs(1);
+/// Evicted idle connections that have not closed yet.
+pub const MAX_PENDING_EVICTION_COUNT: usize = 256;
 /// Connections that wait to be accepted. The kernel caps it at `net.core.somaxconn`.
 pub const LISTEN_BACKLOG: i32 = 8192;
 /// File descriptors that connections leave to the disk and the network.
 pub const RESERVED_DESCRIPTOR_COUNT: usize = 4096;
-/// Event streams. The remaining connections stay available for requests.
+/// Event streams of all client addresses. The remaining connections stay available for requests.
 pub const MAX_SUBSCRIBER_COUNT: usize = 10_240;
 /// A request's line and headers.
 pub const MAX_REQUEST_HEAD_BYTES: usize = 16 * 1024;

@@ -8,7 +8,7 @@
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, HashMap};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use bytes::Bytes;
 use futures::future::{AbortHandle, AbortRegistration};
@@ -63,6 +63,8 @@ pub(crate) struct Account {
     budget: Arc<MemoryBudget>,
     /// When the connection falls behind the minimum rate, in microseconds after `start_time`.
     deadline_us: AtomicU64,
+    /// Whether the request has waited for anything but a thread. If not, it is evicted last.
+    has_waited: AtomicBool,
     connection: AbortHandle,
 }
 
@@ -103,6 +105,7 @@ impl MemoryBudget {
                 id: self.next_account_id.fetch_add(1, Ordering::Relaxed),
                 budget: Arc::clone(self),
                 deadline_us: AtomicU64::new(0),
+                has_waited: AtomicBool::new(false),
                 connection,
             });
             account.renew_deadline();
@@ -148,11 +151,12 @@ impl Ledger {
         let candidates = self.balances.values().filter(|balance| is_evictable(&balance.account));
         let mut candidates: BinaryHeap<_> = candidates
             .map(|Balance { account, byte_count }| {
-                Reverse((account.get_deadline_us(), account.id, *byte_count))
+                let is_starting = !account.has_waited.load(Ordering::Relaxed);
+                Reverse((is_starting, account.get_deadline_us(), account.id, *byte_count))
             })
             .collect();
         while remaining_bytes > max_bytes {
-            let (_, id, byte_count) = candidates.pop().ok_or(EXHAUSTED)?.0;
+            let (_, _, id, byte_count) = candidates.pop().ok_or(EXHAUSTED)?.0;
             remaining_bytes -= byte_count;
             victim_ids.push(id);
         }
@@ -209,6 +213,10 @@ impl Account {
             self.budget.flood_started.notify_one();
         }
         Ok(Charge { account: Arc::clone(self), byte_count, permit: None })
+    }
+
+    pub fn record_wait(&self) {
+        self.has_waited.store(true, Ordering::Relaxed);
     }
 
     /// Gives the client `TRANSFER_GRACE_PERIOD` to start its next transfer.
@@ -329,6 +337,18 @@ mod tests {
         assert!(poll!(pin!(uploader.account.charge_input(REQUEST_BYTES))).is_pending());
         drop(stalled);
         assert!(!is_evicted(&admission.await.unwrap()));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn request_that_has_waited_only_for_a_thread_outlasts_a_fast_upload() {
+        let budget = MemoryBudget::new(2 * REQUEST_BYTES);
+        let descheduled = budget.admit_request().await.unwrap();
+        let uploader = budget.admit_request().await.unwrap();
+        uploader.account.record_wait();
+        advance(TRANSFER_GRACE_PERIOD / 2).await;
+        uploader.account.record_transfer(MIN_TRANSFER_BYTES_PER_S as usize);
+        assert!(poll!(pin!(budget.admit_request())).is_pending());
+        assert_eq!([&descheduled, &uploader].map(is_evicted), [false, true]);
     }
 
     #[tokio::test(start_paused = true)]

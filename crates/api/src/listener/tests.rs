@@ -1,16 +1,20 @@
 use std::io;
 
+use axum::Extension;
 use axum::body::Body;
 use axum::routing::get;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::*;
+use crate::events::EventHub;
 use crate::limits::{
     MAX_REQUEST_HEAD_BYTES, MAX_REQUEST_MEMORY_BYTES, REQUEST_BYTES, REQUEST_HEAD_TIMEOUT,
     TRANSFER_GRACE_PERIOD,
 };
+use crate::schema::EventTopic;
 
 const REQUEST: &[u8] = b"GET / HTTP/1.1\r\nConnection: close\r\n\r\n";
+const KEEP_ALIVE_REQUEST: &[u8] = b"GET / HTTP/1.1\r\n\r\n";
 /// More than a socket's buffers hold.
 const LARGE_BODY_BYTES: usize = 16 << 20;
 
@@ -25,7 +29,12 @@ async fn start_server_with_memory(
 ) -> std::net::SocketAddr {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap();
+    let hub = Arc::new(EventHub::new(2));
+    let subscribe = async move |Extension(address)| {
+        hub.subscribe(address, &[EventTopic::Block]).map(Body::from_stream)
+    };
     let router = Router::new()
+        .route("/events", get(subscribe))
         .route("/", get(async || "answer").post(async || "ignored"))
         .route("/slow", get(async || tokio::time::sleep(ACCEPT_RETRY_INTERVAL).await))
         .route("/large", get(async || "x".repeat(LARGE_BODY_BYTES)))
@@ -176,7 +185,6 @@ async fn unread_large_response_gives_way_to_the_next_one() {
 
 #[tokio::test]
 async fn new_connection_evicts_the_longest_idle_one() {
-    const KEEP_ALIVE_REQUEST: &[u8] = b"GET / HTTP/1.1\r\n\r\n";
     let address = start_server(2).await;
     let mut old_stream = send_request(address, KEEP_ALIVE_REQUEST).await;
     read_until(&mut old_stream, "answer").await;
@@ -187,6 +195,46 @@ async fn new_connection_evicts_the_longest_idle_one() {
     assert_eq!(read_response(&mut old_stream).await, "");
     recent_stream.write_all(REQUEST).await.unwrap();
     assert!(read_response(&mut recent_stream).await.ends_with("answer"));
+}
+
+#[tokio::test]
+async fn server_near_its_connection_limit_refuses_keep_alive_and_evicts_nothing() {
+    let address = start_server(8).await;
+    let mut idle_streams = Vec::new();
+    for _ in 0..7 {
+        let mut stream = send_request(address, KEEP_ALIVE_REQUEST).await;
+        assert!(!read_until(&mut stream, "answer").await.contains("close"));
+        idle_streams.push(stream);
+    }
+    advance_clock(TRANSFER_GRACE_PERIOD).await;
+    for _ in 0..10 {
+        let mut stream = send_request(address, KEEP_ALIVE_REQUEST).await;
+        assert!(read_until(&mut stream, "answer").await.contains("connection: close"));
+        assert_eq!(read_response(&mut stream).await, "");
+    }
+    for stream in &mut idle_streams {
+        stream.write_all(KEEP_ALIVE_REQUEST).await.unwrap();
+        assert!(!read_until(stream, "answer").await.contains("close"));
+    }
+}
+
+#[tokio::test]
+async fn address_that_holds_every_event_stream_loses_one_to_another_address() {
+    let address = start_server(100).await;
+    let subscribe_from = async |source_address: &str| {
+        let socket = tokio::net::TcpSocket::new_v4().unwrap();
+        socket.bind(source_address.parse().unwrap()).unwrap();
+        let mut stream = socket.connect(address).await.unwrap();
+        stream.write_all(b"GET /events HTTP/1.1\r\n\r\n").await.unwrap();
+        (read_until(&mut stream, "\r\n\r\n").await[9..12].to_owned(), stream)
+    };
+    let mut subscriptions = Vec::new();
+    for (host, expected_code) in [(1, "200"), (1, "200"), (1, "503"), (2, "200"), (2, "503")] {
+        let (code, stream) = subscribe_from(&format!("127.0.0.{host}:0")).await;
+        assert_eq!(code, expected_code, "127.0.0.{host}");
+        subscriptions.push(stream);
+    }
+    assert!(read_response(&mut subscriptions[1]).await.ends_with("\r\n0\r\n\r\n"));
 }
 
 #[tokio::test]

@@ -27,6 +27,7 @@ use crate::memory::Account;
 use crate::negotiation::AcceptJson;
 use crate::parameters::QueryString;
 use crate::server::Server;
+use crate::subscribers::ClientAddress;
 
 type SharedServer = State<Arc<Server>>;
 type RequestAccount = Extension<Arc<Account>>;
@@ -78,11 +79,15 @@ pub(crate) fn build_router(server: Arc<Server>) -> Router {
         .with_state(server)
 }
 
-async fn subscribe_to_events(State(server): SharedServer, query: QueryString) -> ApiResult {
+async fn subscribe_to_events(
+    State(server): SharedServer,
+    Extension(address): Extension<ClientAddress>,
+    query: QueryString,
+) -> ApiResult {
     let topics = query.parse_list("topics")?;
     if topics.is_empty() {
         return Err(ApiError::BadRequest("parameter topics is missing".into()));
     }
     let headers = [(CONTENT_TYPE, "text/event-stream"), (CACHE_CONTROL, "no-cache")];
-    Ok((headers, Body::from_stream(server.events.subscribe(&topics)?)).into_response())
+    Ok((headers, Body::from_stream(server.events.subscribe(address, &topics)?)).into_response())
 }
