@@ -135,7 +135,7 @@ Three guesses were wrong:
   that connected early were charged, and evicted each other. The first bytes are now read before the charge.
 - That only slow clients are evicted. A 40 MiB charge for an upload also hit requests that still waited
   for their admission. They now wait again. One of 64 fast clients still lost its connection in a
-  minute of flood; the likely cause is a task that yielded while it was charged.
+  minute of flood; [see below](#failed-requests-of-well-behaved-clients).
 
 ## Polling
 
@@ -203,3 +203,46 @@ and the slot, so after a restart it reads the head block and generates that payl
 Sets of full keys would add about 170 bytes to each unfinalized block, an eighth of its memory. The
 indices hold a 4-byte key and the entry's 4-byte index instead, and a reader compares the entry. The
 ancestor search still grows, by a step for each 256 slots: a logarithmic one also needs each block's depth.
+
+## Dividing event streams
+
+One address could hold all 10,240 streams. A cap for each address would break a reverse proxy, which is
+one address with 10,000 clients. So any address may fill the limit, and then loses its newest stream to
+an address that holds at least two fewer. A client with many addresses still gets a share for each.
+
+## Failed requests of well-behaved clients
+
+Up to 441 of 270,000 requests had failed under `stalling-clients`. That run was not reproduced. Logging
+each error (`RUST_LOG=cassowary_testnet::devnet::clients=debug`) showed these kinds:
+
+| Error | Cause | Change |
+| --- | --- | --- |
+| Closed or reset, at once | The flood keeps the connections at their limit, so about 25,000 idle ones a run were evicted. Some of their clients had just sent a request. | Above seven eighths of the limit a response says `Connection: close`, which cannot race. Eviction starts only after 1 s, and only while idle connections and streams fill the server. |
+| The same | By reading: a fast upload always has the latest deadline, so a request whose thread was descheduled was evicted before it. | A request that has not yet waited for anything else is evicted last. |
+| Timeout | The listen backlog overflowed. Each accept waited for one eviction, and so for a task to be scheduled. | Up to 256 evictions are pending at once. |
+| `EADDRNOTAVAIL` | The test: flood and light clients shared the ephemeral ports of 127.0.0.1. | Each connection of the flood has its own source address. |
+
+The three changes to the node were measured only together, with the corrected flood:
+
+| Machine | Server | Failed requests | p99 of the median slot, ms | p99 of the worst slot, s | Idle evictions |
+| --- | --- | --- | --- | --- | --- |
+| 4 cores, one machine for each | Old | 3, 1, 23 | 189, 190, 191 | 2.0, 1.4, 1.4 | 21,800 to 26,600 |
+| | New | 0, 0, 0 | 263, 290, 350 | 3.0, 2.6, 1.9 | 225 to 1,660 |
+| 32 loaded cores, side by side | Old | 12, 25, 0 | 287, 212, 224 | 1.7, 1.0, 1.4 | 25,000 to 26,800 |
+| | New | 0, 0, 0 | 409, 293, 234 | 1.0, 1.0, 2.3 | 0 to 507 |
+
+The cost is latency under a flood, probably because more pollers reconnect. A client that is short of
+ports also suffers more: with the uncorrected flood on 4 cores, 22,500 to 24,200 requests failed against
+6,900 to 9,700, nearly all with `EADDRNOTAVAIL`. Under a flood of
+silent connections a new client now waits up to 1 s.
+
+The first version evicted whenever the server had been full for 1 s. Under `floods/combined` it was full
+of waiting requests, evicted 86,000 idle connections for nothing, and reset about 200 requests. With the
+threshold it evicted 7,600 to 12,200 and reset none; 17 and 546 requests timed out, at load averages of 113 and 333.
+
+## A test that waited for one line
+
+`outside_script_…` once failed on a loaded machine. It waited for the progress line `slot 9/40`, but the
+launcher prints the slot in which it wakes up. Stopping it for 0.8 s gave `slot 10`, `18` and `26`, after
+which the test can only time out. It now waits for any later slot. The original failure left no log, so
+this is a race that fits it, and not its proven cause.

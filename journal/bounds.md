@@ -35,6 +35,32 @@ The first stale-fork flood passed because it was weak: it built on its own rejec
 of its blocks had an unknown parent. Once it held and served them, a node imported 6,738 blocks in 640
 slots.
 
+## Floods of peers and clients together
+
+`floods/combined` misses the 256 MiB limit. Each row is one run at a load average of 60 to 330, and peaks
+depend on which transients coincide. Both nodes met the check of timely votes in every run.
+
+| | Node with peers' floods, MiB | Node with clients too, MiB |
+| --- | --- | --- |
+| First run | 246 | 305 |
+| The first four changes below | 211 | 293 |
+| All five (kept) | 212 | 307 |
+| All five, and `MALLOC_ARENA_MAX=2` | 197 | 272 |
+
+| Seen at the heap's peak, with `heaptrack` | Change |
+| --- | --- |
+| 45 MiB of responses with 10 MiB payloads, built in one batch before the network could refuse them | A batch ends after a large response, and a payload is encoded in the buffer that read it. |
+| 17 MiB for the relay's table of 32,768 messages, which doubles when removals leave tombstones | 28,672 messages, at which it rehashes in place |
+| 20 MiB of votes where the pool counted 11, since each set reserved four aggregates | The first reserves one. |
+| By reading: a waiting payload was copied before the eviction that it caused | It is copied afterwards. |
+| 48 MiB of gossip awaiting a verdict, while the profiler slowed the head thread | 4 MiB of blocks for each peer. No gain was visible in the peak. |
+
+What remains is a sum of budgets that are each in use: about 60 MiB for the API, 24 of pending messages,
+up to 37 of states, 20 of payloads in the relay and 15 of votes, beside 21 of code and the arenas' free pages.
+Fewer arenas do not suffice, and would make the head thread share a lock with the API's. The API's request
+budget cannot shrink much, because one JSON envelope is charged 40 MiB. One budget for peers and clients
+is the likely fix, and was not built.
+
 ## Fork blocks
 
 These options were compared on paper; only the last was built.

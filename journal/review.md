@@ -114,6 +114,9 @@ command that reads it.
 None crashed, and each refusal names a key, a value or a position. JSON key files may now start with a
 byte order mark, as TOML files already could.
 
+A later pass compared the parsed values of 165 variants of `node.toml`, `network.toml` and four scenarios.
+None was misread: 109 gave the same values, 54 were refused, and two that lacked an optional key got its default.
+
 ## The changes since 0.1.0, read by a second model
 
 These findings are model-labelled. A model that wrote none of the code read the changes from 92f858b to
