@@ -96,9 +96,88 @@ Two savings failed the relay's tests and were withdrawn. With announcements alwa
 half of the nodes being silent kept a PTC majority from some node for a whole slot. With heartbeats that wait half an
 interval for another wake-up, a payload arrived a slot late after a partition.
 
-Not built: frames on a task of their own, past libp2p's swarm, which lists a connection's protocols on every
-poll, would save about 4%. Two vote providers instead of three would save an estimated fifth of the frames, but
+Not built: two vote providers instead of three would save an estimated fifth of the frames, but
 leave 4% of the nodes without votes when a fifth are silent.
+
+## CPU time, second pass
+
+The third 6,000-node run had a median and p99 of 61 and 86 ms without validators, and 84 and 116 ms with them.
+These are means over the whole run: on the one host whose records we read, the 16 slots around the mass join cost
+about 1.3 times the quiet ones, and those around the partition 1.5 times.
+
+The instrument is 64 nodes in four network namespaces on a bridge, with an MTU of 60,000, 300,000 validators, 12 s slots
+and 5% late votes. The variants run at the same time, and each figure is the mean over nodes and five slots. Other jobs kept
+the load at 50 to 130, so latencies say nothing. `perf` gave the network thread 67%, of which the kernel had 30 points, and the
+head thread 26%. A system-call trace showed what the relay's counters do not: about 20 peer exchanges a slot, most of them
+pings of connections that carry nothing else.
+
+| Each row adds one change; one value per run | Follower (ms) | With validators (ms) | TCP segments | Of them to other hosts |
+| --- | --- | --- | --- | --- |
+| Before | 27.7, 27.9, 28.2 | 36.7, 36.5, 37.5 | 218 to 223 | 104 to 107 |
+| Pings every 4 slots, except of providers | 26.3, not run, 26.4 | 35.0, not run, 36.2 | 195 to 196 | 83 to 86 |
+| Frames on a task of their own; the swarm is polled only after its own wake-up | 24.9, 24.0, 25.0 | 32.9, 32.0, 33.7 | 194 to 199 | 84 to 86 |
+| The test lane on the network's thread | not run, 23.4, 25.3 | not run, 30.8, 33.5 | 193 to 200 | 82 to 88 |
+
+The last run of the last row also has the history pause below, which is idle here. With 220 nodes in eight namespaces and 65,536
+validators, the three changes took followers from 27.8 to 24.5 ms and nodes with validators from 38.2 to 32.4 ms, in one run.
+So the gain is 10 to 16%. If it carries over to the machines, the median with validators meets 80 ms and the p99 does not.
+
+**Pings.** An idle connection has no unacknowledged bytes, so it has no backoff that would delay a heal, and nothing depends on
+finding it dead early. Providers keep the short interval. Once a ping or a request is unanswered, every peer does, so the links
+across a partition still close together. With dropped packets between namespaces, 48 nodes, 4 s slots and partitions of 2.5, 3.5
+and 8 slots, heads were equal after 0.13, 0.09 and 0.20 slots before, after 0.11, 0.12 and 0.18 slots with the change, and after 0.15,
+0.11 and 0.21 slots with both versions mixed, once each. A fourth partition of 1.5 slots failed the coverage check in all three.
+
+**The test lane** delays late votes in a test network, and had a thread of its own in every node with validators. Moving it
+removes 25 to 40 context switches a slot from the measurement, and nothing from a real node.
+
+**Withdrawn.** Subnet votes go to other peers than PTC votes, so we kept them out of the 60 ms batches. Nodes with validators
+received 82.1 frames of messages a slot instead of 81.7, with about 7 nodes on a subnet. It was not tried on larger subnets.
+
+**Rejected by reasoning, not measured:**
+
+| Idea | Why not |
+| --- | --- |
+| Fewer providers with shorter batches | For a fixed spreading time, the frames follow `d / ln d` for `d` providers, which is least at 3. |
+| Longer batches of aggregates | Backup aggregators and voters publish again what they have not seen within 1 and 2 s. |
+| Longer batches of bids | The second round of bids has one second. |
+| Delayed acknowledgements | Half of the segments are pure ones, but a connection's frames are 300 ms apart and Linux waits 40 to 200 ms. |
+
+What remains is about 65 to 90 frames of messages a slot, each with a wake-up and an acknowledgement. Fewer would need a transport
+without an acknowledgement for each packet, or a relay that knows the slot's deadlines.
+
+## History beside the block
+
+The mass join raised the p99 of block to head from 109 to 144 ms, and the increase follows the hosts' CPU load slot by slot. On one host, the
+two joiners used about 100 s of CPU time, of about 195 s that the join added. The rest is the kernel and the tunnel, which no thread priority reaches.
+
+**Scheduling classes** gained nothing that we could see. A thread that woke beside a spinning one of niceness 10 waited 0.05 ms in the
+median, as it did when that one had `SCHED_IDLE` or a 20 ms slice. The p99 was 2 to 8 ms for all three, on a loaded machine.
+
+**Small packets.** Of a joiner's 5,194 writes in 8 s, 1,047 were full frames and nearly 3,800 had under 1 KB: acknowledgements, window updates and
+the negotiation of streams. Yamux flushes after each frame. The frame task now flushes once the other ready tasks have run.
+
+| 10 joiners of 111 MB on loopback, three runs side by side | Before | After, with the fewer pings |
+| --- | --- | --- |
+| TCP segments of the whole network, thousands | 352, 347, 348 | 282, 280, 286 |
+| CPU time of a joiner's network thread (ms) | 1,965, 2,037, 2,049 | 1,814, 1,836, 1,891 |
+| Start to verified, slowest (s) | 16.9, 16.4, 16.4 | 16.7, 16.2, 16.2 |
+
+**A pause.** Blocks are published at the start of a slot and have spread 150 ms later, so nodes send no bulk history from 62 ms before it
+to 188 ms after. The rate limits save up that time. With 12 s slots and ten limited joiners, once each:
+
+| | Without | With |
+| --- | --- | --- |
+| KB in each 50 ms from -50 to 150 ms, live traffic included | 858, 831, 748, 611 | 14, 101, 155, 13 |
+| KB in the two intervals after that | 739, 553 | 929, 1,430 |
+| Mean over the slot | 676 | 667 |
+| Start to verified, slowest (s) | 49.7 | 47.2 |
+
+A transfer without limits loses the pause, which is 2% of its time. `bench backfill` with 108,000 slots starts near a slot's start, and its median
+went from 0.73 to 0.93 s in 14 alternating runs and from 0.64 to 0.76 s in 12; it was 0.60 s with all other changes.
+The gain in latency is not measured: on this machine a mass join adds under 10 ms to begin with. The pause does not cover payloads or late blocks.
+
+A second connection and thread for history was not built. It would move the cipher to a low priority, but not the kernel's work.
 
 ## What the libraries really do
 
