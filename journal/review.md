@@ -154,7 +154,8 @@ a panic on peer input.
 
 | Finding | Change |
 | --- | --- |
-| "The outbound half stays" counted the direction of a connection. A peer could dial, close, and accept the redial. In the test, 200 such identities evicted every honest peer. | Only peers that the node selected itself count, and a redial inherits that. At least 8 stay. |
+| "The outbound half stays" counted the direction of a connection. A peer could dial, close, and accept the redial. In the test, 200 such identities evicted every honest peer. | Only peers that the node selected itself count, and a redial inherits that. At least 8 stay. The relay's random providers come from the same peers. |
+| A response's list of bodies was decoded before its length was checked. Empty bodies take 8 times their encoding. | Each list has a limit that is checked first. |
 | The library defaulted to 12 and 40 peers, and the node to 16 and 48. The factor of three was written twice. | Two constants in `limits.rs`. The bootstrap model keeps 12 and 40, the values of its recorded runs. |
 | `run_node` had 98 lines. | Logging, the API's channels and the wait for an anchor are functions. |
 
@@ -165,5 +166,3 @@ largest are imports, field lists, signatures and three options that two commands
 | --- | --- |
 | New identities can evict every peer outside the selected half: a peer that closes its connection returns as a lost peer, and then ranks above any score. | A healed partition depends on the same rule, and the node cannot tell the two apart. |
 | The address book has no quota for one source, so an attacker who keeps the node short of peers also gains its selections over time. | Quotas by IP prefix do not fit networks with hundreds of nodes on one host. |
-| The relay takes its random providers from outbound connections, which include such redials. | Announcements and the status exchange still reach the honest peers. |
-| A response's list of bodies is decoded before its length is checked. Empty bodies take 8 times their encoding, by calculation. | It is freed at once, and the first empty body bans the sender. |

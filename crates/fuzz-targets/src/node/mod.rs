@@ -178,11 +178,12 @@ impl Harness {
                     .as_ssz_bytes()
             }
             Some(ChainRequest::Votes(slots)) => {
+                let create_list = |vote: Vec<u8>| vec![vote.into()].try_into().unwrap_or_default();
                 let draw_votes = |slot: Slot| SlotVotes {
-                    aggregates: vec![
-                        self.forger.draw_attestation(input, slot).as_ssz_bytes().into(),
-                    ],
-                    ptc_votes: vec![self.forger.draw_ptc_vote(input).as_ssz_bytes().into()],
+                    aggregates: create_list(
+                        self.forger.draw_attestation(input, slot).as_ssz_bytes(),
+                    ),
+                    ptc_votes: create_list(self.forger.draw_ptc_vote(input).as_ssz_bytes()),
                 };
                 slots.into_iter().map(draw_votes).collect::<Vec<_>>().as_ssz_bytes()
             }

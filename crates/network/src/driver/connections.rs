@@ -154,7 +154,10 @@ impl Driver {
         self.connections.insert(peer, connection);
         self.broadcast_event(NetworkEvent::PeerConnected(peer));
         let now = self.read_clock();
+        let is_selected = self.manager.lock().is_selected(peer);
         if let Some(relay) = self.disseminator.get_relay() {
+            // A redial of a peer that dialled first must not make it a random provider.
+            let direction = if is_selected { direction } else { Direction::Inbound };
             relay.add_peer(peer, direction, is_colocated, now);
         }
         self.update_reconnected(peer);

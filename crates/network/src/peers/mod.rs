@@ -361,6 +361,11 @@ impl PeerManager {
         priority == Some(Priority::Reconnect)
     }
 
+    /// Returns true if this node picked `peer` itself, which no peer can bring about by dialling.
+    pub fn is_selected(&self, peer: PeerId) -> bool {
+        self.peers.get(&peer).is_some_and(|state| state.is_selected)
+    }
+
     fn is_refused(&self, peer: PeerId) -> bool {
         peer == self.config.local_peer || self.is_banned(peer) || self.cooldowns.contains_peer(peer)
     }

@@ -1,6 +1,6 @@
 //! The SSZ messages of `Service::Chain`.
 
-use cassowary_types::{Checkpoint, Root, Slot};
+use cassowary_types::{Checkpoint, Root, Slot, VariableList};
 use ssz_derive::{Decode, Encode};
 
 use super::limits::*;
@@ -9,6 +9,8 @@ use crate::votes::Pools;
 
 /// An encoded block, payload or vote. The importer decodes it.
 pub type Body = alloy_primitives::Bytes;
+/// More votes than this do not fit in a response.
+pub type VoteList = VariableList<Body, ssz_types::typenum::U65536>;
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 #[ssz(enum_behaviour = "union")]
@@ -61,8 +63,8 @@ pub struct BlocksRequest {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct SlotVotes {
-    pub aggregates: Vec<Body>,
-    pub ptc_votes: Vec<Body>,
+    pub aggregates: VoteList,
+    pub ptc_votes: VoteList,
 }
 
 pub fn get_short_id(root: Root) -> u64 {

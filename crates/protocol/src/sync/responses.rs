@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use cassowary_storage::StorageError;
+use cassowary_types::constants::SLOTS_PER_CHUNK;
 use cassowary_types::p2p::*;
 use cassowary_types::{
     Decode, DecodeError, SignedBeaconBlock, SignedExecutionPayloadEnvelope, Slot,
@@ -37,6 +38,11 @@ impl From<DecodeError> for Failure {
     }
 }
 
+/// An empty item takes eight times its encoding in memory, so `max_count` is checked first.
+fn decode_list<Item: Decode>(bytes: &[u8], max_count: usize) -> Result<Vec<Item>, DecodeError> {
+    ssz::decode_list_of_variable_length_items(bytes, Some(max_count))
+}
+
 /// The import of one response.
 struct Delivery<'a, 'b> {
     id: PeerId,
@@ -52,7 +58,7 @@ impl Delivery<'_, '_> {
     fn import(&mut self, fetch: &Fetch, response: &[u8]) -> Result<(), Failure> {
         match fetch {
             Fetch::FinalizedBlocks { .. } | Fetch::Blocks { .. } => {
-                let bodies = Vec::from_ssz_bytes(response)?;
+                let bodies = decode_list(response, SLOTS_PER_CHUNK as usize)?;
                 self.import_blocks(fetch, &bodies)?;
                 // A peer that delivers a few blocks at a time must not remain the only one asked.
                 self.peer.is_slow = bodies.len() < MAX_BLOCKS_PER_RESPONSE
@@ -61,7 +67,7 @@ impl Delivery<'_, '_> {
                 Ok(())
             }
             Fetch::Payloads(roots) => {
-                let bodies = Vec::<Body>::from_ssz_bytes(response)?.into_iter().take(roots.len());
+                let bodies = decode_list::<Body>(response, roots.len())?.into_iter();
                 let envelopes =
                     bodies.map(|body| SignedExecutionPayloadEnvelope::from_ssz_bytes(&body));
                 let envelopes = envelopes.collect::<Result<Vec<_>, _>>()?;
@@ -84,7 +90,7 @@ impl Delivery<'_, '_> {
                 Ok(())
             }
             Fetch::Votes(slots) => {
-                let answers = Vec::<SlotVotes>::from_ssz_bytes(response)?;
+                let answers = decode_list::<SlotVotes>(response, slots.len())?;
                 if answers.is_empty() {
                     return Err(Failure::BrokenClaim);
                 }

@@ -106,10 +106,10 @@ pub fn serve_votes(chain: &Chain, pools: &Pools, slots: &[Slot]) -> Bytes {
     let prefix = take_prefix(slots.iter().map(|slot| {
         let mut votes = SlotVotes::default();
         for (topic, body) in pools.get_repair_messages(chain, *slot) {
-            match topic {
+            _ = match topic {
                 Topic::PtcVote => votes.ptc_votes.push(body.into()),
                 _ => votes.aggregates.push(body.into()),
-            }
+            };
         }
         votes
     }));

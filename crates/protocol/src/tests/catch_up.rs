@@ -224,6 +224,17 @@ fn leaf_that_was_finalized_since_its_status_is_not_fetched() {
 }
 
 #[test]
+fn response_with_more_items_than_requested_bans_before_any_is_imported() {
+    let mut harness = Harness::new(0, 1);
+    let built = harness.build_block();
+    harness.answer_statuses(&harness.build_status(&[&built]));
+    harness.answer_fetch(&[&built.block]);
+    harness.answer_fetch(&[&built.envelope; 2]);
+    assert_eq!(harness.reports, [(get_peer(0), Offense::InvalidData)]);
+    assert!(!harness.node.get_chain().has_payload(built.root));
+}
+
+#[test]
 fn endless_other_leaves_delay_neither_the_head_chain_nor_the_votes() {
     let mut harness = Harness::new(0, 1);
     let genesis_state = harness.builder.get_anchor().state.clone();
