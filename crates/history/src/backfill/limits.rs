@@ -87,6 +87,8 @@ pub const MAX_UPLOAD_BYTES: usize = 64 * MIB;
 pub const UPLOAD_WINDOW_RANGE: std::ops::RangeInclusive<usize> = 4..=32;
 /// The upload window shrinks when a response takes longer than this to send.
 pub const TARGET_UPLOAD_TIME: Duration = Duration::from_millis(900);
+/// A shorter response counts only in proportion towards the window's growth and the mean time.
+pub const FULL_UPLOAD_BYTES: usize = MIB / 4;
 /// A response that is unsent after twice the mean time, within these bounds, leaves the window, and
 /// its peer gets no other. With a fixed time, a slow link would start ever more responses.
 pub const MIN_UPLOAD_STALL_TIME: Duration = Duration::from_secs(2);
@@ -105,3 +107,9 @@ pub const MAX_RECENT_UPLOADS: usize = 1024;
 pub const MAX_HIDING_TIME: Duration = Duration::from_secs(5);
 /// How long it answers busy to a peer that asks for a checkpoint which other joiners serve.
 pub const CHECKPOINT_DEFERRAL_TIME: Duration = Duration::from_secs(2);
+
+/// A holder protects this many peers with checkpoint or finalized block requests from eviction: each until it has sent
+/// none for `JOINER_IDLE_TIMEOUT`, and for at most `MAX_JOINER_PROTECTION_TIME` of a connection.
+pub const MAX_PROTECTED_JOINERS: usize = 16;
+pub const JOINER_IDLE_TIMEOUT: Duration = Duration::from_secs(6);
+pub const MAX_JOINER_PROTECTION_TIME: Duration = Duration::from_secs(30);

@@ -4,6 +4,7 @@
 //! request. The same scheduler therefore downloads history and the pieces of a checkpoint state.
 
 mod inventory;
+mod joiners;
 pub mod limits;
 mod peer;
 mod scheduler;
@@ -15,6 +16,7 @@ mod trials;
 mod uploads;
 
 pub use inventory::{Inventory, Item, ItemKind, ItemSet, PAYLOAD_ITEM_SLOTS};
+pub use joiners::JoinerProtection;
 pub use scheduler::{Action, Failure, Scheduler, SchedulerOptions, Ticket};
 pub use seeding::RecentUploads;
 pub use selection::DownloadOrder;

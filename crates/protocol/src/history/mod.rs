@@ -17,7 +17,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cassowary_history::backfill::limits::DEFAULT_RESPONSE_BYTES;
-use cassowary_history::backfill::{Action, Failure};
+use cassowary_history::backfill::{Action, Failure, Item};
 pub use cassowary_history::backfill::{DownloadOrder, SchedulerOptions};
 use cassowary_history::checkpoint::CheckpointDownload;
 pub use cassowary_history::checkpoint::CheckpointError;
@@ -153,7 +153,7 @@ impl HistoryService {
                 let availability = self.backfill.get_availability();
                 self.server.handle_request(request, availability, &mut self.outbox, now);
                 if !self.peers.contains(&peer) {
-                    self.server.recent_uploads.remove_peer(peer);
+                    self.server.remove_peer_records(peer);
                 }
             }
             NetworkEvent::ResponseFinished(id) => self.server.uploads.finish(id, now),
@@ -178,6 +178,10 @@ impl HistoryService {
         result: Result<Bytes, RequestError>,
         now: Timestamp,
     ) -> Result<(), (PeerId, String)> {
+        if let Purpose::CheckpointPiece(_, Item { index, .. }) = purpose {
+            let byte_count = result.as_ref().map(Bytes::len);
+            tracing::debug!(%peer, index, ?byte_count, "a checkpoint piece request ended");
+        }
         let describe = |error| (peer, format!("the response does not decode: {error:?}"));
         match (purpose, &mut self.download) {
             (Purpose::Availability, _) => {
@@ -191,6 +195,7 @@ impl HistoryService {
                     Ok(bytes) => Ok(CheckpointStatus::from_ssz_bytes(&bytes).map_err(describe)?),
                     Err(error) => Err(error),
                 };
+                tracing::debug!(%peer, ?status, "received a checkpoint status");
                 download.handle_status(peer, status, now);
             }
             (Purpose::CheckpointPiece(ticket, item), Some(download)) => match result {
@@ -252,7 +257,10 @@ impl HistoryService {
             self.outbox.forget_checkpoint_requests();
             self.download = None;
             if !self.is_snapshot_download {
-                result.iter().for_each(|anchor| self.server.states.set_finalized(anchor.clone()));
+                if let Ok(anchor) = &result {
+                    tracing::info!(checkpoint = %anchor.checkpoint, "downloaded the checkpoint");
+                    self.server.states.set_finalized(anchor.clone());
+                }
                 self.outbox.push(Output::Checkpoint(result));
             } else if let Ok(anchor) = result {
                 self.write_snapshot(anchor.checkpoint, ReplayBase::Cached(anchor));

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use cassowary_history::backfill::limits::MAX_RESPONSE_BYTES;
-use cassowary_history::backfill::{Item, RecentUploads, UploadClass, UploadQueue};
+use cassowary_history::backfill::{
+    Item, JoinerProtection, RecentUploads, UploadClass, UploadQueue,
+};
 use cassowary_history::messages::{Availability, HistoryQuery, HistoryRequest};
 use cassowary_state::MAX_PIECE_BYTES;
 use cassowary_storage::SnapshotStore;
@@ -28,7 +30,8 @@ pub(super) struct InboundRequest {
 pub(super) struct Server {
     pub uploads: UploadQueue<Read>,
     pub states: ServedStates,
-    pub recent_uploads: RecentUploads,
+    recent_uploads: RecentUploads,
+    joiners: JoinerProtection,
     /// The items of the running read jobs.
     read_items: BTreeMap<InboundId, Item>,
 }
@@ -41,13 +44,20 @@ enum Answer {
 
 impl Server {
     pub fn new(snapshots: SnapshotStore) -> Self {
-        let (uploads, recent_uploads, read_items) = Default::default();
-        Self { uploads, states: ServedStates::new(snapshots), recent_uploads, read_items }
+        let (uploads, recent_uploads, joiners, read_items) = Default::default();
+        Self { uploads, states: ServedStates::new(snapshots), recent_uploads, joiners, read_items }
     }
 
     pub fn remove_peer(&mut self, peer: PeerId) {
         self.uploads.remove_peer(peer);
+        self.remove_peer_records(peer);
+    }
+
+    /// Forgets what the requests of `peer` have recorded, and keeps the requests.
+    pub fn remove_peer_records(&mut self, peer: PeerId) {
         self.recent_uploads.remove_peer(peer);
+        self.joiners.remove_peer(peer);
+        self.uploads.remove_join_start_time(peer);
     }
 
     pub fn handle_request(
@@ -77,6 +87,7 @@ impl Server {
             let FinalizedBlocksRequest { start_slot } =
                 Decode::from_ssz_bytes(&request.body).map_err(|_| Refusal::InvalidRequest)?;
             let read = Read::FinalizedBlocks { start_slot };
+            self.protect_joiner(request.peer, availability, now);
             return Ok(Answer::Queued(
                 UploadClass::Joining,
                 MAX_FINALIZED_BLOCKS_RESPONSE_BYTES,
@@ -105,6 +116,8 @@ impl Server {
                 {
                     return Err(Refusal::Busy);
                 }
+                // A joiner repeats this request until it has every piece.
+                self.protect_joiner(peer, availability, now);
                 Answer::Immediate(status.as_ssz_bytes().into())
             }
             HistoryQuery::CheckpointPiece(request) => {
@@ -119,6 +132,13 @@ impl Server {
                 Answer::Queued(UploadClass::Backfill, max_bytes, Read::Item { query, max_bytes })
             }
         })
+    }
+
+    /// A node that is downloading needs the protection for its own sources.
+    fn protect_joiner(&mut self, peer: PeerId, availability: &Availability, now: Timestamp) {
+        if !availability.is_downloading {
+            self.joiners.record_request(peer, now);
+        }
     }
 
     /// Sends the result of a read job.
@@ -156,12 +176,20 @@ impl Server {
             outbox.respond(id, Err(Refusal::Busy));
         }
         self.states.poll(outbox, now);
+        self.joiners.poll_actions(now).into_iter().for_each(|it| outbox.send_peer_action(it));
+        metrics::gauge!("cassowary_history_protected_joiners")
+            .set(self.joiners.count_protected_peers() as f64);
         let (queued_count, byte_count) = self.uploads.get_load();
         metrics::gauge!("cassowary_history_queued_uploads").set(queued_count as f64);
         metrics::gauge!("cassowary_history_upload_bytes").set(byte_count as f64);
     }
 
     pub fn get_deadline(&self, now: Timestamp) -> Option<Timestamp> {
-        self.uploads.get_deadline(now).into_iter().chain(self.states.get_deadline()).min()
+        let deadlines = [
+            self.uploads.get_deadline(now),
+            self.states.get_deadline(),
+            self.joiners.get_deadline(),
+        ];
+        deadlines.into_iter().flatten().min()
     }
 }

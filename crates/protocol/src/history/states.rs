@@ -123,6 +123,7 @@ impl ServedStates {
 
     pub fn handle_replayed(&mut self, anchor: Option<Anchor>, now: Timestamp) {
         let Some((checkpoint, start_time)) = self.replay.take() else { return };
+        tracing::debug!(%checkpoint, duration = ?now.saturating_sub(start_time), "replayed a state");
         self.next_replay_time = now + now.saturating_sub(start_time) * REPLAY_PAUSE_FACTOR;
         match anchor {
             Some(anchor) => self.cache.insert(anchor, now),

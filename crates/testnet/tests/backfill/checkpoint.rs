@@ -67,6 +67,16 @@ fn oldest_served_checkpoint_is_rebuilt_and_an_older_one_names_the_cause() {
 }
 
 #[test]
+fn holder_protects_a_joiner_from_eviction_until_its_download_has_ended() {
+    let mut network = Network::new(1);
+    let holder = network.add_holder();
+    let joiner = start_download(&mut network, get_anchor(LAST_EPOCH - 256).checkpoint, false);
+    wait_for_result(&mut network, joiner).unwrap();
+    assert!(network.protections.contains(&(holder, joiner)));
+    network.run_until(|network| network.protections.is_empty());
+}
+
+#[test]
 fn checkpoint_that_no_peer_has_names_the_cause() {
     let real = get_anchor(LAST_EPOCH - 3).checkpoint;
     for (checkpoint, is_conflicting) in [

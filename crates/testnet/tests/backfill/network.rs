@@ -42,6 +42,8 @@ pub struct Network {
     pub renews_identities: bool,
     /// The banned peers, which no honest peer may be among, and the reasons.
     pub bans: BTreeMap<PeerId, String>,
+    /// Each node with a peer that it protects from eviction.
+    pub protections: BTreeSet<(PeerId, PeerId)>,
     pub forged_response_count: usize,
     pub request_count: usize,
     pub checkpoints: BTreeMap<PeerId, Result<Anchor, CheckpointError>>,
@@ -270,6 +272,10 @@ impl Network {
                     self.isolate(peer);
                     self.schedule(RECONNECT_DELAY, Event::NewIdentity(forger.into()));
                 }
+            }
+            Output::Command(NetworkCommand::ProtectPeer { peer, is_protected }) => {
+                self.protections.remove(&(node, peer));
+                self.protections.extend(is_protected.then_some((node, peer)));
             }
             Output::Command(_) => {}
         }
