@@ -237,7 +237,9 @@ impl Sync {
         // before any peer's other leaves.
         ids.sort_by_cached_key(|id| {
             let peer = &self.peers[id];
-            (peer.is_slow.then_some(peer.retry_time), !peer.has_head_targets())
+            // Early statuses would let a few refusing peers keep the one block request to themselves.
+            let is_last = peer.is_slow || (peer.has_refused && self.gate.is_some());
+            (is_last.then_some(peer.retry_time), !peer.has_head_targets())
         });
         for id in &ids {
             self.send_fetch(*id, importer, context);

@@ -65,6 +65,8 @@ pub struct Peer {
     pub has_status_since_fetch: bool,
     /// Whether the last fetch timed out, or was answered with fewer blocks than fit.
     pub is_slow: bool,
+    /// Whether the last fetch was refused, other than as busy.
+    pub has_refused: bool,
     /// No fetch is sent before this time.
     pub retry_time: Timestamp,
     /// Whether the peer failed to deliver something in this round.

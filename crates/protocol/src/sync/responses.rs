@@ -206,6 +206,7 @@ impl Sync {
         tracing::trace!(peer = %id, ?fetch, byte_count = ?result.as_ref().map(Bytes::len), "a fetch ended");
         peer.is_fetch_in_flight = false;
         peer.is_slow = result == Err(RequestError::Timeout);
+        peer.has_refused = matches!(result, Err(RequestError::Refused(it)) if it != Refusal::Busy);
         let mut delivery =
             Delivery { id, peer, importer, context, first_new_slot: None, has_new_votes: false };
         let result =

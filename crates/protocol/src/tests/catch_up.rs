@@ -192,6 +192,23 @@ fn refused_fetch_holds_the_gate_only_until_an_early_status() {
 }
 
 #[test]
+fn peers_that_keep_refusing_do_not_starve_one_that_has_not_been_asked() {
+    let blocks = build_chain(&mut create_builder(), 1..=100, PayloadStatus::Empty);
+    let mut harness = Harness::start_after(&blocks, 3);
+    let status = harness.build_status(&[&blocks[99]]);
+    harness.answer_statuses(&status);
+    let asked_peers = [(); 3].map(|()| {
+        let (OutboundRequest { id, peer, .. }, _) = harness.take_fetch().unwrap();
+        harness.advance_time(SLOT_DURATION / 12);
+        harness.answer_requests(true, Ok(status.as_ssz_bytes().into()));
+        let result = Err(Refusal::Unavailable.into());
+        harness.handle_event(NetworkEvent::Response { id, peer, result });
+        peer
+    });
+    assert_eq!(asked_peers, [0, 1, 2].map(get_peer));
+}
+
+#[test]
 fn votes_before_the_vote_window_are_not_fetched() {
     let blocks = build_chain(&mut create_builder(), 1..=100, PayloadStatus::Empty);
     let mut harness = Harness::start_after(&blocks, 1);
