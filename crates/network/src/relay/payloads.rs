@@ -98,6 +98,8 @@ impl Transfer {
     /// A source that withholds a payload sends no piece at all, which shows soon after a round trip.
     fn start_source_timer(&mut self, tuning: &Tuning, source: Option<&Peer>, now: Timestamp) {
         let queueing_time = QUEUEING_TIME_PER_PIECE * self.assembly.get_frames().len() as u32;
+        // The round trip within a host says nothing about the link on which the source waits.
+        let source = source.filter(|peer| !peer.is_colocated);
         let round_trip = source.and_then(|peer| peer.round_trip).unwrap_or(tuning.piece_timeout);
         let timeout = round_trip + tuning.first_piece_timeout + queueing_time;
         self.has_source_sent = false;
