@@ -76,3 +76,62 @@ A joiner had no snapshot before its own checkpoint, so for 256 epochs the older 
 original holders. Downloading all 8 snapshots would cost a holder 8 replays and 26 MB for each joiner. The
 joiner downloads the oldest, at an epoch that all joiners share, and replays the others from its own blocks.
 It takes one step for each finalized checkpoint, after its backfill, so this does not help the same mass join.
+
+## Where a slow joiner's time went
+
+The p99 to the head was 29.6 s at 6,000 nodes and 38 s in `outnumbered-join`. The slowest had old checkpoints, and most
+accepted inbound connections, so the guess that firewalled joiners lacked peers was wrong for this figure. Two scaled-down
+scenarios ran on one 32-core machine at a load average of 40 to 300 from other work, in the dev profile, with the debug
+logs of `cassowary_protocol::history` and the trace logs of `cassowary_protocol::sync`:
+
+| Scenario | From | Changes |
+| --- | --- | --- |
+| Outnumbered | `hosts/outnumbered-join.toml` | 32,768 slots, 1 holder, 4 followers, 40 hostile peers, 42 + 14 joiners within 24 s, no kill |
+| Large states | `reference.toml` | 24,576 slots, 2 holders at 35 Mbit/s, 6 followers, 4 hostile peers, 33 joiners within 12 s over 32 epochs, no fault |
+
+| Cause | Evidence | Change |
+| --- | --- | --- |
+| A piece request waited for a window full of backfill, and was refused after 0.75 s | Up to 11 refusals for a state of 6 pieces, 3 of them under 3 KB | Joining requests count only joining responses |
+| Tiny pieces and aborted responses grew the window to 32 on a link that carries 3 | 57 responses at once; 256 KiB took 14 s, and honest peers counted as not reading | Growth by size, and only while the window is in use; one response at a time for a peer that does not read |
+| The holder evicted a joiner after its 8 s, and refused it for two slots | A gap of 13 s in a download; two slots are 24 s at the reference load | Protection for the time of the download |
+| Equal shares made all joiners finish late, so none served another | Five of the first seven finished together, after 17 s | A head start that grows with the waiting time |
+| A joiner that had caught up fetched the pruned leaves and old vote slots of other joiners' statuses, and after a refusal its gate waited for the regular status | Up to 14 s from the last finalized block to the head | Neither is fetched, and a refusal brings an early status |
+
+Each cell lists three runs, roughly interleaved with the other version's; those of the third row came last. "Before" has the gate change in the first scenario, and none in the second.
+
+| Scenario | Version | Median to head, s | Slowest to head, s | Slowest to verified, s |
+| --- | --- | --- | --- | --- |
+| Outnumbered, bound 51 to 54 s | Before | 7.3, 8.4, 7.8 | 24.0, 36.6, 22.7 | 78, 86, 84 |
+| | After | 6.0, 5.2, 3.7 | 22.4, 11.6, 11.3 | 76, 72, 66 |
+| | Also refusing peers last, and the other changes on main | 4.1, 4.3, 3.5 | 11.3, 12.1, 14.8 | 67, 70, 75 |
+| Large states | Before | 12.4, 12.1, 11.5 | 18.6, 15.9, 17.2 | 22, 23, 23 |
+| | After | 9.6, 9.2, 8.5 | 14.7, 17.6, 11.8 | 25, 26, 24 |
+
+Serving joiners first costs the earliest ones about 2 s of backfill in the second scenario. The changes were separated
+by one run each, which is within the variation above unless the difference is large:
+
+| Step, in the first scenario | Mean to head, s | Slowest, s |
+| --- | --- | --- |
+| No change; `trickle` peers not yet effective | 14.3 | 41.4 |
+| The joining window alone, with the same peers | 11.6 | 23.1 |
+| The joining window, the gate and protection by piece requests | 16.4 | 44.1 |
+| The same, with earlier joiners strictly first | 11.1 | 33.7 |
+| All changes | 4.9 | 13.4 |
+| All, without the deferral of status requests | 4.0 | 9.8 |
+| All, without the deferral and the growing head start | 5.3 | 20.3 |
+
+- The joining window alone is not safe: its fast tiny pieces inflate the window, as in the third row. The rules for
+  growth are the largest gain. Protection was not measured by itself. Its first version counted piece requests and
+  expired during one slow piece; it now follows the status requests.
+- With 65 joiners over 64 epochs, the ten slowest took 5.6 s on average from their last finalized block to the head, and 1.8 s with
+  the gate change. The runs differ in history length and load.
+- Strictly serving earlier joiners first was not kept, since earlier hostile peers could then starve a joiner. The
+  growing head start costs it at most 8 s against them.
+- Removing the 2 s deferral was not kept. In full runs it gave 12.7 and 16.8 s to the head and 76 and 81 s to verified,
+  against 14.0 and 73 s with it.
+- Growth at first required the window to be in use when a response *ended*. Responses that share a link end together, and the
+  model's single joiner went from 72 to 78 s. The peak during the response restores 72 s.
+- The early status caused the 22.4 s above: peers without the blocks took the one block request in turn for 14 s, and the
+  connected holder was never asked. Peers that refused are now asked last.
+- Not built: a priority for pieces in the bandwidth limit, compressed pieces, and more peers for firewalled joiners. The joiners
+  that take longest to verify are mostly those that start first, and of these mostly the firewalled ones.

@@ -151,5 +151,10 @@ is known to exceed the variation between runs. Ten of the 75 and five of the oth
 256 s. Beside the expected violations of progress, the checker reported one of P4: no node had banned a
 `fake-history` peer. Those peers claim to be downloading, so joiners in this mode never ask them for a chunk. Their
 attacks were recorded up to 47 s before the run began, when only the `unread-requests` peers send chunk requests. So a
-hostile peer counts an answer to another hostile peer as an attack. That can fail a run falsely, as here. It cannot
-hide an accepted forgery, since the ban is still required. It is not fixed.
+hostile peer counted an answer to another hostile peer as an attack.
+
+An attack now names its target, and the checker leaves out those on recorded attackers. Counting only attacks on known
+honest identities was rejected, because a node with an unexpected identity would escape the check. In a run of 102
+processes, 560 of 1,579 answers counted as attacks had gone to `unread-requests` peers. They included all 140 of the `trickle` peers:
+the floods used up their 8 KB/s, so the old check had also hidden that no node ever asked one. Floods now go only to
+peers that have sent a request. The rows above were therefore probably measured without effective `trickle` peers.
