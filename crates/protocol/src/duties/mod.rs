@@ -112,6 +112,11 @@ impl Duties {
         pools.set_local_validators(self.keys.get_keys().iter().map(|key| key.index).collect());
     }
 
+    /// Replaces a start time that was read from a slow clock.
+    pub fn set_start_time(&mut self, time: Timestamp) {
+        self.start_slot = self.start_slot.max(Some(self.config.get_slot_at(time)));
+    }
+
     /// Allows signing. Call it once the node has caught up.
     pub fn enable(&mut self) {
         self.is_enabled = true;

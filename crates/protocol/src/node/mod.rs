@@ -305,6 +305,9 @@ impl Node {
         if self.sync.is_caught_up() {
             keys.raise_finality_floor(anchor.checkpoint)?;
             self.is_synced = true;
+            if self.sync.take_slow_clock_flag() {
+                self.duties.set_start_time(self.last_time);
+            }
             self.duties.enable();
         }
         Ok(())

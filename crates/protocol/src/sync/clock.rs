@@ -5,8 +5,18 @@ use std::collections::BTreeMap;
 use cassowary_types::Slot;
 use cassowary_types::p2p::PeerId;
 
+use super::peer::Peer;
+
 /// Slots by which a peer's clock may be behind. It covers the delay of the status.
 const MAX_LAG_SLOTS: Slot = 2;
+
+/// Returns whether most peers that have answered report a later slot. One of them must back that
+/// with a signed block, so that peers without a validator's key cannot keep a node from starting.
+pub fn is_clock_behind(peers: &BTreeMap<PeerId, Peer>) -> bool {
+    let answered = peers.values().filter(|peer| peer.has_answered);
+    let mut ahead = answered.clone().filter(|peer| peer.is_clock_ahead);
+    2 * ahead.clone().count() > answered.count() && ahead.any(|peer| peer.has_sent_future_block)
+}
 
 #[derive(Debug, Default)]
 pub struct ClockComparison {

@@ -18,7 +18,7 @@ use bytes::Bytes;
 use cassowary_types::p2p::*;
 use cassowary_types::{Decode, Encode, NetworkConfig, Slot, Timestamp};
 
-use self::clock::ClockComparison;
+use self::clock::{ClockComparison, is_clock_behind};
 use self::gate::{Claim, StartupGate};
 use self::limits::*;
 use self::messages::{ChainRequest, Leaf, Status};
@@ -66,6 +66,8 @@ pub(crate) struct Sync {
     /// The first request since the clock last jumped. The answer to an earlier one is outdated.
     first_current_request_id: RequestId,
     clock: ClockComparison,
+    /// Whether a slow clock has kept the gate closed since the last `take_slow_clock_flag`.
+    has_slow_clock_flag: bool,
 }
 
 impl Sync {
@@ -87,6 +89,7 @@ impl Sync {
             is_peer_required,
             first_current_request_id: RequestId(0),
             clock: ClockComparison::default(),
+            has_slow_clock_flag: false,
         }
     }
 
@@ -96,6 +99,7 @@ impl Sync {
         Self {
             peers: self.peers.into_keys().map(|id| (id, Peer::default())).collect(),
             next_request_id: self.next_request_id,
+            has_slow_clock_flag: self.has_slow_clock_flag,
             ..Self::new(self.config, self.is_peer_required, now)
         }
     }
@@ -114,6 +118,11 @@ impl Sync {
     /// Returns how many peers have a clock that is slots behind this node's, or 0 if one agrees.
     pub fn get_lagging_clock_count(&self) -> usize {
         self.clock.get_lagging_count()
+    }
+
+    /// Returns whether the clock was behind while the node caught up, and resets that.
+    pub fn take_slow_clock_flag(&mut self) -> bool {
+        std::mem::take(&mut self.has_slow_clock_flag)
     }
 
     pub fn add_peer(&mut self, peer: PeerId) {
@@ -186,6 +195,7 @@ impl Sync {
                 );
             }
             (peer.last_status_time, peer.is_status_required) = (context.now, false);
+            peer.is_clock_ahead = status.clock_slot > self.config.get_slot_at(context.now);
             peer.start_round(status, &importer.chain);
         }
     }
@@ -366,7 +376,13 @@ impl Sync {
                 gate.record_claim(*id, claim, now);
             }
         }
-        if gate.is_open(importer.chain.get_head().slot, now) {
+        // Honest peers then hold blocks that cannot be imported yet, so their claims must not time
+        // out. After a rollback, some of those blocks can be this node's own.
+        if is_clock_behind(&self.peers) {
+            if !std::mem::replace(&mut self.has_slow_clock_flag, true) {
+                tracing::warn!("cannot catch up: the system clock is behind that of most peers");
+            }
+        } else if gate.is_open(importer.chain.get_head().slot, now) {
             self.gate = None;
         }
     }

@@ -132,7 +132,10 @@ impl Delivery<'_, '_> {
                 self.importer.import_block(block.into(), source, has_child, self.context)?;
             match (block.admission, fetch) {
                 (Admission::Invalid(reason), _) => return Err(Failure::Invalid(reason)),
-                (Admission::Deferred(Dependency::Slot(_)), _) => return Err(Failure::Premature),
+                (Admission::Deferred(Dependency::Slot(_)), _) => {
+                    self.peer.has_sent_future_block = true;
+                    return Err(Failure::Premature);
+                }
                 _ if matches!(
                     block.ignore_reason,
                     Some(IgnoreReason::RegenerationBudget | IgnoreReason::SurplusLimit)

@@ -2,6 +2,7 @@
 
 mod catch_up;
 mod repair;
+mod slow_clock;
 
 use std::sync::Arc;
 use std::time::Duration;
