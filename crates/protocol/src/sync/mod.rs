@@ -195,7 +195,7 @@ impl Sync {
                 );
             }
             (peer.last_status_time, peer.is_status_required) = (context.now, false);
-            peer.is_clock_ahead = status.clock_slot > self.config.get_slot_at(context.now);
+            peer.is_clock_ahead = status.clock_slot > self.config.get_slot_at(context.now) + 1;
             peer.start_round(status, &importer.chain);
         }
     }

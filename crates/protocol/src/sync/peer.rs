@@ -60,7 +60,8 @@ pub struct Peer {
     /// Whether the peer has answered a status request since the clock last jumped. A status that
     /// it sends by itself may have waited in a buffer while this process was paused.
     pub has_answered: bool,
-    /// Whether its last status came from a later slot than this node's clock showed.
+    /// Whether its last status came from at least two slots after this node's clock. The next slot
+    /// can result from a lag of a fraction of a slot.
     pub is_clock_ahead: bool,
     /// Whether it has delivered a signed block of a slot that had not started on this node's clock.
     pub has_sent_future_block: bool,

@@ -7,13 +7,17 @@ const LAG_SLOTS: Slot = 40;
 
 /// Runs a node with every validator for 30 slots. Its first `ahead_count` of five peers have a later
 /// clock and announce a block of their slot. The others share its clock and have nothing new.
-fn run_beside_later_clocks(ahead_count: u8, delivers_block: bool) -> (Harness, BuiltBlock) {
+fn run_beside_later_clocks(
+    ahead_count: u8,
+    lag_slots: Slot,
+    delivers_block: bool,
+) -> (Harness, BuiltBlock) {
     let mut harness = Harness::start_at(START_SLOT, VALIDATOR_COUNT, 5);
     let options = BlockOptions { slot: Some(START_SLOT + LAG_SLOTS), ..Default::default() };
     let built = harness.builder.build_block(&options).unwrap();
     for _ in 0..30 {
         while let Some((OutboundRequest { id, peer, .. }, request)) = harness.requests.pop() {
-            let clock_slot = harness.get_slot() + LAG_SLOTS;
+            let clock_slot = harness.get_slot() + lag_slots;
             let result = match request {
                 ChainRequest::Status(_) if peer < get_peer(ahead_count) => {
                     Ok(Status { clock_slot, ..harness.build_status(&[&built]) }.as_ssz_bytes())
@@ -35,7 +39,7 @@ fn run_beside_later_clocks(ahead_count: u8, delivers_block: bool) -> (Harness, B
 
 #[test]
 fn node_neither_signs_nor_reports_while_most_peers_are_in_its_future() {
-    let (mut harness, built) = run_beside_later_clocks(3, true);
+    let (mut harness, built) = run_beside_later_clocks(3, LAG_SLOTS, true);
     assert!(harness.node.get_snapshot().is_none());
     assert_eq!(harness.published, []);
 
@@ -54,9 +58,11 @@ fn node_neither_signs_nor_reports_while_most_peers_are_in_its_future() {
 }
 
 #[test]
-fn later_clocks_of_a_minority_or_without_a_signed_block_time_out() {
-    for (ahead_count, delivers_block) in [(2, true), (4, false)] {
-        let (harness, _) = run_beside_later_clocks(ahead_count, delivers_block);
+fn later_clocks_of_a_minority_of_one_slot_or_without_a_signed_block_time_out() {
+    for (ahead_count, lag_slots, delivers_block) in
+        [(2, LAG_SLOTS, true), (4, 1, true), (4, LAG_SLOTS, false)]
+    {
+        let (harness, _) = run_beside_later_clocks(ahead_count, lag_slots, delivers_block);
         assert!(harness.published.contains(&Topic::Block));
     }
 }
