@@ -110,3 +110,26 @@ The chain of a peer's head now comes first, and peers with such work get the fre
 payloads and votes take turns. Putting the other leaves strictly last was rejected, since equivocating votes keep the vote
 digests different and would starve the leaves in turn. With five nodes on a loaded machine, one of three heals had taken 3.4
 slots; seven heals then took at most 0.63.
+
+## A slow clock at a start
+
+The independent check restarted a node with old data and keys directories while its clock was 40 slots behind. It proposed
+three slots a second time, and three honest validators were slashed. The honest peers' blocks were in its future, so their
+claims could not be drained. A peer that had just restarted on an old disk was drained at once, and 5 s later the other claims
+timed out. "Nothing for the start slot or earlier" did not help, since the start slot came from the slow clock.
+
+| Option | Result |
+| --- | --- |
+| A peer with a later clock never counts as drained | Fails when two nodes share a host, and so its clock. |
+| Take the start slot from the peers' clocks | One false status would silence a node for good. |
+| Wait while most peers report a later slot | Any sybil majority could block a start for free. |
+| The same, if one of them has also delivered a signed future block (chosen) | The attack needs a majority and a validator's key. |
+
+The first version counted one slot of difference. A second reading showed that a lag of a fraction of a slot then blocks a
+start, because regular statuses are sent at 10/12 of a slot. It now takes two.
+
+`scenarios/slow-clock-restart.toml` has 275 violations without the rule and none with it. Its first two drafts passed on the
+faulty code: the short timeout needs a drained peer, and a restored head that is no older than the slow clock.
+
+Left: a clock that is corrected before the node has noticed leaves the early start slot in place. The node then signs only from the
+true current slot on, but may vote in the epoch in which it really started.
