@@ -224,3 +224,26 @@ but the wider queries still cost 80 ms, so they stop at 1 MiB. With three seeds,
 
 Reading the timer showed a worse attack than the modelled one. Every piece restarted it, so a source that sent one piece each
 199 ms could hold a node for 12 s on 2 MB. A piece now buys 20 ms. Only a unit test covers that.
+
+On 42 one-core hosts with 1,000 honest nodes, the first build with these timeouts had a p99 of 755 ms to stored, against 627
+before. That was one run each, with other changes in it, and only the two largest payloads differed. Four settings in
+network namespaces could not be told apart under the machine's load. As a precaution, a source on the same host keeps the old
+200 ms, since its round trip says nothing about the link that it waits on. In the model that gives 183/342 and 236/388 for the
+two lying columns. With one node on a host, the p99 with liars goes from 494 to 298 ms at 130 KB, and from 390 to 350 at 600 KB,
+but the median at 130 KB rises from 126 to 179.
+
+## The variants on real processes
+
+[performance.md](../docs/performance.md#dissemination-variants) has the 36 runs. A first attempt put six networks on one disk,
+and measured only which of them reached the disk first: the same variant had a p99 of 479 or 1,677 ms. It was discarded. One of
+the 36 failed to bind a port and was repeated later, beside a different neighbour.
+
+- **Gossipsub** loses on every measure: 3.1 to 3.7 times the CPU time, 4 to 6 times the bytes, and seconds for a 2 MB payload. Its
+  faulty relays cannot even lie, so it faced the weaker attack.
+- **Random peers** add about 20 ms to a block's p99 and to a payload's median, and save nothing.
+- **Faulty relays** at a fifth of the nodes cost the relay up to 6 ms of CPU time and no measurable latency. They also leave
+  their share of the cores to the others.
+- **Pieces against whole payloads** stays close. Pieces are 9 to 21 ms faster at the median in all nine pairs. Whole payloads
+  have the lower p99 in seven of them, by 5% on average over all nine. By the p99 alone they would win at this size. Pieces stay
+  the default because 200 nodes need only two or three hops, and the model of 1,500 favours pieces without liars (205 against
+  262 ms at 130 KB, 289 against 345 at 600 KB). No run at 6,000 nodes has compared the two.

@@ -115,3 +115,33 @@ join, on a machine at full load. Its two nodes reported nothing for about 100 sl
 where it requires two. That matches the 60 s that a node now waits when the only peers that claim to be synced
 deliver nothing, as happens when a whole network starts beside a hostile peer. We did not confirm the cause in
 the logs. It costs time and no answer. [sync.md](sync.md#the-gate-beside-a-flood) has the cause and the fix.
+
+## The mass join beside 1,000 nodes
+
+A sixth of the reference reproduces its miss: with 0.2.0, the join raised the p99 of block to head by 37 ms. On the same 33
+hosts, d189a5f added 10 ms, at nearly the same host CPU use (53 against 56%). The likely cause is the pause of history uploads
+at the start of a slot ([live-path.md](live-path.md)), which was not run by itself. The slowest joiner reached the head in 14 s
+instead of 23. The reference run itself was not repeated.
+
+## 6,000 nodes on one-core hosts
+
+On d189a5f, with 24 nodes on each of 252 cores. Blocks met their target, and payloads did not. The first and the last node of a
+host stored a payload 100 to 580 ms apart in the median host, depending on its size, so the core is the bottleneck: about 4 to
+24 ms for each node. Hosts were 30% busy on average, of which the nodes account for half; the tunnel and the recorder presumably use the rest.
+One crossing and three local hops need 80 ms; the 600 ms target leaves a node about 20 ms on a host that is served last.
+
+**The heal failed P5.** One site was cut off for 4 slots.
+
+| Seconds after the heal | 0 | 12 | 18 | 24 | 36 | 48 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Nodes on the minority's head | 2,000 | 1,781 | 647 | 137 | 11 | 2 |
+
+The median host was 63 to 65% busy during the partition, and 82 to 94% after it. The last nodes were on five hosts that stayed
+near 100%. Sampled nodes went from about 25 peers to 46 or 48 after the heal. So each core ran some 500 handshakes, then
+status exchanges with 48 peers for each node and slot, beside the fetches. That breakdown is inferred from the design and the
+peer counts: the run was not profiled. Equal digests had equal heads throughout.
+
+With 10 nodes on a core, 0.2.0 had healed a longer partition in 0.4 slots. It never ran this scenario, so these runs cannot
+show whether the changes since then matter.
+
+Not yet tried: stop redialling lost peers once a few have returned, and limit the full status exchange to those.
