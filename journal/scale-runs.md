@@ -137,11 +137,20 @@ One crossing and three local hops need 80 ms; the 600 ms target leaves a node ab
 | Nodes on the minority's head | 2,000 | 1,781 | 647 | 137 | 11 | 2 |
 
 The median host was 63 to 65% busy during the partition, and 82 to 94% after it. The last nodes were on five hosts that stayed
-near 100%. Sampled nodes went from about 25 peers to 46 or 48 after the heal. So each core ran some 500 handshakes, then
-status exchanges with 48 peers for each node and slot, beside the fetches. That breakdown is inferred from the design and the
-peer counts: the run was not profiled. Equal digests had equal heads throughout.
+near 100%. Sampled nodes went from about 25 peers to 46 or 48 after the heal. Equal digests had equal heads
+throughout. The run was not profiled.
 
-With 10 nodes on a core, 0.2.0 had healed a longer partition in 0.4 slots. It never ran this scenario, so these runs cannot
-show whether the changes since then matter.
+`scenarios/one-machine/heal.toml` on 12 cores has the same density, but no tunnel and no slow host. It heals in 0.1 slots, and
+shows what a partition costs. One run each, while tests shared the machine:
 
-Not yet tried: stop redialling lost peers once a few have returned, and limit the full status exchange to those.
+| Median CPU time of a node in a slot, ms | Before | The cut is noticed | Later in the partition | The heal | The next slot |
+| --- | --- | --- | --- | --- | --- |
+| d189a5f | 60 to 80 | 145 | 80 to 100 | 210 | 100 |
+| 0.2.0 | 60 to 90 | 170 | 70 to 110 | 220 | 70 |
+
+So the cost is not new. At 210 ms, 24 nodes need 5 s of a slot. The tunnel about doubled the nodes' load, and hosts differ by
+up to a factor of two, which is enough to saturate the slower ones. In the heal, the network thread has 72% of the CPU time.
+Its profile is flat, and the handshakes' curve arithmetic is only 4% of it, so the lever is again the number of messages.
+
+Not yet tried: stop redialling lost peers once a few have returned, limit the full status exchange to those, and keep
+reconnected peers from all becoming providers at once.
