@@ -208,7 +208,7 @@ No node exceeded 61 MiB, and `devnet` reported no violation.
 | Finding | Result |
 | --- | --- |
 | A node that had just rejoined answered `finality_update` with 404 while others served one. | Fixed: 503, with the test `latest_updates_are_not_yet_verified_just_after_a_join`. |
-| Status requests that waited during a 6 s pause got the earlier head, up to 4 ms after SIGCONT. Three times, that head's payload then got 503 because the node was catching up. | The head was valid and finality did not revert. Documented then, and [fixed later](#findings). |
+| Status requests that waited during a 6 s pause got the earlier head, up to 4 ms after SIGCONT. Three times, that head's payload then got 503 because the node was catching up. | The head was valid and finality did not revert. Documented then, and [fixed later](#findings-of-rounds-1-and-2). |
 | Seven first heads trailed those of other nodes. | The client's error: it compared across a partition. |
 
 ### Changes that were read
