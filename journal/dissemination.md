@@ -247,3 +247,10 @@ the 36 failed to bind a port and was repeated later, beside a different neighbou
   have the lower p99 in seven of them, by 5% on average over all nine. By the p99 alone they would win at this size. Pieces stay
   the default because 200 nodes need only two or three hops, and the model of 1,500 favours pieces without liars (205 against
   262 ms at 130 KB, 289 against 345 at 600 KB). No run at 6,000 nodes has compared the two.
+
+## The faulty-relay scenario
+
+Its first draft had 6 honest and 6 faulty nodes, and failed its own coverage checks in most runs: a publisher sent its pieces
+to every node directly, so no corrupting relay was asked for one. No promise failed. The shipped form has 16 honest nodes with
+few peers and 10 faulty ones, 6 of them corrupting, and banned 2 to 6 in each of six runs. Its share of faulty nodes is lower,
+and it no longer requires five attackers; the checker requires an attack by each behaviour. The model's test keeps half faulty.
