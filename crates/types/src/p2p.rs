@@ -56,6 +56,25 @@ impl Topic {
     }
 }
 
+/// The priority of outbound bytes on a node's uplink, highest first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub enum TrafficClass {
+    /// Blocks, payload headers, reveal keys, PTC votes and small control frames.
+    Urgent,
+    /// Other gossip.
+    Vote,
+    /// Payload shards.
+    Shard,
+    /// Fetched blocks, payloads and votes, and checkpoint states.
+    Repair,
+    /// Chunks, period records and old payloads.
+    History,
+}
+
+impl TrafficClass {
+    pub const ALL: [Self; 5] = [Self::Urgent, Self::Vote, Self::Shard, Self::Repair, Self::History];
+}
+
 /// The server that an inbound request goes to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
 pub enum Service {
