@@ -6,7 +6,7 @@ use arc_swap::ArcSwap;
 use bytes::Bytes;
 use cassowary_fork_choice::BlockWeights;
 use cassowary_network::Network;
-use cassowary_protocol::{Chain, ChainEvent, ChainSnapshot};
+use cassowary_protocol::{Chain, ChainEvent, ChainSnapshot, Readiness};
 use cassowary_storage::{ChainStore, HistoryReader, StorageError};
 use cassowary_types::{
     Checkpoint, ExecutionPayloadBid, NetworkConfig, Slot, Timestamp, read_system_time,
@@ -25,6 +25,8 @@ pub struct ChainStatus {
     /// a pause of the process, a request can run before that thread has noticed the pause.
     pub expiry_time: Timestamp,
     pub stored_finalized: Option<Checkpoint>,
+    /// `Waiting` exactly if `snapshot` is `None`.
+    pub readiness: Readiness,
 }
 
 impl ChainStatus {

@@ -10,7 +10,7 @@ use cassowary_api::schema::BidParent;
 use cassowary_api::{ChainStatus, ForkChoiceDump, Query};
 use cassowary_network::{DeadlineTimer, DeferrableWaker, Lane, defer_wakeups};
 use cassowary_protocol::duties::get_bid_parents;
-use cassowary_protocol::{Admission, ChainEvent, Node, ProtocolError};
+use cassowary_protocol::{Admission, ChainEvent, Node, ProtocolError, Readiness};
 use cassowary_types::p2p::{NetworkEvent, Topic};
 use cassowary_types::{Timestamp, read_system_time};
 use tokio::sync::mpsc;
@@ -48,7 +48,11 @@ impl HeadLoop {
             let Err(error) = self.run_until_error().await;
             let NodeError::Protocol(error) = error else { return Err(error) };
             // The repair can take seconds, during which the API must report no head.
-            let status = ChainStatus { snapshot: None, ..**self.chain_status.load() };
+            let status = ChainStatus {
+                snapshot: None,
+                readiness: Readiness::default(),
+                ..**self.chain_status.load()
+            };
             self.chain_status.store(Arc::new(status));
             self.node = self.node.repair(error, (self.clock)())?;
         }
@@ -106,7 +110,9 @@ impl HeadLoop {
         let is_synced = snapshot.is_some();
         let stored_finalized = Some(self.node.get_chain().get_finalized());
         let (published, expiry_time) = (self.chain_status.load_full(), self.expiry_time);
+        let readiness = self.node.get_readiness();
         let is_published = published.stored_finalized == stored_finalized
+            && published.readiness == readiness
             && published.expiry_time.abs_diff(expiry_time) < EXPIRY_RENEWAL_INTERVAL
             && published.snapshot.as_ref().map(Arc::as_ptr) == snapshot.as_ref().map(Arc::as_ptr);
         if !is_published {
@@ -114,6 +120,7 @@ impl HeadLoop {
                 snapshot,
                 expiry_time,
                 stored_finalized,
+                readiness,
             }));
         }
         let time = read_system_time();

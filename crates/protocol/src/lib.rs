@@ -6,6 +6,7 @@ mod error;
 pub mod history;
 mod import;
 mod node;
+pub mod readiness;
 pub mod start;
 pub mod sync;
 #[cfg(test)]
@@ -17,4 +18,5 @@ pub use duties::{Duties, Proposal, get_bid_parents};
 pub use error::ProtocolError;
 pub use import::{Admission, Dependency, MAX_PENDING_BYTES};
 pub use node::{Node, ResourceUsage};
+pub use readiness::{Readiness, StakeShare, WaitReason};
 pub use votes::{BidParent, GossipOutcome, Pools, SlotDigest};

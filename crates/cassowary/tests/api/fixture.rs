@@ -129,6 +129,11 @@ impl TestNode {
             snapshot,
             expiry_time: Timestamp::MAX,
             stored_finalized,
+            readiness: if self.is_synced {
+                cassowary_protocol::Readiness::Current
+            } else {
+                Default::default()
+            },
         }));
         for event in events {
             self.server.as_ref().unwrap().events.try_send((event, read_system_time())).unwrap();

@@ -17,6 +17,7 @@ use crate::ProtocolError;
 use crate::chain::{Chain, ChainEvent, ChainSnapshot};
 use crate::duties::Duties;
 use crate::import::{Admission, Context, Importer, Source};
+use crate::readiness::Readiness;
 use crate::start::check_descent;
 use crate::sync::Sync;
 use crate::sync::limits::RESPONSE_TARGET_BYTES;
@@ -131,6 +132,11 @@ impl Node {
     /// Returns what the node may report, as of the last `update_head`: nothing before it is synced.
     pub fn get_snapshot(&self) -> Option<Arc<ChainSnapshot>> {
         self.is_synced.then(|| self.importer.chain.get_snapshot())
+    }
+
+    /// Returns whether the node is current, or why it waits, as of the last `update_head`.
+    pub fn get_readiness(&self) -> Readiness {
+        if self.is_synced { Readiness::Current } else { Readiness::default() }
     }
 
     pub fn take_commands(&mut self) -> Vec<NetworkCommand> {

@@ -1,0 +1,106 @@
+//! The readiness of a node, as the API, the log and the status page show it.
+
+use std::fmt;
+
+use cassowary_types::{Checkpoint, Slot};
+
+/// The stake whose signatures a node has verified, and the total of its finalized state, in Gwei.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct StakeShare {
+    pub seen: u64,
+    /// 0 until the node has a finalized state.
+    pub total: u64,
+}
+
+impl StakeShare {
+    /// Returns `seen` as a fraction of `total`, from 0 to 1.
+    pub fn get_fraction(self) -> f64 {
+        self.seen as f64 / self.total.max(1) as f64
+    }
+}
+
+impl fmt::Display for StakeShare {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "{:.1}% of the stake", 100.0 * self.get_fraction())
+    }
+}
+
+/// The first condition of readiness that does not hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WaitReason {
+    /// The node has no chain yet, or is restoring it.
+    Chain,
+    /// The node's own records, or a chain with majority votes, reach `slot`.
+    ClockBehind { slot: Slot },
+    /// More than half of the stake has not yet signed blocks that the node holds.
+    Evidence,
+    /// The evidence has no votes of others, so peers get time to deliver a better chain.
+    PeerSearch,
+    /// The finality floor is not an ancestor of the head.
+    FinalityFloor(Checkpoint),
+}
+
+impl WaitReason {
+    /// Returns a stable identifier for APIs and metric labels.
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Chain => "chain",
+            Self::ClockBehind { .. } => "clock_behind",
+            Self::Evidence => "evidence",
+            Self::PeerSearch => "peer_search",
+            Self::FinalityFloor(_) => "finality_floor",
+        }
+    }
+}
+
+impl fmt::Display for WaitReason {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Chain => write!(formatter, "waiting for the chain to load"),
+            Self::ClockBehind { slot } => {
+                write!(formatter, "the system clock is behind: slot {slot} has already been signed")
+            }
+            Self::Evidence => {
+                write!(formatter, "waiting for new signatures of more than half of the stake")
+            }
+            Self::PeerSearch => write!(formatter, "asking peers for a newer chain"),
+            Self::FinalityFloor(floor) => {
+                write!(formatter, "waiting for the previously finalized checkpoint {floor}")
+            }
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Readiness {
+    /// The node reports no head or finality, and signs nothing. `stake` is the evidence so far.
+    Waiting {
+        reason: WaitReason,
+        stake: StakeShare,
+    },
+    Current,
+    /// The node reports heads and signs, but less than a quarter of the stake has signed for an
+    /// epoch. Health reports syncing.
+    Isolated {
+        stake: StakeShare,
+    },
+}
+
+impl Default for Readiness {
+    fn default() -> Self {
+        Self::Waiting { reason: WaitReason::Chain, stake: StakeShare::default() }
+    }
+}
+
+impl fmt::Display for Readiness {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Waiting { reason: reason @ WaitReason::Evidence, stake } => {
+                write!(formatter, "{reason} (seen: {stake})")
+            }
+            Self::Waiting { reason, .. } => reason.fmt(formatter),
+            Self::Current => write!(formatter, "current"),
+            Self::Isolated { stake } => write!(formatter, "only {stake} has signed for an epoch"),
+        }
+    }
+}
