@@ -14,7 +14,7 @@ pub use disk::{
 };
 pub use error::StorageError;
 pub use history::*;
-pub use keys::{KeyStore, KeysError, ValidatorKey, json_file};
+pub use keys::{KeyStore, KeysError, LastCurrent, ValidatorKey, json_file};
 pub use scratch::{ScratchFile, ScratchRecord};
 pub use snapshots::*;
 

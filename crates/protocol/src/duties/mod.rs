@@ -57,6 +57,16 @@ fn skip_failed_duty<T: Default>(result: Result<T, DutyError>) -> Result<T, Stora
     }
 }
 
+/// How the node became current, which decides what its validators may sign.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct SigningPermit {
+    /// The last slot that another process may have signed, or `None` after a start before genesis.
+    pub start_slot: Option<Slot>,
+    /// Whether the node was last current so recently that a backup can hide only a few slots.
+    pub is_quick_restart: bool,
+    pub current_since_slot: Slot,
+}
+
 /// The duties of one slot that have been attempted.
 #[derive(Debug, Default)]
 struct SlotProgress {
@@ -112,14 +122,12 @@ impl Duties {
         pools.set_local_validators(self.keys.get_keys().iter().map(|key| key.index).collect());
     }
 
-    /// Replaces a start time that was read from a slow clock.
-    pub fn set_start_time(&mut self, time: Timestamp) {
-        self.start_slot = self.start_slot.max(Some(self.config.get_slot_at(time)));
-    }
-
-    /// Allows signing. Call it once the node has caught up.
-    pub fn enable(&mut self) {
-        self.is_enabled = true;
+    /// Allows signing. Call it once the node is current, and before `KeyStore::record_current`.
+    pub fn enable(&mut self, permit: SigningPermit) -> Result<(), StorageError> {
+        if !std::mem::replace(&mut self.is_enabled, true) {
+            self.start_slot = self.start_slot.max(permit.start_slot);
+        }
+        Ok(())
     }
 
     /// Withholds signatures until `enable`, for a node that must catch up again.

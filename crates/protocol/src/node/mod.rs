@@ -15,7 +15,7 @@ use cassowary_types::{Encode, Epoch, NetworkConfig, Slot, Timestamp};
 
 use crate::ProtocolError;
 use crate::chain::{Chain, ChainEvent, ChainSnapshot};
-use crate::duties::Duties;
+use crate::duties::{Duties, SigningPermit};
 use crate::import::{Admission, Context, Importer, Source};
 use crate::readiness::Readiness;
 use crate::start::check_descent;
@@ -311,10 +311,10 @@ impl Node {
         if self.sync.is_caught_up() {
             keys.raise_finality_floor(anchor.checkpoint)?;
             self.is_synced = true;
-            if self.sync.take_slow_clock_flag() {
-                self.duties.set_start_time(self.last_time);
-            }
-            self.duties.enable();
+            let current_since_slot = self.config.get_slot_at(self.last_time);
+            let start_slot = self.sync.take_slow_clock_flag().then_some(current_since_slot);
+            let permit = SigningPermit { start_slot, is_quick_restart: false, current_since_slot };
+            self.duties.enable(permit)?;
         }
         Ok(())
     }

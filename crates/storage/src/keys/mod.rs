@@ -2,7 +2,9 @@
 //! finality floor. Each `record_*` call that grants a signature returns after the grant is durable.
 
 mod files;
+mod frame;
 pub mod json_file;
+mod last_current;
 mod record;
 #[cfg(test)]
 mod tests;
@@ -15,6 +17,8 @@ use cassowary_types::{
 };
 use serde::{Deserialize, Serialize};
 
+pub use self::last_current::LastCurrent;
+use self::last_current::LastCurrentFile;
 use self::record::{RecordFiles, SigningRecord};
 use crate::{Disk, OsDisk, StorageError};
 
@@ -61,6 +65,7 @@ pub struct KeyStore {
     node_key: [u8; 32],
     record: SigningRecord,
     record_files: RecordFiles,
+    last_current: LastCurrentFile,
     /// The lowest slots that are still free for a block and for a PTC vote.
     next_block_slot: Slot,
     next_ptc_slot: Slot,
@@ -127,6 +132,7 @@ impl KeyStore {
         record.bind_keys(&keys);
         Ok(Self {
             node_key: files::read_or_create_node_key(disk)?,
+            last_current: LastCurrentFile::open(disk, record_files.has_record())?,
             next_block_slot: record.first_unreserved_slot,
             next_ptc_slot: record.first_unreserved_slot,
             keys,
@@ -185,6 +191,21 @@ impl KeyStore {
         }
         self.record.finality_floor = checkpoint;
         self.record_files.write(&self.record)
+    }
+
+    /// Returns when the node was last current. After a power loss it can be an earlier value.
+    pub fn get_last_current(&self) -> Option<LastCurrent> {
+        self.last_current.value
+    }
+
+    /// Records that the node is current, without waiting for the disk.
+    pub fn record_current(&mut self, value: LastCurrent) -> Result<(), StorageError> {
+        self.last_current.write(value)
+    }
+
+    /// Returns the highest slot that was signed or reserved. A proposer reserves one slot ahead.
+    pub fn get_last_signed_slot(&self) -> Option<Slot> {
+        self.record.first_unreserved_slot.checked_sub(1)
     }
 
     /// Returns false if the keys may have signed votes that the record does not cover: the record

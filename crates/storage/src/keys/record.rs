@@ -3,16 +3,15 @@
 use std::sync::Arc;
 
 use cassowary_types::hash::hash_parts;
-use cassowary_types::{AttestationData, Checkpoint, Decode, Encode, Epoch, Root, Slot, get_epoch};
+use cassowary_types::{AttestationData, Checkpoint, Decode, Epoch, Root, Slot, get_epoch};
 
 use super::ValidatorKey;
+use super::frame::{read_frame, write_frame};
 use crate::{Disk, DiskFile, StorageError};
 
 const FILE_NAMES: [&str; 2] = ["signing_record.0", "signing_record.1"];
 const RECORD_NAME: &str = "the signing record";
 const FORMAT_VERSION: u32 = 1;
-/// Exceeds the length of a record with one bit for each of `MAX_VALIDATOR_COUNT` keys.
-const MAX_FILE_BYTES: u64 = 256 * 1024;
 
 /// Upper bounds of everything that the keys have signed. The bounds are shared by all keys, so the
 /// record costs one bit per key.
@@ -141,11 +140,8 @@ impl RecordFiles {
             sequence_number: self.next_sequence_number,
             record: record.clone(),
         };
-        let contents = [&FORMAT_VERSION.to_le_bytes()[..], &copy.as_ssz_bytes()].concat();
-        let checksum = crc32fast::hash(&contents).to_le_bytes();
-        let length = (contents.len() as u32).to_le_bytes();
         let file = &self.files[(self.next_sequence_number % 2) as usize];
-        file.write_at(0, &[&checksum[..], &length, &contents].concat())?;
+        write_frame(&**file, FORMAT_VERSION, &copy)?;
         file.sync()?;
         self.next_sequence_number = self.next_sequence_number.saturating_add(1);
         metrics::counter!("cassowary_signing_record_writes_total").increment(1);
@@ -155,25 +151,11 @@ impl RecordFiles {
 
 /// Returns `None` if the file is empty or its checksum is wrong.
 fn read_copy(file: &dyn DiskFile) -> Result<Option<RecordCopy>, StorageError> {
-    let mut bytes = vec![0; file.get_length()?.min(MAX_FILE_BYTES) as usize];
-    file.read_at(0, &mut bytes)?;
-    let Some((found, encoding)) = get_checked_contents(&bytes).and_then(split_u32) else {
-        return Ok(None);
-    };
+    let Some((found, encoding)) = read_frame(file)? else { return Ok(None) };
     if found != FORMAT_VERSION {
         let supported = FORMAT_VERSION;
         return Err(StorageError::UnsupportedVersion { name: RECORD_NAME, found, supported });
     }
-    let copy = RecordCopy::from_ssz_bytes(encoding);
+    let copy = RecordCopy::from_ssz_bytes(&encoding);
     copy.map(Some).map_err(|error| StorageError::Damaged(format!("{RECORD_NAME}: {error:?}")))
-}
-
-fn get_checked_contents(bytes: &[u8]) -> Option<&[u8]> {
-    let (checksum, rest) = split_u32(bytes)?;
-    let (length, rest) = split_u32(rest)?;
-    rest.get(..length as usize).filter(|contents| crc32fast::hash(contents) == checksum)
-}
-
-fn split_u32(bytes: &[u8]) -> Option<(u32, &[u8])> {
-    bytes.split_first_chunk().map(|(first, rest)| (u32::from_le_bytes(*first), rest))
 }

@@ -177,3 +177,18 @@ fn nothing_is_signed_before_the_first_signing_slot() {
     assert!(store.record_votes(&create_vote(0, 1), &[0]).unwrap().is_empty());
     assert_eq!(store.record_votes(&create_vote(1, 2), &[0]).unwrap(), [0]);
 }
+
+#[test]
+fn last_current_outlives_the_process_but_not_damage_or_the_signing_record() {
+    let disk = MemoryDisk::default();
+    let value = LastCurrent { slot: 9, head_slot: 8, head_root: Root::repeat_byte(4) };
+    create_store(&disk).record_current(value).unwrap();
+    assert_eq!(open_store(&disk).get_last_current(), Some(value));
+    assert_eq!(open_store(&disk.copy_synced()).get_last_current(), None, "it takes no sync");
+
+    disk.open_file("last_current").unwrap().write_at(20, b"torn").unwrap();
+    assert_eq!(open_store(&disk).get_last_current(), None);
+    open_store(&disk).record_current(value).unwrap();
+    disk.remove_file("signing_record.0").unwrap();
+    assert_eq!(open_store(&disk).get_last_current(), None);
+}

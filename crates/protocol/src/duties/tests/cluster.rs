@@ -47,7 +47,7 @@ impl Node {
         let keys = validators.map(create_key).collect();
         let keys = KeyStore::create(&keys_disk, builder.get_config(), keys, 0).unwrap();
         let mut duties = Duties::new(&chain, &mut pools, keys, start_time).unwrap();
-        duties.enable();
+        duties.enable(Default::default()).unwrap();
         let (clock_lead, next_deadline) = (Duration::ZERO, Duration::ZERO);
         Self { chain, pools, duties, keys_disk, clock_lead, inbox: Vec::new(), next_deadline }
     }
@@ -58,7 +58,7 @@ impl Node {
         let keys = KeyStore::open(&keys_disk, self.chain.get_config(), keys).unwrap();
         (self.pools, self.keys_disk) = (Pools::new(), keys_disk);
         self.duties = Duties::new(&self.chain, &mut self.pools, keys, now).unwrap();
-        self.duties.enable();
+        self.duties.enable(Default::default()).unwrap();
     }
 
     /// Returns false if the message must be submitted again.
