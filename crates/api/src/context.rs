@@ -6,6 +6,7 @@ use arc_swap::ArcSwap;
 use bytes::Bytes;
 use cassowary_fork_choice::BlockWeights;
 use cassowary_network::Network;
+use cassowary_protocol::duties::SigningStatus;
 use cassowary_protocol::{Chain, ChainEvent, ChainSnapshot, Readiness};
 use cassowary_storage::{ChainStore, HistoryReader, StorageError};
 use cassowary_types::{
@@ -27,6 +28,7 @@ pub struct ChainStatus {
     pub stored_finalized: Option<Checkpoint>,
     /// `Waiting` exactly if `snapshot` is `None`.
     pub readiness: Readiness,
+    pub signing: SigningStatus,
 }
 
 impl ChainStatus {

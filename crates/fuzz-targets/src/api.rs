@@ -54,6 +54,7 @@ static SERVER: LazyLock<(Runtime, reqwest::Client, String)> = LazyLock::new(|| {
         snapshot: Some(FIXTURE.snapshot.clone()),
         expiry_time: std::time::Duration::MAX,
         stored_finalized: None,
+        signing: Default::default(),
         readiness: cassowary_protocol::Readiness::Current,
     };
     let ((event_sender, events), (network, lanes)) =

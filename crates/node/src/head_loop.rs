@@ -111,8 +111,10 @@ impl HeadLoop {
         let stored_finalized = Some(self.node.get_chain().get_finalized());
         let (published, expiry_time) = (self.chain_status.load_full(), self.expiry_time);
         let readiness = self.node.get_readiness();
+        let signing = self.node.get_signing_status();
         let is_published = published.stored_finalized == stored_finalized
             && published.readiness == readiness
+            && published.signing == signing
             && published.expiry_time.abs_diff(expiry_time) < EXPIRY_RENEWAL_INTERVAL
             && published.snapshot.as_ref().map(Arc::as_ptr) == snapshot.as_ref().map(Arc::as_ptr);
         if !is_published {
@@ -121,6 +123,7 @@ impl HeadLoop {
                 expiry_time,
                 stored_finalized,
                 readiness,
+                signing,
             }));
         }
         let time = read_system_time();

@@ -129,6 +129,7 @@ impl TestNode {
             snapshot,
             expiry_time: Timestamp::MAX,
             stored_finalized,
+            signing: Default::default(),
             readiness: if self.is_synced {
                 cassowary_protocol::Readiness::Current
             } else {

@@ -2,6 +2,7 @@
 
 mod clock_guard;
 mod proposal;
+mod status;
 #[cfg(test)]
 mod tests;
 mod voting;
@@ -18,6 +19,7 @@ use cassowary_types::{
 
 use self::clock_guard::{ClockGuard, NetworkProgress};
 pub use self::proposal::{Proposal, get_bid_parents};
+pub use self::status::{NotSigningReason, SigningStatus};
 use self::voting::Voter;
 use crate::chain::{Chain, LookupError};
 use crate::votes::Pools;
@@ -138,6 +140,15 @@ impl Duties {
     /// Sets how many peers report a clock that is slots behind this node's, if none agrees with it.
     pub fn set_lagging_clock_count(&mut self, peer_count: usize) {
         self.clock_guard.lagging_clock_count = peer_count;
+    }
+
+    pub fn get_signing_status(&self) -> SigningStatus {
+        let validator_count = self.keys.get_keys().len();
+        let mut status = SigningStatus { validator_count, ..Default::default() };
+        if !self.is_enabled {
+            status.add_not_signing(validator_count, NotSigningReason::NodeNotCurrent);
+        }
+        status
     }
 
     pub fn get_key_store(&self) -> &KeyStore {

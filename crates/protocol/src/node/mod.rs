@@ -15,7 +15,7 @@ use cassowary_types::{Encode, Epoch, NetworkConfig, Slot, Timestamp};
 
 use crate::ProtocolError;
 use crate::chain::{Chain, ChainEvent, ChainSnapshot};
-use crate::duties::{Duties, SigningPermit};
+use crate::duties::{Duties, SigningPermit, SigningStatus};
 use crate::import::{Admission, Context, Importer, Source};
 use crate::readiness::Readiness;
 use crate::start::check_descent;
@@ -137,6 +137,11 @@ impl Node {
     /// Returns whether the node is current, or why it waits, as of the last `update_head`.
     pub fn get_readiness(&self) -> Readiness {
         if self.is_synced { Readiness::Current } else { Readiness::default() }
+    }
+
+    /// Returns how many of the node's validators are not signing, and why.
+    pub fn get_signing_status(&self) -> SigningStatus {
+        self.duties.get_signing_status()
     }
 
     pub fn take_commands(&mut self) -> Vec<NetworkCommand> {

@@ -1,0 +1,66 @@
+//! What a node tells its operator about validators that are not signing.
+
+use cassowary_types::{Epoch, Slot, ValidatorIndex};
+
+/// Why a validator is not signing. The variants are in descending order of urgency.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
+pub enum NotSigningReason {
+    #[error(
+        "another node signed for validator {validator_index} in slot {slot}; this node signs \
+         nothing until it is restarted: run each key on one node only"
+    )]
+    DuplicateKeys { validator_index: ValidatorIndex, slot: Slot },
+    #[error("the node is not current")]
+    NodeNotCurrent,
+    #[error("the keys have no signing record; signing resumes in epoch {resume_epoch}")]
+    NoSigningRecord { resume_epoch: Epoch },
+    #[error(
+        "the signing record has a vote for a future epoch; check the clock; votes resume in epoch \
+         {resume_epoch}"
+    )]
+    FutureTarget { resume_epoch: Epoch },
+    #[error(
+        "a vote could surround an earlier one; votes resume once the head's chain has justified \
+         epoch {source_epoch} or a later one"
+    )]
+    SourceTooLow { source_epoch: Epoch },
+    #[error(
+        "an earlier process may have voted in this epoch; votes resume in epoch {resume_epoch}"
+    )]
+    StartEpoch { resume_epoch: Epoch },
+    #[error("the validators were slashed or ejected and have exited")]
+    Exited,
+}
+
+impl NotSigningReason {
+    /// Returns the identifier that the API and the metrics use.
+    pub fn get_name(&self) -> &'static str {
+        match self {
+            Self::DuplicateKeys { .. } => "duplicate_keys",
+            Self::NodeNotCurrent => "node_not_current",
+            Self::NoSigningRecord { .. } => "no_signing_record",
+            Self::FutureTarget { .. } => "future_target",
+            Self::SourceTooLow { .. } => "source_too_low",
+            Self::StartEpoch { .. } => "start_epoch",
+            Self::Exited => "exited",
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct SigningStatus {
+    pub validator_count: usize,
+    /// The validators that sign no committee votes, for any reason.
+    pub not_signing_count: usize,
+    /// The most urgent of their reasons. It is `None` exactly if `not_signing_count` is 0.
+    pub reason: Option<NotSigningReason>,
+}
+
+impl SigningStatus {
+    pub(super) fn add_not_signing(&mut self, count: usize, reason: NotSigningReason) {
+        if count > 0 {
+            self.not_signing_count += count;
+            self.reason = Some(self.reason.map_or(reason, |other| other.min(reason)));
+        }
+    }
+}
