@@ -12,6 +12,7 @@ macro_rules! ssz_container {
     )+};
 }
 
+mod backoff;
 mod block;
 mod config;
 pub mod constants;
@@ -29,6 +30,7 @@ mod record;
 mod signature;
 mod vote;
 
+pub use backoff::Backoff;
 pub use block::*;
 pub use config::*;
 pub use domain::*;
