@@ -38,6 +38,26 @@ pub enum Family {
     Isolation,
     /// Just over a third of the stake is offline until the inactivity leak restores finality.
     Stall,
+    /// Several nodes, perhaps the only boot node, are restored or wiped, mostly while cut off.
+    SiteRestore,
+    /// Restored nodes start beside peers that have been cut off for epochs.
+    StalePeers,
+    /// Restored nodes start with clocks that are wrong, up to a time before genesis.
+    ClockRestore,
+    /// Some or all nodes restart within a few slots, also from recent backups.
+    QuickRestart,
+    /// Up to all nodes lose their signing records, or have keys removed and added.
+    LostRecords,
+    /// Every node stops, and they return at different times with restored or wiped directories.
+    Blackout,
+    /// Short partitions across each epoch boundary.
+    BoundaryPartition,
+    /// Several of the seven families above at the same time, with pauses and lossy links.
+    MixedRestore,
+    /// A blackout of 4,500 epochs.
+    LongOutage,
+    /// Nodes return with empty data directories after 270 epochs.
+    LongAbsence,
 }
 
 impl Family {
@@ -55,6 +75,10 @@ impl Family {
         Self::Byzantine,
         Self::Mixed,
     ];
+
+    pub(super) fn has_uneven_hosts(self) -> bool {
+        self >= Self::SiteRestore
+    }
 
     pub fn from_seed(seed: u64) -> Self {
         Self::ROTATION[(seed % Self::ROTATION.len() as u64) as usize]

@@ -7,7 +7,7 @@ use anyhow::Result;
 use cassowary_protocol::Node;
 use cassowary_storage::{Disk, HistoryOptions, HistoryStore, KeyStore, MemoryDisk};
 use cassowary_types::p2p::{HistoryCoverage, NetworkCommand, PeerId};
-use cassowary_types::{Checkpoint, Timestamp};
+use cassowary_types::{Checkpoint, Timestamp, ValidatorIndex};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
@@ -85,6 +85,7 @@ pub struct Host {
     crash: Option<Crash>,
     /// Damage that a running process finds may stop it, once for each damaged file.
     damaged_file_count: usize,
+    is_key_removed: bool,
 }
 
 impl Host {
@@ -113,11 +114,18 @@ impl Host {
             checkpoint: None,
             crash: None,
             damaged_file_count: 0,
+            is_key_removed: false,
         })
     }
 
     pub fn has_process(&self, process_id: u64) -> bool {
         self.process.as_ref().is_some_and(|process| process.transport.process_id == process_id)
+    }
+
+    /// Returns the validators whose keys the process has.
+    pub fn get_validators<'a>(&self, scenario: &'a Scenario) -> &'a [ValidatorIndex] {
+        let validators = scenario.roles[self.index].get_validators();
+        validators.get(self.is_key_removed.into()..).unwrap_or_default()
     }
 
     pub fn is_paused(&self) -> bool {
@@ -136,7 +144,7 @@ impl Host {
         self.get_node_process()?.node.as_mut().filter(|node| node.get_snapshot().is_some())
     }
 
-    fn read_clock(&self, now: Timestamp) -> Timestamp {
+    pub fn read_clock(&self, now: Timestamp) -> Timestamp {
         let offset = Duration::from_millis(self.clock_offset_ms.unsigned_abs());
         if self.clock_offset_ms < 0 { now - offset } else { now + offset }
     }
@@ -215,6 +223,7 @@ impl Host {
 
     fn replace_directories(&mut self, crash: Crash, world: &mut World) {
         let (backup, network) = (self.backup.copy_synced(), &mut world.network);
+        self.is_key_removed = crash.is_key_removed;
         match crash.data {
             Directory::Current => {}
             Directory::Old => {
@@ -277,10 +286,10 @@ impl Host {
             );
             Program::Forger { forger: forger.into(), deceived_peers: Vec::new() }
         } else {
-            checker.record_start(self.index, network.now);
+            checker.record_start(self.index, clock, network);
             let environment =
                 &mut Environment { transport: &mut transport, network, checker, clock };
-            let validators = role.get_validators();
+            let validators = self.get_validators(scenario);
             Program::Node(
                 NodeProcess::start(
                     fixture,

@@ -20,7 +20,6 @@ mod simulation;
 mod tests;
 mod transport;
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
 pub use family::Family;
@@ -33,17 +32,24 @@ pub fn describe_scenario(family: Family, seed: u64) -> String {
     generator::generate_scenario(family, seed).to_string()
 }
 
-/// Runs one scenario on the calling thread. The result depends only on `family` and `seed`.
+/// Runs one scenario. The result depends only on `family` and `seed`.
 pub fn run_seed(family: Family, seed: u64) -> RunReport {
-    let run = || {
+    let result = run_in_named_thread(format!("--family {family} --seed {seed}"), move || {
         let scenario = generator::generate_scenario(family, seed);
         simulation::Simulation::new(&scenario, seed).map(simulation::Simulation::run_to_end)
-    };
-    let result = catch_unwind(AssertUnwindSafe(run))
-        .unwrap_or_else(|_| Err(anyhow::anyhow!("the run panicked")));
+    });
     result.unwrap_or_else(|error| RunReport {
         violation: Some(format!("{error:#}")),
         counters: Counters::default(),
         trace_hash: 0,
     })
+}
+
+/// A panic or a stack overflow prints `thread_name`, also in a build in which it aborts the process.
+fn run_in_named_thread<T: Send + 'static>(
+    thread_name: String,
+    run: impl FnOnce() -> anyhow::Result<T> + Send + 'static,
+) -> anyhow::Result<T> {
+    let thread = std::thread::Builder::new().name(thread_name).spawn(run)?;
+    thread.join().unwrap_or_else(|_| Err(anyhow::anyhow!("the run panicked")))
 }

@@ -146,6 +146,19 @@ impl Network {
         !self.unreachable_hosts[sender].contains(receiver)
     }
 
+    /// Returns `hosts` and all that they reach, also through other hosts.
+    pub fn find_reachable_hosts(&self, mut hosts: HostSet) -> HostSet {
+        loop {
+            let is_reached = |host: &HostIndex| {
+                hosts.iter_hosts().any(|sender| self.is_reachable(sender, *host))
+            };
+            let reached_hosts = (0..self.unreachable_hosts.len()).filter(is_reached).collect();
+            if std::mem::replace(&mut hosts, reached_hosts) == reached_hosts {
+                return hosts;
+            }
+        }
+    }
+
     pub fn get_latency(&self, sender: HostIndex, receiver: HostIndex) -> Duration {
         self.latencies[sender][receiver]
     }

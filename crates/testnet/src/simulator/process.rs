@@ -140,7 +140,8 @@ impl NodeProcess {
         environment: &mut Environment,
     ) -> Result<()> {
         let (config, clock) = (self.fixture.config.clone(), environment.clock);
-        let mut node = Node::open(config, self.store.clone(), keys, true, clock)?;
+        let is_peer_required = environment.transport.has_other_boot_node;
+        let mut node = Node::open(config, self.store.clone(), keys, is_peer_required, clock)?;
         for peer in peers {
             node.handle_event(NetworkEvent::PeerConnected(peer), clock)?;
         }
@@ -225,9 +226,9 @@ impl NodeProcess {
         let error = error.downcast::<ProtocolError>()?;
         let Some(node) = self.node.take() else { return Err(error.into()) };
         let node = self.node.insert(node.repair(error, environment.clock)?);
-        let Environment { transport, network, checker, .. } = environment;
+        let Environment { transport, network, checker, clock } = environment;
         network.counters.increment("repairs");
-        checker.check_repair(transport.host, node.get_chain(), network.now)
+        checker.check_repair(transport.host, node.get_chain(), *clock, network)
     }
 
     fn run_history_pass(&mut self, environment: &mut Environment) -> Result<()> {
@@ -305,7 +306,7 @@ impl NodeProcess {
 
     /// Sends the node's commands, then reports its head.
     fn flush_outputs(&mut self, environment: &mut Environment) -> Result<()> {
-        let Environment { transport, network, checker, .. } = environment;
+        let Environment { transport, network, checker, clock } = environment;
         let Some(node) = &mut self.node else { return Ok(()) };
         for mut command in node.take_commands() {
             if let NetworkCommand::Publish { topic, body } = &command {
@@ -316,7 +317,7 @@ impl NodeProcess {
             transport.run_command(Lane::Live, command, network);
         }
         let events = node.update_head()?;
-        checker.check_step(node, &events, transport, network)?;
+        checker.check_step(node, &events, *clock, transport, network)?;
         for event in events {
             if let ChainEvent::Finalized(anchor) = event {
                 self.set_finalized(anchor);

@@ -28,6 +28,14 @@ impl HostSet {
     }
 }
 
+impl std::ops::BitOr for HostSet {
+    type Output = Self;
+
+    fn bitor(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
+}
+
 impl FromIterator<HostIndex> for HostSet {
     fn from_iter<Hosts: IntoIterator<Item = HostIndex>>(hosts: Hosts) -> Self {
         hosts.into_iter().fold(Self::default(), Self::with_host)
@@ -108,6 +116,8 @@ pub struct Crash {
     pub downtime: Duration,
     pub data: Directory,
     pub keys: Directory,
+    /// Whether the next process lacks the first of the host's validator keys.
+    pub is_key_removed: bool,
     /// A disk that fails after this many writes of the next process, which causes another crash.
     pub next_failing_write: Option<(DiskKind, u64)>,
 }
@@ -120,6 +130,7 @@ impl Crash {
         downtime: Duration::from_secs(5),
         data: Directory::Current,
         keys: Directory::Current,
+        is_key_removed: false,
         next_failing_write: None,
     };
 }
@@ -196,6 +207,8 @@ pub struct Scenario {
     pub has_builder: bool,
     /// Whether every proposer follows the protocol and reaches every node in time.
     pub has_timely_blocks: bool,
+    /// Whether light-client finality and the first head after a start are checked.
+    pub checks_restores: bool,
     /// Each fault with its time after the start of the fixture's first slot.
     pub faults: Vec<(Duration, Fault)>,
     /// Slots after which every fault has ended. Forgers stay hostile.

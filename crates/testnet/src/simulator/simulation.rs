@@ -11,7 +11,7 @@ use cassowary_types::{PayloadStatus, Root, Slot, get_epoch, get_start_slot};
 use super::SLOT_DURATION;
 use super::adversary::Adversary;
 use super::builder::Builder;
-use super::checker::Checker;
+use super::checker::{Checker, UnprotectedSignature};
 use super::fixture::Fixture;
 use super::generator::HOUR_MS;
 use super::host::{Host, World};
@@ -67,7 +67,11 @@ impl<'a> Simulation<'a> {
     }
 
     pub fn run_to_end(mut self) -> RunReport {
-        let result = self.run_events().and_then(|()| self.check_final_chain());
+        let mut result = self.run_events().and_then(|()| self.check_final_chain());
+        if result.as_ref().is_err_and(|error| error.is::<UnprotectedSignature>()) {
+            self.world.network.counters.increment("runs_ended_outside_assumptions");
+            result = Ok(());
+        }
         for host in self.hosts.iter_mut().filter(|_| result.is_err()) {
             if let (index, Some(node)) = (host.index, host.get_synced_node()) {
                 let chain = node.get_chain();
@@ -178,6 +182,9 @@ impl<'a> Simulation<'a> {
                     .network
                     .counters
                     .add("clocks_wrong_by_hours", (offset_ms.abs() >= HOUR_MS).into());
+                if offset_ms < 0 {
+                    world.checker.evidence.record_slow_clock(host);
+                }
                 hosts[host].set_clock(offset_ms, world)?;
             }
             Fault::Pause { host, duration }
@@ -192,13 +199,16 @@ impl<'a> Simulation<'a> {
             Fault::Resume { host, duration } if hosts[host].is_paused() => {
                 if duration > LONG_PAUSE {
                     world.checker.record_stop(host);
-                    world.checker.record_start(host, now);
+                    world.checker.record_start(host, hosts[host].read_clock(now), &world.network);
                 }
                 hosts[host].resume_process(world)?;
             }
             Fault::Pause { .. } | Fault::Resume { .. } => {}
             Fault::Damage(host, kind) => hosts[host].damage_file(kind, world)?,
-            Fault::Backup(host) => hosts[host].take_backup(),
+            Fault::Backup(host) => {
+                hosts[host].take_backup();
+                world.checker.restarts.record_backup(host);
+            }
             Fault::Crash(host, crash) => hosts[host].schedule_crash(crash, world),
             Fault::Start(host) => hosts[host].start_process(world)?,
             Fault::Attack(attack) => {
@@ -217,7 +227,9 @@ impl<'a> Simulation<'a> {
             && network.unreachable_hosts.iter().all(|hosts| *hosts == HostSet::default());
         let heal_time = &mut self.world.checker.convergence.heal_time;
         *heal_time = heal_time.or(Some(now)).filter(|_| is_healed);
-        self.check_convergence()
+        self.check_convergence()?;
+        self.world.checker.evidence.record_links(&self.world.network);
+        Ok(())
     }
 
     fn check_convergence(&mut self) -> Result<()> {
@@ -229,9 +241,9 @@ impl<'a> Simulation<'a> {
                 || host.clock_offset_ms != 0
                 || checker.signatures.activities[host.index].latest_slot > slot
         };
-        checker.convergence.set_disturbed_hosts(
-            self.hosts.iter().filter(is_disturbed).map(|host| host.index).collect(),
-        );
+        let hosts = self.hosts.iter().filter(is_disturbed).map(|host| host.index).collect();
+        checker.convergence.set_disturbed_hosts(hosts);
+        checker.evidence.disturbed_hosts = hosts;
         checker.check_convergence(network)
     }
 
@@ -290,9 +302,7 @@ impl<'a> Simulation<'a> {
     /// whole history and votes.
     fn check_recovery(&mut self) -> Result<()> {
         let World { scenario, checker, .. } = &self.world;
-        for (host, role) in
-            self.hosts.iter_mut().zip(&scenario.roles).filter(|(_, role)| role.is_honest())
-        {
+        for host in self.hosts.iter_mut().filter(|host| scenario.roles[host.index].is_honest()) {
             let index = host.index;
             let node =
                 host.get_synced_node().with_context(|| format!("host {index} does not answer"))?;
@@ -301,9 +311,12 @@ impl<'a> Simulation<'a> {
                 get_start_slot(epoch) >= self.recovery_slot,
                 "host {index} has finalized only epoch {epoch}"
             );
-            let is_voting = role.get_validators().is_empty()
-                || checker.signatures.activities[index].latest_vote_slot >= self.recovery_slot;
-            ensure!(is_voting, "the validators of host {index} do not vote");
+            for validator in host.get_validators(scenario) {
+                ensure!(
+                    checker.signatures.has_voted_since(*validator, self.recovery_slot),
+                    "validator {validator} of host {index} does not vote"
+                );
+            }
             ensure!(
                 host.get_node_process().is_some_and(|process| process.is_history_complete()),
                 "the history of host {index} is incomplete"

@@ -133,3 +133,11 @@ fn payload_that_a_ptc_majority_reports_missing_causes_no_flip() {
 fn node_returns_by_itself_after_an_hour() {
     check_seeds(Family::Isolation, [0, 2], "heals kills");
 }
+
+#[test]
+fn run_has_a_thread_whose_name_a_panic_prints() {
+    let read_name = || Ok(std::thread::current().name().map(str::to_owned));
+    let name = super::run_in_named_thread("--seed 7".into(), read_name).expect("no panic");
+    assert_eq!(name.as_deref(), Some("--seed 7"));
+    assert!(super::run_in_named_thread::<()>("--seed 7".into(), || panic!("planted")).is_err());
+}

@@ -1,9 +1,12 @@
 //! P2: one finalized chain, which no head leaves and no node goes back on.
 
 use anyhow::{Context, Result, ensure};
-use cassowary_protocol::ChainSnapshot;
-use cassowary_types::{Checkpoint, Epoch, PayloadStatus, Root, Slot, get_epoch, get_start_slot};
+use cassowary_protocol::{ChainEvent, ChainSnapshot};
+use cassowary_types::{
+    Checkpoint, Epoch, PayloadStatus, Root, Slot, TreeHash, get_epoch, get_start_slot,
+};
 
+use super::evidence::Progress;
 use crate::simulator::fixture::Fixture;
 use crate::simulator::ledger::Ledger;
 use crate::simulator::scenario::HostIndex;
@@ -13,6 +16,8 @@ pub struct FinalityChecker {
     roots: Vec<Root>,
     /// By host: the highest epoch that it has reported, on whichever directories.
     reported_epochs: Vec<Epoch>,
+    /// By host: the same for the finalized header of its light-client updates.
+    light_client_slots: Vec<Slot>,
 }
 
 impl FinalityChecker {
@@ -20,6 +25,7 @@ impl FinalityChecker {
         let mut checker = Self {
             roots: vec![fixture.genesis.checkpoint.root],
             reported_epochs: vec![0; host_count],
+            light_client_slots: vec![0; host_count],
         };
         checker.add_checkpoint(fixture.finalized.checkpoint, ledger)?;
         Ok(checker)
@@ -69,6 +75,41 @@ impl FinalityChecker {
         let is_compatible =
             self.get_root(get_start_slot(checkpoint.epoch)) == Some(checkpoint.root);
         ensure!(is_compatible, "P2: finalized {checkpoint}, which conflicts with {highest}");
+        Ok(())
+    }
+
+    /// Requires no more than `known` of `host`. Returns whether it has reported a later epoch.
+    pub fn limit_reports(&mut self, host: HostIndex, known: Progress) -> bool {
+        let (epoch, slot) = (self.reported_epochs[host], self.light_client_slots[host]);
+        self.reported_epochs[host] = epoch.min(known.finalized_epoch);
+        self.light_client_slots[host] = slot.min(known.light_client_slot);
+        epoch > known.finalized_epoch
+    }
+
+    /// Checks the finality updates in `events`, and then that of `snapshot`.
+    pub fn check_light_client_updates(
+        &mut self,
+        host: HostIndex,
+        events: &[ChainEvent],
+        snapshot: &ChainSnapshot,
+    ) -> Result<()> {
+        let updates = events.iter().filter_map(|event| match event {
+            ChainEvent::FinalityUpdate(update) => Some(update),
+            _ => None,
+        });
+        for update in updates.chain(&snapshot.finality_update) {
+            let header = &update.finalized_header.beacon;
+            let slot = header.slot;
+            let previous_slot = std::mem::replace(&mut self.light_client_slots[host], slot);
+            ensure!(
+                slot >= previous_slot,
+                "P2: light-client finality reverted from slot {previous_slot} to {slot}"
+            );
+            ensure!(
+                slot == previous_slot || self.get_root(slot) == Some(header.tree_hash_root()),
+                "P2: a light-client update names a block of slot {slot} that is not finalized"
+            );
+        }
         Ok(())
     }
 

@@ -2,6 +2,7 @@
 
 mod bounds;
 mod convergence;
+mod evidence;
 mod finality;
 mod heads;
 mod history;
@@ -10,19 +11,20 @@ mod signatures;
 
 use std::sync::Arc;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use cassowary_protocol::{Chain, ChainEvent, ChainSnapshot, Node};
 use cassowary_storage::{ChainStore, HistoryReader};
 use cassowary_types::p2p::{Offense, Topic};
 use cassowary_types::{Checkpoint, Timestamp};
 
 pub use self::convergence::ConvergenceChecker;
+use self::evidence::{EvidenceModel, Progress};
 use self::finality::FinalityChecker;
 use self::heads::HeadChecker;
 use self::history::HistoryChecker;
 use self::restart::RestartChecker;
 use self::signatures::SignatureChecker;
-pub use self::signatures::is_slashable;
+pub use self::signatures::{UnprotectedSignature, is_slashable};
 use super::fixture::Fixture;
 use super::ledger::Ledger;
 use super::network::Network;
@@ -36,8 +38,10 @@ pub struct Checker {
     pub history: HistoryChecker,
     pub convergence: ConvergenceChecker,
     pub signatures: SignatureChecker,
-    restarts: RestartChecker,
+    pub restarts: RestartChecker,
+    pub evidence: EvidenceModel,
     honest_hosts: HostSet,
+    checks_restores: bool,
     /// By host: what its running process reports.
     snapshots: Vec<Option<Arc<ChainSnapshot>>>,
 }
@@ -52,9 +56,11 @@ impl Checker {
             convergence: ConvergenceChecker::new(scenario),
             signatures: SignatureChecker::new(scenario, fixture.validator_count),
             restarts: RestartChecker::new(host_count),
+            evidence: EvidenceModel::new(scenario),
             honest_hosts: (0..host_count)
                 .filter(|host| scenario.roles[*host].is_honest())
                 .collect(),
+            checks_restores: scenario.checks_restores,
             snapshots: vec![None; host_count],
             ledger,
         })
@@ -65,7 +71,11 @@ impl Checker {
     }
 
     /// Call it when `host` starts, or resumes after a long pause.
-    pub fn record_start(&mut self, host: HostIndex, now: Timestamp) {
+    pub fn record_start(&mut self, host: HostIndex, clock: Timestamp, network: &Network) {
+        let now = network.now;
+        let needs_majority = clock >= now.max(self.ledger.config.get_slot_start(0))
+            && !self.restarts.may_restart_quickly(host, clock);
+        self.evidence.record_start(host, needs_majority, network);
         let peers =
             self.convergence.iter_undisturbed(&self.snapshots).filter(|peer| peer.0 != host);
         self.restarts.record_start(
@@ -79,13 +89,20 @@ impl Checker {
         self.snapshots[host] = None;
         self.signatures.take_has_signed(host);
         self.restarts.record_stop(host);
+        self.evidence.record_stop(host);
     }
 
     /// Call it when `host` has repaired `chain`. It must then catch up as after a start.
-    pub fn check_repair(&mut self, host: HostIndex, chain: &Chain, now: Timestamp) -> Result<()> {
+    pub fn check_repair(
+        &mut self,
+        host: HostIndex,
+        chain: &Chain,
+        clock: Timestamp,
+        network: &Network,
+    ) -> Result<()> {
         self.restarts.check_repair(host)?;
         self.record_stop(host);
-        self.record_start(host, now);
+        self.record_start(host, clock, network);
         self.add_stored_blocks(chain)
     }
 
@@ -139,13 +156,44 @@ impl Checker {
         body: &[u8],
         chain: &Chain,
     ) -> Result<()> {
-        self.signatures.check_message(host, topic, body, chain, &mut self.ledger)
+        let result = self.signatures.check_message(host, topic, body, chain, &mut self.ledger);
+        match self.signatures.activities[host].is_unprotected {
+            true => result.context(UnprotectedSignature),
+            false => result,
+        }
+    }
+
+    /// At the first report after a start, limits the checks to what `host` can have learned again.
+    /// Returns that progress.
+    fn finish_wait(
+        &mut self,
+        host: HostIndex,
+        snapshot: &ChainSnapshot,
+        clock: Timestamp,
+        network: &mut Network,
+    ) -> Option<Progress> {
+        let known = self.evidence.finish_wait(host, &snapshot.finalized.state)?;
+        network.counters.add("reports_without_majority", known.is_none().into());
+        let known = known.unwrap_or(Progress::MAX);
+        if self.restarts.take_are_keys_replaced(host) {
+            let activity = &mut self.signatures.activities[host];
+            let is_finality_lost = self.finality.limit_reports(host, known);
+            let is_signature_lost = known.justified_epoch < activity.max_source_epoch
+                || (clock < network.now && known.head_slot < activity.latest_slot);
+            activity.is_unprotected |= is_signature_lost;
+            network.counters.increment(match is_finality_lost || is_signature_lost {
+                true => "restores_outside_assumptions",
+                false => "checked_restores",
+            });
+        }
+        Some(known)
     }
 
     pub fn check_step(
         &mut self,
         node: &Node,
         events: &[ChainEvent],
+        clock: Timestamp,
         transport: &mut Transport,
         network: &mut Network,
     ) -> Result<()> {
@@ -160,7 +208,9 @@ impl Checker {
             }
         }
         let reports = std::mem::take(&mut transport.reports);
-        if !self.honest_hosts.contains(host) {
+        let held = self.honest_hosts.contains(host).then(|| node.get_chain().get_snapshot());
+        self.evidence.record_step(host, held.as_deref(), network);
+        if held.is_none() {
             return Ok(());
         }
         for (peer, offense, reason) in reports {
@@ -184,13 +234,27 @@ impl Checker {
             ensure!(!has_signed || previous.is_some(), "P6: signed a message before it caught up");
             return Ok(());
         };
-        self.restarts.check_report(node, &snapshot, transport, &self.convergence, network)?;
+        let known = self.finish_wait(host, &snapshot, clock, network);
+        self.finality.check_report(host, &snapshot, &self.ledger)?;
+        if self.checks_restores {
+            self.finality.check_light_client_updates(host, events, &snapshot)?;
+            if let Some(known) = known {
+                self.restarts.check_first_head(host, snapshot.head, known.head_slot)?;
+            }
+        }
+        self.restarts.check_report(
+            node,
+            &snapshot,
+            clock,
+            transport,
+            &self.convergence,
+            network,
+        )?;
         let has_changed = previous.as_ref().is_none_or(|previous| {
             (previous.head, previous.view_digest) != (snapshot.head, snapshot.view_digest)
         });
         if has_changed {
             self.heads.check_head(&snapshot, store)?;
-            self.finality.check_report(host, &snapshot, &self.ledger)?;
             self.heads.count_changes(
                 previous.map(|previous| previous.head),
                 snapshot.head,

@@ -1,6 +1,7 @@
 //! P6: what a node has reported is on its disk after a crash, and it catches up before it answers.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use cassowary_protocol::{ChainSnapshot, Node};
@@ -10,13 +11,25 @@ use cassowary_types::{
 };
 
 use super::ConvergenceChecker;
+use crate::simulator::SLOT_DURATION;
 use crate::simulator::ledger::Ledger;
 use crate::simulator::network::Network;
 use crate::simulator::scenario::{Directory, HostIndex};
 use crate::simulator::transport::Transport;
 
+/// A start within this time of the last report that the keys directory records may be a quick
+/// restart: four whole slots, and the parts of a slot at both ends.
+const MAX_QUICK_RESTART_GAP: Duration = SLOT_DURATION.saturating_mul(5);
+
 #[derive(Clone, Default)]
 struct HostRecord {
+    /// The host's clock at the last report that its keys directory, and its backup, can record.
+    report_time: Option<Timestamp>,
+    backup_report_time: Option<Timestamp>,
+    /// The slot of the last reported head.
+    head_slot: Slot,
+    /// Whether the keys directory was replaced after the last report.
+    are_keys_replaced: bool,
     /// The reported finality that the data directory and the keys directory must still hold.
     data_epoch: Epoch,
     keys_epoch: Epoch,
@@ -57,8 +70,31 @@ impl RestartChecker {
             (record.data_epoch, record.full_blocks) = Default::default();
         }
         if keys != Directory::Current {
-            record.keys_epoch = 0;
+            (record.keys_epoch, record.are_keys_replaced) = (0, true);
+            record.report_time = record.backup_report_time.filter(|_| keys == Directory::Old);
         }
+    }
+
+    pub fn record_backup(&mut self, host: HostIndex) {
+        self.hosts[host].backup_report_time = self.hosts[host].report_time;
+    }
+
+    pub fn may_restart_quickly(&self, host: HostIndex, clock: Timestamp) -> bool {
+        self.hosts[host].report_time.is_some_and(|time| clock <= time + MAX_QUICK_RESTART_GAP)
+    }
+
+    pub fn take_are_keys_replaced(&mut self, host: HostIndex) -> bool {
+        std::mem::take(&mut self.hosts[host].are_keys_replaced)
+    }
+
+    /// Checks the first head after a start. `known_slot` is the head slot of the host's evidence.
+    pub fn check_first_head(&self, host: HostIndex, head: Head, known_slot: Slot) -> Result<()> {
+        let last_slot = self.hosts[host].head_slot;
+        ensure!(
+            head.slot >= last_slot.min(known_slot),
+            "P6: the first head is {head:?}, after one of slot {last_slot} before the start"
+        );
+        Ok(())
     }
 
     pub fn record_damage(&mut self, host: HostIndex) {
@@ -106,11 +142,13 @@ impl RestartChecker {
         &mut self,
         node: &Node,
         snapshot: &ChainSnapshot,
+        clock: Timestamp,
         transport: &Transport,
         convergence: &ConvergenceChecker,
         network: &mut Network,
     ) -> Result<()> {
         let (record, head) = (&mut self.hosts[transport.host], snapshot.head);
+        (record.report_time, record.head_slot) = (Some(clock), head.slot);
         let finalized = &snapshot.finalized;
         if record.data_epoch != finalized.checkpoint.epoch {
             record.full_blocks.retain(|(slot, _)| *slot >= finalized.block.message.slot);

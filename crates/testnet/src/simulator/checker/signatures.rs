@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use cassowary_protocol::Chain;
 use cassowary_types::constants::PTC_SIZE;
 use cassowary_types::p2p::Topic;
@@ -19,9 +19,22 @@ pub fn is_slashable(vote: &AttestationData, earlier_votes: &[AttestationData]) -
     earlier_votes.iter().any(|other| vote.is_slashable_with(other) || other.is_slashable_with(vote))
 }
 
+/// A signature that conflicts with one that neither its host nor that host's evidence held any
+/// longer. No design prevents it, and no promise holds after it.
+#[derive(Debug)]
+pub struct UnprotectedSignature;
+
+impl std::fmt::Display for UnprotectedSignature {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("the run has left the promises' assumptions")
+    }
+}
+
 #[derive(Clone, Copy, Default)]
 pub struct Activity {
-    pub latest_vote_slot: Slot,
+    pub max_source_epoch: Epoch,
+    /// Whether a conflict is an `UnprotectedSignature`.
+    pub is_unprotected: bool,
     /// Of any message. It is in the future if the host's clock was ahead.
     pub latest_slot: Slot,
     has_signed: bool,
@@ -56,6 +69,10 @@ impl SignatureChecker {
 
     pub fn is_honest(&self, validator_index: u64) -> bool {
         self.owners[validator_index as usize].is_some()
+    }
+
+    pub fn has_voted_since(&self, validator: ValidatorIndex, slot: Slot) -> bool {
+        self.votes[validator as usize].last().is_some_and(|vote| vote.slot >= slot)
     }
 
     pub fn take_has_signed(&mut self, host: HostIndex) -> bool {
@@ -102,12 +119,15 @@ impl SignatureChecker {
                 let committee = ledger.get_committee(data.beacon_block_root, data.slot)?;
                 for index in vote.iter_positions().map(|position| committee[position] as usize) {
                     if self.owners[index] == Some(host) && !self.votes[index].contains(&data) {
-                        ensure!(
-                            !is_slashable(&data, &self.votes[index]),
-                            "validator {index} signed the slashable {data:?}"
-                        );
+                        let mut votes = self.votes[index].iter();
+                        if let Some(other) = votes.find(|other| is_slashable(&data, &[**other])) {
+                            bail!(
+                                "validator {index} signed the slashable {data:?} after {other:?}"
+                            );
+                        }
                         self.votes[index].push(data);
-                        self.activities[host].latest_vote_slot = data.slot;
+                        let epoch = &mut self.activities[host].max_source_epoch;
+                        *epoch = data.source.epoch.max(*epoch);
                         self.record_signature(host, data.slot);
                     }
                 }

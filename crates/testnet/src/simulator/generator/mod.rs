@@ -1,5 +1,7 @@
 //! Draws a scenario from a seed.
 
+mod recovery;
+
 use std::time::Duration;
 
 use cassowary_types::constants::SLOTS_PER_EPOCH;
@@ -40,6 +42,9 @@ pub fn generate_scenario(family: Family, seed: u64) -> Scenario {
 impl Generator {
     fn new(family: Family, seed: u64) -> Self {
         let mut random = Random::seed_from_u64(seed ^ (family as u64) << 56);
+        if family.has_uneven_hosts() {
+            return Self::with_uneven_hosts(family, random);
+        }
         let fixture = match (family, random.random_range(0..8)) {
             (Family::Balancing | Family::ExAnte | Family::Flapping, _) => FixtureKind::Wide,
             (Family::Byzantine | Family::Mixed, 0) => FixtureKind::Wide,
@@ -104,6 +109,7 @@ impl Generator {
             ),
             has_builder: matches!(family, Family::Flapping | Family::Byzantine) || random.random(),
             has_timely_blocks: matches!(family, Family::Baseline | Family::Flapping),
+            checks_restores: false,
             faults: Vec::new(),
             fault_slot_count: (first_slot + fault_epoch_count * SLOTS_PER_EPOCH)
                 .next_multiple_of(SLOTS_PER_EPOCH)
@@ -149,6 +155,15 @@ impl Generator {
             }
             Family::Mixed => self.add_mixed_faults(),
             Family::Baseline => {}
+            Family::SiteRestore => self.repeat_restore(2, Self::add_site_restore),
+            Family::StalePeers => self.repeat_restore(1, Self::add_stale_peers),
+            Family::ClockRestore => self.add_wrong_clock_restore(),
+            Family::QuickRestart => self.repeat_restore(4, Self::add_quick_restarts),
+            Family::LostRecords => self.add_lost_records(),
+            Family::Blackout | Family::LongOutage => self.repeat_restore(1, Self::add_blackout),
+            Family::BoundaryPartition => self.add_boundary_partitions(),
+            Family::MixedRestore => self.add_combined_restores(),
+            Family::LongAbsence => self.add_long_absence(),
             Family::Balancing => self.add_interval(
                 whole_run,
                 Fault::Attack(Some(Attack::Balancing)),
@@ -310,9 +325,8 @@ impl Generator {
             } else {
                 end - start
             },
-            data: Directory::Current,
-            keys: Directory::Current,
             next_failing_write: self.random.random_ratio(1, 3).then(|| self.draw_failing_write()),
+            ..Crash::EXIT
         }
     }
 
