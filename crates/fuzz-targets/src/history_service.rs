@@ -93,7 +93,9 @@ pub fn check_backfill(input: &mut Input) {
         Participant::open(FIXTURE.history_disk.copy_synced(), FIXTURE.chain_disk.copy_synced());
     holder.service.set_finalized(FIXTURE.get_anchor().clone());
     holder.run_jobs(Timestamp::ZERO);
-    let request = FinalizedBlocksRequest { start_slot: input.vary(8200) }.as_ssz_bytes();
+    let request =
+        FinalizedBlocksRequest { start_slot: input.vary(8200), max_count: input.vary(256) }
+            .as_ssz_bytes();
     _ = holder.answer_request(
         Service::FinalizedBlocks,
         input.edit_rarely(&request),

@@ -91,10 +91,12 @@ pub const MAX_REQUEST_BYTES: usize = 64 * 1024;
 pub const MAX_FINALIZED_BLOCKS_RESPONSE_BYTES: usize = 4 * 1024 * 1024;
 
 ssz_container! {
-    /// Asks for the finalized blocks from `start_slot` on. The response is an SSZ list of at most
-    /// 256 consecutive `SignedBeaconBlock`s that starts with the first block at or after that slot.
+    /// Asks for the finalized blocks from `start_slot` on. The response is an SSZ list of consecutive
+    /// `SignedBeaconBlock`s that starts with the first block at or after that slot.
     pub struct FinalizedBlocksRequest {
         pub start_slot: Slot,
+        /// The server sends at most this many blocks, and at most 256.
+        pub max_count: u64,
     }
 }
 
@@ -174,6 +176,7 @@ pub struct OutboundRequest {
     pub service: Service,
     pub body: Bytes,
     pub max_response_bytes: usize,
+    /// The longest time without a byte of the response. A whole transfer can take any time.
     pub timeout: Duration,
 }
 
@@ -190,8 +193,10 @@ pub enum NetworkCommand {
         id: MessageId,
         verdict: Verdict,
     },
-    /// Yields exactly one `NetworkEvent::Response`.
+    /// Yields exactly one `NetworkEvent::Response`, unless it is cancelled.
     Request(OutboundRequest),
+    /// Ends a request in flight and frees its buffer. Its response may already be on its way.
+    CancelRequest(RequestId),
     Respond {
         id: InboundId,
         result: Result<Bytes, Refusal>,
@@ -237,6 +242,6 @@ pub enum NetworkEvent {
         result: Result<Bytes, RequestError>,
     },
     /// The transport has sent or discarded the body of a successful `NetworkCommand::Respond`.
-    /// Only the history lane gets it, exactly once per body, to bound the bytes being served.
+    /// The lane gets it exactly once per body, to bound the bytes being served.
     ResponseFinished(InboundId),
 }

@@ -94,6 +94,7 @@ struct LaneState {
     commands: mpsc::Receiver<NetworkCommand>,
     events: EventQueue,
     client: Client,
+    request_tasks: HashMap<RequestId, tokio::task::AbortHandle>,
     server: Server,
 }
 
@@ -176,6 +177,7 @@ impl Driver {
             let (command_sender, commands) = mpsc::channel(COMMAND_CHANNEL_CAPACITY);
             let (event_sender, events) = mpsc::channel(EVENT_CHANNEL_CAPACITY);
             let state = LaneState {
+                request_tasks: HashMap::new(),
                 commands,
                 events: EventQueue::new(event_sender),
                 client: Client::new(download_limiter),
@@ -317,6 +319,7 @@ impl Driver {
             NetworkCommand::Publish { topic, body } => self.publish_message(topic, &body),
             NetworkCommand::ReportVerdict { id, verdict } => self.apply_verdict(id, verdict),
             NetworkCommand::Request(request) => self.send_request(lane, request),
+            NetworkCommand::CancelRequest(id) => self.cancel_request(lane, id),
             NetworkCommand::Respond { id, result } => self.send_response(lane, id, result),
             NetworkCommand::ReportPeer { peer, offense, reason } => {
                 self.manager.lock().report_peer(peer, offense, &reason, self.read_clock());

@@ -37,13 +37,18 @@ impl Driver {
         match request {
             Ok(request) => {
                 let events = self.connector.events.clone();
-                tokio::spawn(async move {
+                let task = tokio::spawn(async move {
                     let result = request.await;
                     events.send(TaskEvent::Response { lane, id, peer, result }).await.ok();
                 });
+                self.get_lane(lane).request_tasks.insert(id, task.abort_handle());
             }
             Err(error) => self.deliver_response(lane, id, peer, Err(error)),
         }
+    }
+
+    pub(super) fn cancel_request(&mut self, lane: LaneId, id: RequestId) {
+        self.get_lane(lane).request_tasks.remove(&id).inspect(|task| task.abort());
     }
 
     pub(super) fn deliver_response(
@@ -53,6 +58,7 @@ impl Driver {
         peer: PeerId,
         result: Result<Bytes, RequestError>,
     ) {
+        self.get_lane(lane).request_tasks.remove(&id);
         let (outcome, observation) = match &result {
             Ok(body) => ("ok", Some(Observation::Transfer { byte_count: body.len() })),
             Err(RequestError::Refused(_)) => ("refused", None),
@@ -192,9 +198,7 @@ impl Driver {
     }
 
     fn report_response_finished(&mut self, lane: LaneId, id: InboundId) {
-        if lane == LaneId::History {
-            self.get_lane(lane).events.push_event(NetworkEvent::ResponseFinished(id));
-        }
+        self.get_lane(lane).events.push_event(NetworkEvent::ResponseFinished(id));
     }
 
     pub(super) fn record_lane_metrics(&self) {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use cassowary_types::p2p::{MAX_REQUEST_BYTES, Refusal, RequestError};
 use futures::AsyncWriteExt;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
 use super::framing::{read_body, read_header, write_message};
 use super::{InlineRequests, OpenRequest, Protocol, RateLimiter};
@@ -61,7 +61,7 @@ impl Client {
     }
 
     /// Returns the future that performs the request, or the error that prevents it. `timeout`
-    /// includes the time that the request waits for the limits.
+    /// restarts with each byte of the body, and includes the time that the request waits for the limits.
     pub fn create_request(
         &self,
         channel: PeerChannel,
@@ -77,12 +77,17 @@ impl Client {
         let client = self.clone();
         Ok(async move {
             let _permit: OwnedSemaphorePermit = permit;
-            let request = client.send_request(&channel, protocol, body, max_response_bytes);
+            let progress = Notify::new();
+            let request =
+                client.send_request(&channel, protocol, body, max_response_bytes, &progress);
+            let timeout = timeout.min(MAX_REQUEST_TIMEOUT);
+            let stall =
+                async { while tokio::time::timeout(timeout, progress.notified()).await.is_ok() {} };
             tokio::select! {
                 biased;
                 result = request => result,
                 () = channel.open_requests.closed() => Err(RequestError::Disconnected),
-                () = tokio::time::sleep(timeout.min(MAX_REQUEST_TIMEOUT)) => Err(RequestError::Timeout),
+                () = stall => Err(RequestError::Timeout),
             }
         })
     }
@@ -93,6 +98,7 @@ impl Client {
         protocol: Protocol,
         body: Bytes,
         max_response_bytes: usize,
+        progress: &Notify,
     ) -> Result<Bytes, RequestError> {
         let _stream_permit = channel.stream_permits.acquire().await;
         if let Some(response) =
@@ -117,6 +123,7 @@ impl Client {
             byte_permits.push(channel.byte_permits.acquire_many(permit_count).await);
             byte_permits.push(self.byte_permits.acquire_many(permit_count).await);
         }
-        read_body(&mut stream, length, &self.limiter.with_protocol(protocol)).await
+        let limiter = self.limiter.with_protocol(protocol);
+        read_body(&mut stream, length, &limiter, || progress.notify_one()).await
     }
 }

@@ -90,12 +90,18 @@ pub(super) async fn read_body(
     stream: &mut (impl AsyncRead + Unpin),
     length: usize,
     limiter: &RateLimiter,
+    report_progress: impl Fn(),
 ) -> Result<Bytes, RequestError> {
     let mut body = Vec::with_capacity(length);
     while body.len() < length {
         let offset = body.len();
         body.resize(length.min(offset + YAMUX_FRAME_BYTES), 0);
-        stream.read_exact(&mut body[offset..]).await.map_err(|_| RequestError::Disconnected)?;
+        let mut end = offset;
+        while end < body.len() {
+            let read_count = stream.read(&mut body[end..]).await.ok().filter(|count| *count > 0);
+            end += read_count.ok_or(RequestError::Disconnected)?;
+            report_progress();
+        }
         limiter.acquire_bytes(body.len() - offset).await;
     }
     Ok(body.into())
@@ -107,7 +113,7 @@ mod tests {
 
     async fn read_message(mut bytes: &[u8], max_body_bytes: usize) -> Result<Bytes, RequestError> {
         let length = read_header(&mut bytes, max_body_bytes).await?;
-        read_body(&mut bytes, length, &RateLimiter::default()).await
+        read_body(&mut bytes, length, &RateLimiter::default(), || ()).await
     }
 
     #[tokio::test]

@@ -194,7 +194,7 @@ async fn wait_for_answer(answer: Answer) -> Result<Bytes, Refusal> {
 
 async fn read_request(stream: &mut impl ByteStream) -> Result<Bytes, RequestError> {
     let length = read_header(stream, MAX_REQUEST_BYTES).await?;
-    read_body(stream, length, &RateLimiter::default()).await
+    read_body(stream, length, &RateLimiter::default(), || ()).await
 }
 
 /// Writes `response`, then waits for the requester to close the stream, which means that the

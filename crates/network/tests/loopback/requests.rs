@@ -205,3 +205,25 @@ async fn delayed_link_holds_bytes_and_keeps_their_order() {
         assert!(receive_response(&mut client.live).await.1 == expected);
     }
 }
+
+#[tokio::test]
+async fn slow_response_outlasts_its_timeout_and_a_cancelled_one_ends() {
+    let mut server = TestNode::start(create_options(1, &[]));
+    let mut client = TestNode::start(NetworkOptions {
+        download_mbit_s: Some(1.0),
+        ..create_options(2, &[&server])
+    });
+    client.wait_for_connection(server.peer).await;
+    // The body takes 6 s at that rate.
+    let (body, timeout) = (create_body(750_000), Duration::from_secs(3));
+    for id in [1, 2] {
+        let request =
+            OutboundRequest { timeout, ..create_request(id, server.peer, Service::History) };
+        send_command(&client.history, NetworkCommand::Request(request)).await;
+        let id = receive_request(&mut server.history).await.0;
+        send_command(&server.history, NetworkCommand::Respond { id, result: Ok(body.clone()) })
+            .await;
+    }
+    send_command(&client.history, NetworkCommand::CancelRequest(RequestId(1))).await;
+    assert!(receive_response(&mut client.history).await == (2, Ok(body)));
+}

@@ -63,7 +63,7 @@ enum VerifiedContents {
 pub(super) enum Read {
     Item { query: HistoryQuery, max_bytes: usize },
     CheckpointPiece { anchor: Anchor, index: u32 },
-    FinalizedBlocks { start_slot: Slot },
+    FinalizedBlocks { start_slot: Slot, max_count: u64 },
 }
 
 pub(super) enum Task {
@@ -232,8 +232,10 @@ impl JobContext {
             Read::CheckpointPiece { anchor, index } => {
                 encode_checkpoint_piece(&anchor, index).map(Bytes::from).ok_or(Refusal::Unavailable)
             }
-            Read::FinalizedBlocks { start_slot } => {
-                let blocks = self.read_finalized_blocks(start_slot).map_err(convert_to_refusal)?;
+            Read::FinalizedBlocks { start_slot, max_count } => {
+                let blocks = self
+                    .read_finalized_blocks(start_slot, max_count)
+                    .map_err(convert_to_refusal)?;
                 Ok(blocks.as_ssz_bytes().into())
             }
         }
@@ -244,13 +246,15 @@ impl JobContext {
     fn read_finalized_blocks(
         &self,
         start_slot: Slot,
+        max_count: u64,
     ) -> Result<Vec<SignedBeaconBlock>, HistoryError> {
+        let max_count = max_count.clamp(1, SLOTS_PER_CHUNK) as usize;
         let mut byte_count = 0;
         let mut has_room = |block: &SignedBeaconBlock| {
             byte_count += block.ssz_bytes_len() + size_of::<u32>();
             byte_count <= MAX_FINALIZED_BLOCKS_RESPONSE_BYTES
         };
-        let roots = self.chain.get_finalized_roots(start_slot..Slot::MAX, SLOTS_PER_CHUNK as usize);
+        let roots = self.chain.get_finalized_roots(start_slot..Slot::MAX, max_count);
         // Checked after `roots` is read, because pruning may remove the first blocks meanwhile.
         if self.chain.get_first_finalized_slot().is_some_and(|first_slot| first_slot <= start_slot)
         {
@@ -261,7 +265,13 @@ impl JobContext {
                 return Ok(blocks);
             }
         }
-        Ok(self.reader.get_blocks(start_slot)?.into_iter().take_while(has_room).collect())
+        Ok(self
+            .reader
+            .get_blocks(start_slot)?
+            .into_iter()
+            .take(max_count)
+            .take_while(has_room)
+            .collect())
     }
 
     /// Rebuilds the anchor of `checkpoint` from `base` and the later blocks.
@@ -274,7 +284,8 @@ impl JobContext {
         };
         let mut state = Arc::unwrap_or_clone(state);
         while state.get_latest_block_root() != checkpoint.root {
-            let mut blocks = self.read_finalized_blocks(state.get_slot() + 1).ok()?;
+            let mut blocks =
+                self.read_finalized_blocks(state.get_slot() + 1, SLOTS_PER_CHUNK).ok()?;
             blocks.retain(|block| block.message.slot <= get_start_slot(checkpoint.epoch));
             for block in &blocks {
                 apply_block(&mut state, block, &self.config, false).ok()?;

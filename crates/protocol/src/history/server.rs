@@ -84,9 +84,9 @@ impl Server {
         now: Timestamp,
     ) -> Result<Answer, Refusal> {
         if request.service == Service::FinalizedBlocks {
-            let FinalizedBlocksRequest { start_slot } =
+            let FinalizedBlocksRequest { start_slot, max_count } =
                 Decode::from_ssz_bytes(&request.body).map_err(|_| Refusal::InvalidRequest)?;
-            let read = Read::FinalizedBlocks { start_slot };
+            let read = Read::FinalizedBlocks { start_slot, max_count };
             self.protect_joiner(request.peer, availability, now);
             return Ok(Answer::Queued(
                 UploadClass::Joining,

@@ -282,7 +282,8 @@ impl Sync {
         (peer.is_fetch_in_flight, peer.has_status_since_fetch) = (true, false);
         let body = match &fetch {
             Fetch::FinalizedBlocks { start_slot } => {
-                FinalizedBlocksRequest { start_slot: *start_slot }.as_ssz_bytes()
+                FinalizedBlocksRequest { start_slot: *start_slot, max_count: u64::MAX }
+                    .as_ssz_bytes()
             }
             Fetch::Blocks { target } => {
                 ChainRequest::Blocks(peer.build_blocks_request(*target, chain)).as_ssz_bytes()

@@ -351,8 +351,11 @@ impl Transport {
                 }
             }
             NetworkCommand::Request(request) => self.send_request(lane, request, network),
+            NetworkCommand::CancelRequest(id) => {
+                self.sent_requests.retain(|_, sent| (sent.lane, sent.id) != (lane, id))
+            }
             NetworkCommand::Respond { id, result } => {
-                if lane == Lane::History && result.is_ok() {
+                if result.is_ok() {
                     self.push_event(lane, NetworkEvent::ResponseFinished(id));
                 }
                 if let Some(route) = self.received_requests.remove(&id) {

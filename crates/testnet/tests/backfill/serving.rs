@@ -15,7 +15,7 @@ fn finalized_blocks_are_served_up_to_the_anchor_block() {
     let mut blocks = Vec::<SignedBeaconBlock>::new();
     loop {
         let start_slot = blocks.last().map_or(1, |block| block.message.slot + 1);
-        let body = FinalizedBlocksRequest { start_slot }.as_ssz_bytes();
+        let body = FinalizedBlocksRequest { start_slot, max_count: u64::MAX }.as_ssz_bytes();
         let response = network.query(holder, Service::FinalizedBlocks, body).unwrap();
         let received = Vec::<SignedBeaconBlock>::from_ssz_bytes(&response).unwrap();
         assert!(received.len() <= 256);
@@ -31,7 +31,7 @@ fn finalized_blocks_are_served_up_to_the_anchor_block() {
 fn unverified_blocks_are_refused() {
     let mut network = Network::new(2);
     let joiner = network.add_joiner(LAST_EPOCH);
-    let body = FinalizedBlocksRequest { start_slot: 500 }.as_ssz_bytes();
+    let body = FinalizedBlocksRequest { start_slot: 500, max_count: u64::MAX }.as_ssz_bytes();
     assert_eq!(
         network.query(joiner, Service::FinalizedBlocks, body),
         Err(Refusal::Unavailable.into())
