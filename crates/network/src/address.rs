@@ -1,19 +1,15 @@
 //! The addresses that operators give in `--listen`, `--peer` and `boot_nodes`.
 
 use std::fmt;
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::str::FromStr;
 
-use cassowary_types::p2p::PeerId;
-use libp2p::Multiaddr;
-use libp2p::multiaddr::Protocol;
+use cassowary_types::p2p::{ParsePeerIdError, PeerId};
 
-use crate::identity::{convert_from_libp2p, format_peer_id};
-
-/// A TCP endpoint, and optionally the identity that it must prove.
+/// An endpoint, and optionally the identity that it must prove.
 ///
-/// Parses `HOST:PORT` or `/{ip4,ip6,dns,dns4,dns6}/HOST/tcp/PORT`, each with an optional
-/// `/p2p/PEER_ID` suffix. Displays as a multiaddr.
+/// Parses `HOST:PORT`, `/{ip4,ip6,dns,dns4,dns6}/HOST/udp/PORT/quic-v1` and the same with
+/// `/tcp/PORT`, each with an optional `/p2p/PEER_ID` suffix. Displays as a multiaddr.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
 pub struct PeerAddress {
     /// An IP address, or a name for the system resolver.
@@ -26,8 +22,8 @@ pub struct PeerAddress {
 pub enum AddressError {
     #[error("invalid address {0:?}, expected HOST:PORT or /ip4/HOST/tcp/PORT[/p2p/PEER_ID]")]
     Syntax(String),
-    #[error("invalid peer id {0:?}, expected the base58 libp2p id of an Ed25519 key")]
-    PeerId(String),
+    #[error(transparent)]
+    PeerId(#[from] ParsePeerIdError),
 }
 
 impl From<SocketAddr> for PeerAddress {
@@ -41,10 +37,7 @@ impl FromStr for PeerAddress {
 
     fn from_str(text: &str) -> Result<Self, AddressError> {
         let (endpoint, peer) = match text.split_once("/p2p/") {
-            Some((endpoint, id)) => {
-                let peer = id.parse().ok().and_then(|id| convert_from_libp2p(&id));
-                (endpoint, Some(peer.ok_or_else(|| AddressError::PeerId(id.into()))?))
-            }
+            Some((endpoint, id)) => (endpoint, Some(id.parse()?)),
             None => (text, None),
         };
         let parsed = match endpoint.starts_with('/') {
@@ -64,27 +57,23 @@ impl fmt::Display for PeerAddress {
             Err(_) => "dns",
         };
         write!(formatter, "/{protocol}/{}/tcp/{}", self.host, self.port)?;
-        self.peer.map_or(Ok(()), |peer| write!(formatter, "/p2p/{}", format_peer_id(peer)))
+        self.peer.map_or(Ok(()), |peer| write!(formatter, "/p2p/{peer}"))
     }
 }
 
 fn parse_multiaddr(text: &str) -> Option<(String, u16)> {
-    split_multiaddr(&text.parse().ok()?)
-}
-
-/// Returns the host and port of a TCP multiaddr.
-pub(crate) fn split_multiaddr(address: &Multiaddr) -> Option<(String, u16)> {
-    let mut parts = address.iter().filter(|part| !matches!(part, Protocol::P2p(_)));
-    let host = match parts.next()? {
-        Protocol::Ip4(ip) => ip.to_string(),
-        Protocol::Ip6(ip) => ip.to_string(),
-        Protocol::Dns(name) | Protocol::Dns4(name) | Protocol::Dns6(name) => name.into_owned(),
+    let (["", protocol, host, "tcp", port] | ["", protocol, host, "udp", port, "quic-v1"]) =
+        Vec::from_iter(text.split('/'))[..]
+    else {
+        return None;
+    };
+    let host = match protocol {
+        "ip4" => host.parse::<Ipv4Addr>().ok()?.to_string(),
+        "ip6" => host.parse::<Ipv6Addr>().ok()?.to_string(),
+        "dns" | "dns4" | "dns6" if is_host_name(host) => host.into(),
         _ => return None,
     };
-    match (parts.next()?, parts.next()) {
-        (Protocol::Tcp(port), None) => Some((host, port)),
-        _ => None,
-    }
+    Some((host, port.parse().ok()?))
 }
 
 fn parse_host_and_port(text: &str) -> Option<(String, u16)> {
@@ -92,10 +81,11 @@ fn parse_host_and_port(text: &str) -> Option<(String, u16)> {
         return Some((address.ip().to_string(), address.port()));
     }
     let (host, port) = text.split_once(':')?;
-    let is_name_character =
-        |character: char| character.is_ascii_alphanumeric() || ".-_".contains(character);
-    let is_name = !host.is_empty() && host.chars().all(is_name_character);
-    is_name.then_some((host.into(), port.parse().ok()?))
+    is_host_name(host).then_some((host.into(), port.parse().ok()?))
+}
+
+fn is_host_name(text: &str) -> bool {
+    !text.is_empty() && text.chars().all(|it| it.is_ascii_alphanumeric() || ".-_".contains(it))
 }
 
 #[cfg(test)]
@@ -111,10 +101,11 @@ mod tests {
             ("[::1]:9000", "/ip6/::1/tcp/9000"),
             ("host.example:1", "/dns/host.example/tcp/1"),
             ("/dns4/host.example/tcp/1", "/dns/host.example/tcp/1"),
+            ("/ip6/0::1/udp/2/quic-v1", "/ip6/::1/tcp/2"),
             ("/ip4/10.0.0.1/tcp/0", "/ip4/10.0.0.1/tcp/0"),
         ] {
             assert_eq!(text.parse::<PeerAddress>().unwrap().to_string(), expected);
-            let suffix = format!("/p2p/{}", format_peer_id(peer));
+            let suffix = format!("/p2p/{peer}");
             let address: PeerAddress = format!("{text}{suffix}").parse().unwrap();
             assert_eq!(address.peer, Some(peer));
             assert_eq!(address.to_string(), format!("{expected}{suffix}"));
@@ -127,6 +118,6 @@ mod tests {
         {
             assert_eq!(text.parse::<PeerAddress>(), Err(AddressError::Syntax(text.into())));
         }
-        assert_eq!("host:1/p2p/x".parse::<PeerAddress>(), Err(AddressError::PeerId("x".into())));
+        assert_eq!("host:1/p2p/x".parse::<PeerAddress>(), Err(ParsePeerIdError("x".into()).into()));
     }
 }

@@ -28,7 +28,10 @@ pub struct PeerEntry {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct BanEntry {
     pub peer: PeerId,
+    /// The address from which the peer was last connected, if it is known.
+    pub address: Option<SocketAddr>,
     pub reason: String,
+    pub banned_at: Timestamp,
     pub expires_at: Timestamp,
 }
 

@@ -24,6 +24,7 @@ pub mod merkle;
 pub mod p2p;
 mod payload;
 mod payload_header;
+mod peer_id;
 mod positions;
 mod primitives;
 mod record;

@@ -5,18 +5,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use crate::Slot;
 use crate::constants::{MAX_BLOCK_BYTES, MAX_PAYLOAD_BYTES};
-use crate::{Root, Slot};
-
-/// A peer's Ed25519 public key.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
-pub struct PeerId(pub Root);
-
-impl std::fmt::Display for PeerId {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        self.0.fmt(formatter)
-    }
-}
+pub use crate::peer_id::{ParsePeerIdError, PeerId};
 
 /// A gossip topic. Each message is the SSZ encoding of one container.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]

@@ -101,7 +101,7 @@ pub struct PeerManager {
     /// Each dial in flight, with the `Peer::is_selected` that it gives.
     dials: BTreeMap<DialTarget, bool>,
     history_search: HistorySearch,
-    bans: ExpiringTable<String>,
+    bans: ExpiringTable<(String, Option<SocketAddr>)>,
     /// Peers that this node disconnected on purpose, and refuses for a few slots.
     cooldowns: ExpiringTable<()>,
     next_slot_at: Timestamp,
@@ -324,7 +324,8 @@ impl PeerManager {
                 tracing::warn!(%peer, reason, "banned peer");
                 counter!("cassowary_peer_bans_total").increment(1);
                 let reason = reason.chars().take(MAX_BAN_REASON_CHARACTERS).collect();
-                self.bans.insert_entry(peer, now + BAN_DURATION, reason);
+                let address = self.peers.get(&peer).map(|state| state.remote_address);
+                self.bans.insert_entry(peer, now + BAN_DURATION, (reason, address));
                 self.address_book.remove_record(peer);
                 self.disconnect_peer(peer, "banned", 0, now);
             }
@@ -388,11 +389,14 @@ impl PeerManager {
             subnets: state.record.subnets,
             history: state.record.get_history(),
         });
-        let bans = (self.bans.get_entries()).map(|(peer, expires_at, reason)| BanEntry {
-            peer,
-            reason: reason.clone(),
-            expires_at,
-        });
+        let bans =
+            (self.bans.get_entries()).map(|(peer, expires_at, (reason, address))| BanEntry {
+                address: *address,
+                banned_at: expires_at - BAN_DURATION,
+                peer,
+                reason: reason.clone(),
+                expires_at,
+            });
         PeerTable { peers: peers.collect(), bans: bans.collect() }
     }
 }
