@@ -11,7 +11,7 @@ use tokio_util::sync::PollSender;
 use crate::limits::EVENT_CHANNEL_CAPACITY;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum LaneId {
+pub enum LaneId {
     Live,
     History,
 }
@@ -38,14 +38,23 @@ enum Flow {
 
 /// Serves its flows in rotation, so that a flood of gossip delays only its sender's own flow.
 #[derive(Default)]
-struct Backlog {
+pub(crate) struct Backlog {
     flows: BTreeMap<Flow, VecDeque<NetworkEvent>>,
     rotation: VecDeque<Flow>,
     event_count: usize,
 }
 
 impl Backlog {
-    fn push_back(&mut self, event: NetworkEvent) {
+    pub fn count_events(&self) -> usize {
+        self.event_count
+    }
+
+    /// Counts the events other than gossip.
+    pub fn count_control_events(&self) -> usize {
+        self.flows.get(&Flow::Control).map_or(0, VecDeque::len)
+    }
+
+    pub fn push_back(&mut self, event: NetworkEvent) {
         let flow = match event {
             NetworkEvent::Gossip { peer, topic, .. } => match topic {
                 Topic::Block | Topic::PayloadHeader | Topic::Payload => Flow::Blocks(peer),
@@ -59,7 +68,7 @@ impl Backlog {
         self.event_count += 1;
     }
 
-    fn pop_front(&mut self) -> Option<NetworkEvent> {
+    pub fn pop_front(&mut self) -> Option<NetworkEvent> {
         let flow = self.rotation.pop_front()?;
         let events = self.flows.get_mut(&flow)?;
         let event = events.pop_front()?;

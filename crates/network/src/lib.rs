@@ -2,6 +2,7 @@
 
 mod address;
 mod conditions;
+mod core;
 mod driver;
 mod gossip;
 mod handle;
@@ -11,6 +12,7 @@ pub mod limits;
 mod options;
 mod peer_table;
 pub mod peers;
+mod quic;
 pub mod relay;
 mod requests;
 mod timer;
@@ -18,11 +20,14 @@ mod transport;
 mod waiting;
 mod wakeups;
 
+pub use self::core::{CoreConfig, NetworkCore};
 pub use address::{AddressError, PeerAddress};
 pub use conditions::{FrameFilter, LinkCondition, LinkConditions};
 pub use handle::{Lane, Lanes, LocalIdentity, Network, StartError};
 pub use identity::{derive_peer_id, format_peer_id};
+pub use lane::LaneId;
 pub use options::{Dissemination, NetworkOptions};
 pub use peer_table::{BanEntry, Direction, PeerEntry, PeerTable};
+pub use quic::{CloseCause, Crypto, Transmit};
 pub use timer::DeadlineTimer;
 pub use wakeups::{DeferrableWaker, defer_wakeups, forward_in_batches};

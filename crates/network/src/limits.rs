@@ -108,6 +108,52 @@ pub const QUEUEING_DELAY_TARGET: Duration = Duration::from_millis(6);
 /// Bytes that a conditioned link holds for `LinkCondition::delay`.
 pub const MAX_DELAYED_BYTES: usize = 8 * MIB;
 
+// QUIC
+
+/// The UDP payload that every IPv6 path carries. Searching for more would save 1% of the bytes.
+pub const PACKET_BYTES: usize = 1232;
+/// With the headers of UDP and IPv4.
+pub const WIRE_PACKET_BYTES: usize = PACKET_BYTES + 28;
+/// The packets of one `Transmit`. Linux segments at most 64 KiB.
+pub const MAX_BATCH_PACKETS: usize = 52;
+pub const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(100);
+pub const PACKETS_PER_ACKNOWLEDGEMENT: u32 = 10;
+pub const MAX_ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(25);
+/// A packet is lost once this many later ones are acknowledged.
+pub const REORDERING_THRESHOLD: u32 = 3;
+/// Beyond these inbound handshakes, a dialer must first prove its address.
+pub const MAX_UNVALIDATED_HANDSHAKES: usize = 32;
+pub const CRYPTO_BUFFER_BYTES: usize = 4 * KIB;
+/// Stream bytes that quinn buffers for a connection that is not admitted yet.
+pub const HANDSHAKE_WINDOW_BYTES: u32 = 16 * KIB as u32;
+/// Stream bytes in flight from an admitted peer. They are read as they arrive, and occupy no buffer.
+pub const CONNECTION_WINDOW_BYTES: u32 = 16 * MIB as u32;
+/// Under a download limit, the bytes of one response that may wait unread.
+pub const CAPPED_STREAM_WINDOW_BYTES: u32 = 256 * KIB as u32;
+pub const MAX_CONGESTION_WINDOW_BYTES: usize = 12 * MIB;
+pub const MAX_FRAME_STREAMS: u32 = 64;
+/// Both lanes' requests, and slack for the streams whose end the peer has not announced yet.
+pub const MAX_REQUEST_STREAMS: u32 = 3 * MAX_OUTBOUND_REQUESTS_PER_PEER as u32;
+/// Received parts of frames and requests. Beyond the total, the peer with the most is disconnected.
+pub const MAX_INCOMPLETE_BYTES_PER_PEER: usize = 16 * MIB;
+pub const MAX_INCOMPLETE_BYTES: usize = 24 * MIB;
+/// A total limit of buffers is checked when one connection's share exceeds this.
+pub const UNCHECKED_BUFFER_BYTES: usize = 32 * KIB;
+pub const MAX_UNPACED_PACKETS: usize = 256;
+pub const STATELESS_RESET_INTERVAL: Duration = Duration::from_millis(1);
+/// Unacknowledged batches of one connection whose send time is kept.
+pub const MAX_TRACKED_BATCHES: usize = 1024;
+/// Fewer bytes of a response do not restart its timeout.
+pub const MIN_PROGRESS_BYTES: usize = KIB;
+/// Responses up to this size are announcements and the like. They count against the bandwidth limits,
+/// but pass the transfers that wait for them, up to `MAX_SHORT_RESPONSE_DEBT`.
+pub const SHORT_RESPONSE_BYTES: usize = 2 * KIB;
+pub const MAX_SHORT_RESPONSE_DEBT: Duration = Duration::from_secs(1);
+/// A response of which no byte could be sent for this time is dropped.
+pub const RESPONSE_STALL_TIMEOUT: Duration = Duration::from_secs(30);
+/// A younger response is not dropped in favour of a new one, at `MAX_SERVING_BYTES`.
+pub const RESPONSE_GRACE_PERIOD: Duration = Duration::from_secs(5);
+
 // Requests. Each lane has these limits by itself.
 
 pub const MAX_OUTBOUND_REQUESTS_PER_PEER: usize = 16;
@@ -143,7 +189,7 @@ pub const MAX_RECORD_BYTES: usize = cassowary_types::constants::MAX_BLOCK_BYTES 
 pub const MAX_BATCH_BYTES: usize = 56 * KIB;
 pub const FRAME_CHANNEL_CAPACITY: usize = 32;
 /// Frames that wait to be sent. Beyond the total, the peer with the longest queue is disconnected.
-pub const MAX_QUEUED_BYTES_PER_PEER: usize = 4 * MIB;
+pub const MAX_QUEUED_BYTES_PER_PEER: usize = 16 * MIB;
 pub const MAX_QUEUED_BYTES: usize = 32 * MIB;
 /// A queued piece is a weak reference into the payload cache.
 pub const MAX_QUEUED_PIECES_PER_PEER: usize = 4096;

@@ -1,0 +1,89 @@
+//! Connects the relay to the transport and the live lane.
+
+use bytes::Bytes;
+use cassowary_types::p2p::{MessageId, Offense, PeerId, Topic, TrafficClass, Verdict};
+use metrics::counter;
+
+use super::{NetworkCore, RELAY_FRAME};
+use crate::lane::LaneId;
+use crate::peers::Observation;
+use crate::quic::Record;
+use crate::relay::RelayAction;
+
+impl NetworkCore {
+    pub(super) fn subscribe_topic(&mut self, topic: Topic) {
+        self.relay.subscribe_topic(topic);
+        if let Topic::SubnetVote(subnet) = topic {
+            self.manager.subscribe_subnet(subnet);
+        }
+    }
+
+    pub(super) fn publish_message(&mut self, topic: Topic, body: Bytes) {
+        if body.len() > topic.get_max_message_bytes() {
+            tracing::error!(?topic, byte_count = body.len(), "cannot publish an oversized message");
+            counter!("cassowary_gossip_publish_failures_total", "cause" => "size").increment(1);
+            return;
+        }
+        self.relay.publish_message(topic, body, self.now);
+    }
+
+    pub(super) fn apply_verdict(&mut self, id: MessageId, verdict: Verdict) {
+        let Some((peer, topic)) = self.relay.apply_verdict(id, verdict, self.now) else { return };
+        match verdict {
+            Verdict::Accept => {
+                self.manager.record_observation(peer, Observation::ValidMessage, self.now)
+            }
+            Verdict::Reject => {
+                let reason = format!("invalid gossip message on topic {topic:?}");
+                self.manager.report_peer(peer, Offense::InvalidData, &reason, self.now);
+            }
+            Verdict::Ignore => {}
+        }
+    }
+
+    pub(super) fn handle_relay_frame(&mut self, peer: PeerId, frame: Bytes) {
+        match self.relay.handle_frame(peer, frame, self.now) {
+            Ok(item_count) => self.charge_messages(peer, item_count),
+            Err(violation) => {
+                self.manager.report_peer(
+                    peer,
+                    Offense::InvalidData,
+                    &violation.to_string(),
+                    self.now,
+                );
+            }
+        }
+    }
+
+    /// Runs the relay's timers and actions.
+    pub(super) fn run_relay(&mut self) {
+        self.relay.run_timers(self.now);
+        while let Some(action) = self.relay.poll_action() {
+            match action {
+                RelayAction::Deliver(event) => self.push_event(LaneId::Live, event),
+                RelayAction::Send { peer, frame } => {
+                    self.send_relay_frame(peer, TrafficClass::Urgent, frame)
+                }
+                RelayAction::SendPiece { peer, frame } => {
+                    self.send_relay_frame(peer, TrafficClass::Shard, Bytes::clone(&frame));
+                }
+            }
+        }
+    }
+
+    fn send_relay_frame(&mut self, peer: PeerId, class: TrafficClass, body: Bytes) {
+        #[cfg(feature = "testing")]
+        let Some(body) =
+            self.config.frame_filter.iter().try_fold(body, |body, filter| filter(body))
+        else {
+            return;
+        };
+        if let Some(state) = self.peers.get(&peer) {
+            self.transport.send_frame(
+                state.connection,
+                class.into(),
+                Record { kind: RELAY_FRAME, body },
+            );
+        }
+    }
+}

@@ -1,0 +1,310 @@
+//! The whole network stack as one state machine without I/O or a clock. See `docs/network.md`.
+//!
+//! A driver reports datagrams and commands. After any number of them, and at `get_next_deadline`, it
+//! calls `run_timers` and then drains `poll_transmit`, `poll_event` and `poll_name_query`.
+
+mod gossip;
+mod peering;
+mod requests;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
+
+use bytes::BytesMut;
+use cassowary_types::p2p::{NetworkCommand, NetworkEvent, PeerId};
+use cassowary_types::{Root, Timestamp};
+use rand::{RngExt, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus;
+
+use self::peering::Phase;
+use self::requests::Requests;
+use crate::lane::{Backlog, LaneId};
+use crate::limits::*;
+use crate::peers::{PeerManager, PeerManagerConfig};
+use crate::quic::{self, ConnectionId, Crypto, Record, Transmit, Transport, TransportEvent};
+use crate::relay::{Relay, RelayConfig, Tuning};
+use crate::{PeerAddress, PeerTable, derive_peer_id};
+
+/// `Record::kind` of a frame. A node ignores the kinds that it does not know.
+const HELLO_FRAME: u8 = 0;
+const HELLO_REPLY_FRAME: u8 = 1;
+const RELAY_FRAME: u8 = 2;
+
+#[derive(Clone)]
+pub struct CoreConfig {
+    /// The Ed25519 secret key.
+    pub identity_seed: [u8; 32],
+    /// Handshakes fail with peers of other networks.
+    pub genesis_root: Root,
+    pub slot_duration: Duration,
+    /// The address that others dial. `None` accepts no inbound connection.
+    pub advertised_address: Option<SocketAddr>,
+    pub boot_nodes: Vec<PeerAddress>,
+    pub target_peer_count: usize,
+    pub max_peer_count: usize,
+    /// Limit of the responses that the history lane sends, in Mbit/s.
+    pub upload_mbit_s: Option<f64>,
+    /// Limit of the responses that the history lane receives, in Mbit/s.
+    pub download_mbit_s: Option<f64>,
+    pub relay_tuning: Tuning,
+    pub crypto: Crypto,
+    /// With `Crypto::Null`, the same seed and inputs give the same outputs. Each start of a node needs
+    /// a new seed, or it would repeat its connection ids.
+    pub seed: u64,
+    /// Turns this node into a faulty relay.
+    #[cfg(feature = "testing")]
+    pub frame_filter: Option<crate::FrameFilter>,
+}
+
+impl CoreConfig {
+    /// Returns a configuration with the default peer counts, no addresses and no bandwidth limits.
+    pub fn new(
+        identity_seed: [u8; 32],
+        genesis_root: Root,
+        slot_duration: Duration,
+        seed: u64,
+    ) -> Self {
+        let target_peer_count = DEFAULT_TARGET_PEER_COUNT.into();
+        Self {
+            identity_seed,
+            genesis_root,
+            slot_duration,
+            advertised_address: None,
+            boot_nodes: Vec::new(),
+            target_peer_count,
+            max_peer_count: MAX_PEER_COUNT_FACTOR * target_peer_count,
+            upload_mbit_s: None,
+            download_mbit_s: None,
+            relay_tuning: Tuning::default(),
+            crypto: Crypto::Tls,
+            seed,
+            #[cfg(feature = "testing")]
+            frame_filter: None,
+        }
+    }
+}
+
+/// An admitted peer.
+struct Peer {
+    connection: ConnectionId,
+    /// Messages in the current `GOSSIP_RATE_INTERVAL`.
+    message_count: usize,
+    /// `Transport::count_received_frames` at the last tick.
+    received_frame_count: u64,
+    /// Exchanges that the peer has not answered.
+    exchange_count: u8,
+}
+
+pub struct NetworkCore {
+    config: CoreConfig,
+    now: Timestamp,
+    transport: Transport,
+    manager: PeerManager,
+    relay: Relay,
+    requests: Requests,
+    phases: BTreeMap<ConnectionId, Phase>,
+    peers: BTreeMap<PeerId, Peer>,
+    /// Indexed by `LaneId`.
+    backlogs: [Backlog; 2],
+    name_queries: VecDeque<String>,
+    /// The boot nodes whose dial waits for `handle_resolved_name`.
+    unresolved_boot_nodes: Vec<usize>,
+    next_tick_at: Timestamp,
+    rate_interval_ends_at: Timestamp,
+}
+
+impl NetworkCore {
+    pub fn new(config: CoreConfig, now: Timestamp) -> Self {
+        let CoreConfig { identity_seed, genesis_root, slot_duration, advertised_address, .. } =
+            config;
+        let mut random = Xoshiro256PlusPlus::seed_from_u64(config.seed);
+        let transport_config = quic::Config {
+            identity_seed,
+            genesis_root,
+            crypto: config.crypto,
+            is_listening: advertised_address.is_some(),
+            timeout: (slot_duration * 2).clamp(HANDSHAKE_TIMEOUT, MAX_HANDSHAKE_TIMEOUT),
+            upload_mbit_s: config.upload_mbit_s,
+            download_mbit_s: config.download_mbit_s,
+            seed: random.random(),
+        };
+        let manager = PeerManager::new(PeerManagerConfig {
+            local_peer: derive_peer_id(identity_seed),
+            advertised_address,
+            boot_node_count: config.boot_nodes.len(),
+            slot_duration,
+            target_peer_count: config.target_peer_count,
+            max_peer_count: config.max_peer_count,
+            seed: random.random(),
+        });
+        let relay_config = RelayConfig {
+            slot_duration,
+            forwards_pieces: true,
+            is_latency_aware: true,
+            resident_payload_bytes: 0,
+            tuning: config.relay_tuning,
+            seed: random.random(),
+        };
+        Self {
+            config,
+            now,
+            transport: Transport::new(&transport_config, now),
+            manager,
+            relay: Relay::new(relay_config, now),
+            requests: Requests::default(),
+            phases: BTreeMap::new(),
+            peers: BTreeMap::new(),
+            backlogs: Default::default(),
+            name_queries: VecDeque::new(),
+            unresolved_boot_nodes: Vec::new(),
+            next_tick_at: now,
+            rate_interval_ends_at: now,
+        }
+    }
+
+    fn set_time(&mut self, now: Timestamp) {
+        self.now = self.now.max(now);
+        self.transport.set_time(now);
+    }
+
+    /// `local_ip` is the datagram's destination, if it is known.
+    pub fn handle_datagram(
+        &mut self,
+        source: SocketAddr,
+        local_ip: Option<IpAddr>,
+        bytes: BytesMut,
+        now: Timestamp,
+    ) {
+        self.set_time(now);
+        self.transport.handle_datagram(source, local_ip, bytes);
+    }
+
+    pub fn handle_command(&mut self, lane: LaneId, command: NetworkCommand, now: Timestamp) {
+        self.set_time(now);
+        match command {
+            NetworkCommand::Subscribe(topic) => self.subscribe_topic(topic),
+            NetworkCommand::Publish { topic, body } => self.publish_message(topic, body),
+            NetworkCommand::ReportVerdict { id, verdict } => self.apply_verdict(id, verdict),
+            NetworkCommand::Request(request) => self.send_request(lane, request),
+            NetworkCommand::CancelRequest(id) => self.cancel_request(lane, id),
+            NetworkCommand::Respond { id, result } => self.send_response(lane, id, result),
+            NetworkCommand::ReportPeer { peer, offense, reason } => {
+                self.manager.report_peer(peer, offense, &reason, now);
+            }
+            NetworkCommand::FindHistoryPeers => self.manager.find_history_peers(now),
+            NetworkCommand::AdvertiseHistory(coverage) => self.manager.advertise_history(coverage),
+            NetworkCommand::ReportHistorySource(peer) => self.manager.record_history_source(peer),
+            NetworkCommand::ProtectPeer { peer, is_protected } => {
+                self.manager.protect_peer(peer, is_protected);
+            }
+        }
+    }
+
+    /// Acts on the inputs since the last call, and on the timers that are due.
+    pub fn run_timers(&mut self, now: Timestamp) {
+        self.set_time(now);
+        self.transport.run_timers();
+        // Frames come first, so that a message is not forwarded to a peer that has sent it.
+        self.run_transport();
+        if self.now >= self.next_tick_at {
+            self.handle_tick();
+        }
+        loop {
+            self.run_peer_actions();
+            self.run_relay();
+            if !self.run_transport() {
+                break;
+            }
+        }
+    }
+
+    /// Returns whether the transport had any event.
+    fn run_transport(&mut self) -> bool {
+        let mut has_events = false;
+        while let Some((connection, event)) = self.transport.poll_event() {
+            has_events = true;
+            match event {
+                TransportEvent::Authenticated(peer) => self.handle_authentication(connection, peer),
+                TransportEvent::Frame(record) => self.handle_frame(connection, record),
+                TransportEvent::Request { stream, record } => {
+                    self.handle_request((connection, stream), record);
+                }
+                TransportEvent::ResponseEnded { stream, is_delivered } => {
+                    self.handle_response_end((connection, stream), is_delivered);
+                }
+                TransportEvent::Response { peer, lane, id, result } => {
+                    self.handle_response(lane, id, peer, result);
+                }
+                TransportEvent::Closed(cause) => self.handle_close(connection, cause),
+            }
+        }
+        has_events
+    }
+
+    fn handle_frame(&mut self, connection: ConnectionId, Record { kind, body }: Record) {
+        match (kind, self.get_admitted_peer(connection)) {
+            (HELLO_FRAME, _) => self.handle_hello(connection, &body),
+            (HELLO_REPLY_FRAME, _) => self.handle_hello_reply(connection, &body),
+            (RELAY_FRAME, Some(peer)) => self.handle_relay_frame(peer, body),
+            (_, Some(peer)) => self.charge_messages(peer, 1),
+            (_, None) => {
+                self.transport.close_connection(connection, quic::CloseCause::ProtocolError)
+            }
+        }
+    }
+
+    fn handle_tick(&mut self) {
+        let interval = self.manager.get_tick_interval();
+        self.next_tick_at = self.now + interval;
+        self.update_peers(interval);
+        self.manager.handle_tick(self.now);
+        let is_lane_drained = self.backlogs[LaneId::Live as usize].count_events() == 0;
+        self.relay.expire_verdicts(is_lane_drained, self.now);
+        self.expire_inbound_requests();
+        self.record_request_metrics();
+        self.transport.record_metrics();
+    }
+
+    /// Replaces the contents of `buffer` with the next UDP payloads that the uplink has room for.
+    pub fn poll_transmit(&mut self, now: Timestamp, buffer: &mut Vec<u8>) -> Option<Transmit> {
+        self.transport.poll_transmit(now, buffer)
+    }
+
+    /// Events may be left unread. Gossip is then dropped and requests are refused at their limits.
+    pub fn poll_event(&mut self, lane: LaneId) -> Option<NetworkEvent> {
+        self.backlogs[lane as usize].pop_front()
+    }
+
+    pub fn count_events(&self, lane: LaneId) -> usize {
+        self.backlogs[lane as usize].count_events()
+    }
+
+    fn push_event(&mut self, lane: LaneId, event: NetworkEvent) {
+        self.backlogs[lane as usize].push_back(event);
+    }
+
+    /// Returns a host name for the resolver, whose result goes to `handle_resolved_name`.
+    pub fn poll_name_query(&mut self) -> Option<String> {
+        self.name_queries.pop_front()
+    }
+
+    pub fn get_next_deadline(&self) -> Timestamp {
+        let deadline = self.next_tick_at.min(self.relay.get_next_deadline());
+        self.transport.get_next_deadline().map_or(deadline, |time| time.min(deadline))
+    }
+
+    /// Closes every connection. `poll_transmit` then has the packets that tell the peers.
+    pub fn close_connections(&mut self) {
+        self.transport.close_all_connections();
+    }
+
+    pub fn get_peer_table(&self) -> PeerTable {
+        self.manager.get_peer_table()
+    }
+
+    /// Returns the estimated rate of this node's uplink in bytes a second, once it has sent a burst.
+    pub fn get_uplink_rate(&self) -> Option<f64> {
+        self.transport.get_uplink_rate()
+    }
+}

@@ -1,0 +1,280 @@
+//! Connects the peer manager to the transport: dials, hellos, admission and disconnection.
+
+use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
+
+use cassowary_types::p2p::{NetworkEvent, PeerId};
+use cassowary_types::{Decode, Encode};
+use metrics::counter;
+
+use super::{HELLO_FRAME, HELLO_REPLY_FRAME, NetworkCore, Peer};
+use crate::Direction;
+use crate::lane::LaneId;
+use crate::limits::*;
+use crate::peers::{DialTarget, Hello, HelloReply, Observation, PeerAction};
+use crate::quic::{CloseCause, ConnectionId, Queue, Record};
+
+/// The state of a connection. An inbound one has none before it is authenticated, and none once it
+/// is refused; its dialer then closes it.
+#[derive(Clone, Copy)]
+pub(super) enum Phase {
+    Dialling { target: DialTarget, expected_peer: Option<PeerId> },
+    AwaitingReply { target: DialTarget, peer: PeerId },
+    AwaitingHello(PeerId),
+    Admitted(PeerId),
+}
+
+impl NetworkCore {
+    pub(super) fn get_admitted_peer(&self, connection: ConnectionId) -> Option<PeerId> {
+        match self.phases.get(&connection)? {
+            Phase::Admitted(peer) => Some(*peer),
+            _ => None,
+        }
+    }
+
+    pub(super) fn run_peer_actions(&mut self) {
+        while let Some(action) = self.manager.poll_action() {
+            match action {
+                PeerAction::Dial(target @ DialTarget::Peer(peer, address)) => {
+                    self.dial_target(target, Some(address), Some(peer));
+                }
+                PeerAction::Dial(DialTarget::BootNode(index)) => {
+                    let host = self.config.boot_nodes[index].host.clone();
+                    self.unresolved_boot_nodes.push(index);
+                    match host.parse() {
+                        Ok(ip) => self.handle_resolved_name(&host, &[ip], self.now),
+                        Err(_) => self.name_queries.push_back(host),
+                    }
+                }
+                // The peer may have been admitted again since the action was queued.
+                PeerAction::Disconnect(peer) if self.manager.is_connected(peer) => {}
+                PeerAction::Disconnect(peer) => self.remove_peer(peer),
+                PeerAction::Exchange { peer, hello } => {
+                    let Some(state) = self.peers.get_mut(&peer) else { continue };
+                    state.exchange_count = state.exchange_count.saturating_add(1);
+                    let connection = state.connection;
+                    self.send_peer_frame(connection, HELLO_FRAME, &hello);
+                }
+            }
+        }
+    }
+
+    /// Reports the result of a `poll_name_query`. `ips` is empty after a failure.
+    pub fn handle_resolved_name(
+        &mut self,
+        name: &str,
+        ips: &[IpAddr],
+        now: cassowary_types::Timestamp,
+    ) {
+        self.set_time(now);
+        let boot_nodes = &self.config.boot_nodes;
+        let indices = self.unresolved_boot_nodes.extract_if(.., |it| boot_nodes[*it].host == name);
+        for index in indices.collect::<Vec<_>>() {
+            let boot_node = &self.config.boot_nodes[index];
+            let ip = ips.iter().min_by_key(|ip| ip.is_ipv6());
+            let address = ip.map(|ip| SocketAddr::new(*ip, boot_node.port));
+            self.dial_target(DialTarget::BootNode(index), address, boot_node.peer);
+        }
+    }
+
+    fn dial_target(
+        &mut self,
+        target: DialTarget,
+        address: Option<SocketAddr>,
+        expected_peer: Option<PeerId>,
+    ) {
+        let timeout = self.manager.get_connect_timeout(target);
+        match address.and_then(|address| self.transport.dial_address(address, timeout)) {
+            Some(connection) => {
+                self.phases.insert(connection, Phase::Dialling { target, expected_peer });
+            }
+            None => self.handle_dial_failure(target, CloseCause::InvalidAddress),
+        }
+    }
+
+    fn handle_dial_failure(&mut self, target: DialTarget, cause: CloseCause) {
+        tracing::debug!(?target, %cause, "dial failed");
+        self.manager.handle_dial_failure(target, self.now);
+    }
+
+    fn send_peer_frame(&mut self, connection: ConnectionId, kind: u8, message: &impl Encode) {
+        let record = Record { kind, body: message.as_ssz_bytes().into() };
+        self.transport.send_frame(connection, Queue::Urgent, record);
+    }
+
+    /// Closes the connection if `body` is malformed.
+    fn decode_peer_frame<Message: Decode>(
+        &mut self,
+        connection: ConnectionId,
+        body: &[u8],
+    ) -> Option<(Message, SocketAddr)> {
+        let address = self.transport.get_path_state(connection)?.remote_address;
+        let message = (body.len() <= MAX_HELLO_BYTES).then(|| Message::from_ssz_bytes(body).ok());
+        let Some(message) = message.flatten() else {
+            self.transport.close_connection(connection, CloseCause::ProtocolError);
+            return None;
+        };
+        Some((message, address))
+    }
+
+    /// Closes a connection that the manager knows to be unneeded.
+    fn discard_connection(&mut self, connection: ConnectionId) {
+        self.phases.remove(&connection);
+        self.transport.close_connection(connection, CloseCause::ClosedLocally);
+    }
+
+    pub(super) fn handle_authentication(&mut self, connection: ConnectionId, peer: PeerId) {
+        let Some(&Phase::Dialling { target, expected_peer }) = self.phases.get(&connection) else {
+            self.phases.insert(connection, Phase::AwaitingHello(peer));
+            return;
+        };
+        if expected_peer.is_some_and(|expected| expected != peer) {
+            return self.transport.close_connection(connection, CloseCause::OtherIdentity);
+        }
+        match self.manager.create_dial_hello(target, peer, self.now) {
+            Some(hello) => {
+                self.phases.insert(connection, Phase::AwaitingReply { target, peer });
+                self.send_peer_frame(connection, HELLO_FRAME, &hello);
+            }
+            None => self.discard_connection(connection),
+        }
+    }
+
+    /// Returns false if a lane has stopped reading, so that more peer events must not be queued.
+    fn can_queue_peer_events(&self) -> bool {
+        self.backlogs.iter().all(|backlog| backlog.count_events() < MAX_BACKLOG_EVENTS)
+    }
+
+    pub(super) fn handle_hello(&mut self, connection: ConnectionId, body: &[u8]) {
+        let Some((hello, address)) = self.decode_peer_frame::<Hello>(connection, body) else {
+            return;
+        };
+        match self.phases.get(&connection).copied() {
+            Some(Phase::Admitted(peer)) => {
+                self.charge_messages(peer, EXCHANGE_MESSAGE_COST);
+                if self.manager.is_connected(peer) {
+                    let reply = self.manager.handle_exchange(peer, &hello, self.now);
+                    self.send_peer_frame(connection, HELLO_REPLY_FRAME, &reply);
+                }
+            }
+            Some(Phase::AwaitingHello(peer)) if self.can_queue_peer_events() => {
+                self.phases.remove(&connection);
+                let reply = self.manager.handle_inbound_hello(peer, address, &hello, self.now);
+                self.send_peer_frame(connection, HELLO_REPLY_FRAME, &reply);
+                if reply.is_accepted {
+                    self.add_peer(peer, connection, Direction::Inbound);
+                }
+            }
+            _ => self.transport.close_connection(connection, CloseCause::ClosedLocally),
+        }
+    }
+
+    pub(super) fn handle_hello_reply(&mut self, connection: ConnectionId, body: &[u8]) {
+        let Some((reply, address)) = self.decode_peer_frame::<HelloReply>(connection, body) else {
+            return;
+        };
+        match self.phases.get(&connection).copied() {
+            Some(Phase::Admitted(peer)) => match self.peers.get_mut(&peer) {
+                Some(Peer { exchange_count: count @ 1.., .. }) => {
+                    *count -= 1;
+                    self.manager.handle_exchange_reply(peer, &reply, self.now);
+                }
+                _ => self.charge_messages(peer, EXCHANGE_MESSAGE_COST),
+            },
+            Some(Phase::AwaitingReply { target, peer }) if self.can_queue_peer_events() => {
+                match self.manager.handle_dial_reply(target, peer, address, &reply, self.now) {
+                    true => self.add_peer(peer, connection, Direction::Outbound),
+                    false => self.discard_connection(connection),
+                }
+            }
+            _ => self.transport.close_connection(connection, CloseCause::ClosedLocally),
+        }
+    }
+
+    fn add_peer(&mut self, peer: PeerId, connection: ConnectionId, direction: Direction) {
+        let Some(path) = self.transport.get_path_state(connection) else { return };
+        self.remove_peer(peer);
+        tracing::debug!(%peer, address = %path.remote_address, ?direction, "peer connected");
+        self.phases.insert(connection, Phase::Admitted(peer));
+        let state =
+            Peer { connection, message_count: 0, received_frame_count: 0, exchange_count: 0 };
+        self.peers.insert(peer, state);
+        self.transport.admit_connection(connection);
+        self.broadcast_event(&NetworkEvent::PeerConnected(peer));
+
+        path.local_ip.into_iter().for_each(|ip| self.manager.set_local_ip(ip));
+        let remote_ip = path.remote_address.ip();
+        let is_colocated = path.local_ip == Some(remote_ip) && !remote_ip.is_loopback();
+        // A redial of a peer that dialled first must not make it a random provider.
+        let direction = if self.manager.is_selected(peer) { direction } else { Direction::Inbound };
+        self.relay.add_peer(peer, direction, is_colocated, self.now);
+        self.relay.set_reconnected(peer, self.manager.is_reconnected(peer, self.now));
+    }
+
+    fn remove_peer(&mut self, peer: PeerId) {
+        if let Some(Peer { connection, .. }) = self.peers.remove(&peer) {
+            self.discard_connection(connection);
+            self.end_inbound_streams(connection);
+            self.relay.remove_peer(peer, self.now);
+            self.broadcast_event(&NetworkEvent::PeerDisconnected(peer));
+        }
+    }
+
+    pub(super) fn handle_close(&mut self, connection: ConnectionId, cause: CloseCause) {
+        match self.phases.remove(&connection) {
+            Some(Phase::Dialling { target, .. } | Phase::AwaitingReply { target, .. }) => {
+                self.handle_dial_failure(target, cause);
+            }
+            Some(Phase::Admitted(peer)) => {
+                tracing::debug!(%peer, %cause, "connection closed");
+                match cause {
+                    CloseCause::Timeout => self.manager.handle_connection_timeout(peer, self.now),
+                    _ => self.manager.handle_disconnect(peer, self.now),
+                }
+                self.remove_peer(peer);
+            }
+            _ if matches!(cause, CloseCause::ClosedByPeer | CloseCause::ClosedLocally) => {}
+            _ => counter!("cassowary_inbound_handshake_failures_total").increment(1),
+        }
+    }
+
+    fn broadcast_event(&mut self, event: &NetworkEvent) {
+        LaneId::ALL.into_iter().for_each(|lane| self.push_event(lane, event.clone()));
+    }
+
+    /// Counts messages against the peer's rate limit.
+    pub(super) fn charge_messages(&mut self, peer: PeerId, message_count: usize) {
+        let Some(state) = self.peers.get_mut(&peer) else { return };
+        state.message_count += message_count;
+        if state.message_count > MAX_MESSAGES_PER_INTERVAL {
+            self.manager.record_observation(peer, Observation::Flood, self.now);
+        }
+    }
+
+    /// Passes each connection's state to the manager and the relay, once a tick.
+    pub(super) fn update_peers(&mut self, tick_interval: Duration) {
+        let now = self.now;
+        let is_interval_over = now >= self.rate_interval_ends_at;
+        if is_interval_over {
+            self.rate_interval_ends_at = now + GOSSIP_RATE_INTERVAL;
+        }
+        for (peer, is_provider) in self.relay.iter_remote_provider_flags(now) {
+            self.manager.set_provider(peer, is_provider);
+        }
+        for (&peer, state) in &mut self.peers {
+            let Some(path) = self.transport.get_path_state(state.connection) else { continue };
+            // QUIC doubles its probe timeout without end, and would notice a healed link late.
+            if path.unacknowledged_duration >= tick_interval + path.min_round_trip {
+                self.transport.send_ping(state.connection);
+            }
+            let frame_count = self.transport.count_received_frames(state.connection);
+            if std::mem::replace(&mut state.received_frame_count, frame_count) != frame_count {
+                self.manager.record_activity(peer, now);
+            }
+            if is_interval_over {
+                state.message_count = 0;
+            }
+            self.relay.set_reconnected(peer, self.manager.is_reconnected(peer, now));
+        }
+    }
+}

@@ -1,0 +1,320 @@
+//! Routes requests and responses between the lanes and the transport, within each lane's limits.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use cassowary_types::Timestamp;
+use cassowary_types::p2p::*;
+use metrics::{counter, gauge};
+use quinn_proto::StreamId;
+
+use super::NetworkCore;
+use crate::lane::LaneId;
+use crate::limits::*;
+use crate::peers::Observation;
+use crate::quic::{ConnectionId, Queue, Record, Request};
+
+/// Indexed by the `Record::kind` of a request: its service, which lane answers, and in which queue.
+const SERVICES: [(Service, LaneId, Queue); 3] = [
+    (Service::Chain, LaneId::Live, Queue::Repair),
+    (Service::FinalizedBlocks, LaneId::History, Queue::FinalizedBlocks),
+    (Service::History, LaneId::History, Queue::History),
+];
+/// Indexed by the `Record::kind` of a response.
+const STATUSES: [Result<(), Refusal>; 5] = [
+    Ok(()),
+    Err(Refusal::Busy),
+    Err(Refusal::Unavailable),
+    Err(Refusal::Expired),
+    Err(Refusal::InvalidRequest),
+];
+
+type Stream = (ConnectionId, StreamId);
+
+fn encode_response(result: Result<Bytes, Refusal>) -> Record {
+    let status = result.as_ref().map(drop).map_err(|refusal| *refusal);
+    let kind = STATUSES.iter().take_while(|other| **other != status).count() as u8;
+    Record { kind, body: result.unwrap_or_default() }
+}
+
+/// An unknown status is a refusal of a later version.
+fn decode_response(Record { kind, body }: Record) -> Result<Bytes, RequestError> {
+    STATUSES.get(usize::from(kind)).copied().unwrap_or(Err(Refusal::Unavailable))?;
+    Ok(body)
+}
+
+/// A response body on its way to the peer.
+struct Transfer {
+    byte_count: usize,
+    started_at: Timestamp,
+    /// At the last tick.
+    unsent_bytes: usize,
+}
+
+/// It counts against the limits until its lane has answered, also if the peer cancels or reconnects.
+struct InboundRequest {
+    peer: PeerId,
+    lane: LaneId,
+    queue: Queue,
+    /// `None` once the stream has ended.
+    stream: Option<Stream>,
+    transfer: Option<Transfer>,
+    deadline: Timestamp,
+}
+
+#[derive(Default)]
+pub(super) struct Requests {
+    inbound: BTreeMap<InboundId, InboundRequest>,
+    last_inbound_id: u64,
+    /// Indexed by `LaneId`.
+    outbound_counts: [usize; 2],
+}
+
+impl Requests {
+    /// Returns the requests and the response bytes of a lane, for one peer or for all.
+    fn get_usage(&self, lane: LaneId, peer: Option<PeerId>) -> (usize, usize) {
+        let requests = self.inbound.values();
+        let requests =
+            requests.filter(|it| it.lane == lane && peer.is_none_or(|peer| it.peer == peer));
+        let transfers = requests.clone().filter_map(|request| request.transfer.as_ref());
+        (requests.count(), transfers.map(|transfer| transfer.byte_count).sum())
+    }
+
+    /// Returns the large response with the lowest rate, of those that have had time to show one.
+    fn find_slowest_transfer(&self, lane: LaneId, now: Timestamp) -> Option<InboundId> {
+        let rates = self.inbound.iter().filter_map(|(id, request)| {
+            let transfer = request.transfer.as_ref().filter(|_| request.lane == lane)?;
+            let sent_bytes = transfer.byte_count.saturating_sub(transfer.unsent_bytes);
+            let age = now - transfer.started_at;
+            (transfer.byte_count > SMALL_RESPONSE_BYTES && age >= RESPONSE_GRACE_PERIOD)
+                .then(|| (sent_bytes as u64 / age.as_secs(), *id))
+        });
+        rates.min().map(|(_, id)| id)
+    }
+}
+
+impl NetworkCore {
+    pub(super) fn send_request(&mut self, lane: LaneId, request: OutboundRequest) {
+        let OutboundRequest { id, peer, service, body, max_response_bytes, timeout } = request;
+        let count = &mut self.requests.outbound_counts[lane as usize];
+        let error = match self.peers.get(&peer) {
+            _ if body.len() > MAX_REQUEST_BYTES => Refusal::InvalidRequest.into(),
+            None => RequestError::Disconnected,
+            Some(_) if *count >= MAX_OUTBOUND_REQUESTS => Refusal::Busy.into(),
+            Some(state) => {
+                let kind =
+                    SERVICES.iter().take_while(|(other, ..)| *other != service).count() as u8;
+                let (record, has_priority) = (Record { kind, body }, service != Service::History);
+                let request =
+                    Request { lane, id, record, max_response_bytes, timeout, has_priority };
+                if self.transport.send_request(state.connection, request) {
+                    return *count += 1;
+                }
+                RequestError::Disconnected
+            }
+        };
+        self.deliver_response(lane, id, peer, Err(error));
+    }
+
+    pub(super) fn cancel_request(&mut self, lane: LaneId, id: RequestId) {
+        self.requests.outbound_counts[lane as usize] -=
+            usize::from(self.transport.cancel_request(lane, id));
+    }
+
+    pub(super) fn handle_response(
+        &mut self,
+        lane: LaneId,
+        id: RequestId,
+        peer: PeerId,
+        result: Result<Record, RequestError>,
+    ) {
+        self.requests.outbound_counts[lane as usize] -= 1;
+        self.deliver_response(lane, id, peer, result.and_then(decode_response));
+    }
+
+    fn deliver_response(
+        &mut self,
+        lane: LaneId,
+        id: RequestId,
+        peer: PeerId,
+        result: Result<Bytes, RequestError>,
+    ) {
+        let (outcome, observation) = match &result {
+            Ok(body) => ("ok", Some(Observation::Transfer { byte_count: body.len() })),
+            Err(RequestError::Refused(_)) => ("refused", None),
+            Err(RequestError::Disconnected) => ("disconnected", None),
+            Err(RequestError::Timeout) => ("timeout", Some(Observation::Timeout)),
+            Err(RequestError::Malformed) => ("malformed", Some(Observation::BrokenClaim)),
+        };
+        counter!("cassowary_requests_total", "lane" => lane.get_name(), "outcome" => outcome)
+            .increment(1);
+        self.record_request_outcome(lane, peer, observation);
+        self.push_event(lane, NetworkEvent::Response { id, peer, result });
+    }
+
+    fn record_request_outcome(&mut self, lane: LaneId, peer: PeerId, outcome: Option<Observation>) {
+        match (outcome, lane) {
+            (Some(it), LaneId::Live) => self.manager.record_observation(peer, it, self.now),
+            (Some(it), LaneId::History) => {
+                self.manager.record_observation(peer, it.adjust_for_history(), self.now)
+            }
+            (None, _) => {}
+        }
+    }
+
+    fn refuse_request(&mut self, (connection, stream): Stream, refusal: Refusal) {
+        self.transport.send_response(
+            connection,
+            stream,
+            Queue::Repair,
+            encode_response(Err(refusal)),
+        );
+    }
+
+    pub(super) fn handle_request(&mut self, stream: Stream, Record { kind, body }: Record) {
+        let Some(peer) = self.get_admitted_peer(stream.0) else { return };
+        self.charge_messages(peer, 1);
+        let Some(&(service, lane, queue)) = SERVICES.get(usize::from(kind)) else {
+            return self.refuse_request(stream, Refusal::InvalidRequest);
+        };
+        let (peer_count, _) = self.requests.get_usage(lane, Some(peer));
+        // The last quarter is kept for peers that have no request in flight.
+        let total_limit = MAX_INBOUND_REQUESTS * if peer_count == 0 { 4 } else { 3 } / 4;
+        if peer_count >= MAX_INBOUND_REQUESTS_PER_PEER
+            || self.requests.get_usage(lane, None).0 >= total_limit
+            // Requests that expire unanswered would otherwise pile up in a stopped lane.
+            || self.backlogs[lane as usize].count_control_events() >= MAX_INBOUND_REQUESTS
+        {
+            counter!("cassowary_inbound_requests_refused_total", "limit" => "count").increment(1);
+            return self.refuse_request(stream, Refusal::Busy);
+        }
+        self.requests.last_inbound_id += 1;
+        let (id, deadline) = (InboundId(self.requests.last_inbound_id), self.now + ANSWER_TIMEOUT);
+        let request =
+            InboundRequest { peer, lane, queue, stream: Some(stream), transfer: None, deadline };
+        self.requests.inbound.insert(id, request);
+        self.push_event(lane, NetworkEvent::Request { id, peer, service, body });
+    }
+
+    /// Returns whether a body of `byte_count` fits the limits, at the expense of the slowest readers.
+    fn reserve_serving_bytes(&mut self, lane: LaneId, peer: PeerId, byte_count: usize) -> bool {
+        let is_over = |requests: &Requests, peer, limit| {
+            let (_, used) = requests.get_usage(lane, peer);
+            byte_count.min(used) > SMALL_RESPONSE_BYTES && used + byte_count > limit
+        };
+        if is_over(&self.requests, Some(peer), MAX_SERVING_BYTES_PER_PEER) {
+            return false;
+        }
+        while is_over(&self.requests, None, MAX_SERVING_BYTES) {
+            let Some(id) = self.requests.find_slowest_transfer(lane, self.now) else {
+                return false;
+            };
+            self.abort_inbound_request(id, None);
+        }
+        true
+    }
+
+    pub(super) fn send_response(
+        &mut self,
+        lane: LaneId,
+        id: InboundId,
+        mut result: Result<Bytes, Refusal>,
+    ) {
+        let has_body = result.is_ok();
+        let request = self.requests.inbound.get(&id).filter(|request| request.transfer.is_none());
+        if let Some(&InboundRequest { peer, queue, stream, .. }) = request {
+            let byte_count = result.as_ref().map_or(0, Bytes::len);
+            if stream.is_some() && !self.reserve_serving_bytes(lane, peer, byte_count) {
+                counter!("cassowary_inbound_requests_refused_total", "limit" => "bytes")
+                    .increment(1);
+                result = Err(Refusal::Busy);
+            }
+            let is_success = result.is_ok();
+            if let Some((connection, stream)) = stream
+                && self.transport.send_response(connection, stream, queue, encode_response(result))
+                && is_success
+                && let Some(request) = self.requests.inbound.get_mut(&id)
+            {
+                request.transfer =
+                    Some(Transfer { byte_count, started_at: self.now, unsent_bytes: byte_count });
+                request.deadline = self.now + RESPONSE_STALL_TIMEOUT;
+                return;
+            }
+            self.requests.inbound.remove(&id);
+        }
+        if has_body {
+            self.push_event(lane, NetworkEvent::ResponseFinished(id));
+        }
+    }
+
+    fn finish_inbound_request(&mut self, id: InboundId, observation: Option<Observation>) {
+        if let Some(InboundRequest { peer, lane, transfer: Some(_), .. }) =
+            self.requests.inbound.remove(&id)
+        {
+            self.record_request_outcome(lane, peer, observation);
+            self.push_event(lane, NetworkEvent::ResponseFinished(id));
+        }
+    }
+
+    /// The requester sees `Refusal::Busy`.
+    fn abort_inbound_request(&mut self, id: InboundId, observation: Option<Observation>) {
+        if let Some((connection, stream)) = self.requests.inbound.get(&id).and_then(|it| it.stream)
+        {
+            self.transport.cancel_response(connection, stream);
+        }
+        self.finish_inbound_request(id, observation);
+    }
+
+    pub(super) fn handle_response_end(&mut self, stream: Stream, is_delivered: bool) {
+        let mut requests = self.requests.inbound.iter_mut();
+        let Some((&id, request)) = requests.find(|(_, it)| it.stream == Some(stream)) else {
+            return;
+        };
+        request.stream = None;
+        if let Some(Transfer { byte_count, .. }) = request.transfer {
+            self.finish_inbound_request(
+                id,
+                is_delivered.then_some(Observation::Transfer { byte_count }),
+            );
+        }
+    }
+
+    pub(super) fn end_inbound_streams(&mut self, connection: ConnectionId) {
+        let streams = self.requests.inbound.values().filter_map(|request| request.stream);
+        for stream in streams.filter(|stream| stream.0 == connection).collect::<Vec<_>>() {
+            self.handle_response_end(stream, false);
+        }
+    }
+
+    pub(super) fn expire_inbound_requests(&mut self) {
+        let mut expired_ids = Vec::new();
+        for (id, request) in &mut self.requests.inbound {
+            if let Some((transfer, (connection, stream))) =
+                request.transfer.as_mut().zip(request.stream)
+            {
+                let unsent_bytes = self.transport.count_unsent_bytes(connection, stream);
+                if std::mem::replace(&mut transfer.unsent_bytes, unsent_bytes) != unsent_bytes {
+                    request.deadline = self.now + RESPONSE_STALL_TIMEOUT;
+                }
+            }
+            expired_ids.extend((request.deadline <= self.now).then_some(*id));
+        }
+        for id in expired_ids {
+            self.abort_inbound_request(id, Some(Observation::Timeout));
+        }
+    }
+
+    pub(super) fn record_request_metrics(&self) {
+        for lane in LaneId::ALL {
+            let (request_count, byte_count) = self.requests.get_usage(lane, None);
+            for (name, value) in [
+                ("cassowary_outbound_requests", self.requests.outbound_counts[lane as usize]),
+                ("cassowary_inbound_requests", request_count),
+                ("cassowary_serving_bytes", byte_count),
+                ("cassowary_network_queued_events", self.count_events(lane)),
+            ] {
+                gauge!(name, "lane" => lane.get_name()).set(value as f64);
+            }
+        }
+    }
+}

@@ -1,0 +1,259 @@
+//! One QUIC connection: its handshake, its received records and its timeouts.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::{IpAddr, SocketAddr};
+use std::time::{Duration, Instant};
+
+use cassowary_types::p2p::{MAX_REQUEST_BYTES, PeerId};
+use quinn_proto::{
+    ConnectionError, ConnectionHandle, Dir, Event, ReadError, StreamEvent, StreamId,
+    TransportErrorCode,
+};
+
+use super::config::NO_APPLICATION_PROTOCOL_ALERT;
+use super::feedback::Path;
+use super::pacer::Pacer;
+use super::record::RecordReader;
+use super::requests::Requests;
+use super::sender::{Queue, Sender};
+use super::{CloseCause, ConnectionId, TransportEvent, tls};
+use crate::limits::*;
+
+pub type Events = VecDeque<(ConnectionId, TransportEvent)>;
+
+pub struct Connection {
+    pub id: ConnectionId,
+    pub handle: ConnectionHandle,
+    pub quic: quinn_proto::Connection,
+    /// Set once the handshake has proven it.
+    pub peer: Option<PeerId>,
+    /// The destination of the peer's packets.
+    pub local_ip: Option<IpAddr>,
+    pub created_at: Instant,
+    /// The time by which a dialled peer must send its first packet.
+    pub reply_deadline: Option<Instant>,
+    /// Until then, only the peer's first frame is read.
+    pub is_admitted: bool,
+    pub path: Path,
+    pub sender: Sender,
+    /// Spreads bulk transfers over the round trip.
+    pub pacer: Pacer,
+    pub requests: Requests,
+    /// The queue in which quinn's own packets wait: acknowledgements and retransmissions.
+    pub flush_queue: Option<Queue>,
+    /// Indexed by `Queue`: whether the scheduler holds this connection.
+    pub is_scheduled: [bool; Queue::ALL.len()],
+    pub has_events: bool,
+    /// The streams that the peer has opened and not finished.
+    readers: BTreeMap<StreamId, RecordReader>,
+    has_accepted_stream: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum ReadEnd {
+    /// `limit` bytes were read, and there may be more.
+    Limit,
+    Blocked,
+    Finished,
+    Reset,
+}
+
+/// Moves up to `limit` bytes of `stream` to `reader`, and returns their count.
+pub fn read_stream(
+    quic: &mut quinn_proto::Connection,
+    stream: StreamId,
+    reader: &mut RecordReader,
+    limit: usize,
+) -> (usize, ReadEnd) {
+    let mut stream = quic.recv_stream(stream);
+    let Ok(mut chunks) = stream.read(false) else { return (0, ReadEnd::Reset) };
+    let mut byte_count = 0;
+    while byte_count < limit {
+        match chunks.next(limit - byte_count) {
+            Ok(Some(chunk)) => {
+                byte_count += chunk.bytes.len();
+                reader.push_chunk(chunk.offset, &chunk.bytes);
+            }
+            Ok(None) => return (byte_count, ReadEnd::Finished),
+            Err(ReadError::Blocked) => return (byte_count, ReadEnd::Blocked),
+            Err(ReadError::Reset(_)) => return (byte_count, ReadEnd::Reset),
+        }
+    }
+    (byte_count, ReadEnd::Limit)
+}
+
+impl Connection {
+    pub fn new(
+        id: ConnectionId,
+        handle: ConnectionHandle,
+        quic: quinn_proto::Connection,
+        now: Instant,
+    ) -> Self {
+        Self {
+            id,
+            handle,
+            peer: None,
+            local_ip: quic.local_ip(),
+            created_at: now,
+            reply_deadline: None,
+            is_admitted: false,
+            path: Path::new(&quic, now),
+            sender: Sender::default(),
+            pacer: Pacer::new(f64::MAX, now),
+            requests: Requests::default(),
+            flush_queue: None,
+            is_scheduled: Default::default(),
+            has_events: false,
+            readers: BTreeMap::new(),
+            has_accepted_stream: false,
+            quic,
+        }
+    }
+
+    /// A peer that could change its IP address would escape the limits by address.
+    pub fn is_valid_source(&self, source: SocketAddr) -> bool {
+        let address = self.quic.remote_address();
+        source.ip() == address.ip() && (source.is_ipv4() || source.port() == address.port())
+    }
+
+    pub fn is_inbound_handshake(&self) -> bool {
+        !self.is_admitted && self.quic.side().is_server()
+    }
+
+    /// Returns the memory of the peer's incomplete frames and requests.
+    pub fn count_incomplete_bytes(&self) -> usize {
+        self.readers.values().map(RecordReader::count_buffered_bytes).sum()
+    }
+
+    /// Returns when and why the connection fails if nothing arrives.
+    pub fn get_expiry(&self, timeout: Duration) -> Option<(Instant, CloseCause)> {
+        match (self.reply_deadline, self.is_admitted) {
+            (Some(deadline), _) => Some((deadline, CloseCause::NoReply)),
+            (None, false) => Some((self.created_at + timeout, CloseCause::Timeout)),
+            (None, true) => Some((self.path.unacknowledged_since? + timeout, CloseCause::Timeout)),
+        }
+    }
+
+    pub fn send_ping(&mut self, now: Instant) {
+        self.quic.ping();
+        self.path.expect_acknowledgement(1, now);
+    }
+
+    /// Handles what quinn has to report.
+    pub fn process_events(&mut self, events: &mut Events, now: Instant) -> Result<(), CloseCause> {
+        while let Some(event) = self.quic.poll() {
+            match event {
+                Event::Connected => {
+                    let peer = tls::get_peer_id(self.quic.crypto_session());
+                    let peer = *self.peer.insert(peer.ok_or(CloseCause::ProtocolError)?);
+                    self.sender.renew_spare_stream(&mut self.quic);
+                    events.push_back((self.id, TransportEvent::Authenticated(peer)));
+                }
+                Event::ConnectionLost { reason } => {
+                    tracing::debug!(address = %self.quic.remote_address(), %reason, "connection lost");
+                    return Err(convert_error(&reason));
+                }
+                Event::Stream(event) => self.handle_stream_event(event, events, now)?,
+                Event::HandshakeDataReady | Event::DatagramReceived | Event::DatagramsUnblocked => {
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_stream_event(
+        &mut self,
+        event: StreamEvent,
+        events: &mut Events,
+        now: Instant,
+    ) -> Result<(), CloseCause> {
+        let side = self.quic.side();
+        match event {
+            StreamEvent::Opened { .. } => self.accept_streams(events)?,
+            StreamEvent::Readable { id } if id.initiator() == side => {
+                self.requests.mark_readable(id)
+            }
+            StreamEvent::Readable { id } => self.read_records(id, events)?,
+            StreamEvent::Writable { .. } => self.sender.unblock_streams(),
+            StreamEvent::Available { dir: Dir::Uni } => {
+                self.sender.renew_spare_stream(&mut self.quic)
+            }
+            StreamEvent::Available { dir: Dir::Bi } => self.start_requests(now),
+            StreamEvent::Finished { id } if id.dir() == Dir::Uni => {
+                self.sender.release_frame_stream(id)
+            }
+            StreamEvent::Stopped { id, .. } if id.dir() == Dir::Uni => {
+                return Err(CloseCause::ProtocolError);
+            }
+            StreamEvent::Finished { id: stream } | StreamEvent::Stopped { id: stream, .. } => {
+                let is_delivered = matches!(event, StreamEvent::Finished { .. });
+                if !is_delivered {
+                    self.sender.cancel_message(&mut self.quic, stream);
+                }
+                if stream.initiator() != side {
+                    events.push_back((
+                        self.id,
+                        TransportEvent::ResponseEnded { stream, is_delivered },
+                    ));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub fn accept_streams(&mut self, events: &mut Events) -> Result<(), CloseCause> {
+        for direction in [Dir::Uni, Dir::Bi] {
+            while (self.is_admitted || (direction == Dir::Uni && !self.has_accepted_stream))
+                && let Some(stream) = self.quic.streams().accept(direction)
+            {
+                self.has_accepted_stream = true;
+                self.readers.insert(stream, RecordReader::default());
+                self.read_records(stream, events)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads a stream that the peer opened. It holds frames, or one request.
+    fn read_records(&mut self, stream: StreamId, events: &mut Events) -> Result<(), CloseCause> {
+        let Some(reader) = self.readers.get_mut(&stream) else { return Ok(()) };
+        let (_, end) = read_stream(&mut self.quic, stream, reader, usize::MAX);
+        let mut pop_record =
+            |limit| reader.pop_record(limit).map_err(|_| CloseCause::ProtocolError);
+        if stream.dir() == Dir::Uni {
+            while let Some(record) = pop_record(MAX_RECORD_BYTES)? {
+                events.push_back((self.id, TransportEvent::Frame(record)));
+            }
+        } else if end == ReadEnd::Finished {
+            let record = pop_record(MAX_REQUEST_BYTES)?.ok_or(CloseCause::ProtocolError)?;
+            events.push_back((self.id, TransportEvent::Request { stream, record }));
+        } else if end == ReadEnd::Reset {
+            self.sender.cancel_message(&mut self.quic, stream);
+        }
+        if end == ReadEnd::Finished && reader.count_buffered_bytes() > 0 {
+            return Err(CloseCause::ProtocolError);
+        }
+        if end != ReadEnd::Blocked {
+            self.readers.remove(&stream);
+        }
+        Ok(())
+    }
+}
+
+fn convert_error(error: &ConnectionError) -> CloseCause {
+    let code = match error {
+        ConnectionError::TransportError(error) => error.code,
+        ConnectionError::ConnectionClosed(close) => close.error_code,
+        ConnectionError::VersionMismatch => return CloseCause::OtherNetwork,
+        _ => return CloseCause::ClosedByPeer,
+    };
+    match code {
+        TransportErrorCode::NO_ERROR | TransportErrorCode::APPLICATION_ERROR => {
+            CloseCause::ClosedByPeer
+        }
+        _ if code == TransportErrorCode::crypto(NO_APPLICATION_PROTOCOL_ALERT) => {
+            CloseCause::OtherNetwork
+        }
+        _ => CloseCause::ProtocolError,
+    }
+}

@@ -1,0 +1,187 @@
+//! Turns a connection's acknowledgements into measurements for `Uplink` and `Window`.
+
+use std::any::Any;
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use quinn_proto::RttEstimator;
+use quinn_proto::congestion::{Controller, ControllerFactory};
+
+use super::ConnectionId;
+use super::uplink::{DelaySample, Uplink};
+use super::window::Window;
+use crate::limits::*;
+
+/// Bytes that were sent at one instant and have been acknowledged or lost.
+#[derive(Clone, Copy, Debug)]
+pub struct Outcome {
+    pub sent_at: Instant,
+    pub byte_count: u64,
+    pub is_lost: bool,
+}
+
+#[derive(Default)]
+struct Callbacks {
+    last_sent_number: u64,
+    outcomes: Vec<Outcome>,
+    acknowledged_count: u32,
+    /// The largest acknowledged packet number, and the bytes that remained in flight.
+    acknowledgement: Option<(u64, u64)>,
+    /// The smoothed round trip before the acknowledgement.
+    previous_round_trip: Duration,
+}
+
+/// Records quinn's callbacks and never holds back a packet: the scheduler does that, by handing
+/// quinn only what it may send at once.
+#[derive(Clone, Default)]
+pub struct FeedbackController(Arc<Mutex<Callbacks>>);
+
+impl ControllerFactory for FeedbackController {
+    fn build(self: Arc<Self>, _: Instant, _: u16) -> Box<dyn Controller> {
+        Box::new(Self::default())
+    }
+}
+
+impl Controller for FeedbackController {
+    fn on_sent(&mut self, _: Instant, _: u64, last_packet_number: u64) {
+        self.0.lock().last_sent_number = last_packet_number;
+    }
+
+    fn on_ack(&mut self, _: Instant, sent_at: Instant, bytes: u64, _: bool, rtt: &RttEstimator) {
+        let mut callbacks = self.0.lock();
+        callbacks.acknowledged_count += 1;
+        callbacks.previous_round_trip = rtt.get();
+        match callbacks.outcomes.last_mut() {
+            Some(last) if last.sent_at == sent_at && !last.is_lost => last.byte_count += bytes,
+            _ => callbacks.outcomes.push(Outcome { sent_at, byte_count: bytes, is_lost: false }),
+        }
+    }
+
+    fn on_end_acks(&mut self, _: Instant, in_flight: u64, _: bool, largest: Option<u64>) {
+        self.0.lock().acknowledgement = largest.map(|number| (number, in_flight));
+    }
+
+    fn on_congestion_event(&mut self, _: Instant, sent_at: Instant, _: bool, byte_count: u64) {
+        self.0.lock().outcomes.push(Outcome { sent_at, byte_count, is_lost: true });
+    }
+
+    fn on_mtu_update(&mut self, _: u16) {}
+
+    /// A window above 32 bits also turns off quinn's pacer.
+    fn window(&self) -> u64 {
+        1 << 32
+    }
+
+    fn initial_window(&self) -> u64 {
+        self.window()
+    }
+
+    fn clone_box(&self) -> Box<dyn Controller> {
+        Box::new(self.clone())
+    }
+
+    fn into_any(self: Box<Self>) -> Box<dyn Any> {
+        self
+    }
+}
+
+struct SentBatch {
+    last_number: u64,
+    packet_count: u64,
+    sent_at: Instant,
+    /// `Uplink::record_sent`'s result.
+    position: u64,
+}
+
+/// What one connection knows about its path.
+pub struct Path {
+    controller: FeedbackController,
+    batches: VecDeque<SentBatch>,
+    pub window: Window,
+    pub in_flight_bytes: u64,
+    /// The time since which packets have been in flight and none has been acknowledged.
+    pub unacknowledged_since: Option<Instant>,
+}
+
+impl Path {
+    pub fn new(quic: &quinn_proto::Connection, now: Instant) -> Self {
+        let controller = quic.congestion_state().clone_box().into_any().downcast();
+        Self {
+            controller: *controller.expect("the transport configuration sets the controller"),
+            batches: VecDeque::new(),
+            window: Window::new(now),
+            in_flight_bytes: 0,
+            unacknowledged_since: None,
+        }
+    }
+
+    /// Reports stream data or a ping, which the peer must acknowledge.
+    pub fn expect_acknowledgement(&mut self, byte_count: usize, now: Instant) {
+        self.in_flight_bytes += byte_count as u64;
+        self.unacknowledged_since.get_or_insert(now);
+    }
+
+    pub fn record_sent(&mut self, packet_count: usize, position: u64, sent_at: Instant) {
+        if self.batches.len() == MAX_TRACKED_BATCHES {
+            self.batches.pop_front();
+        }
+        let (last_number, packet_count) =
+            (self.controller.0.lock().last_sent_number, packet_count as u64);
+        self.batches.push_back(SentBatch { last_number, packet_count, sent_at, position });
+    }
+
+    /// Must follow each call in which `quic` handles a packet or a timeout.
+    pub fn process_feedback(
+        &mut self,
+        id: ConnectionId,
+        quic: &quinn_proto::Connection,
+        uplink: &mut Uplink,
+        now: Instant,
+    ) {
+        let callbacks = &mut *self.controller.0.lock();
+        let acknowledgement = callbacks.acknowledgement.take();
+        if acknowledgement.is_none() && callbacks.outcomes.is_empty() {
+            return;
+        }
+        let packet_count = std::mem::take(&mut callbacks.acknowledged_count);
+        let mut is_immediate = packet_count >= PACKETS_PER_ACKNOWLEDGEMENT;
+        self.in_flight_bytes = acknowledgement.map_or(self.in_flight_bytes, |(_, bytes)| bytes);
+        for outcome in callbacks.outcomes.drain(..) {
+            if outcome.is_lost {
+                self.in_flight_bytes = self.in_flight_bytes.saturating_sub(outcome.byte_count);
+                is_immediate = true;
+            }
+            self.window.record_outcome(outcome);
+            uplink.record_outcome(id, outcome);
+        }
+        if packet_count > 0 || self.in_flight_bytes == 0 {
+            self.unacknowledged_since = (self.in_flight_bytes > 0).then_some(now);
+        }
+
+        let Some((number, _)) = acknowledgement else { return };
+        while self.batches.pop_front_if(|batch| batch.last_number < number).is_some() {}
+        let Some(batch) = self.batches.front() else { return };
+        let later_count = batch.last_number - number;
+        if packet_count == 0 || later_count >= batch.packet_count {
+            return;
+        }
+        // quinn subtracts the peer's acknowledgement delay and exposes only the moving average of
+        // the result, with a weight of 1/8. It subtracts nothing if that would undercut the minimum.
+        let elapsed = now - batch.sent_at;
+        let least = elapsed.saturating_sub(MAX_ACKNOWLEDGEMENT_DELAY);
+        let adjusted = (quic.rtt() * 8).saturating_sub(callbacks.previous_round_trip * 7);
+        let is_adjusted = adjusted + Duration::from_micros(1) < elapsed;
+        let round_trip =
+            if is_adjusted || is_immediate { adjusted.clamp(least, elapsed) } else { least };
+        let sample = DelaySample {
+            connection: id,
+            sent_at: batch.sent_at,
+            position: batch.position.saturating_sub(later_count * WIRE_PACKET_BYTES as u64),
+            queueing_delay: round_trip.saturating_sub(quic.min_rtt()),
+        };
+        self.window.record_sample(&sample, quic.min_rtt(), now);
+        uplink.record_sample(sample);
+    }
+}

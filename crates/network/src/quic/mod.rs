@@ -1,0 +1,496 @@
+//! Frames and requests over QUIC, without I/O. See `docs/network.md`.
+
+mod config;
+mod connection;
+mod feedback;
+#[cfg(feature = "testing")]
+mod null_crypto;
+mod pacer;
+mod record;
+mod requests;
+mod scheduler;
+mod sender;
+mod tls;
+mod uplink;
+mod window;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use bytes::{Bytes, BytesMut};
+use cassowary_types::Timestamp;
+use cassowary_types::p2p::{PeerId, RequestError, RequestId};
+use metrics::{counter, gauge};
+use quinn_proto::{
+    ClientConfig, ConnectionHandle, DatagramEvent, Endpoint, EndpointEvent, Incoming, StreamId,
+};
+
+use self::config::TokenClock;
+pub use self::config::{Config, Crypto};
+use self::connection::{Connection, Events};
+use self::pacer::Pacer;
+pub use self::record::Record;
+pub use self::requests::Request;
+use self::scheduler::Scheduler;
+pub use self::scheduler::Transmit;
+pub use self::sender::Queue;
+use self::uplink::Uplink;
+use crate::lane::LaneId;
+use crate::limits::*;
+
+/// Never reused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ConnectionId(u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CloseCause {
+    #[error("no UDP packet came back")]
+    NoReply,
+    #[error("the peer stopped answering")]
+    Timeout,
+    #[error("the peer has another genesis root or protocol version")]
+    OtherNetwork,
+    #[error("the peer has another identity")]
+    OtherIdentity,
+    #[error("the address cannot be dialled")]
+    InvalidAddress,
+    #[error("the peer violated the protocol")]
+    ProtocolError,
+    #[error("the connection exceeded a buffer limit")]
+    BufferLimit,
+    #[error("the peer closed the connection")]
+    ClosedByPeer,
+    #[error("this node closed the connection")]
+    ClosedLocally,
+}
+
+pub enum TransportEvent {
+    Authenticated(PeerId),
+    Frame(Record),
+    /// Expects `send_response` or `cancel_response`.
+    Request {
+        stream: StreamId,
+        record: Record,
+    },
+    /// The peer has acknowledged the whole response, or has cancelled the request.
+    ResponseEnded {
+        stream: StreamId,
+        is_delivered: bool,
+    },
+    Response {
+        peer: PeerId,
+        lane: LaneId,
+        id: RequestId,
+        result: Result<Record, RequestError>,
+    },
+    /// The last event of every connection.
+    Closed(CloseCause),
+}
+
+pub struct PathState {
+    pub remote_address: SocketAddr,
+    pub local_ip: Option<IpAddr>,
+    pub min_round_trip: Duration,
+    /// How long packets have been in flight without any acknowledgement.
+    pub unacknowledged_duration: Duration,
+}
+
+pub struct Transport {
+    endpoint: Endpoint,
+    client_config: ClientConfig,
+    token_clock: Arc<TokenClock>,
+    /// quinn's clock and the caller's at one moment. Only differences of `Instant`s matter.
+    origin: (Instant, Timestamp),
+    now: Instant,
+    timeout: Duration,
+    connections: BTreeMap<ConnectionId, Box<Connection>>,
+    /// Indexed by `ConnectionHandle`: the connection and its next timer.
+    slots: Vec<(ConnectionId, Option<Instant>)>,
+    connection_count: u64,
+    /// The connections with `has_events`.
+    touched: Vec<ConnectionId>,
+    events: Events,
+    /// Packets without a connection: retries, resets and closes.
+    unpaced_packets: VecDeque<(Transmit, Vec<u8>)>,
+    scheduler: Scheduler,
+    uplink: Uplink,
+    upload_cap: Option<Pacer>,
+    download_cap: Option<Pacer>,
+    capped_responses: VecDeque<(ConnectionId, StreamId)>,
+}
+
+impl Transport {
+    pub fn new(config: &Config, time: Timestamp) -> Self {
+        let (token_clock, now) = (Arc::<TokenClock>::default(), Instant::now());
+        let (endpoint, client_config) = config.create_endpoint(token_clock.clone());
+        Self {
+            endpoint,
+            client_config,
+            token_clock,
+            origin: (now, time),
+            now,
+            timeout: config.timeout,
+            connections: BTreeMap::new(),
+            slots: Vec::new(),
+            connection_count: 0,
+            touched: Vec::new(),
+            events: VecDeque::new(),
+            unpaced_packets: VecDeque::new(),
+            scheduler: Scheduler::new(),
+            uplink: Uplink::new(now),
+            upload_cap: config.upload_mbit_s.map(|rate| Pacer::from_mbit_s(rate, now)),
+            download_cap: config.download_mbit_s.map(|rate| Pacer::from_mbit_s(rate, now)),
+            capped_responses: VecDeque::new(),
+        }
+    }
+
+    /// Sets the time of the calls that follow.
+    pub fn set_time(&mut self, now: Timestamp) {
+        self.now = self.now.max(self.origin.0 + now.saturating_sub(self.origin.1));
+    }
+
+    pub fn get_next_deadline(&self) -> Option<Timestamp> {
+        let timers = self.slots.iter().filter_map(|(_, deadline)| *deadline);
+        let turn = self.select_queue().map(|(_, time)| time);
+        let deadline = timers.chain(turn).chain(self.get_download_deadline()).min()?;
+        Some(self.origin.1 + (deadline - self.origin.0))
+    }
+
+    /// Returns the connection for a change, which the next `poll_event` acts on.
+    fn touch_connection(&mut self, id: ConnectionId) -> Option<&mut Connection> {
+        let connection = self.connections.get_mut(&id)?;
+        connection.flush_queue.get_or_insert(Queue::Urgent);
+        if !std::mem::replace(&mut connection.has_events, true) {
+            self.touched.push(id);
+        }
+        Some(connection)
+    }
+
+    /// Updates the connection's timer and its entries in the scheduler.
+    fn refresh_connection(&mut self, id: ConnectionId) {
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        let deadlines = [
+            self.scheduler.schedule_connection(connection, self.now),
+            connection.quic.poll_timeout(),
+            connection.requests.get_deadline(),
+            connection.get_expiry(self.timeout).map(|(time, _)| time),
+        ];
+        self.slots[connection.handle.0].1 = deadlines.into_iter().flatten().min();
+    }
+
+    fn add_connection(
+        &mut self,
+        (handle, quic): (ConnectionHandle, quinn_proto::Connection),
+    ) -> ConnectionId {
+        self.connection_count += 1;
+        let id = ConnectionId(self.connection_count);
+        self.slots.resize(self.slots.len().max(handle.0 + 1), (id, None));
+        self.slots[handle.0] = (id, None);
+        self.connections.insert(id, Box::new(Connection::new(id, handle, quic, self.now)));
+        self.touch_connection(id);
+        id
+    }
+
+    /// The dial fails if no packet comes back within `reply_timeout`.
+    pub fn dial_address(
+        &mut self,
+        mut address: SocketAddr,
+        reply_timeout: Duration,
+    ) -> Option<ConnectionId> {
+        // As for TCP, an unspecified address names this host.
+        address.set_ip(match address.ip().to_canonical() {
+            IpAddr::V4(Ipv4Addr::UNSPECIFIED) => Ipv4Addr::LOCALHOST.into(),
+            IpAddr::V6(Ipv6Addr::UNSPECIFIED) => Ipv6Addr::LOCALHOST.into(),
+            ip => ip,
+        });
+        let (config, deadline) = (self.client_config.clone(), self.now + reply_timeout);
+        let connection = self.endpoint.connect(self.now, config, address, "cassowary").ok()?;
+        let id = self.add_connection(connection);
+        self.touch_connection(id)?.reply_deadline = Some(deadline);
+        Some(id)
+    }
+
+    /// Ends the handshake, and its limits.
+    pub fn admit_connection(&mut self, id: ConnectionId) {
+        self.touch_connection(id);
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        connection.is_admitted = true;
+        connection.quic.set_receive_window(CONNECTION_WINDOW_BYTES.into());
+        if let Err(cause) = connection.accept_streams(&mut self.events) {
+            self.close_connection(id, cause);
+        }
+    }
+
+    /// Sends one closing packet and frees the connection. If that is lost, the peer's next packet
+    /// gets a stateless reset.
+    pub fn close_connection(&mut self, id: ConnectionId, cause: CloseCause) {
+        let Some(mut connection) = self.connections.remove(&id) else { return };
+        connection.quic.close(self.now, 0u32.into(), Bytes::new());
+        let mut packet = Vec::new();
+        let transmit = connection.quic.poll_transmit(self.now, 1, &mut packet);
+        self.send_unpaced(transmit, packet);
+        self.endpoint.handle_event(connection.handle, EndpointEvent::drained());
+        self.slots[connection.handle.0].1 = None;
+        self.scheduler.remove_connection(id);
+        connection.fail_all_requests(&mut self.events);
+        self.events.push_back((id, TransportEvent::Closed(cause)));
+    }
+
+    pub fn close_all_connections(&mut self) {
+        while let Some((&id, _)) = self.connections.first_key_value() {
+            self.close_connection(id, CloseCause::ClosedLocally);
+        }
+    }
+
+    fn send_unpaced(&mut self, transmit: Option<quinn_proto::Transmit>, packet: Vec<u8>) {
+        if self.unpaced_packets.len() < MAX_UNPACED_PACKETS {
+            self.unpaced_packets.extend(transmit.map(|transmit| (transmit.into(), packet)));
+        }
+    }
+
+    pub fn handle_datagram(
+        &mut self,
+        source: SocketAddr,
+        local_ip: Option<IpAddr>,
+        bytes: BytesMut,
+    ) {
+        let mut reply = Vec::new();
+        self.token_clock.0.store((self.now - self.origin.0).as_secs(), Ordering::Relaxed);
+        match self.endpoint.handle(self.now, source, local_ip, None, bytes, &mut reply) {
+            Some(DatagramEvent::ConnectionEvent(handle, event)) => {
+                let id = self.slots[handle.0].0;
+                let connection = self.connections.get_mut(&id);
+                let Some(connection) = connection.filter(|it| it.is_valid_source(source)) else {
+                    return;
+                };
+                connection.reply_deadline = None;
+                connection.local_ip = connection.local_ip.or(local_ip);
+                connection.quic.handle_event(event);
+                connection.path.process_feedback(id, &connection.quic, &mut self.uplink, self.now);
+                self.touch_connection(id);
+            }
+            Some(DatagramEvent::NewConnection(incoming)) => {
+                let transmit = self.handle_incoming(incoming, &mut reply);
+                self.send_unpaced(transmit, reply);
+            }
+            Some(DatagramEvent::Response(transmit)) => self.send_unpaced(Some(transmit), reply),
+            None => {}
+        }
+    }
+
+    fn handle_incoming(
+        &mut self,
+        incoming: Incoming,
+        reply: &mut Vec<u8>,
+    ) -> Option<quinn_proto::Transmit> {
+        let mut handshakes = self.connections.values().filter(|it| it.is_inbound_handshake());
+        let handshake_count = handshakes.clone().count();
+        // A forged source address then costs no state and no signature.
+        if handshake_count >= MAX_UNVALIDATED_HANDSHAKES && !incoming.remote_address_validated() {
+            return self.endpoint.retry(incoming, reply).ok();
+        }
+        if handshake_count >= MAX_INBOUND_HANDSHAKES {
+            let oldest =
+                handshakes.next().filter(|it| self.now >= it.created_at + HANDSHAKE_GRACE_PERIOD);
+            let Some(id) = oldest.map(|connection| connection.id) else {
+                self.endpoint.ignore(incoming);
+                return None;
+            };
+            counter!("cassowary_inbound_handshakes_aborted_total").increment(1);
+            self.close_connection(id, CloseCause::Timeout);
+        }
+        match self.endpoint.accept(incoming, self.now, reply, None) {
+            Ok(connection) => drop(self.add_connection(connection)),
+            Err(error) => {
+                counter!("cassowary_inbound_handshake_failures_total").increment(1);
+                return error.response;
+            }
+        }
+        None
+    }
+
+    pub fn run_timers(&mut self) {
+        for index in 0..self.slots.len() {
+            if let (id, Some(deadline)) = self.slots[index]
+                && deadline <= self.now
+            {
+                self.handle_timeout(id);
+            }
+        }
+    }
+
+    fn handle_timeout(&mut self, id: ConnectionId) {
+        // A response that has arrived must not time out because this node was slow to read it.
+        self.process_connection(id);
+        self.touch_connection(id);
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        if let Some((_, cause)) = connection.get_expiry(self.timeout).filter(|it| it.0 <= self.now)
+        {
+            return self.close_connection(id, cause);
+        }
+        connection.quic.handle_timeout(self.now);
+        connection.path.process_feedback(id, &connection.quic, &mut self.uplink, self.now);
+        if connection.requests.get_deadline().is_some_and(|deadline| deadline <= self.now) {
+            connection.expire_requests(&mut self.events, self.now);
+        }
+    }
+
+    /// Must return `None` before `poll_transmit` and `get_next_deadline` reflect the earlier calls.
+    pub fn poll_event(&mut self) -> Option<(ConnectionId, TransportEvent)> {
+        while self.events.is_empty() {
+            self.read_capped_responses();
+            let Some(id) = self.touched.pop() else { break };
+            self.process_connection(id);
+            self.connections.entry(id).and_modify(|connection| connection.has_events = false);
+            self.enforce_buffer_limits(id);
+            self.refresh_connection(id);
+        }
+        self.events.pop_front()
+    }
+
+    fn process_connection(&mut self, id: ConnectionId) {
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        while let Some(event) = connection.quic.poll_endpoint_events() {
+            if !event.is_drained()
+                && let Some(event) = self.endpoint.handle_event(connection.handle, event)
+            {
+                connection.quic.handle_event(event);
+            }
+        }
+        let result = connection.process_events(&mut self.events, self.now);
+        self.read_responses(id);
+        if let Err(cause) = result {
+            self.close_connection(id, cause);
+        }
+    }
+
+    /// Returns the connection that must give up memory: `id` if it exceeds the limit for one peer,
+    /// or the largest user while all together exceed the total limit.
+    fn find_excess(
+        &self,
+        id: ConnectionId,
+        count_bytes: impl Fn(&Connection) -> usize,
+        [peer_limit, total_limit]: [usize; 2],
+    ) -> Option<ConnectionId> {
+        match count_bytes(self.connections.get(&id)?) {
+            ..=UNCHECKED_BUFFER_BYTES => None,
+            byte_count if byte_count > peer_limit => Some(id),
+            _ => {
+                let usage = self.connections.values().map(|it| (count_bytes(it), it.id));
+                let total: usize = usage.clone().map(|(byte_count, _)| byte_count).sum();
+                (total > total_limit).then(|| usage.max().map(|(_, id)| id))?
+            }
+        }
+    }
+
+    fn enforce_buffer_limits(&mut self, id: ConnectionId) {
+        let count_queued = |it: &Connection| it.sender.count_frame_bytes();
+        while let Some(id) =
+            self.find_excess(id, count_queued, [MAX_QUEUED_BYTES_PER_PEER, MAX_QUEUED_BYTES])
+        {
+            counter!("cassowary_gossip_stalled_peers_total").increment(1);
+            self.close_connection(id, CloseCause::BufferLimit);
+        }
+        let limits = [MAX_INCOMPLETE_BYTES_PER_PEER, MAX_INCOMPLETE_BYTES];
+        while let Some(id) = self.find_excess(id, Connection::count_incomplete_bytes, limits) {
+            counter!("cassowary_stream_limit_closures_total").increment(1);
+            self.close_connection(id, CloseCause::BufferLimit);
+        }
+        let count_received = |it: &Connection| it.requests.count_received_bytes();
+        while let Some(id) = self.find_excess(id, count_received, [MAX_RECEIVING_BYTES; 2]) {
+            self.touch_connection(id);
+            let (events, now) = (&mut self.events, self.now);
+            self.connections.entry(id).and_modify(|it| it.drop_largest_response(events, now));
+        }
+    }
+
+    /// Frames may arrive in another order.
+    pub fn send_frame(&mut self, id: ConnectionId, queue: Queue, record: Record) {
+        if let Some(connection) = self.touch_connection(id) {
+            connection.sender.push_frame(queue, record);
+        }
+    }
+
+    /// Yields `TransportEvent::ResponseEnded`, unless the connection closes first.
+    /// Returns false if the peer has already cancelled the request.
+    pub fn send_response(
+        &mut self,
+        id: ConnectionId,
+        stream: StreamId,
+        mut queue: Queue,
+        record: Record,
+    ) -> bool {
+        if queue.is_capped() && record.body.len() <= SHORT_RESPONSE_BYTES {
+            let cap = self.upload_cap.as_mut();
+            if cap
+                .as_ref()
+                .is_none_or(|cap| cap.get_ready_time(MAX_SHORT_RESPONSE_DEBT) <= self.now)
+            {
+                cap.into_iter().for_each(|cap| cap.charge_bytes(record.body.len(), self.now));
+                queue = Queue::Repair;
+            }
+        }
+        let Some(connection) = self.touch_connection(id) else { return false };
+        let is_open = connection.quic.send_stream(stream).stopped() == Ok(None);
+        if is_open {
+            connection.sender.push_message(queue, stream, record);
+        }
+        is_open
+    }
+
+    pub fn count_unsent_bytes(&self, id: ConnectionId, stream: StreamId) -> usize {
+        self.connections.get(&id).map_or(0, |it| it.sender.count_unsent_bytes(stream))
+    }
+
+    pub fn cancel_response(&mut self, id: ConnectionId, stream: StreamId) {
+        if let Some(connection) = self.touch_connection(id) {
+            connection.sender.cancel_message(&mut connection.quic, stream);
+        }
+    }
+
+    pub fn send_ping(&mut self, id: ConnectionId) {
+        let now = self.now;
+        self.touch_connection(id).into_iter().for_each(|connection| connection.send_ping(now));
+    }
+
+    pub fn get_path_state(&self, id: ConnectionId) -> Option<PathState> {
+        let connection = self.connections.get(&id)?;
+        Some(PathState {
+            remote_address: connection.quic.remote_address(),
+            local_ip: connection.local_ip,
+            min_round_trip: connection.quic.min_rtt(),
+            unacknowledged_duration: self.now
+                - connection.path.unacknowledged_since.unwrap_or(self.now),
+        })
+    }
+
+    /// Returns a number that grows with each authenticated packet from the peer.
+    pub fn count_received_frames(&self, id: ConnectionId) -> u64 {
+        let frames = self.connections.get(&id).map(|it| it.quic.stats().frame_rx);
+        frames.map_or(0, |frames| frames.acks + frames.stream + frames.ping)
+    }
+
+    pub fn get_uplink_rate(&self) -> Option<f64> {
+        self.uplink.get_measured_rate()
+    }
+
+    pub fn record_metrics(&mut self) {
+        let sum = |count: fn(&Connection) -> usize| {
+            self.connections.values().map(|it| count(it)).sum::<usize>() as f64
+        };
+        gauge!("cassowary_inbound_handshakes").set(sum(|it| it.is_inbound_handshake().into()));
+        gauge!("cassowary_relay_queued_bytes").set(sum(|it| it.sender.count_frame_bytes()));
+        gauge!("cassowary_incomplete_frame_bytes").set(sum(Connection::count_incomplete_bytes));
+        gauge!("cassowary_receiving_bytes").set(sum(|it| it.requests.count_received_bytes()));
+        gauge!("cassowary_uplink_bytes_per_second").set(self.get_uplink_rate().unwrap_or(0.0));
+        let names = ["urgent", "vote", "shard", "repair", "repair", "history"];
+        for (name, byte_count) in
+            names.into_iter().zip(std::mem::take(&mut self.scheduler.sent_bytes))
+        {
+            counter!("cassowary_uplink_sent_bytes_total", "class" => name).increment(byte_count);
+        }
+    }
+}

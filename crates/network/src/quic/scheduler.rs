@@ -1,0 +1,278 @@
+//! Decides whose packets the uplink carries next.
+//!
+//! Data waits here and not in quinn or in the link's queue, so that an urgent frame passes it. A turn
+//! hands quinn a quantum of one connection's queue and collects the resulting packets.
+
+use std::net::{IpAddr, SocketAddr};
+use std::time::{Duration, Instant};
+
+use cassowary_types::{FairBudget, Timestamp};
+
+use super::connection::Connection;
+use super::sender::Queue;
+use super::{ConnectionId, Transport};
+use crate::limits::*;
+
+/// A turn lasts this long at the slowest rate that applies to it.
+const QUANTUM_DURATION: Duration = Duration::from_millis(2);
+/// The same for bulk transfers, which need few wake-ups more than short turns.
+const BULK_QUANTUM_DURATION: Duration = Duration::from_millis(4);
+/// Stream bytes that certainly fit in a packet, and the QUIC header of one more record.
+const PACKET_DATA_BYTES: usize = PACKET_BYTES - 37;
+const STREAM_HEADER_BYTES: usize = 16;
+/// Packets that a turn may send beyond its data. More retransmissions wait for a turn of their own.
+const SPARE_PACKET_COUNT: usize = 3;
+/// A queue gets a turn after higher ones have had this many, which is 5% of the uplink.
+const MAX_SKIPPED_TURNS: usize = 19;
+/// Urgent frames may lengthen the link's queue by this much.
+const URGENT_BURST: Duration = Duration::from_millis(16);
+
+/// UDP payloads for one address. They are in the buffer that `poll_transmit` was given.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Transmit {
+    pub destination: SocketAddr,
+    /// The length of each payload but the last, which may be shorter.
+    pub segment_size: usize,
+    /// The local address that the peer dialled.
+    pub source_ip: Option<IpAddr>,
+}
+
+impl From<quinn_proto::Transmit> for Transmit {
+    fn from(transmit: quinn_proto::Transmit) -> Self {
+        let segment_size = transmit.segment_size.unwrap_or(transmit.size);
+        Self { destination: transmit.destination, segment_size, source_ip: transmit.src_ip }
+    }
+}
+
+struct Turn {
+    id: ConnectionId,
+    queue: Queue,
+    packet_count: usize,
+}
+
+pub struct Scheduler {
+    queues: [FairBudget<ConnectionId, ()>; Queue::ALL.len()],
+    /// Bytes that higher queues have sent while each queue was waiting.
+    skipped_bytes: [usize; Queue::ALL.len()],
+    turn: Option<Turn>,
+    last_witness: ConnectionId,
+    pub sent_bytes: [u64; Queue::ALL.len()],
+}
+
+impl Scheduler {
+    pub fn new() -> Self {
+        Self {
+            queues: Queue::ALL.map(|_| FairBudget::new(usize::MAX, usize::MAX)),
+            skipped_bytes: Default::default(),
+            turn: None,
+            last_witness: ConnectionId(0),
+            sent_bytes: Default::default(),
+        }
+    }
+
+    /// Adds `connection` to each queue in which it can send. Returns when its pacer allows more.
+    pub fn schedule_connection(
+        &mut self,
+        connection: &mut Connection,
+        now: Instant,
+    ) -> Option<Instant> {
+        let mut deadline = None;
+        for queue in Queue::ALL {
+            if connection.is_scheduled[queue as usize] {
+                continue;
+            }
+            let ready_at = connection.get_ready_time(queue, now);
+            if connection.flush_queue == Some(queue) || ready_at.is_some_and(|time| time <= now) {
+                connection.is_scheduled[queue as usize] = true;
+                _ = self.queues[queue as usize].push(connection.id, ());
+            } else {
+                deadline = deadline.or(ready_at);
+            }
+        }
+        deadline
+    }
+
+    pub fn remove_connection(&mut self, id: ConnectionId) {
+        self.queues.iter_mut().for_each(|queue| drop(queue.remove(id)));
+    }
+
+    fn is_waiting(&self, queue: Queue) -> bool {
+        self.queues[queue as usize].count_items() > 0
+    }
+}
+
+impl Connection {
+    /// Returns when `queue` may send, or `None` if it has no data or waits for acknowledgements.
+    fn get_ready_time(&self, queue: Queue, now: Instant) -> Option<Instant> {
+        match (self.sender.has_data(queue), queue.is_bulk()) {
+            (false, _) => None,
+            (true, false) => Some(now),
+            (true, true) => {
+                // Repair passes the history that has used up the pacer or the window.
+                let burst = BULK_QUANTUM_DURATION * if queue == Queue::History { 1 } else { 3 };
+                (self.count_window_packets(queue) > 0).then(|| self.pacer.get_ready_time(burst))
+            }
+        }
+    }
+
+    fn count_window_packets(&self, queue: Queue) -> usize {
+        let window = self.path.window.get_bytes();
+        let window = if queue == Queue::History { window } else { window + window / 8 };
+        (window.saturating_sub(self.path.in_flight_bytes) as usize).div_ceil(PACKET_BYTES)
+    }
+}
+
+impl Transport {
+    /// Returns when the pacers allow a turn of `queue`, if it has a connection.
+    fn get_turn_time(&self, queue: Queue) -> Option<Instant> {
+        if !self.scheduler.is_waiting(queue) {
+            return None;
+        }
+        let burst = match queue {
+            Queue::Urgent => self.uplink.get_burst() + URGENT_BURST,
+            _ => self.uplink.get_burst(),
+        };
+        let time = self.uplink.get_pacer().get_ready_time(burst);
+        let cap = self.upload_cap.as_ref().filter(|_| queue.is_capped());
+        Some(cap.map_or(time, |cap| time.max(cap.get_ready_time(RATE_BURST_DURATION))))
+    }
+
+    fn count_quantum_packets(&self, queue: Queue) -> usize {
+        let duration = if queue.is_bulk() { BULK_QUANTUM_DURATION } else { QUANTUM_DURATION };
+        let cap = self.upload_cap.as_ref().filter(|_| queue.is_capped());
+        let cap_bytes = cap.map_or(usize::MAX, |cap| cap.count_bytes(duration));
+        let byte_count = self.uplink.get_pacer().count_bytes(duration).min(cap_bytes);
+        (byte_count / WIRE_PACKET_BYTES).clamp(1, MAX_BATCH_PACKETS - SPARE_PACKET_COUNT)
+    }
+
+    /// Returns the queue of the next turn, and its time.
+    pub(super) fn select_queue(&self) -> Option<(Queue, Instant)> {
+        let is_within_cap = |queue: Queue| {
+            let cap = self.upload_cap.as_ref().filter(|_| queue.is_capped());
+            cap.is_none_or(|cap| cap.get_ready_time(RATE_BURST_DURATION) <= self.now)
+        };
+        let is_starved = |queue: Queue| {
+            let skipped_bytes = self.scheduler.skipped_bytes[queue as usize];
+            skipped_bytes >= MAX_SKIPPED_TURNS * self.count_quantum_packets(queue) * PACKET_BYTES
+                && is_within_cap(queue)
+        };
+        let turns = Queue::ALL.into_iter().filter_map(|it| Some((it, self.get_turn_time(it)?)));
+        turns.min_by_key(|(queue, time)| (!is_starved(*queue), self.now.max(*time)))
+    }
+
+    /// Replaces the contents of `buffer` with the next packets that the uplink has room for.
+    pub fn poll_transmit(&mut self, now: Timestamp, buffer: &mut Vec<u8>) -> Option<Transmit> {
+        self.set_time(now);
+        buffer.clear();
+        if let Some((transmit, bytes)) = self.unpaced_packets.pop_front() {
+            buffer.extend(bytes);
+            return Some(transmit);
+        }
+        self.uplink.update_rate(self.now);
+        loop {
+            if let Some(turn) = self.scheduler.turn.take()
+                && let Some(transmit) = self.continue_turn(turn, buffer)
+            {
+                return Some(transmit);
+            }
+            let (queue, _) = self.select_queue().filter(|(_, time)| *time <= self.now)?;
+            self.scheduler.turn = self.start_turn(queue);
+        }
+    }
+
+    fn start_turn(&mut self, queue: Queue) -> Option<Turn> {
+        let (now, mut quantum) = (self.now, self.count_quantum_packets(queue));
+        let (id, ()) = self.scheduler.queues[queue as usize].pop()?;
+        let connection = self.connections.get_mut(&id)?;
+        connection.is_scheduled[queue as usize] = false;
+        if connection.flush_queue == Some(queue) && queue != Queue::Urgent {
+            return Some(Turn { id, queue, packet_count: quantum });
+        }
+        if connection.get_ready_time(queue, now).is_none_or(|time| time > now) {
+            return Some(Turn { id, queue, packet_count: SPARE_PACKET_COUNT });
+        }
+        if queue.is_bulk() {
+            connection.pacer.rate =
+                connection.path.window.get_pacing_rate(connection.quic.min_rtt());
+            let paced_count = connection.pacer.count_bytes(BULK_QUANTUM_DURATION) / PACKET_BYTES;
+            // A full batch is acknowledged at once, and costs little more than one packet.
+            let paced_count = paced_count.max(PACKETS_PER_ACKNOWLEDGEMENT as usize);
+            quantum = quantum.min(paced_count).min(connection.count_window_packets(queue));
+        }
+        let (byte_count, record_count) = connection.sender.write_records(
+            &mut connection.quic,
+            queue,
+            quantum * PACKET_DATA_BYTES,
+        );
+        if byte_count > 0 {
+            connection.path.expect_acknowledgement(byte_count, now);
+        }
+        if queue.is_bulk() {
+            connection.pacer.charge_bytes(byte_count, now);
+        }
+        if let Some(cap) = self.upload_cap.as_mut().filter(|_| queue.is_capped()) {
+            cap.charge_bytes(byte_count, now);
+        }
+        let packet_count = (byte_count + record_count * STREAM_HEADER_BYTES) / PACKET_DATA_BYTES;
+        Some(Turn { id, queue, packet_count: packet_count + SPARE_PACKET_COUNT })
+    }
+
+    fn continue_turn(&mut self, turn: Turn, buffer: &mut Vec<u8>) -> Option<Transmit> {
+        let Turn { id, queue, packet_count } = turn;
+        let connection = self.connections.get_mut(&id)?;
+        let batch_size = packet_count.min(MAX_BATCH_PACKETS);
+        let Some(transmit) = connection.quic.poll_transmit(self.now, batch_size, buffer) else {
+            connection.flush_queue = None;
+            self.refresh_connection(id);
+            return None;
+        };
+        let transmit = Transmit::from(transmit);
+        let sent_count = buffer.len().div_ceil(transmit.segment_size);
+        let sizes = (buffer.len(), buffer.len() + sent_count * (WIRE_PACKET_BYTES - PACKET_BYTES));
+        let has_backlog = connection.sender.has_data(queue) || self.scheduler.is_waiting(queue);
+        let position = self.uplink.record_sent(sizes, connection.quic.rtt(), has_backlog, self.now);
+        if connection.is_admitted && connection.path.unacknowledged_since.is_some() {
+            connection.path.record_sent(sent_count, position, self.now);
+        }
+
+        self.scheduler.queues[queue as usize].charge(id, buffer.len());
+        self.scheduler.sent_bytes[queue as usize] += buffer.len() as u64;
+        for other in Queue::ALL {
+            let skipped_bytes = self.scheduler.skipped_bytes[other as usize];
+            self.scheduler.skipped_bytes[other as usize] = match other.cmp(&queue) {
+                std::cmp::Ordering::Equal => {
+                    skipped_bytes.saturating_sub(MAX_SKIPPED_TURNS * buffer.len())
+                }
+                _ if !self.scheduler.is_waiting(other) => 0,
+                std::cmp::Ordering::Less => skipped_bytes,
+                // A queue that waits for the upload limit saves up one turn at most.
+                std::cmp::Ordering::Greater => (skipped_bytes + buffer.len()).min(
+                    (MAX_SKIPPED_TURNS + 2) * self.count_quantum_packets(other) * PACKET_BYTES,
+                ),
+            };
+        }
+        if sent_count < packet_count {
+            self.scheduler.turn = Some(Turn { id, queue, packet_count: packet_count - sent_count });
+        } else {
+            // Retransmissions must not take the uplink at the priority of acknowledgements.
+            let connection = self.connections.get_mut(&id)?;
+            connection.flush_queue = Some(queue.clamp(Queue::Shard, Queue::Repair));
+            self.refresh_connection(id);
+        }
+        if queue.is_bulk() && self.uplink.take_witness_request() {
+            self.ping_witness(id);
+        }
+        Some(transmit)
+    }
+
+    /// Pings the next peer in rotation other than `busy_id`.
+    fn ping_witness(&mut self, busy_id: ConnectionId) {
+        let last = self.scheduler.last_witness;
+        let candidates = self.connections.values().filter(|it| it.is_admitted && it.id != busy_id);
+        if let Some(id) = candidates.map(|it| it.id).min_by_key(|id| (*id <= last, *id)) {
+            self.scheduler.last_witness = id;
+            self.send_ping(id);
+            self.refresh_connection(id);
+        }
+    }
+}

@@ -1,0 +1,252 @@
+//! One connection's records that wait for the scheduler, and their transfer to quinn.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use cassowary_types::p2p::TrafficClass;
+use quinn_proto::{Connection, Dir, StreamId, WriteError};
+
+use super::record::Record;
+
+/// The memory of a queued record besides its bytes.
+const RECORD_OVERHEAD_BYTES: usize = 128;
+
+/// The scheduler's queues, in the order of their priority.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Queue {
+    Urgent,
+    Vote,
+    Shard,
+    Repair,
+    /// The part of `TrafficClass::Repair` that the upload limit applies to.
+    FinalizedBlocks,
+    History,
+}
+
+impl Queue {
+    pub const ALL: [Self; 6] =
+        [Self::Urgent, Self::Vote, Self::Shard, Self::Repair, Self::FinalizedBlocks, Self::History];
+
+    /// Returns whether the congestion window applies. The other queues hold one slot's messages,
+    /// which the peer has subscribed to and which are worthless if they wait for a window.
+    pub fn is_bulk(self) -> bool {
+        self >= Self::Repair
+    }
+
+    pub fn is_capped(self) -> bool {
+        self >= Self::FinalizedBlocks
+    }
+}
+
+impl From<TrafficClass> for Queue {
+    fn from(class: TrafficClass) -> Self {
+        match class {
+            TrafficClass::Urgent => Self::Urgent,
+            TrafficClass::Vote => Self::Vote,
+            TrafficClass::Shard => Self::Shard,
+            TrafficClass::Repair => Self::Repair,
+            TrafficClass::History => Self::History,
+        }
+    }
+}
+
+struct Outgoing {
+    /// A frame gets its stream when its turn comes.
+    stream: Option<StreamId>,
+    /// What is left of the header and of the body.
+    chunks: [Bytes; 2],
+}
+
+impl Outgoing {
+    fn count_bytes(&self) -> usize {
+        self.chunks.iter().map(Bytes::len).sum()
+    }
+
+    /// Hands `quic` up to `limit` bytes, and fewer if flow control blocks the stream.
+    fn write(&mut self, quic: &mut Connection, id: StreamId, limit: usize) -> Option<usize> {
+        let mut byte_count = 0;
+        for chunk in &mut self.chunks {
+            let length = chunk.len().min(limit - byte_count);
+            if length > 0 {
+                let written = match quic.send_stream(id).write_chunks(&mut [chunk.slice(..length)])
+                {
+                    Ok(written) => written.bytes,
+                    Err(WriteError::Blocked) => 0,
+                    Err(WriteError::Stopped(_) | WriteError::ClosedStream) => return None,
+                };
+                byte_count += written;
+                bytes::Buf::advance(chunk, written);
+            }
+            if !chunk.is_empty() {
+                break;
+            }
+        }
+        Some(byte_count)
+    }
+}
+
+#[derive(Default)]
+struct Records {
+    /// Sent one after the other.
+    frames: VecDeque<Outgoing>,
+    /// Requests and responses. They take turns, so that each of them makes progress.
+    messages: VecDeque<Outgoing>,
+    is_frame_blocked: bool,
+    is_frame_turn: bool,
+}
+
+#[derive(Default)]
+pub struct Sender {
+    queues: [Records; Queue::ALL.len()],
+    /// Messages that wait for flow-control credit.
+    blocked_messages: Vec<(Queue, Outgoing)>,
+    /// The stream of the next frame. Each frame gets its own, so that a lost packet delays no other.
+    /// Once the peer's limit of streams is reached, the last one is reused, so that none waits.
+    spare_stream: Option<StreamId>,
+    /// The frames' bytes on each stream that the peer has not acknowledged in full.
+    stream_bytes: BTreeMap<StreamId, usize>,
+    frame_bytes: usize,
+}
+
+impl Sender {
+    /// Returns the memory of the frames that are queued or unacknowledged.
+    pub fn count_frame_bytes(&self) -> usize {
+        self.frame_bytes
+    }
+
+    pub fn push_frame(&mut self, queue: Queue, record: Record) {
+        let frame = Outgoing { stream: None, chunks: record.encode() };
+        self.frame_bytes += frame.count_bytes() + RECORD_OVERHEAD_BYTES;
+        self.queues[queue as usize].frames.push_back(frame);
+    }
+
+    pub fn push_message(&mut self, queue: Queue, stream: StreamId, record: Record) {
+        let message = Outgoing { stream: Some(stream), chunks: record.encode() };
+        self.queues[queue as usize].messages.push_front(message);
+    }
+
+    /// Returns the bytes of the message on `stream` that quinn does not have yet.
+    pub fn count_unsent_bytes(&self, stream: StreamId) -> usize {
+        let queued = self.queues.iter().flat_map(|records| &records.messages);
+        let mut messages = queued.chain(self.blocked_messages.iter().map(|(_, message)| message));
+        messages.find(|message| message.stream == Some(stream)).map_or(0, Outgoing::count_bytes)
+    }
+
+    pub fn cancel_message(&mut self, quic: &mut Connection, stream: StreamId) {
+        quic.send_stream(stream).reset(0u32.into()).ok();
+        self.blocked_messages.retain(|(_, message)| message.stream != Some(stream));
+        for records in &mut self.queues {
+            records.messages.retain(|message| message.stream != Some(stream));
+        }
+    }
+
+    /// Reports that the peer has granted flow-control credit.
+    pub fn unblock_streams(&mut self) {
+        self.queues.iter_mut().for_each(|records| records.is_frame_blocked = false);
+        for (queue, message) in self.blocked_messages.drain(..) {
+            self.queues[queue as usize].messages.push_back(message);
+        }
+    }
+
+    /// Makes the spare stream an unused one if the peer allows another.
+    pub fn renew_spare_stream(&mut self, quic: &mut Connection) {
+        if self.spare_stream.is_none_or(|stream| self.stream_bytes.contains_key(&stream))
+            && let Some(stream) = quic.streams().open(Dir::Uni)
+            && let Some(used_stream) = self.spare_stream.replace(stream)
+        {
+            quic.send_stream(used_stream).finish().ok();
+        }
+    }
+
+    pub fn release_frame_stream(&mut self, stream: StreamId) {
+        self.frame_bytes -= self.stream_bytes.remove(&stream).unwrap_or(0);
+    }
+
+    fn has_frame(&self, records: &Records) -> bool {
+        let has_stream = |frame: &Outgoing| frame.stream.or(self.spare_stream).is_some();
+        !records.is_frame_blocked && records.frames.front().is_some_and(has_stream)
+    }
+
+    pub fn has_data(&self, queue: Queue) -> bool {
+        let records = &self.queues[queue as usize];
+        !records.messages.is_empty() || self.has_frame(records)
+    }
+
+    /// Hands `quic` about `quantum` bytes of `queue`. Returns the bytes and the records written.
+    pub fn write_records(
+        &mut self,
+        quic: &mut Connection,
+        queue: Queue,
+        quantum: usize,
+    ) -> (usize, usize) {
+        let (mut byte_count, mut record_count) = (0, 0);
+        while byte_count < quantum && self.has_data(queue) {
+            let has_frame = self.has_frame(&self.queues[queue as usize]);
+            let records = &mut self.queues[queue as usize];
+            records.is_frame_turn =
+                has_frame && (!records.is_frame_turn || records.messages.is_empty());
+            let limit = quantum - byte_count;
+            byte_count += match records.is_frame_turn {
+                true => self.write_frame(quic, queue, limit, quantum),
+                false => self.write_message(quic, queue, limit),
+            }
+            .unwrap_or(0);
+            record_count += 1;
+        }
+        (byte_count, record_count)
+    }
+
+    /// Exceeds `limit` by up to `slack` if that completes the frame, since a part is of no use.
+    fn write_frame(
+        &mut self,
+        quic: &mut Connection,
+        queue: Queue,
+        limit: usize,
+        slack: usize,
+    ) -> Option<usize> {
+        let mut frame = self.queues[queue as usize].frames.pop_front()?;
+        let length = frame.count_bytes();
+        if frame.stream.is_none() {
+            frame.stream = self.spare_stream.take();
+            *self.stream_bytes.entry(frame.stream?).or_default() += length + RECORD_OVERHEAD_BYTES;
+            self.renew_spare_stream(quic);
+        }
+        let (stream, limit) = (frame.stream?, if length <= limit + slack { length } else { limit });
+        quic.send_stream(stream).set_priority(-(queue as i32)).ok();
+        let byte_count = frame.write(quic, stream, limit)?;
+        let records = &mut self.queues[queue as usize];
+        if byte_count < length {
+            records.is_frame_blocked = byte_count < limit;
+            records.frames.push_front(frame);
+            return Some(byte_count);
+        }
+        if records.frames.is_empty() {
+            records.frames.shrink_to(8);
+        }
+        match self.spare_stream {
+            Some(_) => drop(quic.send_stream(stream).finish()),
+            None => self.spare_stream = Some(stream),
+        }
+        Some(byte_count)
+    }
+
+    fn write_message(
+        &mut self,
+        quic: &mut Connection,
+        queue: Queue,
+        limit: usize,
+    ) -> Option<usize> {
+        let mut message = self.queues[queue as usize].messages.pop_front()?;
+        let stream = message.stream?;
+        quic.send_stream(stream).set_priority(-(queue as i32)).ok();
+        let byte_count = message.write(quic, stream, limit)?;
+        if message.count_bytes() == 0 {
+            quic.send_stream(stream).finish().ok();
+        } else if byte_count < limit {
+            self.blocked_messages.push((queue, message));
+        } else {
+            self.queues[queue as usize].messages.push_back(message);
+        }
+        Some(byte_count)
+    }
+}

@@ -1,0 +1,113 @@
+//! One connection's congestion window for bulk transfers. It protects the rest of the path, chiefly
+//! the peer's downlink; `Uplink` protects this node's own link.
+//!
+//! The window follows the queueing delay, so that random loss and idle time cost nothing. It never
+//! falls below what a loss-based TCP would have, so that such a flow cannot displace it.
+
+use std::time::{Duration, Instant};
+
+use super::feedback::Outcome;
+use super::uplink::DelaySample;
+use crate::limits::{MAX_CONGESTION_WINDOW_BYTES, PACKET_BYTES};
+
+const INITIAL_BYTES: f64 = 128.0 * 1024.0;
+const MIN_BYTES: f64 = 4.0 * PACKET_BYTES as f64;
+const INITIAL_TCP_BYTES: f64 = 16.0 * PACKET_BYTES as f64;
+const TARGET_DELAY: Duration = Duration::from_millis(12);
+/// A round that loses more than this share, and more than `MIN_BYTES`, has overflowed a queue.
+pub const MAX_RANDOM_LOSS: f64 = 0.1;
+/// Cubic's factor.
+const TCP_DECREASE: f64 = 0.7;
+/// The queueing delay that the first increase after a decrease can cause. Each further one doubles.
+const PROBE_DELAY: Duration = Duration::from_millis(2);
+/// Hosts' scheduling delays dominate shorter round trips.
+const MIN_ROUND_TRIP: Duration = Duration::from_millis(1);
+
+/// The measurements of one round trip.
+struct Round {
+    started_at: Instant,
+    acknowledged_bytes: f64,
+    lost_bytes: f64,
+    min_delay: Duration,
+}
+
+impl Round {
+    fn new(started_at: Instant) -> Self {
+        Self { started_at, acknowledged_bytes: 0.0, lost_bytes: 0.0, min_delay: Duration::MAX }
+    }
+}
+
+pub struct Window {
+    bytes: f64,
+    tcp_bytes: f64,
+    /// The next increase as a share of `bytes`. 1 is slow start.
+    growth: f64,
+    /// The last round decreased the window, which this round's measurements do not show yet.
+    is_recovering: bool,
+    round: Round,
+}
+
+impl Window {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            bytes: INITIAL_BYTES,
+            tcp_bytes: INITIAL_TCP_BYTES,
+            growth: 1.0,
+            is_recovering: false,
+            round: Round::new(now),
+        }
+    }
+
+    pub fn get_bytes(&self) -> u64 {
+        self.bytes as u64
+    }
+
+    /// Returns the bytes a second that spread the window over a round trip.
+    pub fn get_pacing_rate(&self, min_round_trip: Duration) -> f64 {
+        let gain = if self.growth == 1.0 { 2.0 } else { 1.15 };
+        gain * self.bytes / min_round_trip.max(MIN_ROUND_TRIP / 10).as_secs_f64()
+    }
+
+    pub fn record_outcome(&mut self, outcome: Outcome) {
+        match outcome.is_lost {
+            true => self.round.lost_bytes += outcome.byte_count as f64,
+            false => self.round.acknowledged_bytes += outcome.byte_count as f64,
+        }
+    }
+
+    pub fn record_sample(&mut self, sample: &DelaySample, min_round_trip: Duration, now: Instant) {
+        self.round.min_delay = self.round.min_delay.min(sample.queueing_delay);
+        if sample.sent_at >= self.round.started_at {
+            let round = std::mem::replace(&mut self.round, Round::new(now));
+            if !std::mem::take(&mut self.is_recovering) {
+                self.finish_round(&round, min_round_trip.max(MIN_ROUND_TRIP));
+            }
+        }
+    }
+
+    fn finish_round(&mut self, round: &Round, round_trip: Duration) {
+        let sent_bytes = round.acknowledged_bytes + round.lost_bytes;
+        let is_used = sent_bytes >= self.bytes / 2.0;
+        let has_overflowed = round.lost_bytes > MIN_BYTES.max(sent_bytes * MAX_RANDOM_LOSS);
+        if round.lost_bytes > 0.0 {
+            self.tcp_bytes = MIN_BYTES.max(self.tcp_bytes * TCP_DECREASE);
+        } else if is_used {
+            self.tcp_bytes += PACKET_BYTES as f64;
+        }
+        let previous_bytes = self.bytes;
+        if has_overflowed || (is_used && round.min_delay > TARGET_DELAY) {
+            let delay_factor =
+                (round_trip + TARGET_DELAY / 2).div_duration_f64(round_trip + round.min_delay);
+            self.bytes *= (delay_factor.min(1.0) * round.acknowledged_bytes / sent_bytes).max(0.5);
+            self.growth = PROBE_DELAY.div_duration_f64(round_trip).min(0.5);
+        } else if is_used {
+            self.bytes *= 1.0 + self.growth;
+            if round.min_delay < TARGET_DELAY / 4 {
+                self.growth = (2.0 * self.growth).min(1.0);
+            }
+        }
+        self.tcp_bytes = self.tcp_bytes.min(MAX_CONGESTION_WINDOW_BYTES as f64);
+        self.bytes = self.bytes.clamp(self.tcp_bytes, MAX_CONGESTION_WINDOW_BYTES as f64);
+        self.is_recovering = self.bytes < previous_bytes;
+    }
+}

@@ -1,0 +1,121 @@
+use bytes::Bytes;
+use cassowary_links::{AccessLink, Topology};
+use cassowary_network::{CoreConfig, Crypto, LaneId, PeerAddress};
+use cassowary_types::Root;
+use cassowary_types::p2p::*;
+use sha2::Digest;
+
+use crate::harness::*;
+
+fn create_pair(crypto: Crypto, adjust_dialer: impl Fn(CoreConfig) -> CoreConfig) -> TestNetwork {
+    TestNetwork::new(Topology::new_worldwide([AccessLink::HOME; 2], 1), |index| {
+        let config = CoreConfig { crypto, ..create_config(index) };
+        if index == 0 { config } else { adjust_dialer(config) }
+    })
+}
+
+fn count_disconnections(node: &TestNode) -> usize {
+    node.events
+        .iter()
+        .filter(|(_, event)| matches!(event, NetworkEvent::PeerDisconnected(_)))
+        .count()
+}
+
+#[test]
+fn nodes_exchange_gossip_and_requests() {
+    for crypto in [Crypto::Tls, Crypto::Null] {
+        let mut network = create_pair(crypto, |config| config).wait_for_connections();
+        assert_eq!(network.nodes[0].core.get_peer_table().peers[0].peer, get_peer(1));
+        let (topic, body) =
+            (Topic::Block, (0..600_000u32).map(|it| (it % 251) as u8).collect::<Bytes>());
+        network.send_command(0, LaneId::Live, NetworkCommand::Subscribe(topic));
+        network.send_command(
+            1,
+            LaneId::Live,
+            NetworkCommand::Publish { topic, body: body.clone() },
+        );
+        network.run_for(3 * SECOND);
+        let is_block = |(_, event): &(_, _)| matches!(event, NetworkEvent::Gossip { body: it, .. } if *it == body);
+        assert!(network.nodes[0].events.iter().any(is_block));
+        for (client, byte_count) in [(0, 0), (1, 100), (0, 11 << 20)] {
+            let request = create_request(1, 1 - client, Service::Chain, byte_count);
+            assert_eq!(network.run_request(client, LaneId::Live, request).0, Ok(byte_count));
+        }
+    }
+}
+
+#[test]
+fn handshake_fails_for_another_network_or_identity() {
+    for crypto in [Crypto::Tls, Crypto::Null] {
+        let boot_node = PeerAddress { peer: Some(get_peer(2)), ..get_address(0).into() };
+        for mut network in [
+            create_pair(crypto, |config| CoreConfig { genesis_root: Root::ZERO, ..config }),
+            create_pair(crypto, |config| CoreConfig {
+                boot_nodes: vec![boot_node.clone()],
+                ..config
+            }),
+        ] {
+            network.run_for(30 * SECOND);
+            assert!(network.nodes.iter().all(|node| node.events.is_empty()));
+        }
+    }
+}
+
+#[test]
+fn one_seed_gives_the_same_packets() {
+    let run = |seed| {
+        let topology = Topology::new_reference(12, 1);
+        let mut network = TestNetwork::new(topology, |index| CoreConfig {
+            advertised_address: Some(get_address(index)),
+            seed,
+            ..create_config(index)
+        });
+        network.trace = Some(Default::default());
+        network.run_for(5 * SECOND);
+        let request = create_request(1, 0, Service::History, 1 << 20);
+        assert!(network.run_request(1, LaneId::History, request).0.is_ok());
+        network.trace.unwrap().finalize()
+    };
+    assert_eq!(run(1), run(1));
+    assert_ne!(run(1), run(2));
+}
+
+#[test]
+fn transfer_resumes_soon_after_a_partition_heals() {
+    let mut network = TestNetwork::connect([AccessLink::HOME; 2], 1);
+    for partition_duration in [7 * SECOND, 10 * SECOND, 13 * SECOND] {
+        network.links.set_partition(|_, _| true);
+        let request =
+            OutboundRequest { timeout: 60 * SECOND, ..create_request(1, 0, Service::Chain, 100) };
+        network.send_command(1, LaneId::Live, NetworkCommand::Request(request));
+        network.run_for(partition_duration);
+        network.links.heal_partition();
+        network.run_for(2 * SECOND);
+        let event = network.nodes[1].events.pop();
+        assert!(
+            matches!(event, Some((_, NetworkEvent::Response { result: Ok(_), .. }))),
+            "{event:?}"
+        );
+    }
+}
+
+#[test]
+fn restarted_node_resets_its_old_connections() {
+    for crypto in [Crypto::Tls, Crypto::Null] {
+        let mut network = create_pair(crypto, |config| config).wait_for_connections();
+        network.restart_node(0, CoreConfig { crypto, seed: 99, ..create_config(0) });
+        let (result, duration) =
+            network.run_request(1, LaneId::Live, create_request(1, 0, Service::Chain, 1));
+        assert_eq!(result, Err(RequestError::Disconnected));
+        assert!(duration < SECOND, "{duration:?}");
+    }
+}
+
+#[test]
+fn connection_survives_a_nat_rebinding() {
+    let mut network = create_pair(Crypto::Tls, |config| config).wait_for_connections();
+    network.nodes[1].port += 1;
+    let request = create_request(1, 0, Service::Chain, 1 << 20);
+    assert_eq!(network.run_request(1, LaneId::Live, request).0, Ok(1 << 20));
+    assert_eq!(count_disconnections(&network.nodes[0]), 0);
+}

@@ -1,0 +1,223 @@
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use cassowary_links::{AccessLink, Topology, VirtualLinks};
+use cassowary_network::{CoreConfig, Crypto, LaneId, NetworkCore, derive_peer_id};
+use cassowary_types::p2p::*;
+use cassowary_types::{Root, Timestamp};
+use sha2::{Digest, Sha256};
+
+pub const SLOT_DURATION: Duration = Duration::from_secs(12);
+pub const SECOND: Duration = Duration::from_secs(1);
+static ZEROS: [u8; 16 << 20] = [0; 16 << 20];
+
+pub fn get_address(index: usize) -> SocketAddr {
+    SocketAddr::from(([10, index as u8, 0, 1], 9000))
+}
+
+pub fn get_peer(index: usize) -> PeerId {
+    derive_peer_id([index as u8; 32])
+}
+
+/// Node 0 is every node's boot node. The others only dial, so the network is a star.
+pub fn create_config(index: usize) -> CoreConfig {
+    CoreConfig {
+        advertised_address: (index == 0).then(|| get_address(0)),
+        boot_nodes: (index != 0).then(|| get_address(0).into()).into_iter().collect(),
+        crypto: Crypto::Null,
+        ..CoreConfig::new([index as u8; 32], Root::repeat_byte(1), SLOT_DURATION, index as u64)
+    }
+}
+
+/// Returns a request that `TestNetwork` answers with `byte_count` bytes.
+pub fn create_request(
+    id: u64,
+    server: usize,
+    service: Service,
+    byte_count: usize,
+) -> OutboundRequest {
+    OutboundRequest {
+        id: RequestId(id),
+        peer: get_peer(server),
+        service,
+        body: byte_count.to_le_bytes().to_vec().into(),
+        max_response_bytes: byte_count,
+        timeout: 10 * SECOND,
+    }
+}
+
+pub struct TestNode {
+    pub core: NetworkCore,
+    pub events: Vec<(Timestamp, NetworkEvent)>,
+    /// The source port that its NAT gives it.
+    pub port: u16,
+    /// It repeats each request of the history lane that succeeds.
+    pub is_downloading: bool,
+    pub downloaded_bytes: usize,
+    deadline: Timestamp,
+    overdue_count: usize,
+}
+
+/// Its nodes accept all gossip and answer all requests.
+pub struct TestNetwork {
+    pub now: Timestamp,
+    pub nodes: Vec<TestNode>,
+    /// A datagram has its source and destination port.
+    pub links: VirtualLinks<(u16, u16, BytesMut)>,
+    /// Set it to hash every datagram with its time.
+    pub trace: Option<Sha256>,
+}
+
+impl TestNetwork {
+    pub fn new(topology: Topology, create_config: impl Fn(usize) -> CoreConfig) -> Self {
+        let now = 1000 * SECOND;
+        let create_node = |index| TestNode {
+            core: NetworkCore::new(create_config(index), now),
+            events: Vec::new(),
+            port: get_address(index).port(),
+            is_downloading: false,
+            downloaded_bytes: 0,
+            deadline: now,
+            overdue_count: 0,
+        };
+        let nodes = (0..topology.hosts.len()).map(create_node).collect();
+        Self { now, nodes, links: VirtualLinks::new(topology), trace: None }
+    }
+
+    /// Returns a worldwide star whose nodes are all connected.
+    pub fn connect(links: impl IntoIterator<Item = AccessLink>, seed: u64) -> Self {
+        Self::new(Topology::new_worldwide(links, seed), create_config).wait_for_connections()
+    }
+
+    pub fn wait_for_connections(mut self) -> Self {
+        self.run_for(3 * SECOND);
+        assert_eq!(self.count_peers(0), self.nodes.len() - 1);
+        self
+    }
+
+    pub fn count_peers(&self, index: usize) -> usize {
+        self.nodes[index].core.get_peer_table().peers.len()
+    }
+
+    pub fn restart_node(&mut self, index: usize, config: CoreConfig) {
+        self.nodes[index].core = NetworkCore::new(config, self.now);
+        self.nodes[index].deadline = self.now;
+    }
+
+    pub fn send_command(&mut self, index: usize, lane: LaneId, command: NetworkCommand) {
+        self.nodes[index].core.handle_command(lane, command, self.now);
+        self.nodes[index].deadline = self.now;
+    }
+
+    /// Returns the response's length and the time that it took.
+    pub fn run_request(
+        &mut self,
+        client: usize,
+        lane: LaneId,
+        request: OutboundRequest,
+    ) -> (Result<usize, RequestError>, Duration) {
+        let (started_at, request_id) = (self.now, request.id);
+        self.send_command(client, lane, NetworkCommand::Request(request));
+        loop {
+            self.run_for(SECOND / 10);
+            for (time, event) in self.nodes[client].events.drain(..) {
+                if let NetworkEvent::Response { id, result, .. } = event
+                    && id == request_id
+                {
+                    return (result.map(|body| body.len()), time - started_at);
+                }
+            }
+        }
+    }
+
+    pub fn run_for(&mut self, duration: Duration) {
+        let (end, mut buffer) = (self.now + duration, Vec::new());
+        loop {
+            let deadlines = self.nodes.iter().map(|node| node.deadline);
+            let deadline = deadlines.chain(self.links.get_deadline()).min().unwrap();
+            self.now = deadline.clamp(self.now, end);
+            if deadline > end {
+                return;
+            }
+            while let Some(delivery) = self.links.poll_delivery(self.now) {
+                let (source_port, port, bytes) = delivery.datagram;
+                let source = SocketAddr::new(get_address(delivery.source).ip(), source_port);
+                let node = &mut self.nodes[delivery.destination];
+                if port == node.port {
+                    node.core.handle_datagram(source, None, bytes, self.now);
+                    node.deadline = self.now;
+                }
+            }
+            for index in 0..self.nodes.len() {
+                if self.nodes[index].deadline <= self.now {
+                    self.run_node(index, &mut buffer);
+                }
+            }
+        }
+    }
+
+    fn run_node(&mut self, index: usize, buffer: &mut Vec<u8>) {
+        let (node, now) = (&mut self.nodes[index], self.now);
+        node.core.run_timers(now);
+        while let Some((lane, event)) =
+            LaneId::ALL.into_iter().find_map(|lane| Some((lane, node.core.poll_event(lane)?)))
+        {
+            if let Some(command) = node.handle_event(lane, event, now) {
+                node.core.handle_command(lane, command, now);
+                node.core.run_timers(now);
+            }
+        }
+        while let Some(transmit) = node.core.poll_transmit(now, buffer) {
+            let SocketAddr::V4(destination) = transmit.destination else { panic!("not IPv4") };
+            for bytes in buffer.chunks(transmit.segment_size) {
+                if let Some(trace) = &mut self.trace {
+                    trace.update([&now.as_nanos().to_le_bytes(), bytes].concat());
+                }
+                let datagram = (node.port, destination.port(), bytes.into());
+                self.links.send(
+                    now,
+                    index,
+                    destination.ip().octets()[1].into(),
+                    bytes.len(),
+                    datagram,
+                );
+            }
+        }
+        node.deadline = node.core.get_next_deadline();
+        node.overdue_count = if node.deadline > now { 0 } else { node.overdue_count + 1 };
+        assert!(node.overdue_count < 10, "the core's deadline does not advance");
+    }
+}
+
+impl TestNode {
+    fn handle_event(
+        &mut self,
+        lane: LaneId,
+        event: NetworkEvent,
+        now: Timestamp,
+    ) -> Option<NetworkCommand> {
+        let command = match &event {
+            &NetworkEvent::Gossip { id, .. } => {
+                Some(NetworkCommand::ReportVerdict { id, verdict: Verdict::Accept })
+            }
+            NetworkEvent::Request { id, body, .. } => {
+                let byte_count = usize::from_le_bytes(body[..].try_into().unwrap());
+                Some(NetworkCommand::Respond {
+                    id: *id,
+                    result: Ok(Bytes::from_static(&ZEROS[..byte_count])),
+                })
+            }
+            NetworkEvent::Response { id, peer, result: Ok(body) }
+                if self.is_downloading && lane == LaneId::History =>
+            {
+                self.downloaded_bytes += body.len();
+                let request = create_request(id.0, 0, Service::History, body.len());
+                return Some(NetworkCommand::Request(OutboundRequest { peer: *peer, ..request }));
+            }
+            _ => None,
+        };
+        self.events.push((now, event));
+        command
+    }
+}

@@ -1,0 +1,6 @@
+//! `NetworkCore`s on virtual links and virtual time.
+
+#![allow(clippy::unwrap_used)]
+
+mod connections;
+mod harness;
