@@ -20,16 +20,16 @@ def is_caught_up(node: Node) -> bool:
 def network() -> Iterator[Network]:
     scenario_path = INTEROP_DIRECTORY / "scenario.toml"
     command: list[str | Path] = [BUILD_DIRECTORY / "cassowary", "devnet"]
-    with (
-        tempfile.TemporaryDirectory() as directory,
-        run_process([*command, "--scenario", scenario_path, "--dir", directory]) as devnet,
-    ):
-        cluster_path = Path(directory) / "cluster.json"
-        wait_until("cluster.json", lambda: cluster_path.exists() or devnet.poll() is not None)
-        processes = json.loads(cluster_path.read_text())["processes"]
-        nodes = [Node(process["api_url"]) for process in processes if process["role"] == "node"]
-        (joiner,) = (Node(entry["api_url"]) for entry in processes if entry["role"] == "joiner")
-        wait_until("backfill", lambda: all(map(is_caught_up, [*nodes, joiner])))
-        first_live_slot = tomllib.loads(scenario_path.read_text())["history_slots"]
-        yield Network(nodes, joiner, first_live_slot)
-    assert devnet.returncode == 0, "the devnet checker reported a violation"
+    with tempfile.TemporaryDirectory() as directory:
+        with run_process([*command, "--scenario", scenario_path, "--dir", directory]) as devnet:
+            cluster_path = Path(directory) / "cluster.json"
+            wait_until("cluster.json", lambda: cluster_path.exists() or devnet.poll() is not None)
+            entries = json.loads(cluster_path.read_text())["processes"]
+            nodes = [Node(entry["api_url"]) for entry in entries if entry["role"] == "node"]
+            (joiner,) = (Node(entry["api_url"]) for entry in entries if entry["role"] == "joiner")
+            wait_until("backfill", lambda: all(map(is_caught_up, [*nodes, joiner])))
+            first_live_slot = tomllib.loads(scenario_path.read_text())["history_slots"]
+            yield Network(nodes, joiner, first_live_slot)
+        # The tests interrupt the run, so its outcome is never "passed".
+        report = json.loads((Path(directory) / "report.json").read_text())
+        assert report["violation_count"] == 0, report["violations"]

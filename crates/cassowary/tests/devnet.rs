@@ -90,9 +90,14 @@ impl Workspace {
     }
 
     #[track_caller]
-    fn wait_for_success(&self, mut process: Process) {
+    fn wait_for_exit_code(&self, mut process: Process, expected: i32) {
         let status = process.0.wait().expect("the process is a child");
-        assert!(status.success(), "{}", self.read_text("log"));
+        assert_eq!(status.code(), Some(expected), "{}", self.read_text("log"));
+    }
+
+    #[track_caller]
+    fn wait_for_success(&self, process: Process) {
+        self.wait_for_exit_code(process, 0);
     }
 
     /// Asserts that the report in the directory `devnet` has at least the `expected` counts.
@@ -272,14 +277,35 @@ fn host_with_an_exported_history_resumes_after_losing_its_launcher() {
     workspace.wait_for_success(workspace.start(&format!("{second_host} --resume")));
     workspace.wait_for_success(first_launcher);
 
-    workspace.wait_for_success(workspace.start(
-        "devnet-merge --dir devnet --cache-dir cache records/host-0.jsonl.zst records/host-1.jsonl.zst",
-    ));
+    let merge = "devnet-merge --dir devnet --cache-dir cache records/host-0.jsonl.zst records/host-1.jsonl.zst";
+    workspace.wait_for_success(workspace.start(merge));
     workspace.assert_counts(&[
         ("faults_in_effect", 1),
         ("restarts_caught_up", 2),
         ("joiners_completed", 1),
     ]);
+
+    std::fs::write(workspace.get_path("records/host-1.jsonl.zst"), "damaged").unwrap();
+    workspace.wait_for_exit_code(workspace.start(merge), 3);
+    workspace.assert_counts(&[("slots_recorded", 56), ("hosts_incomplete", 1), ("blocks", 1)]);
+    assert!(workspace.read_text("log").contains("hosts [1] have no records"));
+}
+
+#[test]
+fn interrupted_run_is_incomplete() {
+    let workspace = Workspace::new();
+    workspace.copy_scenario("short-partitions.toml");
+    let launcher = workspace.start("devnet --scenario scenario.toml");
+    workspace.list_processes("devnet");
+    kill_process(Pid::from_child(&launcher.0), Signal::INT).unwrap();
+    workspace.wait_for_exit_code(launcher, 3);
+    assert_eq!(workspace.read_json("devnet/report.json").unwrap()["outcome"], "incomplete");
+    assert!(workspace.read_text("devnet/report.html").contains("scenario: incomplete"));
+}
+
+#[test]
+fn paused_proposals_leave_equal_heads_and_digests() {
+    run_scenario("pauses/double-votes.toml", &[("pauses_checked", 2)]);
 }
 
 #[test]

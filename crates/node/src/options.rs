@@ -65,6 +65,8 @@ pub struct Environment {
     pub clock: Clock,
     pub link_conditions: Option<watch::Receiver<LinkConditions>>,
     pub frame_filter: Option<FrameFilter>,
+    /// The validators neither propose nor vote in these slots.
+    pub paused_slots: Vec<std::ops::Range<cassowary_types::Slot>>,
     /// Sits between the protocol and the network. The tasks that it spawns run on the network's
     /// thread.
     pub wrap_live_lane: Box<dyn FnOnce(Lane) -> Lane>,
@@ -76,6 +78,7 @@ impl Default for Environment {
             clock: Arc::new(read_system_time),
             link_conditions: None,
             frame_filter: None,
+            paused_slots: Vec::new(),
             wrap_live_lane: Box::new(|lane| lane),
         }
     }

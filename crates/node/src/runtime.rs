@@ -235,6 +235,7 @@ pub async fn run_node(options: NodeOptions, mut environment: Environment) -> Res
         let clock = environment.clock;
         let mut node =
             Node::open(config.clone(), chain_store.clone(), keys, is_peer_required, clock())?;
+        node.set_paused_slots(environment.paused_slots);
         let head_state = &node.get_chain().get_snapshot().head_state;
         start_caching_keys(head_state, config.get_slot_at(clock()), config.signature_scheme)?;
         for peer in peers {

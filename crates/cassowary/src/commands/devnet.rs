@@ -4,19 +4,22 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::bail;
 use cassowary_network::Dissemination;
-use cassowary_testnet::checker::Report;
+use cassowary_testnet::checker::{Outcome, Report};
 use cassowary_testnet::devnet::builder::run_scenario_builder;
 use cassowary_testnet::devnet::environment::build_environment;
 use cassowary_testnet::devnet::scenario::{Role, Scenario};
 use cassowary_testnet::devnet::{
-    DevnetOptions, HostOptions, MergeOptions, merge_records, obtain_history, run_devnet,
+    DevnetOptions, HostOptions, MergeOptions, RunEnd, merge_records, obtain_history, run_devnet,
 };
 use cassowary_types::{SignatureScheme, Timestamp};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::shutdown::wait_for_shutdown_signal;
+
+/// A violation or an error gives 1, and a wrong command line 2.
+const INCOMPLETE_EXIT_CODE: i32 = 3;
 
 /// Flags override the scenario file, which overrides the defaults.
 #[derive(clap::Args)]
@@ -155,10 +158,18 @@ impl Arguments {
     }
 }
 
+fn exit_as_incomplete(cause: &str) -> ! {
+    eprintln!("error: the run is incomplete: {cause}");
+    std::process::exit(INCOMPLETE_EXIT_CODE)
+}
+
 fn print_report(report: &Report) -> anyhow::Result<()> {
     println!("{report}");
-    ensure!(report.violation_count == 0, "the run violated its promises");
-    Ok(())
+    match report.outcome {
+        Outcome::Passed => Ok(()),
+        Outcome::Incomplete => exit_as_incomplete("checks were waived"),
+        Outcome::Failed => bail!("the run violated its promises"),
+    }
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
@@ -182,7 +193,11 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         }),
     };
     let interrupt = async { drop(wait_for_shutdown_signal().await) };
-    run_devnet(options, interrupt)?.as_ref().map_or(Ok(()), print_report)
+    match run_devnet(options, interrupt)? {
+        RunEnd::Checked(report) => print_report(&report),
+        RunEnd::Recorded => Ok(()),
+        RunEnd::Interrupted => exit_as_incomplete("this host was interrupted"),
+    }
 }
 
 pub fn run_merge(arguments: MergeArguments) -> anyhow::Result<()> {

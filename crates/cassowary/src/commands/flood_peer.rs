@@ -41,6 +41,9 @@ pub struct Arguments {
     /// The API of a node of the test network, for the floods of clients. Repeat the option for several.
     #[arg(long = "api", value_name = "URL")]
     api_urls: Vec<String>,
+    /// The first slot in which it publishes nothing, and the one in which it resumes. May be repeated.
+    #[arg(long = "pause", num_args = 2, value_names = ["START", "END"])]
+    pause_bounds: Vec<u64>,
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -57,7 +60,14 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     }
     let disk = Arc::new(OsDisk::open(&arguments.data_dir.join(CHAIN_DIRECTORY))?);
     let validators = first_validator..first_validator.saturating_add(arguments.validator_count);
-    let options =
-        FloodOptions { flood, key_seed, validators, listen_address: arguments.listen, peers };
+    let paused_slots = arguments.pause_bounds.chunks(2).map(|pair| pair[0]..pair[1]).collect();
+    let options = FloodOptions {
+        flood,
+        key_seed,
+        validators,
+        listen_address: arguments.listen,
+        peers,
+        paused_slots,
+    };
     run_flood_peer(&config, ChainStore::open(disk, &config)?, &options, report_attack).await
 }

@@ -91,6 +91,7 @@ pub struct Duties {
     start_slot: Option<Slot>,
     clock_guard: ClockGuard,
     progress: SlotProgress,
+    pub(crate) paused_slots: Vec<Range<Slot>>,
 }
 
 impl Duties {
@@ -114,6 +115,7 @@ impl Duties {
             is_enabled: false,
             clock_guard: ClockGuard::default(),
             progress: SlotProgress::default(),
+            paused_slots: Vec::new(),
         };
         duties.register_validators(pools);
         Ok(duties)
@@ -201,6 +203,9 @@ impl Duties {
                 }
             }
             for overdue_slot in std::mem::take(&mut self.progress.overdue_slots) {
+                if self.paused_slots.iter().any(|slots| slots.contains(&overdue_slot)) {
+                    continue;
+                }
                 let mut voter = Voter { chain, pools, keys: &mut self.keys, commands, now };
                 skip_failed_duty(sign_overdue_votes(&mut voter, overdue_slot, self.start_slot))?;
             }
@@ -217,6 +222,7 @@ impl Duties {
         let (slot, view_slot) = (self.config.get_slot_at(now), chain.get_snapshot().view_slot);
         if !self.is_enabled
             || self.keys.get_keys().is_empty()
+            || self.paused_slots.iter().any(|slots| slots.contains(&slot))
             || now < self.config.get_slot_start(0)
         {
             return false;

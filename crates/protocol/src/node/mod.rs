@@ -144,6 +144,11 @@ impl Node {
         self.duties.get_signing_status()
     }
 
+    /// For test networks: the validators neither propose nor vote in `slots`.
+    pub fn set_paused_slots(&mut self, slots: Vec<std::ops::Range<cassowary_types::Slot>>) {
+        self.duties.paused_slots = slots;
+    }
+
     pub fn take_commands(&mut self) -> Vec<NetworkCommand> {
         std::mem::take(&mut self.commands)
     }

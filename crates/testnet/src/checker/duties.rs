@@ -19,6 +19,9 @@ pub(super) fn check_vote_times(Analysis { run, slot_count, .. }: &Analysis, repo
             times_us.entry((record.process, run_slot)).or_insert(record.time_us);
         }
     }
+    let pauses = run.plan.list_paused_slots();
+    let has_duties =
+        |slot: &u64| !pauses.iter().any(|pause| pause.contains(&(scenario.history_slots + slot)));
     let mut all_delays_ms = Vec::new();
     let voters = run.plan.processes.iter();
     for process in
@@ -31,8 +34,8 @@ pub(super) fn check_vote_times(Analysis { run, slot_count, .. }: &Analysis, repo
                 (run.get_run_slot(*time_us) - slot as f64) * scenario.slot_ms as f64
             })
         };
-        let delays_ms =
-            Vec::from_iter((first_vote.map_or(0, |(key, _)| key.1)..*slot_count).map(get_delay_ms));
+        let slots = first_vote.map_or(0, |(key, _)| key.1)..*slot_count;
+        let delays_ms = Vec::from_iter(slots.filter(has_duties).map(get_delay_ms));
         let limit_ms = scenario.slot_ms as f64 * TIMELY_TWELFTHS / 12.0;
         let (timely_count, count) =
             (delays_ms.iter().filter(|delay| **delay <= limit_ms).count(), delays_ms.len());

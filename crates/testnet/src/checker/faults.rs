@@ -2,8 +2,9 @@
 
 use std::collections::BTreeSet;
 
+use super::pauses::has_no_blocks;
 use super::record::{ExitCause, Observation, Record};
-use super::report::FaultOutcome;
+use super::report::{FaultOutcome, MAX_LISTED_COUNT};
 use super::timeline::find_external_fault;
 use super::{Analysis, Promise, Report};
 use crate::devnet::scenario::FaultKind;
@@ -34,8 +35,11 @@ fn has_taken_effect(analysis: &Analysis, fault: &ScheduledFault, evidence: &[&Re
     let Analysis { run, timeline, .. } = analysis;
     let (index, kind, times_us) =
         (fault.index, fault.settings.kind, run.get_times_us(fault.slots.clone()));
-    if kind == FaultKind::Partition {
-        return has_split_heads(analysis, fault);
+    match kind {
+        _ if fault.slots.start >= analysis.slot_count as f64 => return false,
+        FaultKind::Partition => return has_split_heads(analysis, fault),
+        FaultKind::PauseProposals => return has_no_blocks(analysis, fault),
+        _ => {}
     }
     let targets = fault.sides.keys().map(|index| (*index, &timeline.processes[*index]));
     let mut started_targets =
@@ -68,7 +72,7 @@ fn has_taken_effect(analysis: &Analysis, fault: &ScheduledFault, evidence: &[&Re
 }
 
 pub(super) fn check_faults(analysis: &Analysis, report: &mut Report) {
-    let Analysis { run, timeline, slot_count, .. } = analysis;
+    let Analysis { run, timeline, .. } = analysis;
     let evidence = Vec::from_iter(run.records.iter().filter(|record| {
         use Observation::*;
         matches!(record.observation, Exited(_) | FaultApplied { .. })
@@ -77,32 +81,27 @@ pub(super) fn check_faults(analysis: &Analysis, report: &mut Report) {
         let (index, kind, slots) =
             (fault.index, fault.settings.kind, [fault.slots.start, fault.slots.end]);
         let took_effect = has_taken_effect(analysis, fault, &evidence);
-        report.faults.push(FaultOutcome { kind, slots, took_effect });
+        let targets = fault.settings.describe_targets();
+        report.faults.push(FaultOutcome { kind, slots, targets, took_effect });
         report.add_count("faults_in_effect", took_effect.into());
-        report.require(took_effect || !analysis.requires_progress(), Promise::Coverage, || {
+        analysis.require_if_undisturbed(report, took_effect, Promise::Coverage, || {
             format!("fault {index} ({kind:?} at slot {}) did not take effect", slots[0])
         });
     }
     let checks = &run.plan.scenario.checks;
     for (process, time_us) in &timeline.unscheduled_faults {
         report.count("unscheduled_faults");
-        report.require(checks.allows_unscheduled_faults, Promise::Coverage, || {
-            let (name, run_slot) = (&run.plan.processes[*process].name, run.get_run_slot(*time_us));
-            format!("{name} was killed, paused or lost at slot {run_slot:.1}, outside the schedule")
-        });
+        let (name, run_slot) = (&run.plan.processes[*process].name, run.get_run_slot(*time_us));
+        let description = format!(
+            "{name} was killed, paused or lost at slot {run_slot:.1}, outside the schedule"
+        );
+        report.require(checks.allows_unscheduled_faults, Promise::Coverage, || description.clone());
+        report.unscheduled_faults.push(description);
     }
-    report.add_count("slots_recorded", *slot_count);
-    // An early end waives the progress checks, and one failed host among many is easy to overlook.
-    let planned_count = run.plan.scenario.slots;
-    let is_complete = run.plan.hosts.len() == 1 || *slot_count == planned_count;
-    report.require(is_complete, Promise::Coverage, || {
-        format!("a host stopped recording after {slot_count} of {planned_count} slots")
-    });
-    for (name, minimum) in
-        checks.min_counts.iter().filter(|_| *slot_count == run.plan.scenario.slots)
-    {
+    report.unscheduled_faults.truncate(MAX_LISTED_COUNT);
+    for (name, minimum) in &checks.min_counts {
         let count = report.counts.get(name).copied().unwrap_or(0);
-        report.require(count >= *minimum, Promise::Coverage, || {
+        analysis.require_if_undisturbed(report, count >= *minimum, Promise::Coverage, || {
             format!("{name} is {count}, expected at least {minimum}")
         });
     }

@@ -57,12 +57,17 @@ pub(super) fn check_finality(analysis: &Analysis, report: &mut Report) {
     let is_due = expected_epoch >= start_epoch && end_epoch >= scenario.checks.finality_lag_epochs;
     for process in analysis.iter_settled_nodes().filter(|_| is_due) {
         let epoch = highest.get(&process.index).map(|(checkpoint, _)| checkpoint.epoch);
-        report.require(epoch >= Some(expected_epoch), Promise::Progress, || {
-            format!(
-                "{} finalized epoch {epoch:?}, expected {expected_epoch} or later",
-                process.name
-            )
-        });
+        analysis.require_if_undisturbed(
+            report,
+            epoch >= Some(expected_epoch),
+            Promise::Progress,
+            || {
+                format!(
+                    "{} finalized epoch {epoch:?}, expected {expected_epoch} or later",
+                    process.name
+                )
+            },
+        );
     }
     let new_epochs = checkpoints.iter().filter(|checkpoint| checkpoint.epoch >= start_epoch);
     report.add_count("epochs_finalized", new_epochs.count() as u64);

@@ -43,7 +43,11 @@ fn check_probe(
             Promise::P3,
             || format!("{name} reported slot {slot} verified, then answered {http_status}"),
         );
-        return report.require(http_status == 503, Promise::P4, || {
+        // A node backfills `--history-slots` before its anchor, which is no later than the clock.
+        let limit = run.plan.get_class(&run.plan.processes[record.process]).get_history_limit();
+        let clock_slot = run.plan.scenario.history_slots + run.get_run_slot(record.time_us) as u64;
+        let is_pruned = http_status == 404 && slot.saturating_add(limit) < clock_slot;
+        return report.require(http_status == 503 || is_pruned, Promise::P4, || {
             format!("{name} answered {http_status} without a record for slot {slot}, expected 503")
         });
     };

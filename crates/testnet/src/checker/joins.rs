@@ -59,11 +59,9 @@ fn check_bans(analysis: &Analysis, report: &mut Report) {
     for process in plan.processes.iter().filter(|process| process.role == Role::Hostile) {
         if let Some(flood) = plan.get_class(process).get_flood(process.member_index) {
             let has_attacked = attacks.iter().any(|(index, _)| *index == process.index);
-            report.require(
-                has_attacked || !analysis.requires_progress(),
-                Promise::Coverage,
-                || format!("the {flood:?} flood of {} never started", process.name),
-            );
+            analysis.require_if_undisturbed(report, has_attacked, Promise::Coverage, || {
+                format!("the {flood:?} flood of {} never started", process.name)
+            });
             continue;
         }
         let behaviour = plan.get_class(process).get_behaviour(process.member_index);
@@ -73,15 +71,18 @@ fn check_bans(analysis: &Analysis, report: &mut Report) {
             *outcome = (behaviour, true, outcome.2 || banned_peers.contains(peer_id));
         }
     }
-    let has_backfilling_joiner = plan.scenario.history_slots >= MIN_ATTACKED_HISTORY_SLOTS
-        && analysis.iter_settled_nodes().any(|node| node.role == Role::Joiner);
+    let has_backfilling_joiner = analysis.iter_settled_nodes().any(|node| {
+        let slot_count = plan.get_class(node).get_history_limit().min(plan.scenario.history_slots);
+        node.role == Role::Joiner && slot_count >= MIN_ATTACKED_HISTORY_SLOTS
+    });
     for (name, (behaviour, has_attacked, is_banned)) in
         outcomes.into_iter().filter(|_| has_backfilling_joiner)
     {
-        report.require(has_attacked, Promise::Coverage, || {
+        analysis.require_if_undisturbed(report, has_attacked, Promise::Coverage, || {
             format!("no {name} peer got to attack a node")
         });
-        report.require(!has_attacked || is_banned || !is_provable(behaviour), Promise::P4, || {
+        let is_exposed = !has_attacked || is_banned || !is_provable(behaviour);
+        analysis.require_if_undisturbed(report, is_exposed, Promise::P4, || {
             format!("{name} peers sent forged data, and no node banned one")
         });
     }
@@ -138,7 +139,8 @@ pub(super) fn check_joins(analysis: &Analysis, report: &mut Report) {
     for process in
         analysis.iter_settled_nodes().filter(|process| run.plan.get_class(process).has_history)
     {
-        report.require(is_complete.get(&process.index) == Some(&true), Promise::Progress, || {
+        let is_complete = is_complete.get(&process.index) == Some(&true);
+        analysis.require_if_undisturbed(report, is_complete, Promise::Progress, || {
             format!("{} did not complete its backfill", process.name)
         });
     }

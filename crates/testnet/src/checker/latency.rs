@@ -66,6 +66,19 @@ impl<'a> Events<'a> {
     }
 }
 
+/// Without the records of its proposer's host, a block's first announcement is not its publication.
+fn is_proposer_recorded(
+    Analysis { run, tree, ends, .. }: &Analysis,
+    root: Root,
+    run_slot: u64,
+) -> bool {
+    let Some(block) = tree.blocks.get(&root) else { return true };
+    let processes = run.plan.processes.iter();
+    processes
+        .filter(|process| process.validators.contains(&(block.proposer_index as u32)))
+        .all(|process| run_slot < ends[process.host_index].count_slots(run))
+}
+
 fn collect_samples(
     analysis: &Analysis,
     report: &mut Report,
@@ -98,10 +111,10 @@ fn collect_samples(
             let times_us = run.get_times_us(fault.slots.start..fault.slots.end + RECOVERY_SLOTS);
             fault.settings.kind == FaultKind::Partition && overlaps(&times_us, &slot_times_us)
         }));
-        let mut figures = vec![
-            ("block_to_head_ms", publication.time_us, Milestone::Head),
-            ("slot_start_to_head_ms", slot_times_us.start, Milestone::Head),
-        ];
+        let mut figures = vec![("slot_start_to_head_ms", slot_times_us.start, Milestone::Head)];
+        if is_proposer_recorded(analysis, root, run_slot) {
+            figures.push(("block_to_head_ms", publication.time_us, Milestone::Head));
+        }
         // A partition cuts every node off from some PTC seats, and perhaps from the builder.
         if let Some(&(RevealTiming::OnTime, revealed_us)) = reveal.filter(|_| partitions.is_empty())
         {

@@ -9,8 +9,10 @@ mod faults;
 mod finality;
 mod heads;
 mod history;
+mod hosts;
 mod joins;
 mod latency;
+mod pauses;
 pub mod proof;
 pub mod record;
 pub mod record_file;
@@ -29,11 +31,13 @@ use std::ops::Range;
 
 use cassowary_types::Slot;
 use record::{Observation, Record, StatusSample};
-pub use report::{Distribution, Promise, Report, Violation};
+pub use report::{Distribution, Outcome, Promise, Report, Violation};
 
 use self::block_tree::BlockTree;
+use self::hosts::{RecordingEnd, find_recording_ends};
 use self::timeline::Timeline;
 use crate::devnet::plan::{Plan, ProcessPlan};
+use crate::devnet::scenario::FaultKind;
 use crate::generator::SlotTruth;
 
 /// A finished run.
@@ -79,42 +83,57 @@ struct Analysis<'a> {
     run: &'a Run<'a>,
     tree: BlockTree<'a>,
     timeline: Timeline,
-    /// Whole slots that every host recorded: fewer than planned after an interrupt.
+    /// By host index.
+    ends: Vec<RecordingEnd>,
+    /// Whole slots that any host recorded: fewer than planned after an interrupt.
     slot_count: u64,
 }
 
 impl<'a> Analysis<'a> {
     fn new(run: &'a Run<'a>) -> Self {
-        let mut ends = run
-            .records
-            .iter()
-            .filter(|record| matches!(record.observation, Observation::RunEnded { .. }));
-        let end = ends.next().or(run.records.last());
-        let slot_count = end.map_or(0, |record| run.get_run_slot(record.time_us) as u64);
-        let slot_count = slot_count.min(run.plan.scenario.slots);
-        Self { run, tree: BlockTree::new(run), timeline: Timeline::new(run), slot_count }
+        let ends = find_recording_ends(run);
+        let slot_count = ends.iter().map(|end| end.count_slots(run)).max().unwrap_or(0);
+        let (tree, timeline) = (BlockTree::new(run), Timeline::new(run, &ends));
+        Self { run, tree, timeline, ends, slot_count }
     }
 
     fn get_end_time_us(&self) -> u64 {
         self.run.get_time_us(self.slot_count as f64)
     }
 
-    /// Progress is required of a run that was neither interrupted nor disturbed from outside.
-    fn requires_progress(&self) -> bool {
-        self.slot_count == self.run.plan.scenario.slots
-            && self.timeline.unscheduled_faults.is_empty()
+    /// Like `Report::require`, for what only a run that kept to its schedule must achieve. In any
+    /// other run, a check that does not hold is waived.
+    fn require_if_undisturbed(
+        &self,
+        report: &mut Report,
+        holds: bool,
+        promise: Promise,
+        describe: impl Fn() -> String,
+    ) {
+        if holds {
+            return;
+        }
+        let cause = if self.ends.iter().any(|end| end.is_early(self.run)) {
+            "records are missing"
+        } else if !self.timeline.unscheduled_faults.is_empty() {
+            "there were faults outside the schedule"
+        } else {
+            return report.require(false, promise, describe);
+        };
+        report.waive(promise, || format!("{}, but {cause}", describe()));
     }
 
-    /// Yields the honest nodes that must have caught up and backfilled: those that no fault has
-    /// disturbed for long enough before the end.
+    /// Yields the honest nodes that must have caught up and backfilled: those that were recorded
+    /// until the end, and that no scheduled fault has disturbed for long enough before it.
     fn iter_settled_nodes(&self) -> impl Iterator<Item = &'a ProcessPlan> {
         let plan = self.run.plan;
         let settling_ms = 10_000 + 2 * plan.scenario.slot_ms + plan.scenario.history_slots / 2;
         let last_slot = self.slot_count as f64 - settling_ms as f64 / plan.scenario.slot_ms as f64;
-        let requires_progress = self.requires_progress();
         plan.processes.iter().filter(move |process| {
-            let mut faults = plan.faults.iter().filter(|fault| fault.affects(process.index));
-            requires_progress
+            let mut faults = plan.faults.iter().filter(|fault| {
+                fault.settings.kind != FaultKind::PauseProposals && fault.affects(process.index)
+            });
+            self.ends[process.host_index].count_slots(self.run) == plan.scenario.slots
                 && process.is_honest_node()
                 && process.start_slot <= last_slot
                 && faults.all(|fault| fault.slots.end <= last_slot)
@@ -125,7 +144,9 @@ impl<'a> Analysis<'a> {
 pub fn check_run(run: &Run) -> Report {
     let (analysis, mut report) = (Analysis::new(run), Report::default());
     for check in [
+        hosts::check_hosts,
         heads::check_heads,
+        pauses::check_pauses,
         finality::check_finality,
         history::check_history,
         convergence::check_convergence,
@@ -143,5 +164,7 @@ pub fn check_run(run: &Run) -> Report {
     ] {
         check(&analysis, &mut report);
     }
+    report.scenario.clone_from(&run.plan.scenario.name);
+    report.outcome = report.compute_outcome();
     report
 }

@@ -26,16 +26,17 @@ pub(super) fn check_relays(analysis: &Analysis, report: &mut Report) {
             _ => {}
         }
     }
-    for (behaviour, peer_ids) in attackers.into_iter().filter(|_| analysis.requires_progress()) {
+    for (behaviour, peer_ids) in attackers {
         let banned_count = peer_ids.intersection(&banned_peers).count();
         report.add_count("relays_that_attacked", peer_ids.len() as u64);
         report.add_count("relays_banned", banned_count as u64);
-        report.require(!peer_ids.is_empty(), Promise::Coverage, || {
+        analysis.require_if_undisturbed(report, !peer_ids.is_empty(), Promise::Coverage, || {
             format!("no {behaviour:?} relay got to attack a node")
         });
         let is_provable = behaviour == RelayBehaviour::Corrupting
             && plan.scenario.dissemination != Dissemination::Gossipsub;
-        report.require(
+        analysis.require_if_undisturbed(
+            report,
             peer_ids.is_empty() || banned_count > 0 || !is_provable,
             Promise::P4,
             || "relays sent corrupted pieces, and no node banned one".into(),

@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::devnet::scenario::FaultKind;
 
-const MAX_LISTED_VIOLATIONS_PER_PROMISE: usize = 12;
+pub(super) const MAX_LISTED_COUNT: usize = 12;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub enum Promise {
@@ -22,6 +22,17 @@ pub enum Promise {
     Progress,
     /// The run did what its scenario says: its faults took effect and its attacks were made.
     Coverage,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Outcome {
+    /// Every host recorded every slot, and every check held.
+    Passed,
+    /// Nothing was violated, but records are missing or a check was waived.
+    #[default]
+    Incomplete,
+    Failed,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -46,6 +57,8 @@ pub struct FaultOutcome {
     pub kind: FaultKind,
     /// The run slots of its start and its end.
     pub slots: [f64; 2],
+    /// The selectors of its targets, or of the sides of a partition.
+    pub targets: String,
     pub took_effect: bool,
 }
 
@@ -55,13 +68,21 @@ pub struct Heal {
     pub node_count: usize,
     /// Slots from the return of the links until all nodes reported one head.
     pub convergence_slots: f64,
+    /// The longest time for which heads differed afterwards, until the next partition.
+    pub max_disagreement_slots: f64,
 }
 
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Report {
+    pub scenario: String,
+    pub outcome: Outcome,
     pub violation_count: usize,
-    /// The first `MAX_LISTED_VIOLATIONS_PER_PROMISE` violations of each promise.
+    /// The first `MAX_LISTED_COUNT` violations of each promise.
     pub violations: Vec<Violation>,
+    /// What the run does not show, and why. Each makes it incomplete.
+    pub waivers: Vec<Violation>,
+    /// The first kills, pauses and power losses that are not in the schedule.
+    pub unscheduled_faults: Vec<String>,
     pub counts: BTreeMap<String, u64>,
     pub figures: BTreeMap<String, Distribution>,
     pub faults: Vec<FaultOutcome>,
@@ -129,11 +150,32 @@ impl Report {
     pub(super) fn require(&mut self, holds: bool, promise: Promise, describe: impl Fn() -> String) {
         if !holds {
             self.violation_count += 1;
-            let listed = self.violations.iter().filter(|violation| violation.promise == promise);
-            if listed.count() < MAX_LISTED_VIOLATIONS_PER_PROMISE {
-                self.violations.push(Violation { promise, description: describe() });
-            }
+            push_listed(&mut self.violations, promise, describe);
         }
+    }
+
+    pub(super) fn waive(&mut self, promise: Promise, describe: impl Fn() -> String) {
+        push_listed(&mut self.waivers, promise, describe);
+    }
+
+    pub(super) fn compute_outcome(&self) -> Outcome {
+        match (self.violation_count, self.waivers.len()) {
+            (0, 0) => Outcome::Passed,
+            (0, _) => Outcome::Incomplete,
+            _ => Outcome::Failed,
+        }
+    }
+}
+
+fn push_listed(list: &mut Vec<Violation>, promise: Promise, describe: impl Fn() -> String) {
+    if list.iter().filter(|violation| violation.promise == promise).count() < MAX_LISTED_COUNT {
+        list.push(Violation { promise, description: describe() });
+    }
+}
+
+impl fmt::Display for Outcome {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(formatter)
     }
 }
 
@@ -155,9 +197,15 @@ impl fmt::Display for Report {
         for (name, count) in &self.counts {
             writeln!(formatter, "{name:<width$}{count:>10}")?;
         }
+        for description in &self.unscheduled_faults {
+            writeln!(formatter, "note: {description}")?;
+        }
+        for Violation { promise, description } in &self.waivers {
+            writeln!(formatter, "waived {promise:?}: {description}")?;
+        }
         for Violation { promise, description } in &self.violations {
             writeln!(formatter, "violation of {promise:?}: {description}")?;
         }
-        write!(formatter, "{} violations", self.violation_count)
+        write!(formatter, "{}: {} violations", self.outcome, self.violation_count)
     }
 }

@@ -59,7 +59,7 @@ pub(super) fn check_restarts(analysis: &Analysis, report: &mut Report) {
     }
     for process in analysis.iter_settled_nodes() {
         let head = timeline.processes[process.index].get_head(analysis.get_end_time_us());
-        report.require(head.is_some(), Promise::Progress, || {
+        analysis.require_if_undisturbed(report, head.is_some(), Promise::Progress, || {
             format!("{} reported no head at the end of the run", process.name)
         });
     }

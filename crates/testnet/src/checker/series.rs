@@ -4,7 +4,7 @@ use std::collections::HashSet;
 
 use super::record::{Observation, StatusSample};
 use super::{Analysis, Distribution, Report};
-use crate::devnet::scenario::Role;
+use crate::devnet::scenario::{FaultKind, Role};
 
 /// The share of a slot at which it is sampled: after the last poll and before the next block.
 const SAMPLE_PHASE: f64 = 0.99;
@@ -27,8 +27,14 @@ pub(super) fn measure_series(
                 _ => {}
             }
         }
-        let heads: Vec<_> =
-            timeline.processes.iter().filter_map(|process| process.get_head(time_us)).collect();
+        let pauses = Vec::from_iter(run.plan.faults.iter().filter(|fault| {
+            fault.settings.kind == FaultKind::Pause
+                && fault.slots.contains(&run.get_run_slot(time_us))
+        }));
+        let heads: Vec<_> = (timeline.processes.iter().enumerate())
+            .filter(|(index, _)| !pauses.iter().any(|pause| pause.affects(*index)))
+            .filter_map(|(_, process)| process.get_head(time_us))
+            .collect();
         let epochs = statuses.iter().filter_map(|status| Some(status.finalized?.epoch as f64));
         let epochs = Distribution::new(epochs.collect());
         let joiners = run.plan.processes.iter().filter(|process| process.role == Role::Joiner);

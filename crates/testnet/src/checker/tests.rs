@@ -167,8 +167,24 @@ impl Fixture {
     #[track_caller]
     fn assert_passes(&mut self) -> Report {
         let report = self.check();
-        assert_eq!(report.violation_count, 0, "{:?}", report.violations);
+        assert_eq!(report.outcome, Outcome::Passed, "{:?} {:?}", report.violations, report.waivers);
         report
+    }
+
+    #[track_caller]
+    fn assert_waives(&mut self, text: &str) -> Report {
+        let report = self.check();
+        assert_eq!(report.outcome, Outcome::Incomplete, "{:?}", report.violations);
+        let waivers = &report.waivers;
+        assert!(waivers.iter().any(|waiver| waiver.description.contains(text)), "{waivers:?}");
+        report
+    }
+
+    /// Moves node 1 to a second host, whose records end before `run_slot`.
+    fn lose_second_host(&mut self, run_slot: u64) {
+        self.plan.hosts.push("127.0.0.2".into());
+        self.plan.processes[1].host_index = 1;
+        self.remove_records(1, run_slot..SLOT_COUNT);
     }
 
     #[track_caller]
@@ -382,6 +398,7 @@ fn fault_without_effect_fails_the_run() {
         "kind = 'clock'\ntargets = ['node-1']\noffset_ms = 5",
         "kind = 'hold-votes'\ntargets = ['node-1']",
         "kind = 'drop-payloads'\ntargets = ['node-1']",
+        "kind = 'pause-proposals'",
     ] {
         Fixture::with_fault(fields).assert_violates(Promise::Coverage, "did not take effect");
     }
@@ -413,21 +430,119 @@ fn answer_to_another_hostile_peer_is_not_an_attack() {
 }
 
 #[test]
-fn stalled_finality_or_backfill_fails_a_complete_run_only() {
+fn stalled_finality_or_backfill_fails_an_undisturbed_run_only() {
     let mut fixture = Fixture::new("checks.finality_lag_epochs = 2");
     fixture.add_status(JOINER, 63.9, |status| status.is_history_complete = false);
     fixture.assert_violates(Promise::Progress, "did not complete its backfill");
     fixture.assert_violates(Promise::Progress, "expected 256 or later");
-    fixture.add(0, 63.95, Observation::RunEnded { host_index: 0 });
-    fixture.assert_passes();
+    fixture.add(1, 63.95, Observation::PausedFromOutside);
+    fixture.assert_waives("did not complete its backfill, but there were faults outside");
 }
 
 #[test]
-fn host_that_ends_early_fails_a_run_on_several_hosts() {
+fn interrupted_run_is_incomplete() {
+    let mut fixture = Fixture::with_fault(KILL);
+    (0..=HOSTILE_PEER).for_each(|process| fixture.remove_records(process, 8..SLOT_COUNT + 1));
+    fixture.add(0, 8.0, Observation::RunEnded { host_index: 0 });
+    fixture.assert_waives("interrupted after 8 of 64 slots");
+    fixture.assert_waives("did not take effect");
+}
+
+#[test]
+fn outside_kill_without_a_restart_is_reported_and_incomplete() {
     let mut fixture = Fixture::new("");
-    fixture.plan.hosts.push("127.0.0.2".into());
-    fixture.add(0, 0.5, Observation::RunEnded { host_index: 1 });
-    fixture.assert_violates(Promise::Coverage, "stopped recording after 0 of");
+    fixture.remove_records(1, 10..SLOT_COUNT);
+    fixture.add(1, 10.0, Observation::Exited(ExitCause::Outside));
+    let report = fixture.assert_waives("node-1 reported no head at the end");
+    assert!(report.unscheduled_faults[0].starts_with("node-1 was killed"));
+}
+
+#[test]
+fn lost_host_costs_only_its_own_samples() {
+    for (observation, run_slot, text) in [
+        (None, 0, "hosts [1] have no records"),
+        (Some(Observation::RunEnded { host_index: 1 }), 20, "[1] stopped recording after 20 of"),
+        (Some(Observation::Exited(ExitCause::LauncherLost)), 20, "[1] stopped recording after 20"),
+    ] {
+        let mut fixture = Fixture::new("");
+        fixture.lose_second_host(run_slot);
+        observation.into_iter().for_each(|it| fixture.add(1, run_slot as f64 + 0.001, it));
+        let latency = fixture.assert_waives(text).figures["block_to_head_ms"];
+        // No node has a head at the start of slot 0.
+        let expected_count = 2 * (SLOT_COUNT - 1) + run_slot.saturating_sub(1);
+        assert_eq!((latency.sample_count as u64, latency.missing_count), (expected_count, 0));
+
+        fixture.remove_records(JOINER, 50..SLOT_COUNT);
+        fixture.assert_violates(Promise::P5, "never equal");
+    }
+}
+
+#[test]
+fn block_of_a_lost_host_has_no_publication_time() {
+    let mut fixture = Fixture::new("");
+    fixture.lose_second_host(0);
+    let block = BlockSummary { proposer_index: 63, ..create_block(HISTORY_SLOTS + 5) };
+    fixture.add(0, 5.6, Observation::BlockSummary(block.into()));
+    let figures = fixture.check().figures;
+    let count_samples = |name: &str| figures[name].sample_count;
+    assert_eq!(count_samples("block_to_head_ms") + 2, count_samples("slot_start_to_head_ms"));
+}
+
+#[test]
+fn heads_that_differ_again_after_a_heal_violate_p5() {
+    let mut fixture = Fixture::with_fault(PARTITION);
+    fixture.remove_records(1, 10..16);
+    fixture.remove_records(1, 17..18);
+    assert!((1.0..1.1).contains(&fixture.assert_passes().heals[0].max_disagreement_slots));
+    fixture.remove_records(1, 18..20);
+    fixture.assert_violates(Promise::P5, "differed again for 3.02 slots from slot 17.01");
+}
+
+#[test]
+fn heal_without_two_running_nodes_proves_nothing() {
+    let pause = "[[fault]]\nkind = 'pause'\nslot = 14\nslots = 4\ntargets = ['node']";
+    Fixture::with_fault(&format!("{PARTITION}\n{pause}"))
+        .assert_violates(Promise::Coverage, "no two nodes were running after the heal");
+}
+
+#[test]
+fn pause_of_proposals_must_end_with_equal_heads_and_digests() {
+    let create_fixture = || {
+        let mut fixture = Fixture::with_fault("kind = 'pause-proposals'");
+        (0..PROCESS_COUNT).for_each(|process| fixture.remove_records(process, 10..15));
+        fixture
+    };
+    assert_eq!(create_fixture().assert_passes().counts["heads_compared_in_pauses"], 3);
+
+    let mut fixture = create_fixture();
+    fixture.add(1, 11.0, Observation::Head(get_head(8)));
+    fixture.assert_violates(Promise::P1, "at the end of the pause");
+
+    let mut fixture = create_fixture();
+    fixture.add_status(1, 9.9, |status| status.digest_tag = Some(1000));
+    fixture.assert_violates(Promise::Coverage, "3 nodes have 2 view digests");
+}
+
+#[test]
+fn paused_node_does_not_count_as_synced() {
+    let mut fixture = Fixture::with_fault("kind = 'pause'\ntargets = ['node-1']");
+    fixture.remove_records(1, 10..15);
+    fixture.add(1, 10.0, Observation::FaultApplied { fault_index: 0 });
+    let series = fixture.assert_passes().series;
+    assert_eq!(series["synced_node_count"][9..16], [3.0, 2.0, 2.0, 2.0, 2.0, 2.0, 3.0]);
+}
+
+#[test]
+fn only_a_slot_beyond_the_history_limit_may_be_not_found() {
+    let create_fixture = |limit: &str| {
+        let mut fixture = Fixture::new("");
+        fixture.plan.scenario.classes[1].arguments = vec!["--history-slots".into(), limit.into()];
+        fixture.add(JOINER, 3.0, create_refusal(false, 404));
+        fixture
+    };
+    create_fixture("2048").assert_passes();
+    create_fixture("8192").assert_violates(Promise::P4, "expected 503");
+    create_fixture("all").assert_violates(Promise::P4, "expected 503");
 }
 
 #[test]

@@ -6,6 +6,7 @@ use std::ops::Range;
 use cassowary_types::Head;
 
 use super::Run;
+use super::hosts::RecordingEnd;
 use super::record::{ExitCause, Observation, Record};
 use crate::devnet::scenario::FaultKind;
 
@@ -94,7 +95,7 @@ pub fn find_external_fault(run: &Run, kind: FaultKind, record: &Record) -> Optio
 }
 
 impl Timeline {
-    pub fn new(run: &Run) -> Self {
+    pub fn new(run: &Run, ends: &[RecordingEnd]) -> Self {
         let mut initial = ProcessTimeline::default();
         initial.begin_outage(0);
         let mut processes = vec![initial; run.plan.processes.len()];
@@ -136,6 +137,13 @@ impl Timeline {
                 _ => {}
             }
         }
+        for (process, plan) in processes.iter_mut().zip(&run.plan.processes) {
+            let end = ends[plan.host_index];
+            if end.is_early(run) {
+                process.heads.retain(|(time_us, _)| *time_us <= end.time_us);
+                process.begin_outage(end.time_us);
+            }
+        }
         for fault in &run.plan.faults {
             if matches!(
                 fault.settings.kind,
@@ -161,6 +169,39 @@ impl Timeline {
             .iter()
             .enumerate()
             .filter(move |(_, process)| process.is_available(&times_us))
+    }
+
+    /// Returns the longest part of `times_us` throughout which two nodes outside their outages
+    /// reported different heads.
+    pub fn find_longest_disagreement(&self, times_us: &Range<u64>) -> Range<u64> {
+        let mut events = Vec::new();
+        for (index, process) in self.processes.iter().enumerate() {
+            let changes = process.get_changes(times_us).iter().map(|(time_us, _)| *time_us);
+            let bounds = process.outages.iter().flat_map(|outage| [outage.start, outage.end]);
+            let times = changes.chain(bounds).chain([times_us.start]);
+            events.extend(times.filter(|time| times_us.contains(time)).map(|time| (time, index)));
+        }
+        events.sort_unstable();
+        let mut heads = vec![None; self.processes.len()];
+        let mut counts: HashMap<Head, usize> = HashMap::new();
+        let (mut start_us, mut disagreements) = (None, Vec::new());
+        for (time_us, index) in events {
+            let process = &self.processes[index];
+            let head =
+                process.get_head(time_us).filter(|_| process.is_available(&(time_us..time_us)));
+            if let Some(previous) = std::mem::replace(&mut heads[index], head) {
+                *counts.entry(previous).or_default() -= 1;
+                counts.retain(|_, count| *count > 0);
+            }
+            head.into_iter().for_each(|head| *counts.entry(head).or_default() += 1);
+            if counts.len() > 1 {
+                start_us.get_or_insert(time_us);
+            } else {
+                disagreements.extend(start_us.take().map(|start_us| start_us..time_us));
+            }
+        }
+        disagreements.extend(start_us.map(|start_us| start_us..times_us.end));
+        disagreements.into_iter().max_by_key(|times| times.end - times.start).unwrap_or_default()
     }
 
     /// Returns the first time within `times_us` at which all of `nodes` report one head.

@@ -142,6 +142,7 @@ pub fn build_environment(directory: &Path, name: &str) -> anyhow::Result<Environ
     let member = Member { plan: &plan, process, start_time, log: log.clone() };
 
     let mut environment = Environment { clock: member.build_clock(), ..Environment::default() };
+    environment.paused_slots = plan.list_paused_slots();
     if plan.needs_link_conditions(process) {
         environment.link_conditions = Some(member.start_link_schedule()?);
     }

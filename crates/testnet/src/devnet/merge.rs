@@ -27,15 +27,18 @@ pub struct MergeOptions {
 pub fn merge_records(options: MergeOptions) -> anyhow::Result<Report> {
     let layout = Layout::new(&options.directory)?;
     let mut plan = layout.read_plan()?;
-    let files = options.record_files.par_iter().map(|path| read_records(path));
-    let files = files.collect::<anyhow::Result<Vec<_>>>()?;
+    // The checker reports the hosts whose records are missing.
+    let read_file =
+        |path: &PathBuf| read_records(path).inspect_err(|error| tracing::warn!("{error:#}")).ok();
+    let files: Vec<_> = options.record_files.par_iter().filter_map(read_file).collect();
     let start_times: BTreeMap<usize, u64> =
         files.iter().map(|(header, _)| (header.host_index, header.start_time_us)).collect();
-    let missing_hosts: Vec<_> =
-        (0..plan.hosts.len()).filter(|index| !start_times.contains_key(index)).collect();
-    ensure!(missing_hosts.is_empty(), "no record file is from the hosts {missing_hosts:?}");
-    ensure!(files.len() == plan.hosts.len(), "a host has more than one record file");
-    let start_time_us = *start_times.get(&0).context("the plan has no host")?;
+    ensure!(files.len() == start_times.len(), "a host has more than one record file");
+    ensure!(
+        start_times.keys().all(|index| *index < plan.hosts.len()),
+        "the record files name hosts that are not in the plan"
+    );
+    let start_time_us = *start_times.values().next().context("no record file is readable")?;
     ensure!(
         start_times.values().all(|time| *time == start_time_us),
         "the record files are from different runs"

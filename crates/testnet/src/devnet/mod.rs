@@ -67,6 +67,15 @@ pub struct HostOptions {
     pub start_time: Timestamp,
 }
 
+pub enum RunEnd {
+    /// The only host has checked its records.
+    Checked(Box<Report>),
+    /// One of several hosts has recorded every slot.
+    Recorded,
+    /// One of several hosts has stopped early.
+    Interrupted,
+}
+
 /// Returns the first of `port_count` consecutive free ports. The search starts at an offset that
 /// depends on the process, so that concurrent runs rarely pick the same range.
 pub fn find_free_ports(port_count: usize) -> anyhow::Result<u16> {
@@ -162,12 +171,11 @@ fn raise_descriptor_limit() -> rustix::io::Result<()> {
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })
 }
 
-/// Runs this host's part of the scenario until its end or until `interrupt` resolves. On a single
-/// host it returns the checker's report.
+/// Runs this host's part of the scenario until its end or until `interrupt` resolves.
 pub fn run_devnet(
     options: DevnetOptions,
     interrupt: impl Future<Output = ()>,
-) -> anyhow::Result<Option<Report>> {
+) -> anyhow::Result<RunEnd> {
     let layout = Layout::new(&options.directory)?;
     let plan = if options.resumes { layout.read_plan()? } else { options.build_plan()? };
     let host_index = options.hosts.as_ref().map_or(0, |options| options.host_index);
@@ -212,14 +220,16 @@ pub fn run_devnet(
     let supervisor =
         Supervisor { plan, layout, host_index, members, actions, start_time, writer, progress };
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-    tokio::runtime::Builder::new_multi_thread()
+    let end = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(core_count.min(MAX_CLIENT_THREAD_COUNT))
         .enable_all()
         .build()?
         .block_on(supervisor.run(interrupt))?;
     if options.hosts.is_some() {
-        return Ok(None);
+        return Ok(end);
     }
     let (directory, fault_times) = (options.directory, Vec::new());
-    merge_records(MergeOptions { directory, record_files, cache_directory, fault_times }).map(Some)
+    let report =
+        merge_records(MergeOptions { directory, record_files, cache_directory, fault_times })?;
+    Ok(RunEnd::Checked(report.into()))
 }

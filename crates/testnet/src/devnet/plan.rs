@@ -6,9 +6,9 @@ use std::ops::{Range, RangeInclusive};
 
 use anyhow::{Context, ensure};
 use cassowary_network::derive_peer_id;
-use cassowary_types::ValidatorIndex;
 use cassowary_types::hash::hash_parts;
 use cassowary_types::p2p::PeerId;
+use cassowary_types::{Slot, ValidatorIndex};
 
 use super::scenario::{FaultKind, NodeClass, Role, Scenario};
 use super::schedule::{ScheduledFault, build_schedule};
@@ -267,6 +267,19 @@ impl Plan {
         })
     }
 
+    /// Returns the slots of `fault`, counted from genesis.
+    pub fn get_chain_slots(&self, fault: &ScheduledFault) -> Range<Slot> {
+        let offset = self.scenario.history_slots;
+        offset + fault.slots.start as Slot..offset + fault.slots.end as Slot
+    }
+
+    /// Returns the slots, counted from genesis, in which nothing is signed.
+    pub fn list_paused_slots(&self) -> Vec<Range<Slot>> {
+        let pauses =
+            self.faults.iter().filter(|fault| fault.settings.kind == FaultKind::PauseProposals);
+        pauses.map(|pause| self.get_chain_slots(pause)).collect()
+    }
+
     pub fn needs_link_conditions(&self, process: &ProcessPlan) -> bool {
         self.scenario.sites.has_emulated_delay()
             || self.iter_own_faults(process, FaultKind::Partition).next().is_some()
@@ -289,7 +302,7 @@ impl Plan {
         process.role == Role::Relay
             || self.needs_link_conditions(process)
             || self.needs_faulty_lane(process)
-            || [FaultKind::Clock, FaultKind::FullDisk]
+            || [FaultKind::Clock, FaultKind::FullDisk, FaultKind::PauseProposals]
                 .into_iter()
                 .any(|kind| self.iter_own_faults(process, kind).next().is_some())
     }

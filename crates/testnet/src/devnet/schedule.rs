@@ -34,6 +34,9 @@ impl ScheduledFault {
 
 fn resolve_sides(plan: &Plan, fault: &Fault) -> anyhow::Result<BTreeMap<usize, usize>> {
     let is_node = |index: &usize| plan.processes[*index].has_node_key();
+    if fault.kind == FaultKind::PauseProposals {
+        return Ok((0..plan.processes.len()).map(|index| (index, 0)).collect());
+    }
     if fault.kind != FaultKind::Partition {
         let mut targets = plan.select_processes(&fault.targets)?;
         if !matches!(fault.kind, FaultKind::Kill | FaultKind::Pause) {
@@ -72,6 +75,16 @@ pub(super) fn build_schedule(plan: &Plan) -> anyhow::Result<Vec<ScheduledFault>>
             schedule.push(ScheduledFault { index, settings, slots, sides });
         }
     }
+    let iter_kind = |kind| schedule.iter().filter(move |fault| fault.settings.kind == kind);
+    for ScheduledFault { slots, .. } in iter_kind(FaultKind::PauseProposals) {
+        let mut obstacles =
+            [FaultKind::Partition, FaultKind::HoldVotes].into_iter().flat_map(iter_kind);
+        ensure!(
+            obstacles.all(|fault| fault.slots.end <= slots.start || slots.end <= fault.slots.start),
+            "pause-proposals at slot {} overlaps a partition or hold-votes, which prevents delivery",
+            slots.start
+        );
+    }
     Ok(schedule)
 }
 
@@ -108,6 +121,12 @@ mod tests {
             ("kind = 'partition'\nsides = [['node'], ['node-1']]", "two sides"),
             ("kind = 'pause'\ntargets = ['node']\ndisk = 'empty'", "need the kind kill"),
             ("kind = 'clock'\ntargets = ['node']", "offset_ms"),
+            ("kind = 'pause-proposals'\ntargets = ['node']", "has no targets"),
+            ("kind = 'pause-proposals'\nrepeat_count = 1\nperiod_slots = 5.5", "whole slots"),
+            (
+                "kind = 'pause-proposals'\n[[fault]]\nkind = 'partition'\nslot = 2\nslots = 7\nsides = [['node-0']]",
+                "overlaps",
+            ),
         ] {
             let message = format!("{:#}", build_plan(fault).unwrap_err());
             assert!(message.contains(expected), "{message}");

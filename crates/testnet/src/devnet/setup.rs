@@ -171,6 +171,9 @@ impl Setup<'_> {
                 limit.into_iter().for_each(|limit| add(name, limit.to_string()));
             }
         }
+        for slots in self.plan.list_paused_slots().into_iter().filter(|_| flood.is_some()) {
+            argv.extend(["--pause".into(), slots.start.to_string(), slots.end.to_string()]);
+        }
         if process.has_node_key() && !class.accepts_inbound {
             argv.push("--no-listen".into());
         }

@@ -15,6 +15,7 @@ use serde_json::json;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
+use super::RunEnd;
 use super::actions::{Action, ActionKind};
 use super::clients::LightClients;
 use super::disk::FaultedDirectories;
@@ -89,11 +90,11 @@ fn advance_timer(due_time: &mut Timestamp, interval: Duration, now: Timestamp) -
 
 impl Supervisor {
     /// Returns after the last slot, or once `interrupt` resolves, with every process stopped.
-    pub async fn run(mut self, interrupt: impl Future<Output = ()>) -> anyhow::Result<()> {
+    pub async fn run(mut self, interrupt: impl Future<Output = ()>) -> anyhow::Result<RunEnd> {
         let result = tokio::select! {
             biased;
-            () = interrupt => Ok(()),
-            result = self.supervise() => result,
+            () = interrupt => Ok(RunEnd::Interrupted),
+            result = self.supervise() => result.map(|()| RunEnd::Recorded),
         };
         self.record(0, Observation::RunEnded { host_index: self.host_index })?;
         Process::stop_all(

@@ -8,6 +8,7 @@ use anyhow::Context;
 use serde::Deserialize;
 
 use super::plot::{Line, Plot};
+use crate::checker::Outcome;
 
 /// JSON has `null` for an infinite value.
 pub type Value = Option<f64>;
@@ -40,6 +41,8 @@ pub struct Violation {
 pub struct Fault {
     pub kind: String,
     pub slots: [f64; 2],
+    #[serde(default)]
+    pub targets: String,
     pub took_effect: bool,
 }
 
@@ -49,8 +52,17 @@ pub struct Heal {
     pub convergence_slots: Value,
 }
 
+/// Reports of release 0.3.0 lack the fields that have a default.
 #[derive(Deserialize)]
 pub struct ReportData {
+    #[serde(default)]
+    pub scenario: String,
+    #[serde(default)]
+    pub outcome: Outcome,
+    #[serde(default)]
+    pub waivers: Vec<Violation>,
+    #[serde(default)]
+    pub unscheduled_faults: Vec<String>,
     pub violation_count: usize,
     pub violations: Vec<Violation>,
     pub counts: BTreeMap<String, u64>,
@@ -152,7 +164,7 @@ impl ReportData {
                 "nodes",
                 "Synced nodes",
                 "nodes",
-                &[("synced_node_count", "nodes that report a head")],
+                &[("synced_node_count", "running nodes that report a head")],
             ),
             plot("backfill", "Backfill", "% verified", &backfill),
             Plot { has_y_offset: true, ..plot("finality", "Finalized epoch", "epoch", &epochs) },

@@ -8,66 +8,89 @@ use std::path::{Path, PathBuf};
 
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 
-use self::data::{ReportData, Value, build_scaling_plot};
+use self::data::{ReportData, Value, Violation, build_scaling_plot};
+use self::plot::{DESKTOP_WIDTH, PHONE_WIDTH};
 
 const ALL_SLOTS: Range<usize> = 0..usize::MAX;
 
 fn format_value(value: Value) -> String {
-    value.map_or("∞".into(), |value| format!("{value:.1}"))
+    value.map_or("∞".into(), |value| format!("{value:.*}", usize::from(value < 1000.0)))
 }
 
-fn render_violations(report: &ReportData) -> Markup {
+fn render_list(entries: &[Violation]) -> Markup {
+    html! { ul { @for entry in entries { li { b { (entry.promise) ":" } " " (entry.description) } } } }
+}
+
+fn render_findings(report: &ReportData) -> Markup {
     html! {
-        section.violations {
-            h2 { "Violations" }
-            ul { @for violation in &report.violations {
-                li { b { (violation.promise) } " " (violation.description) }
-            } }
-            @if let count @ 1.. = report.violation_count.saturating_sub(report.violations.len()) {
-                p { (count) " more are not listed." }
+        @if report.violation_count > 0 {
+            section.findings.failed {
+                h2 { "Violations" }
+                (render_list(&report.violations))
+                @if let count @ 1.. = report.violation_count.saturating_sub(report.violations.len()) {
+                    p { (count) " more are not listed." }
+                }
+            }
+        }
+        @if !report.waivers.is_empty() {
+            section.findings.incomplete { h2 { "Waived checks" } (render_list(&report.waivers)) }
+        }
+        @if !report.unscheduled_faults.is_empty() {
+            section.findings {
+                h2 { "Faults outside the schedule" }
+                ul { @for description in &report.unscheduled_faults { li { (description) } } }
+            }
+        }
+    }
+}
+
+/// Renders nothing without rows. Each cell names its column, which a phone shows in the cell.
+fn render_table<const N: usize>(
+    title: &str,
+    columns: [&str; N],
+    rows: impl Iterator<Item = [String; N]>,
+) -> Markup {
+    let mut rows = rows.peekable();
+    html! {
+        @if rows.peek().is_some() {
+            section {
+                h2 { (title) }
+                table.wide {
+                    tr { @for column in columns { th { (column) } } }
+                    @for row in rows {
+                        tr { @for (column, text) in columns.iter().zip(row) { td data-column=(column) { (text) } } }
+                    }
+                }
             }
         }
     }
 }
 
 fn render_faults(report: &ReportData) -> Markup {
-    html! {
-        section {
-            h2 { "Faults" }
-            table {
-                tr { @for name in ["Kind", "Start slot", "End slot", "Took effect", "Slots to one head"] { th { (name) } } }
-                @for (index, fault) in report.faults.iter().enumerate() {
-                    @let heal = report.heals.iter().find(|heal| heal.fault_index == index);
-                    tr {
-                        td { (fault.kind) }
-                        @for slot in fault.slots { td { (format!("{slot:.1}")) } }
-                        td { @if fault.took_effect { "yes" } @else { "no" } }
-                        td { @if let Some(heal) = heal { (format_value(heal.convergence_slots)) } }
-                    }
-                }
-            }
-        }
-    }
+    let rows = report.faults.iter().enumerate().map(|(index, fault)| {
+        let heal = report.heals.iter().find(|heal| heal.fault_index == index);
+        [
+            format!("{}: {}", fault.kind, fault.targets),
+            format!("{:.1}", fault.slots[0]),
+            format!("{:.1}", fault.slots[1]),
+            if fault.took_effect { "yes" } else { "no" }.into(),
+            heal.map_or("–".into(), |heal| format_value(heal.convergence_slots)),
+        ]
+    });
+    let columns = ["Kind and targets", "Start slot", "End slot", "Took effect", "Slots to heal"];
+    render_table("Faults", columns, rows)
 }
 
 fn render_figures(report: &ReportData) -> Markup {
+    let rows = report.figures.iter().map(|(name, figure)| {
+        let [min, p50, p99, max] =
+            [figure.min, figure.p50, figure.p99, figure.max].map(format_value);
+        let [samples, missing] =
+            [figure.sample_count, figure.missing_count].map(|count| count.to_string());
+        [name.clone(), min, p50, p99, max, samples, missing]
+    });
     html! {
-        section {
-            h2 { "Figures" }
-            table {
-                tr { @for name in ["Name", "Min", "p50", "p99", "Max", "Samples", "Missing"] { th { (name) } } }
-                @for (name, figure) in &report.figures {
-                    tr {
-                        td { (name) }
-                        @for value in [figure.min, figure.p50, figure.p99, figure.max] {
-                            td { (format_value(value)) }
-                        }
-                        td { (figure.sample_count) }
-                        td { (figure.missing_count) }
-                    }
-                }
-            }
-        }
+        (render_table("Figures", ["Name", "Min", "p50", "p99", "Max", "Samples", "Missing"], rows))
         section {
             h2 { "Counts" }
             table { @for (name, count) in &report.counts { tr { td { (name) } td { (count) } } } }
@@ -77,29 +100,32 @@ fn render_figures(report: &ReportData) -> Markup {
 
 fn render_page(report: &ReportData) -> anyhow::Result<String> {
     let plots = report.build_plots(&ALL_SLOTS);
-    let plots = plots.iter().map(|plot| plot.render_svg()).collect::<anyhow::Result<Vec<_>>>()?;
     let page = html! {
         (DOCTYPE)
         html lang="en" {
             head {
                 meta charset="utf-8";
                 meta name="viewport" content="width=device-width, initial-scale=1";
-                title { "Devnet report" }
+                title { (report.scenario) ": " (report.outcome) " · devnet report" }
                 style { (PreEscaped(include_str!("style.css"))) }
             }
             body {
                 header {
-                    h1 { "Devnet report" }
-                    span.badge.failed[report.violation_count > 0] { (report.violation_count) " violations" }
+                    h1 { "Devnet report: " (report.scenario) }
+                    span.badge.(report.outcome) { (report.outcome) }
                     span {
+                        "Violations: " (report.violation_count) ". "
                         (report.count_nodes()) " nodes, " (report.count_slots()) " slots. "
                         "A gap in a line is a slot without a sample, or with an infinite one."
                     }
                 }
                 main {
-                    @if report.violation_count > 0 { (render_violations(report)) }
-                    @for svg in &plots { figure { (PreEscaped(svg)) } }
-                    @if !report.faults.is_empty() { (render_faults(report)) }
+                    (render_findings(report))
+                    @for plot in &plots {
+                        figure.desktop { (PreEscaped(plot.render_svg(DESKTOP_WIDTH)?)) }
+                        figure.phone { (PreEscaped(plot.render_svg(PHONE_WIDTH)?)) }
+                    }
+                    (render_faults(report))
                     (render_figures(report))
                 }
             }
@@ -130,7 +156,7 @@ pub fn write_plots(
     std::fs::create_dir_all(output_directory)?;
     let write_plot = |plot: &plot::Plot| {
         let path = output_directory.join(plot.name).with_extension("svg");
-        std::fs::write(&path, plot.render_svg()?)?;
+        std::fs::write(&path, plot.render_svg(DESKTOP_WIDTH)?)?;
         Ok(path)
     };
     plots.iter().map(write_plot).collect()
@@ -139,12 +165,14 @@ pub fn write_plots(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::checker::{Distribution, Promise, Report, Violation};
+    use crate::checker::{Distribution, Outcome, Promise, Report, Violation};
 
     /// Passes through JSON, so that a change of the checker's report is noticed.
     fn create_report(node_count: f64, latency_ms: f64) -> ReportData {
         let description = "banned for <script>".into();
         let report = Report {
+            scenario: "a<b".into(),
+            outcome: Outcome::Failed,
             violation_count: 1,
             violations: vec![Violation { promise: Promise::P4, description }],
             figures: [("block_to_head_ms".into(), Distribution::new(vec![1.0, latency_ms]))].into(),
@@ -162,8 +190,9 @@ mod tests {
     #[test]
     fn page_escapes_text_and_omits_plots_without_data() {
         let page = render_page(&create_report(4.0, f64::INFINITY)).unwrap();
-        assert!(page.contains("banned for &lt;script&gt;") && page.contains("<td>∞</td>"));
-        assert_eq!(page.matches("<svg").count(), 2);
+        assert!(page.contains("banned for &lt;script&gt;") && page.contains(">∞</td>"));
+        assert!(page.contains(r#"a&lt;b</h1><span class="badge failed">failed<"#));
+        assert_eq!(page.matches(r#"<figure class="desktop">"#).count(), 2);
     }
 
     #[test]

@@ -4,7 +4,12 @@ use std::ops::Range;
 
 use plotters::prelude::*;
 
-const SIZE: (u32, u32) = (720, 320);
+pub const DESKTOP_WIDTH: i32 = 720;
+/// Text keeps its size when a phone shows a plot of this width.
+pub const PHONE_WIDTH: i32 = 400;
+const HEIGHT_WITHOUT_LEGEND: i32 = 302;
+const LEGEND_ROW_HEIGHT: i32 = 18;
+const LEGEND_CHARACTER_WIDTH: f64 = 6.5;
 const FONT: &str = "sans-serif";
 /// Okabe and Ito's palette, whose colors differ under color blindness too.
 const COLORS: [RGBColor; 4] =
@@ -58,18 +63,35 @@ impl Plot {
         self.iter_points().next().is_some()
     }
 
-    pub fn render_svg(&self) -> anyhow::Result<String> {
+    /// Returns the offset of each line's legend entry. Entries wrap at `width`.
+    fn lay_out_legend(&self, width: i32) -> Vec<(i32, i32)> {
+        let (mut x, mut y) = (0, 0);
+        let lay_out_entry = |line: &Line| {
+            let entry_width = 34 + (LEGEND_CHARACTER_WIDTH * line.label.len() as f64) as i32;
+            if x + entry_width > width {
+                (x, y) = (0, y + LEGEND_ROW_HEIGHT);
+            }
+            x += entry_width;
+            (x - entry_width, y)
+        };
+        self.lines.iter().map(lay_out_entry).collect()
+    }
+
+    pub fn render_svg(&self, width: i32) -> anyhow::Result<String> {
+        let legend = self.lay_out_legend(width);
+        let legend_height = legend.last().map_or(0, |(_, y)| y + LEGEND_ROW_HEIGHT);
+        let size = (width as u32, (HEIGHT_WITHOUT_LEGEND + legend_height) as u32);
         let x_range = compute_extent(self.iter_points().map(|(x, _)| x));
         let origin = (!self.has_y_offset).then_some(0.0);
         let y_range = compute_extent(self.iter_points().map(|(_, y)| y).chain(origin));
         // The space above the lines holds the fault labels.
         let y_range = y_range.start..y_range.end + (y_range.end - y_range.start) * 0.12;
         let mut svg = String::new();
-        let area = SVGBackend::with_string(&mut svg, SIZE).into_drawing_area();
+        let area = SVGBackend::with_string(&mut svg, size).into_drawing_area();
         area.fill(&WHITE)?;
         area.draw(&Text::new(self.title, (12, 10), (FONT, 19, FontStyle::Bold)))?;
         let mut chart = ChartBuilder::on(&area)
-            .margin_top(58)
+            .margin_top(40 + legend_height)
             .margin_right(20)
             .x_label_area_size(42)
             .y_label_area_size(66)
@@ -81,12 +103,14 @@ impl Plot {
             .axis_style(BLACK.mix(0.4))
             // At most one label per unit, since many of the values are counts.
             .y_labels(MAX_Y_LABEL_COUNT.min((y_range.end - y_range.start) as usize + 1))
+            .x_labels(width as usize / 70)
             .x_label_formatter(&format_tick)
             .y_label_formatter(&format_tick)
             .label_style((FONT, 15))
             .x_desc(self.x_label)
             .y_desc(self.y_label)
             .draw()?;
+        let mut label_end_x = 0;
         for (label, range) in &self.faults {
             let (start, end) = (range.start.max(x_range.start), range.end.min(x_range.end));
             if start <= end {
@@ -96,20 +120,22 @@ impl Plot {
                 chart
                     .plotting_area()
                     .draw(&Rectangle::new(corners, FAULT_COLOR.mix(0.1).filled()))?;
-                chart.plotting_area().draw(&text)?;
+                let (x, _) = chart.backend_coord(&corners[0]);
+                if x >= label_end_x {
+                    chart.plotting_area().draw(&text)?;
+                    label_end_x = x + (LEGEND_CHARACTER_WIDTH * label.len() as f64) as i32;
+                }
             }
         }
-        let mut legend_x = 12;
-        for (line, color) in self.lines.iter().zip(COLORS.iter().cycle()) {
+        for ((line, color), (x, y)) in self.lines.iter().zip(COLORS.iter().cycle()).zip(legend) {
             for points in line.points.split(|point| !is_finite(point)) {
                 let has_markers = points.len() == 1 || line.points.len() <= MAX_MARKER_COUNT;
                 let series =
                     LineSeries::new(points.iter().copied(), color.filled().stroke_width(2));
                 chart.draw_series(series.point_size(if has_markers { 2 } else { 0 }))?;
             }
-            area.draw(&Rectangle::new([(legend_x, 40), (legend_x + 14, 44)], color.filled()))?;
-            area.draw(&Text::new(line.label, (legend_x + 19, 37), (FONT, 15)))?;
-            legend_x += 34 + 13 * line.label.len() as i32 / 2;
+            area.draw(&Rectangle::new([(x + 12, y + 40), (x + 26, y + 44)], color.filled()))?;
+            area.draw(&Text::new(line.label, (x + 31, y + 37), (FONT, 15)))?;
         }
         area.present()?;
         drop((chart, area));

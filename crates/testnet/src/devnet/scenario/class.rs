@@ -95,6 +95,16 @@ impl NodeClass {
         self.name.clone().unwrap_or_else(|| format!("{:?}", self.role).to_lowercase())
     }
 
+    /// Returns the members' `--history-slots`.
+    pub fn get_history_limit(&self) -> u64 {
+        let words = Vec::from_iter(self.arguments.iter().flat_map(|word| word.splitn(2, '=')));
+        match words.windows(2).rfind(|pair| pair[0] == "--history-slots") {
+            Some(pair) => pair[1].parse().unwrap_or(u64::MAX),
+            None if self.has_history => u64::MAX,
+            None => 0,
+        }
+    }
+
     pub fn get_behaviour(&self, member_index: usize) -> Behaviour {
         self.behaviours[member_index % self.behaviours.len()]
     }

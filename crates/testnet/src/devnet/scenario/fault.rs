@@ -4,6 +4,8 @@ use anyhow::ensure;
 use serde::{Deserialize, Serialize};
 
 const MAX_REPEAT_COUNT: usize = 1000;
+/// The two slots of P5, and one in which the nodes are polled.
+const MIN_PROPOSAL_PAUSE_SLOTS: f64 = 3.0;
 const MAX_CLOCK_OFFSET_MS: u64 = 365 * 24 * 3600 * 1000;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,6 +27,8 @@ pub enum FaultKind {
     HoldVotes,
     /// Gossip delivers no payload to the targets, as if builders revealed only to the others.
     DropPayloads,
+    /// No validator proposes or votes and floods stop, so that every message reaches every node.
+    PauseProposals,
 }
 
 /// The data directory that a killed node restarts on.
@@ -99,13 +103,30 @@ fn get_default_files() -> String {
 impl FaultKind {
     /// Returns whether the node's environment applies the fault, and not the launcher.
     pub fn is_applied_by_node(self) -> bool {
-        matches!(self, Self::Partition | Self::Clock | Self::HoldVotes | Self::DropPayloads)
+        matches!(
+            self,
+            Self::Partition
+                | Self::Clock
+                | Self::HoldVotes
+                | Self::DropPayloads
+                | Self::PauseProposals
+        )
     }
 }
 
 impl Fault {
     pub fn needs_snapshot(&self) -> bool {
         self.disk == DiskState::Old || self.keys == KeysState::Old
+    }
+
+    pub fn describe_targets(&self) -> String {
+        let sides = Vec::from_iter(self.sides.iter().map(|side| side.join(", ")));
+        match self.kind {
+            FaultKind::PauseProposals => "all".into(),
+            FaultKind::Partition if self.one_way => sides.join(" | ") + " | any others (one way)",
+            FaultKind::Partition => sides.join(" | ") + " | any others",
+            _ => self.targets.join(", "),
+        }
     }
 
     pub(super) fn validate(&self, run_slots: u64) -> anyhow::Result<()> {
@@ -122,7 +143,20 @@ impl Fault {
             ensure!(!self.sides.is_empty(), "a partition needs sides");
             ensure!(self.targets.is_empty(), "a partition has sides instead of targets");
         } else {
-            ensure!(!self.targets.is_empty(), "targets is empty");
+            if kind == FaultKind::PauseProposals {
+                ensure!(
+                    self.targets.is_empty(),
+                    "pause-proposals applies to all, and has no targets"
+                );
+                ensure!(
+                    [slot, slots, period_slots].iter().all(|value| value.fract() == 0.0)
+                        && slots >= MIN_PROPOSAL_PAUSE_SLOTS
+                        && last_slot + slots <= run_slots as f64,
+                    "pause-proposals needs whole slots, at least {MIN_PROPOSAL_PAUSE_SLOTS} of them, within the run"
+                );
+            } else {
+                ensure!(!self.targets.is_empty(), "targets is empty");
+            }
             ensure!(self.sides.is_empty() && !self.one_way, "sides and one_way need a partition");
         }
         ensure!(

@@ -25,6 +25,8 @@ const MAX_SLOT_COUNT: u64 = 100_000_000;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Scenario {
+    /// Names the run in its report. Defaults to the name of the file.
+    pub name: String,
     pub seed: u64,
     pub validators: usize,
     /// Length of the generated history.
@@ -96,6 +98,7 @@ pub struct Checks {
 impl Default for Scenario {
     fn default() -> Self {
         Self {
+            name: "default".into(),
             seed: 1,
             validators: 8192,
             history_slots: 20_480,
@@ -152,8 +155,13 @@ impl Scenario {
         let read = || {
             let text = std::fs::read_to_string(path)?;
             // Every key is optional, so a truncated file would run the default scenario and pass.
-            ensure!(!text.parse::<toml::Table>()?.is_empty(), "the file has no keys");
-            anyhow::Ok(toml::from_str(&text)?)
+            let table = text.parse::<toml::Table>()?;
+            ensure!(!table.is_empty(), "the file has no keys");
+            let mut scenario: Self = toml::from_str(&text)?;
+            if !table.contains_key("name") {
+                scenario.name = path.file_stem().unwrap_or_default().to_string_lossy().into();
+            }
+            anyhow::Ok(scenario)
         };
         read().with_context(|| format!("cannot load scenario {}", path.display()))
     }

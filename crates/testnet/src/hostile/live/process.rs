@@ -12,7 +12,7 @@ use cassowary_protocol::sync::messages::ChainRequest;
 use cassowary_state::ChainBuilder;
 use cassowary_storage::{ChainStore, KeyStore, MemoryDisk};
 use cassowary_types::p2p::*;
-use cassowary_types::{Decode, Encode, NetworkConfig, ValidatorIndex, read_system_time};
+use cassowary_types::{Decode, Encode, NetworkConfig, Slot, ValidatorIndex, read_system_time};
 use tokio::time::{Instant, MissedTickBehavior};
 
 use super::Flood;
@@ -33,12 +33,15 @@ pub struct FloodOptions {
     pub validators: Range<ValidatorIndex>,
     pub listen_address: Option<PeerAddress>,
     pub peers: Vec<PeerAddress>,
+    /// The peer publishes nothing in these slots.
+    pub paused_slots: Vec<Range<Slot>>,
 }
 
 struct FloodPeer {
     config: NetworkConfig,
     flood: Flood,
     node: Node,
+    paused_slots: Vec<Range<Slot>>,
     source: MessageSource,
     peers: BTreeSet<PeerId>,
     sent_count: u64,
@@ -68,6 +71,7 @@ pub async fn run_flood_peer(
         flood: options.flood,
         source: MessageSource::new(builder, options.validators.clone()),
         node,
+        paused_slots: options.paused_slots.clone(),
         peers: BTreeSet::new(),
         sent_count: 0,
         sent_bytes: 0,
@@ -183,11 +187,11 @@ impl FloodPeer {
         let now = read_system_time();
         self.node.poll(now)?;
         self.node.update_head()?;
-        let batch = self.source.build_batch(
-            self.flood,
-            self.node.get_chain_mut(),
-            self.config.get_slot_at(now),
-        );
+        let slot = self.config.get_slot_at(now);
+        if self.paused_slots.iter().any(|slots| slots.contains(&slot)) {
+            return Ok(Vec::new());
+        }
+        let batch = self.source.build_batch(self.flood, self.node.get_chain_mut(), slot);
         let publish = |(topic, body): (Topic, bytes::Bytes)| {
             self.sent_count += 1;
             self.sent_bytes += body.len() as u64;
