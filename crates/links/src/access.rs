@@ -80,7 +80,8 @@ impl Queue {
     }
 }
 
-pub(crate) struct AccessState {
+/// The two queues of one host.
+pub struct AccessState {
     uplink: Queue,
     downlink: Queue,
     rng: Xoshiro256PlusPlus,

@@ -26,7 +26,7 @@ mod schedule;
 mod topology;
 mod virtual_links;
 
-pub use access::{AccessLink, HEADER_BYTES, LinkCounters, MAX_DATAGRAM_BYTES};
+pub use access::{AccessLink, AccessState, HEADER_BYTES, LinkCounters, MAX_DATAGRAM_BYTES};
 pub use region::Region;
-pub use topology::{Host, Topology};
+pub use topology::{Host, MIN_DELAY, Topology};
 pub use virtual_links::{Delivery, VirtualLinks};

@@ -11,6 +11,8 @@ use crate::{AccessLink, Region};
 
 /// A pair's delay differs from the mean of its regions by up to this share.
 const DELAY_SPREAD: f64 = 0.2;
+/// The least one-way delay between two hosts.
+pub const MIN_DELAY: Duration = Duration::from_micros(6400);
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Host {
@@ -96,7 +98,7 @@ impl Topology {
     }
 
     /// The seed of the losses among the datagrams that `host` sends.
-    pub(crate) fn get_loss_seed(&self, host: usize) -> u64 {
+    pub fn get_loss_seed(&self, host: usize) -> u64 {
         self.create_pair_rng(host, host).random()
     }
 

@@ -14,6 +14,7 @@ mod keys;
 mod light_client;
 mod node;
 mod simulate;
+mod simulate_network;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -29,6 +30,8 @@ pub enum Command {
     DevnetNode(Box<devnet::NodeArguments>),
     /// Simulates networks with faults on virtual time and checks their promises.
     Simulate(simulate::Arguments),
+    /// Measures how fast messages spread among thousands of network cores on virtual links.
+    SimulateNetwork(simulate_network::Arguments),
     /// Runs a node.
     Node(Box<node::Arguments>),
     /// Creates a new network's configuration, genesis state and keys.
@@ -66,6 +69,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         Command::DevnetPlot(arguments) => devnet_plot::run(arguments),
         Command::DevnetBuilder(arguments) => devnet::run_builder(arguments),
         Command::Simulate(arguments) => simulate::run(arguments),
+        Command::SimulateNetwork(arguments) => simulate_network::run(arguments),
         Command::DevnetNode(arguments) => devnet::run_node(*arguments),
         Command::Node(arguments) => node::run(*arguments),
         Command::Genesis(arguments) => genesis::run(arguments),

@@ -4,6 +4,7 @@
 mod adversary;
 mod builder;
 mod checker;
+mod endpoint;
 mod false_status;
 mod family;
 mod fixture;
@@ -13,6 +14,7 @@ mod host;
 mod ledger;
 mod network;
 mod process;
+mod propagation;
 mod report;
 mod scenario;
 mod simulation;
@@ -23,6 +25,7 @@ mod transport;
 use std::time::Duration;
 
 pub use family::Family;
+pub use propagation::{PropagationOptions, PropagationReport, measure_propagation};
 pub use report::{Counters, RunReport};
 
 const SLOT_DURATION: Duration = Duration::from_secs(12);

@@ -1,0 +1,168 @@
+//! Network cores on virtual links, run in parallel.
+//!
+//! No datagram arrives sooner than the least delay between two hosts. Within a window of that
+//! length, each node therefore runs by itself, and the result does not depend on the threads.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use bytes::BytesMut;
+use cassowary_links::{AccessState, MIN_DELAY, Topology};
+use cassowary_network::{LaneId, NetworkCore};
+use cassowary_types::Timestamp;
+use cassowary_types::p2p::NetworkCommand;
+use parking_lot::Mutex;
+use rayon::prelude::*;
+
+use super::workload::{Application, SlotPlan, TOPICS};
+use crate::hostile::relay::RelayBehaviour;
+use crate::simulator::SLOT_DURATION;
+use crate::simulator::endpoint::{
+    TIMER_RESOLUTION, create_core_config, drain_datagrams, get_address,
+};
+use crate::simulator::scenario::HostIndex;
+
+const BOOT_NODE_COUNT: usize = 4;
+/// The nodes start one after another within this time.
+const START_DURATION: Duration = SLOT_DURATION.saturating_mul(2);
+
+/// By arrival time, sender, and the sender's count of datagrams.
+type Inbox = BTreeMap<(Timestamp, HostIndex, u64), BytesMut>;
+
+pub struct RelayNode {
+    pub application: Application,
+    pub access: AccessState,
+    pub core: Option<Box<NetworkCore>>,
+    /// The received bytes and datagrams before the current slot.
+    pub earlier_counts: (u64, u64),
+    host: HostIndex,
+    behaviour: Option<RelayBehaviour>,
+    /// The datagrams in the downlink's queue, each with its delivery time and its sender.
+    downlink: VecDeque<(Timestamp, HostIndex, BytesMut)>,
+    deadline: Timestamp,
+}
+
+pub struct Cluster<'a> {
+    pub now: Timestamp,
+    pub nodes: Vec<RelayNode>,
+    inboxes: Vec<Mutex<Inbox>>,
+    topology: &'a Topology,
+}
+
+impl<'a> Cluster<'a> {
+    pub fn new(topology: &'a Topology) -> Self {
+        let create_node = |host| RelayNode {
+            application: Application::default(),
+            access: AccessState::new(topology.get_loss_seed(host)),
+            core: None,
+            earlier_counts: (0, 0),
+            host,
+            behaviour: None,
+            downlink: Default::default(),
+            deadline: Timestamp::MAX,
+        };
+        let nodes: Vec<_> = (0..topology.hosts.len()).map(create_node).collect();
+        let inboxes = nodes.iter().map(|_| Mutex::default()).collect();
+        Self { now: SLOT_DURATION, nodes, inboxes, topology }
+    }
+
+    pub fn set_behaviour(&mut self, hosts: &[HostIndex], behaviour: RelayBehaviour) {
+        hosts.iter().for_each(|host| self.nodes[*host].behaviour = Some(behaviour));
+    }
+
+    pub fn start_nodes(&mut self) -> Result<()> {
+        let end_time = self.now + START_DURATION;
+        for host in 0..self.nodes.len() {
+            self.start_node(host);
+            self.run_for(START_DURATION / self.nodes.len() as u32)?;
+        }
+        self.run_for(end_time - self.now)
+    }
+
+    pub fn start_node(&mut self, host: HostIndex) {
+        let (node, seed) = (&mut self.nodes[host], self.topology.get_loss_seed(host));
+        let start_seed = seed ^ self.now.as_nanos() as u64;
+        let mut config = create_core_config(host, BOOT_NODE_COUNT, seed, start_seed);
+        if let Some(behaviour) = node.behaviour {
+            config.frame_filter = Some(Arc::new(move |frame| behaviour.filter_frame(frame)));
+        }
+        let core = node.core.insert(NetworkCore::new(config, self.now).into());
+        for topic in TOPICS {
+            core.handle_command(LaneId::Live, NetworkCommand::Subscribe(topic), self.now);
+        }
+        node.deadline = self.now;
+    }
+
+    pub fn kill_nodes(&mut self, hosts: &[HostIndex]) {
+        hosts.iter().for_each(|host| self.nodes[*host].core = None);
+    }
+
+    pub fn start_slot(&mut self, plan: &Arc<SlotPlan>) {
+        for node in &mut self.nodes {
+            let counters = node.access.counters;
+            node.earlier_counts = (counters.received_bytes, counters.received_count);
+            (node.application, node.deadline) = (Application::new(node.host, plan), self.now);
+        }
+    }
+
+    pub fn run_for(&mut self, duration: Duration) -> Result<()> {
+        let end_time = self.now + duration;
+        while self.now < end_time {
+            self.now = end_time.min(self.now + MIN_DELAY);
+            let Self { now, inboxes, topology, nodes } = self;
+            nodes.par_iter_mut().with_min_len(16).try_for_each_init(Vec::new, |buffer, node| {
+                node.run_until(*now, inboxes, topology, buffer)
+                    .with_context(|| format!("node {} at {now:?}", node.host))
+            })?;
+        }
+        Ok(())
+    }
+}
+
+impl RelayNode {
+    fn run_until(
+        &mut self,
+        end_time: Timestamp,
+        inboxes: &[Mutex<Inbox>],
+        topology: &Topology,
+        buffer: &mut Vec<u8>,
+    ) -> Result<()> {
+        let Self { host, access, downlink, application, deadline, .. } = self;
+        let (link, mut inbox) = (&topology.hosts[*host].link, inboxes[*host].lock());
+        while let Some(entry) = inbox.first_entry().filter(|entry| entry.key().0 < end_time) {
+            let ((time, sender, _), datagram) = entry.remove_entry();
+            let time = access.pass_downlink(time, datagram.len(), link);
+            downlink.extend(time.map(|time| (time, sender, datagram)));
+        }
+        drop(inbox);
+        let Some(core) = &mut self.core else {
+            downlink.clear();
+            return Ok(());
+        };
+        loop {
+            let now = downlink.front().map_or(*deadline, |(time, ..)| *time).min(*deadline);
+            if now >= end_time {
+                return Ok(());
+            }
+            while let Some((_, sender, datagram)) = downlink.pop_front_if(|it| it.0 <= now) {
+                core.handle_datagram(get_address(sender), None, datagram, now);
+            }
+            core.run_timers(now);
+            while application.run_step(core, now)? {
+                core.run_timers(now);
+            }
+            drain_datagrams(core, now, buffer, |receiver, datagram| {
+                let receiver_link = &topology.hosts[receiver].link;
+                if let Some(time) = access.pass_uplink(now, datagram.len(), link, receiver_link) {
+                    let time = time + topology.get_delay(*host, receiver).max(MIN_DELAY);
+                    let key = (time, *host, access.counters.sent_count);
+                    inboxes[receiver].lock().insert(key, datagram.into());
+                }
+            });
+            *deadline = core.get_next_deadline().min(application.get_deadline());
+            *deadline = (*deadline).max(now + TIMER_RESOLUTION);
+        }
+    }
+}

@@ -1,0 +1,157 @@
+//! The network-only mode: thousands of network cores on virtual links, under a slot's messages and
+//! without a chain. It measures how fast blocks, payloads and PTC votes spread.
+
+mod cluster;
+mod report;
+#[cfg(test)]
+mod tests;
+mod workload;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use cassowary_links::{AccessLink, Topology};
+use cassowary_types::constants::MAX_PAYLOAD_BYTES;
+use rand::SeedableRng;
+use rand::seq::{IndexedRandom, SliceRandom};
+
+use self::cluster::Cluster;
+pub use self::report::PropagationReport;
+use self::report::Samples;
+use self::workload::{SlotPlan, Voters};
+use super::SLOT_DURATION;
+use super::network::Random;
+use crate::hostile::relay::RelayBehaviour;
+
+const MAX_NODE_COUNT: usize = 20_000;
+const MAX_FAULTY_PERCENT: usize = 60;
+/// Nodes are killed this long before a slot, which is too short for any peer to notice.
+const KILL_LEAD_TIME: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum LinkProfile {
+    /// A sixth of the nodes, among them the builders, are in data centres. The others have home
+    /// links of 100/50 or 50/25 Mbit/s with 0.25% loss.
+    Home,
+    /// Every link has 100/50 Mbit/s.
+    Uniform,
+    /// Every link has 100/50 Mbit/s with 0.25% loss.
+    UniformLossy,
+}
+
+#[derive(Clone, Debug, clap::Parser)]
+pub struct PropagationOptions {
+    /// The number of nodes.
+    #[arg(long = "nodes", value_name = "COUNT", default_value_t = 120)]
+    pub node_count: usize,
+    /// The nodes' access links. Nodes are spread over five regions.
+    #[arg(long, default_value = "home")]
+    pub links: LinkProfile,
+    /// The sizes of the payloads, which are incompressible.
+    #[arg(long, value_name = "KIB,...", value_delimiter = ',', default_value = "91,727")]
+    pub payload_kib: Vec<usize>,
+    /// The measured slots for each size, each with another proposer and builder.
+    #[arg(long = "slots", value_name = "COUNT", default_value_t = 3)]
+    pub slot_count: u16,
+    /// Slots with empty payloads before the first measured one, and after each kill.
+    #[arg(long = "warm-up-slots", value_name = "COUNT", default_value_t = 8)]
+    pub warm_up_slot_count: u16,
+    /// The share of nodes that forward nothing.
+    #[arg(long, value_name = "PERCENT", default_value_t = 0)]
+    pub silent_percent: usize,
+    /// The share of nodes that forward blocks and announce the rest without sending it.
+    #[arg(long, value_name = "PERCENT", default_value_t = 0)]
+    pub lying_percent: usize,
+    /// The share of nodes that are killed 100 ms before each measured slot, and restart after it.
+    #[arg(long, value_name = "PERCENT", default_value_t = 0)]
+    pub killed_percent: usize,
+    /// Selects the topology and the run.
+    #[arg(long, default_value_t = 0)]
+    pub seed: u64,
+}
+
+impl PropagationOptions {
+    fn check_limits(&self) -> Result<()> {
+        ensure!(
+            (12..=MAX_NODE_COUNT).contains(&self.node_count),
+            "--nodes is {}, expected 12 to {MAX_NODE_COUNT}",
+            self.node_count
+        );
+        let max_kib = MAX_PAYLOAD_BYTES / 1024;
+        for kib in &self.payload_kib {
+            ensure!(
+                (1..=max_kib).contains(kib),
+                "--payload-kib has {kib}, expected 1 to {max_kib}"
+            );
+        }
+        ensure!(self.slot_count > 0, "--slots is 0, expected at least 1");
+        let percents = [self.silent_percent, self.lying_percent, self.killed_percent];
+        let percent = percents.into_iter().fold(0, usize::saturating_add);
+        ensure!(
+            percent <= MAX_FAULTY_PERCENT,
+            "{percent}% of the nodes are silent, lying or killed, expected at most {MAX_FAULTY_PERCENT}%"
+        );
+        Ok(())
+    }
+
+    fn create_topology(&self) -> Topology {
+        let link = match self.links {
+            LinkProfile::Home => return Topology::new_reference(self.node_count, self.seed),
+            LinkProfile::Uniform => AccessLink::UNIFORM,
+            LinkProfile::UniformLossy => AccessLink::HOME,
+        };
+        Topology::new_worldwide(std::iter::repeat_n(link, self.node_count), self.seed)
+    }
+}
+
+/// Runs on the current thread pool. The result depends only on `options`.
+pub fn measure_propagation(options: &PropagationOptions) -> Result<PropagationReport> {
+    options.check_limits()?;
+    let (topology, mut random) = (options.create_topology(), Random::seed_from_u64(options.seed));
+    let mut honest_hosts: Vec<_> = (0..options.node_count).collect();
+    honest_hosts.shuffle(&mut random);
+    let [silent_hosts, lying_hosts, killed_hosts] =
+        [options.silent_percent, options.lying_percent, options.killed_percent].map(|percent| {
+            honest_hosts.split_off(honest_hosts.len() - options.node_count * percent / 100)
+        });
+    let get_uplink = |host: &usize| topology.hosts[*host].link.up_mbit;
+    let best_uplink = honest_hosts.iter().map(get_uplink).fold(0.0, f64::max);
+    let builders: Vec<_> =
+        honest_hosts.iter().copied().filter(|host| get_uplink(host) == best_uplink).collect();
+    let voters = Voters::draw(&honest_hosts, &mut random);
+
+    let mut cluster = Cluster::new(&topology);
+    cluster.set_behaviour(&silent_hosts, RelayBehaviour::Silent);
+    cluster.set_behaviour(&lying_hosts, RelayBehaviour::Lying);
+    cluster.start_nodes()?;
+    let mut run_slot = |cluster: &mut Cluster, payload_bytes, next_killed_hosts: &[usize]| {
+        let [proposer, builder] = [&honest_hosts, &builders]
+            .map(|hosts| hosts.choose(&mut random).copied().unwrap_or_default());
+        let plan =
+            SlotPlan::new(cluster.now, proposer, builder, payload_bytes, &voters, &mut random)?;
+        let plan = Arc::new(plan);
+        cluster.start_slot(&plan);
+        cluster.run_for(SLOT_DURATION - KILL_LEAD_TIME)?;
+        cluster.kill_nodes(next_killed_hosts);
+        cluster.run_for(KILL_LEAD_TIME).map(|()| plan)
+    };
+    let mut samples = Samples::new(&topology, &honest_hosts, &voters);
+    let mut sizes = Vec::new();
+    for payload_bytes in options.payload_kib.iter().map(|kib| kib * 1024) {
+        for slot_index in 0..options.slot_count {
+            if (sizes.is_empty() && slot_index == 0) || !killed_hosts.is_empty() {
+                for _ in 1..options.warm_up_slot_count {
+                    run_slot(&mut cluster, 0, &[])?;
+                }
+                run_slot(&mut cluster, 0, &killed_hosts)?;
+                samples.record_empty_slot(&cluster);
+            }
+            let plan = run_slot(&mut cluster, payload_bytes, &[])?;
+            samples.record_slot(&cluster, &plan);
+            killed_hosts.iter().for_each(|host| cluster.start_node(*host));
+        }
+        sizes.push(samples.take_report(payload_bytes));
+    }
+    Ok(samples.finish_report(&cluster, sizes))
+}
