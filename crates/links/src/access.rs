@@ -6,6 +6,8 @@ use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use serde::{Deserialize, Serialize};
 
+use crate::Path;
+
 /// The IPv4 and UDP headers, which count against a link's rate with each datagram.
 pub const HEADER_BYTES: usize = 28;
 /// The largest UDP payload within an MTU of 1,500. A link drops larger datagrams.
@@ -98,14 +100,12 @@ impl AccessState {
         }
     }
 
-    /// Returns when a datagram of `length` bytes has left `link`, or `None` if it never reaches the
-    /// queue of `destination_link`.
+    /// Returns when a datagram of `length` bytes has left `link`, or `None` if it is dropped.
     pub fn pass_uplink(
         &mut self,
         now: Duration,
         length: usize,
         link: &AccessLink,
-        destination_link: &AccessLink,
     ) -> Option<Duration> {
         if length > MAX_DATAGRAM_BYTES {
             self.counters.oversized_count += 1;
@@ -118,10 +118,14 @@ impl AccessState {
         };
         self.counters.sent_count += 1;
         self.counters.sent_bytes += byte_count;
-        let is_lost =
-            self.rng.random::<f64>() * 100.0 < link.loss_percent + destination_link.loss_percent;
+        Some(time)
+    }
+
+    /// Returns when a datagram that enters `path` at `now` leaves it, or `None` if it is lost.
+    pub fn pass_path(&mut self, now: Duration, path: Path) -> Option<Duration> {
+        let is_lost = self.rng.random::<f64>() * 100.0 < path.loss_percent;
         self.counters.lost_count += u64::from(is_lost);
-        (!is_lost).then_some(time)
+        (!is_lost).then_some(now + path.delay)
     }
 
     /// Returns when a datagram of `length` bytes that reaches `link` at `now` is at the host, or

@@ -21,12 +21,14 @@
 //! ```
 
 mod access;
+mod endpoint;
 mod region;
 mod schedule;
 mod topology;
 mod virtual_links;
 
 pub use access::{AccessLink, AccessState, HEADER_BYTES, LinkCounters, MAX_DATAGRAM_BYTES};
+pub use endpoint::{LinkEndpoint, Path};
 pub use region::Region;
 pub use topology::{Host, MIN_DELAY, Topology};
 pub use virtual_links::{Delivery, VirtualLinks};

@@ -19,6 +19,10 @@ impl<T> Schedule<T> {
         self.insertion_count += 1;
     }
 
+    pub fn len(&self) -> usize {
+        self.items.len()
+    }
+
     pub fn get_deadline(&self) -> Option<Duration> {
         self.items.first_key_value().map(|((time, _), _)| *time)
     }

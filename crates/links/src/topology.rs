@@ -7,7 +7,7 @@ use rand_xoshiro::SplitMix64;
 use serde::{Deserialize, Serialize};
 
 use crate::access::get_transfer_time;
-use crate::{AccessLink, Region};
+use crate::{AccessLink, Path, Region};
 
 /// A pair's delay differs from the mean of its regions by up to this share.
 const DELAY_SPREAD: f64 = 0.2;
@@ -66,6 +66,12 @@ impl Topology {
         let deviation =
             self.create_pair_rng(first, second).random_range(-DELAY_SPREAD..DELAY_SPREAD);
         Duration::from_micros((round_trip.as_micros() as f64 * (1.0 + deviation) / 2.0) as u64)
+    }
+
+    pub fn get_path(&self, first: usize, second: usize) -> Path {
+        let loss_percent =
+            self.hosts[first].link.loss_percent + self.hosts[second].link.loss_percent;
+        Path { delay: self.get_delay(first, second), loss_percent }
     }
 
     /// The least propagation delay from `source` to each host, through any relays. Takes time

@@ -69,12 +69,11 @@ impl<D> VirtualLinks<D> {
         length: usize,
         datagram: D,
     ) {
-        let hosts = &self.topology.hosts;
         let state = &mut self.states[source];
-        if let Some(time) =
-            state.pass_uplink(now, length, &hosts[source].link, &hosts[destination].link)
+        if let Some(time) = state.pass_uplink(now, length, &self.topology.hosts[source].link)
+            && let Some(arrival_time) =
+                state.pass_path(time, self.topology.get_path(source, destination))
         {
-            let arrival_time = time + self.topology.get_delay(source, destination);
             let delivery = Delivery { source, destination, datagram };
             self.in_flight.insert(arrival_time, (Stage::Propagation { length }, delivery));
         }

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use cassowary_links::{
-    AccessLink, HEADER_BYTES, MAX_DATAGRAM_BYTES, Region, Topology, VirtualLinks,
+    AccessLink, HEADER_BYTES, LinkEndpoint, MAX_DATAGRAM_BYTES, Path, Region, Topology,
+    VirtualLinks,
 };
 
 /// With its headers, a datagram of this length takes 200 µs at 50 Mbit/s.
@@ -99,5 +100,28 @@ fn shortest_delay_is_that_through_the_best_relay() {
         let relays = (0..60).filter(|&relay| relay != host);
         let relayed_delays = relays.map(|relay| delays[relay] + topology.get_delay(relay, host));
         assert_eq!(relayed_delays.min(), Some(delays[host]));
+    }
+}
+
+#[test]
+fn two_endpoints_deliver_like_the_virtual_links_whichever_applies_the_path() {
+    let access_links = [AccessLink::DATA_CENTRE, AccessLink::UNIFORM];
+    let mut links = create_links(&access_links, 1);
+    (0..2000).for_each(|index| links.send(Duration::ZERO, 0, 1, LENGTH, index));
+    let (expected, path) = (deliver_all(&mut links), links.get_topology().get_path(0, 1));
+    // The burst lasts 20 ms, the queue holds 50 ms, and a datagram takes 0.1 ms.
+    assert_eq!(expected.len(), 700);
+    for [sender_path, receiver_path] in [[path, Path::default()], [Path::default(), path]] {
+        let [mut sender, mut receiver] = access_links.map(|link| LinkEndpoint::new(Some(link), 1));
+        (0..2000).for_each(|index| sender.send(Duration::ZERO, sender_path, LENGTH, index));
+        let mut deliveries = Vec::new();
+        while let Some(now) = sender.get_deadline().into_iter().chain(receiver.get_deadline()).min()
+        {
+            if let Some(index) = sender.poll_datagram(now) {
+                receiver.receive(now, receiver_path, LENGTH, index);
+            }
+            deliveries.extend(receiver.poll_datagram(now).map(|index| (now, index)));
+        }
+        assert_eq!(deliveries, expected);
     }
 }

@@ -26,6 +26,9 @@ pub struct Arguments {
     /// Slots before the finalized checkpoint whose payloads are stored.
     #[arg(long, value_name = "SLOTS|all", default_value = "8192")]
     payload_retention: SlotCount,
+    /// The median size of those payloads [default: about 1 KB].
+    #[arg(long, value_name = "BYTES")]
+    history_payload_bytes: Option<usize>,
     /// Slots without blocks in the middle of each period of 8,192.
     #[arg(long, value_name = "SLOTS", default_value_t = 0)]
     history_gap_slots: u64,
@@ -38,6 +41,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         slot_count: arguments.history_slots.saturating_sub(1),
         signature_scheme: arguments.signatures,
         payload_retention: arguments.payload_retention.0,
+        payload_median_bytes: arguments.history_payload_bytes,
         gap_slot_count: arguments.history_gap_slots,
     };
     let report_progress = track_generation(arguments.history_slots);

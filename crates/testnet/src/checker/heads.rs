@@ -64,8 +64,10 @@ pub(super) fn check_heads(analysis: &Analysis, report: &mut Report) {
             Observation::Reveal { root, timing: RevealTiming::Withheld, .. } => {
                 _ = withheld_roots.insert(root)
             }
-            // After a 503 the node has restarted since its report.
-            Observation::PayloadProbe { root, http_status } if http_status != 503 => {
+            // After another 503 the node has restarted since its report.
+            Observation::PayloadProbe { root, http_status, lacks_payload }
+                if http_status != 503 || lacks_payload =>
+            {
                 report.count("full_heads_probed");
                 report.require(http_status == 200, Promise::P1, || {
                     let name = run.get_name(record);

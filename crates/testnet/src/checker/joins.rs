@@ -90,25 +90,29 @@ fn check_bans(analysis: &Analysis, report: &mut Report) {
 
 /// Returns the shortest time in which every joiner can have `byte_count` bytes, in milliseconds.
 fn compute_bandwidth_bound_ms(plan: &Plan, byte_count: u64) -> f64 {
-    let convert_rate = |mbit: Option<u64>| mbit.map_or(f64::INFINITY, |mbit| mbit as f64 * 125.0);
-    let list_classes = |role| {
-        plan.scenario
-            .classes
-            .iter()
-            .filter(move |class| class.role == role && class.has_history && class.count > 0)
+    // In bytes per millisecond, the lower of the link's rate and the node's own limit.
+    let convert_rate = |link_mbit: Option<f64>, limit_mbit: Option<u64>| {
+        let rates = link_mbit.into_iter().chain(limit_mbit.map(|mbit| mbit as f64));
+        rates.fold(f64::INFINITY, f64::min) * 125.0
     };
-    let sum_upload = |role| {
-        list_classes(role)
-            .map(|class| class.count as f64 * convert_rate(class.upload_mbit))
-            .sum::<f64>()
-    };
-    let joiner_count: usize = list_classes(Role::Joiner).map(|class| class.count).sum();
-    let download = list_classes(Role::Joiner)
-        .map(|class| convert_rate(class.download_mbit))
-        .fold(f64::INFINITY, f64::min);
-    let upload_per_joiner =
-        (sum_upload(Role::Node) + sum_upload(Role::Joiner)) / joiner_count as f64;
-    byte_count as f64 / download.min(sum_upload(Role::Node)).min(upload_per_joiner)
+    let (mut holder_upload, mut joiner_upload) = (0.0, 0.0);
+    let (mut download, mut joiner_count) = (f64::INFINITY, 0.0);
+    for process in plan.processes.iter().filter(|process| plan.get_class(process).has_history) {
+        let (class, link) = (plan.get_class(process), plan.get_link(process));
+        let upload = convert_rate(link.map(|link| link.up_mbit), class.upload_mbit);
+        match process.role {
+            Role::Node => holder_upload += upload,
+            Role::Joiner => {
+                joiner_upload += upload;
+                joiner_count += 1.0;
+                download = download
+                    .min(convert_rate(link.map(|link| link.down_mbit), class.download_mbit));
+            }
+            _ => {}
+        }
+    }
+    byte_count as f64
+        / download.min(holder_upload).min((holder_upload + joiner_upload) / joiner_count)
 }
 
 pub(super) fn check_joins(analysis: &Analysis, report: &mut Report) {

@@ -1,15 +1,25 @@
 //! Latency figures. A node that is deliberately down or cut off gives no sample, and any other
 //! missing sample is infinite.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::time::Duration;
 
 use cassowary_types::{PayloadStatus, Root, Slot};
+use rayon::prelude::*;
 
-use super::record::{Observation, Record, RevealTiming};
+use super::peer_graph::PeerGraph;
+use super::record::{Observation, PayloadSample, Record, RevealTiming};
 use super::timeline::{RECOVERY_SLOTS, overlaps};
-use super::topology::Topology;
-use super::{Analysis, Distribution, Report, Run};
+use super::{Analysis, Distribution, PayloadGroup, Promise, Report, Run};
+use crate::devnet::plan::Plan;
 use crate::devnet::scenario::FaultKind;
+
+/// Smaller payloads form one group.
+const MIN_PAYLOAD_GROUP_KIB: u64 = 128;
+/// Half of a test builder's payload is random.
+const COMPRESSION_RATIO: u64 = 2;
+/// Leaves room for the errors of the hosts' clocks.
+const MIN_SHARE_OF_BOUND: f64 = 0.75;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Milestone {
@@ -24,14 +34,26 @@ struct Events<'a> {
     times_us: HashMap<(Root, Milestone), HashMap<usize, u64>>,
     /// A block is published when its proposer, the first node to import it, announces it.
     publications: BTreeMap<(Slot, Root), &'a Record>,
-    reveals: HashMap<Root, (RevealTiming, u64)>,
+    reveals: HashMap<Root, Reveal>,
+}
+
+struct Reveal {
+    timing: RevealTiming,
+    time_us: u64,
+    payload: PayloadSample,
+    /// The builder's first node.
+    source: Option<usize>,
 }
 
 struct Sample {
     run_slot: u64,
     process: usize,
     elapsed_ms: f64,
+    /// `None` in the figures of blocks.
+    payload: Option<PayloadSample>,
 }
+
+type Samples = BTreeMap<&'static str, Vec<Sample>>;
 
 impl<'a> Events<'a> {
     fn new(run: &Run<'a>) -> Self {
@@ -56,13 +78,33 @@ impl<'a> Events<'a> {
                 Observation::Block { root, slot } => {
                     _ = events.publications.entry((slot, root)).or_insert(record)
                 }
-                Observation::Reveal { root, timing, .. } => {
-                    _ = events.reveals.entry(root).or_insert((timing, record.time_us))
+                Observation::Reveal { root, timing, payload, .. } => {
+                    let nodes = run.plan.list_builder_nodes(&run.plan.processes[record.process]);
+                    let (time_us, source) = (record.time_us, nodes.first().map(|node| node.index));
+                    events.reveals.entry(root).or_insert(Reveal {
+                        timing,
+                        time_us,
+                        payload,
+                        source,
+                    });
                 }
                 _ => {}
             }
         }
         events
+    }
+
+    /// Returns the least delay to each process from each publisher, if the scenario has links.
+    fn compute_shortest_delays(&self, run: &Run) -> HashMap<usize, Vec<Duration>> {
+        let Some(topology) = &run.plan.topology else { return HashMap::new() };
+        let proposers = self.publications.values().map(|record| record.process);
+        let sources = BTreeSet::from_iter(
+            proposers.chain(self.reveals.values().filter_map(|reveal| reveal.source)),
+        );
+        sources
+            .into_par_iter()
+            .map(|source| (source, topology.get_shortest_delays(source)))
+            .collect()
     }
 }
 
@@ -79,13 +121,20 @@ fn is_proposer_recorded(
         .all(|process| run_slot < ends[process.host_index].count_slots(run))
 }
 
-fn collect_samples(
-    analysis: &Analysis,
-    report: &mut Report,
-) -> BTreeMap<&'static str, Vec<Sample>> {
+fn collect_samples(analysis: &Analysis, report: &mut Report) -> Samples {
     let Analysis { run, timeline, .. } = analysis;
-    let (events, topology) = (Events::new(run), Topology::new(run));
-    let mut samples: BTreeMap<_, Vec<Sample>> = BTreeMap::new();
+    let (events, peer_graph) = (Events::new(run), PeerGraph::new(run));
+    let shortest_delays = events.compute_shortest_delays(run);
+    let get_bound_ms = |source: usize, node: usize, byte_count: u64| {
+        let transfer_time = run.plan.topology.as_ref()?.get_transfer_time(source, node, byte_count);
+        let bound = if source == node {
+            Duration::ZERO
+        } else {
+            shortest_delays[&source][node] + transfer_time
+        };
+        Some(bound.as_secs_f64() * 1000.0)
+    };
+    let mut samples = Samples::new();
     for (&(slot, root), publication) in &events.publications {
         let run_slot = slot.checked_sub(run.plan.scenario.history_slots);
         let Some(run_slot) = run_slot.filter(|run_slot| *run_slot < analysis.slot_count) else {
@@ -94,11 +143,11 @@ fn collect_samples(
         report.count("blocks");
         let slot_times_us = run.get_times_us(run_slot as f64..run_slot as f64 + 1.0);
         let reveal = events.reveals.get(&root);
-        report.count(match reveal {
+        report.count(match reveal.map(|reveal| reveal.timing) {
             None => "payloads_self_built",
-            Some((RevealTiming::OnTime, _)) => "payloads_on_time",
-            Some((RevealTiming::Late, _)) => "payloads_late",
-            Some((RevealTiming::Withheld, _)) => "payloads_withheld",
+            Some(RevealTiming::OnTime) => "payloads_on_time",
+            Some(RevealTiming::Late) => "payloads_late",
+            Some(RevealTiming::Withheld) => "payloads_withheld",
         });
         if publication.time_us > slot_times_us.start + run.get_slot_us() / 4 {
             report.count("blocks_late");
@@ -111,67 +160,116 @@ fn collect_samples(
             let times_us = run.get_times_us(fault.slots.start..fault.slots.end + RECOVERY_SLOTS);
             fault.settings.kind == FaultKind::Partition && overlaps(&times_us, &slot_times_us)
         }));
-        let mut figures = vec![("slot_start_to_head_ms", slot_times_us.start, Milestone::Head)];
-        if is_proposer_recorded(analysis, root, run_slot) {
-            figures.push(("block_to_head_ms", publication.time_us, Milestone::Head));
-        }
-        // A partition cuts every node off from some PTC seats, and perhaps from the builder.
-        if let Some(&(RevealTiming::OnTime, revealed_us)) = reveal.filter(|_| partitions.is_empty())
-        {
-            figures.push(("reveal_to_stored_ms", revealed_us, Milestone::PayloadStored));
-            figures.push(("reveal_to_full_head_ms", revealed_us, Milestone::FullHead));
-        }
         let nodes = timeline.iter_available(slot_times_us).map(|(index, _)| index);
         let nodes = Vec::from_iter(nodes.filter(|index| {
             partitions
                 .iter()
                 .all(|fault| fault.sides.get(index) == fault.sides.get(&publication.process))
         }));
-        let delays_us =
-            topology.compute_delays_us(publication.process, &nodes, publication.time_us);
-        samples.entry("block_shortest_path_ms").or_default().extend(nodes.iter().filter_map(
-            |&process| {
-                let elapsed_ms = delays_us[process]? as f64 / 1000.0;
-                Some(Sample { run_slot, process, elapsed_ms })
-            },
-        ));
-        for (name, since_us, milestone) in figures {
-            let times_us = events.times_us.get(&(root, milestone));
-            samples.entry(name).or_default().extend(nodes.iter().map(|&process| {
-                let time_us = times_us.and_then(|times_us| times_us.get(&process));
-                let elapsed_ms = time_us.map_or(f64::INFINITY, |time_us| {
-                    time_us.saturating_sub(since_us) as f64 / 1000.0
-                });
-                Sample { run_slot, process, elapsed_ms }
+        let mut add = |name, payload, get_elapsed_ms: &dyn Fn(usize) -> Option<f64>| {
+            samples.entry(name).or_default().extend(nodes.iter().filter_map(|&process| {
+                Some(Sample { run_slot, process, elapsed_ms: get_elapsed_ms(process)?, payload })
             }));
+        };
+        let measure = |since_us: u64, milestone| {
+            let times_us = events.times_us.get(&(root, milestone));
+            move |node| match times_us.and_then(|times_us| times_us.get(&node)) {
+                Some(time_us) => Some(time_us.saturating_sub(since_us) as f64 / 1000.0),
+                None => Some(f64::INFINITY),
+            }
+        };
+        let (proposer, start_us) = (publication.process, run.get_time_us(run_slot as f64));
+        add("slot_start_to_head_ms", None, &measure(start_us, Milestone::Head));
+        if is_proposer_recorded(analysis, root, run_slot) {
+            let delays_us = peer_graph.compute_delays_us(proposer, &nodes, publication.time_us);
+            add("block_to_head_ms", None, &measure(publication.time_us, Milestone::Head));
+            add("block_shortest_path_ms", None, &|node| Some(delays_us[node]? as f64 / 1000.0));
+            add("block_to_head_bound_ms", None, &|node| get_bound_ms(proposer, node, 0));
+        }
+        // A partition cuts every node off from some PTC seats, and perhaps from the builder.
+        if let Some(&Reveal { timing: RevealTiming::OnTime, time_us, payload, source }) = reveal
+            && partitions.is_empty()
+        {
+            // The reveal of a sealed payload is its key.
+            let wire_bytes =
+                if payload.is_sealed { 0 } else { payload.byte_count / COMPRESSION_RATIO };
+            let payload = Some(payload);
+            add("reveal_to_stored_ms", payload, &measure(time_us, Milestone::PayloadStored));
+            add("reveal_to_stored_bound_ms", payload, &|node| {
+                get_bound_ms(source?, node, wire_bytes)
+            });
+            add("reveal_to_full_head_ms", payload, &measure(time_us, Milestone::FullHead));
+            add("slot_start_to_full_head_ms", payload, &measure(start_us, Milestone::FullHead));
         }
     }
     samples
 }
 
-pub(super) fn measure_latency(analysis: &Analysis, report: &mut Report) {
-    let plan = analysis.run.plan;
+/// Adds the figure `name` for the whole run and for each phase, and for sealed and unsealed payloads.
+fn add_figures(plan: &Plan, name: &str, samples: &[Sample], report: &mut Report) {
     let phases = plan.scenario.phases.iter().map(|phase| (format!("{}.", phase.name), phase.slots));
-    let phases: Vec<_> = phases.chain([(String::new(), [0, u64::MAX])]).collect();
-    for (name, samples) in collect_samples(analysis, report) {
-        for (prefix, [first_slot, last_slot]) in &phases {
-            let samples = samples
-                .iter()
-                .filter(|sample| (*first_slot..=*last_slot).contains(&sample.run_slot));
+    for (prefix, [first_slot, last_slot]) in phases.chain([(String::new(), [0, u64::MAX])]) {
+        let samples =
+            samples.iter().filter(|sample| (first_slot..=last_slot).contains(&sample.run_slot));
+        report.add_figure(
+            &format!("{prefix}{name}"),
+            samples.clone().map(|sample| sample.elapsed_ms),
+        );
+        for (kind, is_sealed) in [("sealed", true), ("unsealed", false)] {
+            let samples = samples.clone().filter(|sample| {
+                sample.payload.is_some_and(|payload| payload.is_sealed == is_sealed)
+            });
             report.add_figure(
-                &format!("{prefix}{name}"),
-                samples.clone().map(|sample| sample.elapsed_ms),
+                &format!("{prefix}{kind}.{name}"),
+                samples.map(|sample| sample.elapsed_ms),
             );
+        }
+        if matches!(name, "block_to_head_ms" | "reveal_to_full_head_ms") {
             let weigh = |sample: &Sample| {
                 (sample.elapsed_ms, plan.processes[sample.process].validators.len() as u64)
             };
             let by_stake = Distribution::with_weights(samples.map(weigh).collect());
-            if by_stake.sample_count > 0
-                && matches!(name, "block_to_head_ms" | "reveal_to_full_head_ms")
-            {
+            if by_stake.sample_count > 0 {
                 report.figures.insert(format!("{prefix}{name}_by_stake"), by_stake);
             }
         }
+    }
+}
+
+fn group_payloads(samples: &Samples) -> Vec<PayloadGroup> {
+    let mut groups: BTreeMap<_, (BTreeSet<u64>, BTreeMap<_, Vec<f64>>)> = BTreeMap::new();
+    for name in PayloadGroup::FIGURE_NAMES {
+        for sample in samples.get(name).into_iter().flatten() {
+            let PayloadSample { byte_count, is_sealed } = sample.payload.unwrap_or_default();
+            let max_kib = byte_count.div_ceil(1024).next_power_of_two().max(MIN_PAYLOAD_GROUP_KIB);
+            let (slots, values) = groups.entry((is_sealed, max_kib)).or_default();
+            slots.insert(sample.run_slot);
+            values.entry(name).or_default().push(sample.elapsed_ms);
+        }
+    }
+    let groups = groups.into_iter().map(|((is_sealed, max_kib), (slots, values))| {
+        let figures = values.into_iter().map(|(name, values)| (name, Distribution::new(values)));
+        PayloadGroup { is_sealed, max_kib, payload_count: slots.len(), figures: figures.collect() }
+    });
+    groups.collect()
+}
+
+/// Blocks that are faster than their bound did not take the emulated links.
+fn check_links(report: &mut Report) {
+    let medians = ["slot_start_to_head_ms", "block_to_head_bound_ms"]
+        .map(|name| Some(report.figures.get(name)?.p50));
+    if let [Some(median_ms), Some(bound_ms)] = medians {
+        report.require(median_ms >= MIN_SHARE_OF_BOUND * bound_ms, Promise::Coverage, || {
+            format!("the links did not take effect: the median block took {median_ms:.1} ms, and its bound is {bound_ms:.1} ms")
+        });
+    }
+}
+
+pub(super) fn measure_latency(analysis: &Analysis, report: &mut Report) {
+    let (plan, samples) = (analysis.run.plan, collect_samples(analysis, report));
+    report.payload_groups = group_payloads(&samples);
+    for (name, samples) in samples {
+        add_figures(plan, name, &samples, report);
         let [p50_name, p99_name] = match name {
             "block_to_head_ms" => ["block_to_head_p50_ms", "block_to_head_p99_ms"],
             "reveal_to_full_head_ms" => {
@@ -194,4 +292,5 @@ pub(super) fn measure_latency(analysis: &Analysis, report: &mut Report) {
             report.set_process_figure(process_name, p99_name, values.p99);
         }
     }
+    check_links(report);
 }

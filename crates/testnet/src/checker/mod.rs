@@ -13,6 +13,7 @@ mod hosts;
 mod joins;
 mod latency;
 mod pauses;
+mod peer_graph;
 pub mod proof;
 pub mod record;
 pub mod record_file;
@@ -24,14 +25,13 @@ mod signatures;
 #[cfg(test)]
 mod tests;
 mod timeline;
-mod topology;
 mod usage;
 
 use std::ops::Range;
 
 use cassowary_types::Slot;
 use record::{Observation, Record, StatusSample};
-pub use report::{Distribution, Outcome, Promise, Report, Violation};
+pub use report::{Distribution, Outcome, PayloadGroup, Promise, Report, Violation};
 
 use self::block_tree::BlockTree;
 use self::hosts::{RecordingEnd, find_recording_ends};

@@ -65,6 +65,9 @@ pub enum Observation {
     PayloadProbe {
         root: Root,
         http_status: u16,
+        /// A 503 says that the node holds the block without its payload.
+        #[serde(default)]
+        lacks_payload: bool,
     },
     HistoryProbe(Box<HistoryProbe>),
     /// History that a joiner had downloaded when its backfill was complete.
@@ -89,6 +92,8 @@ pub enum Observation {
         root: Root,
         slot: Slot,
         timing: RevealTiming,
+        #[serde(default)]
+        payload: PayloadSample,
     },
     /// The first attack of a hostile identity on one peer.
     Attack {
@@ -163,6 +168,13 @@ pub enum RevealTiming {
     OnTime,
     Late,
     Withheld,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct PayloadSample {
+    /// Before compression.
+    pub byte_count: u64,
+    pub is_sealed: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -72,6 +72,16 @@ pub struct Heal {
     pub max_disagreement_slots: f64,
 }
 
+/// The latencies of the on-time payloads of one size class.
+#[derive(Clone, Debug, Serialize)]
+pub struct PayloadGroup {
+    pub is_sealed: bool,
+    /// Their size before compression, rounded up to a power of two.
+    pub max_kib: u64,
+    pub payload_count: usize,
+    pub figures: BTreeMap<&'static str, Distribution>,
+}
+
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Report {
     pub scenario: String,
@@ -85,12 +95,22 @@ pub struct Report {
     pub unscheduled_faults: Vec<String>,
     pub counts: BTreeMap<String, u64>,
     pub figures: BTreeMap<String, Distribution>,
+    pub payload_groups: Vec<PayloadGroup>,
     pub faults: Vec<FaultOutcome>,
     pub heals: Vec<Heal>,
     /// One value per run slot.
     pub series: BTreeMap<&'static str, Vec<f64>>,
     /// Figures by process name.
     pub processes: BTreeMap<String, BTreeMap<String, f64>>,
+}
+
+impl PayloadGroup {
+    pub const FIGURE_NAMES: [&str; 3] =
+        ["reveal_to_stored_ms", "reveal_to_stored_bound_ms", "reveal_to_full_head_ms"];
+
+    pub fn describe(is_sealed: bool, max_kib: u64) -> String {
+        format!("{}, up to {max_kib} KiB", if is_sealed { "sealed" } else { "unsealed" })
+    }
 }
 
 impl Distribution {
@@ -196,6 +216,24 @@ impl fmt::Display for Report {
         }
         for (name, count) in &self.counts {
             writeln!(formatter, "{name:<width$}{count:>10}")?;
+        }
+        if !self.payload_groups.is_empty() {
+            writeln!(
+                formatter,
+                "payloads, p99 in ms from the reveal  count    stored     bound full head"
+            )?;
+        }
+        for PayloadGroup { is_sealed, max_kib, payload_count, figures } in &self.payload_groups {
+            write!(
+                formatter,
+                "{:<36}{payload_count:>6}",
+                PayloadGroup::describe(*is_sealed, *max_kib)
+            )?;
+            for name in PayloadGroup::FIGURE_NAMES {
+                let value = figures.get(name).map(|figure| format!("{:.1}", figure.p99));
+                write!(formatter, "{:>10}", value.unwrap_or("-".into()))?;
+            }
+            writeln!(formatter)?;
         }
         for description in &self.unscheduled_faults {
             writeln!(formatter, "note: {description}")?;

@@ -13,11 +13,8 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 
 use super::layout::Layout;
 use super::observations::ObservationLog;
-use super::scenario::{PayloadLoad, Role};
-use crate::checker::record::{Observation, RevealTiming};
-
-/// Nodes on the builder's host that it bids and reveals through.
-const BUILDER_NODE_COUNT: usize = 2;
+use super::scenario::PayloadLoad;
+use crate::checker::record::{Observation, PayloadSample, RevealTiming};
 
 struct ScenarioPolicy {
     sizes: LogNormalPolicy,
@@ -56,7 +53,10 @@ impl BuilderPolicy for ScenarioPolicy {
 
     fn observe_decision(&self, decision: RevealDecision) {
         let (root, slot) = (decision.block_root, decision.slot);
-        let observation = Observation::Reveal { root, slot, timing: self.draw_timing(slot).0 };
+        let payload =
+            PayloadSample { byte_count: decision.plan.byte_count as u64, is_sealed: false };
+        let observation =
+            Observation::Reveal { root, slot, timing: self.draw_timing(slot).0, payload };
         self.log.append_at(decision.time, observation);
     }
 }
@@ -69,12 +69,10 @@ pub async fn run_scenario_builder(directory: &Path, name: &str) -> anyhow::Resul
     let config = NetworkConfig::load(&layout.get_network_file())?;
     let key = BuilderKey::load(&layout.get_builder_key_file(process), &config)?;
 
-    let nodes = plan.processes.iter();
-    let nodes: Vec<_> = nodes
-        .filter(|node| node.role == Role::Node && node.host_index == process.host_index)
-        .collect();
-    let nodes = nodes.iter().cycle().skip(process.member_index * BUILDER_NODE_COUNT);
-    let clients = nodes.take(BUILDER_NODE_COUNT).map(|node| ApiClient::new(&node.get_api_url()));
+    let clients = plan
+        .list_builder_nodes(process)
+        .into_iter()
+        .map(|node| ApiClient::new(&node.get_api_url()));
     let clients = clients.collect::<Result<Vec<_>, _>>()?;
 
     let load = plan.scenario.payloads.clone();

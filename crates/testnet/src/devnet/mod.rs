@@ -100,6 +100,7 @@ pub fn obtain_history(
         slot_count: scenario.history_slots.saturating_sub(1),
         signature_scheme: scenario.signatures,
         payload_retention: Some(scenario.payload_retention),
+        payload_median_bytes: scenario.history_payload_bytes,
         gap_slot_count: scenario.history_gap_slots,
     };
     generate_history(cache_directory, &options, track_generation(scenario.history_slots))

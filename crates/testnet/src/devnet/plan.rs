@@ -3,8 +3,10 @@
 use std::collections::BTreeSet;
 use std::net::Ipv4Addr;
 use std::ops::{Range, RangeInclusive};
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use cassowary_links::{AccessLink, Host, Path, Region, Topology};
 use cassowary_network::derive_peer_id;
 use cassowary_types::hash::hash_parts;
 use cassowary_types::p2p::PeerId;
@@ -14,6 +16,8 @@ use super::scenario::{FaultKind, NodeClass, Role, Scenario};
 use super::schedule::{ScheduledFault, build_schedule};
 
 const DEFAULT_BOOT_NODE_COUNT: usize = 4;
+/// Nodes on the builder's host that it bids and reveals through.
+const BUILDER_NODE_COUNT: usize = 2;
 
 #[derive(Clone, Debug)]
 pub struct ProcessPlan {
@@ -44,6 +48,8 @@ pub struct Plan {
     pub hosts: Vec<String>,
     pub base_port: u16,
     pub processes: Vec<ProcessPlan>,
+    /// The region and the link of each process, if the scenario has links.
+    pub topology: Option<Topology>,
     pub faults: Vec<ScheduledFault>,
     /// Indices of the processes from which every process discovers the network.
     pub boot_nodes: Vec<usize>,
@@ -90,12 +96,13 @@ impl Plan {
     pub fn new(scenario: Scenario, hosts: Vec<String>, base_port: u16) -> anyhow::Result<Self> {
         scenario.validate()?;
         let (processes, faults, boot_nodes) = Default::default();
-        let mut plan = Self { scenario, hosts, base_port, processes, faults, boot_nodes };
+        let mut plan =
+            Self { scenario, hosts, base_port, processes, topology: None, faults, boot_nodes };
         plan.processes = plan.place_processes()?;
+        plan.topology = plan.scenario.has_links().then(|| plan.build_topology());
         for builder in plan.processes.iter().filter(|process| process.role == Role::Builder) {
-            let mut nodes = plan.processes.iter().filter(|process| process.role == Role::Node);
             ensure!(
-                nodes.any(|node| node.host_index == builder.host_index),
+                !plan.list_builder_nodes(builder).is_empty(),
                 "{} is on host {}, which runs no node; set the hosts of its class",
                 builder.name,
                 builder.host_index
@@ -160,6 +167,19 @@ impl Plan {
         Ok(processes)
     }
 
+    fn build_topology(&self) -> Topology {
+        let seed = self.scenario.seed;
+        let hosts =
+            self.processes.iter().zip(Region::draw_sequence(seed)).map(|(process, region)| {
+                let (class, index) = (self.get_class(process), process.member_index);
+                Host {
+                    region: class.get_region(index).unwrap_or(region),
+                    link: class.get_link(index),
+                }
+            });
+        Topology { hosts: hosts.collect(), seed }
+    }
+
     fn duplicate_keys(&mut self) -> anyhow::Result<()> {
         for index in 0..self.processes.len() {
             let process = &self.processes[index];
@@ -188,7 +208,8 @@ impl Plan {
     }
 
     /// Returns the indices of the processes that any of `selectors` names. A selector is `all`,
-    /// `CLASS`, `CLASS-RANGE`, `host:RANGE` or `site:RANGE`; a range is `INDEX` or `FIRST..LAST`.
+    /// `CLASS`, `CLASS-RANGE`, `host:RANGE`, `site:RANGE` or `region:RANGE`; a range
+    /// is `INDEX` or `FIRST..LAST`.
     pub fn select_processes(&self, selectors: &[String]) -> anyhow::Result<BTreeSet<usize>> {
         let class_names: Vec<_> = self.scenario.classes.iter().map(NodeClass::get_name).collect();
         let mut indices = BTreeSet::new();
@@ -202,6 +223,11 @@ impl Plan {
             let is_selected = |process: &&ProcessPlan| match name {
                 "host" if selector.contains(':') => range.contains(&process.host_index),
                 "site" if selector.contains(':') => range.contains(&process.site_index),
+                "region" if selector.contains(':') => {
+                    self.topology.as_ref().is_some_and(|topology| {
+                        range.contains(&(topology.hosts[process.index].region as usize))
+                    })
+                }
                 "all" => range.contains(&process.index),
                 _ => {
                     class_names[process.class_index] == name
@@ -224,6 +250,39 @@ impl Plan {
         let indices = self.boot_nodes.iter().cycle().skip(first_offset).take(count);
         let indices = indices.filter(move |index| **index != own_index);
         indices.take(self.scenario.boot_nodes_per_process).map(|index| &self.processes[*index])
+    }
+
+    /// Returns the nodes whose API `builder` uses. That traffic takes no link, so with links it is
+    /// one node, with the fastest uplink on the builder's host.
+    pub fn list_builder_nodes(&self, builder: &ProcessPlan) -> Vec<&ProcessPlan> {
+        let nodes = self.processes.iter();
+        let nodes =
+            nodes.filter(|node| node.role == Role::Node && node.host_index == builder.host_index);
+        let get_rate = |node: &ProcessPlan| self.get_link(node).map_or(0.0, |link| link.up_mbit);
+        let max_rate = nodes.clone().map(get_rate).fold(0.0, f64::max);
+        let count = if self.topology.is_some() { 1 } else { BUILDER_NODE_COUNT };
+        let nodes = nodes.filter(|node| get_rate(node) == max_rate).cycle();
+        nodes.skip(builder.member_index * count).take(count).collect()
+    }
+
+    pub fn get_link(&self, process: &ProcessPlan) -> Option<AccessLink> {
+        Some(self.topology.as_ref()?.hosts[process.index].link)
+    }
+
+    /// Returns the one-way delay and the loss between two processes, by their regions or sites.
+    pub fn get_path(&self, first: &ProcessPlan, second: &ProcessPlan) -> Path {
+        let sites = &self.scenario.sites;
+        let round_trip_ms = match &self.topology {
+            Some(topology) => return topology.get_path(first.index, second.index),
+            None if sites.external && first.host_index == second.host_index => 0,
+            None if first.site_index == second.site_index => sites.local_round_trip_ms,
+            None => sites.round_trip_ms,
+        };
+        Path { delay: Duration::from_millis(round_trip_ms) / 2, loss_percent: 0.0 }
+    }
+
+    pub fn has_emulated_paths(&self) -> bool {
+        self.topology.is_some() || self.scenario.sites.has_emulated_delay()
     }
 
     pub fn find_process(&self, name: &str) -> anyhow::Result<&ProcessPlan> {
@@ -281,7 +340,7 @@ impl Plan {
     }
 
     pub fn needs_link_conditions(&self, process: &ProcessPlan) -> bool {
-        self.scenario.sites.has_emulated_delay()
+        self.has_emulated_paths()
             || self.iter_own_faults(process, FaultKind::Partition).next().is_some()
     }
 

@@ -252,7 +252,10 @@ impl Recorder {
         if let Some(Head { root, payload_status: PayloadStatus::Full, .. }) = head {
             let result = self.client.get_envelope(BlockId::Root(root)).await;
             if let Some(http_status) = get_http_status(&result) {
-                self.sink.record(Observation::PayloadProbe { root, http_status }).await;
+                let lacks_payload = matches!(&result, Err(ClientError::Status { message, .. }) if message.contains("the payload of slot"));
+                self.sink
+                    .record(Observation::PayloadProbe { root, http_status, lacks_payload })
+                    .await;
             }
         }
     }

@@ -19,7 +19,7 @@ use cassowary_storage::{
     CHAIN_DIRECTORY, CHAIN_FORMAT_VERSION, HISTORY_DIRECTORY, HISTORY_FORMAT_VERSION,
     HistoryOptions, SNAPSHOT_FORMAT_VERSION,
 };
-use cassowary_types::constants::{MAX_PERIOD_COUNT, SLOTS_PER_PERIOD};
+use cassowary_types::constants::{MAX_PAYLOAD_BYTES, MAX_PERIOD_COUNT, SLOTS_PER_PERIOD};
 use cassowary_types::{
     Checkpoint, GENESIS_FILE, NETWORK_FILE, NetworkConfig, SignatureScheme, Slot, Timestamp,
 };
@@ -47,6 +47,8 @@ pub struct GeneratorOptions {
     pub signature_scheme: SignatureScheme,
     /// Slots before the finalized checkpoint whose payloads are stored. `None` is all.
     pub payload_retention: Option<u64>,
+    /// The median of the stored payloads' log-normal sizes. With `None`, they have about 1 KB.
+    pub payload_median_bytes: Option<usize>,
     /// Slots without blocks in the middle of each period. They make a long BLS history cheap.
     pub gap_slot_count: u64,
 }
@@ -61,6 +63,7 @@ impl Default for GeneratorOptions {
             slot_count: 1_079_999,
             signature_scheme: SignatureScheme::StandIn,
             payload_retention: HistoryOptions::default().payload_retention,
+            payload_median_bytes: None,
             gap_slot_count: 0,
         }
     }
@@ -85,10 +88,11 @@ impl GeneratorOptions {
             0 => String::new(),
             count => format!("-gap{count}"),
         };
+        let size = self.payload_median_bytes.map_or(String::new(), |bytes| format!("x{bytes}"));
         let retention = payload_retention.map_or("all".into(), |slots| slots.to_string());
         format!(
             "history-{validator_count}x{slot_count}-{signature_scheme}-seed{seed}{gap}\
-             -payloads{retention}-v{GENERATOR_VERSION}.{CHAIN_FORMAT_VERSION}\
+             -payloads{retention}{size}-v{GENERATOR_VERSION}.{CHAIN_FORMAT_VERSION}\
              .{HISTORY_FORMAT_VERSION}.{SNAPSHOT_FORMAT_VERSION}"
         )
     }
@@ -118,6 +122,11 @@ pub fn generate_history(
     ensure!(slot_count <= max_slot_count, "slot_count is {slot_count}, at most {max_slot_count}");
     let gap = options.gap_slot_count;
     ensure!(gap <= MAX_GAP_SLOT_COUNT, "gap_slot_count is {gap}, at most {MAX_GAP_SLOT_COUNT}");
+    let median = options.payload_median_bytes.unwrap_or(0);
+    ensure!(
+        median <= MAX_PAYLOAD_BYTES,
+        "the history's median payload has {median} bytes, at most {MAX_PAYLOAD_BYTES}"
+    );
     cassowary_state::GenesisParameters::check_counts(options.validator_count, BUILDER_COUNT)?;
 
     let key = options.get_cache_key();

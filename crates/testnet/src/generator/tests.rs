@@ -74,6 +74,25 @@ fn stores_match_the_ground_truth() {
 }
 
 #[test]
+fn only_retained_payloads_have_the_given_median() {
+    let options = GeneratorOptions {
+        payload_retention: Some(200),
+        payload_median_bytes: Some(20_000),
+        ..create_options(1000)
+    };
+    let (mut workload, builder) = (
+        workload::Workload::new(&options),
+        ChainBuilder::with_options(&options.get_genesis_options()),
+    );
+    for (slots, expected) in [(1..600, 800..1200), (700..1000, 17_000..23_000)] {
+        let blocks = slots.filter_map(|slot| workload.draw_block(slot, &builder));
+        let mut sizes = Vec::from_iter(blocks.map(|block| block.payload_bytes));
+        sizes.sort_unstable();
+        assert!(expected.contains(&sizes[sizes.len() / 2]));
+    }
+}
+
+#[test]
 fn history_has_a_stretch_without_finality_and_recovers() {
     let options = GeneratorOptions { validator_count: 4096, ..create_options(32 * 32) };
     let mut workload = workload::Workload::new(&options);

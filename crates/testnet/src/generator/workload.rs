@@ -2,7 +2,9 @@
 //! stretches without finality.
 
 use std::ops::Range;
+use std::time::Duration;
 
+use cassowary_node::builder::{BuilderPolicy, LogNormalPolicy};
 use cassowary_state::{BlockOptions, ChainBuilder};
 use cassowary_types::constants::{SELF_BUILD_INDEX, SLOTS_PER_PERIOD};
 use cassowary_types::{Epoch, PayloadStatus, Root, Slot, ValidatorIndex, get_epoch};
@@ -20,6 +22,8 @@ const PARTICIPATION: Range<f64> = 0.97..0.99;
 /// Below the two thirds that justify a checkpoint.
 const OUTAGE_PARTICIPATION: Range<f64> = 0.5..0.6;
 const PAYLOAD_BYTES: Range<usize> = 256..1792;
+/// The finalized checkpoint, from which the retention counts, is at most this far before the tip.
+const MAX_UNFINALIZED_SLOT_COUNT: u64 = 128;
 const SLASHING_PROBABILITY: f64 = 1.0 / 50_000.0;
 /// Smaller networks get no slashing, so that a long history does not use up their validators.
 const MIN_SLASHING_VALIDATOR_COUNT: usize = 4096;
@@ -38,6 +42,9 @@ pub struct Workload {
     outages: Vec<Range<Epoch>>,
     /// The slots without blocks, as offsets into each period.
     gap: Range<u64>,
+    /// The sizes of the payloads from `first_retained_slot` on.
+    retained_sizes: Option<LogNormalPolicy>,
+    first_retained_slot: Slot,
 }
 
 impl Workload {
@@ -60,7 +67,22 @@ impl Workload {
         let outages = (0..window_count).filter_map(draw_outage).collect();
         let gap_start = (SLOTS_PER_PERIOD - options.gap_slot_count) / 2;
         let gap = gap_start..gap_start + options.gap_slot_count;
-        Self { random, slot_count: options.slot_count, outages, gap }
+        let retained_sizes = options.payload_median_bytes.map(|median_bytes| LogNormalPolicy {
+            seed: options.seed,
+            median_bytes,
+            p99_bytes: median_bytes * 60 / 13,
+            reveal_offset: Duration::ZERO,
+        });
+        let first_retained_slot = (options.slot_count.saturating_sub(MAX_UNFINALIZED_SLOT_COUNT))
+            .saturating_sub(options.payload_retention.unwrap_or(u64::MAX));
+        Self {
+            random,
+            slot_count: options.slot_count,
+            outages,
+            gap,
+            retained_sizes,
+            first_retained_slot,
+        }
     }
 
     /// Returns the options of the block at `slot` on `builder`'s head, or `None` for a missed slot.
@@ -90,6 +112,9 @@ impl Workload {
             graffiti: Root::right_padding_from(b"cassowary"),
             ..BlockOptions::default()
         };
+        if let Some(sizes) = self.retained_sizes.filter(|_| slot >= self.first_retained_slot) {
+            options.payload_bytes = sizes.plan_payload(slot).byte_count;
+        }
         if let Some(index) = self.draw_slashed_validator(builder) {
             match self.random.random() {
                 true => options.proposer_slashings.push(builder.build_proposer_slashing(index)),

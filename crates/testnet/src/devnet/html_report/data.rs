@@ -47,6 +47,14 @@ pub struct Fault {
 }
 
 #[derive(Deserialize)]
+pub struct PayloadFigures {
+    pub is_sealed: bool,
+    pub max_kib: u64,
+    pub payload_count: usize,
+    pub figures: BTreeMap<String, Figure>,
+}
+
+#[derive(Deserialize)]
 pub struct Heal {
     pub fault_index: usize,
     pub convergence_slots: Value,
@@ -67,6 +75,8 @@ pub struct ReportData {
     pub violations: Vec<Violation>,
     pub counts: BTreeMap<String, u64>,
     pub figures: BTreeMap<String, Figure>,
+    #[serde(default)]
+    pub payload_groups: Vec<PayloadFigures>,
     pub faults: Vec<Fault>,
     pub heals: Vec<Heal>,
     series: BTreeMap<String, Vec<Value>>,

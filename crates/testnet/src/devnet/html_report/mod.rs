@@ -8,10 +8,19 @@ use std::path::{Path, PathBuf};
 
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 
-use self::data::{ReportData, Value, Violation, build_scaling_plot};
+use self::data::{Figure, ReportData, Value, Violation, build_scaling_plot};
 use self::plot::{DESKTOP_WIDTH, PHONE_WIDTH};
+use crate::checker::PayloadGroup;
 
 const ALL_SLOTS: Range<usize> = 0..usize::MAX;
+/// The label and the name of each figure of the summary, and the name of its lower bound.
+const SUMMARY_FIGURES: [(&str, &str, Option<&str>); 5] = [
+    ("Block to head", "block_to_head_ms", Some("block_to_head_bound_ms")),
+    ("Reveal to stored", "reveal_to_stored_ms", Some("reveal_to_stored_bound_ms")),
+    ("Reveal to full head", "reveal_to_full_head_ms", None),
+    ("Slot start to full head", "slot_start_to_full_head_ms", None),
+    ("Join to verified history", "join_to_verified_ms", Some("join_bandwidth_bound_ms")),
+];
 
 fn format_value(value: Value) -> String {
     value.map_or("∞".into(), |value| format!("{value:.*}", usize::from(value < 1000.0)))
@@ -64,6 +73,31 @@ fn render_table<const N: usize>(
             }
         }
     }
+}
+
+fn format_p99(figure: Option<&Figure>) -> String {
+    figure.map_or("–".into(), |figure| format_value(figure.p99))
+}
+
+fn render_summary(report: &ReportData) -> Markup {
+    let rows = SUMMARY_FIGURES.into_iter().filter_map(|(label, name, bound_name)| {
+        let figure = report.figures.get(name)?;
+        let [p50, p99, max] = [figure.p50, figure.p99, figure.max].map(format_value);
+        let bound = format_p99(bound_name.and_then(|name| report.figures.get(name)));
+        Some([label.into(), p50, p99, bound, max])
+    });
+    render_table("Times in ms", ["Figure", "p50", "p99", "p99 bound", "Max"], rows)
+}
+
+fn render_payload_groups(report: &ReportData) -> Markup {
+    let rows = report.payload_groups.iter().map(|group| {
+        let [stored, bound, full] =
+            PayloadGroup::FIGURE_NAMES.map(|name| format_p99(group.figures.get(name)));
+        let label = PayloadGroup::describe(group.is_sealed, group.max_kib);
+        [label, group.payload_count.to_string(), stored, bound, full]
+    });
+    let columns = ["Payloads", "Count", "Stored", "Bound", "Full head"];
+    render_table("By payload size: p99 in ms from the reveal", columns, rows)
 }
 
 fn render_faults(report: &ReportData) -> Markup {
@@ -121,6 +155,8 @@ fn render_page(report: &ReportData) -> anyhow::Result<String> {
                 }
                 main {
                     (render_findings(report))
+                    (render_summary(report))
+                    (render_payload_groups(report))
                     @for plot in &plots {
                         figure.desktop { (PreEscaped(plot.render_svg(DESKTOP_WIDTH)?)) }
                         figure.phone { (PreEscaped(plot.render_svg(PHONE_WIDTH)?)) }

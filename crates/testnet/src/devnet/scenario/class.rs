@@ -1,8 +1,10 @@
 //! A class of processes with the same settings.
 
 use anyhow::ensure;
+use cassowary_links::{AccessLink, Region};
 use serde::{Deserialize, Serialize};
 
+use super::link::LinkSetting;
 use super::load::LightClientLoad;
 use crate::hostile::history::Behaviour;
 use crate::hostile::live::Flood;
@@ -41,6 +43,10 @@ pub struct NodeClass {
     pub start_slots: [u64; 2],
     /// The members' checkpoints are spread over this many epochs before the last finalized one.
     pub checkpoint_spread_epochs: u64,
+    /// The members' emulated access links, assigned in rotation.
+    pub links: Vec<LinkSetting>,
+    /// The members' regions, assigned in rotation. By default they are drawn worldwide.
+    pub regions: Vec<Region>,
     pub upload_mbit: Option<u64>,
     pub download_mbit: Option<u64>,
     pub accepts_inbound: bool,
@@ -58,6 +64,10 @@ pub struct NodeClass {
     pub hosts: Option<[usize; 2]>,
     /// Further command-line arguments of each member.
     pub arguments: Vec<String>,
+}
+
+fn get_in_rotation<T: Copy>(values: &[T], member_index: usize) -> Option<T> {
+    Some(values[member_index.checked_rem(values.len())?])
 }
 
 impl Default for NodeClass {
@@ -78,6 +88,8 @@ impl NodeClass {
             has_history: true,
             start_slots: [0, 0],
             checkpoint_spread_epochs: 0,
+            links: Vec::new(),
+            regions: Vec::new(),
             upload_mbit: None,
             download_mbit: None,
             accepts_inbound: true,
@@ -110,11 +122,20 @@ impl NodeClass {
     }
 
     pub fn get_flood(&self, member_index: usize) -> Option<Flood> {
-        Some(self.floods[member_index.checked_rem(self.floods.len())?])
+        get_in_rotation(&self.floods, member_index)
     }
 
     pub fn get_relay_behaviour(&self, member_index: usize) -> Option<RelayBehaviour> {
-        Some(self.relay_behaviours[member_index.checked_rem(self.relay_behaviours.len())?])
+        get_in_rotation(&self.relay_behaviours, member_index)
+    }
+
+    pub fn get_link(&self, member_index: usize) -> AccessLink {
+        get_in_rotation(&self.links, member_index)
+            .map_or(AccessLink::DATA_CENTRE, LinkSetting::get_link)
+    }
+
+    pub fn get_region(&self, member_index: usize) -> Option<Region> {
+        get_in_rotation(&self.regions, member_index)
     }
 
     pub(super) fn validate(&self, run_slots: u64) -> anyhow::Result<()> {
@@ -149,6 +170,7 @@ impl NodeClass {
             "start_slots is {:?}, expected an increasing pair below slots ({run_slots})",
             self.start_slots
         );
+        self.links.iter().try_for_each(LinkSetting::validate)?;
         self.light_clients.validate()
     }
 }

@@ -2,6 +2,7 @@
 
 mod class;
 mod fault;
+mod link;
 mod load;
 
 use std::collections::{BTreeMap, HashSet};
@@ -39,6 +40,8 @@ pub struct Scenario {
     pub signatures: SignatureScheme,
     /// Slots of payloads that the history holds and joiners backfill.
     pub payload_retention: u64,
+    /// The median size of those payloads. By default they have about 1 KB.
+    pub history_payload_bytes: Option<usize>,
     /// Selectors of the nodes from which processes discover the network. Defaults to the first four.
     pub boot_nodes: Vec<String>,
     /// How many of the boot nodes each process dials.
@@ -107,6 +110,7 @@ impl Default for Scenario {
             slots: 160,
             signatures: SignatureScheme::StandIn,
             payload_retention: 8192,
+            history_payload_bytes: None,
             boot_nodes: Vec::new(),
             boot_nodes_per_process: 4,
             dissemination: Dissemination::default(),
@@ -170,6 +174,10 @@ impl Scenario {
         Duration::from_millis(self.slot_ms)
     }
 
+    pub fn has_links(&self) -> bool {
+        self.classes.iter().any(|class| !class.links.is_empty() || !class.regions.is_empty())
+    }
+
     /// Sets the size of the first class with `role`, and adds the class if there is none.
     pub fn set_count(&mut self, role: Role, count: usize) {
         match self.classes.iter_mut().find(|class| class.role == role) {
@@ -199,6 +207,10 @@ impl Scenario {
         self.payloads.validate().context("payloads")?;
         self.votes.validate().context("votes")?;
         self.sites.validate().context("sites")?;
+        ensure!(
+            !self.has_links() || self.sites.round_trip_ms.max(self.sites.local_round_trip_ms) == 0,
+            "sites has round trips, but a class has links or regions, which decide the delays"
+        );
         for (index, fault) in self.faults.iter().enumerate() {
             fault.validate(self.slots).with_context(|| format!("fault {index}"))?;
         }

@@ -154,9 +154,11 @@ impl RelayNode {
                 core.run_timers(now);
             }
             drain_datagrams(core, now, buffer, |receiver, datagram| {
-                let receiver_link = &topology.hosts[receiver].link;
-                if let Some(time) = access.pass_uplink(now, datagram.len(), link, receiver_link) {
-                    let time = time + topology.get_delay(*host, receiver).max(MIN_DELAY);
+                let mut path = topology.get_path(*host, receiver);
+                path.delay = path.delay.max(MIN_DELAY);
+                if let Some(time) = access.pass_uplink(now, datagram.len(), link)
+                    && let Some(time) = access.pass_path(time, path)
+                {
                     let key = (time, *host, access.counters.sent_count);
                     inboxes[receiver].lock().insert(key, datagram.into());
                 }

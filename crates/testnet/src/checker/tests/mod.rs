@@ -1,5 +1,8 @@
 //! Each check, on a healthy run with one change that violates it.
 
+mod coverage;
+mod figures;
+
 use cassowary_network::format_peer_id;
 use cassowary_types::{BeaconBlockHeader, Checkpoint, Head, PayloadStatus, Root, TreeHash};
 
@@ -49,6 +52,10 @@ fn create_block(slot: Slot) -> BlockSummary {
 
 fn create_attack(peer_id: &str, target_peer_id: Option<&str>) -> Observation {
     Observation::Attack { peer_id: peer_id.into(), target_peer_id: target_peer_id.map(Into::into) }
+}
+
+fn create_reveal(head: Head, timing: RevealTiming, payload: PayloadSample) -> Observation {
+    Observation::Reveal { root: head.root, slot: head.slot, timing, payload }
 }
 
 fn create_probe(change: impl FnOnce(&mut HistoryAnswer)) -> Observation {
@@ -204,29 +211,6 @@ const KILL: &str = "kind = 'kill'\ntargets = ['node-1']";
 const PARTITION: &str = "kind = 'partition'\nsides = [['node-1']]";
 
 #[test]
-fn healthy_run_has_no_violation_and_finite_latencies() {
-    let report = Fixture::new("").assert_passes();
-    assert!((19.9..20.1).contains(&report.figures["block_to_head_ms"].p99));
-    assert_eq!(report.figures["block_to_head_ms_by_stake"].p50, 0.0);
-    assert_eq!(report.series["distinct_head_count"], [1.0; SLOT_COUNT as usize]);
-}
-
-#[test]
-fn shortest_path_follows_the_recorded_peers() {
-    // Processes 0 and 2 share a site.
-    let measure_max_ms = |links: &[(usize, usize)]| {
-        let mut fixture =
-            Fixture::new("sites = {count = 2, round_trip_ms = 100, local_round_trip_ms = 20}");
-        for &(node, peer) in links {
-            fixture.add(node, 3.0, Observation::Peers(vec![peer]));
-        }
-        fixture.assert_passes().figures["block_shortest_path_ms"].max
-    };
-    assert_eq!(measure_max_ms(&[(1, 0), (JOINER, 1)]), 100.0);
-    assert_eq!(measure_max_ms(&[(1, JOINER), (JOINER, 0)]), 60.0);
-}
-
-#[test]
 fn single_wrong_observation_violates_its_promise() {
     let fork = BlockSummary {
         root: Root::repeat_byte(1),
@@ -240,7 +224,12 @@ fn single_wrong_observation_violates_its_promise() {
     let honest_peer = format_peer_id(honest_peer.derive_peer_id(&honest_peer.processes[0]));
     for (observation, promise, text) in [
         (
-            Observation::PayloadProbe { root: Root::ZERO, http_status: 404 },
+            Observation::PayloadProbe { root: Root::ZERO, http_status: 404, lacks_payload: false },
+            Promise::P1,
+            "payload request",
+        ),
+        (
+            Observation::PayloadProbe { root: Root::ZERO, http_status: 503, lacks_payload: true },
             Promise::P1,
             "payload request",
         ),
@@ -290,11 +279,7 @@ fn equal_digests_with_different_heads_violate_p1() {
 #[test]
 fn full_head_with_a_withheld_payload_violates_p1() {
     let (mut fixture, head) = (Fixture::new(""), get_head(5));
-    fixture.add(
-        0,
-        5.3,
-        Observation::Reveal { root: head.root, slot: head.slot, timing: RevealTiming::Withheld },
-    );
+    fixture.add(0, 5.3, create_reveal(head, RevealTiming::Withheld, PayloadSample::default()));
     fixture.add(1, 5.4, Observation::Head(Head { payload_status: PayloadStatus::Full, ..head }));
     fixture.assert_violates(Promise::P1, "withheld");
 }
@@ -375,120 +360,6 @@ fn stale_head_or_lower_finality_after_a_restart_violates_p6() {
 }
 
 #[test]
-fn outside_restart_on_a_wiped_disk_is_tolerated_unless_the_scenario_forbids_it() {
-    let restart = |scenario_tables| {
-        let mut fixture = Fixture::new(scenario_tables);
-        fixture.restart_node(ExitCause::Outside);
-        fixture.add(1, 15.5, LOST_RANGE);
-        fixture
-    };
-    restart("").assert_passes();
-    restart("checks.allows_unscheduled_faults = false")
-        .assert_violates(Promise::Coverage, "outside the schedule");
-}
-
-#[test]
-fn fault_without_effect_fails_the_run() {
-    for fields in [
-        KILL,
-        PARTITION,
-        "kind = 'kill'\ntargets = ['host:0']\nexternal = true",
-        "kind = 'pause'\ntargets = ['node-1']\nexternal = true",
-        "kind = 'full-disk'\ntargets = ['node-1']",
-        "kind = 'clock'\ntargets = ['node-1']\noffset_ms = 5",
-        "kind = 'hold-votes'\ntargets = ['node-1']",
-        "kind = 'drop-payloads'\ntargets = ['node-1']",
-        "kind = 'pause-proposals'",
-    ] {
-        Fixture::with_fault(fields).assert_violates(Promise::Coverage, "did not take effect");
-    }
-    Fixture::new("checks.min_counts.branches_won_empty = 1")
-        .assert_violates(Promise::Coverage, "branches_won_empty is 0");
-}
-
-#[test]
-fn hostile_peer_must_attack_and_be_banned() {
-    let mut fixture = Fixture::new("");
-    fixture.records.retain(|record| !matches!(record.observation, Observation::Ban { .. }));
-    fixture.assert_violates(Promise::P4, "no node banned one");
-    fixture.remove_records(HOSTILE_PEER, 0..SLOT_COUNT);
-    fixture.assert_violates(Promise::Coverage, "got to attack");
-}
-
-#[test]
-fn answer_to_another_hostile_peer_is_not_an_attack() {
-    let mut fixture = Fixture::new("");
-    fixture.records.retain(|record| !matches!(record.observation, Observation::Ban { .. }));
-    fixture.remove_records(HOSTILE_PEER, 0..SLOT_COUNT);
-    fixture.add(0, 0.5, create_attack("flooder", None));
-    fixture.add(HOSTILE_PEER, 1.0, create_attack("forger", Some("flooder")));
-    fixture.assert_violates(Promise::Coverage, "got to attack");
-    assert_eq!(fixture.check().violation_count, 1);
-
-    fixture.add(HOSTILE_PEER, 2.0, create_attack("forger", Some("node")));
-    fixture.assert_violates(Promise::P4, "no node banned one");
-}
-
-#[test]
-fn stalled_finality_or_backfill_fails_an_undisturbed_run_only() {
-    let mut fixture = Fixture::new("checks.finality_lag_epochs = 2");
-    fixture.add_status(JOINER, 63.9, |status| status.is_history_complete = false);
-    fixture.assert_violates(Promise::Progress, "did not complete its backfill");
-    fixture.assert_violates(Promise::Progress, "expected 256 or later");
-    fixture.add(1, 63.95, Observation::PausedFromOutside);
-    fixture.assert_waives("did not complete its backfill, but there were faults outside");
-}
-
-#[test]
-fn interrupted_run_is_incomplete() {
-    let mut fixture = Fixture::with_fault(KILL);
-    (0..=HOSTILE_PEER).for_each(|process| fixture.remove_records(process, 8..SLOT_COUNT + 1));
-    fixture.add(0, 8.0, Observation::RunEnded { host_index: 0 });
-    fixture.assert_waives("interrupted after 8 of 64 slots");
-    fixture.assert_waives("did not take effect");
-}
-
-#[test]
-fn outside_kill_without_a_restart_is_reported_and_incomplete() {
-    let mut fixture = Fixture::new("");
-    fixture.remove_records(1, 10..SLOT_COUNT);
-    fixture.add(1, 10.0, Observation::Exited(ExitCause::Outside));
-    let report = fixture.assert_waives("node-1 reported no head at the end");
-    assert!(report.unscheduled_faults[0].starts_with("node-1 was killed"));
-}
-
-#[test]
-fn lost_host_costs_only_its_own_samples() {
-    for (observation, run_slot, text) in [
-        (None, 0, "hosts [1] have no records"),
-        (Some(Observation::RunEnded { host_index: 1 }), 20, "[1] stopped recording after 20 of"),
-        (Some(Observation::Exited(ExitCause::LauncherLost)), 20, "[1] stopped recording after 20"),
-    ] {
-        let mut fixture = Fixture::new("");
-        fixture.lose_second_host(run_slot);
-        observation.into_iter().for_each(|it| fixture.add(1, run_slot as f64 + 0.001, it));
-        let latency = fixture.assert_waives(text).figures["block_to_head_ms"];
-        // No node has a head at the start of slot 0.
-        let expected_count = 2 * (SLOT_COUNT - 1) + run_slot.saturating_sub(1);
-        assert_eq!((latency.sample_count as u64, latency.missing_count), (expected_count, 0));
-
-        fixture.remove_records(JOINER, 50..SLOT_COUNT);
-        fixture.assert_violates(Promise::P5, "never equal");
-    }
-}
-
-#[test]
-fn block_of_a_lost_host_has_no_publication_time() {
-    let mut fixture = Fixture::new("");
-    fixture.lose_second_host(0);
-    let block = BlockSummary { proposer_index: 63, ..create_block(HISTORY_SLOTS + 5) };
-    fixture.add(0, 5.6, Observation::BlockSummary(block.into()));
-    let figures = fixture.check().figures;
-    let count_samples = |name: &str| figures[name].sample_count;
-    assert_eq!(count_samples("block_to_head_ms") + 2, count_samples("slot_start_to_head_ms"));
-}
-
-#[test]
 fn heads_that_differ_again_after_a_heal_violate_p5() {
     let mut fixture = Fixture::with_fault(PARTITION);
     fixture.remove_records(1, 10..16);
@@ -496,13 +367,6 @@ fn heads_that_differ_again_after_a_heal_violate_p5() {
     assert!((1.0..1.1).contains(&fixture.assert_passes().heals[0].max_disagreement_slots));
     fixture.remove_records(1, 18..20);
     fixture.assert_violates(Promise::P5, "differed again for 3.02 slots from slot 17.01");
-}
-
-#[test]
-fn heal_without_two_running_nodes_proves_nothing() {
-    let pause = "[[fault]]\nkind = 'pause'\nslot = 14\nslots = 4\ntargets = ['node']";
-    Fixture::with_fault(&format!("{PARTITION}\n{pause}"))
-        .assert_violates(Promise::Coverage, "no two nodes were running after the heal");
 }
 
 #[test]
@@ -524,15 +388,6 @@ fn pause_of_proposals_must_end_with_equal_heads_and_digests() {
 }
 
 #[test]
-fn paused_node_does_not_count_as_synced() {
-    let mut fixture = Fixture::with_fault("kind = 'pause'\ntargets = ['node-1']");
-    fixture.remove_records(1, 10..15);
-    fixture.add(1, 10.0, Observation::FaultApplied { fault_index: 0 });
-    let series = fixture.assert_passes().series;
-    assert_eq!(series["synced_node_count"][9..16], [3.0, 2.0, 2.0, 2.0, 2.0, 2.0, 3.0]);
-}
-
-#[test]
 fn only_a_slot_beyond_the_history_limit_may_be_not_found() {
     let create_fixture = |limit: &str| {
         let mut fixture = Fixture::new("");
@@ -543,13 +398,4 @@ fn only_a_slot_beyond_the_history_limit_may_be_not_found() {
     create_fixture("2048").assert_passes();
     create_fixture("8192").assert_violates(Promise::P4, "expected 503");
     create_fixture("all").assert_violates(Promise::P4, "expected 503");
-}
-
-#[test]
-fn flips_and_reorgs_are_counted() {
-    let (mut fixture, head) = (Fixture::new(""), get_head(5));
-    fixture.add(1, 5.2, Observation::Head(Head { payload_status: PayloadStatus::Full, ..head }));
-    fixture.add(2, 5.2, Observation::Head(get_head(4)));
-    let counts = fixture.assert_passes().counts;
-    assert_eq!((counts["head_flips"], counts["head_reorgs"]), (1, 1));
 }

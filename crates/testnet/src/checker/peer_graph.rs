@@ -8,12 +8,12 @@ use super::record::Observation;
 use crate::devnet::plan::Plan;
 
 /// Each process's samples of its peers, by time.
-pub(super) struct Topology<'a> {
+pub(super) struct PeerGraph<'a> {
     plan: &'a Plan,
     samples: Vec<Vec<(u64, &'a [usize])>>,
 }
 
-impl<'a> Topology<'a> {
+impl<'a> PeerGraph<'a> {
     pub fn new(run: &Run<'a>) -> Self {
         let mut samples = vec![Vec::new(); run.plan.processes.len()];
         for record in run.records {
@@ -25,16 +25,8 @@ impl<'a> Topology<'a> {
     }
 
     fn get_link_delay_us(&self, source: usize, target: usize) -> u64 {
-        let Plan { processes, scenario, .. } = self.plan;
-        let (source, target, sites) = (&processes[source], &processes[target], &scenario.sites);
-        let round_trip_ms = if sites.external && source.host_index == target.host_index {
-            0
-        } else if source.site_index == target.site_index {
-            sites.local_round_trip_ms
-        } else {
-            sites.round_trip_ms
-        };
-        round_trip_ms * 500
+        let processes = &self.plan.processes;
+        self.plan.get_path(&processes[source], &processes[target]).delay.as_micros() as u64
     }
 
     /// Returns the delay of the shortest path from `source` to each process that has one. Paths

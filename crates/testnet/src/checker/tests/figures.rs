@@ -1,0 +1,118 @@
+//! Figures and their bounds, against values computed from the records.
+
+use cassowary_links::{AccessLink, Region, Topology};
+
+use super::*;
+
+/// All processes are in Europe, 6.4 to 9.6 ms apart, with 100 Mbit/s down and 50 up.
+fn create_linked_fixture() -> Fixture {
+    let mut fixture = Fixture::new("");
+    fixture.plan.topology = Some(Topology::new_regional([AccessLink::HOME; 4], Region::Europe, 1));
+    fixture
+}
+
+#[test]
+fn healthy_run_has_no_violation_and_finite_latencies() {
+    let report = Fixture::new("").assert_passes();
+    assert!((19.9..20.1).contains(&report.figures["block_to_head_ms"].p99));
+    assert_eq!(report.figures["block_to_head_ms_by_stake"].p50, 0.0);
+    assert_eq!(report.series["distinct_head_count"], [1.0; SLOT_COUNT as usize]);
+}
+
+#[test]
+fn shortest_path_follows_the_recorded_peers() {
+    // Processes 0 and 2 share a site.
+    let measure_max_ms = |links: &[(usize, usize)]| {
+        let mut fixture =
+            Fixture::new("sites = {count = 2, round_trip_ms = 100, local_round_trip_ms = 20}");
+        for &(node, peer) in links {
+            fixture.add(node, 3.0, Observation::Peers(vec![peer]));
+        }
+        fixture.assert_passes().figures["block_shortest_path_ms"].max
+    };
+    assert_eq!(measure_max_ms(&[(1, 0), (JOINER, 1)]), 100.0);
+    assert_eq!(measure_max_ms(&[(1, JOINER), (JOINER, 0)]), 60.0);
+}
+
+#[test]
+fn block_of_a_lost_host_has_no_publication_time() {
+    let mut fixture = Fixture::new("");
+    fixture.lose_second_host(0);
+    let block = BlockSummary { proposer_index: 63, ..create_block(HISTORY_SLOTS + 5) };
+    fixture.add(0, 5.6, Observation::BlockSummary(block.into()));
+    let figures = fixture.check().figures;
+    let count_samples = |name: &str| figures[name].sample_count;
+    assert_eq!(count_samples("block_to_head_ms") + 2, count_samples("slot_start_to_head_ms"));
+}
+
+#[test]
+fn paused_node_does_not_count_as_synced() {
+    let mut fixture = Fixture::with_fault("kind = 'pause'\ntargets = ['node-1']");
+    fixture.remove_records(1, 10..15);
+    fixture.add(1, 10.0, Observation::FaultApplied { fault_index: 0 });
+    let series = fixture.assert_passes().series;
+    assert_eq!(series["synced_node_count"][9..16], [3.0, 2.0, 2.0, 2.0, 2.0, 2.0, 3.0]);
+}
+
+#[test]
+fn flips_and_reorgs_are_counted() {
+    let (mut fixture, head) = (Fixture::new(""), get_head(5));
+    fixture.add(1, 5.2, Observation::Head(Head { payload_status: PayloadStatus::Full, ..head }));
+    fixture.add(2, 5.2, Observation::Head(get_head(4)));
+    let counts = fixture.assert_passes().counts;
+    assert_eq!((counts["head_flips"], counts["head_reorgs"]), (1, 1));
+}
+
+#[test]
+fn payloads_are_grouped_by_size_and_seal_beside_their_bounds() {
+    let mut fixture = create_linked_fixture();
+    for (run_slot, byte_count, is_sealed) in
+        [(5, 2_000_000, false), (6, 1_500_000, false), (7, 2_000_000, true), (8, 1000, false)]
+    {
+        let (time, head) = (run_slot as f64, get_head(run_slot));
+        let payload = PayloadSample { byte_count, is_sealed };
+        fixture.add(0, time + 0.25, create_reveal(head, RevealTiming::OnTime, payload));
+        for node in 0..PROCESS_COUNT {
+            fixture.add(
+                node,
+                time + if is_sealed { 0.375 } else { 0.5 },
+                Observation::Payload(head.root),
+            );
+            fixture.add(
+                node,
+                time + 0.75,
+                Observation::Head(Head { payload_status: PayloadStatus::Full, ..head }),
+            );
+        }
+    }
+    let Report { payload_groups, figures, .. } = fixture.assert_passes();
+    let expected = [(false, 128, 1, 0.08), (false, 2048, 2, 160.0), (true, 2048, 1, 0.0)];
+    assert_eq!(payload_groups.len(), expected.len());
+    for (group, (is_sealed, max_kib, count, transfer_ms)) in payload_groups.iter().zip(expected) {
+        assert_eq!(
+            (group.is_sealed, group.max_kib, group.payload_count),
+            (is_sealed, max_kib, count)
+        );
+        let delay_ms = group.figures["reveal_to_stored_bound_ms"].max - transfer_ms;
+        assert!((6.4..9.6).contains(&delay_ms), "{group:?}");
+    }
+    assert_eq!(figures["sealed.reveal_to_stored_ms"].max, 125.0);
+    assert_eq!(figures["unsealed.reveal_to_stored_ms"].min, 250.0);
+    assert_eq!(figures["slot_start_to_full_head_ms"].max, 750.0);
+}
+
+#[test]
+fn join_bound_takes_the_lower_of_link_and_limit() {
+    let mut fixture = create_linked_fixture();
+    fixture.add(JOINER, 1.0, Observation::Downloaded { byte_count: 25_000_000 });
+    assert_eq!(fixture.assert_passes().figures["join_bandwidth_bound_ms"].max, 2000.0);
+    fixture.plan.scenario.classes[0].upload_mbit = Some(10);
+    assert_eq!(fixture.assert_passes().figures["join_bandwidth_bound_ms"].max, 10_000.0);
+}
+
+#[test]
+fn blocks_that_beat_their_bound_fail_the_run() {
+    let mut fixture = create_linked_fixture();
+    fixture.plan.topology.as_mut().unwrap().hosts[0].region = Region::Asia;
+    fixture.assert_violates(Promise::Coverage, "the links did not take effect");
+}
