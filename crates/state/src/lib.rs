@@ -4,6 +4,7 @@
 //! are copy-on-write, and all states of a network share one [`Registry`].
 
 mod anchor;
+#[cfg(feature = "testing")]
 mod chain_builder;
 mod codec;
 mod column;
@@ -25,6 +26,7 @@ mod tests;
 mod transition;
 
 pub use anchor::Anchor;
+#[cfg(feature = "testing")]
 pub use chain_builder::{
     BlockOptions, BuiltBlock, ChainBuilder, GenesisOptions, derive_builder_secret_key,
     derive_secret_key,

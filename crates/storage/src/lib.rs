@@ -9,9 +9,9 @@ mod scratch;
 mod snapshots;
 
 pub use chain::{CHAIN_FORMAT_VERSION, ChainStore, InitializeError};
-pub use disk::{
-    Disk, DiskFile, MemoryDisk, OsDisk, create_directory_durably, sync_parent_directory,
-};
+#[cfg(feature = "testing")]
+pub use disk::MemoryDisk;
+pub use disk::{Disk, DiskFile, OsDisk, create_directory_durably, sync_parent_directory};
 pub use error::StorageError;
 pub use history::*;
 pub use keys::{KeyStore, KeysError, LastCurrent, ValidatorKey, json_file};

@@ -1,5 +1,6 @@
 //! A flat directory of files, on the operating system or in memory.
 
+#[cfg(feature = "testing")]
 mod memory;
 mod os;
 
@@ -7,6 +8,7 @@ use std::fmt::Debug;
 use std::io;
 use std::sync::Arc;
 
+#[cfg(feature = "testing")]
 pub use memory::MemoryDisk;
 pub use os::{OsDisk, create_directory_durably, sync_parent_directory};
 

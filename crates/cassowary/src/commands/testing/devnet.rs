@@ -123,7 +123,7 @@ pub struct NodeArguments {
     #[command(flatten)]
     member: MemberArguments,
     #[command(flatten)]
-    node: super::node::Arguments,
+    node: crate::commands::node::Arguments,
 }
 
 fn parse_fault_time(text: &str) -> Result<(usize, Range<Timestamp>), &'static str> {
@@ -219,5 +219,6 @@ pub async fn run_builder(arguments: MemberArguments) -> anyhow::Result<()> {
 pub async fn run_node(NodeArguments { member, node }: NodeArguments) -> anyhow::Result<()> {
     // With a handler, a write beyond the file size limit fails as on a full disk.
     let _file_size_signals = signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?;
-    super::node::run_in_environment(node, build_environment(&member.dir, &member.name)?).await
+    crate::commands::node::run_in_environment(node, build_environment(&member.dir, &member.name)?)
+        .await
 }
