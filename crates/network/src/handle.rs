@@ -53,8 +53,6 @@ pub struct LocalIdentity {
 pub enum StartError {
     #[error("cannot listen on {address}: {cause}")]
     Listen { address: PeerAddress, cause: io::Error },
-    #[error("cannot advertise {address}: {cause}")]
-    Advertise { address: PeerAddress, cause: io::Error },
     #[error("target_peer_count is {target}, expected a value from 1 to max_peer_count, {max}")]
     PeerCount { target: usize, max: usize },
     #[error("{name} is {value}, expected at least {MIN_RATE_MBIT_S}")]
@@ -166,23 +164,19 @@ fn bind_node(
         bound.map_err(|cause| StartError::Listen { address: address.clone(), cause })
     };
     let (listen_address, listener) = options.listen_address.as_ref().map(bind).transpose()?.unzip();
-    let advertised_address = match &options.advertised_address {
-        Some(address) => Some(
-            resolve_address(address)
-                .map_err(|cause| StartError::Advertise { address: address.clone(), cause })?,
-        ),
-        None => listen_address,
-    };
-    let add_peer_id = |address: SocketAddr| PeerAddress { peer: Some(peer), ..address.into() };
+    let listen_address = listen_address.map(PeerAddress::from);
+    let advertised_address = options.advertised_address.clone().or(listen_address.clone());
+    let add_peer_id = |address| PeerAddress { peer: Some(peer), ..address };
     let identity = LocalIdentity {
         peer,
         listen_address: listen_address.map(add_peer_id),
-        advertised_address: advertised_address.map(add_peer_id),
+        advertised_address: advertised_address.clone().map(add_peer_id),
     };
     let manager = PeerManager::new(PeerManagerConfig {
         local_peer: peer,
         advertised_address,
-        boot_node_count: options.boot_nodes.len(),
+        boot_nodes: options.boot_nodes.clone(),
+        stored_peers: crate::peer_io::load_peers(options.peer_file.as_ref()),
         slot_duration: options.slot_duration,
         target_peer_count: options.target_peer_count,
         max_peer_count: options.max_peer_count,

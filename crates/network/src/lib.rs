@@ -10,6 +10,8 @@ mod identity;
 mod lane;
 pub mod limits;
 mod options;
+mod peer_file;
+mod peer_io;
 mod peer_table;
 pub mod peers;
 mod quic;

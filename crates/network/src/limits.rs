@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+pub use crate::peers::limits::*;
+
 const KIB: usize = 1024;
 const MIB: usize = 1024 * KIB;
 
@@ -14,59 +16,13 @@ pub const EVENT_CHANNEL_CAPACITY: usize = 256;
 pub const MAX_BACKLOG_EVENTS: usize = 32_768;
 pub const TASK_CHANNEL_CAPACITY: usize = 256;
 
-// Peers
-
-pub const DEFAULT_TARGET_PEER_COUNT: u16 = 16;
-/// A node's `max_peer_count` as a multiple of its `target_peer_count`.
-pub const MAX_PEER_COUNT_FACTOR: usize = 3;
-/// Peers beyond `max_peer_count`, and peers of each priority that are exempt from eviction.
-pub const RESERVED_PEER_COUNT: usize = 8;
-/// Slots for which a peer that was admitted with a priority is exempt from eviction.
-pub const PRIORITY_SLOTS: u32 = 4;
-/// A node with the whole history gives up to half of its table to peers that need a checkpoint.
-/// Each is exempt from eviction for this time, which covers the download of one state.
-pub const CHECKPOINT_PRIORITY_DURATION: Duration = Duration::from_secs(8);
-/// The delay before a node that needs a checkpoint dials a full holder again.
-pub const CHECKPOINT_REDIAL_DELAY: Duration = Duration::from_secs(3);
-/// A node that lacks history exempts the peers of a history search, its own or theirs, for this
-/// time. It is enough for a first transfer, whose score then keeps a useful peer.
-pub const SEARCH_PRIORITY_DURATION: Duration = Duration::from_secs(4);
-/// A peer that advertises every chunk gets a history slot only while fewer than these are taken.
-pub const COMPLETE_HISTORY_PEER_COUNT: usize = 2;
-/// A history response below this size is an announcement, and earns little score.
-pub const MIN_HISTORY_TRANSFER_BYTES: usize = 16 * KIB;
-pub const MAX_LOST_PEERS: usize = 8;
-pub const MAX_PROTECTED_PEERS: usize = 16;
-/// Peers on the same host that a node dials.
-pub const COLOCATED_PEER_COUNT: usize = 3;
-pub const SUBNET_PEER_COUNT: usize = 4;
-/// Peers that one `FindHistoryPeers` adds.
-pub const HISTORY_SEARCH_PEER_COUNT: usize = 4;
-/// Concurrent dials from the address book. Lost peers and boot nodes are additional.
-pub const MAX_CONCURRENT_DIALS: usize = 16;
-pub const MAX_KNOWN_ADDRESSES: usize = 8192;
-pub const MAX_DIAL_FAILURES: u32 = 6;
-pub const MAX_RECORDS_PER_REPLY: usize = 48;
-/// Records of one reply that count as sources of history.
-pub const MAX_SOURCES_PER_REPLY: usize = 8;
-/// Longest mean interval between two contacts with a reachable boot node.
-pub const BOOT_REFRESH_SLOTS: u32 = 128;
-pub const MAX_BANS: usize = 4096;
-pub const MAX_BAN_REASON_CHARACTERS: usize = 200;
-pub const BAN_DURATION: Duration = Duration::from_secs(3600);
-pub const MAX_COOLDOWNS: usize = 1024;
-
 // Connections
 
 pub const LISTEN_BACKLOG: u32 = 1024;
 pub const MAX_INBOUND_HANDSHAKES: usize = 128;
 /// Age at which a handshake is aborted in favour of a new one, at `MAX_INBOUND_HANDSHAKES`.
 pub const HANDSHAKE_GRACE_PERIOD: Duration = Duration::from_secs(4);
-pub const MIN_CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
-pub const MIN_RECONNECT_TIMEOUT: Duration = Duration::from_millis(400);
 pub const MIN_IDLE_TIMEOUT: Duration = Duration::from_secs(4);
-/// Slots without a received byte after which a peer that is not a provider is pinged.
-pub const LONG_PING_INTERVAL_SLOTS: u32 = 4;
 /// It lets TCP retransmit twice on a short path.
 pub const MIN_ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_millis(700);
 pub const HANDSHAKE_ABORT_INTERVAL: Duration = Duration::from_millis(5);

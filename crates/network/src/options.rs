@@ -49,6 +49,8 @@ pub struct NetworkOptions {
     pub advertised_address: Option<PeerAddress>,
     /// `--peer` and the network file's `boot_nodes`. It may contain this node's own address.
     pub boot_nodes: Vec<PeerAddress>,
+    /// The file in which the node stores its peers for its next start.
+    pub peer_file: Option<std::path::PathBuf>,
     /// The node dials until it has this many peers.
     pub target_peer_count: usize,
     /// Peers beyond this count are evicted.
@@ -78,6 +80,7 @@ impl NetworkOptions {
             listen_address: None,
             advertised_address: None,
             boot_nodes: Vec::new(),
+            peer_file: None,
             target_peer_count,
             max_peer_count: MAX_PEER_COUNT_FACTOR * target_peer_count,
             dissemination: Dissemination::default(),

@@ -1,6 +1,7 @@
 //! The snapshot of peers and bans that the API reads.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use cassowary_types::Timestamp;
 use cassowary_types::p2p::{HistoryCoverage, PeerId};
@@ -19,6 +20,8 @@ pub struct PeerEntry {
     pub direction: Direction,
     /// From -100 to 100; a new identity has 0.
     pub score: i32,
+    /// The least round trip that the connection has measured.
+    pub round_trip: Duration,
     pub is_protected: bool,
     /// Bit `i` is set if the peer subscribes to vote subnet `i`.
     pub subnets: u64,

@@ -66,6 +66,7 @@ fn build_network_options(
             .map(Ok)
             .chain(boot_nodes)
             .collect::<Result<_, _>>()?,
+        peer_file: Some(options.data_directory.join("peers.json")),
         target_peer_count: options.target_peer_count,
         max_peer_count: MAX_PEER_COUNT_FACTOR * options.target_peer_count,
         dissemination: options.dissemination,

@@ -1,7 +1,8 @@
 //! The whole network stack as one state machine without I/O or a clock. See `docs/network.md`.
 //!
 //! A driver reports datagrams and commands. After any number of them, and at `get_next_deadline`, it
-//! calls `run_timers` and then drains `poll_transmit`, `poll_event` and `poll_name_query`.
+//! calls `run_timers` and then drains `poll_transmit`, `poll_event`, `poll_name_query` and
+//! `poll_stored_peers`.
 
 mod gossip;
 mod peering;
@@ -21,7 +22,7 @@ use self::peering::Phase;
 use self::requests::Requests;
 use crate::lane::{Backlog, LaneId};
 use crate::limits::*;
-use crate::peers::{PeerManager, PeerManagerConfig};
+use crate::peers::{PeerManager, PeerManagerConfig, StoredPeer};
 use crate::quic::{self, ConnectionId, Crypto, Record, Transmit, Transport, TransportEvent};
 use crate::relay::{Relay, RelayConfig, Tuning};
 use crate::{PeerAddress, PeerTable, derive_peer_id};
@@ -39,8 +40,10 @@ pub struct CoreConfig {
     pub genesis_root: Root,
     pub slot_duration: Duration,
     /// The address that others dial. `None` accepts no inbound connection.
-    pub advertised_address: Option<SocketAddr>,
+    pub advertised_address: Option<PeerAddress>,
     pub boot_nodes: Vec<PeerAddress>,
+    /// The last result of `poll_stored_peers` in the previous process.
+    pub stored_peers: Vec<StoredPeer>,
     pub target_peer_count: usize,
     pub max_peer_count: usize,
     /// Limit of the responses that the history lane sends, in Mbit/s.
@@ -72,6 +75,7 @@ impl CoreConfig {
             slot_duration,
             advertised_address: None,
             boot_nodes: Vec::new(),
+            stored_peers: Vec::new(),
             target_peer_count,
             max_peer_count: MAX_PEER_COUNT_FACTOR * target_peer_count,
             upload_mbit_s: None,
@@ -108,22 +112,20 @@ pub struct NetworkCore {
     /// Indexed by `LaneId`.
     backlogs: [Backlog; 2],
     name_queries: VecDeque<String>,
-    /// The boot nodes whose dial waits for `handle_resolved_name`.
-    unresolved_boot_nodes: Vec<usize>,
+    peers_to_store: Option<Vec<StoredPeer>>,
     next_tick_at: Timestamp,
     rate_interval_ends_at: Timestamp,
 }
 
 impl NetworkCore {
     pub fn new(config: CoreConfig, now: Timestamp) -> Self {
-        let CoreConfig { identity_seed, genesis_root, slot_duration, advertised_address, .. } =
-            config;
+        let CoreConfig { identity_seed, genesis_root, slot_duration, .. } = config;
         let mut random = Xoshiro256PlusPlus::seed_from_u64(config.seed);
         let transport_config = quic::Config {
             identity_seed,
             genesis_root,
             crypto: config.crypto,
-            is_listening: advertised_address.is_some(),
+            is_listening: config.advertised_address.is_some(),
             timeout: (slot_duration * 2).clamp(HANDSHAKE_TIMEOUT, MAX_HANDSHAKE_TIMEOUT),
             upload_mbit_s: config.upload_mbit_s,
             download_mbit_s: config.download_mbit_s,
@@ -131,8 +133,9 @@ impl NetworkCore {
         };
         let manager = PeerManager::new(PeerManagerConfig {
             local_peer: derive_peer_id(identity_seed),
-            advertised_address,
-            boot_node_count: config.boot_nodes.len(),
+            advertised_address: config.advertised_address.clone(),
+            boot_nodes: config.boot_nodes.clone(),
+            stored_peers: config.stored_peers.clone(),
             slot_duration,
             target_peer_count: config.target_peer_count,
             max_peer_count: config.max_peer_count,
@@ -157,7 +160,7 @@ impl NetworkCore {
             peers: BTreeMap::new(),
             backlogs: Default::default(),
             name_queries: VecDeque::new(),
-            unresolved_boot_nodes: Vec::new(),
+            peers_to_store: None,
             next_tick_at: now,
             rate_interval_ends_at: now,
         }
@@ -287,6 +290,11 @@ impl NetworkCore {
     /// Returns a host name for the resolver, whose result goes to `handle_resolved_name`.
     pub fn poll_name_query(&mut self) -> Option<String> {
         self.name_queries.pop_front()
+    }
+
+    /// Returns the list that replaces the stored peers, if it has changed.
+    pub fn poll_stored_peers(&mut self) -> Option<Vec<StoredPeer>> {
+        self.peers_to_store.take()
     }
 
     pub fn get_next_deadline(&self) -> Timestamp {

@@ -1,6 +1,6 @@
 //! Connects the peer manager to the transport: dials, hellos, admission and disconnection.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::IpAddr;
 use std::time::Duration;
 
 use cassowary_types::p2p::{NetworkEvent, PeerId};
@@ -11,17 +11,23 @@ use super::{HELLO_FRAME, HELLO_REPLY_FRAME, NetworkCore, Peer};
 use crate::Direction;
 use crate::lane::LaneId;
 use crate::limits::*;
-use crate::peers::{DialTarget, Hello, HelloReply, Observation, PeerAction};
-use crate::quic::{CloseCause, ConnectionId, Queue, Record};
+use crate::peers::{
+    DialFailure, DialTarget, Handshake, Hello, HelloReply, Observation, PeerAction,
+};
+use crate::quic::{CloseCause, ConnectionId, PathState, Queue, Record};
 
 /// The state of a connection. An inbound one has none before it is authenticated, and none once it
 /// is refused; its dialer then closes it.
 #[derive(Clone, Copy)]
 pub(super) enum Phase {
-    Dialling { target: DialTarget, expected_peer: Option<PeerId> },
+    Dialling { target: DialTarget },
     AwaitingReply { target: DialTarget, peer: PeerId },
     AwaitingHello(PeerId),
     Admitted(PeerId),
+}
+
+fn create_handshake(peer: PeerId, path: &PathState) -> Handshake {
+    Handshake { peer, remote_address: path.remote_address, round_trip: path.min_round_trip }
 }
 
 impl NetworkCore {
@@ -35,16 +41,12 @@ impl NetworkCore {
     pub(super) fn run_peer_actions(&mut self) {
         while let Some(action) = self.manager.poll_action() {
             match action {
-                PeerAction::Dial(target @ DialTarget::Peer(peer, address)) => {
-                    self.dial_target(target, Some(address), Some(peer));
-                }
-                PeerAction::Dial(DialTarget::BootNode(index)) => {
-                    let host = self.config.boot_nodes[index].host.clone();
-                    self.unresolved_boot_nodes.push(index);
-                    match host.parse() {
-                        Ok(ip) => self.handle_resolved_name(&host, &[ip], self.now),
-                        Err(_) => self.name_queries.push_back(host),
-                    }
+                PeerAction::Dial(target) => self.dial_target(target),
+                PeerAction::Resolve(host) => self.name_queries.push_back(host),
+                PeerAction::StorePeers(peers) => self.peers_to_store = Some(peers),
+                PeerAction::Ping(peer) => {
+                    let Some(state) = self.peers.get(&peer) else { continue };
+                    self.transport.send_ping(state.connection);
                 }
                 // The peer may have been admitted again since the action was queued.
                 PeerAction::Disconnect(peer) if self.manager.is_connected(peer) => {}
@@ -59,42 +61,36 @@ impl NetworkCore {
         }
     }
 
-    /// Reports the result of a `poll_name_query`. `ips` is empty after a failure.
+    /// Reports the result of a `poll_name_query`.
     pub fn handle_resolved_name(
         &mut self,
         name: &str,
-        ips: &[IpAddr],
+        result: std::io::Result<Vec<IpAddr>>,
         now: cassowary_types::Timestamp,
     ) {
         self.set_time(now);
-        let boot_nodes = &self.config.boot_nodes;
-        let indices = self.unresolved_boot_nodes.extract_if(.., |it| boot_nodes[*it].host == name);
-        for index in indices.collect::<Vec<_>>() {
-            let boot_node = &self.config.boot_nodes[index];
-            let ip = ips.iter().min_by_key(|ip| ip.is_ipv6());
-            let address = ip.map(|ip| SocketAddr::new(*ip, boot_node.port));
-            self.dial_target(DialTarget::BootNode(index), address, boot_node.peer);
-        }
+        self.manager.handle_resolved_name(name, result, self.now);
     }
 
-    fn dial_target(
-        &mut self,
-        target: DialTarget,
-        address: Option<SocketAddr>,
-        expected_peer: Option<PeerId>,
-    ) {
-        let timeout = self.manager.get_connect_timeout(target);
-        match address.and_then(|address| self.transport.dial_address(address, timeout)) {
+    fn dial_target(&mut self, target: DialTarget) {
+        match self.transport.dial_address(target.address, self.manager.get_connect_timeout(target))
+        {
             Some(connection) => {
-                self.phases.insert(connection, Phase::Dialling { target, expected_peer });
+                self.phases.insert(connection, Phase::Dialling { target });
             }
             None => self.handle_dial_failure(target, CloseCause::InvalidAddress),
         }
     }
 
     fn handle_dial_failure(&mut self, target: DialTarget, cause: CloseCause) {
-        tracing::debug!(?target, %cause, "dial failed");
-        self.manager.handle_dial_failure(target, self.now);
+        let cause = match cause {
+            CloseCause::NoReply => DialFailure::Timeout,
+            CloseCause::OtherNetwork => DialFailure::OtherNetwork,
+            CloseCause::OtherIdentity => DialFailure::OtherIdentity,
+            CloseCause::InvalidAddress => DialFailure::InvalidAddress,
+            _ => DialFailure::Closed,
+        };
+        self.manager.handle_dial_failure(target, cause, self.now);
     }
 
     fn send_peer_frame(&mut self, connection: ConnectionId, kind: u8, message: &impl Encode) {
@@ -107,14 +103,14 @@ impl NetworkCore {
         &mut self,
         connection: ConnectionId,
         body: &[u8],
-    ) -> Option<(Message, SocketAddr)> {
-        let address = self.transport.get_path_state(connection)?.remote_address;
+    ) -> Option<(Message, PathState)> {
+        let path = self.transport.get_path_state(connection)?;
         let message = (body.len() <= MAX_HELLO_BYTES).then(|| Message::from_ssz_bytes(body).ok());
         let Some(message) = message.flatten() else {
             self.transport.close_connection(connection, CloseCause::ProtocolError);
             return None;
         };
-        Some((message, address))
+        Some((message, path))
     }
 
     /// Closes a connection that the manager knows to be unneeded.
@@ -124,14 +120,15 @@ impl NetworkCore {
     }
 
     pub(super) fn handle_authentication(&mut self, connection: ConnectionId, peer: PeerId) {
-        let Some(&Phase::Dialling { target, expected_peer }) = self.phases.get(&connection) else {
+        let Some(&Phase::Dialling { target }) = self.phases.get(&connection) else {
             self.phases.insert(connection, Phase::AwaitingHello(peer));
             return;
         };
-        if expected_peer.is_some_and(|expected| expected != peer) {
+        if target.peer.is_some_and(|expected| expected != peer) {
             return self.transport.close_connection(connection, CloseCause::OtherIdentity);
         }
-        match self.manager.create_dial_hello(target, peer, self.now) {
+        let Some(path) = self.transport.get_path_state(connection) else { return };
+        match self.manager.create_dial_hello(target, create_handshake(peer, &path), self.now) {
             Some(hello) => {
                 self.phases.insert(connection, Phase::AwaitingReply { target, peer });
                 self.send_peer_frame(connection, HELLO_FRAME, &hello);
@@ -146,7 +143,7 @@ impl NetworkCore {
     }
 
     pub(super) fn handle_hello(&mut self, connection: ConnectionId, body: &[u8]) {
-        let Some((hello, address)) = self.decode_peer_frame::<Hello>(connection, body) else {
+        let Some((hello, path)) = self.decode_peer_frame::<Hello>(connection, body) else {
             return;
         };
         match self.phases.get(&connection).copied() {
@@ -159,7 +156,11 @@ impl NetworkCore {
             }
             Some(Phase::AwaitingHello(peer)) if self.can_queue_peer_events() => {
                 self.phases.remove(&connection);
-                let reply = self.manager.handle_inbound_hello(peer, address, &hello, self.now);
+                let reply = self.manager.handle_inbound_hello(
+                    create_handshake(peer, &path),
+                    &hello,
+                    self.now,
+                );
                 self.send_peer_frame(connection, HELLO_REPLY_FRAME, &reply);
                 if reply.is_accepted {
                     self.add_peer(peer, connection, Direction::Inbound);
@@ -170,7 +171,7 @@ impl NetworkCore {
     }
 
     pub(super) fn handle_hello_reply(&mut self, connection: ConnectionId, body: &[u8]) {
-        let Some((reply, address)) = self.decode_peer_frame::<HelloReply>(connection, body) else {
+        let Some((reply, path)) = self.decode_peer_frame::<HelloReply>(connection, body) else {
             return;
         };
         match self.phases.get(&connection).copied() {
@@ -182,7 +183,12 @@ impl NetworkCore {
                 _ => self.charge_messages(peer, EXCHANGE_MESSAGE_COST),
             },
             Some(Phase::AwaitingReply { target, peer }) if self.can_queue_peer_events() => {
-                match self.manager.handle_dial_reply(target, peer, address, &reply, self.now) {
+                match self.manager.handle_dial_reply(
+                    target,
+                    create_handshake(peer, &path),
+                    &reply,
+                    self.now,
+                ) {
                     true => self.add_peer(peer, connection, Direction::Outbound),
                     false => self.discard_connection(connection),
                 }
@@ -202,7 +208,6 @@ impl NetworkCore {
         self.transport.admit_connection(connection);
         self.broadcast_event(&NetworkEvent::PeerConnected(peer));
 
-        path.local_ip.into_iter().for_each(|ip| self.manager.set_local_ip(ip));
         let remote_ip = path.remote_address.ip();
         let is_colocated = path.local_ip == Some(remote_ip) && !remote_ip.is_loopback();
         // A redial of a peer that dialled first must not make it a random provider.
@@ -222,7 +227,7 @@ impl NetworkCore {
 
     pub(super) fn handle_close(&mut self, connection: ConnectionId, cause: CloseCause) {
         match self.phases.remove(&connection) {
-            Some(Phase::Dialling { target, .. } | Phase::AwaitingReply { target, .. }) => {
+            Some(Phase::Dialling { target } | Phase::AwaitingReply { target, .. }) => {
                 self.handle_dial_failure(target, cause);
             }
             Some(Phase::Admitted(peer)) => {
@@ -270,6 +275,7 @@ impl NetworkCore {
             let frame_count = self.transport.count_received_frames(state.connection);
             if std::mem::replace(&mut state.received_frame_count, frame_count) != frame_count {
                 self.manager.record_activity(peer, now);
+                self.manager.record_round_trip(peer, path.min_round_trip);
             }
             if is_interval_over {
                 state.message_count = 0;

@@ -12,7 +12,7 @@ use tokio::time::Instant;
 use super::Driver;
 use crate::identity::convert_to_libp2p;
 use crate::limits::*;
-use crate::peers::{DialTarget, Hello, HelloReply, Observation, PeerAction};
+use crate::peers::{DialFailure, DialTarget, Hello, HelloReply, Observation, PeerAction};
 use crate::requests::{InlineRequests, OpenRequest, PeerChannel};
 use crate::transport::{
     ChannelStream, Muxer, MuxerControl, SecureConnection, SendQueue, SendWindow, encode_frame,
@@ -33,6 +33,7 @@ pub(super) struct Connection {
     deferred: Option<(Muxer, Direction, mpsc::Receiver<OpenRequest>)>,
     /// Messages in the current `GOSSIP_RATE_INTERVAL`.
     message_count: usize,
+    idle_tick_count: u32,
 }
 
 impl Driver {
@@ -41,12 +42,7 @@ impl Driver {
             let Some(action) = self.manager.lock().poll_action() else { return };
             match action {
                 PeerAction::Dial(target) => {
-                    let address = match target {
-                        DialTarget::BootNode(index) => self.boot_nodes[index].0.clone(),
-                        DialTarget::Peer(peer, address) => {
-                            PeerAddress { peer: Some(peer), ..address.into() }
-                        }
-                    };
+                    let address = PeerAddress { peer: target.peer, ..target.address.into() };
                     let timeout = self.manager.lock().get_connect_timeout(target);
                     tokio::spawn(self.connector.clone().dial_peer(target, address, timeout));
                 }
@@ -54,6 +50,11 @@ impl Driver {
                 PeerAction::Disconnect(peer) if self.manager.lock().is_connected(peer) => {}
                 PeerAction::Disconnect(peer) => self.remove_connection(peer),
                 PeerAction::Exchange { peer, hello } => self.send_exchange(peer, &hello),
+                PeerAction::Ping(peer) => {
+                    self.manager.lock().send_exchange(peer, false, self.read_clock())
+                }
+                PeerAction::Resolve(host) => self.peer_io.resolve_name(host),
+                PeerAction::StorePeers(peers) => self.peer_io.store_peers(peers),
             }
         }
     }
@@ -72,8 +73,9 @@ impl Driver {
         if self.is_backlog_full() {
             return;
         }
-        let (peer, address, now) = (connection.peer, connection.remote_address, self.read_clock());
-        let reply = self.manager.lock().handle_inbound_hello(peer, address, hello, now);
+        let (peer, now) = (connection.peer, self.read_clock());
+        let reply =
+            self.manager.lock().handle_inbound_hello(connection.get_handshake(), hello, now);
         // Noise buffers up to 64,511 bytes until the next flush, so this write does not wait.
         let is_written = connection
             .stream
@@ -93,14 +95,15 @@ impl Driver {
         connection: SecureConnection,
         reply: &HelloReply,
     ) {
-        let (peer, address, now) = (connection.peer, connection.remote_address, self.read_clock());
-        self.manager.lock().set_local_ip(connection.local_ip);
-        if let DialTarget::BootNode(index) = target {
-            self.boot_nodes[index].1 = false;
-        }
+        let now = self.read_clock();
         if self.is_backlog_full() {
-            self.manager.lock().handle_dial_failure(target, now);
-        } else if self.manager.lock().handle_dial_reply(target, peer, address, reply, now) {
+            self.manager.lock().handle_dial_failure(target, DialFailure::Closed, now);
+        } else if self.manager.lock().handle_dial_reply(
+            target,
+            connection.get_handshake(),
+            reply,
+            now,
+        ) {
             self.add_connection(connection, Direction::Outbound);
         }
     }
@@ -111,15 +114,12 @@ impl Driver {
         address: &PeerAddress,
         cause: &io::Error,
     ) {
-        match target {
-            DialTarget::BootNode(index)
-                if !std::mem::replace(&mut self.boot_nodes[index].1, true) =>
-            {
-                tracing::warn!(%address, %cause, "cannot reach a boot node; redialling");
-            }
-            _ => tracing::debug!(%address, %cause, "dial failed"),
-        }
-        self.manager.lock().handle_dial_failure(target, self.read_clock());
+        tracing::debug!(%address, %cause, "dial failed");
+        let cause = match cause.kind() {
+            io::ErrorKind::TimedOut => DialFailure::Timeout,
+            _ => DialFailure::Closed,
+        };
+        self.manager.lock().handle_dial_failure(target, cause, self.read_clock());
     }
 
     fn add_connection(&mut self, connection: SecureConnection, direction: Direction) {
@@ -150,6 +150,7 @@ impl Driver {
             inline_requests,
             deferred: Some((muxer, direction, receiver)),
             message_count: 0,
+            idle_tick_count: 0,
         };
         self.connections.insert(peer, connection);
         self.broadcast_event(NetworkEvent::PeerConnected(peer));
@@ -237,13 +238,22 @@ impl Driver {
                 manager.set_provider(peer, is_provider);
             }
         }
+        let mut dead_peers = Vec::new();
         for (peer, connection) in &mut self.connections {
+            connection.idle_tick_count += 1;
             if connection.control.take_activity() {
+                connection.idle_tick_count = 0;
                 manager.record_activity(*peer, now);
+            }
+            if manager.get_tick_interval() * connection.idle_tick_count >= self.idle_timeout {
+                manager.handle_connection_timeout(*peer, now);
+                dead_peers.push(*peer);
             }
             if is_interval_over {
                 connection.message_count = 0;
             }
         }
+        drop(manager);
+        dead_peers.into_iter().for_each(|peer| self.remove_connection(peer));
     }
 }

@@ -48,7 +48,7 @@ pub(crate) enum TaskEvent {
     /// The driver drops `sender` if the connection is not needed.
     DialAuthenticated {
         target: DialTarget,
-        peer: PeerId,
+        handshake: crate::peers::Handshake,
         sender: oneshot::Sender<Hello>,
     },
     DialReply {
@@ -113,8 +113,8 @@ pub(crate) struct Driver {
     queued_bytes: Arc<AtomicUsize>,
     /// Only the driver changes it; `PeerTableReader` reads it.
     manager: Arc<Mutex<PeerManager>>,
-    /// Each boot node's address, and whether its current failure has been logged.
-    boot_nodes: Vec<(PeerAddress, bool)>,
+    peer_io: crate::peer_io::PeerIo,
+    idle_timeout: std::time::Duration,
     /// The admitted peers.
     connections: HashMap<PeerId, Connection>,
     /// The peers that have a connection in the swarm, which may be one that is closing.
@@ -159,7 +159,7 @@ impl Driver {
             link_conditions: options.link_conditions,
             handshake_timeout: (options.slot_duration * 2)
                 .clamp(HANDSHAKE_TIMEOUT, MAX_HANDSHAKE_TIMEOUT),
-            acknowledgement_timeout: manager.get_acknowledgement_timeout(),
+            acknowledgement_timeout: Some(options.slot_duration.max(MIN_ACKNOWLEDGEMENT_TIMEOUT)),
             events: task_sender.clone(),
         });
 
@@ -204,7 +204,8 @@ impl Driver {
             frames,
             queued_bytes: Arc::default(),
             manager: manager.clone(),
-            boot_nodes: options.boot_nodes.into_iter().map(|address| (address, false)).collect(),
+            peer_io: crate::peer_io::PeerIo::new(options.peer_file),
+            idle_timeout: (options.slot_duration * 5 / 2).max(MIN_IDLE_TIMEOUT),
             connections: HashMap::new(),
             swarm_peers: Default::default(),
             lanes: [live_state, history_state],
@@ -271,6 +272,10 @@ impl Driver {
                 has_progress = true;
             }
             self.run_peer_actions();
+            if let Poll::Ready((host, result)) = self.peer_io.poll_resolved_name(context) {
+                self.manager.lock().handle_resolved_name(&host, result, self.read_clock());
+                has_progress = true;
+            }
             self.run_relay();
             for lane in &mut self.lanes {
                 defer_wakeups(|| lane.events.poll_deliver(context));
@@ -342,8 +347,8 @@ impl Driver {
     fn handle_task_event(&mut self, event: TaskEvent) {
         let now = self.read_clock();
         match event {
-            TaskEvent::DialAuthenticated { target, peer, sender } => {
-                if let Some(hello) = self.manager.lock().create_dial_hello(target, peer, now) {
+            TaskEvent::DialAuthenticated { target, handshake, sender } => {
+                if let Some(hello) = self.manager.lock().create_dial_hello(target, handshake, now) {
                     sender.send(hello).ok();
                 }
             }

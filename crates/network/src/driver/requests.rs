@@ -190,7 +190,10 @@ impl Driver {
     ) {
         let server = &mut self.lanes[lane as usize].server;
         let allowance =
-            server.get_peer(id).map_or(0, |peer| self.manager.lock().get_serving_allowance(peer));
+            server.get_peer(id).map_or(0, |peer| match self.manager.lock().is_established(peer) {
+                true => MAX_SERVING_BYTES_PER_PEER,
+                false => MAX_SERVING_BYTES_PER_NEW_PEER,
+            });
         let has_body = result.is_ok();
         if !server.send_response(id, result, allowance) && has_body {
             self.report_response_finished(lane, id);

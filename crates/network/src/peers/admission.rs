@@ -1,5 +1,10 @@
 //! Admits connections and evicts peers.
+//!
+//! What a peer claims can get it a *trial*: a short time in one of a few slots beyond
+//! `max_peer_count`. A trial evicts nobody. Afterwards the peer stays only if what it has done
+//! ranks it above another peer.
 
+use std::cmp::Reverse;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -7,196 +12,219 @@ use cassowary_types::Timestamp;
 use cassowary_types::p2p::{HistoryCoverage, PeerId};
 use metrics::counter;
 
-use super::{Hello, HelloReply, Peer, PeerManager, PeerRecord};
+use super::limits::*;
+use super::reputation::ESTABLISHED_SCORE;
+use super::search::Need;
+use super::{Connection, Handshake, Hello, HelloReply, PeerManager, PeerRecord};
 use crate::Direction;
-use crate::limits::*;
 
 /// Two connections in opposite directions within this time count as a simultaneous dial.
 const SIMULTANEOUS_DIAL_WINDOW: Duration = Duration::from_secs(2);
 
-/// A reason to admit a peer into a full table. Each has its own slots, so that a mass join
-/// cannot keep a partition from healing.
+/// Each purpose has its own slots, so that a mass join cannot keep a partition from healing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Priority {
-    Reconnect,
+pub(super) enum Purpose {
+    /// This node had lost the peer.
+    Repair,
+    /// The peer says that it had lost this node.
+    ClaimedRepair,
     Subnet,
     /// The peer has no anchor yet, and only holders may have the state that it needs.
     Checkpoint,
     History,
-    /// The peer runs on this host.
-    Colocated,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Trial {
+    purpose: Purpose,
+    ends_at: Timestamp,
+}
+
+/// The fields of a new `Connection`.
+pub(super) struct Admission {
+    pub record: PeerRecord,
+    pub remote_address: SocketAddr,
+    pub direction: Direction,
+    pub need: Option<Need>,
+    pub is_repair: bool,
+    pub trial: Option<Trial>,
+    pub sent_record: PeerRecord,
 }
 
 impl PeerManager {
-    /// Decides on a connection that `peer` dialled. A refusal still lists other nodes.
+    /// Returns the most connections that can be admitted at once, trials included.
+    pub fn get_connection_limit(&self) -> usize {
+        // Besides checkpoints, there are four purposes, of which history counts twice.
+        self.config.max_peer_count * 3 / 2 + 5 * MAX_TRIALS_PER_PURPOSE
+    }
+
+    /// Decides on a connection that a peer dialled. A refusal still lists other nodes.
     pub fn handle_inbound_hello(
         &mut self,
-        peer: PeerId,
-        remote_address: SocketAddr,
+        handshake: Handshake,
         hello: &Hello,
         now: Timestamp,
     ) -> HelloReply {
+        let Handshake { peer, remote_address, .. } = handshake;
         if self.is_banned(peer) || peer == self.config.local_peer {
-            return HelloReply { record: self.record, is_accepted: false, records: Vec::new() };
+            let hello = Hello { needs_hints: false, ..hello.clone() };
+            return self.create_reply(peer, remote_address, &hello, false);
         }
+        self.store_round_trip(handshake);
         let record = self.store_own_record(peer, remote_address, hello.record, now);
-        let priority = self.select_inbound_priority(peer, remote_address, hello, now);
+        let is_repair = self.lost_peers.get(peer).is_some()
+            || (hello.is_reconnecting && self.is_connected(peer));
+        let is_complete = self.record.get_history() == HistoryCoverage::Complete;
+        let purposes = [
+            (Purpose::Repair, is_repair),
+            (Purpose::ClaimedRepair, hello.is_reconnecting),
+            (Purpose::Subnet, hello.needed_subnets & self.record.subnets != 0),
+            (Purpose::Checkpoint, hello.needs_checkpoint() && is_complete),
+            (Purpose::History, hello.needs_history && self.record.has_history()),
+        ];
+        let trial = self.select_trial(&purposes, Direction::Inbound, &record, now);
+        let occupied_count = self.connections.len() + self.count_reserved_slots(now);
         let has_capacity = self.is_connected(peer)
-            || match priority {
-                Some(_) => self.peers.len() < self.config.max_peer_count + RESERVED_PEER_COUNT,
-                None => {
-                    let selected_count = self.count_selected_peers();
-                    let missing_count = self.get_selected_target().saturating_sub(selected_count);
-                    self.peers.len() + missing_count < self.config.max_peer_count
-                }
-            };
-        let is_accepted = has_capacity
-            && self.admit_peer(record, remote_address, Direction::Inbound, false, priority, now);
-        if !is_accepted {
+            || trial.is_some()
+            || occupied_count < self.config.max_peer_count;
+        let admission = Admission {
+            record,
+            remote_address,
+            direction: Direction::Inbound,
+            need: None,
+            is_repair,
+            trial,
+            sent_record: self.create_record(remote_address),
+        };
+        let is_accepted = !hello.is_query && has_capacity && self.admit_peer(admission, now);
+        if !is_accepted && !hello.is_query {
             counter!("cassowary_peer_refusals_total").increment(1);
         }
-        self.create_reply(hello, remote_address.ip(), is_accepted)
+        self.limit_known_peers();
+        self.create_reply(peer, remote_address, hello, is_accepted)
     }
 
-    fn select_inbound_priority(
+    /// Returns a trial for the first of `purposes` that applies and has a free slot.
+    pub(super) fn select_trial(
         &self,
-        peer: PeerId,
-        remote_address: SocketAddr,
-        hello: &Hello,
+        purposes: &[(Purpose, bool)],
+        direction: Direction,
+        record: &PeerRecord,
         now: Timestamp,
-    ) -> Option<Priority> {
-        // The other conditions are the peer's own claims; this one is not, so it has no limit.
-        if self.lost_peers.iter().any(|lost| lost.peer == peer) {
-            return Some(Priority::Reconnect);
-        }
-        let has_history = self.record.get_history() != HistoryCoverage::Recent;
-        let is_complete = self.record.get_history() == HistoryCoverage::Complete;
-        let is_colocated = |address: SocketAddr| Some(address.ip().to_canonical()) == self.local_ip;
-        let colocated_count =
-            self.peers.values().filter(|it| is_colocated(it.remote_address)).count();
-        let has_free_slot = |priority| {
-            // This node's own search for history must not close it to the searches of others.
-            let is_holder = |state: &&Peer| {
-                self.get_priority(state, now) == Some(priority)
-                    && (priority != Priority::History || state.direction == Direction::Inbound)
-            };
-            let slot_count = match priority {
-                Priority::Checkpoint => self.config.max_peer_count / 2,
-                Priority::History if hello.record.get_history() == HistoryCoverage::Complete => {
-                    COMPLETE_HISTORY_PEER_COUNT
+    ) -> Option<Trial> {
+        let has_free_slot = |purpose| {
+            let slot_count = match purpose {
+                Purpose::Checkpoint => self.config.max_peer_count / 2,
+                Purpose::History
+                    if direction == Direction::Inbound
+                        && record.get_history() == HistoryCoverage::Complete =>
+                {
+                    MAX_COMPLETE_HISTORY_TRIALS
                 }
-                _ => RESERVED_PEER_COUNT,
+                _ => MAX_TRIALS_PER_PURPOSE,
             };
-            self.peers.values().filter(is_holder).count() < slot_count
+            // This node's own search for history must not close it to the searches of others.
+            let connections = (self.connections.values())
+                .filter(|it| purpose != Purpose::History || it.direction == direction);
+            let trials = connections.filter_map(|connection| connection.trial);
+            trials.filter(|trial| trial.purpose == purpose).count() < slot_count
         };
-        [
-            (Priority::Reconnect, hello.is_reconnecting),
-            (Priority::Subnet, hello.needed_subnets & self.record.subnets != 0),
-            (Priority::Checkpoint, hello.needs_checkpoint() && is_complete),
-            (Priority::History, hello.needs_history && has_history),
-            (
-                Priority::Colocated,
-                is_colocated(remote_address) && colocated_count < COLOCATED_PEER_COUNT,
-            ),
-        ]
-        .into_iter()
-        .find(|(priority, is_claimed)| *is_claimed && has_free_slot(*priority))
-        .map(|(priority, _)| priority)
+        let &(purpose, _) = purposes.iter().find(|(it, applies)| *applies && has_free_slot(*it))?;
+        let duration = match purpose {
+            Purpose::Checkpoint => CHECKPOINT_TRIAL_DURATION,
+            Purpose::History if self.record.get_history() != HistoryCoverage::Complete => {
+                BACKFILL_TRIAL_DURATION
+            }
+            _ => self.config.slot_duration * TRIAL_SLOTS,
+        };
+        Some(Trial { purpose, ends_at: now + duration })
     }
 
-    /// Adds the peer of `record` unless it is refused or an existing connection takes precedence.
-    pub(super) fn admit_peer(
-        &mut self,
-        record: PeerRecord,
-        remote_address: SocketAddr,
-        direction: Direction,
-        is_selected: bool,
-        priority: Option<Priority>,
-        now: Timestamp,
-    ) -> bool {
+    /// Adds the connection unless its peer is refused or an existing connection takes precedence.
+    pub(super) fn admit_peer(&mut self, admission: Admission, now: Timestamp) -> bool {
+        let Admission { record, remote_address, direction, need, is_repair, trial, sent_record } =
+            admission;
         let peer = record.get_peer();
+        let existing = self.connections.get_mut(&peer);
+        let lost = self.lost_peers.get(peer).map(|it| (it.need, it.first_connected_at));
+        let previous = existing.as_ref().map(|it| (it.need, it.first_connected_at)).or(lost);
+        let (previous_need, first_connected_at) = previous.unwrap_or((None, now));
+        let need = need.max(previous_need);
         // Of two simultaneous dials, both sides keep the lower identity's. In any other case the
         // dialer believes that the existing connection is dead, so the new one replaces it.
         let is_dialer_lower = (direction == Direction::Outbound) == (self.config.local_peer < peer);
-        let is_duplicate = self.peers.get(&peer).is_some_and(|existing| {
-            let is_recent = now < existing.connected_at + SIMULTANEOUS_DIAL_WINDOW;
-            is_recent && existing.direction != direction && !is_dialer_lower
-        });
-        if is_duplicate || self.is_refused(peer) {
+        // A new connection does not renew a trial.
+        let trial = existing.as_ref().map_or(trial, |existing| existing.trial);
+        if let Some(existing) = existing
+            && now < existing.connected_at + SIMULTANEOUS_DIAL_WINDOW
+            && existing.direction != direction
+            && !is_dialer_lower
+        {
+            existing.need = need;
             return false;
         }
-        let is_selected = is_selected
-            || self.peers.get(&peer).is_some_and(|existing| existing.is_selected)
-            || self.lost_peers.iter().any(|lost| lost.peer == peer && lost.is_selected);
-        self.lost_peers.retain(|lost| lost.peer != peer);
-        let state = Peer {
+        if self.is_refused(peer, now) {
+            return false;
+        }
+        self.lost_peers.remove(peer);
+        self.restore_reputation(peer, now);
+        let connection = Connection {
             record,
             remote_address,
             direction,
-            is_selected,
+            need,
+            trial,
+            is_repair,
             connected_at: now,
-            liveness: super::Liveness::new(now),
-            score: self.peers.get(&peer).map_or(0, |existing| existing.score),
+            first_connected_at,
+            active_at: now,
             is_protected: false,
-            priority,
-            // The local record may have changed since the dial's hello.
-            is_record_outdated: direction == Direction::Outbound,
+            is_provider: false,
+            is_child: false,
+            sent_record,
         };
-        self.peers.insert(peer, state);
+        self.connections.insert(peer, connection);
+        self.known_peers.get_or_insert(peer).backoff.reset();
         self.evict_excess_peers(now);
         self.is_connected(peer)
     }
 
-    pub(super) fn get_priority(&self, peer: &Peer, now: Timestamp) -> Option<Priority> {
-        let duration = match peer.priority? {
-            Priority::Checkpoint => CHECKPOINT_PRIORITY_DURATION,
-            Priority::History if self.record.get_history() != HistoryCoverage::Complete => {
-                SEARCH_PRIORITY_DURATION
-            }
-            _ => self.config.slot_duration * PRIORITY_SLOTS,
-        };
-        peer.priority.filter(|_| now < peer.connected_at + duration)
+    fn count_regular_peers(&self) -> usize {
+        self.connections.values().filter(|connection| connection.trial.is_none()).count()
     }
 
-    /// Returns the number of peers that this node selects itself, which resists an eclipse.
-    pub(super) fn get_selected_target(&self) -> usize {
-        self.config.target_peer_count / 2
-    }
-
-    pub(super) fn count_selected_peers(&self) -> usize {
-        self.peers.values().filter(|peer| peer.is_selected).count()
-    }
-
-    /// Evicts down to `max_peer_count`, and exempt peers only beyond the reserved slots.
-    pub(super) fn evict_excess_peers(&mut self, now: Timestamp) {
-        while self.peers.len() > self.config.max_peer_count {
-            let scarce_subnets = self.get_subnets_below(SUBNET_PEER_COUNT + 1);
-            let are_selected_scarce = self.count_selected_peers() <= self.get_selected_target();
-            let is_over_reserve =
-                self.peers.len() > self.config.max_peer_count + RESERVED_PEER_COUNT;
-            let ranks = self.peers.iter().map(|(peer, state)| {
-                let is_exempt = state.is_protected
-                    || self.get_priority(state, now).is_some()
-                    || (are_selected_scarce && state.is_selected);
-                let is_on_scarce_subnet = state.record.subnets & scarce_subnets != 0;
-                // A link that healed a partition may be the only one between the two sides.
-                let is_repaired = state.priority == Some(Priority::Reconnect) && state.score >= 0;
-                // Of equal scores, the older peer has had more time to earn a higher one.
-                (
-                    is_exempt,
-                    is_on_scarce_subnet,
-                    is_repaired,
-                    state.score,
-                    state.connected_at,
-                    *peer,
-                )
-            });
-            match ranks.min() {
-                Some((is_exempt, .., peer)) if !is_exempt || is_over_reserve => {
-                    self.disconnect_peer(peer, "evicted", 2, now);
-                }
-                _ => break,
-            }
+    pub(super) fn end_trials(&mut self, now: Timestamp) {
+        for connection in self.connections.values_mut() {
+            connection.trial.take_if(|trial| now >= trial.ends_at);
         }
+        self.evict_excess_peers(now);
+    }
+
+    fn evict_excess_peers(&mut self, now: Timestamp) {
+        while self.count_regular_peers() > self.config.max_peer_count
+            && let Some(peer) = self.find_lowest_ranking_peer()
+        {
+            self.disconnect_peer(peer, "evicted", self.config.slot_duration * 2, now);
+        }
+    }
+
+    /// The rank has this node's own choices first, then the peer's conduct. Claims only break ties.
+    fn find_lowest_ranking_peer(&self) -> Option<PeerId> {
+        let scarce_subnets = self.get_subnets_below(SUBNET_PEER_COUNT + 1);
+        let are_random_peers_scarce = self.count_random_peers() <= self.get_random_target();
+        let regular_peers = self.connections.iter().filter(|(_, it)| it.trial.is_none());
+        let lowest = regular_peers.min_by_key(|(peer, it)| {
+            let score = self.known_peers.get(**peer).map_or(0, |state| state.score);
+            (
+                are_random_peers_scarce && it.need == Some(Need::Random),
+                it.is_protected,
+                (score >= 0, it.is_provider, score >= ESTABLISHED_SCORE, it.is_child, score),
+                it.need.is_some() && it.record.subnets & scarce_subnets != 0,
+                // A link that healed a partition may be the only one between the two sides.
+                it.connected_at >= it.first_connected_at + self.config.slot_duration,
+                Reverse(it.first_connected_at),
+            )
+        });
+        lowest.map(|(peer, _)| *peer)
     }
 }

@@ -1,46 +1,67 @@
-//! The peer exchange. It opens every connection, and later serves as a query and as a ping.
+//! The peer exchange. It opens every connection, and later serves as a query for addresses.
 
-use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use cassowary_types::Root;
 use cassowary_types::p2p::{HistoryCoverage, PeerId};
 use ssz_derive::{Decode, Encode};
 
 /// What a node says about itself, and what others pass on about it. Records are unsigned hints:
-/// the noise handshake proves the identity, and the node's own record replaces the hint.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+/// the handshake proves the identity, and the node's own record replaces the hint.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct PeerRecord {
     key: Root,
-    /// IPv6, or IPv4 in its mapped form.
-    ip: [u8; 16],
-    /// 0 if the node accepts no inbound connection.
-    port: u16,
+    ipv4: [u8; 4],
+    /// 0 if the node accepts no connection in this family.
+    ipv4_port: u16,
+    ipv6: [u8; 16],
+    ipv6_port: u16,
     /// Bit `i` is set if the node subscribes to vote subnet `i`.
     pub subnets: u64,
-    /// The coverage, plus `SOURCE_FLAG`.
     history: u8,
 }
 
-/// Set in a record about another node if the sender has verified history from that node.
-const SOURCE_FLAG: u8 = 0x80;
-
 impl PeerRecord {
-    pub fn new(peer: PeerId, address: Option<SocketAddr>) -> Self {
-        let ip = address.map_or([0; 16], |address| encode_ip(address.ip()));
-        let port = address.map_or(0, |address| address.port());
-        Self { key: peer.0, ip, port, subnets: 0, history: 0 }
+    pub fn new(peer: PeerId, addresses: impl IntoIterator<Item = SocketAddr>) -> Self {
+        Self { key: peer.0, ..Self::default() }.with_addresses(addresses)
+    }
+
+    /// Replaces the addresses with the first of each family in `addresses`.
+    pub(super) fn with_addresses(self, addresses: impl IntoIterator<Item = SocketAddr>) -> Self {
+        let mut record = Self { ipv4: [0; 4], ipv4_port: 0, ipv6: [0; 16], ipv6_port: 0, ..self };
+        for address in addresses {
+            match address.ip().to_canonical() {
+                IpAddr::V4(ip) if record.ipv4_port == 0 => {
+                    (record.ipv4, record.ipv4_port) = (ip.octets(), address.port());
+                }
+                IpAddr::V6(ip) if record.ipv6_port == 0 => {
+                    (record.ipv6, record.ipv6_port) = (ip.octets(), address.port());
+                }
+                _ => {}
+            }
+        }
+        record
     }
 
     pub fn get_peer(&self) -> PeerId {
         PeerId(self.key)
     }
 
+    /// Yields the IPv4 address, then the IPv6 address.
+    pub fn iter_addresses(&self) -> impl Iterator<Item = SocketAddr> + use<> {
+        let addresses: [SocketAddr; 2] = [
+            (Ipv4Addr::from(self.ipv4), self.ipv4_port).into(),
+            (Ipv6Addr::from(self.ipv6).to_canonical(), self.ipv6_port).into(),
+        ];
+        addresses.into_iter().filter(|address| address.port() != 0)
+    }
+
     pub fn get_address(&self) -> Option<SocketAddr> {
-        (self.port != 0).then(|| SocketAddr::new(self.get_ip(), self.port))
+        self.iter_addresses().next()
     }
 
     pub fn get_history(&self) -> HistoryCoverage {
-        match self.history & !SOURCE_FLAG {
+        match self.history {
             1 => HistoryCoverage::Partial,
             2 => HistoryCoverage::Complete,
             _ => HistoryCoverage::Recent,
@@ -48,67 +69,77 @@ impl PeerRecord {
     }
 
     pub fn set_history(&mut self, coverage: HistoryCoverage) {
-        self.history &= SOURCE_FLAG;
-        self.history |= match coverage {
+        self.history = match coverage {
             HistoryCoverage::Recent => 0,
             HistoryCoverage::Partial => 1,
             HistoryCoverage::Complete => 2,
         };
     }
 
-    pub fn is_source(&self) -> bool {
-        self.history & SOURCE_FLAG != 0
+    pub(super) fn has_history(&self) -> bool {
+        self.get_history() != HistoryCoverage::Recent
     }
 
-    pub fn with_source(self, is_source: bool) -> Self {
-        let flag = if is_source { SOURCE_FLAG } else { 0 };
-        Self { history: self.history & !SOURCE_FLAG | flag, ..self }
-    }
-
-    /// Replaces an IP address that has a meaning only on the sender's host with `sender_ip`.
-    pub(super) fn resolve_local_ip(mut self, sender_ip: IpAddr) -> Self {
-        let ip = self.get_ip();
-        if ip.is_unspecified() || (ip.is_loopback() && !sender_ip.to_canonical().is_loopback()) {
-            self.ip = encode_ip(sender_ip);
-        }
-        self
-    }
-
-    pub(super) fn get_ip(&self) -> IpAddr {
-        Ipv6Addr::from(self.ip).to_canonical()
+    /// Replaces an IP address that has a meaning only on the sender's host with `sender_ip` if
+    /// their families match, and removes every address that cannot be dialled.
+    pub(super) fn resolve_local_ips(self, sender_ip: IpAddr) -> Self {
+        let sender_ip = sender_ip.to_canonical();
+        self.with_addresses(self.iter_addresses().filter_map(|address| {
+            let ip = address.ip();
+            if ip.is_unspecified() || (ip.is_loopback() && !sender_ip.is_loopback()) {
+                (ip.is_ipv6() == sender_ip.is_ipv6()).then_some((sender_ip, address.port()).into())
+            } else {
+                (!ip.is_multicast() && ip != Ipv4Addr::BROADCAST).then_some(address)
+            }
+        }))
     }
 }
 
-fn encode_ip(ip: IpAddr) -> [u8; 16] {
-    match ip {
-        IpAddr::V4(ip) => ip.to_ipv6_mapped().octets(),
-        IpAddr::V6(ip) => ip.octets(),
-    }
+/// A record about a third node, with the sender's experience of that node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Hint {
+    pub record: PeerRecord,
+    /// The sender has verified history from the node.
+    pub is_history_source: bool,
+    /// The sender has measured a round trip of at most `MAX_NEAR_ROUND_TRIP` to the node.
+    pub is_near: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct Hello {
     pub record: PeerRecord,
-    /// The sender had lost this peer, or could not reach it, and asks for a reserved slot.
+    /// The dialer asks only for the reply, and closes the connection after it.
+    pub is_query: bool,
+    /// The sender had lost this peer, or could not reach it, and asks for a trial.
     pub is_reconnecting: bool,
-    /// False in a ping, whose reply lists no other nodes.
-    pub needs_records: bool,
+    /// False if the sender only announces a changed record.
+    pub needs_hints: bool,
     /// The subnets on which the sender has too few peers.
     pub needed_subnets: u64,
     pub needs_history: bool,
+    pub needs_near_peers: bool,
 }
 
 impl Hello {
     /// A node advertises history as soon as it has an anchor to backfill from.
     pub(super) fn needs_checkpoint(&self) -> bool {
-        self.needs_history && self.record.get_history() == HistoryCoverage::Recent
+        self.needs_history && !self.record.has_history()
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct HelloReply {
     pub record: PeerRecord,
     /// If false, the connection closes after this reply.
     pub is_accepted: bool,
-    pub records: Vec<PeerRecord>,
+    /// The IP address from which the hello came. IPv4 has its mapped form.
+    pub observed_ip: [u8; 16],
+    pub hints: Vec<Hint>,
+}
+
+pub(super) fn encode_ip(ip: IpAddr) -> [u8; 16] {
+    match ip {
+        IpAddr::V4(ip) => ip.to_ipv6_mapped().octets(),
+        IpAddr::V6(ip) => ip.octets(),
+    }
 }

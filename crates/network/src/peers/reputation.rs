@@ -1,13 +1,14 @@
-//! Scores, and the bounded tables of identities that are refused for a time.
-
-use std::collections::BTreeMap;
+//! Scores and bans. Both belong to an identity, and outlive its connections.
 
 use cassowary_types::Timestamp;
-use cassowary_types::p2p::PeerId;
+use cassowary_types::p2p::{Offense, PeerId};
+use metrics::counter;
 
-use crate::limits::MIN_HISTORY_TRANSFER_BYTES;
+use super::PeerManager;
+use super::limits::*;
+use crate::BanEntry;
 
-pub(super) const MIN_SCORE: i32 = -100;
+const MIN_SCORE: i32 = -100;
 const MAX_SCORE: i32 = 100;
 /// Slowness cannot lower a score below this value, so it never disconnects a peer.
 const MIN_SLOWNESS_SCORE: i32 = -40;
@@ -42,7 +43,7 @@ impl Observation {
         }
     }
 
-    pub(super) fn apply_to_score(self, score: i32) -> i32 {
+    fn apply_to_score(self, score: i32) -> i32 {
         let changed_score = match self {
             Self::ValidMessage => score + 1,
             Self::Transfer { byte_count } => score + 1 + (byte_count >> 18).min(8) as i32,
@@ -55,35 +56,87 @@ impl Observation {
     }
 }
 
-/// Identities with an expiry time. When it is full, the entry that expires first is removed.
-pub(super) struct ExpiringTable<Value> {
-    entries: BTreeMap<PeerId, (Timestamp, Value)>,
-    capacity: usize,
+/// Returns `score` one slot later.
+fn decay_score(score: i32) -> i32 {
+    score - score / 16 - score.signum()
 }
 
-impl<Value> ExpiringTable<Value> {
-    pub fn new(capacity: usize) -> Self {
-        Self { entries: BTreeMap::new(), capacity }
-    }
-
-    pub fn insert_entry(&mut self, peer: PeerId, expires_at: Timestamp, value: Value) {
-        self.entries.insert(peer, (expires_at, value));
-        if self.entries.len() > self.capacity
-            && let Some((first, _, _)) = self.get_entries().min_by_key(|(_, time, _)| *time)
-        {
-            self.entries.remove(&first);
+impl PeerManager {
+    /// Also counts if `peer` has disconnected since.
+    pub fn record_observation(&mut self, peer: PeerId, observation: Observation, now: Timestamp) {
+        let Some(state) = self.known_peers.get_mut(peer) else { return };
+        state.score = observation.apply_to_score(state.score);
+        if state.score == MIN_SCORE {
+            self.disconnect_peer(peer, "low_score", self.config.slot_duration * 2, now);
         }
     }
 
-    pub fn contains_peer(&self, peer: PeerId) -> bool {
-        self.entries.contains_key(&peer)
+    pub fn report_peer(&mut self, peer: PeerId, offense: Offense, reason: &str, now: Timestamp) {
+        match offense {
+            Offense::BrokenClaim => self.record_observation(peer, Observation::BrokenClaim, now),
+            Offense::ConflictingFinality => {
+                tracing::warn!(%peer, reason, "peer claims conflicting finality");
+                let duration = self.config.slot_duration * 32;
+                self.disconnect_peer(peer, "conflicting_finality", duration, now);
+            }
+            Offense::InvalidData if self.is_banned(peer) => {}
+            Offense::InvalidData => self.ban_peer(peer, reason, now),
+        }
     }
 
-    pub fn remove_expired(&mut self, now: Timestamp) {
-        self.entries.retain(|_, (expires_at, _)| *expires_at > now);
+    fn ban_peer(&mut self, peer: PeerId, reason: &str, now: Timestamp) {
+        let state = self.known_peers.get_or_insert(peer);
+        state.is_banned = true;
+        let address = state.last_address;
+        tracing::warn!(%peer, address = address.map(tracing::field::display), reason, "banned peer");
+        counter!("cassowary_peer_bans_total").increment(1);
+        let reason = reason.chars().take(MAX_BAN_REASON_CHARACTERS).collect();
+        let expires_at = now + BAN_DURATION;
+        self.bans.push_back(BanEntry { peer, address, reason, banned_at: now, expires_at });
+        self.disconnect_peer(peer, "banned", BAN_DURATION, now);
+        self.lift_bans(now);
+        self.limit_known_peers();
     }
 
-    pub fn get_entries(&self) -> impl ExactSizeIterator<Item = (PeerId, Timestamp, &Value)> {
-        self.entries.iter().map(|(peer, (expires_at, value))| (*peer, *expires_at, value))
+    /// Lifts the bans that have expired, and the oldest beyond `MAX_BANS`.
+    fn lift_bans(&mut self, now: Timestamp) {
+        let expired_count = self.bans.iter().take_while(|ban| ban.expires_at <= now).count();
+        let count = expired_count.max(self.bans.len().saturating_sub(MAX_BANS));
+        for ban in self.bans.drain(..count) {
+            self.known_peers.remove(ban.peer);
+        }
+    }
+
+    pub(super) fn update_reputations(&mut self, now: Timestamp) {
+        self.lift_bans(now);
+        if now >= self.next_decay_at {
+            self.next_decay_at = now + self.config.slot_duration;
+            for peer in self.connections.keys() {
+                let state = self.known_peers.get_or_insert(*peer);
+                state.score = decay_score(state.score);
+            }
+        }
+    }
+
+    /// Prepares the score of a peer that returns. A penalty has decayed as if the peer had stayed.
+    /// A positive score is kept, since a peer behind a partition could not renew it.
+    pub(super) fn restore_reputation(&mut self, peer: PeerId, now: Timestamp) {
+        if self.is_connected(peer) {
+            return;
+        }
+        let state = self.known_peers.get_or_insert(peer);
+        while state.score < 0 && state.disconnected_at + self.config.slot_duration <= now {
+            state.disconnected_at += self.config.slot_duration;
+            state.score = decay_score(state.score);
+        }
+    }
+
+    pub fn is_banned(&self, peer: PeerId) -> bool {
+        self.known_peers.get(peer).is_some_and(|state| state.is_banned)
+    }
+
+    /// Returns true if `peer` has earned more than the share of a new identity.
+    pub fn is_established(&self, peer: PeerId) -> bool {
+        self.known_peers.get(peer).is_some_and(|state| state.score >= ESTABLISHED_SCORE)
     }
 }

@@ -57,6 +57,18 @@ pub(crate) struct SecureConnection {
 }
 
 impl SecureConnection {
+    /// This transport measures no round trip, so every peer counts as near.
+    pub fn get_handshake(&self) -> crate::peers::Handshake {
+        crate::peers::Handshake {
+            peer: self.peer,
+            remote_address: SocketAddr::new(
+                self.remote_address.ip().to_canonical(),
+                self.remote_address.port(),
+            ),
+            round_trip: Duration::ZERO,
+        }
+    }
+
     /// Returns whether the peer runs on this host, in a network of several hosts.
     pub fn is_colocated(&self) -> bool {
         self.local_ip == self.remote_address.ip().to_canonical() && !self.local_ip.is_loopback()
@@ -109,7 +121,14 @@ impl Connector {
                 return Err(io::Error::other(format!("the peer has another identity, {peer}")));
             }
             let (sender, receiver) = oneshot::channel();
-            self.events.send(TaskEvent::DialAuthenticated { target, peer, sender }).await.ok();
+            self.events
+                .send(TaskEvent::DialAuthenticated {
+                    target,
+                    handshake: connection.get_handshake(),
+                    sender,
+                })
+                .await
+                .ok();
             let Ok(hello) = receiver.await else { return Ok(None) };
             connection.stream.write_all(&encode_frame(&hello)).await?;
             connection.stream.flush().await?;

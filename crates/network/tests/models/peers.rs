@@ -1,18 +1,19 @@
-//! Many `PeerManager`s on virtual time, with instant message delivery.
+//! Many `PeerManager`s on virtual time, with the delays of the five regions.
 #![allow(dead_code)]
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
+use cassowary_links::Topology;
 use cassowary_network::limits::*;
 use cassowary_network::peers::*;
-use cassowary_types::p2p::{HistoryCoverage, PeerId};
+use cassowary_types::p2p::PeerId;
 use cassowary_types::{Root, Timestamp};
 
-const SLOT_DURATION: Duration = Duration::from_secs(12);
-const HOST_COUNT: usize = 250;
-const BOOT_PEER_COUNT: usize = 2;
+pub const SLOT_DURATION: Duration = Duration::from_secs(12);
+pub const START_TIME: Timestamp = Timestamp::from_secs(1_000_000);
+const BOOT_NODE_COUNT: usize = 2;
 
 pub fn get_peer_id(index: usize) -> PeerId {
     PeerId(Root::left_padding_from(&(index as u32).to_be_bytes()))
@@ -23,43 +24,93 @@ pub fn get_index(peer: PeerId) -> usize {
 }
 
 pub fn get_address(index: usize) -> SocketAddr {
-    let (host, port) = (index % HOST_COUNT, 9000 + index / HOST_COUNT);
-    (Ipv4Addr::from_bits((10 << 24) + host as u32), port as u16).into()
+    (Ipv4Addr::from_bits((10 << 24) + index as u32), 9000).into()
 }
 
-/// The first `BOOT_PEER_COUNT` nodes are the boot nodes.
+/// The first `BOOT_NODE_COUNT` nodes are the boot nodes.
+pub fn create_config(index: usize, target_count: usize, max_count: usize) -> PeerManagerConfig {
+    PeerManagerConfig {
+        local_peer: get_peer_id(index),
+        advertised_address: Some(get_address(index).into()),
+        boot_nodes: (0..BOOT_NODE_COUNT).map(|index| get_address(index).into()).collect(),
+        stored_peers: Vec::new(),
+        slot_duration: SLOT_DURATION,
+        target_peer_count: target_count,
+        max_peer_count: max_count,
+        seed: index as u64,
+    }
+}
+
+enum Message {
+    Handshake(DialTarget),
+    Hello(DialTarget, Hello),
+    Reply(DialTarget, HelloReply),
+    DialTimeout(DialTarget),
+    Exchange(Hello),
+    ExchangeReply(HelloReply),
+    Ping,
+    /// Returns to the sender of a lost ping when the transport would give up.
+    PingTimeout,
+    Close,
+}
+
+#[derive(Clone, Copy)]
+struct Route {
+    sender: usize,
+    receiver: usize,
+    connection_id: u64,
+}
+
+impl Route {
+    fn reverse(self) -> Self {
+        Self { sender: self.receiver, receiver: self.sender, ..self }
+    }
+}
+
 pub struct Simulation {
     pub nodes: Vec<PeerManager>,
-    /// Open connections, in both orders. A node may still list a peer that has closed its end.
-    pub links: BTreeSet<(usize, usize)>,
+    pub topology: Topology,
+    /// The id of the connection that the first node has to the second.
+    pub links: BTreeMap<(usize, usize), u64>,
     /// Nodes on different sides cannot reach each other.
     pub sides: Vec<u8>,
+    /// These nodes advertise an address at which no dial arrives.
+    pub firewalled_nodes: BTreeSet<usize>,
+    /// The other nodes have not started yet.
+    pub running_count: usize,
     pub now: Timestamp,
-    boot_dial_count: usize,
-    dial_count: usize,
+    pub dial_count: usize,
+    pub admission_count: usize,
+    configs: Vec<PeerManagerConfig>,
+    messages: BTreeMap<(Timestamp, u64), (Route, Message)>,
+    next_id: u64,
 }
 
 impl Simulation {
     pub fn new(node_count: usize, target_peer_count: usize, max_peer_count: usize) -> Self {
-        let create_node = |index| {
-            PeerManager::new(PeerManagerConfig {
-                local_peer: get_peer_id(index),
-                advertised_address: Some(get_address(index)),
-                boot_node_count: BOOT_PEER_COUNT,
-                slot_duration: SLOT_DURATION,
-                target_peer_count,
-                max_peer_count,
-                seed: index as u64,
-            })
-        };
+        let configs =
+            (0..node_count).map(|it| create_config(it, target_peer_count, max_peer_count));
         Self {
-            nodes: (0..node_count).map(create_node).collect(),
-            links: BTreeSet::new(),
+            nodes: configs.clone().map(PeerManager::new).collect(),
+            topology: Topology::new_reference(node_count, 1),
+            links: BTreeMap::new(),
             sides: vec![0; node_count],
-            now: Duration::from_secs(1_000_000),
-            boot_dial_count: 0,
+            firewalled_nodes: BTreeSet::new(),
+            running_count: node_count,
+            now: START_TIME,
+
             dial_count: 0,
+            admission_count: 0,
+            configs: configs.collect(),
+            messages: BTreeMap::new(),
+            next_id: 0,
         }
+    }
+
+    /// Kills the node `index`, and starts it with its stored peers.
+    pub fn restart_node(&mut self, index: usize) {
+        self.links.retain(|link, _| link.0 != index);
+        self.nodes[index] = PeerManager::new(self.configs[index].clone());
     }
 
     pub fn run_slots(&mut self, slot_count: u32) {
@@ -67,80 +118,146 @@ impl Simulation {
     }
 
     pub fn run_for(&mut self, duration: Duration) {
-        let end = self.now + duration;
+        let (end, tick_interval) = (self.now + duration, self.nodes[0].get_tick_interval());
         while self.now < end {
-            self.now += self.nodes[0].get_tick_interval();
-            for &(index, other) in &self.links {
-                if self.sides[index] == self.sides[other] {
-                    self.nodes[index].record_activity(get_peer_id(other), self.now);
-                }
-            }
-            for index in 0..self.nodes.len() {
+            let (start, count) = (self.now, self.running_count);
+            for index in 0..count {
+                self.deliver_until(start + tick_interval * (index as u32 + 1) / count as u32);
                 self.nodes[index].handle_tick(self.now);
                 self.run_actions(index);
             }
         }
     }
 
-    pub fn run_actions(&mut self, first_index: usize) {
-        let mut indices = VecDeque::from([first_index]);
-        while let Some(index) = indices.pop_front() {
-            while let Some(action) = self.nodes[index].poll_action() {
-                indices.extend(self.run_action(index, action));
+    fn deliver_until(&mut self, end: Timestamp) {
+        while let Some(entry) = self.messages.first_entry().filter(|entry| entry.key().0 <= end) {
+            let ((time, _), (route, message)) = entry.remove_entry();
+            self.now = time;
+            self.deliver_message(route, message);
+            self.run_actions(route.receiver);
+        }
+        self.now = end;
+    }
+
+    fn schedule_message(&mut self, delay: Duration, route: Route, message: Message) {
+        self.next_id += 1;
+        self.messages.insert((self.now + delay, self.next_id), (route, message));
+    }
+
+    fn send_message(&mut self, route: Route, message: Message) {
+        let Route { sender, receiver, .. } = route;
+        match message {
+            _ if self.sides[sender] == self.sides[receiver] => {
+                self.schedule_message(self.topology.get_delay(sender, receiver), route, message);
+            }
+            Message::Hello(target, _) => self.schedule_dial_timeout(route, target),
+            Message::Reply(target, _) => self.schedule_dial_timeout(route.reverse(), target),
+            Message::Ping => {
+                self.schedule_message(SLOT_DURATION * 2, route.reverse(), Message::PingTimeout);
+            }
+            _ => {}
+        }
+    }
+
+    fn schedule_dial_timeout(&mut self, route: Route, target: DialTarget) {
+        let timeout = self.nodes[route.sender].get_connect_timeout(target);
+        self.schedule_message(timeout, route.reverse(), Message::DialTimeout(target));
+    }
+
+    pub fn run_actions(&mut self, sender: usize) {
+        while let Some(action) = self.nodes[sender].poll_action() {
+            match action {
+                PeerAction::Dial(target) => self.start_dial(sender, target),
+                PeerAction::Disconnect(peer) => {
+                    self.send_to_peer(sender, peer, Message::Close);
+                    self.links.remove(&(sender, get_index(peer)));
+                }
+                PeerAction::Exchange { peer, hello } => {
+                    self.send_to_peer(sender, peer, Message::Exchange(hello));
+                }
+                PeerAction::Ping(peer) => self.send_to_peer(sender, peer, Message::Ping),
+                PeerAction::StorePeers(peers) => self.configs[sender].stored_peers = peers,
+                PeerAction::Resolve(host) => panic!("no address has the name {host}"),
             }
         }
     }
 
-    /// Returns the other node that the action reached.
-    pub fn run_action(&mut self, index: usize, action: PeerAction) -> Option<usize> {
-        let (local_peer, now) = (get_peer_id(index), self.now);
-        match action {
-            PeerAction::Dial(target) => self.run_dial(index, target),
-            PeerAction::Disconnect(peer) => {
-                let other = get_index(peer);
-                self.links.remove(&(other, index));
-                if self.links.remove(&(index, other)) && self.sides[index] == self.sides[other] {
-                    self.nodes[other].handle_disconnect(local_peer, now);
-                }
-                None
-            }
-            PeerAction::Exchange { peer, hello } => {
-                let other = get_index(peer);
-                if self.links.contains(&(index, other)) && self.sides[index] == self.sides[other] {
-                    let reply = self.nodes[other].handle_exchange(local_peer, &hello, now);
-                    self.nodes[index].handle_exchange_reply(peer, &reply, now);
-                }
-                None
-            }
+    fn send_to_peer(&mut self, sender: usize, peer: PeerId, message: Message) {
+        let receiver = get_index(peer);
+        if let Some(&connection_id) = self.links.get(&(sender, receiver)) {
+            self.send_message(Route { sender, receiver, connection_id }, message);
         }
     }
 
-    pub fn run_dial(&mut self, index: usize, target: DialTarget) -> Option<usize> {
-        let other = match target {
-            DialTarget::BootNode(other) => other,
-            DialTarget::Peer(peer, _) => get_index(peer),
-        };
-        let (local_peer, peer, now) = (get_peer_id(index), get_peer_id(other), self.now);
-        if self.sides[index] != self.sides[other] {
-            self.nodes[index].handle_dial_failure(target, now);
-            return None;
-        }
+    fn start_dial(&mut self, sender: usize, target: DialTarget) {
+        let SocketAddr::V4(address) = target.address else { panic!("{target:?} is not IPv4") };
+        let receiver = (address.ip().to_bits() - (10 << 24)) as usize;
         self.dial_count += 1;
-        self.nodes[index].set_local_ip(get_address(index).ip());
-        self.boot_dial_count += usize::from(other < BOOT_PEER_COUNT);
-        let hello = self.nodes[index].create_dial_hello(target, peer, now)?;
-        let reply =
-            self.nodes[other].handle_inbound_hello(local_peer, get_address(index), &hello, now);
-        if self.nodes[index].handle_dial_reply(target, peer, get_address(other), &reply, now) {
-            self.links.extend([(index, other), (other, index)]);
-        } else if reply.is_accepted {
-            self.nodes[other].handle_disconnect(local_peer, now);
+        let route = Route { sender, receiver, connection_id: self.next_id };
+        if self.sides[sender] != self.sides[receiver] || self.firewalled_nodes.contains(&receiver) {
+            return self.schedule_dial_timeout(route, target);
         }
-        Some(other)
+        let round_trip = self.get_round_trip(sender, receiver);
+        self.schedule_message(round_trip, route.reverse(), Message::Handshake(target));
+    }
+
+    fn deliver_message(&mut self, route: Route, message: Message) {
+        let Route { sender, receiver, connection_id } = route;
+        let (peer, link, now) = (get_peer_id(sender), (receiver, sender), self.now);
+        let round_trip = self.get_round_trip(sender, receiver);
+        let handshake = Handshake { peer, remote_address: get_address(sender), round_trip };
+        let is_open = self.links.get(&link) == Some(&connection_id);
+        let node = &mut self.nodes[receiver];
+        let answer = match message {
+            Message::Handshake(target) => {
+                let Some(hello) = node.create_dial_hello(target, handshake, now) else { return };
+                Message::Hello(target, hello)
+            }
+            Message::Hello(target, hello) => {
+                let reply = node.handle_inbound_hello(handshake, &hello, now);
+                self.links.extend(reply.is_accepted.then_some((link, connection_id)));
+                Message::Reply(target, reply)
+            }
+            Message::Reply(target, reply) => {
+                if node.handle_dial_reply(target, handshake, &reply, now) {
+                    self.admission_count += 1;
+                    return self.links.extend([(link, connection_id)]);
+                }
+                Message::Close
+            }
+            Message::DialTimeout(target) => {
+                return node.handle_dial_failure(target, DialFailure::Timeout, now);
+            }
+            Message::Close if is_open => {
+                self.links.remove(&link);
+                return node.handle_disconnect(peer, now);
+            }
+            Message::PingTimeout if is_open && self.sides[sender] != self.sides[receiver] => {
+                self.links.remove(&link);
+                return node.handle_connection_timeout(peer, now);
+            }
+            Message::Close | Message::PingTimeout => return,
+            _ if !is_open => Message::Close,
+            Message::Ping => return node.record_activity(peer, now),
+            Message::Exchange(hello) => {
+                Message::ExchangeReply(node.handle_exchange(peer, &hello, now))
+            }
+            Message::ExchangeReply(reply) => return node.handle_exchange_reply(peer, &reply, now),
+        };
+        self.send_message(route.reverse(), answer);
+    }
+
+    pub fn get_round_trip(&self, first: usize, second: usize) -> Duration {
+        self.topology.get_delay(first, second) * 2
     }
 
     pub fn list_peers(&self, index: usize) -> impl Iterator<Item = usize> {
-        self.links.range((index, 0)..(index + 1, 0)).map(|link| link.1)
+        self.links.range((index, 0)..(index + 1, 0)).map(|(link, _)| link.1)
+    }
+
+    pub fn count_near_peers(&self, index: usize) -> usize {
+        let is_near = |other: &usize| self.get_round_trip(index, *other) <= MAX_NEAR_ROUND_TRIP;
+        self.list_peers(index).filter(is_near).count()
     }
 
     /// Returns true if `members` form a connected graph among themselves.
@@ -152,61 +269,4 @@ impl Simulation {
         }
         unreached.is_empty()
     }
-}
-
-/// Half of the nodes are on one subnet each. Four nodes hold history, and a twentieth seeks it.
-pub fn check_bootstrap(node_count: usize, subnet_count: usize) {
-    let mut simulation = Simulation::new(node_count, 12, 40);
-    let list_members = |subnet| (subnet..node_count).step_by(2 * subnet_count);
-    for subnet in 0..subnet_count {
-        list_members(subnet)
-            .for_each(|index| simulation.nodes[index].subscribe_subnet(subnet as u8));
-    }
-    let holders = node_count / 2..node_count / 2 + 4;
-    for index in holders.clone() {
-        simulation.nodes[index].advertise_history(HistoryCoverage::Complete);
-    }
-    simulation.run_slots(1);
-    for index in 0..node_count {
-        let peer_count = simulation.list_peers(index).count();
-        assert!(
-            (12..=40 + RESERVED_PEER_COUNT).contains(&peer_count),
-            "node {index}: {peer_count}"
-        );
-    }
-    assert!(simulation.is_connected_graph(0..node_count));
-    for subnet in 0..subnet_count {
-        assert!(simulation.is_connected_graph(list_members(subnet)), "subnet {subnet}");
-        for index in list_members(subnet) {
-            let peers =
-                simulation.list_peers(index).filter(|other| other % (2 * subnet_count) == subnet);
-            assert!(peers.count() >= SUBNET_PEER_COUNT, "node {index}");
-        }
-    }
-    for host in 0..HOST_COUNT {
-        assert!(
-            simulation.is_connected_graph((host..node_count).step_by(HOST_COUNT)),
-            "host {host}"
-        );
-    }
-    let link_count = simulation.links.len();
-    println!(
-        "bootstrap: {} dials, {} to boot nodes, mean degree {}",
-        simulation.dial_count,
-        simulation.boot_dial_count,
-        link_count / node_count
-    );
-
-    simulation.dial_count = 0;
-    simulation.run_slots(4);
-    println!("steady state: {} dials in 4 slots", simulation.dial_count);
-    assert!(simulation.dial_count < node_count / 4, "{} dials", simulation.dial_count);
-
-    let joiners = node_count - node_count / 20..node_count;
-    for index in joiners.clone() {
-        simulation.nodes[index].advertise_history(HistoryCoverage::Partial);
-        simulation.nodes[index].find_history_peers(simulation.now);
-    }
-    simulation.run_slots(1);
-    assert!(simulation.is_connected_graph(joiners.chain(holders)));
 }

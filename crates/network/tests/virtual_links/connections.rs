@@ -66,7 +66,7 @@ fn one_seed_gives_the_same_packets() {
     let run = |seed| {
         let topology = Topology::new_reference(12, 1);
         let mut network = TestNetwork::new(topology, |index| CoreConfig {
-            advertised_address: Some(get_address(index)),
+            advertised_address: Some(get_address(index).into()),
             seed,
             ..create_config(index)
         });

@@ -23,7 +23,7 @@ pub fn get_peer(index: usize) -> PeerId {
 /// Node 0 is every node's boot node. The others only dial, so the network is a star.
 pub fn create_config(index: usize) -> CoreConfig {
     CoreConfig {
-        advertised_address: (index == 0).then(|| get_address(0)),
+        advertised_address: (index == 0).then(|| get_address(0).into()),
         boot_nodes: (index != 0).then(|| get_address(0).into()).into_iter().collect(),
         crypto: Crypto::Null,
         ..CoreConfig::new([index as u8; 32], Root::repeat_byte(1), SLOT_DURATION, index as u64)

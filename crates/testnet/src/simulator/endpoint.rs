@@ -31,7 +31,7 @@ pub fn create_core_config(
 ) -> CoreConfig {
     let identity_seed = Root::left_padding_from(&identity.to_le_bytes()).0;
     CoreConfig {
-        advertised_address: Some(get_address(host)),
+        advertised_address: Some(get_address(host).into()),
         boot_nodes: (0..boot_node_count).map(|host| get_address(host).into()).collect(),
         crypto: Crypto::Null,
         ..CoreConfig::new(identity_seed, Root::ZERO, SLOT_DURATION, seed)

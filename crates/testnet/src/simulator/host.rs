@@ -79,6 +79,8 @@ pub struct Host {
     peer_id: PeerId,
     disks: Disks,
     backup: Disks,
+    /// The peers in the data directory, and those in its backup.
+    stored_peers: [Vec<cassowary_network::peers::StoredPeer>; 2],
     /// The operator's checkpoint, which every start of a joiner names.
     checkpoint: Option<Checkpoint>,
     /// The crash that a failing write will cause, or that the host is recovering from.
@@ -111,6 +113,7 @@ impl Host {
             peer_id: create_peer_id(index, world.network.random.random()),
             backup: disks.copy_synced(),
             disks,
+            stored_peers: Default::default(),
             checkpoint: None,
             crash: None,
             damaged_file_count: 0,
@@ -151,6 +154,7 @@ impl Host {
 
     pub fn take_backup(&mut self) {
         self.backup = self.disks.copy_synced();
+        self.stored_peers[1] = self.stored_peers[0].clone();
     }
 
     pub fn damage_file(&mut self, kind: DiskKind, world: &mut World) -> Result<()> {
@@ -231,6 +235,11 @@ impl Host {
             }
             Directory::Empty => (self.disks.chain, self.disks.history) = Default::default(),
         }
+        match crash.data {
+            Directory::Current => {}
+            Directory::Old => self.stored_peers[0] = self.stored_peers[1].clone(),
+            Directory::Empty => self.stored_peers[0].clear(),
+        }
         match crash.keys {
             Directory::Current => {}
             Directory::Old => self.disks.keys = backup.keys,
@@ -253,7 +262,13 @@ impl Host {
     fn create_process(&mut self, world: &mut World) -> Result<()> {
         let clock = self.read_clock(world.network.now);
         let World { fixture, scenario, network, checker } = world;
-        let mut transport = Transport::new(self.index, self.peer_id, scenario, network);
+        let mut transport = Transport::new(
+            self.index,
+            self.peer_id,
+            self.stored_peers[0].clone(),
+            scenario,
+            network,
+        );
         let options =
             HistoryOptions { history_slots: None, payload_retention: scenario.payload_retention };
         let role = &scenario.roles[self.index];
@@ -438,6 +453,9 @@ impl Host {
                 is_awake = true;
             }
             (Input::Job(_) | Input::Submit { .. }, Program::Forger { .. }) => {}
+        }
+        if let Some(peers) = environment.transport.stored_peers.take() {
+            self.stored_peers[0] = peers;
         }
         wake_time.take_if(|time| is_awake && *time <= now);
         let delay = match program {

@@ -9,7 +9,8 @@ use bytes::Bytes;
 use cassowary_network::limits::MAX_PEER_COUNT_FACTOR;
 use cassowary_network::limits::{MAX_UNPUBLISHED_MESSAGES, UNPUBLISHED_RETENTION_SLOTS};
 use cassowary_network::peers::{
-    DialTarget, Observation, PeerAction, PeerManager, PeerManagerConfig,
+    DialFailure, DialTarget, Handshake, Observation, PeerAction, PeerManager, PeerManagerConfig,
+    StoredPeer,
 };
 use cassowary_types::p2p::*;
 use cassowary_types::{Root, Timestamp};
@@ -40,12 +41,8 @@ fn get_address(host: HostIndex) -> SocketAddr {
     (Ipv4Addr::new(192, 0, 2, host as u8), 9000).into()
 }
 
-/// The boot nodes are the first hosts.
 pub fn get_dialled_host(target: DialTarget) -> HostIndex {
-    match target {
-        DialTarget::BootNode(index) => index,
-        DialTarget::Peer(peer, _) => get_host_index(peer),
-    }
+    (0..256).find(|host| get_address(*host) == target.address).unwrap_or_default()
 }
 
 #[derive(Clone, Copy)]
@@ -70,6 +67,10 @@ pub struct Transport {
     pub events: [VecDeque<NetworkEvent>; 2],
     /// The reports since the checker last took them.
     pub reports: Vec<(PeerId, Offense, String)>,
+    /// The list that the host has yet to store.
+    pub stored_peers: Option<Vec<StoredPeer>>,
+    /// Ticks since the last packet from each connected host.
+    idle_tick_counts: BTreeMap<HostIndex, u32>,
     peer_id: PeerId,
     manager: PeerManager,
     connections: BTreeMap<HostIndex, Connection>,
@@ -85,6 +86,7 @@ impl Transport {
     pub fn new(
         host: HostIndex,
         peer_id: PeerId,
+        stored_peers: Vec<StoredPeer>,
         scenario: &Scenario,
         network: &mut Network,
     ) -> Self {
@@ -95,11 +97,16 @@ impl Transport {
             has_other_boot_node: host > 0 || scenario.boot_node_count > 1,
             events: Default::default(),
             reports: Vec::new(),
+            stored_peers: None,
+            idle_tick_counts: BTreeMap::new(),
             peer_id,
             manager: PeerManager::new(PeerManagerConfig {
                 local_peer: peer_id,
-                advertised_address: Some(get_address(host)),
-                boot_node_count: scenario.boot_node_count,
+                advertised_address: Some(get_address(host).into()),
+                boot_nodes: (0..scenario.boot_node_count)
+                    .map(|it| get_address(it).into())
+                    .collect(),
+                stored_peers,
                 slot_duration: SLOT_DURATION,
                 target_peer_count: scenario.target_peer_count,
                 max_peer_count: MAX_PEER_COUNT_FACTOR * scenario.target_peer_count,
@@ -145,21 +152,20 @@ impl Transport {
         network: &mut Network,
     ) {
         let (now, peer) = (network.now, listener.peer_id);
-        if matches!(target, DialTarget::Peer(expected, _) if expected != peer) {
-            return self.handle_dial_failure(target, network);
+        if target.peer.is_some_and(|expected| expected != peer) {
+            self.manager.handle_dial_failure(target, DialFailure::OtherIdentity, now);
+            return self.run_actions(network);
         }
-        let Some(hello) = self.manager.create_dial_hello(target, peer, now) else { return };
-        let reply = listener.manager.handle_inbound_hello(
-            self.peer_id,
-            get_address(self.host),
-            &hello,
-            now,
-        );
+        let round_trip = 2 * network.get_latency(self.host, listener.host);
+        let handshake = listener.get_handshake(round_trip);
+        let Some(hello) = self.manager.create_dial_hello(target, handshake, now) else { return };
+        let reply =
+            listener.manager.handle_inbound_hello(self.get_handshake(round_trip), &hello, now);
         let id = network.create_id();
         if reply.is_accepted {
             listener.add_connection(Connection { id, peer: self.peer_id }, network);
         }
-        if self.manager.handle_dial_reply(target, peer, get_address(listener.host), &reply, now) {
+        if self.manager.handle_dial_reply(target, handshake, &reply, now) {
             self.add_connection(Connection { id, peer }, network);
         } else {
             network.send_packet((self.host, listener.host, id), Packet::Close);
@@ -170,16 +176,26 @@ impl Transport {
 
     /// Ends a dial of this host's own address.
     pub fn handle_own_dial(&mut self, target: DialTarget, network: &mut Network) {
-        match target {
-            DialTarget::BootNode(_) => {
-                _ = self.manager.create_dial_hello(target, self.peer_id, network.now)
+        match target.peer {
+            None => {
+                _ = self.manager.create_dial_hello(
+                    target,
+                    self.get_handshake(Duration::ZERO),
+                    network.now,
+                )
             }
-            DialTarget::Peer(..) => self.handle_dial_failure(target, network),
+            Some(_) => {
+                self.manager.handle_dial_failure(target, DialFailure::OtherIdentity, network.now)
+            }
         }
     }
 
+    fn get_handshake(&self, round_trip: Duration) -> Handshake {
+        Handshake { peer: self.peer_id, remote_address: get_address(self.host), round_trip }
+    }
+
     pub fn handle_dial_failure(&mut self, target: DialTarget, network: &mut Network) {
-        self.manager.handle_dial_failure(target, network.now);
+        self.manager.handle_dial_failure(target, DialFailure::Timeout, network.now);
         self.run_actions(network);
     }
 
@@ -189,6 +205,7 @@ impl Transport {
             self.manager.handle_disconnect(old.peer, network.now);
         }
         self.connections.insert(host, connection);
+        self.idle_tick_counts.insert(host, 0);
         for lane in [Lane::Live, Lane::History] {
             self.push_event(lane, NetworkEvent::PeerConnected(connection.peer));
         }
@@ -201,6 +218,7 @@ impl Transport {
 
     fn remove_connection(&mut self, host: HostIndex) -> Option<Connection> {
         let connection = self.connections.remove(&host)?;
+        self.idle_tick_counts.remove(&host);
         for lane in [Lane::Live, Lane::History] {
             self.push_event(lane, NetworkEvent::PeerDisconnected(connection.peer));
         }
@@ -229,6 +247,15 @@ impl Transport {
             self.manager.record_observation(sent.peer, Observation::Timeout, now);
         }
         self.fail_requests(RequestError::Timeout, |sent| sent.deadline <= now);
+        for (host, tick_count) in self.idle_tick_counts.clone() {
+            self.idle_tick_counts.insert(host, tick_count + 1);
+            if self.manager.get_tick_interval() * tick_count >= SLOT_DURATION * 9 / 4
+                && let Some(connection) = self.remove_connection(host)
+            {
+                self.manager.handle_connection_timeout(connection.peer, now);
+                network.send_packet((self.host, host, connection.id), Packet::Close);
+            }
+        }
         self.manager.handle_tick(now);
         self.run_actions(network);
         self.schedule_input(self.manager.get_tick_interval(), Input::Tick, network);
@@ -248,6 +275,9 @@ impl Transport {
                         network.send_packet(route, Packet::Close);
                     }
                 }
+                PeerAction::Ping(peer) => self.manager.send_exchange(peer, false, network.now),
+                PeerAction::Resolve(host) => unreachable!("no address has the name {host}"),
+                PeerAction::StorePeers(peers) => self.stored_peers = Some(peers),
                 PeerAction::Exchange { peer, hello } => {
                     if let Some(route) = self.find_route(peer) {
                         network.send_packet(route, Packet::Exchange(hello.into()));
@@ -279,6 +309,7 @@ impl Transport {
             return;
         };
         self.manager.record_activity(peer, now);
+        self.idle_tick_counts.insert(sender, 0);
         match packet {
             Packet::Gossip { message, is_duplicate } => {
                 if self.topics.contains(&message.topic)

@@ -1,8 +1,4 @@
-//! Tests of the peer manager on virtual time.
-#![allow(clippy::unwrap_used)]
-
-#[path = "models/peers.rs"]
-mod model;
+//! Networks of many peer managers.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -11,11 +7,52 @@ use cassowary_network::limits::*;
 use cassowary_network::peers::*;
 use cassowary_types::p2p::{HistoryCoverage, Offense};
 
-use self::model::*;
+use crate::harness::{create_handshake, create_record, create_reply};
+use crate::model::*;
 
+/// Half of the nodes are on one subnet each. Four nodes hold history, and a twentieth seeks it.
 #[test]
 fn thousand_nodes_bootstrap_from_two_boot_nodes() {
-    check_bootstrap(1000, 10);
+    let (node_count, subnet_count) = (1000, 10);
+    let mut simulation = Simulation::new(node_count, 12, 40);
+    let list_members = |subnet| (subnet..node_count).step_by(2 * subnet_count);
+    for subnet in 0..subnet_count {
+        list_members(subnet)
+            .for_each(|index| simulation.nodes[index].subscribe_subnet(subnet as u8));
+    }
+    let holders = node_count / 2..node_count / 2 + 4;
+    for index in holders.clone() {
+        simulation.nodes[index].advertise_history(HistoryCoverage::Complete);
+    }
+    simulation.run_slots(1);
+    for index in 0..node_count {
+        let peer_count = simulation.list_peers(index).count();
+        assert!(
+            (12..=40 + MAX_TRIALS_PER_PURPOSE).contains(&peer_count),
+            "node {index}: {peer_count}"
+        );
+    }
+    assert!(simulation.is_connected_graph(0..node_count));
+    for subnet in 0..subnet_count {
+        assert!(simulation.is_connected_graph(list_members(subnet)), "subnet {subnet}");
+        for index in list_members(subnet) {
+            let peers =
+                simulation.list_peers(index).filter(|other| other % (2 * subnet_count) == subnet);
+            assert!(peers.count() >= SUBNET_PEER_COUNT, "node {index}");
+        }
+    }
+
+    simulation.dial_count = 0;
+    simulation.run_slots(4);
+    assert!(simulation.dial_count < node_count / 4, "{} dials", simulation.dial_count);
+
+    let joiners = node_count - node_count / 20..node_count;
+    for index in joiners.clone() {
+        simulation.nodes[index].advertise_history(HistoryCoverage::Partial);
+        simulation.nodes[index].find_history_peers(simulation.now);
+    }
+    simulation.run_slots(1);
+    assert!(simulation.is_connected_graph(joiners.chain(holders)));
 }
 
 #[test]
@@ -110,7 +147,7 @@ fn healed_partition_reconnects_within_a_slot_although_both_sides_are_full() {
     let mut simulation = Simulation::new(100, 10, 10);
     simulation.run_slots(2);
     let count_crossing_links = |simulation: &Simulation| {
-        simulation.links.iter().filter(|(from, to)| *from < 50 && *to >= 50).count()
+        simulation.links.keys().filter(|(from, to)| *from < 50 && *to >= 50).count()
     };
     let initial_count = count_crossing_links(&simulation);
     for slot_count in [3, 300] {
@@ -122,7 +159,10 @@ fn healed_partition_reconnects_within_a_slot_although_both_sides_are_full() {
         for slot_count in [1, 20] {
             simulation.run_slots(slot_count);
             let crossing_count = count_crossing_links(&simulation);
-            assert!(crossing_count >= initial_count, "{crossing_count} of {initial_count} links");
+            assert!(
+                crossing_count >= initial_count,
+                "{crossing_count} of {initial_count} links after {slot_count} slots"
+            );
             assert!(simulation.is_connected_graph(0..100));
         }
     }
@@ -158,17 +198,16 @@ fn flood_of_new_identities_evicts_neither_protected_nor_most_other_peers() {
     let (node, now) = (&mut simulation.nodes[5], simulation.now);
     node.protect_peer(honest_peers[0], true);
     for index in 1000..20_000 {
-        let record = PeerRecord::new(get_peer_id(index), Some(get_address(index)));
         let hello = Hello {
-            record,
+            record: create_record(index),
             is_reconnecting: true,
-            needs_records: false,
             needed_subnets: u64::MAX,
             needs_history: true,
+            ..Hello::default()
         };
-        node.handle_inbound_hello(get_peer_id(index), get_address(index), &hello, now);
+        node.handle_inbound_hello(create_handshake(index, get_address(index)), &hello, now);
     }
-    assert!(node.get_peer_table().peers.len() <= 16 + RESERVED_PEER_COUNT);
+    assert!(node.get_peer_table().peers.len() <= 16 + MAX_TRIALS_PER_PURPOSE);
     assert!(node.is_connected(honest_peers[0]));
     assert!(honest_peers.iter().filter(|peer| node.is_connected(**peer)).count() >= 8);
 }
@@ -204,7 +243,7 @@ fn lost_peer_whose_dials_time_out_is_redialled_without_a_gap() {
     let mut simulation = Simulation::new(4, 3, 8);
     simulation.run_slots(1);
     let (node, mut now) = (&mut simulation.nodes[2], simulation.now);
-    let target = DialTarget::Peer(get_peer_id(3), get_address(3));
+    let target = DialTarget { address: get_address(3), peer: Some(get_peer_id(3)) };
     node.handle_disconnect(get_peer_id(3), now);
     node.handle_tick(now);
     for _ in 0..100 {
@@ -212,7 +251,7 @@ fn lost_peer_whose_dials_time_out_is_redialled_without_a_gap() {
         assert!(actions.contains(&PeerAction::Dial(target)));
         assert!(node.get_connect_timeout(target) <= Duration::from_secs(4));
         now += node.get_connect_timeout(target);
-        node.handle_dial_failure(target, now);
+        node.handle_dial_failure(target, DialFailure::Timeout, now);
     }
 }
 
@@ -225,29 +264,87 @@ fn redialled_inbound_peers_do_not_displace_the_outbound_half() {
     // Each new identity claims a reconnection, closes its connection, and accepts the redial.
     for index in 1000..1200 {
         let (peer, address) = (get_peer_id(index), get_address(index));
-        let record = PeerRecord::new(peer, Some(address));
-        let hello = Hello {
-            record,
-            is_reconnecting: true,
-            needs_records: false,
-            needed_subnets: 0,
-            needs_history: false,
-        };
-        node.handle_inbound_hello(peer, address, &hello, now);
+        let handshake = create_handshake(index, address);
+        let hello =
+            Hello { record: create_record(index), is_reconnecting: true, ..Hello::default() };
+        node.handle_inbound_hello(handshake, &hello, now);
         node.handle_disconnect(peer, now);
         now += Duration::from_secs(1);
         for entry in node.get_peer_table().peers {
             node.record_activity(entry.peer, now);
         }
         node.handle_tick(now);
-        let target = DialTarget::Peer(peer, address);
+        let target = DialTarget { address, peer: Some(peer) };
         while let Some(action) = node.poll_action() {
             if action == PeerAction::Dial(target) {
-                let reply = HelloReply { record, is_accepted: true, records: Vec::new() };
-                node.handle_dial_reply(target, peer, address, &reply, now);
+                node.create_dial_hello(target, handshake, now);
+                node.handle_dial_reply(target, handshake, &create_reply(index, None), now);
             }
         }
     }
     let honest_count = honest_peers.iter().filter(|peer| node.is_connected(**peer)).count();
     assert!(honest_count >= 8, "{honest_count} honest peers are left");
+}
+
+#[test]
+fn partition_heals_within_a_slot_after_every_node_has_restarted_in_it() {
+    let mut simulation = Simulation::new(100, 8, 24);
+    simulation.run_slots(3);
+    // The boot nodes stay unreachable, so only stored peers can join the sides.
+    simulation.sides = (0..100).map(|index| if index < 2 { 2 } else { index % 2 }).collect();
+    for index in (2..100).chain(2..100) {
+        simulation.restart_node(index);
+        simulation.run_for(Duration::from_secs(3));
+    }
+    simulation.run_slots(100);
+    assert!((2..4).all(|first| simulation.is_connected_graph((first..100).step_by(2))));
+    assert!(!simulation.is_connected_graph(2..100));
+    simulation.sides[2..].fill(0);
+    simulation.run_slots(1);
+    let has_crossed = |index: &usize| simulation.list_peers(*index).any(|it| it % 2 != index % 2);
+    assert!((2..100).filter(has_crossed).count() >= 90);
+}
+
+#[test]
+fn boot_node_that_has_never_answered_is_reached_a_slot_after_a_heal() {
+    let mut simulation = Simulation::new(20, 4, 40);
+    simulation.sides[0] = 1;
+    simulation.run_slots(100);
+    simulation.sides[0] = 0;
+    simulation.run_for(SLOT_DURATION + Duration::from_secs(1));
+    assert_eq!(simulation.list_peers(0).count(), 19);
+}
+
+#[test]
+fn about_half_of_the_peers_are_near_after_three_slots_and_then_nothing_changes() {
+    let mut simulation = Simulation::new(500, 16, 48);
+    simulation.run_slots(3);
+    let near_counts = Vec::from_iter((0..500).map(|index| simulation.count_near_peers(index)));
+    assert!(near_counts.iter().all(|count| *count >= 8), "{near_counts:?}");
+    let near_percent = 100 * near_counts.iter().sum::<usize>() / simulation.links.len();
+    assert!((45..=65).contains(&near_percent), "{near_percent}");
+    let (links, dial_count) = (simulation.links.clone(), simulation.dial_count);
+    simulation.run_slots(32);
+    assert!(simulation.links == links);
+    assert_eq!(simulation.dial_count, dial_count);
+}
+
+#[test]
+fn nodes_find_their_peers_although_half_of_the_addresses_are_firewalled() {
+    let mut simulation = Simulation::new(300, 16, 48);
+    simulation.firewalled_nodes.extend((2..300).step_by(2));
+    simulation.run_slots(4);
+    assert!((0..300).all(|index| simulation.list_peers(index).count() >= 16));
+}
+
+#[test]
+fn many_dead_peers_cost_about_ten_dials_a_slot() {
+    let mut simulation = Simulation::new(42, 48, 48);
+    simulation.run_slots(3);
+    simulation.running_count = 1;
+    simulation.sides[2..].fill(1);
+    simulation.run_slots(10);
+    simulation.dial_count = 0;
+    simulation.run_slots(100);
+    assert!((800..=1100).contains(&simulation.dial_count), "{}", simulation.dial_count);
 }
