@@ -22,6 +22,8 @@ pub struct NodeOptions {
     pub checkpoint_file: Option<PathBuf>,
     /// The anchor file of genesis. If it does not exist, peers provide the anchor and the keys.
     pub genesis_file: PathBuf,
+    /// See `StartOptions::is_evidence_waived`.
+    pub is_evidence_waived: bool,
     /// Dialled in addition to the network's boot nodes.
     pub peers: Vec<PeerAddress>,
     pub target_peer_count: usize,

@@ -4,15 +4,15 @@ use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use arc_swap::ArcSwap;
 use cassowary_api::limits::{MAX_PENDING_EVENT_COUNT, MAX_PENDING_QUERY_COUNT};
 use cassowary_api::{ApiContext, ChainStatus, Query};
 use cassowary_network::limits::MAX_PEER_COUNT_FACTOR;
 use cassowary_network::{Lane, Network, NetworkOptions, PeerAddress};
-use cassowary_protocol::Node;
 use cassowary_protocol::chain::ChainEvent;
+use cassowary_protocol::{Node, StartOptions};
 use cassowary_storage::{
     CHAIN_DIRECTORY, ChainStore, HISTORY_DIRECTORY, HistoryReader, HistoryStore, KeyStore, OsDisk,
     SnapshotStore,
@@ -42,11 +42,6 @@ fn open_stores(options: &NodeOptions) -> Result<HistoryStores, NodeError> {
     let history = HistoryStore::open(history_disk.clone(), genesis_root, options.history)?;
     let snapshots = SnapshotStore::open(history_disk, genesis_root)?;
     Ok(HistoryStores { history, snapshots, chain })
-}
-
-fn has_other_boot_node(options: &NetworkOptions) -> bool {
-    let own_addresses = [options.listen_address.as_ref(), options.advertised_address.as_ref()];
-    options.boot_nodes.iter().any(|address| !own_addresses.contains(&Some(address)))
 }
 
 fn build_network_options(
@@ -204,12 +199,13 @@ pub async fn run_node(options: NodeOptions, mut environment: Environment) -> Res
     let stores = open_stores(&options)?;
     let (chain_store, history_reader) = (stores.chain.clone(), stores.history.get_reader());
     let keys = KeyStore::open_directory(&options.keys_directory, &config)?;
+    // No earlier process is running once the directories are locked.
+    let start_time = Instant::now();
     let address = options.api_address;
     let listener = std::net::TcpListener::bind(address)
         .map_err(|cause| NodeError::ApiAddress { address, cause })?;
 
     let network_options = build_network_options(&options, &keys, &mut environment)?;
-    let is_peer_required = has_other_boot_node(&network_options);
     let (network, lanes) = Network::start(network_options)?;
     let mut lane = network.call_in_runtime(|| (environment.wrap_live_lane)(lanes.live));
     let history = HistoryHandle::start(
@@ -234,8 +230,12 @@ pub async fn run_node(options: NodeOptions, mut environment: Environment) -> Res
         };
         let peers = wait_for_anchor(join, &mut lane).await?;
         let clock = environment.clock;
+        let start_options = StartOptions {
+            uptime: start_time.elapsed(),
+            is_evidence_waived: options.is_evidence_waived,
+        };
         let mut node =
-            Node::open(config.clone(), chain_store.clone(), keys, is_peer_required, clock())?;
+            Node::open(config.clone(), chain_store.clone(), keys, start_options, clock())?;
         node.set_paused_slots(environment.paused_slots);
         let head_state = &node.get_chain().get_snapshot().head_state;
         start_caching_keys(head_state, config.get_slot_at(clock()), config.signature_scheme)?;

@@ -18,5 +18,5 @@ pub use duties::{Duties, Proposal, get_bid_parents};
 pub use error::ProtocolError;
 pub use import::{Admission, Dependency, MAX_PENDING_BYTES};
 pub use node::{Node, ResourceUsage};
-pub use readiness::{Readiness, StakeShare, WaitReason};
+pub use readiness::{Readiness, StakeShare, StartOptions, WaitReason};
 pub use votes::{BidParent, GossipOutcome, Pools, SlotDigest};

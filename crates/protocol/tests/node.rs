@@ -29,7 +29,8 @@ impl Harness {
         store.initialize(builder.get_anchor()).unwrap();
         let keys_disk = MemoryDisk::default();
         let keys = KeyStore::create(&keys_disk, &config, Vec::new(), 0).unwrap();
-        let mut node = Node::open(config, store, keys, false, Timestamp::ZERO).unwrap();
+        let mut node =
+            Node::open(config, store, keys, Default::default(), Timestamp::ZERO).unwrap();
         node.update_head().unwrap();
         node.take_commands();
         Self { builder, node, disk, keys_disk, now: Timestamp::ZERO }

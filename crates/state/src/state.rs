@@ -176,6 +176,24 @@ impl BeaconState {
         self.resolve_checkpoint(self.compute_finality().justified)
     }
 
+    /// Returns the checkpoint that the end of the epoch would finalize without more votes. O(1).
+    pub fn get_unrealized_finalized_checkpoint(&self) -> Checkpoint {
+        self.resolve_checkpoint(self.compute_finality().finalized)
+    }
+
+    /// Returns one entry of `compute_vote_weights`.
+    pub fn get_vote_weight(&self, index: usize) -> Gwei {
+        let increments = u64::from(self.columns.effective_balances.get(index));
+        if self.is_slashed(index) { 0 } else { increments * GWEI_PER_INCREMENT }
+    }
+
+    /// Returns the sum of `compute_vote_weights`, at least one increment.
+    pub fn compute_total_vote_weight(&self) -> Gwei {
+        let get_increments = |index| u64::from(self.columns.effective_balances.get(index));
+        let slashed_increments: u64 = self.iter_slashed_indices().map(get_increments).sum();
+        (self.get_total_weight() - slashed_increments).max(1) * GWEI_PER_INCREMENT
+    }
+
     /// Returns each validator's effective balance, 0 if it is slashed or has exited.
     pub fn compute_vote_weights(&self) -> Vec<Gwei> {
         let mut weights = Vec::with_capacity(self.get_validator_count());

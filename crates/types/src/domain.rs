@@ -21,6 +21,8 @@ pub enum Domain {
     Builder = 0x0b,
     /// Signs a `PayloadAttestationData`.
     PtcAttester = 0x0c,
+    /// Signs a slot, a head and a finalized checkpoint. It is not slashable and has no weight.
+    Presence = 0x20,
 }
 
 impl NetworkConfig {

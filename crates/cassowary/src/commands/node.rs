@@ -46,6 +46,10 @@ pub struct Arguments {
     /// Reads the block and state of --checkpoint from this file instead of from peers.
     #[arg(long, value_name = "FILE", requires = "checkpoint")]
     checkpoint_file: Option<PathBuf>,
+    /// Reports and signs without signatures of more than half of the stake. Only for a network that
+    /// has lost that stake for good, and only with directories that were not restored from a backup.
+    #[arg(long)]
+    waive_evidence: bool,
     /// A peer to discover the network from, as HOST:PORT or a multiaddr. May be repeated.
     #[arg(long = "peer", value_name = "ADDRESS")]
     peers: Vec<PeerAddress>,
@@ -100,6 +104,7 @@ impl Arguments {
             keys_directory: self.keys_dir,
             checkpoint: self.checkpoint,
             checkpoint_file: self.checkpoint_file,
+            is_evidence_waived: self.waive_evidence,
             peers: self.peers,
             target_peer_count: self.target_peers.into(),
             dissemination: self.dissemination,

@@ -42,7 +42,7 @@ pub fn check_messages(input: &mut Input) {
     let keys = (0..LOCAL_VALIDATOR_COUNT).map(create_key).collect();
     let keys = KeyStore::create(&MemoryDisk::default(), config, keys, 0).unwrap();
     let mut harness = Harness {
-        node: Node::open(config.clone(), store, keys, false, Timestamp::ZERO).unwrap(),
+        node: Node::open(config.clone(), store, keys, Default::default(), Timestamp::ZERO).unwrap(),
         forger: Forger::new(GENESIS.clone()),
         now: config.get_slot_start(2),
         requests: Vec::new(),

@@ -27,6 +27,12 @@ impl Chain {
         self.replace_snapshot(true)
     }
 
+    /// Makes `checkpoint`, which is known to be finalized and whose block is held, the finalized one
+    /// at the next `update_head`. Fork choice loses the votes that no block includes.
+    pub fn adopt_finality(&mut self, checkpoint: Checkpoint) -> Result<(), StorageError> {
+        Ok(self.restart_fork_choice(checkpoint)?)
+    }
+
     fn replace_snapshot(
         &mut self,
         may_defer_finality: bool,

@@ -1,6 +1,5 @@
 //! When the local validators propose, vote and aggregate.
 
-mod clock_guard;
 mod proposal;
 mod status;
 #[cfg(test)]
@@ -11,13 +10,11 @@ use std::ops::Range;
 
 use cassowary_state::{BlockError, StateError};
 use cassowary_storage::{KeyStore, KeysError, StorageError};
-use cassowary_types::constants::SLOTS_PER_EPOCH;
 use cassowary_types::p2p::{NetworkCommand, Topic};
 use cassowary_types::{
     AttestationData, Head, NetworkConfig, PayloadStatus, Slot, Timestamp, get_epoch, get_subnet,
 };
 
-use self::clock_guard::{ClockGuard, NetworkProgress};
 pub use self::proposal::{Proposal, get_bid_parents};
 pub use self::status::{NotSigningReason, SigningStatus};
 use self::voting::Voter;
@@ -89,7 +86,6 @@ pub struct Duties {
     is_enabled: bool,
     /// The slot in which the process started, or `None` if it started before genesis.
     start_slot: Option<Slot>,
-    clock_guard: ClockGuard,
     progress: SlotProgress,
     pub(crate) paused_slots: Vec<Range<Slot>>,
 }
@@ -113,7 +109,6 @@ impl Duties {
             config,
             keys,
             is_enabled: false,
-            clock_guard: ClockGuard::default(),
             progress: SlotProgress::default(),
             paused_slots: Vec::new(),
         };
@@ -137,11 +132,6 @@ impl Duties {
     /// Withholds signatures until `enable`, for a node that must catch up again.
     pub fn disable(&mut self) {
         (self.is_enabled, self.progress.may_sign) = (false, false);
-    }
-
-    /// Sets how many peers report a clock that is slots behind this node's, if none agrees with it.
-    pub fn set_lagging_clock_count(&mut self, peer_count: usize) {
-        self.clock_guard.lagging_clock_count = peer_count;
     }
 
     pub fn get_signing_status(&self) -> SigningStatus {
@@ -194,7 +184,7 @@ impl Duties {
         now: Timestamp,
         commands: &mut Vec<NetworkCommand>,
     ) -> Result<Option<Proposal>, StorageError> {
-        if self.begin_slot(chain, pools, now) {
+        if self.begin_slot(chain, now) {
             let slot = self.progress.slot;
             if !std::mem::replace(&mut self.progress.has_proposed, true) {
                 let result = proposal::propose_block(chain, pools, &mut self.keys, slot);
@@ -218,7 +208,7 @@ impl Duties {
     }
 
     /// Moves to the slot of `now`, and returns whether the local validators may sign in it.
-    fn begin_slot(&mut self, chain: &Chain, pools: &Pools, now: Timestamp) -> bool {
+    fn begin_slot(&mut self, chain: &Chain, now: Timestamp) -> bool {
         let (slot, view_slot) = (self.config.get_slot_at(now), chain.get_snapshot().view_slot);
         if !self.is_enabled
             || self.keys.get_keys().is_empty()
@@ -238,12 +228,7 @@ impl Duties {
         }
         // A start slot after both the clock and the chain came from a clock that was ahead.
         self.start_slot = self.start_slot.map(|start_slot| start_slot.min(slot.max(view_slot)));
-        let validator_count = chain.get_registry().get_validator_keys().len() as u64;
-        let committee_size = validator_count.div_ceil(SLOTS_PER_EPOCH);
-        let progress =
-            NetworkProgress { view_slot, vote_count: pools.get_vote_count(), committee_size };
-        self.progress.may_sign = self.clock_guard.allows_signing(slot, progress)
-            && self.start_slot.is_none_or(|start_slot| slot > start_slot);
+        self.progress.may_sign = self.start_slot.is_none_or(|start_slot| slot > start_slot);
         self.progress.may_sign
     }
 

@@ -19,6 +19,7 @@ use self::forwarding::Forwarding;
 pub use self::pending::MAX_PENDING_BYTES;
 use self::pending::{PendingMessage, PendingQueue};
 use crate::chain::{Chain, IgnoreReason, ImportOutcome};
+use crate::readiness::FutureChain;
 use crate::votes::{GossipOutcome, Pools};
 
 /// The time of an event, and the commands that handling it yields.
@@ -120,6 +121,7 @@ pub struct BlockAdmission {
 pub struct Importer {
     pub chain: Chain,
     pub pools: Pools,
+    pub future_chain: FutureChain,
     pending: PendingQueue,
     /// Messages whose dependency has arrived.
     ready: VecDeque<PendingMessage>,
@@ -132,8 +134,19 @@ pub struct Importer {
 
 impl Importer {
     pub fn new(chain: Chain, pools: Pools) -> Self {
-        let (pending, ready, missing, forwarding, unpooled_block) = Default::default();
-        Self { chain, pools, pending, ready, missing, forwarding, unpooled_block, current_slot: 0 }
+        let (future_chain, pending, ready, missing, forwarding, unpooled_block) =
+            Default::default();
+        Self {
+            chain,
+            pools,
+            future_chain,
+            pending,
+            ready,
+            missing,
+            forwarding,
+            unpooled_block,
+            current_slot: 0,
+        }
     }
 
     pub fn get_pending_bytes(&self) -> usize {

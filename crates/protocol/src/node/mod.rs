@@ -9,15 +9,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cassowary_storage::{ChainStore, KeyStore};
+use cassowary_storage::{ChainStore, KeyStore, LastCurrent};
 use cassowary_types::p2p::{NetworkCommand, NetworkEvent, Refusal, Service, Topic, Verdict};
 use cassowary_types::{Encode, Epoch, NetworkConfig, Slot, Timestamp};
 
 use crate::ProtocolError;
 use crate::chain::{Chain, ChainEvent, ChainSnapshot};
-use crate::duties::{Duties, SigningPermit, SigningStatus};
+use crate::duties::{Duties, SigningStatus};
 use crate::import::{Admission, Context, Importer, Source};
-use crate::readiness::Readiness;
+use crate::readiness::limits::get_max_call_gap;
+use crate::readiness::{Readiness, ReadinessMachine, StartOptions};
 use crate::start::check_descent;
 use crate::sync::Sync;
 use crate::sync::limits::RESPONSE_TARGET_BYTES;
@@ -25,11 +26,6 @@ use crate::votes::{Pools, is_batched};
 
 /// The next slot's state is prepared after the slot's votes, and before builders bid on it.
 const PRECOMPUTE_TWELFTHS: u32 = 8;
-
-/// A driver polls at least once a slot. After a longer gap than this, and than `MIN_PAUSE`, the
-/// process was paused or its clock was set forward, and the node catches up as after a start.
-const PAUSE_SLOTS: u32 = 2;
-const MIN_PAUSE: Duration = Duration::from_secs(5);
 
 /// Events that share one head update.
 const MAX_BATCH_EVENT_COUNT: usize = 256;
@@ -77,12 +73,9 @@ pub struct Node {
     commands: Vec<NetworkCommand>,
     /// Events of head updates inside `poll`, which the next `update_head` returns.
     events: Vec<ChainEvent>,
-    /// Whether the node has caught up and reached its finality floor.
-    is_synced: bool,
+    readiness: ReadinessMachine,
     precomputed_slot: Slot,
     last_poll_time: Timestamp,
-    /// The time of the last call of any kind.
-    last_time: Timestamp,
     /// Whether the last `poll` returned early, so that its block is published before its import.
     is_poll_unfinished: bool,
     /// The clock's epoch at the last repair, and the repairs in that epoch.
@@ -90,13 +83,12 @@ pub struct Node {
 }
 
 impl Node {
-    /// Restores a node from an initialized `store`. With `is_peer_required`, a node that starts
-    /// after genesis reports and signs nothing until some peer has answered.
+    /// Restores a node from an initialized `store`. It reports and signs nothing until it is current.
     pub fn open(
         config: NetworkConfig,
         store: ChainStore,
         keys: KeyStore,
-        is_peer_required: bool,
+        options: StartOptions,
         now: Timestamp,
     ) -> Result<Self, ProtocolError> {
         let chain = Chain::open(config.clone(), store)?;
@@ -104,16 +96,15 @@ impl Node {
         let duties = Duties::new(&chain, &mut pools, keys, now)?;
         let topics = GLOBAL_TOPICS.into_iter().chain(duties.get_subnet_topics(&chain));
         Ok(Self {
-            sync: Sync::new(config.clone(), is_peer_required, now),
+            readiness: ReadinessMachine::new(&chain, duties.get_key_store(), options, now),
+            sync: Sync::new(config.clone(), now),
             config,
             importer: Importer::new(chain, pools),
             duties,
             commands: topics.map(NetworkCommand::Subscribe).collect(),
             events: Vec::new(),
-            is_synced: false,
             precomputed_slot: 0,
             last_poll_time: now,
-            last_time: now,
             is_poll_unfinished: false,
             recent_repairs: (0, 0),
         })
@@ -129,14 +120,14 @@ impl Node {
         &mut self.importer.chain
     }
 
-    /// Returns what the node may report, as of the last `update_head`: nothing before it is synced.
+    /// Returns what the node may report, as of the last `update_head`: nothing unless it is current.
     pub fn get_snapshot(&self) -> Option<Arc<ChainSnapshot>> {
-        self.is_synced.then(|| self.importer.chain.get_snapshot())
+        self.readiness.is_current().then(|| self.importer.chain.get_snapshot())
     }
 
     /// Returns whether the node is current, or why it waits, as of the last `update_head`.
     pub fn get_readiness(&self) -> Readiness {
-        if self.is_synced { Readiness::Current } else { Readiness::default() }
+        self.readiness.get_readiness()
     }
 
     /// Returns how many of the node's validators are not signing, and why.
@@ -164,20 +155,12 @@ impl Node {
     /// Returns the longest gap between two calls that is not a pause. A snapshot is outdated this
     /// long after the call that preceded it.
     pub fn get_max_call_gap(&self) -> Duration {
-        (PAUSE_SLOTS * self.config.get_slot_duration()).max(MIN_PAUSE)
+        get_max_call_gap(&self.config)
     }
 
     fn detect_time_jump(&mut self, now: Timestamp) {
-        let previous_time = std::mem::replace(&mut self.last_time, now);
-        let gap = now.saturating_sub(previous_time.max(self.config.get_slot_start(0)));
-        if now < previous_time {
+        if self.readiness.set_time(&self.importer.chain, self.duties.get_key_store(), now) {
             self.sync.reset_timers();
-        } else if gap > self.get_max_call_gap() {
-            tracing::warn!(?gap, "the process was paused or the clock jumped; catching up again");
-            metrics::counter!("cassowary_node_pauses_total").increment(1);
-            self.is_synced = false;
-            self.duties.disable();
-            self.sync.restart_catch_up(now);
         }
     }
 
@@ -293,11 +276,11 @@ impl Node {
     /// Selects the head, and returns what happened since the last call. The events may reach
     /// clients only if `get_snapshot` returns a snapshot.
     pub fn update_head(&mut self) -> Result<Vec<ChainEvent>, ProtocolError> {
-        if self.importer.import_staged(&mut self.commands)? && self.is_synced {
+        if self.importer.import_staged(&mut self.commands)? && self.readiness.is_current() {
             // The next `poll` makes the head block's own finality durable, after the head has been
             // reported. That of an earlier block cannot wait.
             self.events.extend(self.importer.chain.update_head_before_finality()?);
-            self.record_finality_floor()?;
+            self.update_readiness()?;
         } else {
             self.refresh_head()?;
         }
@@ -306,25 +289,38 @@ impl Node {
 
     fn refresh_head(&mut self) -> Result<(), ProtocolError> {
         self.events.extend(self.importer.chain.update_head()?);
-        self.record_finality_floor()
+        self.update_readiness()
     }
 
-    /// Raises the floor to the chain's finality once the node has caught up, which lets it report.
-    fn record_finality_floor(&mut self) -> Result<(), ProtocolError> {
-        let anchor = self.importer.chain.get_finalized_anchor();
-        let keys = self.duties.get_key_store_mut();
+    /// Advances readiness. Once the node is current, it makes the chain's finality and the floor
+    /// equal, which lets the node report, and allows signing.
+    fn update_readiness(&mut self) -> Result<(), ProtocolError> {
+        let (keys, chain) = (self.duties.get_key_store(), &self.importer.chain);
         let floor = keys.get_finality_floor();
-        if floor.is_some_and(|floor| floor.epoch > anchor.checkpoint.epoch) {
+        check_descent(chain.get_finalized_anchor(), &[floor], |_| None)?;
+        let permit = self.readiness.update_phase(&mut self.importer, keys);
+        self.sync.is_current = permit.is_some();
+        let Some(permit) = permit else {
+            self.duties.disable();
             return Ok(());
+        };
+        let Importer { chain, pools, .. } = &mut self.importer;
+        // The block that finalized the floor may be lost, but the checkpoint stays final.
+        if let Some(floor) = floor.filter(|floor| floor.epoch > chain.get_finalized().epoch) {
+            chain.adopt_finality(floor)?;
+            pools.restore_votes(chain)?;
+            self.events.extend(chain.update_head()?);
         }
-        check_descent(anchor, &[floor], |_| None)?;
-        if self.sync.is_caught_up() {
-            keys.raise_finality_floor(anchor.checkpoint)?;
-            self.is_synced = true;
-            let current_since_slot = self.config.get_slot_at(self.last_time);
-            let start_slot = self.sync.take_slow_clock_flag().then_some(current_since_slot);
-            let permit = SigningPermit { start_slot, is_quick_restart: false, current_since_slot };
-            self.duties.enable(permit)?;
+        self.duties.get_key_store_mut().raise_finality_floor(chain.get_finalized())?;
+        Ok(self.duties.enable(permit)?)
+    }
+
+    /// Records the slot and the head in the keys directory, which makes the next restart quick.
+    fn record_current(&mut self, slot: Slot) -> Result<(), ProtocolError> {
+        if self.readiness.is_current() {
+            let head = self.importer.chain.get_head();
+            let record = LastCurrent { slot, head_slot: head.slot, head_root: head.root };
+            self.duties.get_key_store_mut().record_current(record)?;
         }
         Ok(())
     }
@@ -333,7 +329,6 @@ impl Node {
     pub fn poll(&mut self, now: Timestamp) -> Result<(), ProtocolError> {
         self.detect_time_jump(now);
         self.last_poll_time = now;
-        self.duties.set_lagging_clock_count(self.sync.get_lagging_clock_count());
         self.is_poll_unfinished = false;
         self.importer.import_staged(&mut self.commands)?;
         self.importer.import_ready(&mut Context { now, commands: &mut self.commands })?;
@@ -362,12 +357,16 @@ impl Node {
                 return Ok(());
             }
         }
-        self.sync.poll(&mut self.importer, &mut Context { now, commands: &mut self.commands });
+        let context = &mut Context { now, commands: &mut self.commands };
+        self.sync.poll(&mut self.importer, context);
+        self.readiness.exchange_presence(&mut self.importer, self.duties.get_key_store(), context);
+        self.record_current(self.config.get_slot_at(now))?;
 
         let next_slot = self.config.get_slot_at(now) + 1;
         if self.precomputed_slot != next_slot && now >= self.get_precompute_time(now) {
             self.precomputed_slot = next_slot;
             self.importer.chain.precompute(next_slot)?;
+            self.readiness.measure_participation(&mut self.importer);
             self.importer.pools.compact_old_slots(self.config.signature_scheme);
         }
         Ok(())
@@ -384,7 +383,10 @@ impl Node {
             return now;
         }
         let precompute_time = Some(self.get_precompute_time(now)).filter(|time| *time > now);
-        let deadlines = precompute_time.into_iter().chain(self.sync.get_next_deadline(now));
+        let deadlines = precompute_time
+            .into_iter()
+            .chain(self.sync.get_next_deadline(now))
+            .chain(self.readiness.get_next_deadline(&self.importer.chain));
         deadlines.fold(self.duties.get_next_deadline(&self.importer.pools, now), Timestamp::min)
     }
 }

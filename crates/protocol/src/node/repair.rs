@@ -30,7 +30,9 @@ impl Node {
         drop(self.importer);
         let (chain, mut pools) = (Chain::open(self.config.clone(), store)?, Pools::new());
         self.duties.register_validators(&mut pools);
-        self.duties.disable();
+        let keys = self.duties.get_key_store();
+        self.readiness.set_time(&chain, keys, now);
+        self.readiness.restart_wait(&chain, keys);
         self.events.retain(|event| matches!(event, ChainEvent::Finalized(_)));
         if chain.get_finalized() != finalized {
             self.events.push(ChainEvent::Finalized(chain.get_finalized_anchor().clone()));
@@ -38,7 +40,6 @@ impl Node {
         Ok(Self {
             importer: Importer::new(chain, pools),
             sync: self.sync.restart(now),
-            is_synced: false,
             is_poll_unfinished: true,
             recent_repairs: (epoch, repair_count + 1),
             ..self

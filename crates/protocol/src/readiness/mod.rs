@@ -1,5 +1,276 @@
-//! Whether the node may report a head and sign.
+//! Decides whether the node may report a head and sign. See `journal/readiness.md`.
+//!
+//! Both directories can be rolled back without a trace, and peers' claims or silence prove nothing.
+//! After a start, a pause or a clock jump, a node therefore waits for signatures of a majority of
+//! the stake that are newer than anything that it can have lost.
 
+mod evidence;
+mod future_chain;
+pub mod limits;
 mod report;
+mod wait;
 
+use std::time::Duration;
+
+use cassowary_storage::KeyStore;
+use cassowary_types::p2p::{NetworkCommand, Topic};
+use cassowary_types::{Slot, Timestamp, get_start_slot};
+
+use self::evidence::Evidence;
+pub(crate) use self::future_chain::FutureChain;
+use self::limits::*;
 pub use self::report::{Readiness, StakeShare, WaitReason};
+use self::wait::Wait;
+use crate::chain::Chain;
+use crate::duties::SigningPermit;
+use crate::import::{Context, Importer};
+use crate::votes::{PresenceData, PresenceMessage};
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct StartOptions {
+    /// How long the process has been running, on a monotonic clock.
+    pub uptime: Duration,
+    /// Lets the node become current without evidence, which restarts a network that has lost half of
+    /// its stake for good. It is off because a node that was restored from a backup can then revert
+    /// finality and get its validators slashed. See `journal/readiness.md`.
+    pub is_evidence_waived: bool,
+}
+
+#[derive(Debug)]
+enum Phase {
+    Waiting(Wait),
+    /// `recent_votes` are those of the last epoch.
+    Current {
+        permit: SigningPermit,
+        recent_votes: Evidence,
+    },
+}
+
+#[derive(Debug)]
+pub(crate) struct ReadinessMachine {
+    is_evidence_waived: bool,
+    phase: Phase,
+    readiness: Readiness,
+    /// The highest slot that the node's records, or a majority's signatures, show to have begun.
+    proven_slot: Slot,
+    /// The slots by which the clock may be behind, although no chain proves it.
+    unproven_lag_slots: Slot,
+    /// Whether the signing record can lack the signatures of a quick restart's slots at most.
+    is_record_recent: bool,
+    /// The time of the last call of any kind.
+    last_time: Timestamp,
+}
+
+/// Returns the highest slot that the node's directories show to have begun. The head is no proof,
+/// since a node with a fast clock imports any proposer's block.
+fn find_recorded_slot(chain: &Chain, keys: &KeyStore) -> Slot {
+    let slots = [
+        keys.get_last_current().map(|record| record.slot),
+        // A proposer reserves its slot one slot early.
+        keys.get_last_signed_slot().map(|slot| slot.saturating_sub(1)),
+        keys.get_finality_floor().map(|floor| get_start_slot(floor.epoch)),
+    ];
+    slots
+        .into_iter()
+        .flatten()
+        .fold(get_start_slot(chain.get_snapshot().justified.epoch), Slot::max)
+}
+
+/// Returns whether the node was current in one of the `QUICK_RESTART_SLOTS` up to `start_slot`.
+fn is_quick_restart(keys: &KeyStore, start_slot: Slot) -> bool {
+    let age = keys.get_last_current().and_then(|record| start_slot.checked_sub(record.slot));
+    age.is_some_and(|age| age < QUICK_RESTART_SLOTS)
+}
+
+impl ReadinessMachine {
+    pub fn new(chain: &Chain, keys: &KeyStore, options: StartOptions, now: Timestamp) -> Self {
+        let (config, start_time) = (chain.get_config(), now.saturating_sub(options.uptime));
+        let (start_slot, proven_slot) =
+            (config.get_slot_at(start_time), find_recorded_slot(chain, keys));
+        let is_new_network = start_time < config.get_slot_start(0)
+            && proven_slot == 0
+            && chain.iter_blocks(1).next().is_none()
+            && keys.get_last_signed_slot().is_none()
+            && (keys.has_vote_history() || keys.get_keys().is_empty());
+        let is_quick = proven_slot <= start_slot && is_quick_restart(keys, start_slot);
+        if options.is_evidence_waived {
+            tracing::warn!(
+                "--waive-evidence is set: after a restore from a backup, finality can revert and validators can be slashed"
+            );
+        }
+        let phase = if is_new_network {
+            let permit =
+                SigningPermit { start_slot: None, is_quick_restart: false, current_since_slot: 0 };
+            Phase::Current { permit, recent_votes: Evidence::default() }
+        } else {
+            Phase::Waiting(Wait::new(chain, keys, start_slot.max(proven_slot), is_quick, now))
+        };
+        Self {
+            is_evidence_waived: options.is_evidence_waived,
+            phase,
+            readiness: Readiness::default(),
+            proven_slot,
+            unproven_lag_slots: 0,
+            is_record_recent: is_quick || is_new_network,
+            last_time: now,
+        }
+    }
+
+    /// Returns the result of the last `update_phase`, or `Waiting` if a wait has begun since.
+    pub fn get_readiness(&self) -> Readiness {
+        self.readiness
+    }
+
+    pub fn is_current(&self) -> bool {
+        !matches!(self.readiness, Readiness::Waiting { .. })
+    }
+
+    /// Discards all evidence, as a start at the time of the last `set_time` would.
+    pub fn restart_wait(&mut self, chain: &Chain, keys: &KeyStore) {
+        let clock_slot = chain.get_config().get_slot_at(self.last_time);
+        let is_quick = self.proven_slot <= clock_slot && is_quick_restart(keys, clock_slot);
+        let start_slot = clock_slot.max(self.proven_slot);
+        let wait = Wait::new(chain, keys, start_slot, is_quick, self.last_time);
+        match self.phase {
+            // The restart may have looked quick only on a slow clock.
+            Phase::Waiting(_) => self.is_record_recent &= is_quick,
+            Phase::Current { .. } => self.readiness = Readiness::default(),
+        }
+        self.phase = Phase::Waiting(wait);
+    }
+
+    /// Takes the time of a call, and returns whether the clock has jumped or the process was paused.
+    pub fn set_time(&mut self, chain: &Chain, keys: &KeyStore, now: Timestamp) -> bool {
+        let (config, previous_time) =
+            (chain.get_config(), std::mem::replace(&mut self.last_time, now));
+        let gap = now.saturating_sub(previous_time.max(config.get_slot_start(0)));
+        let has_paused = gap > get_max_call_gap(config);
+        if has_paused {
+            tracing::warn!(?gap, "the process stalled or the clock jumped; waiting for evidence");
+            metrics::counter!("cassowary_node_pauses_total").increment(1);
+        }
+        // Such a start slot was read from a fast clock, which has been corrected.
+        let last_plausible_slot =
+            self.proven_slot.max(config.get_slot_at(now) + MAX_UNPROVEN_LAG_SLOTS);
+        if has_paused
+            || matches!(&self.phase, Phase::Waiting(wait) if wait.start_slot > last_plausible_slot)
+        {
+            self.restart_wait(chain, keys);
+        }
+        has_paused || now < previous_time
+    }
+
+    /// Applies what has been imported, and returns the permit to sign if the node is current. The
+    /// finality floor is then an ancestor of the head. Call it after each head update.
+    pub fn update_phase(
+        &mut self,
+        importer: &mut Importer,
+        keys: &KeyStore,
+    ) -> Option<SigningPermit> {
+        let Importer { chain, pools, future_chain, .. } = importer;
+        let (now, future_chain) = (self.last_time, std::mem::take(future_chain));
+        let clock_slot = chain.get_config().get_slot_at(now);
+        self.proven_slot = self.proven_slot.max(future_chain.proven_slot);
+        let is_clock_behind = self.proven_slot > clock_slot + 1;
+        let is_wait_outdated = match &self.phase {
+            Phase::Waiting(wait) => wait.start_slot < self.proven_slot,
+            Phase::Current { .. } => true,
+        };
+        if is_clock_behind && is_wait_outdated {
+            self.is_record_recent = false;
+            self.restart_wait(chain, keys);
+        }
+
+        if let Phase::Waiting(wait) = &mut self.phase {
+            self.unproven_lag_slots = self.unproven_lag_slots.max(future_chain.unproven_lag_slots);
+            let floor = keys.get_finality_floor();
+            let reason = wait.find_reason(chain, pools, floor, self.is_evidence_waived, now);
+            let clock_reason = WaitReason::ClockBehind { slot: self.proven_slot };
+            if let Some(reason) = is_clock_behind.then_some(clock_reason).or(reason) {
+                let stake = wait.get_stake();
+                let first_slot = get_first_recent_slot(chain.get_config(), clock_slot);
+                pools.presence.set_window(Some(first_slot), clock_slot);
+                self.set_readiness(Readiness::Waiting { reason, stake });
+                return None;
+            }
+            let permit = SigningPermit {
+                start_slot: Some(wait.start_slot + std::mem::take(&mut self.unproven_lag_slots)),
+                is_quick_restart: std::mem::replace(&mut self.is_record_recent, true),
+                current_since_slot: clock_slot,
+            };
+            self.phase = Phase::Current { permit, recent_votes: Evidence::default() };
+        }
+        let Phase::Current { permit, recent_votes } = &self.phase else { return None };
+        let (permit, majority_slot) = (*permit, recent_votes.find_majority_slot());
+        // Beside majority votes, a waiting node needs no presence.
+        let first_slot = Some(get_first_recent_slot(chain.get_config(), clock_slot))
+            .filter(|_| majority_slot.is_none_or(|slot| slot + 1 < clock_slot));
+        pools.presence.set_window(first_slot, clock_slot);
+        pools.presence.take_verified();
+        self.proven_slot = self.proven_slot.max(clock_slot);
+        if !self.is_current() {
+            self.set_readiness(Readiness::Current);
+        }
+        Some(permit)
+    }
+
+    /// Logs a change of the kind of readiness.
+    fn set_readiness(&mut self, readiness: Readiness) {
+        if std::mem::replace(&mut self.readiness, readiness).get_name() == readiness.get_name() {
+            return;
+        }
+        match readiness {
+            Readiness::Isolated { .. }
+            | Readiness::Waiting { reason: WaitReason::ClockBehind { .. }, .. } => {
+                tracing::warn!("readiness: {readiness}");
+            }
+            _ => tracing::info!("readiness: {readiness}"),
+        }
+    }
+
+    /// Counts the last epoch's votes if the node is current. Call it once a slot, after the votes.
+    pub fn measure_participation(&mut self, importer: &mut Importer) {
+        let Phase::Current { permit, recent_votes } = &mut self.phase else { return };
+        let clock_slot = importer.chain.get_config().get_slot_at(self.last_time);
+        let slots = (clock_slot + 1).saturating_sub(ISOLATION_SLOTS)..=clock_slot;
+        recent_votes.count_votes(&mut importer.chain, &importer.pools, slots, None);
+        let stake = recent_votes.estimate_voting_share();
+        let is_isolated = stake.seen < stake.total / 4
+            && clock_slot >= permit.current_since_slot + ISOLATION_SLOTS;
+        self.set_readiness(if is_isolated {
+            Readiness::Isolated { stake }
+        } else {
+            Readiness::Current
+        });
+    }
+
+    /// Asks for presence while the node waits, and answers the request of this slot.
+    pub fn exchange_presence(
+        &self,
+        importer: &mut Importer,
+        keys: &KeyStore,
+        context: &mut Context,
+    ) {
+        let (chain, pool) = (&importer.chain, &mut importer.pools.presence);
+        let (slot, mut messages) = (chain.get_config().get_slot_at(context.now), Vec::new());
+        if !self.is_current() && pool.add_request(slot) {
+            messages.push((Topic::Aggregate, PresenceMessage::Request(slot).to_gossip_bytes()));
+        }
+        if pool.is_signature_due() {
+            let head = chain.get_head();
+            let finalized =
+                chain.get_finalized().max(keys.get_finality_floor().unwrap_or_default());
+            let data = PresenceData { slot, head_slot: head.slot, head_root: head.root, finalized };
+            messages.extend(pool.sign_presence(chain, keys.get_keys(), data, context.now));
+        }
+        for (topic, bytes) in messages {
+            context.commands.push(NetworkCommand::Publish { topic, body: bytes.into() });
+        }
+    }
+
+    /// Returns when `update_phase` can have a new result without a message or a new slot.
+    pub fn get_next_deadline(&self, chain: &Chain) -> Option<Timestamp> {
+        let Phase::Waiting(wait) = &self.phase else { return None };
+        wait.get_search_end(chain).filter(|time| *time > self.last_time)
+    }
+}

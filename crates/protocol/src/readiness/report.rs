@@ -86,6 +86,17 @@ pub enum Readiness {
     },
 }
 
+impl Readiness {
+    /// Returns a stable identifier for APIs and metric labels.
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Waiting { reason, .. } => reason.get_name(),
+            Self::Current => "current",
+            Self::Isolated { .. } => "isolated",
+        }
+    }
+}
+
 impl Default for Readiness {
     fn default() -> Self {
         Self::Waiting { reason: WaitReason::Chain, stake: StakeShare::default() }

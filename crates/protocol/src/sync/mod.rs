@@ -1,8 +1,6 @@
 //! Status exchange and fetching. Gossip does not redeliver, so peers compare what they hold on
 //! connection and in rotation, and fetch the difference. Catching up is the same mechanism.
 
-mod clock;
-mod gate;
 pub mod limits;
 pub mod messages;
 mod payloads;
@@ -18,8 +16,6 @@ use bytes::Bytes;
 use cassowary_types::p2p::*;
 use cassowary_types::{Decode, Encode, NetworkConfig, Slot, Timestamp};
 
-use self::clock::{ClockComparison, is_clock_behind};
-use self::gate::{Claim, StartupGate};
 use self::limits::*;
 use self::messages::{ChainRequest, Leaf, Status};
 use self::peer::{ActiveFetches, Fetch, Peer};
@@ -60,21 +56,16 @@ pub(crate) struct Sync {
     next_announcement_time: Timestamp,
     rotation: Rotation,
     budget: ServingBudget,
-    /// `None` once the node has caught up.
-    gate: Option<StartupGate>,
-    is_peer_required: bool,
+    /// Whether the node is current. Until then, every peer gets a status in every slot.
+    pub is_current: bool,
     /// The first request since the clock last jumped. The answer to an earlier one is outdated.
     first_current_request_id: RequestId,
-    clock: ClockComparison,
-    /// Whether a slow clock has kept the gate closed since the last `take_slow_clock_flag`.
-    has_slow_clock_flag: bool,
 }
 
 impl Sync {
-    pub fn new(config: NetworkConfig, is_peer_required: bool, now: Timestamp) -> Self {
-        let is_after_genesis = now >= config.get_slot_start(0);
+    pub fn new(config: NetworkConfig, now: Timestamp) -> Self {
         Self {
-            gate: is_after_genesis.then(|| StartupGate::new(&config, is_peer_required, now)),
+            is_current: false,
             config,
             peers: BTreeMap::new(),
             requests: BTreeMap::new(),
@@ -86,10 +77,7 @@ impl Sync {
             next_announcement_time: now,
             rotation: Rotation::default(),
             budget: ServingBudget::default(),
-            is_peer_required,
             first_current_request_id: RequestId(0),
-            clock: ClockComparison::default(),
-            has_slow_clock_flag: false,
         }
     }
 
@@ -99,30 +87,8 @@ impl Sync {
         Self {
             peers: self.peers.into_keys().map(|id| (id, Peer::default())).collect(),
             next_request_id: self.next_request_id,
-            has_slow_clock_flag: self.has_slow_clock_flag,
-            ..Self::new(self.config, self.is_peer_required, now)
+            ..Self::new(self.config, now)
         }
-    }
-
-    /// Returns whether the node has imported what its first peers could deliver.
-    pub fn is_caught_up(&self) -> bool {
-        self.gate.is_none()
-    }
-
-    /// Closes the gate, as after a start.
-    pub fn restart_catch_up(&mut self, now: Timestamp) {
-        self.gate = Some(StartupGate::new(&self.config, self.is_peer_required, now));
-        self.reset_timers();
-    }
-
-    /// Returns how many peers have a clock that is slots behind this node's, or 0 if one agrees.
-    pub fn get_lagging_clock_count(&self) -> usize {
-        self.clock.get_lagging_count()
-    }
-
-    /// Returns whether the clock was behind while the node caught up, and resets that.
-    pub fn take_slow_clock_flag(&mut self) -> bool {
-        std::mem::take(&mut self.has_slow_clock_flag)
     }
 
     pub fn add_peer(&mut self, peer: PeerId) {
@@ -131,10 +97,6 @@ impl Sync {
 
     pub fn remove_peer(&mut self, peer: PeerId) {
         self.peers.remove(&peer);
-        self.clock.remove_peer(peer);
-        if let Some(gate) = &mut self.gate {
-            gate.remove_peer(peer);
-        }
     }
 
     pub fn handle_request(
@@ -165,7 +127,7 @@ impl Sync {
 
     fn build_status(&self, importer: &mut Importer, now: Timestamp) -> Status {
         let clock_slot = self.config.get_slot_at(now);
-        Status::new(&importer.chain, &mut importer.pools, self.is_caught_up(), clock_slot)
+        Status::new(&importer.chain, &mut importer.pools, self.is_current, clock_slot)
     }
 
     fn handle_status(
@@ -188,14 +150,8 @@ impl Sync {
         if let Some(peer) = self.peers.get_mut(&id) {
             if peer.has_answered {
                 peer.next_status_time = next_status_time;
-                self.clock.record_slots(
-                    id,
-                    self.config.get_slot_at(context.now),
-                    status.clock_slot,
-                );
             }
             (peer.last_status_time, peer.is_status_required) = (context.now, false);
-            peer.is_clock_ahead = status.clock_slot > self.config.get_slot_at(context.now) + 1;
             peer.start_round(status, &importer.chain);
         }
     }
@@ -221,9 +177,6 @@ impl Sync {
     pub fn poll(&mut self, importer: &mut Importer, context: &mut Context) {
         for missing in importer.take_missing() {
             match missing {
-                // Until the gate opens, only statuses name blocks. A peer whose gossip names unknown
-                // ones without end would otherwise never be drained.
-                Missing::Block { .. } if self.gate.is_some() => {}
                 Missing::Block { root, holder } => {
                     if let Some(peer) = self.peers.get_mut(&holder) {
                         peer.add_block_target(Leaf { slot: Slot::MAX, root }, &importer.chain);
@@ -248,14 +201,13 @@ impl Sync {
         ids.sort_by_cached_key(|id| {
             let peer = &self.peers[id];
             // Early statuses would let a few refusing peers keep the one block request to themselves.
-            let is_last = peer.is_slow || (peer.has_refused && self.gate.is_some());
+            let is_last = peer.is_slow || (peer.has_refused && !self.is_current);
             (is_last.then_some(peer.retry_time), !peer.has_head_targets())
         });
         for id in &ids {
             self.send_fetch(*id, importer, context);
         }
         self.send_statuses(&ids, importer, context);
-        self.update_gate(importer, context.now);
         if self.reported_request_count.replace(self.requests.len()) != Some(self.requests.len()) {
             metrics::gauge!("cassowary_sync_requests_in_flight").set(self.requests.len() as f64);
         }
@@ -316,7 +268,7 @@ impl Sync {
                 continue;
             }
             let next_status_time = self.get_status_time(*id, now);
-            let is_selected = self.gate.is_some() || self.rotation.is_selected(*id);
+            let is_selected = !self.is_current || self.rotation.is_selected(*id);
             let Some(peer) = self.peers.get_mut(id) else { continue };
             peer.next_status_time = next_status_time;
             if !(is_selected || peer.is_status_required || !peer.has_answered) {
@@ -365,34 +317,10 @@ impl Sync {
         context.commands.push(NetworkCommand::Request(request));
     }
 
-    fn update_gate(&mut self, importer: &Importer, now: Timestamp) {
-        let Some(gate) = &mut self.gate else { return };
-        for (id, peer) in &self.peers {
-            if let Some(status) = peer.status.as_ref().filter(|_| peer.has_answered) {
-                let claim = Claim {
-                    head_slot: status.leaves.first().map_or(0, |head| head.slot),
-                    is_synced: status.is_synced,
-                    is_drained: peer.is_drained(&importer.chain),
-                };
-                gate.record_claim(*id, claim, now);
-            }
-        }
-        // Honest peers then hold blocks that cannot be imported yet, so their claims must not time
-        // out. After a rollback, some of those blocks can be this node's own.
-        if is_clock_behind(&self.peers) {
-            if !std::mem::replace(&mut self.has_slow_clock_flag, true) {
-                tracing::warn!("cannot catch up: the system clock is behind that of most peers");
-            }
-        } else if gate.is_open(importer.chain.get_head().slot, now) {
-            self.gate = None;
-        }
-    }
-
     /// Makes every timer due, and asks every peer for its status again. Call it after the clock
     /// has jumped.
     pub fn reset_timers(&mut self) {
         self.first_current_request_id = RequestId(self.next_request_id);
-        self.clock = ClockComparison::default();
         self.rotation = Rotation::default();
         self.next_announcement_time = Timestamp::ZERO;
         self.requests.values_mut().for_each(|sent| sent.straggler_time = Timestamp::ZERO);
@@ -410,7 +338,6 @@ impl Sync {
         peer_times
             .chain(fetches.map(|sent| sent.straggler_time))
             .chain(self.has_unannounced_data.then_some(self.next_announcement_time))
-            .chain(self.gate.is_some().then(|| now + MIN_STRAGGLER_DELAY))
             .filter(|time| *time > now)
             .min()
     }

@@ -60,11 +60,6 @@ pub struct Peer {
     /// Whether the peer has answered a status request since the clock last jumped. A status that
     /// it sends by itself may have waited in a buffer while this process was paused.
     pub has_answered: bool,
-    /// Whether its last status came from at least two slots after this node's clock. The next slot
-    /// can result from a lag of a fraction of a slot.
-    pub is_clock_ahead: bool,
-    /// Whether it has delivered a signed block of a slot that had not started on this node's clock.
-    pub has_sent_future_block: bool,
     pub is_fetch_in_flight: bool,
     /// Whether a status has started a new round since the last fetch was sent.
     pub has_status_since_fetch: bool,
@@ -171,15 +166,6 @@ impl Peer {
             status.finalized.epoch > chain.get_finalized().epoch
                 && !chain.has_block(status.finalized.root)
         })
-    }
-
-    /// Returns whether everything that the peer's last status revealed has been imported.
-    pub fn is_drained(&self, chain: &Chain) -> bool {
-        self.status.is_some()
-            && !(self.has_failed || self.is_fetch_in_flight || self.may_have_payloads)
-            && self.block_targets.is_empty()
-            && self.vote_targets.is_empty()
-            && !self.is_far_ahead(chain)
     }
 
     fn get_head_root(&self) -> Option<Root> {

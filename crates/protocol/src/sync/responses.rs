@@ -133,7 +133,8 @@ impl Delivery<'_, '_> {
             match (block.admission, fetch) {
                 (Admission::Invalid(reason), _) => return Err(Failure::Invalid(reason)),
                 (Admission::Deferred(Dependency::Slot(_)), _) => {
-                    self.peer.has_sent_future_block = true;
+                    let Importer { chain, future_chain, .. } = self.importer;
+                    future_chain.record_blocks(chain, &bodies[index..], self.context.now);
                     return Err(Failure::Premature);
                 }
                 _ if matches!(
@@ -218,9 +219,6 @@ impl Sync {
         if first_new_slot.is_some() || has_new_votes {
             (self.preferred_peer, self.has_unannounced_data) = (Some(id), true);
         }
-        if let Some((gate, slot)) = self.gate.as_mut().zip(first_new_slot) {
-            gate.record_progress(slot, context.now);
-        }
         let Err(failure) = result else { return Ok(()) };
         peer.retry_time = retry_time;
         match failure {
@@ -232,7 +230,7 @@ impl Sync {
                     context.commands.push(NetworkCommand::FindHistoryPeers);
                 }
                 // Only a new status can drain the peer, and the regular one is up to a slot away.
-                if self.gate.is_some() && matches!(error, RequestError::Refused(_)) {
+                if !self.is_current && matches!(error, RequestError::Refused(_)) {
                     peer.next_status_time = peer.next_status_time.min(retry_time);
                 }
                 match fetch {

@@ -85,7 +85,7 @@ fn lost_payloads_of_a_long_fork_do_not_keep_a_node_from_its_peers_head() {
     harness.answer_statuses(&status);
     // With a round trip of 250 ms, a slot has time for 48 requests.
     harness.run_payload_round(&status, &blocks, 48);
-    assert_eq!(harness.node.get_snapshot().unwrap().head.root, blocks[7].root);
+    assert_eq!(harness.node.get_chain().get_head().root, blocks[7].root);
 }
 
 #[test]
@@ -102,7 +102,6 @@ fn withheld_payloads_beyond_the_status_list_are_searched_a_few_per_round() {
     let max_request_count = MAX_UNAVAILABLE_PAYLOADS_PER_ROUND / MAX_PAYLOADS_PER_REQUEST + 1;
     for _ in 0..16 {
         assert!(harness.run_payload_round(&status, &blocks[..1], 48) <= max_request_count);
-        assert!(harness.node.get_snapshot().is_some());
     }
     assert!(harness.node.get_chain().has_payload(blocks[0].root));
 }
@@ -162,33 +161,6 @@ fn timeout_of_a_lost_fetch_does_not_discard_a_later_status() {
     harness.answer_statuses(&status);
     harness.advance_time(SLOT_DURATION / 12);
     assert_eq!(harness.count_fetches(), 1);
-}
-
-#[test]
-fn gossip_with_unknown_parents_is_not_a_claim_that_holds_the_gate() {
-    let mut harness = Harness::new(0, 1);
-    let [_, orphan] = [(); 2].map(|()| harness.build_block());
-    harness.send_gossip(Topic::Block, &orphan.block);
-    harness.answer_statuses(&harness.build_status(&[]));
-    harness.advance_time(SLOT_DURATION);
-    assert!(harness.node.get_snapshot().is_some());
-}
-
-#[test]
-fn refused_fetch_holds_the_gate_only_until_an_early_status() {
-    let mut harness = Harness::new(0, 3);
-    let built = harness.build_block();
-    let status = harness.build_status(&[]);
-    let (request, _) = harness.requests.remove(0);
-    let (id, peer) = (request.id, request.peer);
-    let result = Ok(harness.build_status(&[&built]).as_ssz_bytes().into());
-    harness.handle_event(NetworkEvent::Response { id, peer, result });
-    harness.answer_statuses(&status);
-    assert_eq!(harness.answer_requests(false, Err(Refusal::Unavailable.into())), 1);
-    assert!(harness.node.get_snapshot().is_none());
-    harness.advance_time(SLOT_DURATION / 12);
-    harness.answer_statuses(&status);
-    assert!(harness.node.get_snapshot().is_some());
 }
 
 #[test]

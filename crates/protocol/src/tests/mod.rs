@@ -2,7 +2,6 @@
 
 mod catch_up;
 mod repair;
-mod slow_clock;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -57,7 +56,7 @@ impl Harness {
             keys.map(|(index, key)| ValidatorKey { index, secret_key: key.clone() }).collect();
         let keys = KeyStore::create(&MemoryDisk::default(), &config, keys, 0).unwrap();
         let now = config.get_slot_start(slot);
-        let node = Node::open(config, store, keys, true, now).unwrap();
+        let node = Node::open(config, store, keys, Default::default(), now).unwrap();
         let (requests, published, reports) = Default::default();
         let mut harness = Self { builder, disk, node, now, requests, published, reports };
         (0..peer_count)
@@ -80,7 +79,11 @@ impl Harness {
                     let body = ChainRequest::from_ssz_bytes(&request.body).unwrap();
                     self.requests.push((request, body));
                 }
-                NetworkCommand::Publish { topic, .. } => self.published.push(topic),
+                NetworkCommand::Publish { topic, body }
+                    if !crate::votes::is_presence(topic, &body) =>
+                {
+                    self.published.push(topic)
+                }
                 NetworkCommand::ReportPeer { peer, offense, .. } => {
                     self.reports.push((peer, offense))
                 }
@@ -168,17 +171,6 @@ impl Harness {
 }
 
 #[test]
-fn node_reports_only_after_it_has_fetched_the_announced_blocks_and_payloads() {
-    let mut harness = Harness::new(0, 3);
-    let [first, second] = [(); 2].map(|()| harness.build_block());
-    harness.answer_statuses(&harness.build_status(&[&second]));
-    harness.answer_fetch(&[&first.block, &second.block]);
-    assert!(harness.node.get_snapshot().is_none());
-    harness.answer_fetch(&[&first.envelope, &second.envelope]);
-    assert_eq!(harness.node.get_snapshot().unwrap().head.root, second.root);
-}
-
-#[test]
 fn peer_whose_payloads_arrive_second_is_still_asked_for_the_rest() {
     let mut harness = Harness::new(0, 1);
     harness.now = harness.builder.get_config().get_slot_start(2 * MAX_PAYLOADS_PER_REQUEST as u64);
@@ -231,44 +223,6 @@ fn payloads_that_a_status_lists_as_missing_cost_one_request() {
     let count = MAX_PAYLOADS_PER_REQUEST;
     let (roots, requested_roots) = deny_payload_requests(4 * count, 3 * count);
     assert_eq!(requested_roots, [&roots[..count], &roots[3 * count..]].concat());
-}
-
-#[test]
-fn paused_node_is_silent_until_its_peers_answer_a_new_request() {
-    let mut harness = Harness::new(VALIDATOR_COUNT, 3);
-    let status = harness.build_status(&[]);
-    harness.answer_statuses(&status);
-    harness.advance_time(SLOT_DURATION);
-    assert!(harness.node.get_snapshot().is_some() && harness.published.contains(&Topic::Block));
-
-    harness.published.clear();
-    harness.advance_time(5 * SLOT_DURATION);
-    // These waited in the socket buffers.
-    (0..3).for_each(|index| harness.send_status(index, status.clone()));
-    harness.answer_statuses(&status);
-    assert!(harness.node.get_snapshot().is_none() && !harness.published.contains(&Topic::Block));
-    harness.advance_time(SLOT_DURATION);
-    harness.answer_statuses(&harness.build_status(&[]));
-    assert!(harness.node.get_snapshot().is_some() && harness.published.contains(&Topic::Block));
-}
-
-#[test]
-fn node_whose_clock_is_ahead_of_every_peer_signs_nothing_even_when_cut_off() {
-    let mut harness = Harness::new(VALIDATOR_COUNT, 3);
-    harness.answer_statuses(&Status { clock_slot: 2, ..harness.build_status(&[]) });
-    (1..3).for_each(|index| harness.handle_event(NetworkEvent::PeerDisconnected(get_peer(index))));
-    (0..8).for_each(|_| harness.advance_time(SLOT_DURATION));
-    assert_eq!(harness.published, []);
-    harness.send_status(0, harness.build_status(&[]));
-    assert!(harness.published.contains(&Topic::Block));
-}
-
-#[test]
-fn one_peer_with_a_slow_clock_does_not_stop_a_node_that_follows_the_chain() {
-    let mut harness = Harness::new(VALIDATOR_COUNT, 1);
-    harness.answer_statuses(&Status { clock_slot: 0, ..harness.build_status(&[]) });
-    harness.advance_time(SLOT_DURATION);
-    assert!(harness.published.contains(&Topic::Block));
 }
 
 #[test]

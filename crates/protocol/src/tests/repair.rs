@@ -24,7 +24,7 @@ fn create_damage_error() -> ProtocolError {
 
 #[test]
 fn damaged_payload_of_a_full_head_is_fetched_again() {
-    let mut harness = Harness::new(0, 3);
+    let mut harness = Harness::start_at(1, 0, 3);
     harness.answer_statuses(&harness.build_status(&[]));
     let built = harness.build_block();
     harness.send_gossip(Topic::Block, &built.block);
@@ -69,15 +69,13 @@ fn damaged_block_that_finality_needs_is_fetched_again_durably() {
     harness.node = harness.node.repair(error, harness.now).unwrap();
     assert_eq!(harness.node.get_chain().get_head().slot, 63);
 
-    // The response to a request from before the repair does not end the catch-up.
     harness.answer_statuses(&harness.build_status(&[]));
-    assert!(harness.node.get_snapshot().is_none());
     for built in &blocks[63..] {
         harness.send_gossip(Topic::Block, &built.block);
         harness.send_gossip(Topic::Payload, &built.envelope);
     }
     harness.answer_statuses(&harness.build_status(&[&blocks[127]]));
-    let snapshot = harness.node.get_snapshot().unwrap();
+    let snapshot = harness.node.get_chain().get_snapshot();
     assert_eq!((snapshot.head.root, snapshot.finalized.checkpoint.epoch), (blocks[127].root, 2));
     assert_eq!(harness.reports, []);
 
@@ -87,13 +85,17 @@ fn damaged_block_that_finality_needs_is_fetched_again_durably() {
 }
 
 #[test]
-fn repaired_node_signs_only_after_it_has_caught_up() {
-    let mut harness = Harness::new(VALIDATOR_COUNT, 3);
-    harness.answer_statuses(&harness.build_status(&[]));
+fn repaired_node_waits_as_after_a_start() {
+    let mut harness = Harness::new(VALIDATOR_COUNT, 0);
+    harness.advance_time(2 * SLOT_DURATION);
+    assert!(harness.node.get_snapshot().is_some());
+    harness.published.clear();
     harness.node = harness.node.repair(create_damage_error(), harness.now).unwrap();
+    harness.poll_node();
     harness.advance_time(SLOT_DURATION);
+    assert!(harness.node.get_snapshot().is_none());
     assert_eq!(harness.published, []);
-    harness.answer_statuses(&harness.build_status(&[]));
+    harness.advance_time(SLOT_DURATION);
     assert!(harness.published.contains(&Topic::Block));
 }
 

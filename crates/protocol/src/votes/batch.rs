@@ -46,6 +46,11 @@ impl std::fmt::Debug for VoteVerifier {
 }
 
 impl VoteVerifier {
+    /// Returns whether `verify_ahead` is running, during which no message may be applied.
+    pub fn is_collecting(&self) -> bool {
+        self.collection.is_some()
+    }
+
     /// Is `is_signed_by`, but returns false during `verify_ahead`, which ends the vote's validation.
     pub fn check_signature(
         &mut self,

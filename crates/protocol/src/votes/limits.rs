@@ -44,3 +44,7 @@ pub const MAX_BIDS_PER_BUILDER: usize = 4;
 pub const MAX_PENDING_SLASHINGS: usize = 256;
 /// Encoded size of the pending slashings of each kind.
 pub const MAX_PENDING_SLASHING_BYTES: usize = 2 * 1024 * 1024;
+/// Presence messages of one slot, subnet and topic above which a message must be dense.
+pub const MAX_SPARSE_PRESENCE_MESSAGES: usize = 256;
+/// A dense presence message adds at least the subnet's validators divided by this.
+pub const DENSE_PRESENCE_DIVISOR: usize = 16;

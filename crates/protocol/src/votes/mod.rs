@@ -10,7 +10,9 @@ mod bids;
 mod limits;
 mod outcome;
 mod packing;
+mod presence;
 mod repair;
+mod samples;
 mod seats;
 mod slasher;
 mod slashings;
@@ -42,7 +44,10 @@ use self::limits::{
 };
 pub use self::outcome::GossipOutcome;
 use self::outcome::{Validation, ignore_unless, reject_unless, to_outcome};
+use self::presence::PresencePool;
+pub use self::presence::{PresenceData, PresenceMessage, is_presence};
 pub use self::repair::SlotDigest;
+pub(crate) use self::samples::SlotSigners;
 use self::seats::{PtcPool, SyncPool};
 use self::slasher::{Slasher, find_evidence};
 use self::slashings::SlashingPool;
@@ -61,6 +66,7 @@ pub struct Pools {
     subnet_votes: SubnetPool,
     ptc_votes: PtcPool,
     sync_votes: SyncPool,
+    pub(crate) presence: PresencePool,
     bids: BidPool,
     slasher: Slasher,
     proposer_slashings: SlashingPool<ProposerSlashing>,
@@ -137,6 +143,9 @@ impl Pools {
         match topic {
             Topic::Block | Topic::Payload | Topic::PayloadHeader => {
                 Err(GossipOutcome::Ignore.into())
+            }
+            _ if is_presence(topic, bytes) => {
+                self.presence.insert(chain, &mut self.verifier, topic, bytes)
             }
             Topic::Aggregate => {
                 let attestation = Attestation::from_ssz_bytes(bytes)?;
@@ -309,7 +318,10 @@ impl Pools {
     }
 
     pub(crate) fn get_aggregation_deadline(&self) -> Option<Timestamp> {
-        self.subnet_votes.get_next_deadline()
+        [self.subnet_votes.get_next_deadline(), self.presence.get_next_deadline()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// Applies and returns the aggregates that are due at `now` and the newly detected slashings.
@@ -320,8 +332,8 @@ impl Pools {
     ) -> Result<Vec<(Topic, Vec<u8>)>, StorageError> {
         self.update_window(chain);
         self.collect_evidence(chain);
-        let mut messages = Vec::new();
         let config = chain.get_config();
+        let mut messages = self.presence.take_due_aggregates(config.signature_scheme, now);
         for attestation in self.subnet_votes.take_due_aggregates(config, &self.attestations, now) {
             if to_outcome(self.add_aggregate(chain, &attestation))? == GossipOutcome::Accept {
                 messages.push((Topic::Aggregate, attestation.as_ssz_bytes()));
@@ -332,10 +344,6 @@ impl Pools {
         let slashings = self.attester_slashings.take_unpublished();
         messages.extend(slashings.map(|bytes| (Topic::AttesterSlashing, bytes)));
         Ok(messages)
-    }
-
-    pub(crate) fn get_vote_count(&self) -> u64 {
-        self.vote_count
     }
 
     /// Returns a test for whether a vote seen on the network forbids a validator to sign `data`.

@@ -1,12 +1,14 @@
 //! Digests of the pooled votes that can still count, and the messages that make two pools equal.
 
 use bytes::Bytes;
+use cassowary_storage::StorageError;
 use cassowary_types::hash::hash_parts;
 use cassowary_types::p2p::Topic;
 use cassowary_types::{AttestationData, Encode, PayloadAttestationData, Root, Slot};
 
 use super::Pools;
 use super::aggregate::AggregateSet;
+use super::outcome::to_outcome;
 use crate::chain::Chain;
 
 /// Summarizes a slot's votes and PTC votes, however they were aggregated.
@@ -51,6 +53,24 @@ impl Pools {
             messages.extend(votes.map(|vote| (Topic::PtcVote, vote.as_ssz_bytes().into())));
         }
         messages
+    }
+
+    /// Gives the pooled votes that can still count to a `chain` whose fork choice has restarted.
+    pub(crate) fn restore_votes(&self, chain: &mut Chain) -> Result<(), StorageError> {
+        for slot in self.get_first_counted_slot()..=chain.get_snapshot().view_slot {
+            for (data, aggregates) in Vec::from_iter(self.iter_live_votes(chain, slot)) {
+                let votes = aggregates.get_parts().iter().filter_map(|it| it.to_attestation(*data));
+                for vote in votes {
+                    to_outcome(chain.add_vote(&vote).map_err(Into::into))?;
+                }
+            }
+            for (data, aggregates) in self.ptc_votes.iter_groups(slot..=slot) {
+                for part in aggregates.get_parts() {
+                    chain.add_ptc_vote(&part.to_payload_attestation(*data));
+                }
+            }
+        }
+        Ok(())
     }
 
     fn compute_digest(&self, chain: &Chain, slot: Slot) -> SlotDigest {

@@ -412,7 +412,7 @@ fn node_gives_each_vote_of_a_batch_its_own_verdict() {
         (builder.get_config().clone(), builder.build_blocks(1).unwrap().remove(0));
     let keys = KeyStore::create(&MemoryDisk::default(), &config, Vec::new(), 0).unwrap();
     let now = config.get_slot_start(1);
-    let mut node = crate::Node::open(config, store, keys, false, now).unwrap();
+    let mut node = crate::Node::open(config, store, keys, Default::default(), now).unwrap();
     node.submit(Topic::Block, block.block.as_ssz_bytes().into(), now).unwrap();
     node.update_head().unwrap();
     node.take_commands();

@@ -106,7 +106,7 @@ pub fn measure_vote_path(validator_count: usize, seed: u64) -> Result<VotePathFi
         let store = ChainStore::open(Arc::new(MemoryDisk::default()), config)?;
         store.initialize(genesis.get_anchor())?;
         let keys = KeyStore::create(&MemoryDisk::default(), config, Vec::new(), 0)?;
-        let mut node = Node::open(config.clone(), store, keys, false, now)?;
+        let mut node = Node::open(config.clone(), store, keys, Default::default(), now)?;
         deliver_gossip(&mut node, Topic::Block, &blocks, now)?;
         deliver_gossip(&mut node, Topic::Aggregate, &old_votes, now)?;
         let old_head = node.get_chain().get_head();

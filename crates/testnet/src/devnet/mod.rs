@@ -111,7 +111,8 @@ fn estimate_startup_time(scenario: &Scenario, process_count: usize) -> Duration 
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     let seconds_per_process = 0.1 + scenario.validators as f64 / 300_000.0;
     let load_seconds = seconds_per_process * process_count.div_ceil(core_count) as f64;
-    Duration::from_secs_f64(3.0 + load_seconds) + Duration::from_millis(scenario.slot_ms)
+    // Nobody votes before the run, so the nodes need two slots to become current on presence.
+    Duration::from_secs_f64(4.0 + load_seconds) + Duration::from_millis(2 * scenario.slot_ms)
 }
 
 impl DevnetOptions {

@@ -140,8 +140,7 @@ impl NodeProcess {
         environment: &mut Environment,
     ) -> Result<()> {
         let (config, clock) = (self.fixture.config.clone(), environment.clock);
-        let is_peer_required = environment.transport.has_other_boot_node;
-        let mut node = Node::open(config, self.store.clone(), keys, is_peer_required, clock)?;
+        let mut node = Node::open(config, self.store.clone(), keys, Default::default(), clock)?;
         for peer in peers {
             node.handle_event(NetworkEvent::PeerConnected(peer), clock)?;
         }

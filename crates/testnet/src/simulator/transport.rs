@@ -62,7 +62,6 @@ struct SentRequest {
 pub struct Transport {
     pub host: HostIndex,
     pub process_id: u64,
-    pub has_other_boot_node: bool,
     /// By lane: the events that the lane's state machine has not taken yet.
     pub events: [VecDeque<NetworkEvent>; 2],
     /// The reports since the checker last took them.
@@ -94,7 +93,6 @@ impl Transport {
         let transport = Self {
             host,
             process_id,
-            has_other_boot_node: host > 0 || scenario.boot_node_count > 1,
             events: Default::default(),
             reports: Vec::new(),
             stored_peers: None,

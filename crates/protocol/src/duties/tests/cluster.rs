@@ -30,7 +30,6 @@ pub struct Node {
     pub pools: Pools,
     pub duties: Duties,
     pub keys_disk: MemoryDisk,
-    pub clock_lead: Duration,
     /// Messages with their delivery times. Those with a missing dependency stay.
     inbox: Vec<(Timestamp, Topic, Bytes)>,
     next_deadline: Timestamp,
@@ -48,8 +47,8 @@ impl Node {
         let keys = KeyStore::create(&keys_disk, builder.get_config(), keys, 0).unwrap();
         let mut duties = Duties::new(&chain, &mut pools, keys, start_time).unwrap();
         duties.enable(Default::default()).unwrap();
-        let (clock_lead, next_deadline) = (Duration::ZERO, Duration::ZERO);
-        Self { chain, pools, duties, keys_disk, clock_lead, inbox: Vec::new(), next_deadline }
+        let next_deadline = Duration::ZERO;
+        Self { chain, pools, duties, keys_disk, inbox: Vec::new(), next_deadline }
     }
 
     /// Keeps the chain, loses the pools, and continues with `keys_disk`.
@@ -117,7 +116,7 @@ impl Node {
 
     /// Polls the duties only after a message or at their deadline, as the real node does.
     fn run_step(&mut self, time: Timestamp) -> Vec<(Topic, Bytes)> {
-        let (now, mut inbox) = (time + self.clock_lead, std::mem::take(&mut self.inbox));
+        let (now, mut inbox) = (time, std::mem::take(&mut self.inbox));
         let message_count = inbox.len();
         inbox.retain(|(due, topic, body)| *due > time || !self.handle_message(*topic, body, now));
         let has_input = inbox.len() < message_count;

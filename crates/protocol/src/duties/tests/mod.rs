@@ -242,23 +242,6 @@ fn nothing_is_published_if_the_signing_record_cannot_be_written() {
 }
 
 #[test]
-fn a_clock_that_was_hours_ahead_does_not_lock_validators_out() {
-    let mut cluster = Cluster::new(4, 512);
-    cluster.run_until(10);
-    cluster.nodes[0].clock_lead = Duration::from_secs(3 * 3600);
-    cluster.published.clear();
-    cluster.run_until(20);
-    let keys_disk = cluster.nodes[0].keys_disk.copy_synced();
-    cluster.nodes[0].restart(keys_disk, cluster.time + Duration::from_secs(3 * 3600));
-    cluster.run_until(30);
-    assert_eq!(get_votes(&cluster, 0), []);
-    cluster.nodes[0].clock_lead = Duration::ZERO;
-    cluster.run_until(40);
-    assert_eq!(get_votes(&cluster, 0)[0].target.epoch, 1);
-    cluster.assert_nothing_is_slashable();
-}
-
-#[test]
 fn a_network_that_was_halted_for_hours_resumes() {
     let mut cluster = Cluster::new(3, 256);
     cluster.run_until(10);

@@ -57,7 +57,7 @@ pub async fn run_flood_peer(
     report_attack: impl Fn(String),
 ) -> anyhow::Result<()> {
     let keys = KeyStore::create(&MemoryDisk::default(), config, Vec::new(), 0)?;
-    let node = Node::open(config.clone(), store, keys, false, read_system_time())?;
+    let node = Node::open(config.clone(), store, keys, Default::default(), read_system_time())?;
     let anchor = node.get_chain().get_finalized_anchor();
     anyhow::ensure!(
         !options.validators.is_empty()

@@ -112,7 +112,7 @@ impl SignatureChecker {
                     }
                 }
             }
-            Topic::SubnetVote(_) => {
+            Topic::SubnetVote(_) if !cassowary_protocol::votes::is_presence(topic, body) => {
                 let vote = decode_message::<Attestation>(body)?;
                 let data = vote.data;
                 ledger.add_stored_block(data.beacon_block_root, chain.get_store())?;

@@ -1,0 +1,58 @@
+//! Proof that the clock is behind, from blocks that cannot be imported because they are not due.
+//!
+//! One key can sign a block for any slot. A block's sync aggregate, however, signs its parent's
+//! root, so a majority of it proves that the parent's slot has begun on honest clocks.
+
+use cassowary_types::constants::SYNC_COMMITTEE_SIZE;
+use cassowary_types::{
+    Decode, Domain, SignedBeaconBlock, Slot, Timestamp, TreeHash, iter_set_bits,
+};
+
+use super::limits::MAX_UNPROVEN_LAG_SLOTS;
+use crate::chain::Chain;
+
+/// What peers' blocks have shown since readiness last took this value.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct FutureChain {
+    /// The highest slot of a block that a majority of the sync committee has signed.
+    pub(super) proven_slot: Slot,
+    /// The slots by which a block with only a validator's signature was ahead of the clock.
+    pub(super) unproven_lag_slots: Slot,
+}
+
+impl FutureChain {
+    /// Examines the encoded `blocks` of a response, from the first that is signed but not due.
+    /// It costs one signature verification at most.
+    pub fn record_blocks(&mut self, chain: &Chain, blocks: &[impl AsRef<[u8]>], now: Timestamp) {
+        let decode = |bytes: &[u8]| SignedBeaconBlock::from_ssz_bytes(bytes).ok();
+        let mut newest_first = blocks.iter().rev().map_while(|it| decode(it.as_ref())).peekable();
+        let last_slot = newest_first.peek().map_or(0, |block| block.message.slot);
+        let lag_slots = last_slot.saturating_sub(chain.get_config().get_slot_at(now));
+        self.unproven_lag_slots =
+            self.unproven_lag_slots.max(lag_slots.min(MAX_UNPROVEN_LAG_SLOTS));
+
+        let child = newest_first.find(|block| {
+            let seats = &block.message.body.sync_aggregate.sync_committee_bits;
+            2 * seats.num_set_bits() > SYNC_COMMITTEE_SIZE
+        });
+        if let Some((child, parent)) = child.zip(newest_first.next())
+            && child.message.parent_root == parent.message.tree_hash_root()
+            && has_valid_sync_aggregate(chain, &child)
+        {
+            self.proven_slot = self.proven_slot.max(parent.message.slot);
+        }
+    }
+}
+
+fn has_valid_sync_aggregate(chain: &Chain, block: &SignedBeaconBlock) -> bool {
+    let (config, aggregate) = (chain.get_config(), &block.message.body.sync_aggregate);
+    let keys = chain.get_registry().get_validator_keys();
+    chain.get_head_state().get_sync_committee_indices(block.message.slot).is_ok_and(|members| {
+        let seats = iter_set_bits(aggregate.sync_committee_bits.as_slice());
+        config.signature_scheme.fast_aggregate_verify(
+            seats.map(|seat| &keys[members[seat] as usize]),
+            config.get_signing_root(Domain::SyncCommittee, block.message.parent_root),
+            &aggregate.sync_committee_signature,
+        )
+    })
+}

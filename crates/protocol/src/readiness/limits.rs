@@ -1,0 +1,37 @@
+//! The thresholds and durations of readiness. `journal/readiness.md` derives them.
+
+use std::time::Duration;
+
+use cassowary_types::constants::SLOTS_PER_EPOCH;
+use cassowary_types::{NetworkConfig, Slot};
+
+/// The smallest committee whose votes stand for the whole stake.
+pub const MIN_SAMPLE_SIZE: usize = 512;
+/// A restart is quick if the node was current in one of this many slots up to its start.
+pub const QUICK_RESTART_SLOTS: Slot = 4;
+/// A clock can be this many slots behind before a chain from its future proves that.
+pub const MAX_UNPROVEN_LAG_SLOTS: Slot = 3;
+/// The slots in which a quarter of the stake must have signed for a node not to be isolated.
+pub const ISOLATION_SLOTS: Slot = SLOTS_PER_EPOCH;
+/// The multiple of the search duration for which a signed head that the node lacks is awaited.
+pub const MISSING_HEAD_SEARCH_FACTOR: u32 = 8;
+
+/// Dialling, fetching and verifying take a time that does not shrink with the slot.
+pub const MIN_SEARCH_DURATION: Duration = Duration::from_secs(1);
+const MIN_STALL: Duration = Duration::from_secs(5);
+
+/// Returns how long peers get to advance the head of a node that has no majority votes.
+pub fn get_search_duration(config: &NetworkConfig) -> Duration {
+    (2 * config.get_slot_duration()).max(MIN_SEARCH_DURATION)
+}
+
+/// A driver polls at least once a slot. After a longer gap than this between two calls, the process
+/// was paused or its clock was set forward.
+pub fn get_max_call_gap(config: &NetworkConfig) -> Duration {
+    (2 * config.get_slot_duration()).max(MIN_STALL)
+}
+
+/// Returns the oldest slot whose signatures are evidence in `clock_slot`.
+pub fn get_first_recent_slot(config: &NetworkConfig, clock_slot: Slot) -> Slot {
+    clock_slot.saturating_sub((MIN_STALL.as_millis() as u64 / config.slot_duration_ms).max(4))
+}

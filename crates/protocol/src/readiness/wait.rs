@@ -1,0 +1,150 @@
+//! One wait for evidence: from a start, a pause or a clock jump until the node is current.
+
+use cassowary_storage::{KeyStore, LastCurrent};
+use cassowary_types::{Checkpoint, PositionSet, Slot, Timestamp, get_epoch};
+
+use super::evidence::{Evidence, is_evidence};
+use super::limits::*;
+use super::{StakeShare, WaitReason};
+use crate::chain::Chain;
+use crate::votes::Pools;
+
+/// Returns whether `checkpoint` is finalized, or can be because its block is an ancestor of the head.
+fn has_reached(chain: &Chain, checkpoint: Checkpoint) -> bool {
+    checkpoint.epoch <= chain.get_finalized().epoch
+        || chain.get_checkpoint(chain.get_head().root, checkpoint.epoch) == Some(checkpoint)
+}
+
+/// Returns the slots of the head and of the newest held block, which may still lack payloads.
+fn get_progress(chain: &Chain) -> [Slot; 2] {
+    [chain.get_head().slot, chain.iter_blocks(0).next_back().map_or(0, |(slot, _)| slot)]
+}
+
+#[derive(Debug)]
+pub struct Wait {
+    /// The last slot in which the node can have reported or signed something that it has lost.
+    pub start_slot: Slot,
+    /// The record of when the node was last current, if that makes the restart quick.
+    quick_record: Option<LastCurrent>,
+    evidence: Evidence,
+    /// The highest results of `get_progress`, until they reach `start_slot`.
+    progress: [Slot; 2],
+    /// When the wait began or `progress` last increased.
+    progress_time: Timestamp,
+    /// Since when the evidence has been sufficient.
+    evidence_time: Option<Timestamp>,
+    /// The highest head that this node has reported or another has signed, up to `start_slot`.
+    awaited_head_slot: Slot,
+}
+
+impl Wait {
+    pub fn new(
+        chain: &Chain,
+        keys: &KeyStore,
+        start_slot: Slot,
+        is_quick: bool,
+        now: Timestamp,
+    ) -> Self {
+        let (mut evidence, record) = (Evidence::default(), keys.get_last_current());
+        let own_validators = keys.get_keys().iter().map(|key| key.index as usize);
+        evidence.add_signers(chain, &PositionSet::from_positions(own_validators));
+        Self {
+            start_slot,
+            quick_record: record.filter(|_| is_quick),
+            evidence,
+            progress: get_progress(chain),
+            progress_time: now,
+            evidence_time: None,
+            awaited_head_slot: record.map_or(0, |record| record.head_slot.min(start_slot)),
+        }
+    }
+
+    pub fn get_stake(&self) -> StakeShare {
+        self.evidence.get_signer_share()
+    }
+
+    /// Counts the new signatures, and returns the first condition that does not hold.
+    pub fn find_reason(
+        &mut self,
+        chain: &mut Chain,
+        pools: &mut Pools,
+        floor: Option<Checkpoint>,
+        is_evidence_waived: bool,
+        now: Timestamp,
+    ) -> Option<WaitReason> {
+        let is_intact = self.has_lost_nothing(chain);
+        self.count_signatures(chain, pools, is_intact, now);
+        self.record_progress(chain, now);
+        // Votes also arrive inside a later block, which may still wait for its parent's payload.
+        let [head_slot, newest_slot] = get_progress(chain);
+        if self.evidence.find_majority_slot().is_none_or(|slot| slot.max(head_slot) < newest_slot) {
+            let StakeShare { seen, total } = self.get_stake();
+            if !(seen > total / 2 || is_intact || is_evidence_waived) {
+                self.evidence_time = None;
+                return Some(WaitReason::Evidence);
+            }
+            self.evidence_time = Some(self.evidence_time.map_or(now, |time| time.min(now)));
+            if self.get_search_end(chain).is_some_and(|end| now < end) {
+                return Some(WaitReason::PeerSearch);
+            }
+        }
+        floor.filter(|floor| !has_reached(chain, *floor)).map(WaitReason::FinalityFloor)
+    }
+
+    /// Returns whether the restart is quick, the last head is back, and the slots that a backup can
+    /// hide do not include an epoch transition that advances finality.
+    fn has_lost_nothing(&self, chain: &Chain) -> bool {
+        self.quick_record.is_some_and(|record| {
+            let head_slot = chain.get_head().slot;
+            let next_finalized = chain.get_head_state().get_unrealized_finalized_checkpoint();
+            let may_hide_finality = get_epoch(head_slot) < get_epoch(self.start_slot)
+                && next_finalized.epoch > chain.get_finalized().epoch;
+            let has_last_head =
+                head_slot > record.slot || chain.get_fork_choice().is_block_live(record.head_root);
+            has_last_head && !may_hide_finality
+        })
+    }
+
+    fn count_signatures(
+        &mut self,
+        chain: &mut Chain,
+        pools: &mut Pools,
+        is_intact: bool,
+        now: Timestamp,
+    ) {
+        for (data, signers) in pools.presence.take_verified() {
+            if is_evidence(chain, self.start_slot, data.slot, data.head_root)
+                && has_reached(chain, data.finalized)
+            {
+                self.evidence.add_signers(chain, &signers);
+            } else if !chain.get_fork_choice().is_block_live(data.head_root) {
+                let slot = data.head_slot.min(self.start_slot);
+                self.awaited_head_slot = self.awaited_head_slot.max(slot);
+            }
+        }
+        // A node that has lost nothing needs votes only to see that its peers are not stale.
+        let start_slot = self.start_slot.saturating_sub(is_intact.into());
+        let clock_slot = chain.get_config().get_slot_at(now);
+        let first_slot = get_first_recent_slot(chain.get_config(), clock_slot).max(start_slot);
+        self.evidence.count_votes(chain, pools, first_slot..=clock_slot + 1, Some(start_slot));
+    }
+
+    fn record_progress(&mut self, chain: &Chain, now: Timestamp) {
+        // A clock that is set back must not extend the search.
+        self.progress_time = self.progress_time.min(now);
+        for (known, slot) in self.progress.iter_mut().zip(get_progress(chain)) {
+            if *known < slot.min(self.start_slot) {
+                (*known, self.progress_time) = (slot, now);
+            }
+        }
+    }
+
+    /// Returns when the search for a newer chain ends unless the chain advances, or `None` while the
+    /// evidence is insufficient.
+    pub fn get_search_end(&self, chain: &Chain) -> Option<Timestamp> {
+        let is_head_missing = self.progress[0] < self.awaited_head_slot;
+        let factor = if is_head_missing { MISSING_HEAD_SEARCH_FACTOR } else { 1 };
+        let end = self.progress_time + get_search_duration(chain.get_config()) * factor;
+        Some(end.max(self.evidence_time? + MIN_SEARCH_DURATION))
+    }
+}

@@ -1,0 +1,297 @@
+//! Presence: signatures that say which head validators hold, for nodes that wait while too few
+//! validators vote. See `journal/readiness.md`.
+//!
+//! A round lasts one slot and travels on the topics of votes. Each node publishes one signature of
+//! its summed keys per subnet. At a pseudo-random turn it merges the equal ones that it has
+//! received, and publishes the result to everyone unless an earlier aggregate covers it.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use cassowary_storage::ValidatorKey;
+use cassowary_types::constants::MaxCommitteeSize;
+use cassowary_types::p2p::Topic;
+use cassowary_types::{
+    BitList, Checkpoint, Decode, Domain, Encode, PositionSet, Root, Signature, SignatureScheme,
+    Slot, Timestamp, ValidatorIndex, get_subnet, get_subnet_count, hash::hash_parts,
+};
+
+use super::aggregate::{Aggregate, merge_aggregates};
+use super::batch::VoteVerifier;
+use super::limits::{DENSE_PRESENCE_DIVISOR, MAX_SPARSE_PRESENCE_MESSAGES};
+use super::outcome::{Validation, check_limit, ignore_unless, reject_unless};
+use crate::chain::Chain;
+
+/// Precedes a `PresenceMessage`. A vote starts with its first position, which is never this large.
+const PRESENCE_PREFIX: [u8; 8] = [0xff; 8];
+/// The turns start this long after the node's signature, and are spread over as long again.
+const TURN_DELAY_TWELFTHS: u32 = 3;
+
+/// Returns whether `bytes` is a `PresenceMessage`, and not the usual message of `topic`.
+pub fn is_presence(topic: Topic, bytes: &[u8]) -> bool {
+    matches!(topic, Topic::Aggregate | Topic::SubnetVote(_)) && bytes.starts_with(&PRESENCE_PREFIX)
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ssz_derive::Encode, ssz_derive::Decode)]
+pub struct PresenceData {
+    pub slot: Slot,
+    pub head_slot: Slot,
+    pub head_root: Root,
+    /// The signer's finalized checkpoint, or its finality floor if that is later.
+    pub finalized: Checkpoint,
+}
+
+impl PresenceData {
+    pub fn compute_signing_root(&self, chain: &Chain) -> Root {
+        chain.get_config().get_signing_root(Domain::Presence, hash_parts(&[&self.as_ssz_bytes()]))
+    }
+}
+
+/// Signatures of validators of one subnet. Bit `i` stands for validator `first_validator + i`.
+#[derive(Clone, Debug, ssz_derive::Encode, ssz_derive::Decode)]
+pub struct SignedPresence {
+    pub data: PresenceData,
+    pub first_validator: ValidatorIndex,
+    pub signer_bits: BitList<MaxCommitteeSize>,
+    pub signature: Signature,
+}
+
+#[derive(Clone, Debug, ssz_derive::Encode, ssz_derive::Decode)]
+#[ssz(enum_behaviour = "union")]
+#[expect(clippy::large_enum_variant, reason = "it exists only while a message is coded")]
+pub enum PresenceMessage {
+    /// Asks every node for its presence in a slot.
+    Request(Slot),
+    Signed(SignedPresence),
+}
+
+impl PresenceMessage {
+    /// Returns `None` if there is no signer.
+    pub fn new_signed(
+        data: PresenceData,
+        signers: &PositionSet,
+        signature: Signature,
+    ) -> Option<Self> {
+        let (first_validator, signer_bits) = signers.to_bit_list()?;
+        let first_validator = first_validator as ValidatorIndex;
+        Some(Self::Signed(SignedPresence { data, first_validator, signer_bits, signature }))
+    }
+
+    pub fn to_gossip_bytes(&self) -> Vec<u8> {
+        [&PRESENCE_PREFIX, &self.as_ssz_bytes()[..]].concat()
+    }
+}
+
+/// What one topic has carried for one subnet and slot.
+#[derive(Debug, Default)]
+struct TopicRecord {
+    signers: PositionSet,
+    message_count: usize,
+}
+
+#[derive(Debug, Default)]
+struct SubnetRound {
+    subnet_topic: TopicRecord,
+    aggregate_topic: TopicRecord,
+    /// The messages of the subnet's topic, until this node's turn or the end of the next slot.
+    parts: Vec<(PresenceData, Aggregate)>,
+}
+
+/// When this node aggregates the presence that equals its own.
+#[derive(Debug)]
+struct Turn {
+    time: Timestamp,
+    subnet: u8,
+    data: PresenceData,
+}
+
+#[derive(Debug, Default)]
+pub struct PresencePool {
+    clock_slot: Slot,
+    /// The slots whose messages are accepted, or `None` while votes make presence unnecessary.
+    open_slots: Option<RangeInclusive<Slot>>,
+    /// The slot of the newest request, and the clock's slot at its arrival.
+    request: Option<(Slot, Slot)>,
+    signed_slot: Option<Slot>,
+    rounds: BTreeMap<(Slot, u8), SubnetRound>,
+    turns: Vec<Turn>,
+    /// The presence since the last `take_verified`.
+    verified: Vec<(PresenceData, PositionSet)>,
+}
+
+impl PresencePool {
+    /// Accepts the messages from `first_slot` to the slot after `clock_slot`, or none.
+    pub fn set_window(&mut self, first_slot: Option<Slot>, clock_slot: Slot) {
+        self.open_slots = first_slot.map(|first_slot| first_slot..=clock_slot + 1);
+        if std::mem::replace(&mut self.clock_slot, clock_slot) == clock_slot {
+            return;
+        }
+        self.request.take_if(|(_, arrival_slot)| *arrival_slot > clock_slot);
+        self.turns.retain(|turn| turn.data.slot <= clock_slot);
+        self.rounds.retain(|(slot, _), round| {
+            if slot + 1 < clock_slot {
+                round.parts = Vec::new();
+            }
+            self.open_slots.as_ref().is_some_and(|slots| slots.contains(slot))
+        });
+    }
+
+    fn is_open(&self, slot: Slot) -> bool {
+        self.open_slots.as_ref().is_some_and(|slots| slots.contains(&slot))
+    }
+
+    /// Returns whether the request for `slot` is new, and must therefore be published or forwarded.
+    pub fn add_request(&mut self, slot: Slot) -> bool {
+        let is_new = self.is_open(slot) && self.request.is_none_or(|(newest, _)| newest < slot);
+        if is_new {
+            self.request = Some((slot, self.clock_slot));
+        }
+        is_new
+    }
+
+    /// Returns whether presence was requested for the clock's slot and this node has not signed it.
+    pub fn is_signature_due(&self) -> bool {
+        self.signed_slot != Some(self.clock_slot)
+            && self.request.is_some_and(|(slot, arrival)| slot.max(arrival) >= self.clock_slot)
+    }
+
+    /// Validates `bytes`, for which `is_presence` holds.
+    pub(super) fn insert(
+        &mut self,
+        chain: &Chain,
+        verifier: &mut VoteVerifier,
+        topic: Topic,
+        bytes: &[u8],
+    ) -> Validation {
+        let presence = match PresenceMessage::from_ssz_bytes(&bytes[PRESENCE_PREFIX.len()..])? {
+            PresenceMessage::Request(slot) => {
+                reject_unless(topic == Topic::Aggregate, "a presence request is on a subnet")?;
+                return ignore_unless(!verifier.is_collecting() && self.add_request(slot));
+            }
+            PresenceMessage::Signed(presence) => presence,
+        };
+        let SignedPresence { data, first_validator, signer_bits, signature } = presence;
+        ignore_unless(self.is_open(data.slot))?;
+        let validator_count = chain.get_registry().get_validator_keys().len();
+        let signers = PositionSet::from_bytes(first_validator as usize, signer_bits.as_slice());
+        let subnet = get_subnet(first_validator, validator_count);
+        let is_in_subnet = signers.get_bounds().is_some_and(|(_, last)| {
+            last < validator_count && get_subnet(last as ValidatorIndex, validator_count) == subnet
+        });
+        let is_on_topic = [Topic::Aggregate, Topic::SubnetVote(subnet)].contains(&topic);
+        reject_unless(is_in_subnet && is_on_topic, "the presence's signers are not of its subnet")?;
+
+        if let Some(round) = self.rounds.get_mut(&(data.slot, subnet)) {
+            let record = round.get_record(topic);
+            let new_count = signers.count_difference(&record.signers);
+            ignore_unless(new_count > 0)?;
+            let subnet_size = validator_count / get_subnet_count(validator_count);
+            let is_dense = new_count * DENSE_PRESENCE_DIVISOR >= subnet_size;
+            check_limit(
+                record.message_count < MAX_SPARSE_PRESENCE_MESSAGES || is_dense,
+                "presence",
+            )?;
+        }
+        let members = Vec::from_iter(signers.iter().map(|index| index as ValidatorIndex));
+        let all_members =
+            Aggregate { signers: PositionSet::from_positions(0..members.len()), signature };
+        let signing_root = data.compute_signing_root(chain);
+        let is_signed = verifier.check_signature(chain, &members, signing_root, &all_members);
+        reject_unless(is_signed, "the presence's signature is invalid")?;
+        self.verified.push((data, signers.clone()));
+        let round = self.rounds.entry((data.slot, subnet)).or_default();
+        round.add_message(topic, data, Aggregate { signers, signature });
+        Ok(())
+    }
+
+    /// Signs `data` with `keys`, which are sorted by index, and returns the messages to publish.
+    pub fn sign_presence(
+        &mut self,
+        chain: &Chain,
+        keys: &[ValidatorKey],
+        data: PresenceData,
+        now: Timestamp,
+    ) -> Vec<(Topic, Vec<u8>)> {
+        self.signed_slot = Some(data.slot);
+        let (config, signing_root) = (chain.get_config(), data.compute_signing_root(chain));
+        let validator_count = chain.get_registry().get_validator_keys().len();
+        let find_subnet = |key: &ValidatorKey| get_subnet(key.index, validator_count);
+        let turn_delay = config.get_slot_duration() * TURN_DELAY_TWELFTHS / 12;
+        let mut messages = Vec::new();
+        for keys in keys.chunk_by(|left, right| find_subnet(left) == find_subnet(right)) {
+            let secret_keys = keys.iter().map(|key| &key.secret_key);
+            let signature = config.signature_scheme.sign_aggregate(secret_keys, signing_root);
+            let signers = PositionSet::from_positions(keys.iter().map(|key| key.index as usize));
+            let (subnet, draw) = (find_subnet(&keys[0]), hash_parts(&[&signature.0.0])[0]);
+            let time = now + turn_delay + turn_delay * u32::from(draw) / 256;
+            self.turns.push(Turn { time, subnet, data });
+            let round = self.rounds.entry((data.slot, subnet)).or_default();
+            let aggregate = Aggregate { signers, signature };
+            messages.extend(round.publish_if_new(Topic::SubnetVote(subnet), data, aggregate));
+        }
+        messages
+    }
+
+    pub(super) fn get_next_deadline(&self) -> Option<Timestamp> {
+        self.turns.iter().map(|turn| turn.time).min()
+    }
+
+    /// Returns the aggregates that this node must publish at `now`.
+    pub(super) fn take_due_aggregates(
+        &mut self,
+        scheme: SignatureScheme,
+        now: Timestamp,
+    ) -> Vec<(Topic, Vec<u8>)> {
+        let mut messages = Vec::new();
+        for Turn { subnet, data, .. } in self.turns.extract_if(.., |turn| turn.time <= now) {
+            let Some(round) = self.rounds.get_mut(&(data.slot, subnet)) else { continue };
+            let parts = std::mem::take(&mut round.parts);
+            let published = &round.aggregate_topic.signers;
+            let new_parts = (parts.iter())
+                .filter(|(other, part)| *other == data && !part.signers.is_subset(published));
+            for aggregate in merge_aggregates(new_parts.map(|(_, part)| part), scheme) {
+                messages.extend(round.publish_if_new(Topic::Aggregate, data, aggregate));
+            }
+        }
+        messages
+    }
+
+    /// Returns the presence of other nodes that was verified since the last call, with its signers.
+    pub fn take_verified(&mut self) -> Vec<(PresenceData, PositionSet)> {
+        std::mem::take(&mut self.verified)
+    }
+}
+
+impl SubnetRound {
+    fn get_record(&mut self, topic: Topic) -> &mut TopicRecord {
+        match topic {
+            Topic::Aggregate => &mut self.aggregate_topic,
+            _ => &mut self.subnet_topic,
+        }
+    }
+
+    fn add_message(&mut self, topic: Topic, data: PresenceData, aggregate: Aggregate) {
+        metrics::counter!("cassowary_presence_messages_total").increment(1);
+        let record = self.get_record(topic);
+        record.signers.insert_all(&aggregate.signers);
+        record.message_count += 1;
+        if topic != Topic::Aggregate {
+            self.parts.push((data, aggregate));
+        }
+    }
+
+    /// Records this node's `aggregate`, and returns its message if it adds a signer to `topic`.
+    fn publish_if_new(
+        &mut self,
+        topic: Topic,
+        data: PresenceData,
+        aggregate: Aggregate,
+    ) -> Option<(Topic, Vec<u8>)> {
+        if aggregate.signers.is_subset(&self.get_record(topic).signers) {
+            return None;
+        }
+        let message = PresenceMessage::new_signed(data, &aggregate.signers, aggregate.signature)?;
+        self.add_message(topic, data, aggregate);
+        Some((topic, message.to_gossip_bytes()))
+    }
+}
