@@ -123,10 +123,10 @@ components:
       description: A parameter is malformed or out of range.
       content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
     NotFound:
-      description: The trusted root is no finalized checkpoint, or the node does not retain the slot.
+      description: The trusted root is provably no checkpoint.
       content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
     Unavailable:
-      description: The data is not yet verified, or the node is busy.
+      description: The node has not verified the data or does not retain it, or is busy.
       headers: { Retry-After: { required: true, schema: { type: integer } } }
       content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
   schemas:
@@ -151,13 +151,29 @@ components:
         epoch: { $ref: "#/components/schemas/Uint64" }
         root: { $ref: "#/components/schemas/Root" }
     Status:
-      description: "`view_slot`, `view_digest`, `head` and `finalized` are null while `synced` is false."
+      description: "`view_slot`, `view_digest`, `head`, `justified` and `finalized` are null while `synced` is false."
       type: object
       required:
-        [synced, view_slot, view_digest, head, finalized, stored_finalized, history, signature_scheme,
-         signatures_forgeable, peer_count]
+        [synced, readiness, clock_slot, view_slot, view_digest, head, justified, finalized, stored_finalized,
+         history, validators, signature_scheme, signatures_forgeable, peer_count]
       properties:
-        synced: { type: boolean }
+        synced:
+          description: Whether the node reports a head. For its health, read `readiness.state`.
+          type: boolean
+        readiness:
+          type: object
+          required: [state, description, wait_reason, seen_stake, total_stake]
+          properties:
+            state: { enum: [waiting_for_checkpoint, catching_up, isolated, stalled, synced] }
+            description: { description: "The cause of `state`, for people.", type: string }
+            wait_reason:
+              description: The identifier of the condition that a node without a head waits for.
+              type: [string, "null"]
+            seen_stake:
+              description: The stake whose recent signatures the node has verified, in Gwei, while that is too little.
+              $ref: "#/components/schemas/OptionalUint64"
+            total_stake: { $ref: "#/components/schemas/OptionalUint64" }
+        clock_slot: { $ref: "#/components/schemas/Uint64" }
         view_slot: { $ref: "#/components/schemas/OptionalUint64" }
         view_digest:
           description: The hash of fork choice's inputs. Nodes with equal digests have equal heads.
@@ -169,11 +185,12 @@ components:
             root: { $ref: "#/components/schemas/Root" }
             slot: { $ref: "#/components/schemas/Uint64" }
             payload_status: { enum: [empty, full] }
+        justified: { $ref: "#/components/schemas/OptionalCheckpoint" }
         finalized: { $ref: "#/components/schemas/OptionalCheckpoint" }
         stored_finalized: { $ref: "#/components/schemas/OptionalCheckpoint" }
         history:
           type: object
-          required: [complete, blocks_complete, verified_ranges, verified_slot_count, anchor_slot]
+          required: [complete, blocks_complete, verified_ranges, verified_slot_count, anchor_slot, backfill]
           properties:
             complete: { type: boolean }
             blocks_complete:
@@ -187,6 +204,29 @@ components:
             anchor_slot:
               description: The slot of the block that history is proven against.
               $ref: "#/components/schemas/OptionalUint64"
+            backfill:
+              type: object
+              required:
+                [missing_chunk_count, missing_period_count, missing_payload_count, downloaded_bytes, has_source,
+                 remaining_seconds]
+              properties:
+                missing_chunk_count: { $ref: "#/components/schemas/Uint64" }
+                missing_period_count: { $ref: "#/components/schemas/Uint64" }
+                missing_payload_count:
+                  description: Counts only the payloads of verified slots.
+                  $ref: "#/components/schemas/Uint64"
+                downloaded_bytes: { description: Since the process started., $ref: "#/components/schemas/Uint64" }
+                has_source: { description: Whether a connected peer offers any missing item., type: boolean }
+                remaining_seconds: { $ref: "#/components/schemas/OptionalUint64" }
+        validators:
+          description: The validators whose keys the node holds.
+          type: object
+          required: [count, not_signing_count, reason, description]
+          properties:
+            count: { $ref: "#/components/schemas/Uint64" }
+            not_signing_count: { $ref: "#/components/schemas/Uint64" }
+            reason: { description: The identifier of the most urgent reason for not signing., type: [string, "null"] }
+            description: { type: [string, "null"] }
         signature_scheme: { enum: [stand-in, bls] }
         signatures_forgeable: { type: boolean }
         peer_count: { $ref: "#/components/schemas/Uint64" }
@@ -258,8 +298,10 @@ components:
         history: { enum: [recent, partial, complete] }
     Ban:
       type: object
-      required: [peer_id, reason, expires_at]
+      required: [peer_id, address, reason, banned_at, expires_at]
       properties:
         peer_id: { type: string }
+        address: { description: The address from which the peer was last connected., type: [string, "null"] }
+        banned_at: { description: Unix time in seconds., $ref: "#/components/schemas/Uint64" }
         reason: { type: string }
         expires_at: { description: Unix time in seconds., $ref: "#/components/schemas/Uint64" }

@@ -29,6 +29,18 @@ async function openPage(answers: Record<string, object> = {}): Promise<[Page, st
   return [page, problems];
 }
 
+const liveStatus = ((await (await fetch(`${apiUrl}/cassowary/v1/status`)).json()) as {
+  data: { history: object };
+}).data;
+const backfill = {
+  missing_chunk_count: "3",
+  missing_period_count: "1",
+  missing_payload_count: "7",
+  downloaded_bytes: "2500000",
+  has_source: true,
+  remaining_seconds: "300",
+};
+
 test("follows the live chain, and recovers from an outage", async () => {
   const [page, problems] = await openPage();
   const headTitle = page.locator(".block.head title");
@@ -56,20 +68,48 @@ test("shows backfill and no head before the node has caught up", async () => {
     verified_ranges: [["767", "1023"]],
     verified_slot_count: "257",
     anchor_slot: "1024",
+    backfill,
   };
-  const status = { head: null, finalized: null, stored_finalized: { epoch: "32" }, history };
+  const readiness = { state: "catching_up", description: "seen: 12.5% of the stake" };
+  const status = { ...liveStatus, readiness, head: null, justified: null, finalized: null, history };
   const [page, problems] = await openPage({ "/cassowary/v1/status": status });
   await page.getByRole("status").getByText("Catching up").waitFor();
+  await page.getByText(readiness.description).waitFor();
+  await page.getByText(/7 payloads missing · 2.5 MB downloaded at .* about 5 min left/).waitFor();
   const selectors = [".block", "#history .absent", "#history .partial", "#history .verified"];
   const counts = await Promise.all(selectors.map((selector) => page.locator(selector).count()));
   assert.deepEqual(counts, [0, 383, 1, 128]);
   assert.deepEqual(problems, []);
 });
 
+test("shows isolation, validators that are not signing and missing payloads", async () => {
+  const status = {
+    ...liveStatus,
+    readiness: { state: "isolated", description: "no peer is connected" },
+    validators: { count: "5", not_signing_count: "2", description: "the keys have no record" },
+    history: { ...liveStatus.history, complete: false, blocks_complete: true, backfill },
+  };
+  const [page, problems] = await openPage({ "/cassowary/v1/status": status });
+  await page.locator("#state.bad").getByText("Isolated").waitFor();
+  await page.getByText("2 validators not signing: the keys have no record").waitFor();
+  assert.match(await page.locator("#summary").innerText(), /slots? old.*7 payloads missing/s);
+  assert.deepEqual(problems, []);
+});
+
+test("confines a failing route to its panel, and shows a hung node", async () => {
+  const [page] = await openPage();
+  await page.route(`${apiUrl}/eth/v2/debug/fork_choice`, (route) => route.fulfill({ status: 500 }));
+  await page.locator("#tree").getByText("answered 500").waitFor();
+  await page.getByRole("status").getByText("Synced").waitFor();
+  await page.route(`${apiUrl}/cassowary/v1/status`, () => undefined);
+  await page.getByRole("status").getByText("Not responding").waitFor();
+});
+
 test("keeps a peer's text as text, and refuses to parse HTML", async () => {
-  const bans = [{ peer_id: HOSTILE_TEXT, reason: HOSTILE_TEXT, expires_at: "0" }];
+  const times = { banned_at: "0", expires_at: "0" };
+  const bans = [{ peer_id: HOSTILE_TEXT, address: null, reason: HOSTILE_TEXT, ...times }];
   const [page, problems] = await openPage({ "/cassowary/v1/peers": { peers: [], bans } });
-  await page.getByRole("cell", { name: HOSTILE_TEXT, exact: true }).waitFor();
+  await page.locator("#bans").getByText(HOSTILE_TEXT, { exact: true }).waitFor();
   assert.equal(await page.locator("img").count(), 0);
   assert.deepEqual(problems, []);
   await assert.rejects(page.evaluate("document.body.innerHTML = '<b></b>'"), /TrustedHTML/);

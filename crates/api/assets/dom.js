@@ -56,3 +56,6 @@ export const formatInteger = (value) => Number(value).toLocaleString("en-US");
 
 /** @type {(id: string) => string} */
 export const abbreviateId = (id) => `${id.slice(0, 10)}…${id.slice(-4)}`;
+
+/** @type {(id: string) => HTMLElement} */
+export const createId = (id) => createHtml("code", { title: id }, abbreviateId(id));

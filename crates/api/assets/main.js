@@ -1,74 +1,121 @@
-// Polls the node and updates the page.
+// Polls the node and updates the page. Each route has its own loop, so that one which is slow or
+// fails affects only its own panel.
 
-/** @import { PeerTable, Status, Tree } from "./api.js" */
+/** @import { NodeState, Status } from "./api.js" */
 import { fetchData } from "./api.js";
 import { abbreviateId, createPlaceholder, getElement, setChildren } from "./dom.js";
-import { showHistory, showPeers, showSummary } from "./panels.js";
+import { showHistory, showPeers } from "./panels.js";
+import { showSummary } from "./summary.js";
 import { drawTree } from "./tree.js";
+
+/** @typedef {"good" | "warning" | "bad"} Severity */
 
 const MIN_POLL_INTERVAL_MS = 1000;
 const MAX_POLL_INTERVAL_MS = 10_000;
 /** The pause after a poll as a multiple of its duration, since a long unfinalized tree is large. */
-const POLL_INTERVAL_FACTOR = 10;
+const TREE_INTERVAL_FACTOR = 10;
+/** The node counts as not responding while a status request is older than this. */
+const MAX_STATUS_DELAY_MS = 1500;
+/** @type {Record<NodeState, [string, Severity]>} */
+const BADGES = {
+  waiting_for_checkpoint: ["Waiting for the checkpoint", "warning"],
+  catching_up: ["Catching up", "warning"],
+  isolated: ["Isolated", "bad"],
+  stalled: ["Stalled", "bad"],
+  synced: ["Synced", "good"],
+};
 
-/** @type {(text: string, severity: "good" | "warning" | "bad") => void} */
+/** @type {Status | null} Null while the node does not answer. */
+let status = null;
+
+/** @type {(text: string, severity: Severity) => void} */
 function showState(text, severity) {
   setChildren("state", text);
   getElement("state").className = `badge ${severity}`;
-  document.querySelector("main")?.classList.toggle("stale", severity === "bad");
+  document.querySelector("main")?.classList.toggle("stale", !status);
   document.title = `${text} · Cassowary`;
 }
 
-async function showIdentity() {
-  /** @type {[{ version: string } | null, { peer_id: string } | null]} */
-  const [version, identity] = await Promise.all([
+/** @type {(text: string) => void} */
+function showOutage(text) {
+  status = null;
+  showState(text, "bad");
+  setChildren("identity");
+}
+
+async function updateStatus() {
+  const timer = setTimeout(showOutage, MAX_STATUS_DELAY_MS, "Not responding");
+  /** @type {Status} */
+  const newStatus = await fetchData("cassowary/v1/status").finally(() => clearTimeout(timer));
+  status = newStatus;
+  const [text, severity] = BADGES[status.readiness.state];
+  const isBackfilling = severity === "good" && !status.history.complete;
+  showState(isBackfilling ? `${text}, backfilling` : text, severity);
+  getElement("forgeable").hidden = !status.signatures_forgeable;
+  showSummary(status);
+  showHistory(status.history);
+}
+
+async function updateTree() {
+  if (!status) return;
+  // The head is read before the request, so that the tree contains it.
+  const { head } = status;
+  setChildren(
+    "tree",
+    head
+      ? drawTree(await fetchData("eth/v2/debug/fork_choice"), head)
+      : createPlaceholder("The node shows its head once it has caught up."),
+  );
+}
+
+async function updatePeers() {
+  if (status) showPeers(await fetchData("cassowary/v1/peers"));
+}
+
+async function updateIdentity() {
+  if (!status || getElement("identity").textContent) return;
+  /** @type {[{ version: string }, { peer_id: string }]} */
+  const [{ version }, { peer_id }] = await Promise.all([
     fetchData("eth/v1/node/version"),
     fetchData("eth/v1/node/identity"),
   ]);
-  if (version && identity)
-    setChildren("identity", `${abbreviateId(identity.peer_id)} · ${version.version}`);
+  setChildren("identity", `${abbreviateId(peer_id)} · ${version}`);
 }
 
-async function updatePage() {
-  /** @type {Status | null} */
-  const status = await fetchData("cassowary/v1/status");
-  if (!status) throw new Error("the status route answered 503");
-  // The tree is requested after the status, so that it contains the status's head.
-  /** @type {[Tree | null, PeerTable | null]} */
-  const [tree, peerTable] = await Promise.all([
-    status.head && fetchData("eth/v2/debug/fork_choice"),
-    fetchData("cassowary/v1/peers"),
-  ]);
-  if (!status.head) {
-    showState(status.stored_finalized ? "Catching up" : "Waiting for the checkpoint", "warning");
-    setChildren(
-      "tree",
-      createPlaceholder("The node shows its head once it has caught up with its peers."),
-    );
-  } else {
-    const backfill = status.history.blocks_complete ? "old payloads missing" : "backfilling";
-    showState(status.history.complete ? "Synced" : `Synced, ${backfill}`, "good");
-    if (tree) setChildren("tree", drawTree(tree, status.head));
-  }
-  getElement("forgeable").hidden = !status.signatures_forgeable;
-  showSummary(status, tree, peerTable);
-  showHistory(status.history);
-  if (peerTable) showPeers(peerTable);
-  if (!getElement("identity").textContent) await showIdentity();
-}
+/** @type {(...ids: string[]) => (error: unknown) => void} */
+const createErrorHandler =
+  (...ids) =>
+  (error) =>
+    ids.forEach((id) => setChildren(id, createPlaceholder(`Not available. ${error}`)));
 
-for (;;) {
+/**
+ * Runs `update` now, and then repeatedly while the page is visible.
+ * @param {() => Promise<void>} update
+ * @param {(error: unknown) => void} handleError
+ * @param {number} intervalFactor
+ */
+async function startPolling(update, handleError, intervalFactor = 0) {
   const startTime = performance.now();
-  try {
-    if (!document.hidden) await updatePage();
-  } catch (error) {
-    console.warn(error);
-    showState("Unreachable", "bad");
-    setChildren("identity");
-  }
+  if (!document.hidden) await update().catch(handleError);
   const intervalMs = Math.min(
     MAX_POLL_INTERVAL_MS,
-    POLL_INTERVAL_FACTOR * (performance.now() - startTime),
+    intervalFactor * (performance.now() - startTime),
   );
-  await new Promise((resolve) => setTimeout(resolve, Math.max(MIN_POLL_INTERVAL_MS, intervalMs)));
+  setTimeout(
+    startPolling,
+    Math.max(MIN_POLL_INTERVAL_MS, intervalMs),
+    update,
+    handleError,
+    intervalFactor,
+  );
 }
+
+await startPolling(updateStatus, (error) => {
+  console.warn(error);
+  showOutage("Unreachable");
+});
+await Promise.all([
+  startPolling(updateTree, createErrorHandler("tree"), TREE_INTERVAL_FACTOR),
+  startPolling(updatePeers, createErrorHandler("peers", "bans")),
+  startPolling(updateIdentity, console.warn),
+]);

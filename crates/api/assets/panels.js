@@ -1,80 +1,11 @@
-// The summary, the history map and the peer tables.
+// The history map, the peers and the bans.
 
-/** @import { HistoryStatus, PeerTable, Status, Tree } from "./api.js" */
+/** @import { Ban, HistoryStatus, PeerTable } from "./api.js" */
 /** @import { Child } from "./dom.js" */
-import { SLOTS_PER_EPOCH } from "./api.js";
-import { abbreviateId, createHtml, createPlaceholder, formatInteger, setChildren } from "./dom.js";
+import { createHtml, createId, createPlaceholder, formatInteger, setChildren } from "./dom.js";
 
 const MAX_CELL_COUNT = 512;
 const PIXELS_PER_SCORE_POINT = 0.6;
-
-/** @type {(id: string) => HTMLElement} */
-const createId = (id) => createHtml("code", { title: id }, abbreviateId(id));
-
-/** @type {(label: string, value: string, ...details: Child[]) => HTMLElement} */
-function createTile(label, value, ...details) {
-  const rows = [
-    createHtml("dd", { class: "value" }, value),
-    createHtml("dd", { class: "note" }, ...details),
-  ];
-  return createHtml("div", {}, createHtml("dt", {}, label), ...rows);
-}
-
-/** @type {(history: HistoryStatus) => HTMLElement} */
-function createHistoryTile({ complete, verified_slot_count, anchor_slot }) {
-  if (anchor_slot === null) return createTile("History", "–", "no checkpoint yet");
-  const percent = Math.min(
-    100,
-    (100 * Number(verified_slot_count)) / Math.max(1, Number(anchor_slot)),
-  );
-  const detail = `${formatInteger(verified_slot_count)} slots verified`;
-  return createTile("History", complete ? "Complete" : `${Math.floor(percent)}%`, detail);
-}
-
-/** @type {(status: Status, tree: Tree | null, table: PeerTable | null) => void} */
-export function showSummary(
-  { head, view_slot, finalized, stored_finalized, history },
-  tree,
-  table,
-) {
-  const justified = tree?.justified_checkpoint;
-  const epoch = Math.floor(Number(view_slot) / SLOTS_PER_EPOCH);
-  const inboundCount = table?.peers.filter((peer) => peer.direction === "inbound").length;
-  setChildren(
-    "summary",
-    head
-      ? createTile(
-          "Head slot",
-          formatInteger(head.slot),
-          createId(head.root),
-          ` · ${head.payload_status}`,
-        )
-      : createTile("Head slot", "–", "not caught up"),
-    justified
-      ? createTile("Justified epoch", formatInteger(justified.epoch), createId(justified.root))
-      : createTile("Justified epoch", "–"),
-    finalized
-      ? createTile(
-          "Finalized epoch",
-          formatInteger(finalized.epoch),
-          createId(finalized.root),
-          ` · ${epoch - Number(finalized.epoch)} behind`,
-        )
-      : createTile(
-          "Finalized epoch",
-          "–",
-          stored_finalized ? `${formatInteger(stored_finalized.epoch)} on disk` : "",
-        ),
-    createHistoryTile(history),
-    table
-      ? createTile(
-          "Peers",
-          formatInteger(table.peers.length),
-          `${inboundCount} inbound, ${table.bans.length} banned`,
-        )
-      : createTile("Peers", "–"),
-  );
-}
 
 /** @type {(history: HistoryStatus) => void} */
 export function showHistory({ verified_ranges, anchor_slot }) {
@@ -137,6 +68,27 @@ function createScore(score) {
   return element;
 }
 
+/** @type {(unixSeconds: string) => string} */
+const formatTime = (unixSeconds) =>
+  new Date(Number(unixSeconds) * 1000).toLocaleString([], {
+    dateStyle: "short",
+    timeStyle: "medium",
+  });
+
+/** @type {(ban: Ban) => HTMLElement} */
+const createBan = ({ peer_id, address, reason, banned_at, expires_at }) =>
+  createHtml(
+    "article",
+    {},
+    createHtml("div", {}, createId(peer_id), " ", createHtml("code", {}, address ?? "")),
+    createHtml("div", {}, reason),
+    createHtml(
+      "div",
+      { class: "note" },
+      `From ${formatTime(banned_at)} until ${formatTime(expires_at)}`,
+    ),
+  );
+
 /** @type {(table: PeerTable) => void} */
 export function showPeers({ peers, bans }) {
   const peerRows = peers
@@ -156,13 +108,13 @@ export function showPeers({ peers, bans }) {
       "No peer is connected.",
     ),
   );
-  const banRows = bans.map((ban) => [
-    createId(ban.peer_id),
-    ban.reason,
-    new Date(Number(ban.expires_at) * 1000).toLocaleString([], {
-      dateStyle: "short",
-      timeStyle: "short",
-    }),
-  ]);
-  setChildren("bans", createTable(["Peer", "Reason", "Until"], banRows, "No peer is banned."));
+  const inboundCount = peers.filter((peer) => peer.direction === "inbound").length;
+  setChildren("peer-summary", `${peers.length} connected, ${inboundCount} inbound`);
+  const newestBans = bans.toSorted(
+    (left, right) => Number(right.banned_at) - Number(left.banned_at),
+  );
+  setChildren(
+    "bans",
+    ...(bans.length > 0 ? newestBans.map(createBan) : [createPlaceholder("No peer is banned.")]),
+  );
 }

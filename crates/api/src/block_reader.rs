@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use cassowary_protocol::ChainSnapshot;
 use cassowary_storage::HistoryError;
+use cassowary_types::constants::SLOTS_PER_EPOCH;
 use cassowary_types::{
-    Root, SignedBeaconBlock, SignedBeaconBlockHeader, SignedExecutionPayloadEnvelope, Slot,
-    TreeHash,
+    PayloadStatus, Root, SignedBeaconBlock, SignedBeaconBlockHeader,
+    SignedExecutionPayloadEnvelope, Slot, TreeHash,
 };
 
 use crate::BlockId;
@@ -77,15 +78,41 @@ impl<'a> BlockReader<'a> {
             return Ok(location);
         }
         let slot = self.server.history.find_block_slot(root);
-        Ok(BlockLocation::in_history(
-            slot.map_err(|error| self.server.convert_root_error(error, root))?,
-        ))
+        Ok(BlockLocation::in_history(slot.map_err(|error| convert_root_error(error, root))?))
+    }
+
+    /// Converts the error of a history read that needs `root` to be a finalized checkpoint.
+    pub fn convert_checkpoint_error(&self, error: HistoryError, root: Root) -> ApiError {
+        if !matches!(error, HistoryError::NotFound(_)) {
+            return convert_root_error(error, root);
+        }
+        let explain_absence = || {
+            let block = self.locate_root(root)?;
+            let boundary_slot = block.slot.next_multiple_of(SLOTS_PER_EPOCH);
+            Ok(match self.locate_canonical_child(block)? {
+                Some(child) if child.is_finalized && child.slot <= boundary_slot => {
+                    ApiError::NotFound(format!(
+                        "block {root} is not a checkpoint: its slot is {}, and it has a child in slot {}",
+                        block.slot, child.slot
+                    ))
+                }
+                _ => ApiError::NotYetVerified(format!("checkpoint {root}")),
+            })
+        };
+        explain_absence().unwrap_or_else(|error| error)
+    }
+
+    fn is_settled(&self, slot: Slot) -> bool {
+        self.snapshot.as_ref().is_some_and(|snapshot| slot < snapshot.get_first_unsettled_slot())
     }
 
     fn locate_slot(&self, slot: Slot) -> ApiResult<BlockLocation> {
         match self.find_canonical_root(slot).and_then(|root| self.locate_stored_root(root)) {
             Some(location) if location.slot == slot => Ok(location),
-            Some(_) => Err(ApiError::NotFound(format!("the chain has no block in slot {slot}"))),
+            Some(_) if self.is_settled(slot) || self.server.is_future_slot(slot) => {
+                Err(ApiError::NotFound(format!("the chain has no block in slot {slot}")))
+            }
+            Some(_) => Err(ApiError::NotYetVerified(format!("slot {slot}"))),
             None => Ok(BlockLocation::in_history(slot)),
         }
     }
@@ -97,7 +124,7 @@ impl<'a> BlockReader<'a> {
         read: impl FnOnce(Slot) -> Result<T, HistoryError>,
     ) -> ApiResult<T> {
         if !location.is_finalized {
-            return Err(ApiError::NotFound("the node does not store the data".into()));
+            return Err(ApiError::NotYetVerified(format!("the block of slot {}", location.slot)));
         }
         read(location.slot).map_err(|error| self.server.convert_slot_error(error, location.slot))
     }
@@ -126,8 +153,25 @@ impl<'a> BlockReader<'a> {
         let envelope = location.stored_root.map(|root| self.server.chain_store.read_payload(root));
         match envelope.transpose()?.flatten() {
             Some(envelope) => Ok(envelope),
-            None => self.read_history(location, |slot| self.server.history.get_payload(slot)),
+            None if location.is_finalized && self.server.is_verified(location.slot) => {
+                self.read_history(location, |slot| self.server.history.get_payload(slot))
+            }
+            None if self.is_payload_excluded(location)? => Err(ApiError::NotFound(format!(
+                "slot {}: the slot has no included payload",
+                location.slot
+            ))),
+            None => Err(ApiError::NotYetVerified(format!("the payload of slot {}", location.slot))),
         }
+    }
+
+    /// Returns whether the block's child is settled and does not build on its payload.
+    fn is_payload_excluded(&self, location: BlockLocation) -> ApiResult<bool> {
+        let bid = *self.read_block(location)?.message.get_bid();
+        let child =
+            self.locate_canonical_child(location)?.filter(|child| self.is_settled(child.slot));
+        let Some(child) = child else { return Ok(false) };
+        Ok(self.read_block(child)?.message.get_bid().get_parent_status(&bid)
+            == PayloadStatus::Empty)
     }
 
     pub fn read_header(&self, location: BlockLocation) -> ApiResult<HeaderEntry> {
@@ -142,12 +186,22 @@ impl<'a> BlockReader<'a> {
         Ok(HeaderEntry { root, canonical: location.is_canonical, header })
     }
 
-    /// Returns the finalized block that follows `slot`, if the finalized block is later than it.
-    fn locate_finalized_successor(&self, slot: Slot) -> ApiResult<Option<BlockLocation>> {
+    /// Returns the block that follows `parent` on the head's chain.
+    fn locate_canonical_child(&self, parent: BlockLocation) -> ApiResult<Option<BlockLocation>> {
+        let slot = parent.slot;
+        let store = &self.server.chain_store;
         if slot >= self.require_snapshot()?.finalized.block.message.slot {
+            let roots = parent
+                .stored_root
+                .into_iter()
+                .flat_map(|root| store.get_unfinalized_children(root));
+            return Ok(roots
+                .filter_map(|root| self.locate_stored_root(root))
+                .find(|child| child.is_canonical));
+        }
+        if !parent.is_canonical {
             return Ok(None);
         }
-        let store = &self.server.chain_store;
         if store.get_finalized_root_at(slot).is_some() {
             let successors = store.get_finalized_roots(slot + 1..Slot::MAX, 1);
             return Ok(successors.first().and_then(|(_, root)| self.locate_stored_root(*root)));
@@ -159,7 +213,8 @@ impl<'a> BlockReader<'a> {
         Ok(Some(BlockLocation::in_history(successor.message.slot)))
     }
 
-    /// Returns the headers that match both filters, of which at least one is set.
+    /// Returns the headers that match both filters, or the head without a filter. The list is empty
+    /// only if the settled chain has no match.
     pub fn search_headers(
         &self,
         slot: Option<Slot>,
@@ -167,10 +222,10 @@ impl<'a> BlockReader<'a> {
     ) -> ApiResult<Vec<(HeaderEntry, bool)>> {
         let mut locations = match (slot, parent_root) {
             (Some(slot), _) => Vec::from_iter(allow_absent(self.locate_slot(slot))?),
-            (None, Some(root)) => match allow_absent(self.locate_root(root))? {
-                Some(parent) => Vec::from_iter(self.locate_finalized_successor(parent.slot)?),
-                None => Vec::new(),
-            },
+            (None, Some(Root::ZERO)) => vec![self.locate_slot(0)?],
+            (None, Some(root)) => {
+                Vec::from_iter(self.locate_canonical_child(self.locate_root(root)?)?)
+            }
             (None, None) => vec![self.locate_block(BlockId::Head)?],
         };
         let matches = |block_slot, block_parent_root| {
@@ -197,7 +252,27 @@ impl<'a> BlockReader<'a> {
                 headers.push((entry, location.is_finalized));
             }
         }
+        // History, which needs no snapshot, has refused any slot that it has not verified.
+        let is_decided = |slot| {
+            self.snapshot.is_none() || self.is_settled(slot) || self.server.is_future_slot(slot)
+        };
+        if headers.is_empty() && !slot.is_some_and(is_decided) {
+            return Err(ApiError::NotYetVerified("a matching block".into()));
+        }
         Ok(headers)
+    }
+}
+
+/// No node can prove that a root names no block: it may be an old block's, or one on another side
+/// of a partition.
+fn convert_root_error(error: HistoryError, root: Root) -> ApiError {
+    match error {
+        _ if root.is_zero() => ApiError::NotFound("no block has the zero root".into()),
+        HistoryError::NotFound(_) => ApiError::NotHeld {
+            subject: format!("block {root}"),
+            cause: "the root is of no checkpoint or recent block that it holds; give the slot of an old block",
+        },
+        error => ApiError::from_history(error, format_args!("block {root}")),
     }
 }
 

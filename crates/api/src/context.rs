@@ -7,13 +7,14 @@ use bytes::Bytes;
 use cassowary_fork_choice::BlockWeights;
 use cassowary_network::Network;
 use cassowary_protocol::duties::SigningStatus;
+use cassowary_protocol::history::HistoryProgress;
 use cassowary_protocol::{Chain, ChainEvent, ChainSnapshot, Readiness};
 use cassowary_storage::{ChainStore, HistoryReader, StorageError};
 use cassowary_types::{
     Checkpoint, ExecutionPayloadBid, NetworkConfig, Slot, Timestamp, read_system_time,
 };
 use metrics_exporter_prometheus::PrometheusHandle;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::limits::MAX_FORK_CHOICE_BLOCK_COUNT;
 use crate::schema::BidParent;
@@ -97,6 +98,7 @@ pub struct ApiContext {
     pub requested_slots: mpsc::Sender<Slot>,
     pub chain_store: ChainStore,
     pub history: HistoryReader,
+    pub history_progress: watch::Receiver<HistoryProgress>,
     pub network: Network,
     pub metrics: PrometheusHandle,
 }

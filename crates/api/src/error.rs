@@ -14,6 +14,7 @@ use crate::schema::ErrorMessage;
 pub(crate) enum ApiError {
     #[error("{0}")]
     BadRequest(String),
+    /// Only for data that provably does not exist. That the node lacks it proves nothing.
     #[error("{0}")]
     NotFound(String),
     #[error("the route does not support this method")]
@@ -30,6 +31,9 @@ pub(crate) enum ApiError {
     UnsupportedMediaType(&'static str),
     #[error("{0} is not yet verified")]
     NotYetVerified(String),
+    /// For data that can exist elsewhere, and that this node may never get.
+    #[error("{subject} is not yet verified by this node: {cause}")]
+    NotHeld { subject: String, cause: &'static str },
     #[error("the node has not caught up, so its head and finality are not yet verified")]
     Syncing,
     /// Holds the name of the limit, which is also a metric label.
@@ -57,9 +61,11 @@ impl ApiError {
     pub fn from_history(error: HistoryError, subject: std::fmt::Arguments) -> Self {
         match error {
             HistoryError::NotYetVerified => Self::NotYetVerified(subject.to_string()),
-            HistoryError::NotFound(_) | HistoryError::Pruned => {
-                Self::NotFound(format!("{subject}: {error}"))
-            }
+            HistoryError::NotFound(_) => Self::NotFound(format!("{subject}: {error}")),
+            HistoryError::Pruned => Self::NotHeld {
+                subject: subject.to_string(),
+                cause: "it is older than the node retains, so ask another node",
+            },
             HistoryError::BadRequest(message) => Self::BadRequest(message),
             HistoryError::Storage(error) => error.into(),
         }
@@ -75,7 +81,7 @@ impl ApiError {
             Self::BodyTooLarge(_) => StatusCode::PAYLOAD_TOO_LARGE,
             Self::TooManyIds(_) => StatusCode::URI_TOO_LONG,
             Self::UnsupportedMediaType(_) => StatusCode::UNSUPPORTED_MEDIA_TYPE,
-            Self::NotYetVerified(_) | Self::Syncing | Self::Busy(_) => {
+            Self::NotYetVerified(_) | Self::NotHeld { .. } | Self::Syncing | Self::Busy(_) => {
                 StatusCode::SERVICE_UNAVAILABLE
             }
             Self::Internal(_) => StatusCode::INTERNAL_SERVER_ERROR,

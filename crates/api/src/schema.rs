@@ -31,19 +31,98 @@ pub struct ErrorMessage {
 /// `GET /cassowary/v1/status`. The optional fields are `None` until the node has caught up.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {
+    /// Whether the node reports a head. An isolated or stalled node does too: see `readiness`.
     pub synced: bool,
+    #[serde(default)]
+    pub readiness: ReadinessStatus,
+    #[serde(default, with = "quoted_u64")]
+    pub clock_slot: Slot,
     #[serde(with = "quoted_option")]
     pub view_slot: Option<Slot>,
     pub view_digest: Option<Root>,
     pub head: Option<Head>,
+    pub justified: Option<Checkpoint>,
     pub finalized: Option<Checkpoint>,
     /// The highest finalized checkpoint on the node's disk, also before it has caught up.
     pub stored_finalized: Option<Checkpoint>,
     pub history: HistoryStatus,
+    #[serde(default)]
+    pub validators: ValidatorStatus,
     pub signature_scheme: SignatureScheme,
     pub signatures_forgeable: bool,
     #[serde(with = "quoted_u64")]
     pub peer_count: u64,
+}
+
+impl Status {
+    /// Returns how many slots have ended since the head's, or since genesis without a head.
+    pub fn get_sync_distance(&self) -> u64 {
+        self.clock_slot.saturating_sub(self.head.map_or(0, |head| head.slot + 1))
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeState {
+    #[default]
+    WaitingForCheckpoint,
+    CatchingUp,
+    /// The node reports a head, but hears too little of the network.
+    Isolated,
+    /// The head does not advance.
+    Stalled,
+    /// The only healthy state.
+    Synced,
+}
+
+impl std::fmt::Display for NodeState {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadinessStatus {
+    pub state: NodeState,
+    /// The cause of `state`, for people.
+    pub description: String,
+    /// The identifier of the condition that a node without a head waits for.
+    pub wait_reason: Option<String>,
+    /// The stake whose recent signatures the node has verified, in Gwei, while that is too little.
+    #[serde(with = "quoted_option")]
+    pub seen_stake: Option<u64>,
+    #[serde(with = "quoted_option")]
+    pub total_stake: Option<u64>,
+}
+
+/// The validators whose keys the node holds.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ValidatorStatus {
+    #[serde(with = "quoted_u64")]
+    pub count: u64,
+    #[serde(with = "quoted_u64")]
+    pub not_signing_count: u64,
+    /// The identifier of the most urgent reason for not signing.
+    pub reason: Option<String>,
+    pub description: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BackfillStatus {
+    #[serde(with = "quoted_u64")]
+    pub missing_chunk_count: u64,
+    #[serde(with = "quoted_u64")]
+    pub missing_period_count: u64,
+    /// Counts only the payloads of verified slots.
+    #[serde(with = "quoted_u64")]
+    pub missing_payload_count: u64,
+    /// Since the process started.
+    #[serde(with = "quoted_u64")]
+    pub downloaded_bytes: u64,
+    /// Whether a connected peer offers any of the missing items.
+    pub has_source: bool,
+    #[serde(with = "quoted_option")]
+    pub remaining_seconds: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,6 +140,8 @@ pub struct HistoryStatus {
     /// The slot of the block that history is proven against. Backfill covers the slots before it.
     #[serde(with = "quoted_option")]
     pub anchor_slot: Option<Slot>,
+    #[serde(default)]
+    pub backfill: BackfillStatus,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -7,7 +7,7 @@ use cassowary_network::Network;
 use cassowary_protocol::ChainSnapshot;
 use cassowary_storage::{ChainStore, HistoryError, HistoryReader};
 use cassowary_types::{
-    LightClientFinalityUpdate, LightClientOptimisticUpdate, NetworkConfig, Root, Slot,
+    LightClientFinalityUpdate, LightClientOptimisticUpdate, NetworkConfig, Slot, read_system_time,
 };
 use metrics_exporter_prometheus::PrometheusHandle;
 use tokio::net::TcpListener;
@@ -28,7 +28,7 @@ use crate::query::PacedQuery;
 use crate::routes::{RecordCache, build_router, create_record_cache};
 use crate::schema::BidParent;
 use crate::tasks::{TaskQueue, run_blocking};
-use crate::{ApiContext, ChainStatus, ForkChoiceDump, Query};
+use crate::{ApiContext, ChainStatus, ForkChoiceDump, Query, StatusReader};
 
 pub(crate) struct Server {
     pub config: NetworkConfig,
@@ -38,6 +38,7 @@ pub(crate) struct Server {
     pub chain_store: ChainStore,
     pub history: HistoryReader,
     pub network: Network,
+    pub status: StatusReader,
     pub metrics: PrometheusHandle,
     pub events: EventHub,
     pub finality_update: EncodingCache<LightClientFinalityUpdate>,
@@ -60,6 +61,7 @@ pub(crate) struct Server {
 pub async fn serve(listener: TcpListener, context: ApiContext) {
     let max_connection_count = reserve_file_descriptors();
     let server = Arc::new(Server {
+        status: StatusReader::new(&context),
         config: context.config,
         chain_status: context.chain_status,
         queries: context.queries,
@@ -148,20 +150,9 @@ impl Server {
         ApiError::from_history(error, format_args!("slot {slot}"))
     }
 
-    /// Converts the error of a history read that looks up `root`. History proves that a root is
-    /// absent only while it reaches the chain's finalized block.
-    pub fn convert_root_error(&self, error: HistoryError, root: Root) -> ApiError {
-        let anchor_slot = self.history.get_coverage().get_anchor_header().map(|header| header.slot);
-        let may_appear = |snapshot: Arc<ChainSnapshot>| {
-            let block_slot = self.chain_store.get_slot_and_parent(root).map(|(slot, _)| slot);
-            anchor_slot < Some(snapshot.finalized.block.message.slot) || anchor_slot < block_slot
-        };
-        let error = match error {
-            HistoryError::NotFound(_) if self.find_snapshot().is_none_or(may_appear) => {
-                HistoryError::NotYetVerified
-            }
-            error => error,
-        };
-        ApiError::from_history(error, format_args!("block {root}"))
+    /// Returns whether no node can have accepted a block of `slot` yet, with a clock that is at
+    /// most one slot ahead of this node's.
+    pub fn is_future_slot(&self, slot: Slot) -> bool {
+        slot > self.config.get_slot_at(read_system_time() + self.config.get_slot_duration())
     }
 }

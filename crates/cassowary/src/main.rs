@@ -4,12 +4,14 @@ mod allocator;
 mod commands;
 mod config_file;
 mod key_files;
+mod log_queue;
 mod logging;
 mod shutdown;
 mod slot_count;
 
 use std::process::ExitCode;
 
+use clap::error::{ContextKind, ContextValue};
 use clap::{CommandFactory, Parser};
 
 /// A beacon-style chain node with separate payloads and provable history.
@@ -23,11 +25,26 @@ struct CommandLine {
     log_format: logging::LogFormat,
 }
 
+/// Hides what precedes an `@` in the arguments that `error` quotes, since it can be a password.
+fn redact_credentials(mut error: clap::Error) -> clap::Error {
+    for kind in [ContextKind::InvalidArg, ContextKind::InvalidValue, ContextKind::InvalidSubcommand]
+    {
+        if let Some(ContextValue::String(text)) = error.get(kind)
+            && let Some((_, address)) = text.rsplit_once('@')
+        {
+            error.insert(kind, ContextValue::String(format!("***@{address}")));
+            error.remove(ContextKind::Suggested);
+        }
+    }
+    error
+}
+
 fn run_command_line() -> anyhow::Result<()> {
     let argv =
         config_file::expand_arguments(CommandLine::command(), std::env::args_os().collect())?;
-    let command_line = CommandLine::parse_from(argv);
-    logging::install_subscriber(command_line.log_format);
+    let command_line =
+        CommandLine::try_parse_from(argv).unwrap_or_else(|error| redact_credentials(error).exit());
+    logging::install_subscriber(command_line.log_format, command_line.command.is_real_time())?;
     commands::run(command_line.command)
 }
 
@@ -41,13 +58,12 @@ fn format_error(error: &anyhow::Error) -> String {
 
 fn main() -> ExitCode {
     allocator::configure_allocator();
-    match run_command_line() {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            eprintln!("error: {}", format_error(&error));
-            ExitCode::FAILURE
-        }
-    }
+    let (last_text, exit_code) = match run_command_line() {
+        Ok(()) => (String::new(), ExitCode::SUCCESS),
+        Err(error) => (format!("error: {}\n", format_error(&error)), ExitCode::FAILURE),
+    };
+    logging::finish_log(&last_text);
+    exit_code
 }
 
 #[cfg(test)]

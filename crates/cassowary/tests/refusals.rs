@@ -46,7 +46,7 @@ fn read_files(directory: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
 
 #[track_caller]
 fn assert_refused(directory: &Path, arguments: &str, cause: &str) {
-    let (mut process, log) = run_until_line(directory, &format!("{NODE} {arguments}"), "synced");
+    let (mut process, log) = run_until_line(directory, &format!("{NODE} {arguments}"), "head_slot");
     assert!(log.contains(cause), "{log}");
     assert_eq!(process.0.wait().unwrap().code(), Some(1), "{log}");
 }
@@ -61,8 +61,8 @@ fn second_process_other_network_and_conflicting_checkpoint_are_refused() {
         );
         assert!(run_until_line(path, &arguments, "error").0.0.wait().unwrap().success());
     }
-    let (node, log) = run_until_line(path, &format!("{NODE} {FIRST_NETWORK}"), "synced");
-    assert!(log.contains("synced"), "{log}");
+    let (node, log) = run_until_line(path, &format!("{NODE} {FIRST_NETWORK}"), "finalized_epoch");
+    assert!(log.contains("finalized_epoch"), "{log}");
     assert_refused(
         path,
         "--network first/network.toml --keys-dir first/keys/node-1",

@@ -142,6 +142,9 @@ impl HeadLoop {
     async fn handle_query(&mut self, query: Query) -> Result<(), NodeError> {
         let now = (self.clock)();
         match query {
+            // The node stopped being current while the query was queued.
+            Query::ForkChoice { .. } | Query::BidParents { .. }
+                if self.node.get_snapshot().is_none() => {}
             Query::ForkChoice { reply } => {
                 let dump = ForkChoiceDump::from_chain(self.node.get_chain_mut());
                 _ = reply.send(dump.map_err(ProtocolError::from)?);

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use arc_swap::ArcSwap;
 use cassowary_api::limits::{MAX_PENDING_EVENT_COUNT, MAX_PENDING_QUERY_COUNT};
-use cassowary_api::{ApiContext, ChainStatus, Query};
+use cassowary_api::{ApiContext, ChainStatus, Query, StatusReader};
 use cassowary_network::limits::MAX_PEER_COUNT_FACTOR;
 use cassowary_network::{Lane, Network, NetworkOptions, PeerAddress};
 use cassowary_protocol::chain::ChainEvent;
@@ -102,7 +102,8 @@ struct ApiChannels {
 fn create_api_context(
     config: &NetworkConfig,
     chain_store: &ChainStore,
-    history: &HistoryReader,
+    history_reader: &HistoryReader,
+    history: &HistoryHandle,
     network: &Network,
     metrics: PrometheusHandle,
 ) -> (ApiContext, ApiChannels) {
@@ -119,7 +120,8 @@ fn create_api_context(
         queries,
         requested_slots,
         chain_store: chain_store.clone(),
-        history: history.clone(),
+        history: history_reader.clone(),
+        history_progress: history.watch_progress(),
         network: network.clone(),
         metrics,
     };
@@ -148,6 +150,7 @@ fn start_api(listener: std::net::TcpListener, context: ApiContext) -> std::io::R
             metrics.run_upkeep();
         }
     });
+    runtime.spawn(log_status_lines(context.config.clone(), StatusReader::new(&context)));
     runtime.spawn(cassowary_api::serve(listener, context));
     // A runtime cannot be dropped inside another one.
     std::mem::forget(runtime);
@@ -216,7 +219,7 @@ pub async fn run_node(options: NodeOptions, mut environment: Environment) -> Res
     )?;
     log_start(&config, &network, listener.local_addr()?, &keys);
     let (context, api) =
-        create_api_context(&config, &chain_store, &history_reader, &network, metrics);
+        create_api_context(&config, &chain_store, &history_reader, &history, &network, metrics);
     start_api(listener, context)?;
     let ApiChannels { chain_status, event_sender, query_receiver, slot_receiver } = api;
 
@@ -243,7 +246,7 @@ pub async fn run_node(options: NodeOptions, mut environment: Environment) -> Res
             node.handle_event(NetworkEvent::PeerConnected(peer), clock())?;
         }
         history.set_finalized(node.get_chain().get_finalized_anchor().clone());
-        let (history, chain_status) = (history.clone(), chain_status.clone());
+        let history = history.clone();
         HeadLoop {
             node,
             lane,
@@ -261,6 +264,5 @@ pub async fn run_node(options: NodeOptions, mut environment: Environment) -> Res
         result = follow_chain => result,
         error = history.wait_for_failure() => Err(NodeError::History(error)),
         never = forward_requested_slots(slot_receiver, &history) => match never {},
-        never = log_status_lines(&config, &chain_status, &network, &history) => match never {},
     }
 }

@@ -1,68 +1,85 @@
-//! One log line per slot, and the same figures as metrics, for the operator.
+//! One log line per slot, for the operator.
 
 use std::convert::Infallible;
+use std::time::Instant;
 
-use arc_swap::ArcSwap;
-use cassowary_api::ChainStatus;
-use cassowary_network::Network;
-use cassowary_types::{NetworkConfig, PayloadStatus, Slot, read_system_time};
-
-use crate::history::{HistoryHandle, HistoryProgress};
+use cassowary_api::StatusReader;
+use cassowary_api::schema::{BackfillStatus, HistoryStatus, NodeState, Status};
+use cassowary_types::{NetworkConfig, read_system_time};
+use tracing::Level;
 
 /// The line is written when the slot's payload and votes have normally arrived.
 const STATUS_LINE_TWELFTHS: u32 = 9;
 
-fn describe_backfill(progress: HistoryProgress) -> String {
-    let HistoryProgress {
-        missing_chunk_count, missing_period_count, missing_payload_count, ..
-    } = progress;
-    if progress.is_complete {
+fn describe_backfill(history: &HistoryStatus, bytes_per_second: f64) -> String {
+    if history.complete {
         return "complete".into();
     }
-    if progress.are_blocks_complete && missing_payload_count > 0 && !progress.has_source {
-        return format!(
-            "blocks complete; no connected peer has the {missing_payload_count} missing payloads, \
-             so --payload-retention may exceed that of all peers"
-        );
-    }
-    let estimate = progress.estimated_remaining_time.map_or_else(
-        || "waiting for peers".into(),
-        |time| format!("about {} s left", time.as_secs() + 1),
-    );
+    let backfill @ BackfillStatus {
+        missing_chunk_count,
+        missing_period_count,
+        missing_payload_count,
+        ..
+    } = history.backfill;
+    let rate = format!("{:.1} Mbit/s", bytes_per_second * 8e-6);
+    let outlook = match backfill.remaining_seconds {
+        Some(seconds) => format!("{rate}, about {seconds} s left"),
+        None if backfill.has_source => rate,
+        None => "waiting for peers that have them".into(),
+    };
     format!(
         "missing {missing_chunk_count} chunks, {missing_period_count} periods, \
-         {missing_payload_count} payloads; {estimate}"
+         {missing_payload_count} payloads; {outlook}"
     )
 }
 
-fn record_gauges(slot: Slot, status: &ChainStatus, progress: HistoryProgress) {
-    metrics::gauge!("cassowary_clock_slot").set(slot as f64);
-    metrics::gauge!("cassowary_synced").set(u8::from(status.snapshot.is_some()));
-    metrics::gauge!("cassowary_history_complete").set(u8::from(progress.is_complete));
-    metrics::gauge!("cassowary_history_blocks_complete")
-        .set(u8::from(progress.are_blocks_complete));
-    if let Some(snapshot) = &status.snapshot {
-        let is_full = snapshot.head.payload_status == PayloadStatus::Full;
-        metrics::gauge!("cassowary_head_slot").set(snapshot.head.slot as f64);
-        metrics::gauge!("cassowary_head_full").set(u8::from(is_full));
-        metrics::gauge!("cassowary_justified_epoch").set(snapshot.justified.epoch as f64);
-        metrics::gauge!("cassowary_finalized_epoch")
-            .set(snapshot.finalized.checkpoint.epoch as f64);
+fn log_status(status: &Status, backfill_bytes_per_second: f64) {
+    let Status { readiness, validators, history, head, .. } = status;
+    // Without a head, `cause` already says why nothing is signed.
+    let signing_cause = validators.description.as_ref().filter(|_| head.is_some());
+    // The level of an event must be a constant.
+    macro_rules! log_at {
+        ($level:expr) => {
+            tracing::event!(
+                $level,
+                slot = status.clock_slot,
+                cause = (readiness.state != NodeState::Synced).then_some(&readiness.description),
+                head_slot = head.map(|head| head.slot),
+                head = head.map(|head| display(format!("{:#}", head.root))),
+                payload = head.map(|head| debug(head.payload_status)),
+                finalized_epoch = status.finalized.map(|checkpoint| checkpoint.epoch),
+                stored_finalized_epoch =
+                    status.stored_finalized.filter(|_| head.is_none()).map(|stored| stored.epoch),
+                peers = status.peer_count,
+                backfill = (history.anchor_slot)
+                    .map(|_| describe_backfill(history, backfill_bytes_per_second)),
+                not_signing = signing_cause.map(|cause| {
+                    let count = validators.not_signing_count;
+                    format!("{count} of {} validators: {cause}", validators.count)
+                }),
+                "{}",
+                match readiness.state {
+                    NodeState::WaitingForCheckpoint => "waiting for the checkpoint",
+                    NodeState::CatchingUp => "catching up",
+                    NodeState::Isolated => "isolated",
+                    NodeState::Stalled => "stalled",
+                    NodeState::Synced => "synced",
+                }
+            )
+        };
     }
-    if let Ok(stat) = procfs::process::Process::myself().and_then(|process| process.stat()) {
-        let cpu_seconds = (stat.utime + stat.stime) as f64 / procfs::ticks_per_second() as f64;
-        metrics::counter!("process_cpu_milliseconds_total").absolute((cpu_seconds * 1000.0) as u64);
-        metrics::gauge!("process_resident_memory_bytes")
-            .set((stat.rss * procfs::page_size()) as f64);
+    if matches!(readiness.state, NodeState::Isolated | NodeState::Stalled)
+        || signing_cause.is_some()
+    {
+        log_at!(Level::WARN);
+    } else {
+        log_at!(Level::INFO);
     }
 }
 
-pub async fn log_status_lines(
-    config: &NetworkConfig,
-    chain_status: &ArcSwap<ChainStatus>,
-    network: &Network,
-    history: &HistoryHandle,
-) -> Infallible {
+/// Run it off the head thread, whose stall it reports.
+pub async fn log_status_lines(config: NetworkConfig, reader: StatusReader) -> Infallible {
+    let (mut previous_time, mut previous_bytes) = (Instant::now(), 0);
     loop {
         let now = read_system_time();
         let line_time = config.get_slot_time(config.get_slot_at(now), STATUS_LINE_TWELFTHS);
@@ -71,34 +88,11 @@ pub async fn log_status_lines(
             .unwrap_or_else(|| line_time + config.get_slot_duration() - now);
         tokio::time::sleep(delay.min(config.get_slot_duration())).await;
 
-        let slot = config.get_slot_at(read_system_time());
-        let peers = network.get_peer_table().peers.len();
-        let progress = history.get_progress();
-        let backfill = describe_backfill(progress);
-        let status = chain_status.load();
-        record_gauges(slot, &status, progress);
-        match (&status.snapshot, status.stored_finalized) {
-            (Some(snapshot), _) => tracing::info!(
-                slot,
-                head_slot = snapshot.head.slot,
-                head = %format_args!("{:#}", snapshot.head.root),
-                payload = ?snapshot.head.payload_status,
-                finalized_epoch = snapshot.finalized.checkpoint.epoch,
-                peers,
-                backfill,
-                "synced"
-            ),
-            (None, Some(stored)) => {
-                tracing::info!(
-                    slot,
-                    stored_finalized_epoch = stored.epoch,
-                    peers,
-                    backfill,
-                    "catching up"
-                );
-            }
-            (None, None) => tracing::info!(slot, peers, "waiting for the checkpoint"),
-        }
+        let status = reader.read_status();
+        let downloaded_bytes = status.history.backfill.downloaded_bytes;
+        let new_bytes = downloaded_bytes.saturating_sub(previous_bytes);
+        log_status(&status, new_bytes as f64 / previous_time.elapsed().as_secs_f64());
+        (previous_time, previous_bytes) = (Instant::now(), downloaded_bytes);
     }
 }
 
@@ -107,16 +101,17 @@ mod tests {
     use super::*;
 
     #[test]
-    fn payloads_without_a_source_name_the_retention_flag() {
-        let progress = HistoryProgress {
-            are_blocks_complete: true,
-            missing_payload_count: 7,
-            ..HistoryProgress::default()
-        };
-        let description = describe_backfill(progress);
-        assert!(description.starts_with("blocks complete; no connected peer has the 7 missing"));
-        assert!(description.contains("--payload-retention"));
-        let description = describe_backfill(HistoryProgress { has_source: true, ..progress });
-        assert!(description.starts_with("missing 0 chunks, 0 periods, 7 payloads"));
+    fn backfill_has_a_rate_and_an_estimate_only_with_a_source() {
+        let mut history = HistoryStatus::default();
+        history.backfill.missing_payload_count = 7;
+        assert_eq!(
+            describe_backfill(&history, 0.0),
+            "missing 0 chunks, 0 periods, 7 payloads; waiting for peers that have them"
+        );
+        history.backfill.has_source = true;
+        history.backfill.remaining_seconds = Some(3);
+        assert!(
+            describe_backfill(&history, 1e6).ends_with("7 payloads; 8.0 Mbit/s, about 3 s left")
+        );
     }
 }

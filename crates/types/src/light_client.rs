@@ -75,3 +75,10 @@ ssz_container! {
         pub signature_slot: Slot,
     }
 }
+
+impl LightClientFinalityUpdate {
+    /// Returns the epoch of the finalized checkpoint, which is the first node of the branch.
+    pub fn get_finalized_epoch(&self) -> crate::Epoch {
+        u64::from_le_bytes(std::array::from_fn(|index| self.finality_branch[0][index]))
+    }
+}

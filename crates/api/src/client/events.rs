@@ -38,7 +38,6 @@ impl Event {
 }
 
 /// Reads events as the node writes them: an `event:` line, then one `data:` line.
-#[derive(Debug)]
 pub struct EventStream {
     response: reqwest::Response,
     buffer: Vec<u8>,

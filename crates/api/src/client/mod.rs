@@ -25,10 +25,11 @@ use crate::schema::{
 
 #[derive(Debug, thiserror::Error)]
 pub enum ClientError {
-    #[error("invalid API URL {0:?}, expected http://HOST:PORT")]
+    /// Holds the cause. The URL itself can contain a secret.
+    #[error("invalid API URL: {0}; expected http://[USER:PASSWORD@]HOST[:PORT][/PATH]")]
     InvalidUrl(String),
     #[error("HTTP request failed")]
-    Transport(#[from] reqwest::Error),
+    Transport(#[source] reqwest::Error),
     #[error("the event stream sent nothing within its timeout")]
     StreamTimeout,
     #[error("the node answered {code}: {message}")]
@@ -37,6 +38,12 @@ pub enum ClientError {
     TooLarge(usize),
     #[error("the response is malformed: {0}")]
     Malformed(String),
+}
+
+impl From<reqwest::Error> for ClientError {
+    fn from(error: reqwest::Error) -> Self {
+        Self::Transport(error.without_url())
+    }
 }
 
 impl ClientError {
@@ -52,27 +59,42 @@ impl ClientError {
 }
 
 /// A client of one node. Clones share a connection pool.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct ApiClient {
-    base_url: String,
+    /// Can contain a password, or an access token in its path. Only requests may use it.
+    secret_url: String,
+    origin: String,
     http_client: reqwest::Client,
     timeout: Duration,
 }
 
+impl std::fmt::Debug for ApiClient {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_tuple("ApiClient").field(&self.origin).finish()
+    }
+}
+
 impl ApiClient {
-    /// `url` is `http://HOST:PORT` or `HOST:PORT`.
+    /// `url` is `[http://][USER:PASSWORD@]HOST[:PORT][/PATH]`.
     pub fn new(url: &str) -> Result<Self, ClientError> {
         let scheme = if url.contains("://") { "" } else { "http://" };
-        let base_url = format!("{scheme}{}", url.trim_end_matches('/'));
-        if !reqwest::Url::parse(&base_url).is_ok_and(|url| url.scheme() == "http") {
-            return Err(ClientError::InvalidUrl(url.into()));
+        let secret_url = format!("{scheme}{}", url.trim_end_matches('/'));
+        let url = reqwest::Url::parse(&secret_url);
+        let url = url.map_err(|cause| ClientError::InvalidUrl(cause.to_string()))?;
+        if url.scheme() != "http" {
+            return Err(ClientError::InvalidUrl("the scheme is not http".into()));
         }
+        if url.path().contains('@') || url.query().is_some() || url.fragment().is_some() {
+            let cause = "it has a query or a fragment, or a password with an unescaped /, ? or #";
+            return Err(ClientError::InvalidUrl(cause.into()));
+        }
+        let origin = url.origin().ascii_serialization();
         let http_client = reqwest::Client::builder()
             .no_proxy()
             .redirect(reqwest::redirect::Policy::none())
             .pool_idle_timeout(CLIENT_IDLE_TIMEOUT)
             .build()?;
-        Ok(Self { base_url, http_client, timeout: DEFAULT_CLIENT_TIMEOUT })
+        Ok(Self { secret_url, origin, http_client, timeout: DEFAULT_CLIENT_TIMEOUT })
     }
 
     /// Sets the timeout of each request, from connecting to the last byte of its response.
@@ -80,8 +102,9 @@ impl ApiClient {
         Self { timeout, ..self }
     }
 
+    /// Returns the URL without its credentials and path, so that it is safe to log.
     pub fn get_url(&self) -> &str {
-        &self.base_url
+        &self.origin
     }
 
     pub async fn get_status(&self) -> Result<Status, ClientError> {
@@ -198,12 +221,12 @@ impl ApiClient {
     }
 
     async fn post_ssz(&self, path: &str, body: Bytes) -> Result<(), ClientError> {
-        let request = self.http_client.post(format!("{}{path}", self.base_url));
+        let request = self.http_client.post(format!("{}{path}", self.secret_url));
         self.fetch_body(request.header(CONTENT_TYPE, SSZ_MEDIA_TYPE).body(body)).await.map(drop)
     }
 
     fn start_get(&self, path: &str) -> RequestBuilder {
-        self.http_client.get(format!("{}{path}", self.base_url))
+        self.http_client.get(format!("{}{path}", self.secret_url))
     }
 
     async fn fetch_body(&self, request: RequestBuilder) -> Result<Vec<u8>, ClientError> {

@@ -7,6 +7,7 @@ use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 
 use super::SharedServer;
+use crate::block_reader::BlockReader;
 use crate::encoding::{Encoded, TYPICAL_BODY_BYTES, encode_data};
 use crate::error::{ApiError, ApiResult};
 use crate::limits::MAX_RECORD_CACHE_BYTES;
@@ -91,7 +92,7 @@ fn convert_error(
     match (error, trusted_root) {
         (error @ HistoryError::NotFound(_), Some(root)) => {
             server.request_slot(slot);
-            server.convert_root_error(error, root)
+            BlockReader::new(server).convert_checkpoint_error(error, root)
         }
         (error, _) => server.convert_slot_error(error, slot),
     }

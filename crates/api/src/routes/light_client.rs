@@ -10,11 +10,12 @@ use cassowary_storage::HistoryError;
 use cassowary_types::constants::SLOTS_PER_PERIOD;
 use cassowary_types::hash::hash_pair;
 use cassowary_types::{
-    BeaconBlockHeader, Encode, FORK_VERSION, LightClientUpdate, Period, Root, get_period,
+    BeaconBlockHeader, Encode, FORK_VERSION, LightClientUpdate, Period, Root, SyncData, get_period,
     read_system_time,
 };
 
 use super::{RequestAccount, SharedServer};
+use crate::block_reader::BlockReader;
 use crate::encoding::{Annotated, Encoded, encode_json};
 use crate::error::{ApiError, ApiResult};
 use crate::limits::MAX_UPDATE_COUNT;
@@ -34,7 +35,8 @@ pub async fn get_bootstrap(
     let root = parse_parameter("block_root", &root)?;
     let encode = move |server: &Server| {
         let bootstrap = server.history.get_bootstrap(root);
-        let bootstrap = bootstrap.map_err(|error| server.convert_root_error(error, root))?;
+        let bootstrap = bootstrap
+            .map_err(|error| BlockReader::new(server).convert_checkpoint_error(error, root))?;
         let body = Annotated::new(&bootstrap).with_version(LIGHT_CLIENT_VERSION);
         Ok(body.encode(accept.get_preferred_format()))
     };
@@ -43,24 +45,27 @@ pub async fn get_bootstrap(
 
 pub async fn get_finality(State(server): SharedServer, accept: Accept) -> ApiResult<Encoded> {
     let snapshot = server.require_snapshot()?;
-    let update =
-        snapshot.finality_update.as_ref().ok_or_else(|| report_absent_update(&snapshot))?;
+    let update = snapshot.finality_update.as_ref().ok_or_else(|| report_absent_update(&server))?;
     Ok(server.finality_update.encode(update, accept.get_preferred_format()))
 }
 
 pub async fn get_optimistic(State(server): SharedServer, accept: Accept) -> ApiResult<Encoded> {
     let snapshot = server.require_snapshot()?;
     let update =
-        snapshot.optimistic_update.as_ref().ok_or_else(|| report_absent_update(&snapshot))?;
+        snapshot.optimistic_update.as_ref().ok_or_else(|| report_absent_update(&server))?;
     Ok(server.optimistic_update.encode(update, accept.get_preferred_format()))
 }
 
-/// Only a node that is anchored at genesis has seen every block that could carry an update.
-fn report_absent_update(snapshot: &ChainSnapshot) -> ApiError {
-    match snapshot.finalized.checkpoint.epoch {
-        0 => ApiError::NotFound("no head of this node has carried such an update".into()),
-        _ => ApiError::NotYetVerified("the latest light-client update".into()),
+fn report_absent_update(server: &Server) -> ApiError {
+    match is_before_first_update(server, 0) {
+        true => ApiError::NotFound("the chain has no update before its first block".into()),
+        false => ApiError::NotYetVerified("the latest light-client update".into()),
     }
+}
+
+/// Returns whether `period` can have no update yet. An update needs two blocks of its period.
+fn is_before_first_update(server: &Server, period: Period) -> bool {
+    server.is_future_slot(period.saturating_mul(SLOTS_PER_PERIOD).saturating_add(1))
 }
 
 pub async fn get_updates(
@@ -158,10 +163,12 @@ fn find_best_update(
     let sync_data = match summaries.get(period as usize) {
         Some(summary) => &summary.best_sync_data,
         None if period == summaries.len() as Period => state.get_best_sync_data(),
-        None => return Ok(None),
+        None => &SyncData::default(),
     };
     if sync_data.signature_slot == 0 {
-        return Ok(None);
+        let is_absent = period < get_period(snapshot.get_first_unsettled_slot())
+            || is_before_first_update(server, period);
+        return if is_absent { Ok(None) } else { Err(HistoryError::NotYetVerified) };
     }
     // History can trail the chain, and then holds an update that is no longer the best.
     match server.history.get_update(period)? {

@@ -5,6 +5,7 @@ mod builder;
 mod debug;
 mod history;
 mod light_client;
+mod metrics;
 mod network;
 mod node;
 mod states;
@@ -15,6 +16,7 @@ use std::sync::Arc;
 
 use axum::body::Body;
 use axum::extract::State;
+use axum::http::HeaderName;
 use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
 use axum::middleware::from_extractor;
 use axum::response::IntoResponse;
@@ -57,7 +59,7 @@ pub(crate) fn build_router(server: Arc<Server>) -> Router {
     Router::new()
         .route("/", get(status_page::get_page))
         .route("/assets/{name}", get(status_page::get_asset))
-        .route("/metrics", get(node::get_metrics))
+        .route("/metrics", get(metrics::get_metrics))
         .route("/cassowary/v1/status", get(node::get_status))
         .route("/cassowary/v1/peers", get(network::get_peer_table))
         .route("/cassowary/v1/history", get(history::get_records))
@@ -88,6 +90,11 @@ async fn subscribe_to_events(
     if topics.is_empty() {
         return Err(ApiError::BadRequest("parameter topics is missing".into()));
     }
-    let headers = [(CONTENT_TYPE, "text/event-stream"), (CACHE_CONTROL, "no-cache")];
+    // The last two keep a reverse proxy from holding events back to compress or to buffer them.
+    let headers = [
+        (CONTENT_TYPE, "text/event-stream"),
+        (CACHE_CONTROL, "no-cache, no-transform"),
+        (HeaderName::from_static("x-accel-buffering"), "no"),
+    ];
     Ok((headers, Body::from_stream(server.events.subscribe(address, &topics)?)).into_response())
 }

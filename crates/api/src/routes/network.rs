@@ -91,7 +91,9 @@ pub async fn get_peer_table(State(server): SharedServer) -> ApiResult<Encoded> {
         let bans = table.bans.iter().map(|entry| {
             json!({
                 "peer_id": format_peer_id(entry.peer),
+                "address": entry.address.map(|address| PeerAddress::from(address).to_string()),
                 "reason": entry.reason,
+                "banned_at": entry.banned_at.as_secs().to_string(),
                 "expires_at": entry.expires_at.as_secs().to_string(),
             })
         });

@@ -4,19 +4,17 @@ use std::collections::BTreeMap;
 
 use axum::extract::State;
 use axum::http::StatusCode;
-use axum::http::header::CONTENT_TYPE;
-use axum::response::IntoResponse;
 use cassowary_types::constants::{
     MAX_PAYLOAD_BYTES, PTC_SIZE, SLOTS_PER_EPOCH, SLOTS_PER_PERIOD, SYNC_COMMITTEE_SIZE,
 };
-use cassowary_types::{Epoch, FORK_VERSION, SignatureScheme, read_system_time};
+use cassowary_types::{Epoch, FORK_VERSION};
 use serde_json::json;
 
 use super::SharedServer;
 use crate::encoding::{Encoded, encode_data};
 use crate::error::{ApiError, ApiResult};
 use crate::parameters::QueryString;
-use crate::schema::{Genesis, HistoryStatus, Status};
+use crate::schema::{Genesis, NodeState};
 
 /// Ethereum's forks after Altair. The spec route schedules each for never.
 const LATER_FORK_NAMES: [&str; 6] = ["BELLATRIX", "CAPELLA", "DENEB", "ELECTRA", "FULU", "GLOAS"];
@@ -24,30 +22,7 @@ const LATER_FORK_NAMES: [&str; 6] = ["BELLATRIX", "CAPELLA", "DENEB", "ELECTRA",
 const GENESIS_FORK_VERSION: [u8; 4] = [0; 4];
 
 pub async fn get_status(State(server): SharedServer) -> Encoded {
-    let chain_status = server.chain_status.load();
-    let snapshot = chain_status.get_current_snapshot();
-    let coverage = server.history.get_coverage();
-    let verified_ranges: Vec<_> =
-        coverage.get_verified_ranges().iter().map(|range| (*range.start(), *range.end())).collect();
-    let history = HistoryStatus {
-        complete: coverage.is_complete(),
-        blocks_complete: coverage.are_blocks_complete(),
-        verified_slot_count: verified_ranges.iter().map(|(first, last)| last - first + 1).sum(),
-        anchor_slot: coverage.get_anchor_header().map(|header| header.slot),
-        verified_ranges,
-    };
-    encode_data(Status {
-        synced: snapshot.is_some(),
-        view_slot: snapshot.map(|snapshot| snapshot.view_slot),
-        view_digest: snapshot.map(|snapshot| snapshot.view_digest),
-        head: snapshot.map(|snapshot| snapshot.head),
-        finalized: snapshot.map(|snapshot| snapshot.finalized.checkpoint),
-        stored_finalized: chain_status.stored_finalized,
-        history,
-        signature_scheme: server.config.signature_scheme,
-        signatures_forgeable: server.config.signature_scheme == SignatureScheme::StandIn,
-        peer_count: server.network.get_peer_table().peers.len() as u64,
-    })
+    encode_data(server.status.read_status())
 }
 
 pub async fn get_version() -> Encoded {
@@ -59,14 +34,11 @@ pub async fn get_version() -> Encoded {
 
 /// Reports slot 0 as the head until the node has caught up.
 pub async fn get_syncing(State(server): SharedServer) -> Encoded {
-    let (head_slot, sync_distance, is_syncing) = match server.find_snapshot() {
-        Some(snapshot) => (snapshot.head.slot, 0, false),
-        None => (0, server.config.get_slot_at(read_system_time()), true),
-    };
+    let status = server.status.read_status();
     encode_data(json!({
-        "head_slot": head_slot.to_string(),
-        "sync_distance": sync_distance.to_string(),
-        "is_syncing": is_syncing,
+        "head_slot": status.head.map_or(0, |head| head.slot).to_string(),
+        "sync_distance": status.get_sync_distance().to_string(),
+        "is_syncing": status.readiness.state != NodeState::Synced,
         "is_optimistic": false,
         "el_offline": false,
     }))
@@ -79,11 +51,10 @@ pub async fn get_health(State(server): SharedServer, query: QueryString) -> ApiR
         let code = syncing_code.as_u16();
         return Err(ApiError::BadRequest(format!("syncing_status is {code}, expected 200 to 599")));
     }
-    let chain_status = server.chain_status.load();
-    match (chain_status.get_current_snapshot(), chain_status.stored_finalized) {
-        (Some(_), _) => Ok(StatusCode::OK),
-        (None, Some(_)) => Ok(syncing_code),
-        (None, None) => Err(ApiError::Syncing),
+    match server.status.read_status().readiness.state {
+        NodeState::Synced => Ok(StatusCode::OK),
+        NodeState::CatchingUp | NodeState::Isolated | NodeState::Stalled => Ok(syncing_code),
+        NodeState::WaitingForCheckpoint => Err(ApiError::Syncing),
     }
 }
 
@@ -122,9 +93,4 @@ pub async fn get_spec(State(server): SharedServer) -> Encoded {
         spec.insert(format!("{name}_FORK_EPOCH"), Epoch::MAX.to_string());
     }
     encode_data(spec)
-}
-
-pub async fn get_metrics(State(server): SharedServer) -> impl IntoResponse {
-    metrics::gauge!("cassowary_api_request_bytes").set(server.memory.get_used_bytes() as f64);
-    ([(CONTENT_TYPE, "text/plain; version=0.0.4")], server.metrics.render())
 }

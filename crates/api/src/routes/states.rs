@@ -29,7 +29,8 @@ pub fn select_state(snapshot: &ChainSnapshot, id: BlockId) -> ApiResult<Selected
     } else if id == BlockId::Head || names_block(head.slot, head.state_root) {
         Ok(SelectedState { state: Arc::clone(&snapshot.head_state), is_finalized: false })
     } else {
-        Err(ApiError::NotFound(format!("state {id} is neither the head's nor the finalized one")))
+        let cause = "it serves only the head's state and the finalized one";
+        Err(ApiError::NotHeld { subject: format!("state {id}"), cause })
     }
 }
 

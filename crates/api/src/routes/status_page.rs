@@ -35,6 +35,7 @@ pub async fn get_asset(PathText(name): PathText) -> ApiResult<impl IntoResponse>
         "dom.js" => (JAVASCRIPT, include_str!("../../assets/dom.js")),
         "main.js" => (JAVASCRIPT, include_str!("../../assets/main.js")),
         "panels.js" => (JAVASCRIPT, include_str!("../../assets/panels.js")),
+        "summary.js" => (JAVASCRIPT, include_str!("../../assets/summary.js")),
         "tree.js" => (JAVASCRIPT, include_str!("../../assets/tree.js")),
         _ => return Err(ApiError::NotFound("no such asset".into())),
     };

@@ -8,6 +8,8 @@ use cassowary_node::builder::{BuilderKey, LogNormalPolicy, run_builder};
 use cassowary_types::NetworkConfig;
 use cassowary_types::constants::MAX_PAYLOAD_BYTES;
 
+use crate::shutdown::{ignore_hangup_signal, wait_for_shutdown_signal};
+
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The network file.
@@ -51,6 +53,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         p99_bytes,
         reveal_offset: config.get_slot_duration() * 3 / 12,
     };
+    ignore_hangup_signal()?;
     tracing::info!(builder_index = key.builder_index, "started the builder");
-    match run_builder(config, key, arguments.nodes, policy).await {}
+    tokio::select! {
+        result = wait_for_shutdown_signal() => Ok(result?),
+        never = run_builder(config, key, arguments.nodes, policy) => match never {},
+    }
 }

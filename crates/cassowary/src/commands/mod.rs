@@ -34,6 +34,20 @@ pub enum Command {
     Testing(testing::Command),
 }
 
+impl Command {
+    /// Returns whether the command has deadlines in each slot.
+    pub fn is_real_time(&self) -> bool {
+        match self {
+            Self::Node(_) | Self::Builder(_) => true,
+            #[cfg(feature = "testing")]
+            Self::Testing(testing::Command::DevnetNode(_) | testing::Command::DevnetBuilder(_)) => {
+                true
+            }
+            _ => false,
+        }
+    }
+}
+
 pub fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Node(arguments) => node::run(*arguments),

@@ -11,7 +11,7 @@ use cassowary_node::{Environment, NodeOptions, run_node};
 use cassowary_storage::HistoryOptions;
 use cassowary_types::{Checkpoint, GENESIS_FILE, NetworkConfig};
 
-use crate::shutdown::wait_for_shutdown_signal;
+use crate::shutdown::{ignore_hangup_signal, wait_for_shutdown_signal};
 use crate::slot_count::SlotCount;
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -128,6 +128,7 @@ impl Arguments {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    ignore_hangup_signal()?;
     run_in_environment(arguments, Environment::default()).await
 }
 

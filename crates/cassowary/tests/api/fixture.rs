@@ -98,6 +98,7 @@ impl TestNode {
             requested_slots: slot_sender,
             chain_store: self.chain.get_store().clone(),
             history: self.history.get_reader(),
+            history_progress: tokio::sync::watch::channel(Default::default()).1,
             network: self.network.0.clone(),
             metrics: PrometheusBuilder::new().build_recorder().handle(),
         };
@@ -117,8 +118,14 @@ impl TestNode {
 
     /// Leaves the status as a pause of the whole process does.
     pub fn expire_snapshot(&self) {
-        let status = ChainStatus::clone(&self.status.load());
-        self.status.store(Arc::new(ChainStatus { expiry_time: read_system_time(), ..status }));
+        self.edit_status(|status| status.expiry_time = read_system_time());
+    }
+
+    /// The change lasts until the next `publish_head`.
+    pub fn edit_status(&self, edit: impl FnOnce(&mut ChainStatus)) {
+        let mut status = ChainStatus::clone(&self.status.load());
+        edit(&mut status);
+        self.status.store(Arc::new(status));
     }
 
     pub fn publish_head(&mut self) {
@@ -164,6 +171,15 @@ impl TestNode {
         self.publish_head();
     }
 
+    /// Builds and imports one block with its payload.
+    pub fn add_block(&mut self, builder: &mut ChainBuilder, options: &BlockOptions) -> BuiltBlock {
+        let built = builder.build_block(options).unwrap();
+        self.import_block(&built.block);
+        self.chain.import_payload(&built.envelope).unwrap();
+        self.publish_head();
+        built
+    }
+
     /// Builds and imports a block with its payload in each of `slots`.
     pub fn extend_chain(
         &mut self,
@@ -171,12 +187,7 @@ impl TestNode {
         slots: impl IntoIterator<Item = Slot>,
     ) -> Vec<BuiltBlock> {
         let build_block = |slot| {
-            let options = BlockOptions { slot: Some(slot), ..BlockOptions::default() };
-            let built = builder.build_block(&options).unwrap();
-            self.import_block(&built.block);
-            self.chain.import_payload(&built.envelope).unwrap();
-            self.publish_head();
-            built
+            self.add_block(builder, &BlockOptions { slot: Some(slot), ..BlockOptions::default() })
         };
         slots.into_iter().map(build_block).collect()
     }

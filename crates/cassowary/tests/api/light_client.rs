@@ -14,7 +14,7 @@ use crate::fixture::{TEST_TIMEOUT, TestNode, create_chain_builder};
 /// Returns a node whose periods start with 170 blocks and continue with one per 64 slots, and the
 /// block of slot 64.
 async fn start_node(period_count: u64) -> (TestNode, BuiltBlock) {
-    let mut builder = create_chain_builder(period_count * SLOTS_PER_PERIOD);
+    let mut builder = create_chain_builder((period_count - 1) * SLOTS_PER_PERIOD + 170);
     let mut node = TestNode::start(builder.get_config(), builder.get_anchor(), true).await;
     let slots = 1..=(period_count - 1) * SLOTS_PER_PERIOD + 170;
     let slots = slots.filter(|slot| slot % SLOTS_PER_PERIOD <= 170 || slot % 64 == 0);

@@ -2,8 +2,10 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod absence;
 mod builder;
 mod fixture;
 mod light_client;
 mod routes;
 mod specification;
+mod status;

@@ -8,10 +8,10 @@ use serde_json::json;
 use crate::fixture::{TestNode, create_chain_builder};
 
 const SKIPPED_SLOT: u64 = 10;
-const HEAD_SLOT: u64 = 170;
+pub const HEAD_SLOT: u64 = 170;
 
 /// Returns a node that has finalized slot 96 and archived what precedes it.
-async fn start_finalized_node(is_synced: bool) -> (TestNode, ChainBuilder, Vec<BuiltBlock>) {
+pub async fn start_finalized_node(is_synced: bool) -> (TestNode, ChainBuilder, Vec<BuiltBlock>) {
     let mut builder = create_chain_builder(HEAD_SLOT);
     let mut node = TestNode::start(builder.get_config(), builder.get_anchor(), is_synced).await;
     let slots = (1..=HEAD_SLOT).filter(|slot| *slot != SKIPPED_SLOT);
@@ -21,7 +21,7 @@ async fn start_finalized_node(is_synced: bool) -> (TestNode, ChainBuilder, Vec<B
     (node, builder, blocks)
 }
 
-async fn assert_not_yet_verified(node: &TestNode, path: &str) {
+pub async fn assert_not_yet_verified(node: &TestNode, path: &str) {
     let response = reqwest::get(format!("{}{path}", node.client.get_url())).await.unwrap();
     assert_eq!(response.status(), 503, "{path}");
     assert!(response.headers().contains_key("retry-after"), "{path}");
@@ -168,15 +168,16 @@ async fn blocks_and_records_match_the_chain() {
             json!(built.block)
         );
         let path = format!("/eth/v1/beacon/headers?parent_root={}", built.root);
+        let Some(child) = blocks.get(index + 1) else {
+            assert_not_yet_verified(&node, &path).await;
+            break;
+        };
         let children = node.get_json(&path).await;
         let child_roots: Vec<_> =
             children["data"].as_array().unwrap().iter().map(|entry| &entry["root"]).collect();
-        assert_eq!(
-            json!(child_roots),
-            json!(Vec::from_iter(blocks.get(index + 1).map(|child| child.root)))
-        );
+        assert_eq!(json!(child_roots), json!([child.root]));
     }
-    for id in [SKIPPED_SLOT.to_string(), "171".into(), Root::repeat_byte(1).to_string()] {
+    for id in [SKIPPED_SLOT.to_string(), "99999".into(), Root::ZERO.to_string()] {
         assert_eq!(node.get_error(&format!("/eth/v2/beacon/blocks/{id}")).await.0, 404, "{id}");
     }
     assert_eq!(node.get_json("/eth/v1/beacon/headers?slot=10").await["data"], json!([]));

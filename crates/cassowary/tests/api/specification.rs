@@ -79,3 +79,11 @@ async fn envelope_of_an_equivocation_is_refused_on_request() {
     assert_eq!(submit_envelope("consensus").await, 200);
     assert_eq!(submit_envelope("none").await, 400);
 }
+
+#[tokio::test]
+async fn event_stream_forbids_buffering_by_a_proxy() {
+    let builder = create_chain_builder(0);
+    let node = TestNode::start(builder.get_config(), builder.get_anchor(), true).await;
+    let url = format!("{}/eth/v1/events?topics=block", node.client.get_url());
+    assert_eq!(reqwest::get(url).await.unwrap().headers()["x-accel-buffering"], "no");
+}

@@ -104,8 +104,8 @@ impl HistoryHandle {
         }
     }
 
-    pub fn get_progress(&self) -> HistoryProgress {
-        *self.progress.borrow()
+    pub fn watch_progress(&self) -> watch::Receiver<HistoryProgress> {
+        self.progress.clone()
     }
 
     /// Resolves when a write has failed, which stops the service and must stop the node.

@@ -11,7 +11,7 @@ use cassowary_types::merkle::{compute_branch, pack_u64};
 use cassowary_types::{
     BeaconBlockHeader, FieldRoots, FixedVector, LightClientFinalityUpdate, LightClientHeader,
     LightClientOptimisticUpdate, LightClientUpdate, Period, Root, Slot, SyncAggregate, SyncData,
-    get_period,
+    TreeHash, get_period, get_start_slot,
 };
 
 use super::snapshot::PeriodUpdate;
@@ -43,7 +43,43 @@ fn get_sync_data(state: &BeaconState, period: Period) -> Option<&SyncData> {
     (data.signature_slot > 0).then_some(data)
 }
 
+impl ChainSnapshot {
+    /// Returns the first slot that is not settled. A slot is *settled* if the head's chain up to it
+    /// is finalized, or signed by two thirds of the sync committee. Only then does the lack of a
+    /// block in it say anything about the rest of the network.
+    pub fn get_first_unsettled_slot(&self) -> Slot {
+        let optimistic = (self.optimistic_update.iter())
+            .map(|update| (update.attested_header, &update.sync_aggregate, update.signature_slot));
+        let finality = (self.finality_update.iter())
+            .map(|update| (update.attested_header, &update.sync_aggregate, update.signature_slot));
+        // The committee signs in the slot before `signature_slot`.
+        let signature_slots = optimistic.chain(finality).filter_map(|(header, aggregate, slot)| {
+            let is_canonical =
+                self.get_canonical_root(slot - 1) == Some(header.beacon.tree_hash_root());
+            (is_canonical && has_supermajority(aggregate)).then_some(slot)
+        });
+        signature_slots.fold(get_start_slot(self.finalized.checkpoint.epoch) + 1, Slot::max)
+    }
+}
+
 impl Chain {
+    /// Drops from the snapshot and from `events`, and from then on, whatever names a lower finalized
+    /// epoch than the chain's. Call it before the node reports again: it, or an earlier process,
+    /// may have reported any epoch up to that one.
+    pub fn discard_lower_finality(&mut self, events: &mut Vec<ChainEvent>) {
+        let epoch = self.get_finalized().epoch;
+        self.min_update_epoch = epoch;
+        events.retain(|event| match event {
+            ChainEvent::Finalized(anchor) => anchor.checkpoint.epoch >= epoch,
+            ChainEvent::FinalityUpdate(update) => update.get_finalized_epoch() >= epoch,
+            _ => true,
+        });
+        if self.snapshot.finality_update.as_ref().is_some_and(|it| it.get_finalized_epoch() < epoch)
+        {
+            Arc::make_mut(&mut self.snapshot).finality_update = None;
+        }
+    }
+
     pub(super) fn refresh_light_client_data(
         &mut self,
         snapshot: &mut ChainSnapshot,
@@ -74,7 +110,7 @@ impl Chain {
     }
 
     fn refresh_latest_updates(
-        &self,
+        &mut self,
         snapshot: &mut ChainSnapshot,
         events: &mut Vec<ChainEvent>,
     ) -> Result<(), StorageError> {
@@ -99,6 +135,11 @@ impl Chain {
         else {
             return Ok(());
         };
+        // After a reorganization, the head's chain can record less than the node has finalized.
+        if update.get_finalized_epoch() < self.min_update_epoch {
+            return Ok(());
+        }
+        self.min_update_epoch = update.get_finalized_epoch();
         let is_strong = has_supermajority(aggregate);
         let was_strong = (snapshot.finality_update.as_ref())
             .filter(|previous| previous.finalized_header == update.finalized_header)

@@ -65,6 +65,8 @@ pub struct Chain {
     snapshot: Arc<ChainSnapshot>,
     /// The revision of `fork_choice` that `snapshot` reflects completely.
     snapshot_revision: Option<u64>,
+    /// The lowest finalized epoch that a light-client finality update may name.
+    min_update_epoch: Epoch,
     /// The last duty head, by its slot and the revision of `fork_choice`.
     duty_head: Option<((Slot, u64), Head)>,
 }

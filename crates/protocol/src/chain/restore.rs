@@ -100,6 +100,7 @@ impl Chain {
             pending_events: Vec::new(),
             snapshot: Arc::new(snapshot),
             snapshot_revision: None,
+            min_update_epoch: checkpoint.epoch,
             duty_head: None,
         })
     }

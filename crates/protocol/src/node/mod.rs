@@ -289,7 +289,12 @@ impl Node {
 
     fn refresh_head(&mut self) -> Result<(), ProtocolError> {
         self.events.extend(self.importer.chain.update_head()?);
-        self.update_readiness()
+        let was_current = self.readiness.is_current();
+        self.update_readiness()?;
+        if !was_current {
+            self.importer.chain.discard_lower_finality(&mut self.events);
+        }
+        Ok(())
     }
 
     /// Advances readiness. Once the node is current, it makes the chain's finality and the floor

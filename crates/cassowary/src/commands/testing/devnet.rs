@@ -16,7 +16,7 @@ use cassowary_testnet::devnet::{
 use cassowary_types::{SignatureScheme, Timestamp};
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::shutdown::wait_for_shutdown_signal;
+use crate::shutdown::wait_for_shutdown_or_hangup;
 
 /// A violation or an error gives 1, and a wrong command line 2.
 const INCOMPLETE_EXIT_CODE: i32 = 3;
@@ -192,7 +192,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             start_time: Duration::from_secs(seconds.into()),
         }),
     };
-    let interrupt = async { drop(wait_for_shutdown_signal().await) };
+    let interrupt = async { drop(wait_for_shutdown_or_hangup().await) };
     match run_devnet(options, interrupt)? {
         RunEnd::Checked(report) => print_report(&report),
         RunEnd::Recorded => Ok(()),

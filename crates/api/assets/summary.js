@@ -1,0 +1,150 @@
+// The notices and tiles at the top of the page, which need only the status route.
+
+/** @import { Checkpoint, HistoryStatus, Status } from "./api.js" */
+/** @import { Child } from "./dom.js" */
+import { SLOTS_PER_CHUNK, SLOTS_PER_EPOCH } from "./api.js";
+import { createHtml, createId, formatInteger, setChildren } from "./dom.js";
+
+/** A healthy chain finalizes two epochs behind the clock, and three at an epoch's start. */
+const MAX_FINALITY_LAG_EPOCHS = 4;
+const RATE_SAMPLE_COUNT = 6;
+
+/** @type {{ timeMs: number, byteCount: number }[]} The newest download totals. */
+let samples = [];
+
+/** @type {(count: string | number, noun: string) => string} */
+const formatCount = (count, noun) =>
+  `${formatInteger(count)} ${noun}${Number(count) === 1 ? "" : "s"}`;
+
+/** @type {(seconds: number) => string} */
+function formatDuration(seconds) {
+  if (seconds < 120) return `${seconds} s`;
+  return seconds < 7200 ? `${Math.round(seconds / 60)} min` : `${Math.round(seconds / 3600)} h`;
+}
+
+/** @type {(byteCount: number) => string} */
+function measureRate(byteCount) {
+  const newest = { timeMs: performance.now(), byteCount };
+  // The total starts again when the node restarts.
+  samples = [...samples.filter((sample) => sample.byteCount <= byteCount), newest].slice(
+    -RATE_SAMPLE_COUNT,
+  );
+  const oldest = samples[0] ?? newest;
+  const mbitPerSecond = (8e-3 * (byteCount - oldest.byteCount)) / (newest.timeMs - oldest.timeMs);
+  return oldest === newest ? "" : ` at ${mbitPerSecond.toFixed(1)} Mbit/s`;
+}
+
+/** @type {(history: HistoryStatus) => string} */
+function describeBackfill({ backfill }) {
+  const missing = [
+    formatCount(backfill.missing_chunk_count, "chunk"),
+    formatCount(backfill.missing_period_count, "period"),
+    formatCount(backfill.missing_payload_count, "payload"),
+  ];
+  const byteCount = Number(backfill.downloaded_bytes);
+  const parts = [
+    `Backfill: ${missing.join(", ")} missing`,
+    `${(byteCount / 1e6).toFixed(1)} MB downloaded${measureRate(byteCount)}`,
+  ];
+  if (!backfill.has_source) parts.push("waiting for peers that have them");
+  if (backfill.remaining_seconds)
+    parts.push(`about ${formatDuration(Number(backfill.remaining_seconds))} left`);
+  return parts.join(" · ");
+}
+
+/** @type {(label: string, value: string, ...details: Child[]) => HTMLElement} */
+function createTile(label, value, ...details) {
+  const rows = [
+    createHtml("dd", { class: "value" }, value),
+    createHtml("dd", { class: "note" }, ...details),
+  ];
+  return createHtml("div", {}, createHtml("dt", {}, label), ...rows);
+}
+
+/** @type {(history: HistoryStatus) => HTMLElement} */
+function createHistoryTile({
+  complete,
+  blocks_complete,
+  verified_slot_count,
+  anchor_slot,
+  backfill,
+}) {
+  if (anchor_slot === null) return createTile("History", "–", "no checkpoint yet");
+  const detail = `${formatCount(verified_slot_count, "slot")} verified`;
+  if (complete) return createTile("History", "Complete", detail);
+  if (blocks_complete)
+    return createTile(
+      "History",
+      "Blocks only",
+      `${formatCount(backfill.missing_payload_count, "payload")} missing`,
+    );
+  const verifiedCount = Number(verified_slot_count);
+  const slotCount = verifiedCount + SLOTS_PER_CHUNK * Number(backfill.missing_chunk_count);
+  const percent = Math.min(99, Math.floor((100 * verifiedCount) / Math.max(1, slotCount)));
+  return createTile("History", `${percent}%`, detail);
+}
+
+/** @type {(status: Status, checkpoint: Checkpoint) => number} */
+const getLagEpochs = (status, { epoch }) =>
+  Math.floor(Number(status.clock_slot) / SLOTS_PER_EPOCH) - Number(epoch);
+
+/** @type {(status: Status) => HTMLElement[]} */
+function createNotices(status) {
+  const { readiness, head, finalized, validators, history } = status;
+  const lagEpochs = finalized ? getLagEpochs(status, finalized) : 0;
+  /** @type {[string, string][]} */
+  const notices = [];
+  if (readiness.state !== "synced") notices.push([head ? "bad" : "warning", readiness.description]);
+  else if (lagEpochs > MAX_FINALITY_LAG_EPOCHS)
+    notices.push(["warning", `Finality is ${formatCount(lagEpochs, "epoch")} behind the clock`]);
+  if (head && validators.description)
+    notices.push([
+      "bad",
+      `${formatCount(validators.not_signing_count, "validator")} not signing: ${validators.description}`,
+    ]);
+  if (history.anchor_slot !== null && !history.complete)
+    notices.push(["verified", describeBackfill(history)]);
+  return notices.map(([className, text]) => createHtml("p", { class: className }, text));
+}
+
+/** @type {(status: Status) => void} */
+export function showSummary(status) {
+  const { head, clock_slot, stored_finalized, validators } = status;
+  /** @type {(label: string, checkpoint: Checkpoint | null, fallback: string) => HTMLElement} */
+  const createCheckpointTile = (label, checkpoint, fallback) =>
+    checkpoint
+      ? createTile(
+          label,
+          formatInteger(checkpoint.epoch),
+          createId(checkpoint.root),
+          ` · ${getLagEpochs(status, checkpoint)} behind`,
+        )
+      : createTile(label, "–", fallback);
+  const headAge = formatCount(Math.max(0, Number(clock_slot) - Number(head?.slot)), "slot");
+  const signingCount = Number(validators.count) - Number(validators.not_signing_count);
+  setChildren("notices", ...createNotices(status));
+  setChildren(
+    "summary",
+    createTile("Clock slot", formatInteger(clock_slot), head ? `head is ${headAge} old` : ""),
+    head
+      ? createTile(
+          "Head slot",
+          formatInteger(head.slot),
+          createId(head.root),
+          ` · ${head.payload_status}`,
+        )
+      : createTile("Head slot", "–", "not caught up"),
+    createCheckpointTile("Justified epoch", status.justified, ""),
+    createCheckpointTile(
+      "Finalized epoch",
+      status.finalized,
+      stored_finalized ? `${formatInteger(stored_finalized.epoch)} on disk` : "",
+    ),
+    createHistoryTile(status.history),
+    createTile(
+      "Validators signing",
+      formatInteger(signingCount),
+      `of ${formatInteger(validators.count)}`,
+    ),
+  );
+}

@@ -1,0 +1,81 @@
+//! 404 and an empty list mean that the chain provably has no such data.
+
+use cassowary_state::BlockOptions;
+use cassowary_types::constants::SLOTS_PER_PERIOD;
+use cassowary_types::{PayloadStatus, Root};
+use serde_json::json;
+
+use crate::fixture::{TestNode, create_chain_builder};
+use crate::routes::{HEAD_SLOT, assert_not_yet_verified, start_finalized_node};
+
+#[tokio::test]
+async fn partitioned_node_denies_nothing_that_the_other_side_has() {
+    let mut builder = create_chain_builder(SLOTS_PER_PERIOD + 100);
+    let mut node = TestNode::start(builder.get_config(), builder.get_anchor(), true).await;
+    node.extend_chain(&mut builder, 1..=HEAD_SLOT);
+    node.archive();
+    let unseen_root = builder.clone().build_blocks(22).unwrap()[21].root;
+    let options = BlockOptions { slot: Some(200), sync_participation: 0.4, ..Default::default() };
+    let own_block = builder.build_block(&options).unwrap();
+    node.import_block(&own_block.block);
+    for path in [
+        format!("headers/{unseen_root}"),
+        format!("headers?parent_root={unseen_root}"),
+        format!("headers?parent_root={}", own_block.root),
+        format!("headers?slot=200&parent_root={unseen_root}"),
+        format!("light_client/bootstrap/{unseen_root}"),
+        format!("states/{unseen_root}/finality_checkpoints"),
+        "headers/192".into(),
+        "headers/201".into(),
+        "headers?slot=192".into(),
+        "execution_payload_envelopes/200".into(),
+        "light_client/updates?start_period=0&count=2".into(),
+    ] {
+        assert_not_yet_verified(&node, &format!("/eth/v1/beacon/{path}")).await;
+    }
+    assert_not_yet_verified(&node, &format!("/cassowary/v1/history/5?trusted_root={unseen_root}"))
+        .await;
+}
+
+#[tokio::test]
+async fn settled_chain_proves_absence() {
+    let (mut node, mut builder, blocks) = start_finalized_node(true).await;
+    node.import_block(&builder.build_block(&BlockOptions::default()).unwrap().block);
+    let (slot, parent_status) = (Some(HEAD_SLOT + 3), PayloadStatus::Empty);
+    node.add_block(&mut builder, &BlockOptions { slot, parent_status, ..Default::default() });
+    assert_not_yet_verified(&node, "/eth/v1/beacon/execution_payload_envelopes/171").await;
+    node.extend_chain(&mut builder, [HEAD_SLOT + 4]);
+    for path in [
+        "/eth/v1/beacon/execution_payload_envelopes/171",
+        "/eth/v1/beacon/headers/172",
+        &format!("/eth/v1/beacon/light_client/bootstrap/{}", blocks[40].root),
+        &format!("/cassowary/v1/history/5?trusted_root={}", blocks[40].root),
+    ] {
+        assert_eq!(node.get_error(path).await.0, 404, "{path}");
+    }
+    assert_eq!(node.get_json("/eth/v1/beacon/headers?slot=172").await["data"], json!([]));
+    let body = node.get_json(&format!("/eth/v1/beacon/headers?parent_root={}", Root::ZERO)).await;
+    assert_eq!(body["data"][0]["root"], json!(node.config.genesis_block_root));
+}
+
+#[tokio::test]
+async fn old_data_without_an_index_or_beyond_the_retention_is_not_denied() {
+    let mut builder = create_chain_builder(SLOTS_PER_PERIOD + 500);
+    let mut node = TestNode::start(builder.get_config(), builder.get_anchor(), true).await;
+    let slots = (1..SLOTS_PER_PERIOD + 500)
+        .filter(|slot| !(9..SLOTS_PER_PERIOD + 300).contains(slot) || slot % 64 == 0);
+    let root = node.extend_chain(&mut builder, slots)[4].root;
+    node.archive();
+    let (holder, anchor) = (&node, node.chain.get_finalized_anchor());
+    let mut node = TestNode::start(builder.get_config(), anchor, true).await;
+    (0..=33).for_each(|index| node.backfill_chunk(holder, index));
+    assert_eq!(node.get_json("/eth/v1/beacon/headers/5").await["data"]["root"], json!(root));
+    for path in [
+        &format!("headers?parent_root={root}"),
+        &format!("headers/{root}"),
+        "execution_payload_envelopes/5",
+        "states/5/validators",
+    ] {
+        assert_not_yet_verified(&node, &format!("/eth/v1/beacon/{path}")).await;
+    }
+}
