@@ -1,5 +1,6 @@
 //! Drives the protocol state machine with network events, API queries and timers.
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::sync::Arc;
@@ -10,8 +11,8 @@ use cassowary_api::schema::BidParent;
 use cassowary_api::{ChainStatus, ForkChoiceDump, Query};
 use cassowary_network::{DeadlineTimer, DeferrableWaker, Lane, defer_wakeups};
 use cassowary_protocol::duties::get_bid_parents;
-use cassowary_protocol::{Admission, ChainEvent, Node, ProtocolError, Readiness};
-use cassowary_types::p2p::{NetworkEvent, Topic};
+use cassowary_protocol::{Admission, ChainEvent, Driver, Node, ProtocolError, Readiness};
+use cassowary_types::p2p::{NetworkCommand, NetworkEvent, Topic};
 use cassowary_types::{Timestamp, read_system_time};
 use tokio::sync::mpsc;
 
@@ -25,14 +26,50 @@ const TIMER_TOLERANCE: Duration = Duration::from_micros(500);
 
 pub struct HeadLoop {
     pub node: Node,
-    pub lane: Lane,
     pub clock: Clock,
-    pub history: HistoryHandle,
-    pub chain_status: Arc<ArcSwap<ChainStatus>>,
-    pub event_sender: mpsc::Sender<(ChainEvent, Timestamp)>,
+    pub channels: HeadChannels,
     pub query_receiver: mpsc::Receiver<Query>,
+}
+
+/// Connects the node to the network, history and API threads.
+pub struct HeadChannels {
+    lane: Lane,
+    history: HistoryHandle,
+    chain_status: Arc<ArcSwap<ChainStatus>>,
+    event_sender: mpsc::Sender<(ChainEvent, Timestamp)>,
     /// The `ChainStatus::expiry_time` to publish.
-    pub expiry_time: Timestamp,
+    expiry_time: Timestamp,
+    /// The event that ended the last wait.
+    received_event: Option<NetworkEvent>,
+    /// The commands of one step that did not fit into the lane.
+    unsent_commands: VecDeque<NetworkCommand>,
+}
+
+impl HeadChannels {
+    pub fn new(
+        lane: Lane,
+        history: HistoryHandle,
+        chain_status: Arc<ArcSwap<ChainStatus>>,
+        event_sender: mpsc::Sender<(ChainEvent, Timestamp)>,
+    ) -> Self {
+        let (expiry_time, received_event, unsent_commands) = Default::default();
+        Self {
+            lane,
+            history,
+            chain_status,
+            event_sender,
+            expiry_time,
+            received_event,
+            unsent_commands,
+        }
+    }
+
+    async fn send_remaining_commands(&mut self) -> Result<(), NodeError> {
+        for command in self.unsent_commands.drain(..) {
+            self.lane.commands.send(command).await.map_err(|_| NodeError::NetworkStopped)?;
+        }
+        Ok(())
+    }
 }
 
 fn describe_refusal(admission: Admission) -> Result<(), String> {
@@ -51,9 +88,9 @@ impl HeadLoop {
             let status = ChainStatus {
                 snapshot: None,
                 readiness: Readiness::default(),
-                ..**self.chain_status.load()
+                ..**self.channels.chain_status.load()
             };
-            self.chain_status.store(Arc::new(status));
+            self.channels.chain_status.store(Arc::new(status));
             self.node = self.node.repair(error, (self.clock)())?;
         }
     }
@@ -62,12 +99,10 @@ impl HeadLoop {
         let (mut timer, mut deadline) = (DeadlineTimer::new()?, Instant::now());
         let event_waker = DeferrableWaker::default();
         loop {
-            // The head is reported before duties run, since they wait for the disk.
-            self.flush().await?;
-            // The time is read first: `poll` detects any earlier pause, and a later one passes it.
-            self.expiry_time = read_system_time() + self.node.get_max_call_gap();
-            self.node.poll((self.clock)())?;
-            self.flush().await?;
+            // The time is read first: the step detects an earlier pause, and a later one passes it.
+            self.channels.expiry_time = read_system_time() + self.node.get_max_call_gap();
+            self.node.run_step(&mut self.channels, &*self.clock)?;
+            self.channels.send_remaining_commands().await?;
 
             let delay = self.node.get_next_deadline().saturating_sub((self.clock)()).min(MAX_SLEEP);
             // Most events leave the deadline as it is, but for the jitter between the two clocks.
@@ -77,9 +112,9 @@ impl HeadLoop {
             }
             tokio::select! {
                 event = poll_fn(|context| {
-                    self.lane.events.poll_recv(&mut event_waker.wrap_context(context))
+                    self.channels.lane.events.poll_recv(&mut event_waker.wrap_context(context))
                 }) => {
-                    self.handle_batch(event.ok_or(NodeError::NetworkStopped)?)?;
+                    self.channels.received_event = Some(event.ok_or(NodeError::NetworkStopped)?);
                 }
                 Some(query) = self.query_receiver.recv() => self.handle_query(query).await?,
                 result = poll_fn(|context| timer.poll_deadline(context, deadline)),
@@ -88,54 +123,6 @@ impl HeadLoop {
                 () = tokio::task::yield_now(), if delay.is_zero() => {}
             }
         }
-    }
-
-    fn handle_batch(&mut self, first_event: NetworkEvent) -> Result<(), NodeError> {
-        let queued_events = std::iter::from_fn(|| self.lane.events.try_recv().ok());
-        let events = std::iter::once(first_event).chain(queued_events);
-        Ok(self.node.handle_batch(events, &*self.clock)?)
-    }
-
-    /// Sends the node's commands, then publishes its head and events.
-    async fn flush(&mut self) -> Result<(), NodeError> {
-        let mut commands = self.node.take_commands().into_iter();
-        let refused_command = defer_wakeups(|| {
-            commands.find_map(|command| self.lane.commands.try_send(command).err())
-        });
-        for command in refused_command.map(|error| error.into_inner()).into_iter().chain(commands) {
-            self.lane.commands.send(command).await.map_err(|_| NodeError::NetworkStopped)?;
-        }
-        let events = self.node.update_head()?;
-        let snapshot = self.node.get_snapshot();
-        let is_synced = snapshot.is_some();
-        let stored_finalized = Some(self.node.get_chain().get_finalized());
-        let (published, expiry_time) = (self.chain_status.load_full(), self.expiry_time);
-        let readiness = self.node.get_readiness();
-        let signing = self.node.get_signing_status();
-        let is_published = published.stored_finalized == stored_finalized
-            && published.readiness == readiness
-            && published.signing == signing
-            && published.expiry_time.abs_diff(expiry_time) < EXPIRY_RENEWAL_INTERVAL
-            && published.snapshot.as_ref().map(Arc::as_ptr) == snapshot.as_ref().map(Arc::as_ptr);
-        if !is_published {
-            self.chain_status.store(Arc::new(ChainStatus {
-                snapshot,
-                expiry_time,
-                stored_finalized,
-                readiness,
-                signing,
-            }));
-        }
-        let time = read_system_time();
-        for event in events {
-            if let ChainEvent::Finalized(anchor) = &event {
-                self.history.set_finalized(anchor.clone());
-            }
-            if is_synced && self.event_sender.try_send((event, time)).is_err() {
-                metrics::counter!("cassowary_api_events_dropped_total").increment(1);
-            }
-        }
-        Ok(())
     }
 
     /// A reply fails only if the client has left.
@@ -165,8 +152,61 @@ impl HeadLoop {
             Query::SubmitEnvelope { body, reply } => {
                 let admission = self.node.submit(Topic::Payload, body, now)?;
                 // The reply confirms that the payload is stored.
-                self.flush().await?;
+                self.node.flush_outputs(&mut self.channels)?;
                 _ = reply.send(describe_refusal(admission));
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Driver for HeadChannels {
+    type Error = NodeError;
+
+    fn take_event(&mut self) -> Option<NetworkEvent> {
+        self.received_event.take().or_else(|| self.lane.events.try_recv().ok())
+    }
+
+    fn send_commands(&mut self, _: &Node, commands: Vec<NetworkCommand>) -> Result<(), NodeError> {
+        self.unsent_commands.extend(commands);
+        defer_wakeups(|| {
+            while let Ok(permit) = self.lane.commands.try_reserve()
+                && let Some(command) = self.unsent_commands.pop_front()
+            {
+                permit.send(command);
+            }
+        });
+        Ok(())
+    }
+
+    fn report_head(&mut self, node: &Node, events: Vec<ChainEvent>) -> Result<(), NodeError> {
+        let snapshot = node.get_snapshot();
+        let is_synced = snapshot.is_some();
+        let stored_finalized = Some(node.get_chain().get_finalized());
+        let (published, expiry_time) = (self.chain_status.load_full(), self.expiry_time);
+        let readiness = node.get_readiness();
+        let signing = node.get_signing_status();
+        let is_published = published.stored_finalized == stored_finalized
+            && published.readiness == readiness
+            && published.signing == signing
+            && published.expiry_time.abs_diff(expiry_time) < EXPIRY_RENEWAL_INTERVAL
+            && published.snapshot.as_ref().map(Arc::as_ptr) == snapshot.as_ref().map(Arc::as_ptr);
+        if !is_published {
+            self.chain_status.store(Arc::new(ChainStatus {
+                snapshot,
+                expiry_time,
+                stored_finalized,
+                readiness,
+                signing,
+            }));
+        }
+        let time = read_system_time();
+        for event in events {
+            if let ChainEvent::Finalized(anchor) = &event {
+                self.history.set_finalized(anchor.clone());
+            }
+            if is_synced && self.event_sender.try_send((event, time)).is_err() {
+                metrics::counter!("cassowary_api_events_dropped_total").increment(1);
             }
         }
         Ok(())

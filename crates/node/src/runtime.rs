@@ -22,7 +22,7 @@ use cassowary_types::{NetworkConfig, SignatureScheme, Slot, Timestamp};
 use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
 use tokio::sync::mpsc;
 
-use crate::head_loop::HeadLoop;
+use crate::head_loop::{HeadChannels, HeadLoop};
 use crate::history::{HistoryDriverOptions, HistoryHandle, HistoryStores};
 use crate::join::Join;
 use crate::key_cache::start_caching_keys;
@@ -246,19 +246,8 @@ pub async fn run_node(options: NodeOptions, mut environment: Environment) -> Res
             node.handle_event(NetworkEvent::PeerConnected(peer), clock())?;
         }
         history.set_finalized(node.get_chain().get_finalized_anchor().clone());
-        let history = history.clone();
-        HeadLoop {
-            node,
-            lane,
-            clock,
-            history,
-            chain_status,
-            event_sender,
-            query_receiver,
-            expiry_time: Default::default(),
-        }
-        .run()
-        .await
+        let channels = HeadChannels::new(lane, history.clone(), chain_status, event_sender);
+        HeadLoop { node, clock, channels, query_receiver }.run().await
     };
     tokio::select! {
         result = follow_chain => result,

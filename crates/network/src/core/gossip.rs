@@ -27,6 +27,20 @@ impl NetworkCore {
         self.relay.publish_message(topic, body, self.now);
     }
 
+    /// Sends a message to `peer` alone, as a validator that equivocates does.
+    #[cfg(feature = "testing")]
+    pub fn push_message(
+        &mut self,
+        peer: PeerId,
+        topic: Topic,
+        body: Bytes,
+        now: cassowary_types::Timestamp,
+    ) {
+        self.set_time(now);
+        let frame = crate::relay::Frame::Messages(vec![(topic, body)]);
+        self.send_relay_frame(peer, TrafficClass::Urgent, frame.encode());
+    }
+
     pub(super) fn apply_verdict(&mut self, id: MessageId, verdict: Verdict) {
         let Some((peer, topic)) = self.relay.apply_verdict(id, verdict, self.now) else { return };
         match verdict {

@@ -1,9 +1,7 @@
-//! The state machine of a node's live protocol. A driver repeats: `handle_batch`, `update_head`,
-//! `poll`, `update_head`. Before each `update_head` it sends what `take_commands` returns, so that a
-//! block or payload is forwarded before `update_head` imports it. After an error it calls
-//! `repair`.
+//! The state machine of a node's live protocol. A driver repeats `Node::run_step`.
 
 mod repair;
+mod step;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,6 +11,7 @@ use cassowary_storage::{ChainStore, KeyStore, LastCurrent};
 use cassowary_types::p2p::{NetworkCommand, NetworkEvent, Refusal, Service, Topic, Verdict};
 use cassowary_types::{Encode, Epoch, NetworkConfig, Slot, Timestamp};
 
+pub use self::step::Driver;
 use crate::ProtocolError;
 use crate::chain::{Chain, ChainEvent, ChainSnapshot};
 use crate::duties::{Duties, SigningStatus};

@@ -17,7 +17,7 @@ use super::checker::is_slashable;
 use super::false_status::FalseStatus;
 use super::host::{Host, World};
 use super::ledger::Ledger;
-use super::network::{GossipMessage, Network, Packet, Route};
+use super::network::{Event, Input, Network};
 use super::scenario::{Attack, HostIndex};
 
 /// In 24ths of a slot.
@@ -53,7 +53,8 @@ pub struct Adversary {
 struct Turn<'a> {
     slot: Slot,
     head: Head,
-    routes: Vec<Route>,
+    host: HostIndex,
+    peers: Vec<HostIndex>,
     ledger: &'a mut Ledger,
     network: &'a mut Network,
 }
@@ -70,8 +71,8 @@ fn encode_vote(vote: &Attestation) -> Message {
 }
 
 /// The sides are the hosts with an even and with an odd index. `None` is both.
-fn is_on_side(route: &Route, side: Option<usize>) -> bool {
-    side.is_none_or(|side| route.1 % 2 == side)
+fn is_on_side(host: HostIndex, side: Option<usize>) -> bool {
+    side.is_none_or(|side| host % 2 == side)
 }
 
 impl Turn<'_> {
@@ -82,19 +83,20 @@ impl Turn<'_> {
         messages: impl IntoIterator<Item = Message>,
     ) {
         for (topic, body) in messages {
-            let message = GossipMessage::new(topic, body);
-            for route in self.routes.iter().filter(|route| is_on_side(route, side)) {
-                self.network.send_after(
-                    delay,
-                    *route,
-                    Packet::Gossip { message: message.clone(), is_duplicate: false },
-                );
+            for &peer in self.peers.iter().filter(|peer| is_on_side(**peer, side)) {
+                let body = body.clone();
+                // A payload goes to the node's API, which takes it in one piece.
+                let (host, input) = match topic {
+                    Topic::Payload => (peer, Input::Submit { topic, body, is_forwarded: true }),
+                    _ => (self.host, Input::Publish { receiver: Some(peer), topic, body }),
+                };
+                self.network.schedule_event(delay, Event::Input { host, process_id: None, input });
             }
         }
     }
 
     fn is_connected(&self, side: Option<usize>) -> bool {
-        self.routes.iter().any(|route| is_on_side(route, side))
+        self.peers.iter().any(|peer| is_on_side(*peer, side))
     }
 
     /// Returns the side and the delay of a message that is due now.
@@ -148,8 +150,9 @@ impl Adversary {
             return Ok(());
         }
         let World { network, checker, .. } = world;
-        let transport = hosts[self.host].process.as_ref().map(|process| &process.transport);
-        let routes = (0..hosts.len()).filter_map(|host| transport?.get_route(host)).collect();
+        let driver = hosts[self.host].process.as_ref().map(|process| &process.driver);
+        let is_connected = |host: &HostIndex| driver.is_some_and(|it| it.is_connected(*host));
+        let (host, peers) = (self.host, (0..hosts.len()).filter(is_connected).collect());
         let Some(process) = hosts[self.host].get_node_process() else { return Ok(()) };
         let Some(node) = &mut process.node else { return Ok(()) };
         let (head, finalized) =
@@ -157,7 +160,7 @@ impl Adversary {
         let is_lying = self.attack == Some(Attack::FalseStatus);
         process.false_status =
             is_lying.then(|| FalseStatus::new(finalized, slot, &mut network.random));
-        let turn = &mut Turn { slot, head, routes, ledger: &mut checker.ledger, network };
+        let turn = &mut Turn { slot, head, host, peers, ledger: &mut checker.ledger, network };
         match (tick, self.attack) {
             (_, Some(Attack::Withholding)) => turn.network.counters.increment("withheld_duties"),
             (0, _) => self.propose_blocks(turn)?,

@@ -3,12 +3,12 @@
 use bytes::Bytes;
 use cassowary_protocol::sync::limits::MAX_STATUS_LEAF_COUNT;
 use cassowary_protocol::sync::messages::{ChainRequest, Leaf, Status, VoteSummary};
-use cassowary_types::p2p::{NetworkCommand, NetworkEvent, Refusal, Service};
+use cassowary_types::p2p::{NetworkCommand, Refusal, Service};
 use cassowary_types::{Checkpoint, Decode, Encode, Root, Slot};
 use rand::RngExt;
 
-use super::network::{Network, Random};
-use super::transport::{Lane, Transport};
+use super::network::Random;
+use super::report::Counters;
 
 pub struct FalseStatus {
     status: Status,
@@ -51,28 +51,17 @@ impl FalseStatus {
         Self { status, answer }
     }
 
-    /// Takes the queued requests of `Service::Chain` away from the node, and answers them.
-    pub fn answer_requests(&self, transport: &mut Transport, network: &mut Network) {
-        for event in std::mem::take(&mut transport.events[Lane::Live as usize]) {
-            let NetworkEvent::Request { id, body, .. } = event else {
-                transport.events[Lane::Live as usize].push_back(event);
-                continue;
-            };
-            let answer = if is_status(&body) {
-                network.counters.increment("false_statuses");
-                Some(Ok(self.status.as_ssz_bytes().into()))
-            } else {
-                self.answer.clone()
-            };
-            match answer {
-                Some(result) => transport.run_command(
-                    Lane::Live,
-                    NetworkCommand::Respond { id, result },
-                    network,
-                ),
-                None => transport.discard_request(id),
-            }
+    /// Returns the answer to a request of `Service::Chain`, or `None` to let it time out.
+    pub fn answer_request(
+        &self,
+        body: &[u8],
+        counters: &mut Counters,
+    ) -> Option<Result<Bytes, Refusal>> {
+        if !is_status(body) {
+            return self.answer.clone();
         }
+        counters.increment("false_statuses");
+        Some(Ok(self.status.as_ssz_bytes().into()))
     }
 
     pub fn rewrite_command(&self, command: &mut NetworkCommand) {

@@ -1,19 +1,22 @@
 //! Puts a hostile history peer on the simulated network.
 
+use cassowary_network::LaneId;
 use cassowary_types::p2p::{NetworkCommand, NetworkEvent, PeerId};
 
+use super::core_driver::CoreDriver;
 use super::network::Network;
-use super::transport::{Lane, Transport};
 use crate::hostile::history::{Forger, Reply};
 
 /// Returns whether a peer that was lied to has disconnected, which calls for a new identity.
 pub fn serve_forgeries(
     forger: &mut Forger,
     deceived_peers: &mut Vec<PeerId>,
-    transport: &mut Transport,
+    driver: &mut CoreDriver,
     network: &mut Network,
 ) -> bool {
-    while let Some(event) = transport.events.iter_mut().find_map(|events| events.pop_front()) {
+    while let Some((lane, event)) =
+        LaneId::ALL.into_iter().find_map(|lane| Some((lane, driver.poll_event(lane, network)?)))
+    {
         match event {
             NetworkEvent::PeerDisconnected(peer) if deceived_peers.contains(&peer) => return true,
             NetworkEvent::Request { id, peer, service, body } => {
@@ -25,12 +28,9 @@ pub fn serve_forgeries(
                         Ok(response)
                     }
                     Reply::Refused(refusal) => Err(refusal),
-                    Reply::Trickled(_) | Reply::Withheld => {
-                        transport.discard_request(id);
-                        continue;
-                    }
+                    Reply::Trickled(_) | Reply::Withheld => continue,
                 };
-                transport.run_command(Lane::Live, NetworkCommand::Respond { id, result }, network);
+                driver.run_command(lane, NetworkCommand::Respond { id, result }, network);
             }
             _ => {}
         }

@@ -4,6 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use cassowary_network::limits::MAX_PEER_COUNT_FACTOR;
+use cassowary_network::peers::StoredPeer;
+use cassowary_network::{CoreConfig, LaneId};
 use cassowary_protocol::Node;
 use cassowary_storage::{Disk, HistoryOptions, HistoryStore, KeyStore, MemoryDisk};
 use cassowary_types::p2p::{HistoryCoverage, NetworkCommand, PeerId};
@@ -12,29 +15,36 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 
 use super::checker::Checker;
+use super::core_driver::CoreDriver;
+use super::endpoint::create_core_config;
 use super::fixture::{Fixture, KEY_SEED};
 use super::forger::serve_forgeries;
-use super::network::{Event, Input, Network, Packet};
+use super::network::{Event, Input, Network};
 use super::process::{Environment, NodeProcess, derive_validator_keys};
 use super::scenario::{Crash, Directory, DiskKind, Fault, HostIndex, Role, Scenario};
-use super::transport::{Lane, Transport, create_peer_id};
 use crate::hostile::history::{Forger, ForgerOptions};
 
 /// Events that arrive within this time can share a batch.
 const MAX_WAKE_DELAY: Duration = Duration::from_millis(30);
+/// A paused process loses further datagrams.
+const SOCKET_BUFFER_DATAGRAMS: usize = 1024;
 const INJECTED_ERROR: &str = "injected write failure";
 
 pub struct Disks {
     pub chain: Arc<MemoryDisk>,
     pub history: Arc<MemoryDisk>,
+    /// The data directory's file of known peers.
+    peers: Vec<StoredPeer>,
     pub keys: Arc<MemoryDisk>,
+    /// Selects the keys directory's node key, which `KeyStore` would draw from the system.
+    identity: u64,
 }
 
 impl Disks {
     fn copy_synced(&self) -> Self {
         let [chain, history, keys] =
             [&self.chain, &self.history, &self.keys].map(|disk| Arc::new(disk.copy_synced()));
-        Self { chain, history, keys }
+        Self { chain, history, peers: self.peers.clone(), keys, identity: self.identity }
     }
 
     fn set_failing_write(&self, failing_write: Option<(DiskKind, u64)>) {
@@ -56,7 +66,7 @@ pub enum Program {
 }
 
 pub struct Process {
-    pub transport: Transport,
+    pub driver: Box<CoreDriver>,
     pub program: Program,
     /// The time of the earliest `Input::Wake` in the queue.
     wake_time: Option<Timestamp>,
@@ -76,11 +86,8 @@ pub struct Host {
     pub clock_offset_ms: i64,
     /// The inputs of a paused process.
     backlog: Option<Vec<Input>>,
-    peer_id: PeerId,
     disks: Disks,
     backup: Disks,
-    /// The peers in the data directory, and those in its backup.
-    stored_peers: [Vec<cassowary_network::peers::StoredPeer>; 2],
     /// The operator's checkpoint, which every start of a joiner names.
     checkpoint: Option<Checkpoint>,
     /// The crash that a failing write will cause, or that the host is recovering from.
@@ -93,8 +100,9 @@ pub struct Host {
 impl Host {
     pub fn new(index: HostIndex, world: &mut World) -> Result<Self> {
         let (fixture, role) = (world.fixture, &world.scenario.roles[index]);
+        let (chain, history, peers, keys) = Default::default();
         let mut disks =
-            Disks { chain: Arc::default(), history: Arc::default(), keys: Arc::default() };
+            Disks { chain, history, peers, keys, identity: world.network.random.random() };
         if !matches!(role, Role::Joiner { .. }) {
             disks.chain = fixture.chain_disk.copy_synced().into();
             disks.history = fixture.history_disk.copy_synced().into();
@@ -110,10 +118,8 @@ impl Host {
             process: None,
             clock_offset_ms: 0,
             backlog: None,
-            peer_id: create_peer_id(index, world.network.random.random()),
             backup: disks.copy_synced(),
             disks,
-            stored_peers: Default::default(),
             checkpoint: None,
             crash: None,
             damaged_file_count: 0,
@@ -122,7 +128,7 @@ impl Host {
     }
 
     pub fn has_process(&self, process_id: u64) -> bool {
-        self.process.as_ref().is_some_and(|process| process.transport.process_id == process_id)
+        self.process.as_ref().is_some_and(|process| process.driver.process_id == process_id)
     }
 
     /// Returns the validators whose keys the process has.
@@ -154,7 +160,6 @@ impl Host {
 
     pub fn take_backup(&mut self) {
         self.backup = self.disks.copy_synced();
-        self.stored_peers[1] = self.stored_peers[0].clone();
     }
 
     pub fn damage_file(&mut self, kind: DiskKind, world: &mut World) -> Result<()> {
@@ -228,25 +233,18 @@ impl Host {
     fn replace_directories(&mut self, crash: Crash, world: &mut World) {
         let (backup, network) = (self.backup.copy_synced(), &mut world.network);
         self.is_key_removed = crash.is_key_removed;
+        let Disks { chain, history, peers, keys, identity } = &mut self.disks;
         match crash.data {
             Directory::Current => {}
             Directory::Old => {
-                (self.disks.chain, self.disks.history) = (backup.chain, backup.history)
+                (*chain, *history, *peers) = (backup.chain, backup.history, backup.peers)
             }
-            Directory::Empty => (self.disks.chain, self.disks.history) = Default::default(),
-        }
-        match crash.data {
-            Directory::Current => {}
-            Directory::Old => self.stored_peers[0] = self.stored_peers[1].clone(),
-            Directory::Empty => self.stored_peers[0].clear(),
+            Directory::Empty => (*chain, *history, *peers) = Default::default(),
         }
         match crash.keys {
             Directory::Current => {}
-            Directory::Old => self.disks.keys = backup.keys,
-            Directory::Empty => {
-                self.disks.keys = Arc::default();
-                self.peer_id = create_peer_id(self.index, network.random.random());
-            }
+            Directory::Old => (*keys, *identity) = (backup.keys, backup.identity),
+            Directory::Empty => (*keys, *identity) = (Arc::default(), network.random.random()),
         }
         for (is_counted, name) in [
             (crash.data == Directory::Old, "old_data_directories"),
@@ -262,13 +260,18 @@ impl Host {
     fn create_process(&mut self, world: &mut World) -> Result<()> {
         let clock = self.read_clock(world.network.now);
         let World { fixture, scenario, network, checker } = world;
-        let mut transport = Transport::new(
-            self.index,
-            self.peer_id,
-            self.stored_peers[0].clone(),
-            scenario,
-            network,
-        );
+        let config = CoreConfig {
+            stored_peers: self.disks.peers.clone(),
+            target_peer_count: scenario.target_peer_count,
+            max_peer_count: MAX_PEER_COUNT_FACTOR * scenario.target_peer_count,
+            ..create_core_config(
+                self.index,
+                scenario.boot_node_count,
+                self.disks.identity,
+                network.random.random(),
+            )
+        };
+        let mut driver = Box::new(CoreDriver::new(self.index, config, network));
         let options =
             HistoryOptions { history_slots: None, payload_retention: scenario.payload_retention };
         let role = &scenario.roles[self.index];
@@ -286,7 +289,7 @@ impl Host {
                 behaviour,
                 honest_response_count,
                 key_seed: KEY_SEED,
-                seed: transport.process_id,
+                seed: driver.process_id,
             };
             let forger = Forger::new(
                 fixture.config.clone(),
@@ -294,16 +297,15 @@ impl Host {
                 fixture.finalized.clone(),
                 options,
             );
-            transport.run_command(
-                Lane::History,
+            driver.run_command(
+                LaneId::History,
                 NetworkCommand::AdvertiseHistory(HistoryCoverage::Complete),
                 network,
             );
             Program::Forger { forger: forger.into(), deceived_peers: Vec::new() }
         } else {
             checker.record_start(self.index, clock, network);
-            let environment =
-                &mut Environment { transport: &mut transport, network, checker, clock };
+            let environment = &mut Environment { driver: &mut driver, network, checker, clock };
             let validators = self.get_validators(scenario);
             Program::Node(
                 NodeProcess::start(
@@ -317,8 +319,8 @@ impl Host {
                 .into(),
             )
         };
-        transport.schedule_input(Duration::ZERO, Input::Wake, network);
-        self.process = Some(Process { transport, program, wake_time: None });
+        driver.schedule_input(Duration::ZERO, Input::Wake, network);
+        self.process = Some(Process { driver, program, wake_time: None });
         Ok(())
     }
 
@@ -343,15 +345,14 @@ impl Host {
     }
 
     fn stop_process(&mut self, crash: Crash, world: &mut World) {
-        let (process, network) = (self.process.take(), &mut world.network);
-        self.backlog = None;
+        let network = &mut world.network;
+        (self.process, self.backlog) = (None, None);
         self.disks.set_failing_write(None);
         if crash.is_power_loss {
             network.counters.increment("power_losses");
             self.disks = self.disks.copy_synced();
         } else {
             network.counters.increment("kills");
-            process.inspect(|process| process.transport.close_connections(network));
         }
         tracing::debug!(host = self.index, ?crash, "crashed");
         world.checker.record_stop(self.index);
@@ -394,7 +395,9 @@ impl Host {
 
     pub fn handle_input(&mut self, input: Input, world: &mut World) -> Result<()> {
         if let Some(backlog) = &mut self.backlog {
-            backlog.push(input);
+            if backlog.len() < SOCKET_BUFFER_DATAGRAMS || !matches!(input, Input::Datagram { .. }) {
+                backlog.push(input);
+            }
             return Ok(());
         }
         let slot = world.fixture.config.get_slot_at(world.network.now);
@@ -416,31 +419,20 @@ impl Host {
     fn run_input(&mut self, input: Input, world: &mut World) -> Result<()> {
         let clock = self.read_clock(world.network.now);
         let World { network, checker, .. } = world;
-        let Some(Process { transport, program, wake_time }) = &mut self.process else {
-            if let Input::Packet { sender, connection_id, packet } = input
-                && !matches!(packet, Packet::Close)
-                && self.crash.is_some_and(|crash| !crash.is_power_loss)
-            {
-                network.send_packet((self.index, sender, connection_id), Packet::Close);
-            }
+        let Some(Process { driver, program, wake_time }) = &mut self.process else {
             return Ok(());
         };
         let now = network.now;
-        let environment = &mut Environment { transport, network, checker, clock };
+        let environment = &mut Environment { driver, network, checker, clock };
         let mut is_awake = false;
         match (input, &mut *program) {
-            (Input::Packet { sender, connection_id, packet }, _) => {
-                environment.transport.handle_packet(
-                    sender,
-                    connection_id,
-                    packet,
-                    environment.network,
-                );
+            (Input::Datagram { sender, bytes }, _) => {
+                environment.driver.handle_datagram(sender, bytes, now)
             }
-            (Input::Tick, _) => environment.transport.handle_tick(environment.network),
-            (Input::DialFailure(target), _) => {
-                environment.transport.handle_dial_failure(target, environment.network)
+            (Input::Publish { receiver, topic, body }, _) => {
+                environment.driver.publish_message(receiver, topic, body, now)
             }
+            (Input::CoreTimer, _) => {}
             (Input::Wake, _) => is_awake = true,
             (Input::Job(job), Program::Node(process)) => {
                 process.run_job(job, now)?;
@@ -454,31 +446,33 @@ impl Host {
             }
             (Input::Job(_) | Input::Submit { .. }, Program::Forger { .. }) => {}
         }
-        if let Some(peers) = environment.transport.stored_peers.take() {
-            self.stored_peers[0] = peers;
-        }
+        environment.driver.run_core(environment.network);
         wake_time.take_if(|time| is_awake && *time <= now);
         let delay = match program {
             _ if !is_awake => None,
             Program::Node(process) => process.run_until_idle(environment)?,
             Program::Forger { forger, deceived_peers } => {
-                if serve_forgeries(forger, deceived_peers, transport, network) {
-                    transport.close_connections(network);
-                    self.peer_id = create_peer_id(self.index, network.random.random());
+                if serve_forgeries(forger, deceived_peers, driver, network) {
+                    driver.close_connections(network);
+                    self.disks.identity = network.random.random();
                     network.counters.increment("renewed_identities");
                     return self.create_process(world);
                 }
                 None
             }
         };
+        driver.run_core(network);
+        if let Some(peers) = driver.core.poll_stored_peers() {
+            self.disks.peers = peers;
+        }
         self.schedule_wake(delay, &mut world.network);
         Ok(())
     }
 
     /// Wakes the process after `timer_delay`, or soon if it has an event.
-    pub fn schedule_wake(&mut self, timer_delay: Option<Duration>, network: &mut Network) {
-        let Some(Process { transport, wake_time, .. }) = &mut self.process else { return };
-        let has_events = transport.events.iter().any(|events| !events.is_empty());
+    fn schedule_wake(&mut self, timer_delay: Option<Duration>, network: &mut Network) {
+        let Some(Process { driver, wake_time, .. }) = &mut self.process else { return };
+        let has_events = driver.has_events();
         let is_waking_soon = wake_time.is_some_and(|time| time <= network.now + MAX_WAKE_DELAY);
         let delay = timer_delay.or_else(|| {
             (has_events && !is_waking_soon).then(|| network.draw_delay(MAX_WAKE_DELAY))
@@ -487,7 +481,7 @@ impl Host {
             delay.filter(|delay| wake_time.is_none_or(|time| network.now + *delay < time))
         {
             *wake_time = Some(network.now + delay);
-            transport.schedule_input(delay, Input::Wake, network);
+            driver.schedule_input(delay, Input::Wake, network);
         }
     }
 

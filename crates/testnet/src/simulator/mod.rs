@@ -1,9 +1,10 @@
 //! A seeded, deterministic simulator of a whole network on virtual time. It drives the node's own
-//! protocol code, history service, peer manager and stores. See `docs/simulator.md`.
+//! protocol code, history service, network core and stores. See `docs/simulator.md`.
 
 mod adversary;
 mod builder;
 mod checker;
+mod core_driver;
 mod endpoint;
 mod false_status;
 mod family;
@@ -20,7 +21,6 @@ mod scenario;
 mod simulation;
 #[cfg(test)]
 mod tests;
-mod transport;
 
 use std::time::Duration;
 

@@ -1,70 +1,46 @@
 //! Virtual time, the event queue and the links between hosts.
 
-use std::cell::Cell;
 use std::collections::BTreeMap;
-use std::rc::Rc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use cassowary_network::peers::{DialTarget, Hello, HelloReply};
+use bytes::{Bytes, BytesMut};
+use cassowary_links::{AccessLink, Delivery, Topology, VirtualLinks};
 use cassowary_protocol::history::Job;
 use cassowary_types::Timestamp;
-use cassowary_types::p2p::{Refusal, Service, Topic};
+use cassowary_types::p2p::{PeerId, Topic};
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
 use super::report::Counters;
-use super::scenario::{Fault, HostIndex, HostSet, LinkQuality};
+use super::scenario::{Fault, HostIndex, HostSet, LinkQuality, Role};
 
 pub type Random = Xoshiro256PlusPlus;
 
-const BASE_LATENCY_RANGE_MS: std::ops::Range<u64> = 5..120;
-
-/// One publication. It stands for gossipsub's message id, and its seen cache at every host.
-#[derive(Debug)]
-pub struct GossipMessage {
-    pub topic: Topic,
-    pub body: Bytes,
-    pub receivers: Cell<HostSet>,
-}
-
-impl GossipMessage {
-    pub fn new(topic: Topic, body: Bytes) -> Rc<Self> {
-        Rc::new(Self { topic, body, receivers: Cell::default() })
-    }
-
-    /// Returns whether `host` has not received the message before.
-    pub fn mark_received(&self, host: HostIndex) -> bool {
-        !self.receivers.replace(self.receivers.get().with_host(host)).contains(host)
-    }
-}
-
-#[derive(Debug)]
-pub enum Packet {
-    Gossip { message: Rc<GossipMessage>, is_duplicate: bool },
-    Request { stream_id: u64, service: Service, body: Bytes },
-    Response { stream_id: u64, result: Result<Bytes, Refusal> },
-    Exchange(Box<Hello>),
-    ExchangeReply(Box<HelloReply>),
-    Close,
-}
+const ACCESS_LINKS: [AccessLink; 3] =
+    [AccessLink::DATA_CENTRE, AccessLink::HOME, AccessLink::SLOW_HOME];
 
 /// What a process wakes up for. A paused process gets it when it resumes.
 pub enum Input {
-    Packet {
+    Datagram {
         sender: HostIndex,
-        connection_id: u64,
-        packet: Packet,
+        bytes: BytesMut,
     },
-    Tick,
+    /// The network core's deadline.
+    CoreTimer,
+    /// The deadline of the node or its history service, or their events.
     Wake,
-    DialFailure(DialTarget),
     Job(Job),
-    /// A builder's API call. Without `is_forwarded`, gossip loses the message at once.
+    /// A builder's API call. Without `is_forwarded`, the node does not publish the payload.
     Submit {
         topic: Topic,
         body: Bytes,
         is_forwarded: bool,
+    },
+    /// A message that was held back. With a `receiver`, it goes to that peer only.
+    Publish {
+        receiver: Option<HostIndex>,
+        topic: Topic,
+        body: Bytes,
     },
 }
 
@@ -74,11 +50,6 @@ pub enum Event {
         host: HostIndex,
         process_id: Option<u64>,
         input: Input,
-    },
-    Handshake {
-        host: HostIndex,
-        process_id: u64,
-        target: DialTarget,
     },
     Fault(Fault),
     /// Each 24th of a slot, for the builder, the adversary and the checker.
@@ -90,27 +61,38 @@ pub struct Network {
     pub random: Random,
     pub counters: Counters,
     pub quality: LinkQuality,
-    /// By sender: the hosts that its packets do not reach.
+    /// By sender: the hosts that its datagrams do not reach.
     pub unreachable_hosts: Vec<HostSet>,
-    latencies: Vec<Vec<Duration>>,
-    events: BTreeMap<(Timestamp, u64), Event>,
+    /// Every identity that a host has had.
+    pub hosts_by_peer: BTreeMap<PeerId, HostIndex>,
+    /// A checksum of every sent datagram and its time.
+    pub trace: crc32fast::Hasher,
+    pub links: VirtualLinks<BytesMut>,
+    /// Its datagrams take no time.
+    byzantine_host: Option<HostIndex>,
+    events: BTreeMap<(Timestamp, u64), Box<Event>>,
     next_id: u64,
 }
 
+fn create_arrival(Delivery { source, destination, datagram }: Delivery<BytesMut>) -> Event {
+    let input = Input::Datagram { sender: source, bytes: datagram };
+    Event::Input { host: destination, process_id: None, input }
+}
+
 impl Network {
-    pub fn new(seed: u64, host_count: usize, now: Timestamp) -> Self {
+    pub fn new(seed: u64, roles: &[Role], now: Timestamp) -> Self {
         let mut random = Random::seed_from_u64(seed);
-        let mut draw_latency =
-            |_| Duration::from_millis(random.random_range(BASE_LATENCY_RANGE_MS));
+        let links = roles.iter().map(|_| ACCESS_LINKS[random.random_range(0..ACCESS_LINKS.len())]);
         Self {
-            latencies: (0..host_count)
-                .map(|_| (0..host_count).map(&mut draw_latency).collect())
-                .collect(),
+            links: VirtualLinks::new(Topology::new_worldwide(links, seed)),
             now,
             random,
             counters: Counters::default(),
             quality: LinkQuality::default(),
-            unreachable_hosts: vec![HostSet::default(); host_count],
+            unreachable_hosts: vec![HostSet::default(); roles.len()],
+            hosts_by_peer: BTreeMap::new(),
+            trace: crc32fast::Hasher::new(),
+            byzantine_host: roles.iter().position(|role| matches!(role, Role::Byzantine(_))),
             events: BTreeMap::new(),
             next_id: 0,
         }
@@ -132,14 +114,22 @@ impl Network {
 
     pub fn schedule_event(&mut self, delay: Duration, event: Event) {
         let key = (self.now + delay, self.create_id());
-        self.events.insert(key, event);
+        self.events.insert(key, event.into());
     }
 
     /// Advances the time to the next event.
     pub fn pop_event(&mut self) -> Option<Event> {
-        let ((time, _), event) = self.events.pop_first()?;
-        self.now = time;
-        Some(event)
+        loop {
+            let (event_time, _) = *self.events.first_key_value()?.0;
+            let Some(time) = self.links.get_deadline().filter(|time| *time < event_time) else {
+                self.now = event_time;
+                return self.events.pop_first().map(|(_, event)| *event);
+            };
+            self.now = time;
+            if let Some(delivery) = self.links.poll_delivery(time) {
+                self.apply_faults(delivery);
+            }
+        }
     }
 
     pub fn is_reachable(&self, sender: HostIndex, receiver: HostIndex) -> bool {
@@ -159,51 +149,34 @@ impl Network {
         }
     }
 
-    pub fn get_latency(&self, sender: HostIndex, receiver: HostIndex) -> Duration {
-        self.latencies[sender][receiver]
+    pub fn send_datagram(&mut self, source: HostIndex, destination: HostIndex, bytes: &[u8]) {
+        self.trace.update(&self.now.as_nanos().to_le_bytes());
+        self.trace.update(bytes);
+        if Some(source) == self.byzantine_host {
+            self.apply_faults(Delivery { source, destination, datagram: bytes.into() });
+        } else {
+            self.links.send(self.now, source, destination, bytes.len(), bytes.into());
+        }
     }
 
-    /// Delivers `packet` after exactly `delay`, unless a partition is in the way.
-    pub fn send_after(
-        &mut self,
-        delay: Duration,
-        (sender, host, connection_id): Route,
-        packet: Packet,
-    ) {
-        if !self.is_reachable(sender, host) {
+    /// Schedules the arrival of a datagram that has passed the links.
+    fn apply_faults(&mut self, delivery: Delivery<BytesMut>) {
+        let LinkQuality { max_jitter, loss_percent, duplicate_percent, .. } = self.quality;
+        if !self.is_reachable(delivery.source, delivery.destination) {
             return self.counters.increment("partitioned_packets");
         }
-        let input = Input::Packet { sender, connection_id, packet };
-        self.schedule_event(delay, Event::Input { host, process_id: None, input });
-    }
-
-    /// Sends `packet` over a link of the current quality.
-    pub fn send_packet(&mut self, route: Route, packet: Packet) {
-        let LinkQuality { max_jitter, loss_percent, duplicate_percent, .. } = self.quality;
-        let mut delay = self.get_latency(route.0, route.1);
-        if let Packet::Gossip { message, .. } = &packet {
-            if self.draw_percent(duplicate_percent) {
-                self.counters.increment("duplicated_packets");
-                let duplicate = Packet::Gossip { message: message.clone(), is_duplicate: true };
-                let extra_delay = self.draw_delay(2 * max_jitter);
-                self.send_after(delay + extra_delay, route, duplicate);
-            }
-            if self.draw_percent(loss_percent) {
-                return self.counters.increment("lost_gossip_packets");
-            }
-        } else if matches!(packet, Packet::Request { .. } | Packet::Response { .. })
-            // TCP retransmits, so a stream fails less often than gossip drops a message.
-            && self.draw_percent(loss_percent / 8)
-        {
-            return self.counters.increment("lost_stream_packets");
+        if self.draw_percent(duplicate_percent) {
+            self.counters.increment("duplicated_packets");
+            let delay = self.draw_delay(2 * max_jitter);
+            self.schedule_event(delay, create_arrival(delivery.clone()));
+        }
+        if self.draw_percent(loss_percent) {
+            return self.counters.increment("lost_packets");
         }
         if !max_jitter.is_zero() {
             self.counters.increment("reordered_packets");
-            delay += self.draw_delay(max_jitter);
         }
-        self.send_after(delay, route, packet);
+        let delay = self.draw_delay(max_jitter);
+        self.schedule_event(delay, create_arrival(delivery));
     }
 }
-
-/// The sender, the receiver and the id of their connection.
-pub type Route = (HostIndex, HostIndex, u64);

@@ -1,4 +1,4 @@
-//! One running node: the counterpart of the `node` crate's runtime, head loop and history driver.
+//! One running node: the counterpart of the `node` crate's runtime and history driver.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
+use cassowary_network::LaneId;
 use cassowary_protocol::history::{
     HistoryService, HistoryStores, Job, JobContext, Output, SchedulerOptions,
 };
 use cassowary_protocol::start::{Fallback, MissingAnchor};
-use cassowary_protocol::{Admission, ChainEvent, Node, ProtocolError};
+use cassowary_protocol::{Admission, ChainEvent, Driver, Node, ProtocolError, StartOptions};
 use cassowary_state::{Anchor, derive_secret_key};
 use cassowary_storage::{
     ChainStore, HistoryOptions, HistoryReader, HistoryStore, KeyStore, SnapshotStore, ValidatorKey,
@@ -20,12 +21,12 @@ use cassowary_types::p2p::{NetworkCommand, NetworkEvent, PeerId, Refusal, Topic}
 use cassowary_types::{Checkpoint, Timestamp, ValidatorIndex, get_start_slot};
 
 use super::checker::Checker;
+use super::core_driver::CoreDriver;
 use super::false_status::FalseStatus;
 use super::fixture::{Fixture, KEY_SEED};
 use super::host::Disks;
 use super::network::{Input, Network};
 use super::report::Counters;
-use super::transport::{Lane, Transport};
 
 /// Jobs finish in a random order.
 const MAX_JOB_DURATION: Duration = Duration::from_millis(200);
@@ -49,7 +50,7 @@ fn count_checkpoint(anchor: &Anchor, counters: &mut Counters) {
 
 /// What a process acts on.
 pub struct Environment<'a> {
-    pub transport: &'a mut Transport,
+    pub driver: &'a mut CoreDriver,
     pub network: &'a mut Network,
     pub checker: &'a mut Checker,
     /// The host's system clock, which may be wrong.
@@ -69,6 +70,7 @@ pub struct NodeProcess {
     /// Set while a Byzantine host lies about what it holds.
     pub false_status: Option<FalseStatus>,
     fixture: &'static Fixture,
+    start_time: Timestamp,
     join: Option<Join>,
     store: ChainStore,
     history: HistoryService,
@@ -91,19 +93,20 @@ impl NodeProcess {
         let snapshots = SnapshotStore::open(disks.history.clone(), genesis_root)?;
         let history_reader = history.get_reader();
         let keys = KeyStore::open(&*disks.keys, config, derive_validator_keys(validators))?;
-        let (host, floor) = (environment.transport.host, keys.get_finality_floor());
+        let (host, floor) = (environment.driver.host, keys.get_finality_floor());
         environment.checker.check_recovery(host, &store, &history_reader, floor)?;
 
         let stores = HistoryStores { history, snapshots, chain: store.clone() };
         let job_context = Arc::new(JobContext::new(config.clone(), stores));
         let options =
-            SchedulerOptions { order: Default::default(), seed: environment.transport.process_id };
+            SchedulerOptions { order: Default::default(), seed: environment.driver.process_id };
         let missing = MissingAnchor::find(config, &store, &history_reader, floor, checkpoint)?;
         let mut process = Self {
             node: None,
             history_reader,
             false_status: None,
             fixture,
+            start_time: environment.network.now,
             join: None,
             store,
             history: HistoryService::new(job_context.clone(), options),
@@ -140,19 +143,16 @@ impl NodeProcess {
         environment: &mut Environment,
     ) -> Result<()> {
         let (config, clock) = (self.fixture.config.clone(), environment.clock);
-        let mut node = Node::open(config, self.store.clone(), keys, Default::default(), clock)?;
+        let uptime = environment.network.now - self.start_time;
+        let options = StartOptions { uptime, ..StartOptions::default() };
+        let mut node = Node::open(config, self.store.clone(), keys, options, clock)?;
         for peer in peers {
             node.handle_event(NetworkEvent::PeerConnected(peer), clock)?;
         }
         environment.checker.add_stored_blocks(node.get_chain())?;
-        self.set_finalized(node.get_chain().get_finalized_anchor().clone());
-        self.node = Some(node);
+        self.history.set_finalized(node.get_chain().get_finalized_anchor().clone());
+        (self.node, self.has_history_input) = (Some(node), true);
         Ok(())
-    }
-
-    fn set_finalized(&mut self, anchor: Anchor) {
-        self.history.set_finalized(anchor);
-        self.has_history_input = true;
     }
 
     pub fn is_history_complete(&self) -> bool {
@@ -187,7 +187,7 @@ impl NodeProcess {
             if is_forwarded
                 || !matches!(command, NetworkCommand::Publish { topic: Topic::Payload, .. })
             {
-                environment.transport.run_command(Lane::Live, command, environment.network);
+                environment.driver.run_command(LaneId::Live, command, environment.network);
             }
         }
         Ok(())
@@ -208,7 +208,8 @@ impl NodeProcess {
                 .get_deadline()
                 .map(|time| time.saturating_sub(environment.network.now));
             let delay = node_delay.into_iter().chain(history_delay).min();
-            let has_events = environment.transport.events.iter().any(|events| !events.is_empty());
+            environment.driver.run_core(environment.network);
+            let has_events = environment.driver.has_events();
             if !has_events && !self.has_history_input && delay != Some(Duration::ZERO) {
                 return Ok(delay);
             }
@@ -225,24 +226,27 @@ impl NodeProcess {
         let error = error.downcast::<ProtocolError>()?;
         let Some(node) = self.node.take() else { return Err(error.into()) };
         let node = self.node.insert(node.repair(error, environment.clock)?);
-        let Environment { transport, network, checker, clock } = environment;
+        let Environment { driver, network, checker, clock } = environment;
         network.counters.increment("repairs");
-        checker.check_repair(transport.host, node.get_chain(), *clock, network)
+        checker.check_repair(driver.host, node.get_chain(), *clock, network)
     }
 
     fn run_history_pass(&mut self, environment: &mut Environment) -> Result<()> {
         let now = environment.network.now;
-        let events = &mut environment.transport.events[Lane::History as usize];
+        let has_events = environment.driver.core.count_events(LaneId::History) > 0;
         let is_due = self.history.get_deadline().is_some_and(|deadline| deadline <= now);
-        if !(std::mem::take(&mut self.has_history_input) || is_due || !events.is_empty()) {
+        if !(std::mem::take(&mut self.has_history_input) || is_due || has_events) {
             return Ok(());
         }
-        events.drain(..).for_each(|event| self.history.handle_network_event(event, now));
+        while let Some(event) = environment.driver.poll_event(LaneId::History, environment.network)
+        {
+            self.history.handle_network_event(event, now);
+        }
         for output in self.history.poll_outputs(now) {
-            let Environment { transport, network, .. } = environment;
+            let Environment { driver, network, .. } = environment;
             match output {
-                Output::Command(command) => transport.run_command(Lane::History, command, network),
-                Output::Job(job) => transport.schedule_input(
+                Output::Command(command) => driver.run_command(LaneId::History, command, network),
+                Output::Job(job) => driver.schedule_input(
                     network.draw_delay(MAX_JOB_DURATION),
                     Input::Job(job),
                     network,
@@ -267,7 +271,7 @@ impl NodeProcess {
             }
         }
         if let Some(slot) =
-            environment.checker.check_history(environment.transport.host, &self.history_reader)?
+            environment.checker.check_history(environment.driver.host, &self.history_reader)?
         {
             self.prioritize_slot(slot);
         }
@@ -275,51 +279,77 @@ impl NodeProcess {
     }
 
     fn run_live_pass(&mut self, environment: &mut Environment) -> Result<()> {
-        let Environment { transport, network, clock, .. } = environment;
-        if let Some(false_status) = &self.false_status {
-            false_status.answer_requests(transport, network);
+        let Self { node, join, false_status, history, has_history_input, .. } = self;
+        if let Some(node) = node {
+            let (clock, false_status) = (environment.clock, false_status.as_ref());
+            let lane = &mut LiveLane { environment, false_status, history, has_history_input };
+            return node.run_step(lane, || clock);
         }
-        let mut events = std::iter::from_fn(|| transport.events[Lane::Live as usize].pop_front());
-        let Some(node) = &mut self.node else {
-            for event in Vec::from_iter(&mut events) {
-                match (event, &mut self.join) {
-                    (NetworkEvent::PeerConnected(peer), Some(join)) => _ = join.peers.insert(peer),
-                    (NetworkEvent::PeerDisconnected(peer), Some(join)) => {
-                        _ = join.peers.remove(&peer)
-                    }
-                    (NetworkEvent::Request { id, .. }, _) => {
-                        let command =
-                            NetworkCommand::Respond { id, result: Err(Refusal::Unavailable) };
-                        transport.run_command(Lane::Live, command, network);
-                    }
-                    _ => {}
+        let Environment { driver, network, .. } = environment;
+        while let Some(event) = driver.poll_event(LaneId::Live, network) {
+            match (event, &mut *join) {
+                (NetworkEvent::PeerConnected(peer), Some(join)) => _ = join.peers.insert(peer),
+                (NetworkEvent::PeerDisconnected(peer), Some(join)) => _ = join.peers.remove(&peer),
+                (NetworkEvent::Request { id, .. }, _) => {
+                    let command = NetworkCommand::Respond { id, result: Err(Refusal::Unavailable) };
+                    driver.run_command(LaneId::Live, command, network);
                 }
+                _ => {}
             }
-            return Ok(());
-        };
-        node.handle_batch(events, || *clock)?;
-        self.flush_outputs(environment)?;
-        self.node.as_mut().map_or(Ok(()), |node| node.poll(environment.clock))?;
-        self.flush_outputs(environment)
+        }
+        Ok(())
+    }
+}
+
+/// Gives a node its network core, and the checker as its client.
+struct LiveLane<'a, 'b> {
+    environment: &'a mut Environment<'b>,
+    false_status: Option<&'a FalseStatus>,
+    history: &'a mut HistoryService,
+    has_history_input: &'a mut bool,
+}
+
+impl Driver for LiveLane<'_, '_> {
+    type Error = anyhow::Error;
+
+    fn take_event(&mut self) -> Option<NetworkEvent> {
+        let Environment { driver, network, .. } = self.environment;
+        loop {
+            match (driver.poll_event(LaneId::Live, network)?, self.false_status) {
+                (NetworkEvent::Request { id, body, .. }, Some(false_status)) => {
+                    if let Some(result) = false_status.answer_request(&body, &mut network.counters)
+                    {
+                        let command = NetworkCommand::Respond { id, result };
+                        driver.run_command(LaneId::Live, command, network);
+                    }
+                }
+                (event, _) => return Some(event),
+            }
+        }
     }
 
-    /// Sends the node's commands, then reports its head.
-    fn flush_outputs(&mut self, environment: &mut Environment) -> Result<()> {
-        let Environment { transport, network, checker, clock } = environment;
-        let Some(node) = &mut self.node else { return Ok(()) };
-        for mut command in node.take_commands() {
+    fn send_commands(&mut self, node: &Node, commands: Vec<NetworkCommand>) -> Result<()> {
+        let Environment { driver, network, checker, .. } = self.environment;
+        for mut command in commands {
             if let NetworkCommand::Publish { topic, body } = &command {
-                checker.check_publication(transport.host, *topic, body, node.get_chain())?;
-            } else if let Some(false_status) = &self.false_status {
+                checker.check_publication(driver.host, *topic, body, node.get_chain())?;
+            } else if let Some(false_status) = self.false_status {
                 false_status.rewrite_command(&mut command);
             }
-            transport.run_command(Lane::Live, command, network);
+            driver.run_command(LaneId::Live, command, network);
         }
-        let events = node.update_head()?;
-        checker.check_step(node, &events, *clock, transport, network)?;
+        // A signature leaves the host before the write at which the process may fail.
+        driver.run_core(network);
+        Ok(())
+    }
+
+    fn report_head(&mut self, node: &Node, events: Vec<ChainEvent>) -> Result<()> {
+        let Environment { driver, network, checker, clock } = self.environment;
+        checker.check_step(node, &events, *clock, driver, network)?;
         for event in events {
             if let ChainEvent::Finalized(anchor) = event {
-                self.set_finalized(anchor);
+                self.history.set_finalized(anchor);
+                *self.has_history_input = true;
             }
         }
         Ok(())

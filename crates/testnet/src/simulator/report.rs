@@ -51,6 +51,6 @@ pub struct RunReport {
     /// The first broken promise, with its time and host.
     pub violation: Option<String>,
     pub counters: Counters,
-    /// A hash of every head report. It is the same for every run of one seed.
+    /// A hash of every head report and every datagram. It is the same for every run of one seed.
     pub trace_hash: u64,
 }

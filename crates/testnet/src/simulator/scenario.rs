@@ -75,7 +75,7 @@ impl Role {
     }
 }
 
-/// The default is a link with only its base latency.
+/// Faults of every datagram, beyond the delay, queues and loss of the access links.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct LinkQuality {
     pub max_jitter: Duration,
@@ -111,7 +111,7 @@ pub enum Directory {
 pub struct Crash {
     /// A disk that fails after this many further writes. `None` stops the process at once.
     pub failing_write: Option<(DiskKind, u64)>,
-    /// A power loss drops the unsynced writes, and closes no connection.
+    /// A power loss drops the unsynced writes.
     pub is_power_loss: bool,
     pub downtime: Duration,
     pub data: Directory,

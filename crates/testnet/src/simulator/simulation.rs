@@ -3,8 +3,6 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use cassowary_network::limits::HANDSHAKE_TIMEOUT;
-use cassowary_network::peers::DialTarget;
 use cassowary_types::constants::SLOTS_PER_EPOCH;
 use cassowary_types::{PayloadStatus, Root, Slot, get_epoch, get_start_slot};
 
@@ -17,8 +15,7 @@ use super::generator::HOUR_MS;
 use super::host::{Host, World};
 use super::network::{Event, Input, Network};
 use super::report::RunReport;
-use super::scenario::{Attack, Fault, HostIndex, HostSet, LinkQuality, Role, Scenario};
-use super::transport::get_dialled_host;
+use super::scenario::{Attack, Fault, HostSet, LinkQuality, Role, Scenario};
 
 const TICKS_PER_SLOT: u32 = 24;
 /// Epochs after the last fault within which everything must work again.
@@ -40,7 +37,7 @@ impl<'a> Simulation<'a> {
         let fixture = Fixture::get_shared(scenario.fixture);
         let start_time = fixture.config.get_slot_start(fixture.first_slot);
         let lead_time = if fixture.first_slot == 0 { SLOT_DURATION / 2 } else { Duration::ZERO };
-        let network = Network::new(seed, scenario.roles.len(), start_time - lead_time);
+        let network = Network::new(seed, &scenario.roles, start_time - lead_time);
         let mut world =
             World { fixture, scenario, network, checker: Checker::new(fixture, scenario)? };
         let hosts = (0..scenario.roles.len())
@@ -90,10 +87,13 @@ impl<'a> Simulation<'a> {
         network.counters.add("slots", slot - fixture.first_slot);
         network.counters.add("checked_history_slots", checker.history.checked_slot_count);
         network.counters.add("withdrawn_history_slots", checker.history.withdrawn_slot_count);
+        for host in &self.hosts {
+            network.counters.add("packets", network.links.get_counters(host.index).sent_count);
+        }
         RunReport {
             violation: result.err().map(|error| format!("slot {slot} + {offset:.3?}: {error:#}")),
             counters: network.counters,
-            trace_hash: checker.heads.trace_hash,
+            trace_hash: checker.heads.trace_hash ^ u64::from(network.trace.finalize()),
         }
     }
 
@@ -108,9 +108,6 @@ impl<'a> Simulation<'a> {
                         host.handle_input(input, &mut self.world)?;
                     }
                 }
-                Event::Handshake { host, process_id, target } => {
-                    self.run_handshake(host, process_id, target)
-                }
                 Event::Fault(fault) => self.apply_fault(fault)?,
                 Event::SlotTick => {
                     if self.handle_tick()? {
@@ -118,40 +115,6 @@ impl<'a> Simulation<'a> {
                     }
                 }
             }
-        }
-    }
-
-    fn run_handshake(&mut self, host: HostIndex, process_id: u64, target: DialTarget) {
-        let (listener, network) = (get_dialled_host(target), &mut self.world.network);
-        if !self.hosts[host].has_process(process_id) {
-            return;
-        }
-        let is_reachable =
-            network.is_reachable(host, listener) && network.is_reachable(listener, host);
-        let is_answering =
-            is_reachable && !self.hosts[host].is_paused() && !self.hosts[listener].is_paused();
-        match self.hosts.get_disjoint_mut([host, listener]) {
-            Ok([Host { process: Some(dialer), .. }, Host { process: Some(listener), .. }])
-                if is_answering =>
-            {
-                dialer.transport.run_handshake(target, &mut listener.transport, network);
-            }
-            Ok(_) => {
-                // A machine without a listener refuses at once.
-                let delay = if is_answering { Duration::ZERO } else { HANDSHAKE_TIMEOUT };
-                let input = Input::DialFailure(target);
-                network.schedule_event(
-                    delay,
-                    Event::Input { host, process_id: Some(process_id), input },
-                );
-            }
-            Err(_) => self.hosts[host]
-                .process
-                .iter_mut()
-                .for_each(|dialer| dialer.transport.handle_own_dial(target, network)),
-        }
-        for index in [host, listener] {
-            self.hosts[index].schedule_wake(None, network);
         }
     }
 
@@ -274,6 +237,9 @@ impl<'a> Simulation<'a> {
                 "epochs_with_delayed_finality",
                 (finality_lag > 2 && get_epoch(slot) > 3).into(),
             );
+        }
+        for process in self.hosts.iter().filter_map(|host| host.process.as_ref()) {
+            checker.check_bans(&process.driver, network)?;
         }
         let honest_hosts =
             self.hosts.iter_mut().filter(|host| scenario.roles[host.index].is_honest());

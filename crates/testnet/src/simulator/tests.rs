@@ -39,7 +39,7 @@ fn network_without_faults_never_reorgs_or_delays_finality() {
 
 #[test]
 fn promises_hold_under_delay_loss_reordering_and_duplication() {
-    let names = "lost_gossip_packets lost_stream_packets reordered_packets duplicated_packets \
+    let names = "lost_packets reordered_packets duplicated_packets \
                  delayed_votes request_timeouts late_payloads partial_payloads withheld_payloads";
     check_seeds(Family::Links, [0, 2, 4, 7], names);
 }

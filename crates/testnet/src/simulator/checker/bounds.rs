@@ -7,17 +7,17 @@ use cassowary_history::backfill::limits::{
 use cassowary_protocol::chain::limits::{MAX_CHECKPOINT_STATES, MAX_RECENT_STATES};
 use cassowary_protocol::{MAX_PENDING_BYTES, Node};
 
+use crate::simulator::core_driver::CoreDriver;
 use crate::simulator::report::Counters;
-use crate::simulator::transport::Transport;
 
 /// The finalized, the head and the precomputed state, and the last one that each of them replaced.
 const PINNED_STATE_COUNT: usize = 6;
 /// The pool's own limits allow far more, for 300,000 validators. The fixtures have at most 8,192.
 const MAX_VOTE_POOL_BYTES: usize = 4 * 1024 * 1024;
 
-pub fn check_usage(node: &Node, transport: &Transport, counters: &mut Counters) -> Result<()> {
+pub fn check_usage(node: &Node, driver: &CoreDriver, counters: &mut Counters) -> Result<()> {
     let (usage, (request_count, unanswered_count)) =
-        (node.get_resource_usage(), transport.get_open_counts());
+        (node.get_resource_usage(), driver.get_open_counts());
     for (name, value, limit) in [
         ("max_pending_message_bytes", usage.pending_message_bytes, MAX_PENDING_BYTES),
         ("max_vote_pool_bytes", usage.vote_pool_bytes, MAX_VOTE_POOL_BYTES),

@@ -2,6 +2,7 @@
 //! keys directory only as far as a signer of the node's evidence holds what the node has lost.
 //! This module derives that bound from the links and the other hosts, never from the node.
 
+use anyhow::{Result, ensure};
 use cassowary_protocol::ChainSnapshot;
 use cassowary_state::BeaconState;
 use cassowary_types::{Epoch, Gwei, Slot, ValidatorIndex};
@@ -20,13 +21,6 @@ pub struct Progress {
 }
 
 impl Progress {
-    pub const MAX: Self = Self {
-        head_slot: Slot::MAX,
-        justified_epoch: Epoch::MAX,
-        finalized_epoch: Epoch::MAX,
-        light_client_slot: Slot::MAX,
-    };
-
     fn from_snapshot(snapshot: &ChainSnapshot) -> Self {
         let update = snapshot.finality_update.as_ref();
         Self {
@@ -146,14 +140,14 @@ impl EvidenceModel {
         }
     }
 
-    /// Ends the wait of `host`, if it has one. Returns the progress that it must have learned of,
-    /// which is `None` if it has not reached over half of the stake in `state`.
+    /// Ends the wait of `host`, if it has one. Returns the progress that it must have learned of.
+    /// Fails if it has not reached over half of the stake in `state`.
     pub fn finish_wait(
         &mut self,
         host: HostIndex,
         state: &BeaconState,
-    ) -> Option<Option<Progress>> {
-        let wait = self.waits[host].take()?;
+    ) -> Result<Option<Progress>> {
+        let Some(wait) = self.waits[host].take() else { return Ok(None) };
         let get_stake = |host: HostIndex| -> Gwei {
             let validators = self.validators[host].iter();
             let validators = validators.filter_map(|index| state.get_validator((*index).into()));
@@ -166,10 +160,11 @@ impl EvidenceModel {
         });
         let signers: Vec<_> = signers.collect();
         let stake: Gwei = signers.iter().map(|(.., stake)| stake).sum();
-        if wait.needs_majority && 2 * stake <= total_stake {
-            return Some(None);
-        }
-        Some(Some(Progress::from_fields(|get_field| {
+        ensure!(
+            !wait.needs_majority || 2 * stake > total_stake,
+            "P6: reported although only {stake} of {total_stake} Gwei could have signed to it"
+        );
+        Ok(Some(Progress::from_fields(|get_field| {
             let mut signers = signers.clone();
             signers.sort_by_key(|(_, progress, _)| get_field(progress));
             // The least advanced majority is the worst evidence that the node may accept.

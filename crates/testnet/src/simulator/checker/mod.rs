@@ -9,12 +9,14 @@ mod history;
 mod restart;
 mod signatures;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use cassowary_network::BanEntry;
 use cassowary_protocol::{Chain, ChainEvent, ChainSnapshot, Node};
 use cassowary_storage::{ChainStore, HistoryReader};
-use cassowary_types::p2p::{Offense, Topic};
+use cassowary_types::p2p::{Offense, PeerId, Topic};
 use cassowary_types::{Checkpoint, Timestamp};
 
 pub use self::convergence::ConvergenceChecker;
@@ -25,11 +27,11 @@ use self::history::HistoryChecker;
 use self::restart::RestartChecker;
 use self::signatures::SignatureChecker;
 pub use self::signatures::{UnprotectedSignature, is_slashable};
+use super::core_driver::CoreDriver;
 use super::fixture::Fixture;
 use super::ledger::Ledger;
 use super::network::Network;
 use super::scenario::{Directory, HostIndex, HostSet, Scenario};
-use super::transport::{Transport, get_host_index};
 
 pub struct Checker {
     pub ledger: Ledger,
@@ -41,6 +43,8 @@ pub struct Checker {
     pub restarts: RestartChecker,
     pub evidence: EvidenceModel,
     honest_hosts: HostSet,
+    /// Each honest host with the peers that it has banned.
+    bans: BTreeSet<(HostIndex, PeerId)>,
     checks_restores: bool,
     /// By host: what its running process reports.
     snapshots: Vec<Option<Arc<ChainSnapshot>>>,
@@ -61,6 +65,7 @@ impl Checker {
                 .filter(|host| scenario.roles[*host].is_honest())
                 .collect(),
             checks_restores: scenario.checks_restores,
+            bans: BTreeSet::new(),
             snapshots: vec![None; host_count],
             ledger,
         })
@@ -171,10 +176,10 @@ impl Checker {
         snapshot: &ChainSnapshot,
         clock: Timestamp,
         network: &mut Network,
-    ) -> Option<Progress> {
-        let known = self.evidence.finish_wait(host, &snapshot.finalized.state)?;
-        network.counters.add("reports_without_majority", known.is_none().into());
-        let known = known.unwrap_or(Progress::MAX);
+    ) -> Result<Option<Progress>> {
+        let Some(known) = self.evidence.finish_wait(host, &snapshot.finalized.state)? else {
+            return Ok(None);
+        };
         if self.restarts.take_are_keys_replaced(host) {
             let activity = &mut self.signatures.activities[host];
             let is_finality_lost = self.finality.limit_reports(host, known);
@@ -186,7 +191,7 @@ impl Checker {
                 false => "checked_restores",
             });
         }
-        Some(known)
+        Ok(Some(known))
     }
 
     pub fn check_step(
@@ -194,10 +199,10 @@ impl Checker {
         node: &Node,
         events: &[ChainEvent],
         clock: Timestamp,
-        transport: &mut Transport,
+        driver: &mut CoreDriver,
         network: &mut Network,
     ) -> Result<()> {
-        let (host, store) = (transport.host, node.get_chain().get_store());
+        let (host, store) = (driver.host, node.get_chain().get_store());
         for event in events {
             match event {
                 ChainEvent::Block { root, .. } => self.ledger.add_stored_block(*root, store)?,
@@ -207,25 +212,25 @@ impl Checker {
                 _ => {}
             }
         }
-        let reports = std::mem::take(&mut transport.reports);
+        let reports = std::mem::take(&mut driver.reports);
         let held = self.honest_hosts.contains(host).then(|| node.get_chain().get_snapshot());
         self.evidence.record_step(host, held.as_deref(), network);
         if held.is_none() {
             return Ok(());
         }
         for (peer, offense, reason) in reports {
-            let peer = get_host_index(peer);
+            let peer = network.hosts_by_peer[&peer];
             if offense != Offense::BrokenClaim {
                 ensure!(
                     !self.honest_hosts.contains(peer),
                     "banned the honest host {peer} for {offense:?}: {reason}"
                 );
-                network.counters.increment("bans");
+                network.counters.add("bans", (offense == Offense::ConflictingFinality).into());
             } else if self.honest_hosts.contains(peer) {
                 network.counters.increment("honest_broken_claims");
             }
         }
-        bounds::check_usage(node, transport, &mut network.counters)?;
+        bounds::check_usage(node, driver, &mut network.counters)?;
 
         let snapshot = node.get_snapshot();
         let has_signed = self.signatures.take_has_signed(host);
@@ -234,7 +239,7 @@ impl Checker {
             ensure!(!has_signed || previous.is_some(), "P6: signed a message before it caught up");
             return Ok(());
         };
-        let known = self.finish_wait(host, &snapshot, clock, network);
+        let known = self.finish_wait(host, &snapshot, clock, network)?;
         self.finality.check_report(host, &snapshot, &self.ledger)?;
         if self.checks_restores {
             self.finality.check_light_client_updates(host, events, &snapshot)?;
@@ -242,14 +247,7 @@ impl Checker {
                 self.restarts.check_first_head(host, snapshot.head, known.head_slot)?;
             }
         }
-        self.restarts.check_report(
-            node,
-            &snapshot,
-            clock,
-            transport,
-            &self.convergence,
-            network,
-        )?;
+        self.restarts.check_report(node, &snapshot, clock, driver, &self.convergence, network)?;
         let has_changed = previous.as_ref().is_none_or(|previous| {
             (previous.head, previous.view_digest) != (snapshot.head, snapshot.view_digest)
         });
@@ -263,6 +261,23 @@ impl Checker {
                 &mut network.counters,
             )?;
             self.check_convergence(network)?;
+        }
+        Ok(())
+    }
+
+    /// Also covers the bans that the network core decides by itself.
+    pub fn check_bans(&mut self, driver: &CoreDriver, network: &mut Network) -> Result<()> {
+        let host = driver.host;
+        let bans = driver.core.get_peer_table().bans;
+        for BanEntry { peer, reason, .. } in
+            bans.iter().filter(|_| self.honest_hosts.contains(host))
+        {
+            let banned_host = network.hosts_by_peer[peer];
+            ensure!(
+                !self.honest_hosts.contains(banned_host),
+                "host {host}: banned the honest host {banned_host}: {reason}"
+            );
+            network.counters.add("bans", self.bans.insert((host, *peer)).into());
         }
         Ok(())
     }

@@ -12,10 +12,10 @@ use cassowary_types::{
 
 use super::ConvergenceChecker;
 use crate::simulator::SLOT_DURATION;
+use crate::simulator::core_driver::CoreDriver;
 use crate::simulator::ledger::Ledger;
 use crate::simulator::network::Network;
 use crate::simulator::scenario::{Directory, HostIndex};
-use crate::simulator::transport::Transport;
 
 /// A start within this time of the last report that the keys directory records may be a quick
 /// restart: four whole slots, and the parts of a slot at both ends.
@@ -143,11 +143,11 @@ impl RestartChecker {
         node: &Node,
         snapshot: &ChainSnapshot,
         clock: Timestamp,
-        transport: &Transport,
+        driver: &CoreDriver,
         convergence: &ConvergenceChecker,
         network: &mut Network,
     ) -> Result<()> {
-        let (record, head) = (&mut self.hosts[transport.host], snapshot.head);
+        let (record, head) = (&mut self.hosts[driver.host], snapshot.head);
         (record.report_time, record.head_slot) = (Some(clock), head.slot);
         let finalized = &snapshot.finalized;
         if record.data_epoch != finalized.checkpoint.epoch {
@@ -161,14 +161,12 @@ impl RestartChecker {
 
         let Some((start_time, mut heads)) = record.start.take() else { return Ok(()) };
         if convergence.heal_time.is_none_or(|time| time > start_time)
-            || convergence.is_disturbed(transport.host)
+            || convergence.is_disturbed(driver.host)
         {
             return Ok(());
         }
         // The promise relies on one honest, current peer.
-        heads.retain(|(peer, _)| {
-            transport.get_route(*peer).is_some() && !convergence.is_disturbed(*peer)
-        });
+        heads.retain(|(peer, _)| driver.is_connected(*peer) && !convergence.is_disturbed(*peer));
         let is_imported = |(_, head): &(_, Head)| {
             head.slot <= get_start_slot(finalized.checkpoint.epoch)
                 || node.get_chain().get_block(head.root).is_some_and(|block| block.is_connected)
