@@ -48,9 +48,6 @@ pub(super) fn check_convergence(analysis: &Analysis, report: &mut Report) {
         let agreement_us = timeline.find_agreement(&nodes, &times_us);
         let convergence_slots = agreement_us
             .map_or(f64::INFINITY, |time_us| (run.get_run_slot(time_us) - heal_slot).max(0.0));
-        analysis.require_if_undisturbed(report, nodes.len() >= 2, Promise::Coverage, || {
-            format!("no two nodes were running after the heal at slot {heal_slot}")
-        });
         require_convergence(analysis, report, convergence_slots <= RECOVERY_SLOTS, || {
             format!(
                 "heads were equal {convergence_slots:.2} slots after the heal at slot {heal_slot}"
@@ -70,7 +67,8 @@ pub(super) fn check_convergence(analysis: &Analysis, report: &mut Report) {
                 "after the heal at slot {heal_slot}, heads differed again for {max_disagreement_slots:.2} slots from slot {first_slot:.2}"
             )
         });
-        report.count("heals_checked");
+        // A partition may only keep a joiner from starting. Its heal then compares no heads.
+        report.add_count("heals_checked", (nodes.len() >= 2).into());
         let node_count = nodes.len();
         report.heals.push(Heal {
             fault_index,

@@ -145,8 +145,8 @@ pub fn check_run(run: &Run) -> Report {
     let (analysis, mut report) = (Analysis::new(run), Report::default());
     for check in [
         hosts::check_hosts,
-        heads::check_heads,
         pauses::check_pauses,
+        heads::check_heads,
         finality::check_finality,
         history::check_history,
         convergence::check_convergence,

@@ -108,6 +108,6 @@ fn lost_host_costs_only_its_own_samples() {
 #[test]
 fn heal_without_two_running_nodes_proves_nothing() {
     let pause = "[[fault]]\nkind = 'pause'\nslot = 14\nslots = 4\ntargets = ['node']";
-    Fixture::with_fault(&format!("{PARTITION}\n{pause}"))
-        .assert_violates(Promise::Coverage, "no two nodes were running after the heal");
+    Fixture::with_fault(&format!("{PARTITION}\n{pause}\n[checks.min_counts]\nheals_checked = 1"))
+        .assert_violates(Promise::Coverage, "heals_checked is 0");
 }
