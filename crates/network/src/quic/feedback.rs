@@ -9,8 +9,7 @@ use parking_lot::Mutex;
 use quinn_proto::RttEstimator;
 use quinn_proto::congestion::{Controller, ControllerFactory};
 
-use super::ConnectionId;
-use super::uplink::{DelaySample, Uplink};
+use super::uplink::Uplink;
 use super::window::Window;
 use crate::limits::*;
 
@@ -20,6 +19,21 @@ pub struct Outcome {
     pub sent_at: Instant,
     pub byte_count: u64,
     pub is_lost: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct DelaySample {
+    pub sent_at: Instant,
+    /// The round trip above the connection's minimum, an upper bound of any one queue's delay.
+    pub max_delay: Duration,
+    /// `max_delay` is what the peer's acknowledgement timer alone would cause.
+    is_ambiguous: bool,
+}
+
+impl DelaySample {
+    pub fn get_likely_delay(&self) -> Duration {
+        if self.is_ambiguous { Duration::ZERO } else { self.max_delay }
+    }
 }
 
 #[derive(Default)]
@@ -91,8 +105,6 @@ struct SentBatch {
     last_number: u64,
     packet_count: u64,
     sent_at: Instant,
-    /// `Uplink::record_sent`'s result.
-    position: u64,
 }
 
 /// What one connection knows about its path.
@@ -123,19 +135,18 @@ impl Path {
         self.unacknowledged_since.get_or_insert(now);
     }
 
-    pub fn record_sent(&mut self, packet_count: usize, position: u64, sent_at: Instant) {
+    pub fn record_sent(&mut self, packet_count: usize, sent_at: Instant) {
         if self.batches.len() == MAX_TRACKED_BATCHES {
             self.batches.pop_front();
         }
         let (last_number, packet_count) =
             (self.controller.0.lock().last_sent_number, packet_count as u64);
-        self.batches.push_back(SentBatch { last_number, packet_count, sent_at, position });
+        self.batches.push_back(SentBatch { last_number, packet_count, sent_at });
     }
 
     /// Must follow each call in which `quic` handles a packet or a timeout.
     pub fn process_feedback(
         &mut self,
-        id: ConnectionId,
         quic: &quinn_proto::Connection,
         uplink: &mut Uplink,
         now: Instant,
@@ -146,15 +157,18 @@ impl Path {
             return;
         }
         let packet_count = std::mem::take(&mut callbacks.acknowledged_count);
-        let mut is_immediate = packet_count >= PACKETS_PER_ACKNOWLEDGEMENT;
         self.in_flight_bytes = acknowledgement.map_or(self.in_flight_bytes, |(_, bytes)| bytes);
         for outcome in callbacks.outcomes.drain(..) {
             if outcome.is_lost {
-                self.in_flight_bytes = self.in_flight_bytes.saturating_sub(outcome.byte_count);
-                is_immediate = true;
+                // quinn retransmits by itself, so an acknowledgement remains due.
+                self.in_flight_bytes =
+                    self.in_flight_bytes.saturating_sub(outcome.byte_count).max(1);
             }
             self.window.record_outcome(outcome);
-            uplink.record_outcome(id, outcome);
+            uplink
+                .find_round(outcome.sent_at)
+                .into_iter()
+                .for_each(|it| it.record_outcome(outcome));
         }
         if packet_count > 0 || self.in_flight_bytes == 0 {
             self.unacknowledged_since = (self.in_flight_bytes > 0).then_some(now);
@@ -173,15 +187,12 @@ impl Path {
         let least = elapsed.saturating_sub(MAX_ACKNOWLEDGEMENT_DELAY);
         let adjusted = (quic.rtt() * 8).saturating_sub(callbacks.previous_round_trip * 7);
         let is_adjusted = adjusted + Duration::from_micros(1) < elapsed;
-        let round_trip =
-            if is_adjusted || is_immediate { adjusted.clamp(least, elapsed) } else { least };
-        let sample = DelaySample {
-            connection: id,
-            sent_at: batch.sent_at,
-            position: batch.position.saturating_sub(later_count * WIRE_PACKET_BYTES as u64),
-            queueing_delay: round_trip.saturating_sub(quic.min_rtt()),
-        };
+        let max_delay = adjusted.clamp(least, elapsed).saturating_sub(quic.min_rtt());
+        let timer_delays = MAX_ACKNOWLEDGEMENT_DELAY * 7 / 8..=MAX_ACKNOWLEDGEMENT_DELAY;
+        let is_ambiguous =
+            !is_adjusted && self.in_flight_bytes == 0 && timer_delays.contains(&max_delay);
+        let sample = DelaySample { sent_at: batch.sent_at, max_delay, is_ambiguous };
         self.window.record_sample(&sample, quic.min_rtt(), now);
-        uplink.record_sample(sample);
+        uplink.find_round(batch.sent_at).into_iter().for_each(|round| round.record_sample(sample));
     }
 }

@@ -8,6 +8,7 @@ mod null_crypto;
 mod pacer;
 mod record;
 mod requests;
+mod round;
 mod scheduler;
 mod sender;
 mod tls;
@@ -269,7 +270,7 @@ impl Transport {
                 connection.reply_deadline = None;
                 connection.local_ip = connection.local_ip.or(local_ip);
                 connection.quic.handle_event(event);
-                connection.path.process_feedback(id, &connection.quic, &mut self.uplink, self.now);
+                connection.path.process_feedback(&connection.quic, &mut self.uplink, self.now);
                 self.touch_connection(id);
             }
             Some(DatagramEvent::NewConnection(incoming)) => {
@@ -332,7 +333,7 @@ impl Transport {
             return self.close_connection(id, cause);
         }
         connection.quic.handle_timeout(self.now);
-        connection.path.process_feedback(id, &connection.quic, &mut self.uplink, self.now);
+        connection.path.process_feedback(&connection.quic, &mut self.uplink, self.now);
         if connection.requests.get_deadline().is_some_and(|deadline| deadline <= self.now) {
             connection.expire_requests(&mut self.events, self.now);
         }
@@ -409,8 +410,10 @@ impl Transport {
 
     /// Frames may arrive in another order.
     pub fn send_frame(&mut self, id: ConnectionId, queue: Queue, record: Record) {
+        self.scheduler.frame_count += 1;
+        let sequence_number = self.scheduler.frame_count;
         if let Some(connection) = self.touch_connection(id) {
-            connection.sender.push_frame(queue, record);
+            connection.sender.push_frame(queue, record, sequence_number);
         }
     }
 

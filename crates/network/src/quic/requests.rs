@@ -24,7 +24,7 @@ pub struct Request {
     pub id: RequestId,
     pub record: Record,
     pub max_response_bytes: usize,
-    /// The time without `MIN_PROGRESS_BYTES` of the response after which the request fails.
+    /// The time without `MIN_PROGRESS_BYTES` of this or an earlier response after which it fails.
     pub timeout: Duration,
     /// The response gets a larger share of the download limit.
     pub has_priority: bool,
@@ -135,6 +135,20 @@ impl Connection {
             open.deadline = Some(now + open.request.timeout);
             self.requests.progressed_at[open.request.lane as usize] = Some(now);
         }
+        if has_progress {
+            // The peer sends later responses after this one.
+            let kind = open.request.record.kind;
+            for later in self
+                .requests
+                .open
+                .range_mut(stream..)
+                .map(|(_, it)| it)
+                .filter(|it| it.request.record.kind == kind)
+            {
+                later.deadline = later.deadline.and(Some(now + later.request.timeout));
+            }
+        }
+        let Some(open) = self.requests.open.get_mut(&stream) else { return (0, false) };
         let result = match (open.reader.pop_record(open.request.max_response_bytes), end) {
             (Ok(Some(record)), _) => Ok(record),
             (Err(_), _) | (_, ReadEnd::Finished) => Err(RequestError::Malformed),

@@ -3,6 +3,7 @@
 //! Data waits here and not in quinn or in the link's queue, so that an urgent frame passes it. A turn
 //! hands quinn a quantum of one connection's queue and collects the resulting packets.
 
+use std::collections::BTreeSet;
 use std::net::{IpAddr, SocketAddr};
 use std::time::{Duration, Instant};
 
@@ -25,7 +26,7 @@ const SPARE_PACKET_COUNT: usize = 3;
 /// A queue gets a turn after higher ones have had this many, which is 5% of the uplink.
 const MAX_SKIPPED_TURNS: usize = 19;
 /// Urgent frames may lengthen the link's queue by this much.
-const URGENT_BURST: Duration = Duration::from_millis(16);
+const URGENT_BURST: Duration = Duration::from_millis(3);
 
 /// UDP payloads for one address. They are in the buffer that `poll_transmit` was given.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,8 +51,17 @@ struct Turn {
     packet_count: usize,
 }
 
+/// The connections that wait for a turn of one queue.
+enum Waiting {
+    EqualShares(FairBudget<ConnectionId, ()>),
+    /// By the sequence number of their next frame. With equal shares, a peer that forwards several
+    /// stripes of a payload would fall behind, and its subtrees with it.
+    OldestFirst(BTreeSet<(u64, ConnectionId)>),
+}
+
 pub struct Scheduler {
-    queues: [FairBudget<ConnectionId, ()>; Queue::ALL.len()],
+    queues: [Waiting; Queue::ALL.len()],
+    pub frame_count: u64,
     /// Bytes that higher queues have sent while each queue was waiting.
     skipped_bytes: [usize; Queue::ALL.len()],
     turn: Option<Turn>,
@@ -62,7 +72,11 @@ pub struct Scheduler {
 impl Scheduler {
     pub fn new() -> Self {
         Self {
-            queues: Queue::ALL.map(|_| FairBudget::new(usize::MAX, usize::MAX)),
+            queues: Queue::ALL.map(|queue| match queue {
+                Queue::Shard => Waiting::OldestFirst(BTreeSet::new()),
+                _ => Waiting::EqualShares(FairBudget::new(usize::MAX, usize::MAX)),
+            }),
+            frame_count: 0,
             skipped_bytes: Default::default(),
             turn: None,
             last_witness: ConnectionId(0),
@@ -84,7 +98,14 @@ impl Scheduler {
             let ready_at = connection.get_ready_time(queue, now);
             if connection.flush_queue == Some(queue) || ready_at.is_some_and(|time| time <= now) {
                 connection.is_scheduled[queue as usize] = true;
-                _ = self.queues[queue as usize].push(connection.id, ());
+                match &mut self.queues[queue as usize] {
+                    Waiting::EqualShares(budget) => _ = budget.push(connection.id, ()),
+                    Waiting::OldestFirst(order) => {
+                        let number =
+                            ready_at.and(connection.sender.get_next_sequence_number(queue));
+                        order.insert((number.unwrap_or(self.frame_count), connection.id));
+                    }
+                }
             } else {
                 deadline = deadline.or(ready_at);
             }
@@ -93,11 +114,26 @@ impl Scheduler {
     }
 
     pub fn remove_connection(&mut self, id: ConnectionId) {
-        self.queues.iter_mut().for_each(|queue| drop(queue.remove(id)));
+        for waiting in &mut self.queues {
+            match waiting {
+                Waiting::EqualShares(budget) => drop(budget.remove(id)),
+                Waiting::OldestFirst(order) => order.retain(|(_, other)| *other != id),
+            }
+        }
+    }
+
+    fn pop_connection(&mut self, queue: Queue) -> Option<ConnectionId> {
+        match &mut self.queues[queue as usize] {
+            Waiting::EqualShares(budget) => Some(budget.pop()?.0),
+            Waiting::OldestFirst(order) => Some(order.pop_first()?.1),
+        }
     }
 
     fn is_waiting(&self, queue: Queue) -> bool {
-        self.queues[queue as usize].count_items() > 0
+        match &self.queues[queue as usize] {
+            Waiting::EqualShares(budget) => budget.count_items() > 0,
+            Waiting::OldestFirst(order) => !order.is_empty(),
+        }
     }
 }
 
@@ -132,7 +168,7 @@ impl Transport {
             Queue::Urgent => self.uplink.get_burst() + URGENT_BURST,
             _ => self.uplink.get_burst(),
         };
-        let time = self.uplink.get_pacer().get_ready_time(burst);
+        let time = self.uplink.pacer.get_ready_time(burst);
         let cap = self.upload_cap.as_ref().filter(|_| queue.is_capped());
         Some(cap.map_or(time, |cap| time.max(cap.get_ready_time(RATE_BURST_DURATION))))
     }
@@ -141,7 +177,7 @@ impl Transport {
         let duration = if queue.is_bulk() { BULK_QUANTUM_DURATION } else { QUANTUM_DURATION };
         let cap = self.upload_cap.as_ref().filter(|_| queue.is_capped());
         let cap_bytes = cap.map_or(usize::MAX, |cap| cap.count_bytes(duration));
-        let byte_count = self.uplink.get_pacer().count_bytes(duration).min(cap_bytes);
+        let byte_count = self.uplink.pacer.count_bytes(duration).min(cap_bytes);
         (byte_count / WIRE_PACKET_BYTES).clamp(1, MAX_BATCH_PACKETS - SPARE_PACKET_COUNT)
     }
 
@@ -182,7 +218,7 @@ impl Transport {
 
     fn start_turn(&mut self, queue: Queue) -> Option<Turn> {
         let (now, mut quantum) = (self.now, self.count_quantum_packets(queue));
-        let (id, ()) = self.scheduler.queues[queue as usize].pop()?;
+        let id = self.scheduler.pop_connection(queue)?;
         let connection = self.connections.get_mut(&id)?;
         connection.is_scheduled[queue as usize] = false;
         if connection.flush_queue == Some(queue) && queue != Queue::Urgent {
@@ -228,14 +264,19 @@ impl Transport {
         };
         let transmit = Transmit::from(transmit);
         let sent_count = buffer.len().div_ceil(transmit.segment_size);
-        let sizes = (buffer.len(), buffer.len() + sent_count * (WIRE_PACKET_BYTES - PACKET_BYTES));
-        let has_backlog = connection.sender.has_data(queue) || self.scheduler.is_waiting(queue);
-        let position = self.uplink.record_sent(sizes, connection.quic.rtt(), has_backlog, self.now);
+        let round = self.uplink.get_open_round(self.now);
+        round.record_sent(id, connection.quic.rtt(), buffer.len(), self.now);
+        let header_bytes = sent_count * (WIRE_PACKET_BYTES - PACKET_BYTES);
+        self.uplink.pacer.charge_bytes(buffer.len() + header_bytes, self.now);
         if connection.is_admitted && connection.path.unacknowledged_since.is_some() {
-            connection.path.record_sent(sent_count, position, self.now);
+            connection.path.record_sent(sent_count, self.now);
         }
+        // quinn's acknowledgements name a packet only by its send time, which must identify the batch.
+        self.now += Duration::from_nanos(1);
 
-        self.scheduler.queues[queue as usize].charge(id, buffer.len());
+        if let Waiting::EqualShares(budget) = &mut self.scheduler.queues[queue as usize] {
+            budget.charge(id, buffer.len());
+        }
         self.scheduler.sent_bytes[queue as usize] += buffer.len() as u64;
         for other in Queue::ALL {
             let skipped_bytes = self.scheduler.skipped_bytes[other as usize];
@@ -265,11 +306,13 @@ impl Transport {
         Some(transmit)
     }
 
-    /// Pings the next peer in rotation other than `busy_id`.
+    /// Pings the next peer in rotation other than `busy_id`, an idle one if there is any.
     fn ping_witness(&mut self, busy_id: ConnectionId) {
         let last = self.scheduler.last_witness;
         let candidates = self.connections.values().filter(|it| it.is_admitted && it.id != busy_id);
-        if let Some(id) = candidates.map(|it| it.id).min_by_key(|id| (*id <= last, *id)) {
+        if let Some((.., id)) =
+            candidates.map(|it| (it.path.in_flight_bytes > 0, it.id <= last, it.id)).min()
+        {
             self.scheduler.last_witness = id;
             self.send_ping(id);
             self.refresh_connection(id);

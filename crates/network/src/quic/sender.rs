@@ -10,6 +10,7 @@ use super::record::Record;
 
 /// The memory of a queued record besides its bytes.
 const RECORD_OVERHEAD_BYTES: usize = 128;
+const SHORT_MESSAGE_BYTES: usize = 16 * 1024;
 
 /// The scheduler's queues, in the order of their priority.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -53,6 +54,8 @@ impl From<TrafficClass> for Queue {
 struct Outgoing {
     /// A frame gets its stream when its turn comes.
     stream: Option<StreamId>,
+    /// The order of a frame among those of all connections, or of a message in its queue.
+    sequence_number: u64,
     /// What is left of the header and of the body.
     chunks: [Bytes; 2],
 }
@@ -89,10 +92,19 @@ impl Outgoing {
 struct Records {
     /// Sent one after the other.
     frames: VecDeque<Outgoing>,
-    /// Requests and responses. They take turns, so that each of them makes progress.
+    /// Requests and responses: the short ones first, and then in the order of their requests. If they
+    /// took turns, a peer's responses would all end together and leave the link idle for a round trip.
     messages: VecDeque<Outgoing>,
     is_frame_blocked: bool,
     is_frame_turn: bool,
+}
+
+impl Records {
+    fn insert_message(&mut self, message: Outgoing) {
+        let index =
+            self.messages.partition_point(|it| it.sequence_number <= message.sequence_number);
+        self.messages.insert(index, message);
+    }
 }
 
 #[derive(Default)]
@@ -114,15 +126,17 @@ impl Sender {
         self.frame_bytes
     }
 
-    pub fn push_frame(&mut self, queue: Queue, record: Record) {
-        let frame = Outgoing { stream: None, chunks: record.encode() };
+    pub fn push_frame(&mut self, queue: Queue, record: Record, sequence_number: u64) {
+        let frame = Outgoing { stream: None, sequence_number, chunks: record.encode() };
         self.frame_bytes += frame.count_bytes() + RECORD_OVERHEAD_BYTES;
         self.queues[queue as usize].frames.push_back(frame);
     }
 
     pub fn push_message(&mut self, queue: Queue, stream: StreamId, record: Record) {
-        let message = Outgoing { stream: Some(stream), chunks: record.encode() };
-        self.queues[queue as usize].messages.push_front(message);
+        let sequence_number =
+            if record.body.len() > SHORT_MESSAGE_BYTES { stream.index() + 1 } else { 0 };
+        let message = Outgoing { stream: Some(stream), sequence_number, chunks: record.encode() };
+        self.queues[queue as usize].insert_message(message);
     }
 
     /// Returns the bytes of the message on `stream` that quinn does not have yet.
@@ -144,7 +158,7 @@ impl Sender {
     pub fn unblock_streams(&mut self) {
         self.queues.iter_mut().for_each(|records| records.is_frame_blocked = false);
         for (queue, message) in self.blocked_messages.drain(..) {
-            self.queues[queue as usize].messages.push_back(message);
+            self.queues[queue as usize].insert_message(message);
         }
     }
 
@@ -165,6 +179,10 @@ impl Sender {
     fn has_frame(&self, records: &Records) -> bool {
         let has_stream = |frame: &Outgoing| frame.stream.or(self.spare_stream).is_some();
         !records.is_frame_blocked && records.frames.front().is_some_and(has_stream)
+    }
+
+    pub fn get_next_sequence_number(&self, queue: Queue) -> Option<u64> {
+        self.queues[queue as usize].frames.front().map(|frame| frame.sequence_number)
     }
 
     pub fn has_data(&self, queue: Queue) -> bool {
@@ -245,7 +263,7 @@ impl Sender {
         } else if byte_count < limit {
             self.blocked_messages.push((queue, message));
         } else {
-            self.queues[queue as usize].messages.push_back(message);
+            self.queues[queue as usize].messages.push_front(message);
         }
         Some(byte_count)
     }

@@ -6,8 +6,7 @@
 
 use std::time::{Duration, Instant};
 
-use super::feedback::Outcome;
-use super::uplink::DelaySample;
+use super::feedback::{DelaySample, Outcome};
 use crate::limits::{MAX_CONGESTION_WINDOW_BYTES, PACKET_BYTES};
 
 const INITIAL_BYTES: f64 = 128.0 * 1024.0;
@@ -16,8 +15,8 @@ const INITIAL_TCP_BYTES: f64 = 16.0 * PACKET_BYTES as f64;
 const TARGET_DELAY: Duration = Duration::from_millis(12);
 /// A round that loses more than this share, and more than `MIN_BYTES`, has overflowed a queue.
 pub const MAX_RANDOM_LOSS: f64 = 0.1;
-/// Cubic's factor.
-const TCP_DECREASE: f64 = 0.7;
+/// Half of Cubic's step, because batches of packets meet a full queue more often than single ones.
+const TCP_DECREASE: f64 = 0.85;
 /// The queueing delay that the first increase after a decrease can cause. Each further one doubles.
 const PROBE_DELAY: Duration = Duration::from_millis(2);
 /// Hosts' scheduling delays dominate shorter round trips.
@@ -76,7 +75,7 @@ impl Window {
     }
 
     pub fn record_sample(&mut self, sample: &DelaySample, min_round_trip: Duration, now: Instant) {
-        self.round.min_delay = self.round.min_delay.min(sample.queueing_delay);
+        self.round.min_delay = self.round.min_delay.min(sample.get_likely_delay());
         if sample.sent_at >= self.round.started_at {
             let round = std::mem::replace(&mut self.round, Round::new(now));
             if !std::mem::take(&mut self.is_recovering) {

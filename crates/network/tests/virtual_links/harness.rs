@@ -1,12 +1,15 @@
 use std::net::SocketAddr;
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use cassowary_links::{AccessLink, Topology, VirtualLinks};
+use cassowary_links::{AccessLink, Delivery, Topology, VirtualLinks};
 use cassowary_network::{CoreConfig, Crypto, LaneId, NetworkCore, derive_peer_id};
 use cassowary_types::p2p::*;
 use cassowary_types::{Root, Timestamp};
 use sha2::{Digest, Sha256};
+
+use crate::cubic::{CubicFlow, SEGMENT_BYTES};
 
 pub const SLOT_DURATION: Duration = Duration::from_secs(12);
 pub const SECOND: Duration = Duration::from_secs(1);
@@ -17,7 +20,9 @@ pub fn get_address(index: usize) -> SocketAddr {
 }
 
 pub fn get_peer(index: usize) -> PeerId {
-    derive_peer_id([index as u8; 32])
+    static PEERS: LazyLock<Vec<PeerId>> =
+        LazyLock::new(|| (0..=255).map(|seed| derive_peer_id([seed; 32])).collect());
+    PEERS[index]
 }
 
 /// Node 0 is every node's boot node. The others only dial, so the network is a star.
@@ -59,12 +64,22 @@ pub struct TestNode {
     overdue_count: usize,
 }
 
+pub enum Packet {
+    Udp { source_port: u16, port: u16, bytes: BytesMut },
+    TcpSegment(u64),
+    TcpAcknowledgement(u64),
+    Probe { sent_at: Timestamp },
+}
+
 /// Its nodes accept all gossip and answer all requests.
 pub struct TestNetwork {
     pub now: Timestamp,
     pub nodes: Vec<TestNode>,
-    /// A datagram has its source and destination port.
-    pub links: VirtualLinks<(u16, u16, BytesMut)>,
+    pub links: VirtualLinks<Packet>,
+    pub tcp_flow: Option<CubicFlow>,
+    /// The path of `measure_queueing_delays`.
+    pub probe_hosts: (usize, usize),
+    probe_delays: Vec<Duration>,
     /// Set it to hash every datagram with its time.
     pub trace: Option<Sha256>,
 }
@@ -82,7 +97,15 @@ impl TestNetwork {
             overdue_count: 0,
         };
         let nodes = (0..topology.hosts.len()).map(create_node).collect();
-        Self { now, nodes, links: VirtualLinks::new(topology), trace: None }
+        Self {
+            now,
+            nodes,
+            links: VirtualLinks::new(topology),
+            tcp_flow: None,
+            probe_hosts: (0, 1),
+            probe_delays: Vec::new(),
+            trace: None,
+        }
     }
 
     /// Returns a worldwide star whose nodes are all connected.
@@ -141,18 +164,56 @@ impl TestNetwork {
                 return;
             }
             while let Some(delivery) = self.links.poll_delivery(self.now) {
-                let (source_port, port, bytes) = delivery.datagram;
-                let source = SocketAddr::new(get_address(delivery.source).ip(), source_port);
-                let node = &mut self.nodes[delivery.destination];
-                if port == node.port {
-                    node.core.handle_datagram(source, None, bytes, self.now);
-                    node.deadline = self.now;
-                }
+                self.deliver_packet(delivery);
+            }
+            while let Some(flow) = &mut self.tcp_flow
+                && let Some(number) = flow.poll_segment()
+            {
+                let (source, destination) = flow.hosts;
+                self.links.send(
+                    self.now,
+                    source,
+                    destination,
+                    SEGMENT_BYTES,
+                    Packet::TcpSegment(number),
+                );
             }
             for index in 0..self.nodes.len() {
                 if self.nodes[index].deadline <= self.now {
                     self.run_node(index, &mut buffer);
                 }
+            }
+        }
+    }
+
+    /// Runs for `duration`, and samples the queueing delay every 10 ms.
+    pub fn measure_queueing_delays(&mut self, duration: Duration) -> Vec<Duration> {
+        let (source, destination) = self.probe_hosts;
+        for _ in 0..duration.as_millis() / 10 {
+            self.links.send(self.now, source, destination, 0, Packet::Probe { sent_at: self.now });
+            self.run_for(SECOND / 100);
+        }
+        std::mem::take(&mut self.probe_delays)
+    }
+
+    fn deliver_packet(&mut self, Delivery { source, destination, datagram }: Delivery<Packet>) {
+        let (node, now) = (&mut self.nodes[destination], self.now);
+        match datagram {
+            Packet::Udp { port, .. } if port != node.port => {}
+            Packet::Udp { source_port, bytes, .. } => {
+                let source = SocketAddr::new(get_address(source).ip(), source_port);
+                node.core.handle_datagram(source, None, bytes, now);
+                node.deadline = now;
+            }
+            Packet::TcpSegment(number) => {
+                self.links.send(now, destination, source, 24, Packet::TcpAcknowledgement(number));
+            }
+            Packet::TcpAcknowledgement(number) => {
+                self.tcp_flow.as_mut().unwrap().handle_acknowledgement(number, now);
+            }
+            Packet::Probe { sent_at } => {
+                self.probe_delays
+                    .push(now - sent_at - self.links.get_topology().get_delay(source, destination));
             }
         }
     }
@@ -174,7 +235,11 @@ impl TestNetwork {
                 if let Some(trace) = &mut self.trace {
                     trace.update([&now.as_nanos().to_le_bytes(), bytes].concat());
                 }
-                let datagram = (node.port, destination.port(), bytes.into());
+                let datagram = Packet::Udp {
+                    source_port: node.port,
+                    port: destination.port(),
+                    bytes: bytes.into(),
+                };
                 self.links.send(
                     now,
                     index,

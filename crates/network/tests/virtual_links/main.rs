@@ -3,4 +3,6 @@
 #![allow(clippy::unwrap_used)]
 
 mod connections;
+mod cubic;
 mod harness;
+mod uplink;

@@ -1,0 +1,175 @@
+//! The packets that the uplink sent in one interval, and what their acknowledgements show.
+
+use std::time::{Duration, Instant};
+
+use super::ConnectionId;
+use super::feedback::{DelaySample, Outcome};
+use super::window::MAX_RANDOM_LOSS;
+use crate::limits::{MAX_ACKNOWLEDGEMENT_DELAY, PACKET_BYTES, WIRE_PACKET_BYTES};
+
+/// A round is evaluated after this time even if acknowledgements are missing.
+const MAX_FEEDBACK_DELAY: Duration = Duration::from_secs(1);
+const MAX_BATCHES: usize = 4096;
+/// The resolution of a bound's start.
+const START_INTERVAL: Duration = Duration::from_millis(1);
+/// A bound covers at least these bytes, and allows for this error in its duration.
+const MIN_BOUND_BYTES: u64 = 8 * PACKET_BYTES as u64;
+const TIMING_ERROR: Duration = Duration::from_micros(500);
+/// Shorter batches are mostly acknowledgements, for which no outcome is reported.
+const MIN_DATA_BYTES: usize = 200;
+
+/// One `Transmit`. No two have the same send time.
+struct Batch {
+    sent_at: Instant,
+    connection: ConnectionId,
+    acknowledged_bytes: u64,
+    has_loss: bool,
+    /// With `acknowledged_bytes` at the time of the sample.
+    sample: Option<(DelaySample, u64)>,
+}
+
+pub struct Round {
+    pub started_at: Instant,
+    ends_at: Instant,
+    /// The time by which every peer should have acknowledged.
+    settles_at: Instant,
+    batches: Vec<Batch>,
+    pub data_bytes: u64,
+    acknowledged_bytes: u64,
+    lost_bytes: u64,
+}
+
+impl Round {
+    pub fn new(started_at: Instant, duration: Duration) -> Self {
+        Self {
+            started_at,
+            ends_at: started_at + duration,
+            settles_at: started_at + duration,
+            batches: Vec::new(),
+            data_bytes: 0,
+            acknowledged_bytes: 0,
+            lost_bytes: 0,
+        }
+    }
+
+    pub fn is_open(&self, now: Instant) -> bool {
+        now < self.ends_at && self.batches.len() < MAX_BATCHES
+    }
+
+    /// `round_trip` is the connection's smoothed one.
+    pub fn record_sent(
+        &mut self,
+        connection: ConnectionId,
+        round_trip: Duration,
+        byte_count: usize,
+        sent_at: Instant,
+    ) {
+        self.batches.push(Batch {
+            sent_at,
+            connection,
+            acknowledged_bytes: 0,
+            has_loss: false,
+            sample: None,
+        });
+        self.settles_at = self.settles_at.max(sent_at + round_trip + MAX_ACKNOWLEDGEMENT_DELAY * 2);
+        if byte_count >= MIN_DATA_BYTES {
+            self.data_bytes += byte_count as u64;
+        }
+    }
+
+    fn find_batch(&mut self, sent_at: Instant) -> Option<&mut Batch> {
+        let index = self.batches.binary_search_by_key(&sent_at, |batch| batch.sent_at).ok()?;
+        self.batches.get_mut(index)
+    }
+
+    pub fn record_outcome(&mut self, Outcome { sent_at, byte_count, is_lost }: Outcome) {
+        let Some(batch) = self.find_batch(sent_at) else { return };
+        if is_lost {
+            batch.has_loss = true;
+            self.lost_bytes += byte_count;
+        } else {
+            batch.acknowledged_bytes += byte_count;
+            self.acknowledged_bytes += byte_count;
+        }
+    }
+
+    pub fn record_sample(&mut self, sample: DelaySample) {
+        if let Some(batch) = self.find_batch(sample.sent_at) {
+            batch.sample = Some((sample, batch.acknowledged_bytes));
+        }
+    }
+
+    pub fn is_settled(&self, now: Instant) -> bool {
+        let is_resolved = (self.acknowledged_bytes + self.lost_bytes) * 100 >= self.data_bytes * 97;
+        (is_resolved && now >= self.settles_at) || now >= self.ends_at + MAX_FEEDBACK_DELAY
+    }
+
+    /// In bytes a second.
+    pub fn get_mean_rate(&self) -> f64 {
+        self.data_bytes as f64 / (self.ends_at - self.started_at).as_secs_f64()
+    }
+
+    /// Yields each batch with the acknowledged bytes before it.
+    fn iter_positions(&self) -> impl Iterator<Item = (u64, &Batch)> + Clone {
+        self.batches.iter().scan(0, |position, batch| {
+            Some((std::mem::replace(position, *position + batch.acknowledged_bytes), batch))
+        })
+    }
+
+    /// Returns the highest lower bound of the link's rate, in bytes a second.
+    ///
+    /// A packet has left the link by its send time plus its queueing delay, and so has every
+    /// acknowledged packet before it. Slow peers and busy hosts can only lower such a bound.
+    pub fn compute_rate_bound(&self) -> Option<f64> {
+        if self.acknowledged_bytes < MIN_BOUND_BYTES {
+            return None;
+        }
+        let (mut starts, mut bound) = (Vec::<(Instant, u64)>::new(), None::<f64>);
+        for (position, batch) in self.iter_positions() {
+            if starts.last().is_none_or(|(time, _)| batch.sent_at >= *time + START_INTERVAL) {
+                starts.extend((batch.acknowledged_bytes > 0).then_some((batch.sent_at, position)));
+            }
+            let Some((sample, offset)) = batch.sample else { continue };
+            let left_at = batch.sent_at + sample.max_delay + TIMING_ERROR;
+            for (started_at, start) in &starts {
+                let byte_count = position + offset - start;
+                if byte_count >= MIN_BOUND_BYTES {
+                    // The minimum round trip may include the transmission of a full packet.
+                    let rate = (byte_count - PACKET_BYTES as u64) as f64
+                        / (left_at - *started_at).as_secs_f64();
+                    bound = Some(rate.max(bound.unwrap_or(0.0)));
+                }
+            }
+        }
+        Some(bound? * WIRE_PACKET_BYTES as f64 / PACKET_BYTES as f64)
+    }
+
+    pub fn get_min_delay(&self) -> Option<Duration> {
+        self.batches.iter().filter_map(|batch| Some(batch.sample?.0.max_delay)).min()
+    }
+
+    /// Returns the least queueing delay from 40% to 95% of the bytes, if several connections measured
+    /// it. By then a burst has built its queue, and the small packets after a burst are left out.
+    pub fn get_common_delay(&self) -> Option<Duration> {
+        let range = self.acknowledged_bytes * 40 / 100..=self.acknowledged_bytes * 95 / 100;
+        let mut delays = self.iter_positions().filter_map(|(position, batch)| {
+            let (sample, offset) = batch.sample?;
+            range
+                .contains(&(position + offset))
+                .then_some((sample.get_likely_delay(), batch.connection))
+        });
+        let (delay, connection) = delays.clone().min()?;
+        delays.any(|(_, other)| other != connection).then_some(delay)
+    }
+
+    /// Returns whether more was lost than at random, and on a third of the connections or more.
+    pub fn has_common_loss(&self) -> bool {
+        let count_connections = |filter: fn(&&Batch) -> bool| {
+            let connections = self.batches.iter().filter(filter).map(|batch| batch.connection);
+            connections.collect::<std::collections::BTreeSet<_>>().len()
+        };
+        self.lost_bytes as f64
+            > MAX_RANDOM_LOSS * (self.acknowledged_bytes + self.lost_bytes) as f64
+            && count_connections(|batch| batch.has_loss) >= 2.max(count_connections(|_| true) / 3)
+    }
+}

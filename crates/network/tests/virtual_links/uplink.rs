@@ -1,0 +1,256 @@
+//! The scheduler and the congestion control. `--nocapture` prints the figures.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use cassowary_links::{AccessLink, Region, Topology};
+use cassowary_network::{CoreConfig, LaneId};
+use cassowary_types::p2p::*;
+
+use crate::cubic::CubicFlow;
+use crate::harness::*;
+
+const SEEDS: Range<u64> = 1..4;
+
+/// Node 0 has `link`, and `peer_count` peers in data centres all over the world.
+fn connect_star(link: AccessLink, peer_count: usize, seed: u64) -> TestNetwork {
+    TestNetwork::connect([link].into_iter().chain(vec![AccessLink::DATA_CENTRE; peer_count]), seed)
+}
+
+fn start_download(network: &mut TestNetwork, client: usize, server: usize, chunk_bytes: usize) {
+    network.nodes[client].is_downloading = true;
+    for index in 0..16 {
+        let request =
+            create_request((server * 16 + index) as u64, server, Service::History, chunk_bytes);
+        network.send_command(client, LaneId::History, NetworkCommand::Request(request));
+    }
+}
+
+#[derive(Debug)]
+struct Figures {
+    /// Of complete responses.
+    mbit_s: f64,
+    tcp_mbit_s: f64,
+    /// Percentiles of the queueing delay from `TestNetwork::probe_hosts.0` to `.1`.
+    median_ms: f64,
+    p95_ms: f64,
+}
+
+fn measure(network: &mut TestNetwork, label: &str, duration: Duration) -> Figures {
+    network.nodes.iter_mut().for_each(|node| node.downloaded_bytes = 0);
+    network.tcp_flow.iter_mut().for_each(|flow| flow.delivered_bytes = 0);
+    let mut delays = network.measure_queueing_delays(duration);
+    delays.sort();
+    let convert_bytes = |byte_count: usize| byte_count as f64 / 125_000.0 / duration.as_secs_f64();
+    let get_percentile = |percent: usize| delays[delays.len() * percent / 100].as_secs_f64() * 1e3;
+    let figures = Figures {
+        mbit_s: convert_bytes(network.nodes.iter().map(|node| node.downloaded_bytes).sum()),
+        tcp_mbit_s: convert_bytes(network.tcp_flow.as_ref().map_or(0, |flow| flow.delivered_bytes)),
+        median_ms: get_percentile(50),
+        p95_ms: get_percentile(95),
+    };
+    println!("{label}: {figures:.1?}");
+    figures
+}
+
+/// Node 0 sends a new block to each peer. Returns the time until all have it, beyond their delays.
+fn publish_block(network: &mut TestNetwork, byte_count: usize) -> Duration {
+    let (topic, published_at) = (Topic::Block, network.now);
+    let mut body = published_at.as_nanos().to_le_bytes().to_vec();
+    body.resize(byte_count, 0);
+    network.send_command(0, LaneId::Live, NetworkCommand::Publish { topic, body: body.into() });
+    network.run_for(4 * SECOND);
+    let get_excess = |index: usize| {
+        let mut events = network.nodes[index].events.iter();
+        let arrival = events.rfind(|(_, event)| matches!(event, NetworkEvent::Gossip { .. }));
+        arrival.unwrap().0 - published_at - network.links.get_topology().get_delay(0, index)
+    };
+    (1..network.nodes.len()).map(get_excess).max().unwrap()
+}
+
+fn subscribe_blocks(network: &mut TestNetwork) {
+    for index in 0..network.nodes.len() {
+        network.send_command(index, LaneId::Live, NetworkCommand::Subscribe(Topic::Block));
+    }
+    network.run_for(SECOND);
+}
+
+#[test]
+fn uploads_fill_any_link_despite_random_loss_and_keep_its_queue_short() {
+    for (up_mbit, loss_percent, client_count) in [
+        (1.0, 0.25, 4),
+        (25.0, 0.0, 8),
+        (50.0, 0.0, 1),
+        (50.0, 0.5, 1),
+        (50.0, 0.5, 8),
+        (50.0, 3.0, 4),
+        (200.0, 0.0, 4),
+    ] {
+        for seed in SEEDS {
+            let mut network = connect_star(AccessLink::new(100.0, up_mbit, loss_percent), 8, seed);
+            for client in 1..=client_count {
+                start_download(
+                    &mut network,
+                    client,
+                    0,
+                    (up_mbit as usize / client_count).max(1) * 8000,
+                );
+            }
+            network.run_for(4 * SECOND);
+            let label = format!("{up_mbit} Mbit/s, {loss_percent}% loss, {client_count} clients");
+            let figures = measure(&mut network, &label, 12 * SECOND);
+            assert!(figures.mbit_s > 0.85 * up_mbit);
+            assert!(
+                figures.median_ms < 12.0 + 30.0 / up_mbit && figures.p95_ms < 25.0 + 30.0 / up_mbit
+            );
+        }
+    }
+}
+
+#[test]
+fn downloads_from_fast_peers_fill_the_downlink() {
+    for server_count in [1, 8] {
+        for seed in SEEDS {
+            let mut network = connect_star(AccessLink::HOME, 8, seed);
+            network.probe_hosts = (8, 0);
+            (1..=server_count)
+                .for_each(|server| start_download(&mut network, 0, server, 800_000 / server_count));
+            network.run_for(4 * SECOND);
+            let figures = measure(&mut network, &format!("{server_count} servers"), 10 * SECOND);
+            assert!(figures.mbit_s > 80.0 && figures.median_ms < 25.0);
+        }
+    }
+}
+
+#[test]
+fn one_burst_a_slot_finds_the_rate_and_follows_its_changes() {
+    for seed in SEEDS {
+        let mut network = connect_star(AccessLink::HOME, 12, seed);
+        subscribe_blocks(&mut network);
+        for (up_mbit, burst_count) in [(50.0, 1), (25.0, 2), (200.0, 2), (10.0, 2), (50.0, 2)] {
+            network.links.set_link(0, AccessLink { up_mbit, ..AccessLink::HOME });
+            for _ in 0..burst_count {
+                publish_block(&mut network, 60_000);
+                network.run_for(8 * SECOND);
+            }
+            let estimate = network.nodes[0].core.get_uplink_rate().unwrap() / 125_000.0;
+            println!("{up_mbit} Mbit/s: estimated {estimate:.1} after {burst_count} bursts");
+            assert!((0.85..1.1).contains(&(estimate / up_mbit)));
+        }
+        network.links.set_link(0, AccessLink::UNIFORM);
+        let (duration, bound) =
+            (publish_block(&mut network, 60_000), SECOND * 12 * 60_000 / 6_250_000);
+        println!("a burst takes {duration:.0?}, and its bytes alone {bound:.0?}");
+        assert!(duration < bound * 6 / 5);
+    }
+}
+
+#[test]
+fn block_passes_the_history_that_fills_the_uplink() {
+    for seed in SEEDS {
+        let mut network = connect_star(AccessLink::UNIFORM, 8, seed);
+        subscribe_blocks(&mut network);
+        let idle_duration = publish_block(&mut network, 4000);
+        (1..=8).for_each(|client| start_download(&mut network, client, 0, 500_000));
+        network.run_for(2 * SECOND);
+        let duration = (0..5).map(|_| publish_block(&mut network, 4000)).max().unwrap();
+        println!(
+            "a block takes {idle_duration:.1?} on the idle link, and at most {duration:.1?} beside history"
+        );
+        assert!(duration < idle_duration + Duration::from_millis(20));
+    }
+}
+
+#[test]
+fn history_keeps_its_share_beside_a_higher_class_and_peers_get_equal_parts() {
+    let mut network = connect_star(AccessLink::UNIFORM, 6, 1);
+    (1..=3).for_each(|client| start_download(&mut network, client, 0, 10_000));
+    for (client, id) in (4..=6).flat_map(|client| (0..100).map(move |id| (client, id))) {
+        let request = create_request(id, 0, Service::Chain, 500_000);
+        network.send_command(client, LaneId::Live, NetworkCommand::Request(request));
+    }
+    network.run_for(3 * SECOND);
+    assert!(
+        (2.0..3.5).contains(&measure(&mut network, "history beside repair", 15 * SECOND).mbit_s)
+    );
+    let amounts = network.nodes[1..=3].iter().map(|node| node.downloaded_bytes);
+    assert!(amounts.clone().min().unwrap() * 5 > amounts.max().unwrap() * 4);
+}
+
+#[test]
+fn slow_receivers_do_not_lower_the_uplink_rate() {
+    for seed in SEEDS {
+        let slow_link = AccessLink::new(4.0, 4.0, 0.0);
+        let links = [AccessLink::UNIFORM, slow_link, slow_link, slow_link].into_iter();
+        let mut network = TestNetwork::connect(links.chain([AccessLink::DATA_CENTRE; 8]), seed);
+        subscribe_blocks(&mut network);
+        publish_block(&mut network, 20_000);
+        (1..=3).for_each(|client| start_download(&mut network, client, 0, 100_000));
+        let mut estimates: Vec<_> = (0..100)
+            .map(|_| {
+                network.run_for(SECOND / 5);
+                (network.nodes[0].core.get_uplink_rate().unwrap() / 125_000.0) as u64
+            })
+            .collect();
+        estimates.sort();
+        println!(
+            "least and fifth-least of 100 estimates: {} and {} Mbit/s",
+            estimates[0], estimates[4]
+        );
+        assert!(estimates[0] >= 22 && estimates[4] >= 37);
+    }
+}
+
+#[test]
+fn link_is_shared_with_a_tcp_flow() {
+    for (is_upload, peer_count, queue_ms, is_tcp_first) in [
+        (true, 1, 50, true),
+        (true, 1, 50, false),
+        (true, 4, 50, true),
+        (true, 4, 50, false),
+        (true, 4, 300, true),
+        (true, 4, 300, false),
+        (false, 1, 50, true),
+        (false, 4, 50, false),
+    ] {
+        for seed in SEEDS {
+            let link = AccessLink { queue_ms, ..AccessLink::new(25.0, 25.0, 0.0) };
+            let links = [link].into_iter().chain([AccessLink::DATA_CENTRE; 6]);
+            let topology = Topology::new_regional(links, Region::Europe, seed);
+            let mut network = TestNetwork::new(topology, create_config).wait_for_connections();
+            let orient = |peer| if is_upload { (0, peer) } else { (peer, 0) };
+            network.probe_hosts = orient(6);
+            for is_tcp in [is_tcp_first, !is_tcp_first] {
+                match is_tcp {
+                    true => network.tcp_flow = Some(CubicFlow::new(orient(1).0, orient(1).1)),
+                    false => (1..=peer_count).map(orient).for_each(|(server, client)| {
+                        start_download(&mut network, client, server, 100_000);
+                    }),
+                }
+                network.run_for(10 * SECOND);
+            }
+            let label = format!(
+                "upload {is_upload}, {peer_count} peers, {queue_ms} ms, TCP first {is_tcp_first}"
+            );
+            let Figures { mbit_s, tcp_mbit_s, .. } = measure(&mut network, &label, 40 * SECOND);
+            assert!(mbit_s.min(tcp_mbit_s) > 4.0 && mbit_s + tcp_mbit_s > 22.0);
+        }
+    }
+}
+
+#[test]
+fn limits_cap_the_history_lane_only() {
+    for (upload_mbit_s, download_mbit_s) in [(Some(8.0), None), (None, Some(8.0))] {
+        let topology = Topology::new_regional([AccessLink::HOME; 2], Region::Europe, 1);
+        let create = |index| CoreConfig { upload_mbit_s, download_mbit_s, ..create_config(index) };
+        let mut network = TestNetwork::new(topology, create).wait_for_connections();
+        start_download(&mut network, 1, 0, 50_000);
+        network.run_for(2 * SECOND);
+        assert!(
+            (7.6..8.3).contains(&measure(&mut network, "limit of 8 Mbit/s", 30 * SECOND).mbit_s)
+        );
+        let request = create_request(99, 0, Service::Chain, 4_000_000);
+        let (result, duration) = network.run_request(1, LaneId::Live, request);
+        assert!(result.is_ok() && duration < 2 * SECOND);
+    }
+}
