@@ -6,18 +6,13 @@ use std::sync::Arc;
 use std::thread::JoinHandle;
 
 use cassowary_types::p2p::{NetworkCommand, NetworkEvent, PeerId};
-use tokio::net::TcpListener;
+use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
 
-use crate::driver::{Driver, PeerTableReader};
-use crate::peers::{PeerManager, PeerManagerConfig};
-use crate::transport::bind_listener;
-use crate::{DeadlineTimer, NetworkOptions, PeerAddress, PeerTable, derive_peer_id};
+use crate::driver::{Driver, Sockets};
+use crate::{CoreConfig, NetworkCore, NetworkOptions, PeerAddress, PeerTable, derive_peer_id};
 
-/// Tasks that the runtime runs before it polls the sockets again. With tokio's default of 61, a
-/// live message would wait for that many slices of a history transfer.
-const TASKS_PER_SOCKET_POLL: u32 = 8;
 /// Threads for the system resolver. They exit when they are idle.
 const MAX_RESOLVER_THREADS: usize = 4;
 const MIN_RATE_MBIT_S: f64 = 0.01;
@@ -66,7 +61,7 @@ pub enum StartError {
 #[derive(Clone)]
 pub struct Network {
     identity: LocalIdentity,
-    peer_table: PeerTableReader,
+    core: Arc<Mutex<NetworkCore>>,
     runtime: Handle,
     _thread: Arc<NetworkThread>,
 }
@@ -93,7 +88,6 @@ impl Network {
         let run_thread = move || {
             let runtime = tokio::runtime::Builder::new_current_thread()
                 .enable_all()
-                .event_interval(TASKS_PER_SOCKET_POLL)
                 .max_blocking_threads(MAX_RESOLVER_THREADS)
                 .build();
             let runtime = match runtime {
@@ -101,12 +95,12 @@ impl Network {
                 Err(cause) => return drop(sender.send(Err(StartError::Thread(cause)))),
             };
             runtime.block_on(async {
-                let timer = DeadlineTimer::new().map_err(StartError::Thread);
-                match timer.and_then(|timer| Ok((timer, bind_node(&options)?))) {
-                    Ok((timer, (identity, listener, manager))) => {
-                        let (driver, lanes, peer_table) = Driver::new(options, manager, timer);
-                        sender.send(Ok((identity, lanes, peer_table, Handle::current()))).ok();
-                        driver.run(listener, shutdown_receiver).await;
+                match create_driver(&options) {
+                    Ok((identity, driver, lanes)) => {
+                        sender
+                            .send(Ok((identity, lanes, driver.get_core(), Handle::current())))
+                            .ok();
+                        driver.run(shutdown_receiver).await;
                     }
                     Err(error) => drop(sender.send(Err(error))),
                 }
@@ -117,9 +111,9 @@ impl Network {
         let builder = std::thread::Builder::new().name("network".into());
         let handle = Some(builder.spawn(run_thread).map_err(StartError::Thread)?);
         let _thread = Arc::new(NetworkThread { shutdown, handle });
-        let (identity, lanes, peer_table, runtime) =
+        let (identity, lanes, core, runtime) =
             receiver.recv().map_err(|cause| StartError::Thread(io::Error::other(cause)))??;
-        Ok((Self { identity, peer_table, runtime, _thread }, lanes))
+        Ok((Self { identity, core, runtime, _thread }, lanes))
     }
 
     pub fn get_identity(&self) -> &LocalIdentity {
@@ -135,7 +129,7 @@ impl Network {
 
     /// Returns the current peers and bans.
     pub fn get_peer_table(&self) -> PeerTable {
-        self.peer_table.get_peer_table()
+        self.core.lock().get_peer_table()
     }
 }
 
@@ -154,16 +148,13 @@ fn validate_options(options: &NetworkOptions) -> Result<(), StartError> {
     Ok(())
 }
 
-fn bind_node(
-    options: &NetworkOptions,
-) -> Result<(LocalIdentity, Option<TcpListener>, PeerManager), StartError> {
-    let peer = derive_peer_id(options.identity_seed);
-    let bind = |address: &PeerAddress| {
-        let listener = resolve_address(address).and_then(bind_listener);
-        let bound = listener.and_then(|listener| Ok((listener.local_addr()?, listener)));
+fn create_driver(options: &NetworkOptions) -> Result<(LocalIdentity, Driver, Lanes), StartError> {
+    let (peer, mut sockets) = (derive_peer_id(options.identity_seed), Sockets::new());
+    let listen = |address: &PeerAddress| {
+        let bound = resolve_address(address).and_then(|address| sockets.listen(address));
         bound.map_err(|cause| StartError::Listen { address: address.clone(), cause })
     };
-    let (listen_address, listener) = options.listen_address.as_ref().map(bind).transpose()?.unzip();
+    let listen_address = options.listen_address.as_ref().map(listen).transpose()?;
     let listen_address = listen_address.map(PeerAddress::from);
     let advertised_address = options.advertised_address.clone().or(listen_address.clone());
     let add_peer_id = |address| PeerAddress { peer: Some(peer), ..address };
@@ -172,17 +163,25 @@ fn bind_node(
         listen_address: listen_address.map(add_peer_id),
         advertised_address: advertised_address.clone().map(add_peer_id),
     };
-    let manager = PeerManager::new(PeerManagerConfig {
-        local_peer: peer,
+    let config = CoreConfig {
         advertised_address,
         boot_nodes: options.boot_nodes.clone(),
         stored_peers: crate::peer_io::load_peers(options.peer_file.as_ref()),
-        slot_duration: options.slot_duration,
         target_peer_count: options.target_peer_count,
         max_peer_count: options.max_peer_count,
-        seed: rand::random(),
-    });
-    Ok((identity, listener, manager))
+        upload_mbit_s: options.upload_mbit_s,
+        download_mbit_s: options.download_mbit_s,
+        #[cfg(feature = "testing")]
+        frame_filter: options.hooks.frame_filter.clone(),
+        ..CoreConfig::new(
+            options.identity_seed,
+            options.genesis_root,
+            options.slot_duration,
+            rand::random(),
+        )
+    };
+    let (driver, lanes) = Driver::new(config, options, sockets).map_err(StartError::Thread)?;
+    Ok((identity, driver, lanes))
 }
 
 /// Returns the first IPv4 address of the host, or else its first address.

@@ -1,14 +1,8 @@
-//! The driver's side of a lane.
+//! The events that wait for a lane's consumer. Each kind is limited where it originates.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::task::{Context, Poll};
 
 use cassowary_types::p2p::{NetworkEvent, PeerId, Topic};
-use metrics::gauge;
-use tokio::sync::mpsc;
-use tokio_util::sync::PollSender;
-
-use crate::limits::EVENT_CHANNEL_CAPACITY;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LaneId {
@@ -78,53 +72,6 @@ impl Backlog {
         }
         self.event_count -= 1;
         Some(event)
-    }
-}
-
-/// Delivers events without ever waiting for the consumer. Each kind of event is limited
-/// where it originates, which bounds `backlog`.
-pub(crate) struct EventQueue {
-    sender: PollSender<NetworkEvent>,
-    backlog: Backlog,
-}
-
-impl EventQueue {
-    pub fn new(sender: mpsc::Sender<NetworkEvent>) -> Self {
-        Self { sender: PollSender::new(sender), backlog: Backlog::default() }
-    }
-
-    /// The event is delivered by the next `poll_deliver`.
-    pub fn push_event(&mut self, event: NetworkEvent) {
-        self.backlog.push_back(event);
-    }
-
-    /// Moves events into the channel while it has capacity, and discards them if it is closed.
-    pub fn poll_deliver(&mut self, context: &mut Context<'_>) {
-        while self.backlog.event_count > 0
-            && let Poll::Ready(result) = self.sender.poll_reserve(context)
-        {
-            if let (Some(event), Ok(())) = (self.backlog.pop_front(), result) {
-                self.sender.send_item(event).ok();
-            }
-        }
-    }
-
-    pub fn count_backlog(&self) -> usize {
-        self.backlog.event_count
-    }
-
-    fn count_unread(&self) -> usize {
-        let capacity = self.sender.get_ref().map_or(EVENT_CHANNEL_CAPACITY, mpsc::Sender::capacity);
-        self.backlog.event_count + EVENT_CHANNEL_CAPACITY - capacity
-    }
-
-    pub fn is_drained(&self) -> bool {
-        self.count_unread() == 0
-    }
-
-    pub fn record_metrics(&self, lane: LaneId) {
-        gauge!("cassowary_network_queued_events", "lane" => lane.get_name())
-            .set(self.count_unread() as f64);
     }
 }
 

@@ -6,7 +6,6 @@
 
 use std::cell::RefCell;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Wake, Waker};
 
 use futures::task::AtomicWaker;
@@ -62,52 +61,6 @@ impl DeferrableWaker {
     }
 }
 
-#[derive(Default)]
-struct FlaggedTask {
-    is_woken: AtomicBool,
-    task: AtomicWaker,
-}
-
-impl Wake for FlaggedTask {
-    fn wake(self: Arc<Self>) {
-        self.wake_by_ref();
-    }
-
-    fn wake_by_ref(self: &Arc<Self>) {
-        self.is_woken.store(true, Ordering::Release);
-        self.task.wake();
-    }
-}
-
-/// The waker of one source of a task, which then polls that source only after its wake-up.
-pub(crate) struct FlaggedWaker {
-    state: Arc<FlaggedTask>,
-    waker: Waker,
-}
-
-impl Default for FlaggedWaker {
-    fn default() -> Self {
-        let state = Arc::<FlaggedTask>::default();
-        Self { waker: state.clone().into(), state }
-    }
-}
-
-impl FlaggedWaker {
-    /// Registers the task of `context`, and returns whether it was woken since the last call.
-    pub fn take_wakeup(&self, context: &Context<'_>) -> bool {
-        self.state.task.register(context.waker());
-        self.state.is_woken.swap(false, Ordering::Acquire)
-    }
-
-    pub fn get_context(&self) -> Context<'_> {
-        Context::from_waker(&self.waker)
-    }
-
-    pub fn wake(&self) {
-        self.waker.wake_by_ref();
-    }
-}
-
 /// Runs `future`, which forwards between channels, with one wake-up per batch on both sides.
 pub async fn forward_in_batches<Output>(future: impl Future<Output = Output>) -> Output {
     let (mut future, waker) = (std::pin::pin!(future), DeferrableWaker::default());
@@ -119,7 +72,7 @@ pub async fn forward_in_batches<Output>(future: impl Future<Output = Output>) ->
 
 #[cfg(test)]
 mod tests {
-    use std::sync::atomic::AtomicUsize;
+    use std::sync::atomic::{AtomicUsize, Ordering};
 
     use super::*;
 

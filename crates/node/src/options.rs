@@ -4,10 +4,9 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use cassowary_network::{Dissemination, FrameFilter, Lane, LinkConditions, PeerAddress};
+use cassowary_network::{Lane, PeerAddress};
 use cassowary_storage::HistoryOptions;
 use cassowary_types::{Checkpoint, NetworkConfig, Timestamp, read_system_time};
-use tokio::sync::watch;
 
 use crate::NodeError;
 use crate::history::DownloadOrder;
@@ -27,7 +26,6 @@ pub struct NodeOptions {
     /// Dialled in addition to the network's boot nodes.
     pub peers: Vec<PeerAddress>,
     pub target_peer_count: usize,
-    pub dissemination: Dissemination,
     /// `None` accepts no inbound connection.
     pub listen_address: Option<PeerAddress>,
     pub advertised_address: Option<PeerAddress>,
@@ -65,8 +63,8 @@ pub type Clock = Arc<dyn Fn() -> Timestamp + Send + Sync>;
 /// The node's surroundings, which a test network replaces to inject faults.
 pub struct Environment {
     pub clock: Clock,
-    pub link_conditions: Option<watch::Receiver<LinkConditions>>,
-    pub frame_filter: Option<FrameFilter>,
+    #[cfg(feature = "testing")]
+    pub network_hooks: cassowary_network::TestHooks,
     /// The validators neither propose nor vote in these slots.
     pub paused_slots: Vec<std::ops::Range<cassowary_types::Slot>>,
     /// Sits between the protocol and the network. The tasks that it spawns run on the network's
@@ -78,8 +76,8 @@ impl Default for Environment {
     fn default() -> Self {
         Self {
             clock: Arc::new(read_system_time),
-            link_conditions: None,
-            frame_filter: None,
+            #[cfg(feature = "testing")]
+            network_hooks: Default::default(),
             paused_slots: Vec::new(),
             wrap_live_lane: Box::new(|lane| lane),
         }

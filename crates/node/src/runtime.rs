@@ -47,7 +47,6 @@ fn open_stores(options: &NodeOptions) -> Result<HistoryStores, NodeError> {
 fn build_network_options(
     options: &NodeOptions,
     keys: &KeyStore,
-    environment: &mut Environment,
 ) -> Result<NetworkOptions, NodeError> {
     let config = &options.config;
     let boot_nodes = config.boot_nodes.iter().map(|address| address.parse::<PeerAddress>());
@@ -64,12 +63,8 @@ fn build_network_options(
         peer_file: Some(options.data_directory.join("peers.json")),
         target_peer_count: options.target_peer_count,
         max_peer_count: MAX_PEER_COUNT_FACTOR * options.target_peer_count,
-        dissemination: options.dissemination,
         upload_mbit_s: options.upload_mbit_s,
         download_mbit_s: options.download_mbit_s,
-        link_conditions: environment.link_conditions.take(),
-        frame_filter: environment.frame_filter.take(),
-        genesis_time: Some(config.get_slot_start(0)),
         ..NetworkOptions::new(
             keys.get_node_key(),
             config.genesis_block_root,
@@ -195,7 +190,7 @@ async fn forward_requested_slots(
 /// Runs a node, one per process, until an error or until the future is dropped. Every write that
 /// matters is durable before it is reported, so dropping the future is a clean shutdown. The head
 /// loop blocks its thread during imports: give it a runtime of its own.
-pub async fn run_node(options: NodeOptions, mut environment: Environment) -> Result<(), NodeError> {
+pub async fn run_node(options: NodeOptions, environment: Environment) -> Result<(), NodeError> {
     let config = options.config.clone();
     options.check_directories()?;
     let metrics = PrometheusBuilder::new().install_recorder()?;
@@ -208,7 +203,9 @@ pub async fn run_node(options: NodeOptions, mut environment: Environment) -> Res
     let listener = std::net::TcpListener::bind(address)
         .map_err(|cause| NodeError::ApiAddress { address, cause })?;
 
-    let network_options = build_network_options(&options, &keys, &mut environment)?;
+    let network_options = build_network_options(&options, &keys)?;
+    #[cfg(feature = "testing")]
+    let network_options = NetworkOptions { hooks: environment.network_hooks, ..network_options };
     let (network, lanes) = Network::start(network_options)?;
     let mut lane = network.call_in_runtime(|| (environment.wrap_live_lane)(lanes.live));
     let history = HistoryHandle::start(

@@ -1,4 +1,4 @@
-//! The boundary between the state machines and a transport, which is libp2p or the simulator.
+//! The boundary between the state machines and the network.
 //! Messages cross it as bytes; the state machines decode and validate them.
 
 use std::time::Duration;

@@ -4,8 +4,8 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
+use cassowary_network::PeerAddress;
 use cassowary_network::limits::DEFAULT_TARGET_PEER_COUNT;
-use cassowary_network::{Dissemination, PeerAddress};
 use cassowary_node::history::DownloadOrder;
 use cassowary_node::{Environment, NodeOptions, run_node};
 use cassowary_storage::HistoryOptions;
@@ -68,9 +68,9 @@ pub struct Arguments {
     /// The node dials until it has this many peers, and accepts three times as many.
     #[arg(long, value_name = "COUNT", default_value_t = DEFAULT_TARGET_PEER_COUNT, value_parser = clap::value_parser!(u16).range(1..=256))]
     target_peers: u16,
-    /// How blocks, payloads and votes travel.
-    #[arg(long, value_name = "NAME", default_value = "relay")]
-    dissemination: Dissemination,
+    /// Accepted for the command lines of 0.3.0.
+    #[arg(long, hide = true, value_parser = ["relay"])]
+    dissemination: Option<String>,
     /// Slots of blocks to backfill before the checkpoint.
     #[arg(long, value_name = "SLOTS|all", default_value = "all")]
     history_slots: SlotCount,
@@ -107,7 +107,6 @@ impl Arguments {
             is_evidence_waived: self.waive_evidence,
             peers: self.peers,
             target_peer_count: self.target_peers.into(),
-            dissemination: self.dissemination,
             listen_address: (!self.no_listen).then_some(self.listen),
             advertised_address: self.advertise,
             api_address: self.api,

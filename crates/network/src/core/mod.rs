@@ -145,7 +145,11 @@ impl NetworkCore {
             slot_duration,
             forwards_pieces: true,
             is_latency_aware: true,
-            resident_payload_bytes: 0,
+            resident_payload_bytes: if config.crypto == Crypto::Tls {
+                RESIDENT_PAYLOAD_BYTES
+            } else {
+                0
+            },
             tuning: config.relay_tuning,
             seed: random.random(),
         };

@@ -177,8 +177,10 @@ impl NetworkCore {
         let Some(&(service, lane, queue)) = SERVICES.get(usize::from(kind)) else {
             return self.refuse_request(stream, Refusal::InvalidRequest);
         };
-        let (peer_count, _) = self.requests.get_usage(lane, Some(peer));
-        // The last quarter is kept for peers that have no request in flight.
+        // A peer sends its next requests before it acknowledges the last responses.
+        let unanswered = self.requests.inbound.values().filter(|it| it.transfer.is_none());
+        let peer_count = unanswered.filter(|it| (it.peer, it.lane) == (peer, lane)).count();
+        // The last quarter is kept for peers that have no unanswered request.
         let total_limit = MAX_INBOUND_REQUESTS * if peer_count == 0 { 4 } else { 3 } / 4;
         if peer_count >= MAX_INBOUND_REQUESTS_PER_PEER
             || self.requests.get_usage(lane, None).0 >= total_limit

@@ -1,399 +1,228 @@
-//! The event loop that connects the lanes, the peer manager, gossip, requests and the swarm.
+//! Gives a `NetworkCore` its sockets, its clock and the lanes' channels.
 
-mod connections;
-mod dissemination;
-mod requests;
+mod sockets;
 
-use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::task::{Context, Poll, ready};
+use std::time::{Duration, Instant};
 
-use bytes::Bytes;
-use cassowary_types::p2p::*;
+use cassowary_types::p2p::{NetworkCommand, NetworkEvent};
 use cassowary_types::{Timestamp, read_system_time};
-use futures::StreamExt;
-use libp2p::core::upgrade::Version;
-use libp2p::swarm::behaviour::toggle::Toggle;
-use libp2p::swarm::{NetworkBehaviour, SwarmEvent};
-use libp2p::{Swarm, Transport, swarm};
 use parking_lot::Mutex;
-use tokio::net::TcpListener;
-use tokio::sync::{mpsc, oneshot, watch};
-use tokio::time::Instant;
+use tokio::sync::{mpsc, watch};
+use tokio_util::sync::PollSender;
 
-use self::connections::Connection;
-use self::dissemination::Disseminator;
-use crate::gossip::GossipBehaviour;
-use crate::identity::{convert_from_libp2p, derive_keypair};
-use crate::lane::{EventQueue, LaneId};
-use crate::limits::*;
-use crate::peers::{DialTarget, Hello, HelloReply, Observation, PeerManager};
-use crate::requests::{
-    Client, HistoryPause, Protocol, RateLimiter, Server, ServerEvent, Streams, format_protocol_name,
-};
-use crate::transport::{Connector, Handoff, ReceivedFrame, SecureConnection};
-use crate::wakeups::FlaggedWaker;
+pub(crate) use self::sockets::Sockets;
+#[cfg(feature = "testing")]
+use crate::hooks::HookedLink;
+use crate::limits::{COMMAND_CHANNEL_CAPACITY, EVENT_CHANNEL_CAPACITY};
+use crate::peer_io::PeerIo;
 use crate::{
-    DeadlineTimer, DeferrableWaker, FrameFilter, Lane, Lanes, NetworkOptions, PeerAddress,
-    PeerTable, defer_wakeups,
+    CoreConfig, DeadlineTimer, DeferrableWaker, Lane, LaneId, Lanes, NetworkCore, NetworkOptions,
+    Transmit, defer_wakeups,
 };
 
-/// Rounds of inputs that the driver handles before it lets the connection tasks run.
-const MAX_INPUTS_PER_POLL: usize = 16;
+/// Batches of packets after which the driver looks for new input, which may be more urgent.
+const MAX_TRANSMITS_PER_ROUND: usize = 32;
+/// The resolution of the timers while a socket's send buffer is full.
+const BLOCKED_TIMER_INTERVAL: Duration = Duration::from_millis(5);
 
-/// What the tasks of handshakes and requests report to the driver.
-pub(crate) enum TaskEvent {
-    /// The driver drops `sender` if the connection is not needed.
-    DialAuthenticated {
-        target: DialTarget,
-        handshake: crate::peers::Handshake,
-        sender: oneshot::Sender<Hello>,
-    },
-    DialReply {
-        target: DialTarget,
-        connection: SecureConnection,
-        reply: HelloReply,
-    },
-    DialFailure {
-        target: DialTarget,
-        address: PeerAddress,
-        cause: io::Error,
-    },
-    InboundHello {
-        connection: SecureConnection,
-        hello: Hello,
-        refusal: oneshot::Sender<SecureConnection>,
-    },
-    ExchangeReply {
-        peer: PeerId,
-        reply: HelloReply,
-    },
-    Response {
-        lane: LaneId,
-        id: RequestId,
-        peer: PeerId,
-        result: Result<Bytes, RequestError>,
-    },
-    Server {
-        id: InboundId,
-        peer: PeerId,
-        protocol: Protocol,
-        event: ServerEvent,
-    },
-}
-
-#[derive(NetworkBehaviour)]
-struct Behaviour {
-    gossip: Toggle<GossipBehaviour>,
-    streams: Streams,
-}
-
-struct LaneState {
+struct LaneChannels {
     commands: mpsc::Receiver<NetworkCommand>,
-    events: EventQueue,
-    client: Client,
-    request_tasks: HashMap<RequestId, tokio::task::AbortHandle>,
-    server: Server,
+    events: PollSender<NetworkEvent>,
 }
 
 pub(crate) struct Driver {
-    swarm: Swarm<Behaviour>,
-    swarm_waker: FlaggedWaker,
-    handoff: Handoff,
-    connector: Arc<Connector>,
-    disseminator: Disseminator,
-    frame_filter: Option<FrameFilter>,
-    timer: DeadlineTimer,
+    /// Only the driver changes it; `Network` reads its peer table.
+    core: Arc<Mutex<NetworkCore>>,
+    sockets: Sockets,
+    send_buffer: Vec<u8>,
+    /// The transmission in `send_buffer`, and the bytes of it that the socket has taken.
+    unsent: Option<(Transmit, usize)>,
+    /// Indexed by `LaneId`.
+    lanes: [LaneChannels; 2],
     command_waker: DeferrableWaker,
-    frame_sender: mpsc::Sender<ReceivedFrame>,
-    frames: mpsc::Receiver<ReceivedFrame>,
-    /// The bytes in all send queues.
-    queued_bytes: Arc<AtomicUsize>,
-    /// Only the driver changes it; `PeerTableReader` reads it.
-    manager: Arc<Mutex<PeerManager>>,
-    peer_io: crate::peer_io::PeerIo,
-    idle_timeout: std::time::Duration,
-    /// The admitted peers.
-    connections: HashMap<PeerId, Connection>,
-    /// The peers that have a connection in the swarm, which may be one that is closing.
-    swarm_peers: std::collections::HashSet<PeerId>,
-    lanes: [LaneState; 2],
-    exchange_client: Client,
-    exchange_server: Server,
-    task_events: mpsc::Receiver<TaskEvent>,
-    next_inbound_id: u64,
-    upload_mbit_s: Option<f64>,
-    next_tick_at: Timestamp,
-    rate_interval_started_at: Instant,
-    /// The manager's clock starts at the system time and is monotonic from there.
+    peer_io: PeerIo,
+    timer: DeadlineTimer,
+    /// The core's clock starts at the system time and is monotonic from there.
     clock_origin: (Instant, Timestamp),
-}
-
-#[derive(Clone)]
-pub(crate) struct PeerTableReader(Arc<Mutex<PeerManager>>);
-
-impl PeerTableReader {
-    pub fn get_peer_table(&self) -> PeerTable {
-        self.0.lock().get_peer_table()
-    }
+    #[cfg(feature = "testing")]
+    link: Option<HookedLink>,
 }
 
 impl Driver {
     /// Must be called inside the runtime that runs the driver.
     pub fn new(
-        options: NetworkOptions,
-        manager: PeerManager,
-        timer: DeadlineTimer,
-    ) -> (Self, Lanes, PeerTableReader) {
-        let keypair = libp2p::identity::Keypair::from(derive_keypair(options.identity_seed));
-        let (task_sender, task_events) = mpsc::channel(TASK_CHANNEL_CAPACITY);
-        let (frame_sender, frames) = mpsc::channel(FRAME_CHANNEL_CAPACITY);
-        let clock_origin = (Instant::now(), read_system_time());
-        let (disseminator, gossip) = Disseminator::new(&options, clock_origin.1);
-        let prologue = format_protocol_name(options.genesis_root, "noise").into_bytes();
-        let noise = libp2p::noise::Config::new(&keypair).expect("Ed25519 signing cannot fail");
-        let connector = Arc::new(Connector {
-            noise: noise.with_prologue(prologue),
-            link_conditions: options.link_conditions,
-            handshake_timeout: (options.slot_duration * 2)
-                .clamp(HANDSHAKE_TIMEOUT, MAX_HANDSHAKE_TIMEOUT),
-            acknowledgement_timeout: Some(options.slot_duration.max(MIN_ACKNOWLEDGEMENT_TIMEOUT)),
-            events: task_sender.clone(),
-        });
-
-        let behaviour =
-            Behaviour { gossip: gossip.into(), streams: Streams::new(options.genesis_root) };
-        let config = swarm::Config::with_tokio_executor()
-            // A request is sent with its protocol name, without waiting for the confirmation.
-            .with_substream_upgrade_protocol_override(Version::V1Lazy)
-            .with_max_negotiating_inbound_streams(MAX_NEGOTIATING_STREAMS);
-        let handoff = Handoff::default();
-        let swarm =
-            Swarm::new(handoff.clone().boxed(), behaviour, keypair.public().to_peer_id(), config);
-
-        let create_lane = |[upload_limiter, download_limiter]: [RateLimiter; 2]| {
+        config: CoreConfig,
+        options: &NetworkOptions,
+        sockets: Sockets,
+    ) -> io::Result<(Self, Lanes)> {
+        let [(live_channels, live), (history_channels, history)] = LaneId::ALL.map(|_| {
             let (command_sender, commands) = mpsc::channel(COMMAND_CHANNEL_CAPACITY);
             let (event_sender, events) = mpsc::channel(EVENT_CHANNEL_CAPACITY);
-            let state = LaneState {
-                request_tasks: HashMap::new(),
-                commands,
-                events: EventQueue::new(event_sender),
-                client: Client::new(download_limiter),
-                server: Server::new(upload_limiter, task_sender.clone()),
-            };
-            (state, Lane { commands: command_sender, events })
-        };
-        let (live_state, live) = create_lane(Default::default());
-        let pause = options.genesis_time.map(|time| HistoryPause::new(time, options.slot_duration));
-        let rates = [options.upload_mbit_s, options.download_mbit_s];
-        let (history_state, history) = create_lane(RateLimiter::create_pair(rates, pause));
-
-        let manager = Arc::new(Mutex::new(manager));
+            let channels = LaneChannels { commands, events: PollSender::new(event_sender) };
+            (channels, Lane { commands: command_sender, events })
+        });
+        let clock_origin = (Instant::now(), read_system_time());
+        let core = Arc::new(Mutex::new(NetworkCore::new(config, clock_origin.1)));
         let driver = Self {
-            swarm,
-            swarm_waker: FlaggedWaker::default(),
-            handoff,
-            connector,
-            disseminator,
-            frame_filter: options.frame_filter,
-            timer,
+            core,
+            sockets,
+            send_buffer: Vec::new(),
+            unsent: None,
+            lanes: [live_channels, history_channels],
             command_waker: DeferrableWaker::default(),
-            frame_sender,
-            frames,
-            queued_bytes: Arc::default(),
-            manager: manager.clone(),
-            peer_io: crate::peer_io::PeerIo::new(options.peer_file),
-            idle_timeout: (options.slot_duration * 5 / 2).max(MIN_IDLE_TIMEOUT),
-            connections: HashMap::new(),
-            swarm_peers: Default::default(),
-            lanes: [live_state, history_state],
-            exchange_client: Client::new(RateLimiter::default()),
-            exchange_server: Server::new(RateLimiter::default(), task_sender),
-            task_events,
-            next_inbound_id: 0,
-            upload_mbit_s: options.upload_mbit_s,
-            next_tick_at: clock_origin.1,
-            rate_interval_started_at: Instant::now(),
+            peer_io: PeerIo::new(options.peer_file.clone()),
+            timer: DeadlineTimer::new()?,
             clock_origin,
+            #[cfg(feature = "testing")]
+            link: options.hooks.datagram_hook.clone().map(HookedLink::new),
         };
-        (driver, Lanes { live, history }, PeerTableReader(manager))
+        Ok((driver, Lanes { live, history }))
     }
 
-    /// Runs until the sender of `shutdown` is dropped.
-    pub async fn run(mut self, listener: Option<TcpListener>, mut shutdown: watch::Receiver<()>) {
-        if let Some(listener) = listener {
-            tokio::spawn(self.connector.clone().accept_peers(listener));
-        }
-        self.handle_tick();
-        // In phase with the relay's heartbeat, a tick needs no wake-up of its own.
-        if let Some(relay) = self.disseminator.get_relay() {
-            self.next_tick_at = self.next_tick_at.min(relay.get_next_deadline());
-        }
-        // As a task, the driver takes its turn with the connections. The future of `block_on`
-        // would be polled only once in each scheduler round.
-        let task = tokio::spawn(tokio::task::unconstrained(std::future::poll_fn(move |context| {
-            self.poll_inputs(context)
-        })));
+    pub fn get_core(&self) -> Arc<Mutex<NetworkCore>> {
+        self.core.clone()
+    }
+
+    /// Runs until `shutdown` changes, and then tells the peers.
+    pub async fn run(mut self, mut shutdown: watch::Receiver<()>) {
+        let core = self.core.clone();
+        let run = std::future::poll_fn(|context| self.poll_core(&mut core.lock(), context));
         tokio::select! {
             _ = shutdown.changed() => {}
-            result = task => tracing::error!(?result, "the network driver stopped"),
+            cause = run => tracing::error!(%cause, "the network's timer failed"),
         }
-    }
-
-    fn poll_inputs(&mut self, context: &mut Context<'_>) -> Poll<io::Error> {
-        for _ in 0..MAX_INPUTS_PER_POLL {
-            let mut has_progress = false;
-            // Frames come first, so that a message is not forwarded to a peer that has sent it.
-            for _ in 0..FRAME_CHANNEL_CAPACITY {
-                let Poll::Ready(Some(frame)) = self.frames.poll_recv(context) else { break };
-                self.handle_frame(frame);
-                has_progress = true;
-            }
-            for lane in LaneId::ALL {
-                let mut commands = Vec::new();
-                let receiver = &mut self.lanes[lane as usize].commands;
-                let context = &mut self.command_waker.wrap_context(context);
-                _ = receiver.poll_recv_many(context, &mut commands, EVENT_CHANNEL_CAPACITY);
-                has_progress |= !commands.is_empty();
-                commands.into_iter().for_each(|command| self.handle_command(lane, command));
-            }
-            if let Poll::Ready(Some(event)) = self.task_events.poll_recv(context) {
-                self.handle_task_event(event);
-                has_progress = true;
-            }
-            if self.read_clock() >= self.next_tick_at {
-                self.handle_tick();
-                has_progress = true;
-            }
-            if let Poll::Ready(Some(event)) = self.poll_swarm(context) {
-                self.handle_swarm_event(event);
-                has_progress = true;
-            }
-            self.run_peer_actions();
-            if let Poll::Ready((host, result)) = self.peer_io.poll_resolved_name(context) {
-                self.manager.lock().handle_resolved_name(&host, result, self.read_clock());
-                has_progress = true;
-            }
-            self.run_relay();
-            for lane in &mut self.lanes {
-                defer_wakeups(|| lane.events.poll_deliver(context));
-            }
-            if !has_progress && let Err(cause) = ready!(self.poll_timer(context)) {
-                return Poll::Ready(cause);
-            }
-        }
-        context.waker().wake_by_ref();
-        Poll::Pending
-    }
-
-    /// Gossipsub's commands queue work without a wake-up, so its swarm is always polled.
-    fn poll_swarm(&mut self, context: &Context<'_>) -> Poll<Option<SwarmEvent<BehaviourEvent>>> {
-        if !self.swarm_waker.take_wakeup(context) && self.disseminator.get_relay().is_some() {
-            return Poll::Pending;
-        }
-        let event = ready!(self.swarm.poll_next_unpin(&mut self.swarm_waker.get_context()));
-        self.swarm_waker.wake();
-        Poll::Ready(event)
-    }
-
-    fn poll_timer(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        let relay_time = self.disseminator.get_relay().map(|relay| relay.get_next_deadline());
-        let time = relay_time.map_or(self.next_tick_at, |time| time.min(self.next_tick_at));
-        let (origin_instant, origin_time) = self.clock_origin;
-        let deadline = origin_instant + time.saturating_sub(origin_time);
-        self.timer.poll_deadline(context, deadline.into_std())
-    }
-
-    fn get_lane(&mut self, lane: LaneId) -> &mut LaneState {
-        &mut self.lanes[lane as usize]
+        let core = &mut *core.lock();
+        core.close_connections();
+        _ = self.poll_transmits(
+            core,
+            &mut Context::from_waker(std::task::Waker::noop()),
+            usize::MAX,
+        );
     }
 
     fn read_clock(&self) -> Timestamp {
         self.clock_origin.1 + self.clock_origin.0.elapsed()
     }
 
-    fn record_observation(&self, peer: PeerId, observation: Observation) {
-        self.manager.lock().record_observation(peer, observation, self.read_clock());
-    }
-
-    fn handle_command(&mut self, lane: LaneId, command: NetworkCommand) {
-        match command {
-            NetworkCommand::Subscribe(topic) => self.subscribe_topic(topic),
-            NetworkCommand::Publish { topic, body } => self.publish_message(topic, &body),
-            NetworkCommand::ReportVerdict { id, verdict } => self.apply_verdict(id, verdict),
-            NetworkCommand::Request(request) => self.send_request(lane, request),
-            NetworkCommand::CancelRequest(id) => self.cancel_request(lane, id),
-            NetworkCommand::Respond { id, result } => self.send_response(lane, id, result),
-            NetworkCommand::ReportPeer { peer, offense, reason } => {
-                self.manager.lock().report_peer(peer, offense, &reason, self.read_clock());
-            }
-            NetworkCommand::FindHistoryPeers => {
-                self.manager.lock().find_history_peers(self.read_clock())
-            }
-            NetworkCommand::AdvertiseHistory(coverage) => {
-                self.manager.lock().advertise_history(coverage)
-            }
-            NetworkCommand::ReportHistorySource(peer) => {
-                self.manager.lock().record_history_source(peer)
-            }
-            NetworkCommand::ProtectPeer { peer, is_protected } => {
-                self.manager.lock().protect_peer(peer, is_protected);
-            }
-        }
-    }
-
-    fn handle_task_event(&mut self, event: TaskEvent) {
+    /// Handles one round of input, so that the runtime's other tasks and its sockets get their turn.
+    fn poll_core(&mut self, core: &mut NetworkCore, context: &mut Context<'_>) -> Poll<io::Error> {
+        let mut has_more =
+            self.receive_datagrams(core, context) | self.receive_commands(core, context);
         let now = self.read_clock();
-        match event {
-            TaskEvent::DialAuthenticated { target, handshake, sender } => {
-                if let Some(hello) = self.manager.lock().create_dial_hello(target, handshake, now) {
-                    sender.send(hello).ok();
+        core.run_timers(now);
+        defer_wakeups(|| self.deliver_events(core, context));
+        has_more |= self.run_peer_io(core, context);
+        let mut deadline = now;
+        match self.poll_transmits(core, context, MAX_TRANSMITS_PER_ROUND) {
+            Poll::Ready(has_transmits) => has_more |= has_transmits,
+            Poll::Pending => deadline += BLOCKED_TIMER_INTERVAL,
+        }
+        if !has_more {
+            deadline = deadline.max(self.get_next_deadline(core));
+            let deadline = self.clock_origin.0 + (deadline - self.clock_origin.1);
+            if let Err(cause) = ready!(self.timer.poll_deadline(context, deadline)) {
+                return Poll::Ready(cause);
+            }
+        }
+        // Unlike a wake-up, this makes the runtime poll the sockets first.
+        _ = std::pin::pin!(tokio::task::yield_now()).poll(context);
+        Poll::Pending
+    }
+
+    fn get_next_deadline(&self, core: &NetworkCore) -> Timestamp {
+        #[cfg(feature = "testing")]
+        if let Some(deadline) = self.link.as_ref().and_then(HookedLink::get_next_deadline) {
+            return deadline.min(core.get_next_deadline());
+        }
+        core.get_next_deadline()
+    }
+
+    /// Returns whether more datagrams may be waiting.
+    fn receive_datagrams(&mut self, core: &mut NetworkCore, context: &mut Context<'_>) -> bool {
+        let now = self.read_clock();
+        let has_more = self.sockets.receive_datagrams(context, |source, local_ip, bytes| {
+            #[cfg(feature = "testing")]
+            if let Some(link) = &self.link {
+                return link.push_inbound(source, local_ip, bytes, now);
+            }
+            core.handle_datagram(source, local_ip, bytes.into(), now);
+        });
+        #[cfg(feature = "testing")]
+        self.link.iter_mut().for_each(|link| link.deliver_inbound(core, now));
+        has_more
+    }
+
+    /// Returns whether more commands may be waiting.
+    fn receive_commands(&mut self, core: &mut NetworkCore, context: &Context<'_>) -> bool {
+        let (now, context) = (self.read_clock(), &mut self.command_waker.wrap_context(context));
+        let mut has_more = false;
+        for (lane, channels) in LaneId::ALL.into_iter().zip(&mut self.lanes) {
+            let mut remaining_count = EVENT_CHANNEL_CAPACITY;
+            while remaining_count > 0
+                && let Poll::Ready(Some(command)) = channels.commands.poll_recv(context)
+            {
+                core.handle_command(lane, command, now);
+                remaining_count -= 1;
+            }
+            has_more |= remaining_count == 0;
+        }
+        has_more
+    }
+
+    /// Moves events into the channels while they have capacity, and discards those of a closed one.
+    fn deliver_events(&mut self, core: &mut NetworkCore, context: &mut Context<'_>) {
+        for (lane, channels) in LaneId::ALL.into_iter().zip(&mut self.lanes) {
+            while core.count_events(lane) > 0
+                && let Poll::Ready(result) = channels.events.poll_reserve(context)
+            {
+                if let (Some(event), Ok(())) = (core.poll_event(lane), result) {
+                    channels.events.send_item(event).ok();
                 }
-            }
-            TaskEvent::DialReply { target, connection, reply } => {
-                self.handle_dial_reply(target, connection, &reply)
-            }
-            TaskEvent::DialFailure { target, address, cause } => {
-                self.handle_dial_failure(target, &address, &cause)
-            }
-            TaskEvent::InboundHello { connection, hello, refusal } => {
-                self.handle_inbound_hello(connection, &hello, refusal);
-            }
-            TaskEvent::ExchangeReply { peer, reply } => {
-                self.manager.lock().handle_exchange_reply(peer, &reply, now);
-            }
-            TaskEvent::Response { lane, id, peer, result } => {
-                self.deliver_response(lane, id, peer, result)
-            }
-            TaskEvent::Server { id, peer, protocol, event } => {
-                self.handle_server_event(id, peer, protocol, event)
             }
         }
     }
 
-    fn handle_swarm_event(&mut self, event: SwarmEvent<BehaviourEvent>) {
-        match event {
-            SwarmEvent::Behaviour(BehaviourEvent::Gossip(event)) => {
-                self.handle_gossipsub_event(event)
-            }
-            SwarmEvent::Behaviour(BehaviourEvent::Streams(stream)) => self.accept_stream(stream),
-            SwarmEvent::ConnectionClosed { peer_id, cause, .. } => {
-                if let Some(peer) = convert_from_libp2p(&peer_id) {
-                    tracing::debug!(%peer, ?cause, "connection closed");
-                    self.handle_connection_closed(peer);
-                }
-            }
-            _ => {}
+    /// Returns whether the core got a result.
+    fn run_peer_io(&mut self, core: &mut NetworkCore, context: &mut Context<'_>) -> bool {
+        while let Some(name) = core.poll_name_query() {
+            self.peer_io.resolve_name(name);
         }
+        if let Some(peers) = core.poll_stored_peers() {
+            self.peer_io.store_peers(peers);
+        }
+        let Poll::Ready((name, result)) = self.peer_io.poll_resolved_name(context) else {
+            return false;
+        };
+        core.handle_resolved_name(&name, result, self.read_clock());
+        true
     }
 
-    fn handle_tick(&mut self) {
-        self.next_tick_at = self.read_clock() + self.manager.lock().get_tick_interval();
-        self.update_connections();
-        self.manager.lock().handle_tick(self.read_clock());
-        self.update_dissemination();
-        self.record_lane_metrics();
+    /// Is pending while a socket is full. Otherwise returns whether `limit` batches were not enough.
+    fn poll_transmits(
+        &mut self,
+        core: &mut NetworkCore,
+        context: &mut Context<'_>,
+        limit: usize,
+    ) -> Poll<bool> {
+        for _ in 0..limit {
+            self.unsent = self.unsent.or_else(|| Some((self.take_transmit(core)?, 0)));
+            let Some((transmit, offset)) = self.unsent else { return Poll::Ready(false) };
+            let offset = offset
+                + ready!(self.sockets.poll_send(context, transmit, &self.send_buffer[offset..]));
+            self.unsent = (offset < self.send_buffer.len()).then_some((transmit, offset));
+        }
+        Poll::Ready(true)
+    }
+
+    fn take_transmit(&mut self, core: &mut NetworkCore) -> Option<Transmit> {
+        let now = self.read_clock();
+        #[cfg(feature = "testing")]
+        if let Some(link) = &mut self.link {
+            return link.poll_transmit(core, now, &mut self.send_buffer);
+        }
+        core.poll_transmit(now, &mut self.send_buffer)
     }
 }

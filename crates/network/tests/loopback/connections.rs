@@ -1,11 +1,6 @@
-use cassowary_network::limits::MAX_INBOUND_HANDSHAKES;
-use cassowary_network::{
-    Direction, LinkCondition, Network, NetworkOptions, PeerAddress, StartError,
-};
+use cassowary_network::{Direction, Network, NetworkOptions, PeerAddress, StartError};
 use cassowary_types::Root;
 use cassowary_types::p2p::*;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
 
 use crate::harness::*;
 
@@ -88,16 +83,14 @@ async fn new_connection_replaces_a_half_dead_one_and_carries_gossip() {
     let options = NetworkOptions { slot_duration: TEST_TIMEOUT * 2, ..create_options(1, &[]) };
     let mut boot = TestNode::start(options);
     send_command(&boot.live, NetworkCommand::Subscribe(Topic::Block)).await;
-    let old = TestNode::start(NetworkOptions {
+    let mut old = TestNode::start(NetworkOptions {
         slot_duration: TEST_TIMEOUT * 2,
         ..create_options(2, &[&boot])
     });
     boot.wait_for_connection(old.peer).await;
+    old.wait_for_connection(boot.peer).await;
     // The old process keeps its socket open and sends nothing, like a machine without power.
-    old.set_condition(
-        boot.peer,
-        LinkCondition { is_inbound_blocked: true, is_outbound_blocked: true, ..Default::default() },
-    );
+    old.block_peer(boot.peer, BOTH_DIRECTIONS);
     let new = TestNode::start(create_options(2, &[&boot]));
     boot.wait_for_disconnection(old.peer).await;
     boot.wait_for_connection(new.peer).await;
@@ -109,14 +102,14 @@ async fn new_connection_replaces_a_half_dead_one_and_carries_gossip() {
     .await;
 }
 
-async fn check_partition_heals(condition: LinkCondition) {
+async fn check_partition_heals(directions: &'static [Direction]) {
     let (mut first, mut second) = start_pair().await;
-    first.set_condition(second.peer, condition);
+    first.block_peer(second.peer, directions);
     first.wait_for_disconnection(second.peer).await;
     second.wait_for_disconnection(first.peer).await;
     tokio::time::sleep(SLOT_DURATION * 2).await;
     assert!(!first.is_connected(second.peer) && !second.is_connected(first.peer));
-    first.set_condition(second.peer, LinkCondition::default());
+    first.unblock_peers();
     // Both sides redial, so the first connection may be replaced by the other one.
     send_command(&second.live, NetworkCommand::Subscribe(Topic::Block)).await;
     let publish_repeatedly = async {
@@ -137,31 +130,36 @@ async fn check_partition_heals(condition: LinkCondition) {
 
 #[tokio::test]
 async fn partitions_are_detected_and_heal() {
-    let check = |is_inbound_blocked, is_outbound_blocked| {
-        check_partition_heals(LinkCondition {
-            is_inbound_blocked,
-            is_outbound_blocked,
-            ..Default::default()
-        })
-    };
-    tokio::join!(check(true, true), check(true, false), check(false, true));
+    tokio::join!(
+        check_partition_heals(BOTH_DIRECTIONS),
+        check_partition_heals(&[Direction::Inbound]),
+        check_partition_heals(&[Direction::Outbound]),
+    );
 }
 
 #[tokio::test]
-async fn idle_and_malformed_connections_do_not_keep_a_peer_out() {
-    let mut boot = TestNode::start(create_options(1, &[]));
-    let mut sockets = Vec::new();
-    for index in 0..MAX_INBOUND_HANDSHAKES + 50 {
-        let mut socket = TcpStream::connect(("127.0.0.1", boot.get_address().port)).await.unwrap();
-        if index % 10 == 9 {
-            socket.write_all(&[0, 3, 1, 2, 3]).await.unwrap();
-        }
-        sockets.push(socket);
+async fn nodes_dial_any_local_address_whatever_they_listen_on() {
+    let mut cases =
+        vec![("0.0.0.0:0", "127.0.0.2", "127.0.0.1:0"), ("0.0.0.0:0", "0.0.0.0", "0.0.0.0:0")];
+    if std::net::UdpSocket::bind("[::1]:0").is_ok() {
+        cases.extend([
+            ("[::]:0", "127.0.0.2", "[::1]:0"),
+            ("[::]:0", "::1", "127.0.0.1:0"),
+            ("127.0.0.1:0", "127.0.0.1", "[::]:0"),
+        ]);
     }
-    let mut node = TestNode::start(create_options(2, &[&boot]));
-    node.wait_for_connection(boot.peer).await;
-    check_round_trip(&mut node, &mut boot).await;
-    assert_eq!(sockets[0].read(&mut [0]).await.unwrap(), 0);
+    for (server_address, host, client_address) in cases {
+        let listen_address = server_address.parse().ok();
+        let mut server =
+            TestNode::start(NetworkOptions { listen_address, ..create_options(1, &[]) });
+        let mut client = TestNode::start(NetworkOptions {
+            listen_address: client_address.parse().ok(),
+            boot_nodes: vec![PeerAddress { host: host.into(), ..server.get_address() }],
+            ..create_options(2, &[])
+        });
+        client.wait_for_connection(server.peer).await;
+        check_round_trip(&mut client, &mut server).await;
+    }
 }
 
 #[tokio::test]

@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cassowary_network::limits::*;
-use cassowary_network::{Dissemination, LinkCondition, NetworkOptions};
+use cassowary_network::{Direction, NetworkOptions};
 use cassowary_types::constants::MAX_PAYLOAD_BYTES;
 use cassowary_types::p2p::*;
 
@@ -31,16 +31,11 @@ async fn receive_gossip(node: &mut TestNode, verdict: Verdict) -> (PeerId, Topic
 
 /// Returns three nodes in a line, whose ends accept no connection and so cannot meet.
 async fn start_line(topic: Topic) -> [TestNode; 3] {
-    start_line_with(topic, Dissemination::Relay, SLOT_DURATION).await
+    start_line_with(topic, SLOT_DURATION).await
 }
 
-async fn start_line_with(
-    topic: Topic,
-    dissemination: Dissemination,
-    slot_duration: Duration,
-) -> [TestNode; 3] {
+async fn start_line_with(topic: Topic, slot_duration: Duration) -> [TestNode; 3] {
     let create_options = |seed, boot_nodes: &[&TestNode]| NetworkOptions {
-        dissemination,
         slot_duration,
         ..create_options(seed, boot_nodes)
     };
@@ -58,11 +53,6 @@ async fn start_line_with(
     // A message from the last node proves that the middle one knows its subscription.
     publish_message(&nodes[2], Topic::SyncVote, &"ready".into()).await;
     receive_gossip(&mut nodes[1], Verdict::Ignore).await;
-    // Gossipsub has a second instance for payloads, whose subscriptions use another stream.
-    if (dissemination, topic) == (Dissemination::Gossipsub, Topic::Payload) {
-        publish_message(&nodes[2], topic, &"ready".into()).await;
-        receive_gossip(&mut nodes[1], Verdict::Ignore).await;
-    }
     nodes
 }
 
@@ -122,16 +112,7 @@ async fn largest_messages_are_relayed_and_larger_ones_are_not_sent() {
 
 #[tokio::test]
 async fn burst_arrives_completely_at_a_consumer_that_reads_late() {
-    check_burst(start_line(Topic::PtcVote).await).await;
-}
-
-#[tokio::test]
-async fn burst_of_small_gossipsub_frames_arrives_completely() {
-    let nodes = start_line_with(Topic::PtcVote, Dissemination::Gossipsub, LONG_SLOT_DURATION);
-    check_burst(nodes.await).await;
-}
-
-async fn check_burst([first, mut middle, mut last]: [TestNode; 3]) {
+    let [first, mut middle, mut last] = start_line(Topic::PtcVote).await;
     let message_count = 3000;
     for index in 0..message_count {
         publish_message(&first, Topic::PtcVote, &index.to_string().into()).await;
@@ -162,7 +143,7 @@ async fn rejected_message_bans_its_sender_only() {
 #[tokio::test]
 async fn first_peer_receives_the_newest_waiting_payloads() {
     let first = TestNode::start(create_options(1, &[]));
-    let payload_count = 2 * MAX_QUEUED_PAYLOADS_PER_PEER;
+    let payload_count = 4 * MAX_UNPUBLISHED_PAYLOADS;
     let payloads: Vec<_> = (0..payload_count).map(|slot| create_envelope(slot as u64, 1)).collect();
     for payload in &payloads {
         publish_message(&first, Topic::Payload, payload).await;
@@ -174,47 +155,24 @@ async fn first_peer_receives_the_newest_waiting_payloads() {
     }
 }
 
-#[tokio::test]
-async fn every_variant_relays_blocks_and_payloads() {
-    use Dissemination::*;
-    for dissemination in [Relay, WholePayloads, RandomPeers, Gossipsub] {
-        for (topic, body) in
-            [(Topic::Block, create_body(4096)), (Topic::Payload, create_envelope(1, 300_000))]
-        {
-            let [first, mut middle, mut last] =
-                start_line_with(topic, dissemination, SLOT_DURATION).await;
-            publish_message(&first, topic, &body).await;
-            for node in [&mut middle, &mut last] {
-                assert!(receive_gossip(node, Verdict::Accept).await.2 == body, "{dissemination:?}");
-            }
-        }
-    }
-}
-
-/// The idle timeout exceeds `TEST_TIMEOUT`, so that it cannot cause an expected disconnection.
+/// It gives the longest timeouts, so that they do not cause an expected disconnection.
 const LONG_SLOT_DURATION: Duration = Duration::from_secs(40);
 
 #[tokio::test]
 async fn peer_that_stops_reading_is_disconnected_and_delays_no_other() {
-    let [first, mut middle, mut last] =
-        start_line_with(Topic::Block, Dissemination::Relay, LONG_SLOT_DURATION).await;
-    middle.set_condition(
-        first.peer,
-        LinkCondition { is_outbound_blocked: true, ..Default::default() },
-    );
+    let [first, middle, mut last] = start_line_with(Topic::Block, LONG_SLOT_DURATION).await;
+    middle.block_peer(first.peer, &[Direction::Outbound]);
     let length = Topic::Block.get_max_message_bytes();
     for index in 0..2 * MAX_QUEUED_BYTES_PER_PEER / length {
         publish_message(&middle, Topic::Block, &create_body(length - index)).await;
         assert_eq!(receive_gossip(&mut last, Verdict::Accept).await.2.len(), length - index);
     }
-    middle.wait_for_disconnection(first.peer).await;
-    assert!(middle.is_connected(last.peer));
+    assert!(!middle.is_connected(first.peer) && middle.is_connected(last.peer));
 }
 
 #[tokio::test]
 async fn flooding_peer_is_disconnected_while_the_consumer_is_stopped() {
-    let [first, mut middle, last] =
-        start_line_with(Topic::PtcVote, Dissemination::Relay, LONG_SLOT_DURATION).await;
+    let [first, mut middle, last] = start_line_with(Topic::PtcVote, LONG_SLOT_DURATION).await;
     let flood = async {
         for index in 0u64.. {
             publish_message(&first, Topic::PtcVote, &index.to_string().into()).await;
@@ -236,12 +194,10 @@ async fn flooding_peer_is_disconnected_while_the_consumer_is_stopped() {
 #[tokio::test]
 async fn relay_resumes_after_a_partition() {
     let [first, mut middle, mut last] = start_line(Topic::Payload).await;
-    let blocked =
-        LinkCondition { is_inbound_blocked: true, is_outbound_blocked: true, ..Default::default() };
-    middle.set_condition(last.peer, blocked);
+    middle.block_peer(last.peer, BOTH_DIRECTIONS);
     middle.wait_for_disconnection(last.peer).await;
     last.wait_for_disconnection(middle.peer).await;
-    middle.set_condition(last.peer, LinkCondition::default());
+    middle.unblock_peers();
     middle.wait_for_connection(last.peer).await;
     // A vote from the last node proves that the middle one knows its subscriptions again.
     publish_message(&last, Topic::SyncVote, &"ready again".into()).await;

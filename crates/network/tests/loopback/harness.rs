@@ -1,25 +1,52 @@
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use cassowary_network::{
-    Lane, LinkCondition, LinkConditions, Network, NetworkOptions, PeerAddress,
+    Datagram, DatagramHook, Direction, Lane, Network, NetworkOptions, PeerAddress,
 };
 use cassowary_types::p2p::*;
 use cassowary_types::{
     ExecutionPayload, ExecutionPayloadEnvelope, Root, SignedExecutionPayloadEnvelope,
 };
-use tokio::sync::watch;
+use parking_lot::Mutex;
 
 pub const SLOT_DURATION: Duration = Duration::from_millis(250);
 /// Only a hang reaches it.
 pub const TEST_TIMEOUT: Duration = Duration::from_secs(60);
+
+pub const BOTH_DIRECTIONS: &[Direction] = &[Direction::Inbound, Direction::Outbound];
+
+#[derive(Default)]
+struct Firewall {
+    blocked: BTreeMap<SocketAddr, &'static [Direction]>,
+    passed: VecDeque<Datagram>,
+}
+
+impl DatagramHook for Firewall {
+    fn push_datagram(&mut self, datagram: Datagram, _: Duration) {
+        if self.blocked.get(&datagram.address).is_none_or(|it| !it.contains(&datagram.direction)) {
+            self.passed.push_back(datagram);
+        }
+    }
+
+    fn poll_datagram(&mut self, _: Duration) -> Option<Datagram> {
+        self.passed.pop_front()
+    }
+
+    fn get_next_deadline(&self) -> Option<Duration> {
+        None
+    }
+}
 
 pub struct TestNode {
     pub network: Network,
     pub peer: PeerId,
     pub live: Lane,
     pub history: Lane,
-    pub conditions: watch::Sender<LinkConditions>,
+    firewall: Arc<Mutex<Firewall>>,
 }
 
 pub fn create_options(seed: u8, boot_nodes: &[&TestNode]) -> NetworkOptions {
@@ -32,11 +59,11 @@ pub fn create_options(seed: u8, boot_nodes: &[&TestNode]) -> NetworkOptions {
 
 impl TestNode {
     pub fn start(mut options: NetworkOptions) -> Self {
-        let (conditions, receiver) = watch::channel(LinkConditions::default());
-        options.link_conditions = Some(receiver);
+        let firewall = Arc::<Mutex<Firewall>>::default();
+        options.hooks.datagram_hook = Some(firewall.clone());
         let (network, lanes) = Network::start(options).unwrap();
         let peer = network.get_identity().peer;
-        Self { network, peer, live: lanes.live, history: lanes.history, conditions }
+        Self { network, peer, live: lanes.live, history: lanes.history, firewall }
     }
 
     pub fn get_address(&self) -> PeerAddress {
@@ -47,10 +74,14 @@ impl TestNode {
         self.network.get_peer_table().peers.iter().any(|entry| entry.peer == peer)
     }
 
-    pub fn set_condition(&self, peer: PeerId, condition: LinkCondition) {
-        self.conditions.send_modify(|conditions| {
-            conditions.peers.insert(peer, condition);
-        });
+    /// `peer` must be connected.
+    pub fn block_peer(&self, peer: PeerId, directions: &'static [Direction]) {
+        let entry = self.network.get_peer_table().peers.into_iter().find(|it| it.peer == peer);
+        self.firewall.lock().blocked.insert(entry.unwrap().address, directions);
+    }
+
+    pub fn unblock_peers(&self) {
+        self.firewall.lock().blocked.clear();
     }
 
     pub async fn wait_for_connection(&mut self, peer: PeerId) {

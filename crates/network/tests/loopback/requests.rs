@@ -1,8 +1,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use cassowary_network::NetworkOptions;
 use cassowary_network::limits::*;
-use cassowary_network::{LinkCondition, NetworkOptions};
 use cassowary_types::p2p::*;
 
 use crate::harness::*;
@@ -128,82 +128,6 @@ async fn abandoned_requests_count_against_the_peer_until_they_are_answered() {
         assert!(matches!(event, Some(NetworkEvent::ResponseFinished(finished)) if finished == id));
     }
     assert!(server.network.get_peer_table().bans.is_empty());
-}
-
-#[tokio::test]
-async fn unread_responses_use_up_a_new_identity_allowance_and_time_out() {
-    let mut server = TestNode::start(create_options(1, &[]));
-    // The lowest download limit reads 1,250 bytes a second.
-    let mut client = TestNode::start(NetworkOptions {
-        download_mbit_s: Some(0.01),
-        ..create_options(2, &[&server])
-    });
-    client.wait_for_connection(server.peer).await;
-    let body = create_body(MAX_SERVING_BYTES_PER_NEW_PEER / 15);
-    let mut ids = Vec::new();
-    for id in 0..16 {
-        send_command(
-            &client.history,
-            NetworkCommand::Request(create_request(id, server.peer, Service::History)),
-        )
-        .await;
-        ids.push(receive_request(&mut server.history).await.0);
-    }
-    for &id in &ids {
-        send_command(&server.history, NetworkCommand::Respond { id, result: Ok(body.clone()) })
-            .await;
-    }
-    assert_eq!(receive_response(&mut client.history).await, (15, Err(Refusal::Busy.into())));
-    check_round_trip(&mut client, &mut server).await;
-    for _ in &ids {
-        wait_for_event(&mut server.history, |event| {
-            matches!(event, NetworkEvent::ResponseFinished(_)).then_some(())
-        })
-        .await;
-    }
-    let table = server.network.get_peer_table();
-    assert!(table.peers[0].score < 0 && table.bans.is_empty());
-}
-
-#[tokio::test]
-async fn upload_limit_applies_to_the_history_lane_only() {
-    let mut server =
-        TestNode::start(NetworkOptions { upload_mbit_s: Some(0.01), ..create_options(1, &[]) });
-    let mut client = TestNode::start(create_options(2, &[&server]));
-    client.wait_for_connection(server.peer).await;
-    let body = create_body(1 << 20);
-    let request = OutboundRequest {
-        timeout: Duration::from_secs(2),
-        ..create_request(1, server.peer, Service::History)
-    };
-    for (request, lane, expected) in [
-        (request, &mut server.history, Err(RequestError::Timeout)),
-        (create_request(1, server.peer, Service::Chain), &mut server.live, Ok(body.clone())),
-    ] {
-        send_command(&client.live, NetworkCommand::Request(request)).await;
-        let (id, ..) = receive_request(lane).await;
-        send_command(lane, NetworkCommand::Respond { id, result: Ok(body.clone()) }).await;
-        assert!(receive_response(&mut client.live).await.1 == expected);
-    }
-}
-
-#[tokio::test]
-async fn delayed_link_holds_bytes_and_keeps_their_order() {
-    let (mut server, mut client) = start_pair().await;
-    client.set_condition(
-        server.peer,
-        LinkCondition { delay: Duration::from_millis(200), ..Default::default() },
-    );
-    let body = create_body(600_000);
-    for (timeout, expected) in
-        [(TEST_TIMEOUT, Ok(body.clone())), (Duration::from_millis(150), Err(RequestError::Timeout))]
-    {
-        let request = OutboundRequest { timeout, ..create_request(1, server.peer, Service::Chain) };
-        send_command(&client.live, NetworkCommand::Request(request)).await;
-        let (id, ..) = receive_request(&mut server.live).await;
-        send_command(&server.live, NetworkCommand::Respond { id, result: Ok(body.clone()) }).await;
-        assert!(receive_response(&mut client.live).await.1 == expected);
-    }
 }
 
 #[tokio::test]

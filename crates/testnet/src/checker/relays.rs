@@ -2,8 +2,6 @@
 
 use std::collections::{BTreeMap, HashSet};
 
-use cassowary_network::Dissemination;
-
 use super::record::Observation;
 use super::{Analysis, Promise, Report};
 use crate::hostile::relay::RelayBehaviour;
@@ -33,8 +31,7 @@ pub(super) fn check_relays(analysis: &Analysis, report: &mut Report) {
         analysis.require_if_undisturbed(report, !peer_ids.is_empty(), Promise::Coverage, || {
             format!("no {behaviour:?} relay got to attack a node")
         });
-        let is_provable = behaviour == RelayBehaviour::Corrupting
-            && plan.scenario.dissemination != Dissemination::Gossipsub;
+        let is_provable = behaviour == RelayBehaviour::Corrupting;
         analysis.require_if_undisturbed(
             report,
             peer_ids.is_empty() || banned_count > 0 || !is_provable,

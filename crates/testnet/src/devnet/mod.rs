@@ -20,7 +20,7 @@ pub(crate) mod setup;
 mod supervisor;
 
 use std::fs::File;
-use std::net::TcpListener;
+use std::net::{TcpListener, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -81,7 +81,10 @@ pub enum RunEnd {
 pub fn find_free_ports(port_count: usize) -> anyhow::Result<u16> {
     let starts: Vec<u16> = PORT_SEARCH_RANGE.step_by(port_count.max(1)).collect();
     let is_free = |start: &&u16| {
-        (**start..).take(port_count).all(|port| TcpListener::bind(("127.0.0.1", port)).is_ok())
+        (**start..)
+            .take(port_count)
+            .map(|port| ("127.0.0.1", port))
+            .all(|address| TcpListener::bind(address).is_ok() && UdpSocket::bind(address).is_ok())
     };
     let offset =
         (std::process::id() as usize + read_system_time().subsec_micros() as usize) % starts.len();

@@ -6,7 +6,6 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
-use cassowary_network::Dissemination;
 use cassowary_node::builder::BuilderKey;
 use cassowary_state::{derive_builder_secret_key, derive_secret_key};
 use cassowary_storage::{HISTORY_DIRECTORY, KeyStore, ValidatorKey};
@@ -155,13 +154,6 @@ impl Setup<'_> {
             add("checkpoint", self.get_checkpoint(process)?.to_string());
             let retention = if class.has_history { scenario.payload_retention } else { 0 };
             add("payload-retention", retention.to_string());
-            // A liar has no reason to hold a header back until it has the whole payload.
-            let forwards_headers_early = process.role == Role::Relay
-                && scenario.dissemination == Dissemination::WholePayloads;
-            if scenario.dissemination != Dissemination::default() && !forwards_headers_early {
-                let name = scenario.dissemination.to_possible_value();
-                add("dissemination", name.context("the variant has no name")?.get_name().into());
-            }
             if !class.has_history {
                 add("history-slots", "0".into());
             }

@@ -8,7 +8,7 @@ use cassowary_network::relay::Frame;
 use cassowary_node::Environment;
 use cassowary_protocol::sync::messages::ChainRequest;
 use cassowary_types::Decode;
-use cassowary_types::p2p::{NetworkCommand, NetworkEvent, Service, Topic, Verdict};
+use cassowary_types::p2p::{NetworkEvent, Service, Topic};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
@@ -53,33 +53,23 @@ impl RelayBehaviour {
     }
 
     /// Makes a node behave so. `report_attack` is called when it first withholds or changes data.
-    ///
-    /// Gossipsub has no frames to filter. There the node ignores what it does not forward, so it
-    /// keeps its mesh links, but makes no false announcement and corrupts nothing.
     pub fn apply(
         self,
         environment: &mut Environment,
-        uses_gossipsub: bool,
         report_attack: impl Fn() + Send + Sync + 'static,
     ) {
         let first_attack = Once::new();
-        let report_attack = Arc::new(move || first_attack.call_once(&report_attack));
-        let report_filtered_frame = report_attack.clone();
-        environment.frame_filter = Some(Arc::new(move |bytes: Bytes| {
+        environment.network_hooks.frame_filter = Some(Arc::new(move |bytes: Bytes| {
             let filtered = self.filter_frame(bytes.clone());
             if filtered.as_ref() != Some(&bytes) {
-                report_filtered_frame();
+                first_attack.call_once(&report_attack);
             }
             filtered
         }));
         environment.wrap_live_lane = Box::new(move |Lane { commands, events }| {
             let (event_sender, filtered_events) = mpsc::channel(CHANNEL_CAPACITY);
-            let (filtered_commands, command_receiver) = mpsc::channel(CHANNEL_CAPACITY);
-            let network = commands.clone();
-            let is_ignored = move |topic| uses_gossipsub && !self.forwards_topic(topic);
-            tokio::spawn(filter_events(events, event_sender, network, is_ignored, report_attack));
-            tokio::spawn(filter_commands(command_receiver, commands, is_ignored));
-            Lane { commands: filtered_commands, events: filtered_events }
+            tokio::spawn(filter_events(events, event_sender));
+            Lane { commands, events: filtered_events }
         });
     }
 }
@@ -87,40 +77,12 @@ impl RelayBehaviour {
 async fn filter_events(
     mut events: mpsc::Receiver<NetworkEvent>,
     node: mpsc::Sender<NetworkEvent>,
-    network: mpsc::Sender<NetworkCommand>,
-    is_ignored: impl Fn(Topic) -> bool,
-    report_attack: Arc<impl Fn()>,
 ) -> Option<()> {
     loop {
-        let event = events.recv().await?;
-        match &event {
+        match events.recv().await? {
             NetworkEvent::Request { service: Service::Chain, body, .. }
-                if !matches!(ChainRequest::from_ssz_bytes(body), Ok(ChainRequest::Status(_))) =>
-            {
-                continue;
-            }
-            // The network discards the node's own verdict, which comes second.
-            &NetworkEvent::Gossip { id, topic, .. } if is_ignored(topic) => {
-                report_attack();
-                let verdict = Verdict::Ignore;
-                network.send(NetworkCommand::ReportVerdict { id, verdict }).await.ok()?;
-            }
-            _ => {}
-        }
-        node.send(event).await.ok()?;
-    }
-}
-
-/// A node publishes a message again if it arrived before its dependency.
-async fn filter_commands(
-    mut commands: mpsc::Receiver<NetworkCommand>,
-    network: mpsc::Sender<NetworkCommand>,
-    is_ignored: impl Fn(Topic) -> bool,
-) -> Option<()> {
-    loop {
-        match commands.recv().await? {
-            NetworkCommand::Publish { topic, .. } if is_ignored(topic) => {}
-            command => network.send(command).await.ok()?,
+                if !matches!(ChainRequest::from_ssz_bytes(&body), Ok(ChainRequest::Status(_))) => {}
+            event => node.send(event).await.ok()?,
         }
     }
 }

@@ -5,7 +5,6 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::bail;
-use cassowary_network::Dissemination;
 use cassowary_testnet::checker::{Outcome, Report};
 use cassowary_testnet::devnet::builder::run_scenario_builder;
 use cassowary_testnet::devnet::environment::build_environment;
@@ -54,9 +53,9 @@ pub struct Arguments {
     /// [default: stand-in]
     #[arg(long, value_name = "stand-in|bls")]
     signatures: Option<SignatureScheme>,
-    /// How blocks, payloads and votes travel between the nodes [default: relay].
-    #[arg(long, value_name = "NAME")]
-    dissemination: Option<Dissemination>,
+    /// Accepted for the command lines of 0.3.0.
+    #[arg(long, hide = true, value_parser = ["relay"])]
+    dissemination: Option<String>,
     /// Holds data directories, logs and the report. Its previous run is deleted.
     #[arg(long, default_value = "devnet")]
     dir: PathBuf,
@@ -144,7 +143,6 @@ impl Arguments {
         scenario.validators = self.validators.unwrap_or(scenario.validators);
         scenario.history_slots = self.history_slots.unwrap_or(scenario.history_slots);
         scenario.slot_ms = self.slot_ms.unwrap_or(scenario.slot_ms);
-        scenario.dissemination = self.dissemination.unwrap_or(scenario.dissemination);
         scenario.slots = self.slots.unwrap_or(scenario.slots);
         scenario.seed = self.seed.unwrap_or(scenario.seed);
         scenario.signatures = self.signatures.unwrap_or(scenario.signatures);

@@ -10,7 +10,6 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use cassowary_network::Dissemination;
 use cassowary_types::SignatureScheme;
 use cassowary_types::constants::MAX_VALIDATOR_COUNT;
 use serde::{Deserialize, Serialize};
@@ -96,6 +95,14 @@ pub struct Checks {
     pub min_timely_vote_share: Option<f64>,
     /// Lower bounds of the report's counts, which show that the run exercised what it is meant to.
     pub min_counts: BTreeMap<String, u64>,
+}
+
+/// The key `dissemination` remains for the scenarios of 0.3.0.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Dissemination {
+    #[default]
+    Relay,
 }
 
 impl Default for Scenario {
