@@ -177,6 +177,18 @@ impl<T: Pod + PartialEq> Column<T> {
         self.set(index, value);
     }
 
+    /// Removes and returns the items from `start` on.
+    pub fn split_off(&mut self, start: usize) -> Vec<T> {
+        let removed_items: Vec<T> = (start..self.len()).map(|index| self.get(index)).collect();
+        if !removed_items.is_empty() {
+            (start..self.len()).for_each(|index| self.set(index, T::zeroed()));
+            let contents = self.tree.contents.make_mut();
+            contents.length = start;
+            contents.chunks.truncate(start.div_ceil(Self::CHUNK_ITEMS));
+        }
+        removed_items
+    }
+
     pub fn iter_chunks(&self) -> impl Iterator<Item = &[T]> {
         self.tree.iter_chunk_bytes().map(bytemuck::cast_slice)
     }

@@ -97,7 +97,7 @@ pub struct Columns {
     pub inactivity_scores: Column<u32>,
     pub previous_participation: Participation,
     pub current_participation: Participation,
-    /// The exit queue. It only grows, and `exit_epochs` never decreases.
+    /// The exit queue. Items that an epoch seed counts never change, and `exit_epochs` never decreases.
     pub exit_indices: Column<ValidatorIndex>,
     pub exit_epochs: Column<u32>,
 }

@@ -150,12 +150,61 @@ fn slashed_validators_lose_weight_and_exit_at_the_churn_limit() {
 }
 
 #[test]
-fn leak_ejects_every_validator_of_an_abandoned_chain() {
-    let mut builder = ChainBuilder::new(1, 8);
-    let state = build_block_at(&mut builder, 6000 * 32).state;
-    assert!((0..8).all(|index| state.get_validator(index).unwrap().exit_epoch.is_some()));
-    assert!(collect_members(&state, 6000).concat().is_empty());
-    assert_eq!(state.compute_vote_weights(), [0; 8]);
+fn outage_of_any_length_ejects_nobody_and_finality_resumes() {
+    for outage_epoch_count in [LAST_UNDEPLETED_EPOCH, LAST_UNDEPLETED_EPOCH + 1, 6000, 30_000] {
+        let mut builder = ChainBuilder::new(1, 64);
+        build_until(&mut builder, 100, &BlockOptions::default());
+        build_block_at(&mut builder, outage_epoch_count * 32);
+        build_until(&mut builder, (outage_epoch_count + 8) * 32, &BlockOptions::default());
+        let state = builder.get_state();
+        assert_eq!(state.get_finalized_checkpoint().epoch, outage_epoch_count + 6);
+        let weight = if outage_epoch_count == LAST_UNDEPLETED_EPOCH { 17 } else { 16 };
+        assert_eq!((state.columns.exit_indices.len(), state.get_total_weight()), (0, 64 * weight));
+    }
+}
+
+/// The last epoch in which a halted network of 64 validators has one above the ejection balance.
+const LAST_UNDEPLETED_EPOCH: u64 = 4189;
+
+/// The richer half of the validators reaches the ejection balance two epochs after the other.
+#[test]
+fn states_equal_those_of_release_0_3_0_until_depletion_cancels_the_pending_ejections() {
+    let builder = ChainBuilder::new(1, 64);
+    let mut state = advance_state(&builder, 1);
+    (0..32).for_each(|index| state.columns.balances.set(index, 32_020_000_000));
+    let mut previous_state = state.clone();
+    while state.get_total_weight() > 64 * 16 {
+        previous_state = state.clone();
+        let slot = (state.get_epoch() + 1) * 32;
+        crate::process_slots(&mut state, slot, builder.get_config()).unwrap();
+    }
+    assert_eq!(
+        previous_state.compute_root().to_string(),
+        "0x7e6c2b64947626f4f12e18e9574ee31a0424d8e40a1f81730b9c4b8a1bf39a33"
+    );
+    assert_eq!(previous_state.columns.exit_indices.len(), 32);
+    assert!((0..64).all(|index| state.get_validator(index).unwrap().exit_epoch.is_none()));
+    let empty_queue = &builder.get_state().columns.exit_indices;
+    assert_eq!(state.columns.exit_indices.tree.get_root(), empty_queue.tree.get_root());
+}
+
+#[test]
+fn leak_ejects_while_a_validator_remains_and_never_cancels_a_slashed_exit() {
+    let builder = ChainBuilder::new(1, 8);
+    let mut state = advance_state(&builder, 1);
+    state.columns.balances.set(7, 40_000_000_000);
+    let advance = |state: &mut BeaconState, epoch: u64| {
+        crate::process_slots(state, epoch * 32, builder.get_config()).unwrap();
+    };
+    advance(&mut state, 20_000);
+    assert!(state.iter_exited_indices().eq(0..7));
+    assert_eq!(state.get_validator(7).unwrap().exit_epoch, None);
+
+    let mut builder = builder.clone();
+    build_block_at(&mut builder, 6000 * 32);
+    let attester_slashings = vec![builder.build_attester_slashing(&[3])];
+    builder.build_block(&BlockOptions { attester_slashings, ..Default::default() }).unwrap();
+    assert!(advance_state(&builder, 6010 * 32).iter_exited_indices().eq([3]));
 }
 
 #[test]

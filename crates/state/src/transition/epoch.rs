@@ -5,12 +5,12 @@ use std::sync::Arc;
 use cassowary_types::constants::SLOTS_PER_PERIOD;
 use cassowary_types::{FixedVector, Gwei, PeriodSummary, SignatureScheme};
 
+use super::exits::EJECTION_INCREMENTS;
 use crate::column::Column;
 use crate::fields::{EXITED, GWEI_PER_INCREMENT, MAX_EFFECTIVE_INCREMENTS};
 use crate::participation::{FLAG_COUNT, Participation};
 use crate::{BeaconState, StateError};
 
-const EJECTION_INCREMENTS: u16 = 16;
 const DOWNWARD_THRESHOLD: Gwei = GWEI_PER_INCREMENT / 4;
 const UPWARD_THRESHOLD: Gwei = GWEI_PER_INCREMENT * 5 / 4;
 
@@ -72,12 +72,15 @@ impl BeaconState {
                 }
             }
         }
-        for (index, weight) in &changes {
-            self.columns.effective_balances.set(*index, *weight);
-            if *weight <= EJECTION_INCREMENTS {
-                self.initiate_exit(*index);
+        let mut ejected_indices = Vec::new();
+        for &(index, weight) in &changes {
+            if weight <= EJECTION_INCREMENTS && weight < self.columns.effective_balances.get(index)
+            {
+                ejected_indices.push(index);
             }
+            self.columns.effective_balances.set(index, weight);
         }
+        self.process_ejections(&ejected_indices);
         !changes.is_empty()
     }
 

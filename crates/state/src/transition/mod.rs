@@ -4,6 +4,7 @@ mod attestation;
 mod block;
 mod duties;
 mod epoch;
+mod exits;
 mod finality;
 mod operations;
 mod rewards;

@@ -69,6 +69,10 @@ impl BeaconState {
     /// Pays for the votes of the previous epoch.
     pub(super) fn process_vote_rewards(&mut self) -> Result<(), StateError> {
         let Some(previous_epoch) = self.get_epoch().checked_sub(1) else { return Ok(()) };
+        // A halted network loses no more than it takes to deplete its stake.
+        if self.fields.flag_weights.previous_epoch[TARGET_FLAG] == 0 && self.is_stake_depleted() {
+            return Ok(());
+        }
         let masks = self.expand_unslashed_flags(previous_epoch)?;
         let finality_delay = previous_epoch.saturating_sub(self.fields.finalized_checkpoint.epoch);
         let is_leaking = finality_delay > MIN_EPOCHS_TO_INACTIVITY_PENALTY;

@@ -1,17 +1,13 @@
-//! Proposer and attester slashings, and the exit queue.
+//! Proposer and attester slashings.
 
 use cassowary_types::*;
 
 use super::operations::require;
 use super::verifier::{SignatureCheck, Verifier};
-use crate::fields::{EXIT_INITIATED, GWEI_PER_INCREMENT, SLASHED};
+use crate::fields::{GWEI_PER_INCREMENT, SLASHED};
 use crate::participation::FLAG_COUNT;
 use crate::{BeaconState, OperationError};
 
-/// Exceeds the two epochs of lookahead, so an exit never changes a known shuffling.
-const EXIT_DELAY_EPOCHS: u64 = 5;
-const MIN_EXITS_PER_EPOCH: usize = 4;
-const CHURN_LIMIT_QUOTIENT: usize = 65_536;
 const SLASHING_PENALTY_QUOTIENT: u64 = 32;
 const WHISTLEBLOWER_REWARD_QUOTIENT: u64 = 512;
 
@@ -114,23 +110,5 @@ impl BeaconState {
         self.change_balance(index, -((effective_balance / SLASHING_PENALTY_QUOTIENT) as i64));
         self.add_proposer_reward(effective_balance / WHISTLEBLOWER_REWARD_QUOTIENT);
         Ok(())
-    }
-
-    /// Appends validator `index` to the exit queue unless it is already there.
-    pub(super) fn initiate_exit(&mut self, index: usize) {
-        let churn_limit =
-            MIN_EXITS_PER_EPOCH.max(self.get_validator_count() / CHURN_LIMIT_QUOTIENT);
-        let mut exit_epoch = (self.get_epoch() + EXIT_DELAY_EPOCHS) as u32;
-        let columns = &mut self.columns;
-        let flags = columns.validator_flags.get(index);
-        if flags & EXIT_INITIATED != 0 {
-            return;
-        }
-        if let Some(position) = columns.exit_epochs.len().checked_sub(churn_limit) {
-            exit_epoch = exit_epoch.max(columns.exit_epochs.get(position) + 1);
-        }
-        columns.validator_flags.set(index, flags | EXIT_INITIATED);
-        columns.exit_indices.push(index as ValidatorIndex);
-        columns.exit_epochs.push(exit_epoch);
     }
 }

@@ -1,0 +1,66 @@
+//! The exit queue, and the rule that keeps the leak from ejecting the last validators.
+//! See `journal/network-outage.md`.
+
+use cassowary_types::ValidatorIndex;
+
+use crate::BeaconState;
+use crate::fields::EXIT_INITIATED;
+
+/// A validator whose effective balance falls to this value is ejected.
+pub(super) const EJECTION_INCREMENTS: u16 = 16;
+/// Exceeds the two epochs of lookahead, so an exit never changes a known shuffling.
+const EXIT_DELAY_EPOCHS: u64 = 5;
+const MIN_EXITS_PER_EPOCH: usize = 4;
+const CHURN_LIMIT_QUOTIENT: usize = 65_536;
+
+impl BeaconState {
+    /// Appends validator `index` to the exit queue unless it is already there.
+    pub(super) fn initiate_exit(&mut self, index: usize) {
+        let churn_limit =
+            MIN_EXITS_PER_EPOCH.max(self.get_validator_count() / CHURN_LIMIT_QUOTIENT);
+        let mut exit_epoch = (self.get_epoch() + EXIT_DELAY_EPOCHS) as u32;
+        let columns = &mut self.columns;
+        let flags = columns.validator_flags.get(index);
+        if flags & EXIT_INITIATED != 0 {
+            return;
+        }
+        if let Some(position) = columns.exit_epochs.len().checked_sub(churn_limit) {
+            exit_epoch = exit_epoch.max(columns.exit_epochs.get(position) + 1);
+        }
+        columns.validator_flags.set(index, flags | EXIT_INITIATED);
+        columns.exit_indices.push(index as ValidatorIndex);
+        columns.exit_epochs.push(exit_epoch);
+    }
+
+    /// Returns whether every validator is exiting or has fallen to `EJECTION_INCREMENTS`, as after an
+    /// outage of the whole network for weeks. Ejecting them would end the chain.
+    pub(super) fn is_stake_depleted(&self) -> bool {
+        let columns = &self.columns;
+        (columns.effective_balances.iter().zip(columns.validator_flags.iter()))
+            .all(|(weight, flags)| weight <= EJECTION_INCREMENTS || flags & EXIT_INITIATED != 0)
+    }
+
+    /// Queues the validators `indices` for exit. If no validator would remain, it instead cancels
+    /// the ejections that no shuffling depends on yet.
+    pub(super) fn process_ejections(&mut self, indices: &[usize]) {
+        if !self.is_stake_depleted() {
+            return indices.iter().for_each(|index| self.initiate_exit(*index));
+        }
+        let fixed_count = self.fields.epoch_seeds[2].exited_count as usize;
+        let exit_indices = self.columns.exit_indices.split_off(fixed_count);
+        let exit_epochs = self.columns.exit_epochs.split_off(fixed_count);
+        for (index, epoch) in exit_indices.into_iter().zip(exit_epochs) {
+            if self.is_slashed(index as usize) {
+                self.columns.exit_indices.push(index);
+                self.columns.exit_epochs.push(epoch);
+            } else {
+                self.columns.validator_flags.set(index as usize, 0);
+            }
+        }
+    }
+
+    /// Yields the validators that have exited by the state's epoch.
+    pub fn iter_exited_indices(&self) -> impl Iterator<Item = ValidatorIndex> {
+        self.columns.exit_indices.iter().take(self.fields.epoch_seeds[1].exited_count as usize)
+    }
+}
