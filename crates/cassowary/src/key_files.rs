@@ -116,9 +116,13 @@ pub fn verify_key_files(
 }
 
 pub fn generate_secret_keys(count: usize) -> anyhow::Result<Vec<SecretKey>> {
-    let mut keys = vec![[0; 32]; count];
-    SysRng.try_fill_bytes(keys.as_flattened_mut()).context("cannot read system randomness")?;
-    Ok(keys.into_iter().map(|bytes| SecretKey(bytes.into())).collect())
+    let mut keys = Vec::with_capacity(count);
+    while keys.len() < count {
+        let mut draws = vec![[0; 32]; count - keys.len()];
+        SysRng.try_fill_bytes(draws.as_flattened_mut()).context("cannot read system randomness")?;
+        keys.extend(draws.into_iter().filter_map(SecretKey::from_random_bytes));
+    }
+    Ok(keys)
 }
 
 /// Checks that `path` is empty or absent, so that no key is overwritten.
@@ -130,4 +134,22 @@ pub fn check_output_directory(path: &Path) -> anyhow::Result<()> {
         path.display()
     );
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use cassowary_types::Root;
+
+    use super::*;
+
+    #[test]
+    fn generated_keys_are_below_the_bls_group_order() {
+        let group_order: Root =
+            "0x73eda753299d7d483339d80809a1d80553bda402fffe5bfeffffffff00000001".parse().unwrap();
+        let keys = generate_secret_keys(1000).unwrap();
+        assert_eq!(
+            keys.iter().filter(|key| Root::ZERO < key.0 && key.0 < group_order).count(),
+            1000
+        );
+    }
 }

@@ -62,6 +62,12 @@ pub(super) fn validate_signature(signature: &Signature) -> Option<curve::Signatu
     curve::Signature::sig_validate(signature.0.as_slice(), true).ok()
 }
 
+/// Rejection sampling: 255 random bits are a valid scalar 9 times in 10.
+pub fn create_secret_key(mut random_bytes: [u8; 32]) -> Option<SecretKey> {
+    random_bytes[0] &= 0x7f;
+    curve::SecretKey::from_bytes(&random_bytes).is_ok().then(|| SecretKey(random_bytes.into()))
+}
+
 /// Adds `secret_keys` as big-endian scalars. Returns `None` for a zero sum.
 fn sum_scalars<'a>(secret_keys: impl Iterator<Item = &'a SecretKey>) -> Option<curve::SecretKey> {
     let scalars = secret_keys.map(|key| U256::from_be_bytes(key.0.0));

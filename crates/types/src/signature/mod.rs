@@ -63,6 +63,14 @@ byte_vector!(Signature, 96);
 #[serde(transparent)]
 pub struct SecretKey(pub FixedBytes<32>);
 
+impl SecretKey {
+    /// Returns a uniformly distributed key that every BLS library accepts: a nonzero scalar below the
+    /// group order. After `None`, call it again with new bytes.
+    pub fn from_random_bytes(random_bytes: [u8; 32]) -> Option<Self> {
+        bls::create_secret_key(random_bytes)
+    }
+}
+
 impl std::fmt::Debug for SecretKey {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         formatter.write_str("SecretKey(..)")
