@@ -71,10 +71,14 @@ impl RecordDirectory {
     ) -> Result<Self, StorageError> {
         let (preamble, mut found) = (Preamble::new(genesis_root), Vec::new());
         for name in names {
-            found.push(Preamble::read(&*disk.open_file(name)?)?);
+            let file = disk.open_file(name)?;
+            // A lookup creates an empty file. If records are expected in it, reading them fails.
+            if file.get_length()? > 0 {
+                found.push((name, Preamble::read(&*file)?));
+            }
         }
-        preamble.check_directory(&Vec::from_iter(found.iter().flatten().copied()))?;
-        for (name, _) in names.iter().zip(found).filter(|(_, found)| *found != Some(preamble)) {
+        preamble.check_directory(&Vec::from_iter(found.iter().filter_map(|(_, found)| *found)))?;
+        for (name, _) in found.into_iter().filter(|(_, found)| *found != Some(preamble)) {
             tracing::warn!(name, "the preamble of a chain file is torn or damaged");
             count_damaged_record();
         }

@@ -294,3 +294,17 @@ fn old_segments_hold_no_file_descriptor_and_stay_readable() {
     let is_open = |name: &&String| Arc::strong_count(&disk.open_file(name).unwrap()) > 2;
     assert_eq!(disk.list_files().unwrap().iter().filter(is_open).count(), log::MAX_OPEN_SEGMENTS);
 }
+
+#[test]
+fn a_store_that_was_closed_before_its_first_anchor_reports_no_damage() {
+    let (disk, builder) = (Arc::new(MemoryDisk::default()), ChainBuilder::new(1, 8));
+    let recorder = metrics_exporter_prometheus::PrometheusBuilder::new().build_recorder();
+    let reports_damage = || {
+        let open_store = || ChainStore::open(disk.clone(), builder.get_config()).unwrap();
+        assert!(metrics::with_local_recorder(&recorder, open_store).load_registry().is_err());
+        recorder.handle().render().contains("damaged")
+    };
+    assert_eq!([reports_damage(), reports_damage()], [false; 2]);
+    disk.open_file("keys").unwrap().write_at(0, b"torn").unwrap();
+    assert!(reports_damage());
+}

@@ -28,16 +28,27 @@ pub fn check_permissions(path: &Path) -> Result<(), KeysError> {
     }
 }
 
+/// The error omits the message of `serde_json`, which can quote a secret key.
+fn parse_json<T: DeserializeOwned>(text: &str) -> Result<T, String> {
+    serde_json::from_str(text).map_err(|error| {
+        let cause = match error.is_data() {
+            true => "a field is missing or unknown, or has an invalid value",
+            false => "the JSON is malformed",
+        };
+        format!("{cause} at line {} column {}", error.line(), error.column())
+    })
+}
+
 /// Checks `format_version` before the other fields, which another version may name differently.
 pub fn read_key_file<T: DeserializeOwned>(path: &Path) -> Result<T, KeysError> {
     let read = || -> Result<T, Box<dyn std::error::Error>> {
         let text = fs::read_to_string(path)?;
         let text = text.trim_start_matches('\u{feff}');
-        let VersionField { format_version } = serde_json::from_str(text)?;
+        let VersionField { format_version } = parse_json(text)?;
         if format_version != KEY_FILE_FORMAT_VERSION {
             Err(format!("format_version is {format_version}, expected {KEY_FILE_FORMAT_VERSION}"))?;
         }
-        Ok(serde_json::from_str(text)?)
+        Ok(parse_json(text)?)
     };
     read().map_err(|cause| KeysError::InvalidFile { path: path.into(), cause: cause.to_string() })
 }
@@ -63,6 +74,12 @@ mod tests {
     use serde_json::{Value, json};
 
     use super::*;
+
+    #[test]
+    fn an_error_names_the_position_and_quotes_no_value() {
+        let error = parse_json::<Vec<u32>>("[1,\n\"0xsecret\"]").unwrap_err();
+        assert!(error.ends_with("line 2 column 10") && !error.contains("secret"), "{error}");
+    }
 
     #[test]
     fn a_failed_write_leaves_no_file_that_blocks_a_retry() {
