@@ -30,7 +30,7 @@ impl Join<'_> {
             finality_floor,
             options.checkpoint,
         )?;
-        let Some(missing) = missing else { return Ok(()) };
+        let Some(mut missing) = missing else { return Ok(()) };
         loop {
             match self.obtain_anchor(missing.checkpoint).await {
                 Err(NodeError::Checkpoint(error)) => match missing.select_fallback(error)? {
@@ -57,7 +57,12 @@ impl Join<'_> {
             }
             registry = Some(anchor.state.get_registry().clone());
         }
-        tracing::info!(%checkpoint, "downloading the checkpoint from peers");
+        let origin = match checkpoint {
+            _ if is_operators => "--checkpoint",
+            _ if checkpoint == genesis => "genesis",
+            _ => "finality floor",
+        };
+        tracing::info!(%checkpoint, origin, "downloading the checkpoint from peers");
         Ok(self.history.download_checkpoint(checkpoint, registry).await?)
     }
 

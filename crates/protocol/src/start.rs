@@ -13,7 +13,10 @@ use crate::ProtocolError;
 pub struct MissingAnchor {
     pub checkpoint: Checkpoint,
     trusted: [Option<Checkpoint>; 3],
-    is_finality_floor: bool,
+    /// The trusted checkpoints that the store accepts as its anchor, newest first.
+    candidates: Vec<Checkpoint>,
+    /// Whether the newest candidate is only the operator's, and so can be a mistake.
+    is_unconfirmed: bool,
     has_stored_anchor: bool,
 }
 
@@ -22,6 +25,7 @@ pub struct MissingAnchor {
 pub enum Fallback {
     /// Blocks lead from the stored anchor to the floor, and nothing is reported before it.
     OpenStoredAnchor,
+    /// Obtain `MissingAnchor::checkpoint`, which may have changed.
     DownloadAgain,
 }
 
@@ -36,7 +40,9 @@ impl MissingAnchor {
         operator_checkpoint: Option<Checkpoint>,
     ) -> Result<Option<Self>, ProtocolError> {
         let trusted = [store.get_finalized(), finality_floor, operator_checkpoint];
-        let checkpoint = select_start_checkpoint(config.get_genesis_checkpoint(), &trusted)?;
+        let mut candidates = sort_checkpoints(config.get_genesis_checkpoint(), &trusted)?;
+        candidates.retain(|candidate| Some(*candidate) >= store.get_finalized());
+        let checkpoint = candidates[0];
         let stored_anchor = match store.load_anchor() {
             Err(StorageError::Damaged(cause)) => {
                 tracing::warn!(cause, "the finalized state is damaged and is fetched again");
@@ -54,28 +60,51 @@ impl MissingAnchor {
                 return Ok(None);
             }
         }
-        let is_finality_floor = Some(checkpoint) == finality_floor;
         Ok(Some(Self {
             checkpoint,
             trusted,
-            is_finality_floor,
+            candidates,
+            is_unconfirmed: ![store.get_finalized(), finality_floor].contains(&Some(checkpoint)),
             has_stored_anchor: stored_anchor.is_some(),
         }))
     }
 
-    /// Returns `error` if it stops the node. The floor is known to be finalized, so peers that do
-    /// not have it are behind or lying. The operator's checkpoint can be a mistake, but only if
-    /// peers contradict it, not if they merely lack it.
-    pub fn select_fallback(&self, error: CheckpointError) -> Result<Fallback, CheckpointError> {
-        let fallback = match error {
+    /// Returns `error` if it stops the node. The operator's checkpoint can be a mistake, but only if
+    /// peers contradict it, not if they merely lack it. The node's own finality is certain: if peers
+    /// do not serve its state, blocks lead to it from any older trusted checkpoint.
+    pub fn select_fallback(&mut self, error: CheckpointError) -> Result<Fallback, CheckpointError> {
+        let cause = match error {
+            CheckpointError::Unknown { .. } if self.is_unconfirmed => {
+                tracing::warn!(%error, "cannot download the checkpoint; asking again");
+                return Ok(Fallback::DownloadAgain);
+            }
+            _ if self.is_unconfirmed => return Err(error),
             CheckpointError::Invalid { .. } | CheckpointError::Cancelled => return Err(error),
-            _ if self.is_finality_floor && self.has_stored_anchor => Fallback::OpenStoredAnchor,
-            _ if self.is_finality_floor => Fallback::DownloadAgain,
-            CheckpointError::Unknown { .. } => Fallback::DownloadAgain,
-            _ => return Err(error),
+            CheckpointError::Unknown { .. } => "no connected peer has finalized or kept it",
+            CheckpointError::Conflicting { .. } => "most connected peers claim another chain",
+            CheckpointError::Expired { .. } => "it is older than the states that peers keep",
         };
-        tracing::warn!(%error, ?fallback, "cannot download the checkpoint");
-        Ok(fallback)
+        let (checkpoint, floor) = (self.checkpoint, self.candidates[0]);
+        let older = self.candidates.iter().copied().find(|candidate| *candidate < checkpoint);
+        self.checkpoint = older.unwrap_or(floor);
+        let next_step = match older {
+            _ if self.has_stored_anchor => "importing blocks from the stored state up to the floor",
+            Some(_) => "importing blocks from an older trusted checkpoint up to the floor",
+            None => {
+                "asking again; start with a recent --checkpoint, or with genesis.ssz and an empty \
+                 data directory"
+            }
+        };
+        tracing::warn!(
+            %checkpoint,
+            finality_floor = %floor,
+            "cannot download the state of a finalized checkpoint: {cause}; {next_step}"
+        );
+        Ok(if self.has_stored_anchor {
+            Fallback::OpenStoredAnchor
+        } else {
+            Fallback::DownloadAgain
+        })
     }
 
     /// Stores `anchor`, which has been verified against `checkpoint`.
@@ -85,17 +114,17 @@ impl MissingAnchor {
     }
 }
 
-/// Returns the newest of `genesis` and `trusted`. Fails if two of them differ in one epoch.
-fn select_start_checkpoint(
+/// Returns `genesis` and `trusted`, newest first. Fails if two of them differ in one epoch.
+fn sort_checkpoints(
     genesis: Checkpoint,
     trusted: &[Option<Checkpoint>],
-) -> Result<Checkpoint, ProtocolError> {
+) -> Result<Vec<Checkpoint>, ProtocolError> {
     let mut checkpoints: Vec<_> = trusted.iter().flatten().copied().chain([genesis]).collect();
-    checkpoints.sort();
+    checkpoints.sort_by(|left, right| right.cmp(left));
     checkpoints.dedup();
     match checkpoints.windows(2).find(|pair| pair[0].epoch == pair[1].epoch) {
         Some(pair) => Err(ProtocolError::ConflictingCheckpoints(pair[0], pair[1])),
-        None => Ok(checkpoints.pop().unwrap_or(genesis)),
+        None => Ok(checkpoints),
     }
 }
 
@@ -128,29 +157,32 @@ mod tests {
 
     #[test]
     fn only_a_contradicted_operator_checkpoint_stops_the_node() {
-        let (checkpoint, peer_count) = (Checkpoint::default(), 3);
+        let [checkpoint, genesis] = [5, 0].map(|epoch| Checkpoint { epoch, root: Root::ZERO });
+        let create_missing_anchor = |is_unconfirmed, has_stored_anchor| MissingAnchor {
+            checkpoint,
+            trusted: [None; 3],
+            candidates: vec![checkpoint, genesis],
+            is_unconfirmed,
+            has_stored_anchor,
+        };
         for (error, is_contradicted) in [
-            (CheckpointError::Unknown { checkpoint, peer_count }, false),
-            (CheckpointError::Conflicting { checkpoint, peer_count }, true),
-            (CheckpointError::Expired { checkpoint, peer_count }, true),
+            (CheckpointError::Unknown { checkpoint, peer_count: 3 }, false),
+            (CheckpointError::Conflicting { checkpoint, peer_count: 3 }, true),
+            (CheckpointError::Expired { checkpoint, peer_count: 3 }, true),
         ] {
-            let select_fallback = |is_finality_floor, has_stored_anchor| {
-                MissingAnchor {
-                    checkpoint,
-                    trusted: [None; 3],
-                    is_finality_floor,
-                    has_stored_anchor,
-                }
-                .select_fallback(error.clone())
-                .ok()
-            };
-            assert_eq!(select_fallback(true, true), Some(Fallback::OpenStoredAnchor));
-            assert_eq!(select_fallback(true, false), Some(Fallback::DownloadAgain));
-            let expected = (!is_contradicted).then_some(Fallback::DownloadAgain);
-            assert_eq!(
-                [select_fallback(false, false), select_fallback(false, true)],
-                [expected; 2]
-            );
+            let fallback = create_missing_anchor(false, true).select_fallback(error.clone());
+            assert_eq!(fallback, Ok(Fallback::OpenStoredAnchor));
+            let mut missing = create_missing_anchor(false, false);
+            for expected in [genesis, checkpoint] {
+                assert_eq!(missing.select_fallback(error.clone()), Ok(Fallback::DownloadAgain));
+                assert_eq!(missing.checkpoint, expected);
+            }
+            for has_stored_anchor in [false, true] {
+                let mut missing = create_missing_anchor(true, has_stored_anchor);
+                let expected = (!is_contradicted).then_some(Fallback::DownloadAgain);
+                assert_eq!(missing.select_fallback(error.clone()).ok(), expected);
+                assert_eq!(missing.checkpoint, checkpoint);
+            }
         }
     }
 }

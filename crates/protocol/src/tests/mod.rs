@@ -295,14 +295,14 @@ fn only_the_operators_checkpoint_can_be_contradicted() {
     let find =
         |store, floor, operator| MissingAnchor::find(config, store, &history, floor, operator);
     let select = |store, floor, operator| {
-        let missing = find(store, floor, operator).unwrap().unwrap();
+        let mut missing = find(store, floor, operator).unwrap().unwrap();
         missing.select_fallback(CheckpointError::Unknown { checkpoint, peer_count: 1 }).ok()
     };
     assert!(find(&stored, None, None).unwrap().is_none());
     assert_eq!(select(&stored, Some(checkpoint), None), Some(Fallback::OpenStoredAnchor));
     assert_eq!(select(&empty, Some(checkpoint), None), Some(Fallback::DownloadAgain));
     assert_eq!(select(&empty, None, Some(checkpoint)), Some(Fallback::DownloadAgain));
-    let missing = find(&empty, None, Some(checkpoint)).unwrap().unwrap();
+    let mut missing = find(&empty, None, Some(checkpoint)).unwrap().unwrap();
     assert!(
         missing
             .select_fallback(CheckpointError::Conflicting { checkpoint, peer_count: 1 })

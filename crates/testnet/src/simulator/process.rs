@@ -252,7 +252,7 @@ impl NodeProcess {
                     network,
                 ),
                 Output::Checkpoint(result) => {
-                    let Some(join) = self.join.take() else { continue };
+                    let Some(mut join) = self.join.take() else { continue };
                     match result {
                         Ok(anchor) => {
                             count_checkpoint(&anchor, &mut network.counters);
@@ -261,8 +261,11 @@ impl NodeProcess {
                         Err(error) => {
                             network.counters.increment("refused_checkpoints");
                             if join.missing.select_fallback(error)? == Fallback::DownloadAgain {
-                                self.download_anchor(join, now);
-                                continue;
+                                if join.missing.checkpoint != self.fixture.genesis.checkpoint {
+                                    self.download_anchor(join, now);
+                                    continue;
+                                }
+                                join.missing.store_anchor(&self.store, &self.fixture.genesis)?;
                             }
                         }
                     }
