@@ -76,14 +76,12 @@ pub fn check_keys_directory(input: &mut Input) {
         target: Checkpoint { epoch: 3, ..floors[0] },
         ..Default::default()
     };
-    assert_eq!(keys.record_votes(&vote, &[3]).unwrap(), [3]);
+    assert_eq!(keys.claim_votes(&vote, &[3]), [3]);
     floors.into_iter().for_each(|floor| keys.raise_finality_floor(floor).unwrap());
     let Ok(mut keys) = KeyStore::open(&*damage_files(input, &disk), config, create_keys()) else {
         return;
     };
     assert!(keys.get_finality_floor().is_none_or(|floor| floors.contains(&floor)));
-    if keys.has_vote_history() {
-        let double_vote = AttestationData { slot: 97, ..vote };
-        assert_eq!(keys.record_votes(&double_vote, &[3]).unwrap(), [0; 0]);
-    }
+    let double_vote = AttestationData { slot: 97, ..vote };
+    assert_eq!(keys.claim_votes(&double_vote, &[3]), [0; 0]);
 }

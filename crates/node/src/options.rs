@@ -67,6 +67,8 @@ pub struct Environment {
     pub network_hooks: cassowary_network::TestHooks,
     /// The validators neither propose nor vote in these slots.
     pub paused_slots: Vec<std::ops::Range<cassowary_types::Slot>>,
+    /// Makes the node keep signing although another node runs its keys.
+    pub allows_duplicate_keys: bool,
     /// Sits between the protocol and the network. The tasks that it spawns run on the network's
     /// thread.
     pub wrap_live_lane: Box<dyn FnOnce(Lane) -> Lane>,
@@ -79,6 +81,7 @@ impl Default for Environment {
             #[cfg(feature = "testing")]
             network_hooks: Default::default(),
             paused_slots: Vec::new(),
+            allows_duplicate_keys: false,
             wrap_live_lane: Box::new(|lane| lane),
         }
     }

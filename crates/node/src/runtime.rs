@@ -237,6 +237,9 @@ pub async fn run_node(options: NodeOptions, environment: Environment) -> Result<
         let mut node =
             Node::open(config.clone(), chain_store.clone(), keys, start_options, clock())?;
         node.set_paused_slots(environment.paused_slots);
+        if environment.allows_duplicate_keys {
+            node.allow_duplicate_keys();
+        }
         let head_state = &node.get_chain().get_snapshot().head_state;
         start_caching_keys(head_state, config.get_slot_at(clock()), config.signature_scheme)?;
         for peer in peers {

@@ -139,6 +139,9 @@ fn the_head_is_reported_before_its_finality_which_is_durable_first() {
         deferred_count += usize::from(is_deferred);
 
         harness.node.poll(harness.now).unwrap();
+        let durable_before_vote = harness.open_durable_store().get_finalized();
+        assert_eq!(durable_before_vote, Some(snapshot.finalized.checkpoint));
+        harness.node.update_head().unwrap();
         assert_eq!(harness.node.get_snapshot().unwrap().finalized.checkpoint, finalized);
         if is_deferred {
             assert_eq!(harness.open_durable_store().get_finalized(), Some(finalized));

@@ -1,4 +1,4 @@
-//! The directories that release 0.1.0 wrote open whole.
+//! The directories that earlier releases wrote open whole.
 //!
 //! `fixtures/release-0.1.0.tar.zst` holds the directories of one of four nodes of `cassowary genesis
 //! --signatures stand-in --nodes 4 --slot-ms 200`, which was killed in slot 364. The expected values
@@ -22,12 +22,42 @@ fn open_disk(path: &Path) -> Arc<OsDisk> {
     Arc::new(OsDisk::open(path).expect("the fixture has the directory"))
 }
 
+fn unpack_archive(bytes: &[u8]) -> tempfile::TempDir {
+    let directory = tempfile::tempdir().expect("a temporary directory is available");
+    let archive = zstd::Decoder::new(bytes).expect("the fixture is compressed");
+    tar::Archive::new(archive).unpack(&directory).expect("the fixture is an archive");
+    directory
+}
+
+/// The fixture is the keys directory of the only node of a BLS network, killed in slot 178. Of its 64
+/// keys, 36 had voted with source 4 and target 5, and 39 exceed the group order.
+#[test]
+fn keys_directory_of_release_0_3_0_keeps_every_key_and_vote() {
+    let directory = unpack_archive(include_bytes!("fixtures/release-0.3.0-keys.tar.zst"));
+    let path = directory.path();
+    let config = NetworkConfig::load(&path.join("network.toml")).unwrap();
+    let genesis = cassowary_state::Anchor::load(&path.join("genesis.ssz")).unwrap();
+    let registry = genesis.state.get_registry();
+    // Each round after the first reads the migrated record.
+    for (source, target, expected_count) in
+        [(2, 5, 0), (3, 5, 28), (4, 5, 0), (3, 6, 28), (4, 7, 64)]
+    {
+        let mut keys = KeyStore::open_directory(&path.join("keys/node-0"), &config).unwrap();
+        let get_public_key = |index: u32| registry.get_validator_key(index.into()).copied();
+        keys.check_registry(config.signature_scheme, get_public_key).unwrap();
+        assert_eq!(keys.get_finality_floor().unwrap().epoch, 3);
+        assert!(!keys.claim_block(178));
+        keys.reserve_slot(179);
+        let [source, target] = [source, target].map(|epoch| Checkpoint { epoch, root: Root::ZERO });
+        let vote = AttestationData { source, target, ..Default::default() };
+        assert_eq!(keys.claim_votes(&vote, &Vec::from_iter(0..64)).len(), expected_count);
+        keys.commit_record().unwrap();
+    }
+}
+
 #[test]
 fn directories_of_release_0_1_0_open_whole() {
-    let directory = tempfile::tempdir().unwrap();
-    let archive =
-        zstd::Decoder::new(&include_bytes!("fixtures/release-0.1.0.tar.zst")[..]).unwrap();
-    tar::Archive::new(archive).unpack(&directory).unwrap();
+    let directory = unpack_archive(include_bytes!("fixtures/release-0.1.0.tar.zst"));
     let path = directory.path();
     let config = NetworkConfig::load(&path.join("network.toml")).unwrap();
     let finalized = Checkpoint { epoch: 9, root: parse_root(FINALIZED_ROOT) };
@@ -59,13 +89,13 @@ fn directories_of_release_0_1_0_open_whole() {
     assert_eq!((keys.get_keys().len(), &keys.get_node_key()[..]), (16, &node_key[..]));
     let get_public_key = |index: u32| chain.get_registry().get_validator_key(index.into()).copied();
     keys.check_registry(config.signature_scheme, get_public_key).unwrap();
-    assert_eq!((keys.get_finality_floor(), keys.has_vote_history()), (Some(finalized), true));
+    assert_eq!(keys.get_finality_floor(), Some(finalized));
     // The record refuses what the node may have signed, and nothing later.
-    assert!(!keys.record_block(363).unwrap() && keys.record_block(384).unwrap());
+    assert!(!keys.claim_block(363) && keys.claim_block(384));
     let indices: Vec<_> = keys.get_keys().iter().map(|key| key.index).collect();
     for (epoch, expected_count) in [(10, 0), (12, 16)] {
         let [source, target] = [epoch - 1, epoch].map(|epoch| Checkpoint { epoch, ..finalized });
         let vote = AttestationData { slot: epoch * 32, source, target, ..Default::default() };
-        assert_eq!(keys.record_votes(&vote, &indices).unwrap().len(), expected_count);
+        assert_eq!(keys.claim_votes(&vote, &indices).len(), expected_count);
     }
 }

@@ -14,7 +14,7 @@ pub use disk::MemoryDisk;
 pub use disk::{Disk, DiskFile, OsDisk, create_directory_durably, sync_parent_directory};
 pub use error::StorageError;
 pub use history::*;
-pub use keys::{KeyStore, KeysError, LastCurrent, ValidatorKey, json_file};
+pub use keys::{KeyStore, KeysError, LastCurrent, ValidatorKey, VoteBounds, json_file};
 pub use scratch::{ScratchFile, ScratchRecord};
 pub use snapshots::*;
 

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use cassowary_state::{BeaconState, complete_block};
-use cassowary_storage::KeyStore;
 use cassowary_types::constants::SELF_BUILD_INDEX;
 use cassowary_types::{
     BeaconBlock, BeaconBlockBody, Domain, ExecutionPayload, ExecutionPayloadBid,
@@ -12,8 +11,9 @@ use cassowary_types::{
 };
 
 use super::DutyError;
+use super::signer::Signer;
 use crate::chain::Chain;
-use crate::votes::{BidParent, Pools};
+use crate::votes::{BidParent, DutyMessage, Pools};
 
 /// This node's own block. The caller imports and publishes the block, then the envelope.
 #[derive(Clone, Debug)]
@@ -43,13 +43,28 @@ pub fn get_bid_parents(
     Ok(parents[..if head.slot == 0 { 1 } else { 2 }].to_vec())
 }
 
+/// Scores the builder of the slot before `slot` by the branch that a block of `slot` extends.
+pub fn score_previous_builder(
+    chain: &mut Chain,
+    pools: &mut Pools,
+    slot: Slot,
+) -> Result<(), cassowary_storage::StorageError> {
+    let head = chain.get_duty_head(slot)?;
+    if let Some(block) = chain.get_block(head.root).filter(|_| head.slot + 1 == slot) {
+        let is_timely = head.payload_status == PayloadStatus::Full;
+        pools.record_payload_outcome(block.bid.builder_index, head.slot, is_timely);
+    }
+    Ok(())
+}
+
 /// Builds and signs the block of `slot` if this node hosts its proposer and may sign it.
 pub fn propose_block(
     chain: &mut Chain,
     pools: &Pools,
-    keys: &mut KeyStore,
+    signer: &mut Signer,
     slot: Slot,
 ) -> Result<Option<Proposal>, DutyError> {
+    let Signer { keys, detector, .. } = signer;
     let Some(&parent) = get_bid_parents(chain, slot)?.first() else { return Ok(None) };
     let state = chain.get_state(parent.parent_block_root, slot)?;
     let proposer = state.get_proposer_index(slot)?;
@@ -57,7 +72,7 @@ pub fn propose_block(
     let proposer_index = u64::from(proposer);
     let has_proposed = (chain.iter_blocks(slot).filter_map(|(_, root)| chain.get_block(root)))
         .any(|block| (block.header.slot, block.header.proposer_index) == (slot, proposer_index));
-    if has_proposed || !keys.record_block(slot)? {
+    if has_proposed || !keys.has_complete_record(proposer) || !keys.claim_block(slot) {
         return Ok(None);
     }
 
@@ -108,6 +123,7 @@ pub fn propose_block(
         SignedExecutionPayloadEnvelope { message, signature }
     });
     metrics::counter!("cassowary_duty_signatures_total", "kind" => "block").increment(1);
+    detector.add_own_message(slot, DutyMessage::Block(message.state_root));
     let block = Arc::new(SignedBeaconBlock { message, signature: sign(Domain::Proposer, root) });
     Ok(Some(Proposal { block, envelope }))
 }

@@ -57,6 +57,28 @@ pub struct SigningStatus {
 }
 
 impl SigningStatus {
+    pub(super) fn new(validator_count: usize) -> Self {
+        Self { validator_count, ..Self::default() }
+    }
+
+    /// Logs the status if its kind of reason differs from that of `previous`.
+    pub(super) fn log_change(self, previous: Self) {
+        let [name, previous_name] = [self, previous].map(|it| it.reason.map(|it| it.get_name()));
+        let Self { validator_count, not_signing_count, reason } = self;
+        match reason {
+            _ if name == previous_name => {}
+            None => tracing::info!(validator_count, "all validators are signing"),
+            // The node's readiness is logged with its own cause.
+            Some(NotSigningReason::NodeNotCurrent) => {}
+            Some(reason @ NotSigningReason::DuplicateKeys { .. }) => {
+                tracing::error!(validator_count, "validators are not signing: {reason}");
+            }
+            Some(reason) => {
+                tracing::warn!(not_signing_count, "validators are not signing: {reason}");
+            }
+        }
+    }
+
     pub(super) fn add_not_signing(&mut self, count: usize, reason: NotSigningReason) {
         if count > 0 {
             self.not_signing_count += count;

@@ -1,7 +1,6 @@
 //! Signing of committee votes, sync votes and PTC votes.
 
 use cassowary_state::BeaconState;
-use cassowary_storage::KeyStore;
 use cassowary_types::p2p::{NetworkCommand, Topic};
 use cassowary_types::{
     AttestationData, Domain, Encode, Head, PayloadAttestationData, PositionSet, Root, Slot,
@@ -9,8 +8,9 @@ use cassowary_types::{
 };
 
 use super::DutyError;
+use super::signer::Signer;
 use crate::chain::Chain;
-use crate::votes::{Aggregate, Pools};
+use crate::votes::{Aggregate, DutyMessage, Pools};
 
 /// A local validator and its position or seat in a committee.
 type Member = (usize, ValidatorIndex);
@@ -19,7 +19,7 @@ type Member = (usize, ValidatorIndex);
 pub struct Voter<'a> {
     pub chain: &'a mut Chain,
     pub pools: &'a mut Pools,
-    pub keys: &'a mut KeyStore,
+    pub signer: &'a mut Signer,
     pub commands: &'a mut Vec<NetworkCommand>,
     pub now: Timestamp,
 }
@@ -32,14 +32,13 @@ impl Voter<'_> {
         data: AttestationData,
     ) -> Result<(), DutyError> {
         let committee = state.get_committee(data.slot)?;
-        let candidates: Vec<ValidatorIndex> = {
-            let has_conflict = self.pools.build_conflict_test(&data);
-            let local_members = self.find_local_members(&committee).into_iter();
-            local_members.map(|(_, index)| index).filter(|index| !has_conflict(*index)).collect()
-        };
-        let members: Vec<Member> = (self.keys.record_votes(&data, &candidates)?.into_iter())
+        let candidates = self.find_local_members(&committee).iter().map(|it| it.1).collect();
+        let members: Vec<Member> = (self.signer.claim_votes(&data, candidates).into_iter())
             .filter_map(|index| Some((committee.binary_search(&index).ok()?, index)))
             .collect();
+        if !members.is_empty() {
+            self.signer.detector.add_own_message(data.slot, DutyMessage::Vote(data));
+        }
         let data_root = data.tree_hash_root();
         let find_subnet = |member: &Member| get_subnet(member.1, state.get_validator_count());
         for members in members.chunk_by(|left, right| find_subnet(left) == find_subnet(right)) {
@@ -60,12 +59,14 @@ impl Voter<'_> {
         &mut self,
         state: &BeaconState,
         slot: Slot,
-        beacon_block_root: Root,
+        head: Head,
     ) -> Result<(), DutyError> {
         let members = self.find_local_members(state.get_sync_committee_indices(slot + 1)?);
         if members.is_empty() {
             return Ok(());
         }
+        let beacon_block_root = head.root;
+        self.signer.detector.add_own_message(head.slot, DutyMessage::SyncVote(head.root));
         let Aggregate { signers, signature } =
             self.sign_aggregate(&members, Domain::SyncCommittee, beacon_block_root, "sync_vote");
         let aggregation_bits = signers.to_seats();
@@ -83,7 +84,7 @@ impl Voter<'_> {
 
     pub fn sign_ptc_vote(&mut self, head: Head, payload_present: bool) -> Result<(), DutyError> {
         let members = self.find_ptc_seats(head)?;
-        if members.is_empty() || !self.keys.record_ptc_vote(head.slot)? {
+        if members.is_empty() || !self.signer.keys.claim_ptc_vote(head.slot) {
             return Ok(());
         }
         let data = PayloadAttestationData {
@@ -91,19 +92,15 @@ impl Voter<'_> {
             slot: head.slot,
             payload_present,
         };
+        self.signer.detector.add_own_message(head.slot, DutyMessage::PtcVote(data));
         let aggregate =
             self.sign_aggregate(&members, Domain::PtcAttester, data.tree_hash_root(), "ptc_vote");
         self.publish_message(Topic::PtcVote, &aggregate.to_payload_attestation(data))
     }
 
     fn find_local_members(&self, seats: &[ValidatorIndex]) -> Vec<Member> {
-        let keys = self.keys.get_keys();
-        let (Some(first_key), Some(last_key)) = (keys.first(), keys.last()) else {
-            return Vec::new();
-        };
         (seats.iter().copied().enumerate())
-            .filter(|(_, index)| (first_key.index..=last_key.index).contains(index))
-            .filter(|(_, index)| self.keys.get_secret_key(*index).is_some())
+            .filter(|(_, index)| self.signer.keys.has_complete_record(*index))
             .collect()
     }
 
@@ -117,7 +114,8 @@ impl Voter<'_> {
         metrics::counter!("cassowary_duty_signatures_total", "kind" => kind)
             .increment(members.len() as u64);
         let config = self.chain.get_config();
-        let secret_keys = members.iter().filter_map(|(_, index)| self.keys.get_secret_key(*index));
+        let secret_keys =
+            members.iter().filter_map(|(_, index)| self.signer.keys.get_secret_key(*index));
         let signing_root = config.get_signing_root(domain, object_root);
         Aggregate {
             signers: PositionSet::from_positions(members.iter().map(|(position, _)| *position)),

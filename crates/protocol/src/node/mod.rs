@@ -139,6 +139,11 @@ impl Node {
         self.duties.paused_slots = slots;
     }
 
+    /// See `Duties::allow_duplicate_keys`.
+    pub fn allow_duplicate_keys(&mut self) {
+        self.duties.allow_duplicate_keys();
+    }
+
     pub fn take_commands(&mut self) -> Vec<NetworkCommand> {
         std::mem::take(&mut self.commands)
     }
@@ -275,19 +280,19 @@ impl Node {
     /// Selects the head, and returns what happened since the last call. The events may reach
     /// clients only if `get_snapshot` returns a snapshot.
     pub fn update_head(&mut self) -> Result<Vec<ChainEvent>, ProtocolError> {
-        if self.importer.import_staged(&mut self.commands)? && self.readiness.is_current() {
-            // The next `poll` makes the head block's own finality durable, after the head has been
-            // reported. That of an earlier block cannot wait.
-            self.events.extend(self.importer.chain.update_head_before_finality()?);
-            self.update_readiness()?;
-        } else {
-            self.refresh_head()?;
-        }
+        let has_imported = self.importer.import_staged(&mut self.commands)?;
+        self.refresh_head(has_imported)?;
         Ok(std::mem::take(&mut self.events))
     }
 
-    fn refresh_head(&mut self) -> Result<(), ProtocolError> {
-        self.events.extend(self.importer.chain.update_head()?);
+    /// With `may_defer_finality`, the syncs for the head block's own finality are left to the next
+    /// `update_head`, after the head has been reported and voted for. Those of an earlier block
+    /// cannot wait.
+    fn refresh_head(&mut self, may_defer_finality: bool) -> Result<(), ProtocolError> {
+        self.events.extend(match may_defer_finality && self.readiness.is_current() {
+            true => self.importer.chain.update_head_before_finality()?,
+            false => self.importer.chain.update_head()?,
+        });
         let was_current = self.readiness.is_current();
         self.update_readiness()?;
         if !was_current {
@@ -337,7 +342,7 @@ impl Node {
         self.importer.import_staged(&mut self.commands)?;
         self.importer.import_ready(&mut Context { now, commands: &mut self.commands })?;
         loop {
-            self.refresh_head()?;
+            self.refresh_head(true)?;
             let Importer { chain, pools, .. } = &mut self.importer;
             let Some(proposal) = self.duties.poll(chain, pools, now, &mut self.commands)? else {
                 break;

@@ -91,7 +91,7 @@ impl ReadinessMachine {
             && proven_slot == 0
             && chain.iter_blocks(1).next().is_none()
             && keys.get_last_signed_slot().is_none()
-            && (keys.has_vote_history() || keys.get_keys().is_empty());
+            && keys.has_complete_records();
         let is_quick = proven_slot <= start_slot && is_quick_restart(keys, start_slot);
         if options.is_evidence_waived {
             tracing::warn!(

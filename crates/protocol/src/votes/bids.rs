@@ -1,10 +1,12 @@
-//! The best bid for each parent that a proposer may choose.
+//! The best bids for each parent that a proposer may choose.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use cassowary_types::{Domain, PayloadStatus, Root, SignedExecutionPayloadBid, Slot, TreeHash};
 
-use super::limits::{MAX_BIDS, MAX_BIDS_PER_BUILDER};
+use super::builder_scores::BuilderScores;
+use super::limits::{MAX_BIDDERS, MAX_BIDS, MAX_BIDS_PER_BUILDER};
 use super::outcome::{
     GossipOutcome, Validation, check_limit, count_limit_drop, ignore_unless, reject_unless,
 };
@@ -17,9 +19,10 @@ pub struct BidParent {
     pub parent_payload_hash: Root,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct Auction {
-    best_bid: SignedExecutionPayloadBid,
+    /// At most one per builder.
+    best_bids: Vec<SignedExecutionPayloadBid>,
     /// The builder of each accepted bid.
     builder_indices: Vec<u64>,
 }
@@ -27,25 +30,40 @@ struct Auction {
 #[derive(Debug, Default)]
 pub struct BidPool {
     auctions: BTreeMap<(Slot, BidParent), Auction>,
+    pub scores: BuilderScores,
+}
+
+/// The bid of an excluded builder ranks below every other.
+fn rank_bid(scores: &BuilderScores, bid: &SignedExecutionPayloadBid) -> (bool, u64) {
+    (!scores.is_excluded(bid.message.builder_index, bid.message.slot), bid.message.value)
 }
 
 impl BidPool {
+    /// Returns the highest bid of a builder that is not excluded.
     pub fn get_best_bid(&self, slot: Slot, parent: BidParent) -> Option<SignedExecutionPayloadBid> {
-        self.auctions.get(&(slot, parent)).map(|auction| auction.best_bid)
+        (self.auctions.get(&(slot, parent))?.best_bids.iter().copied())
+            .filter(|bid| !self.scores.is_excluded(bid.message.builder_index, slot))
+            .min_by_key(|bid| Reverse(bid.message.value))
     }
 
     pub fn count_bids(&self) -> usize {
         self.auctions.len()
     }
 
-    /// Verifies `signed_bid` and keeps it if its value is the highest.
+    /// Verifies `signed_bid` and keeps it if it is among the best.
     pub fn insert(&mut self, chain: &Chain, signed_bid: SignedExecutionPayloadBid) -> Validation {
         let (config, bid) = (chain.get_config(), &signed_bid.message);
         let (parent_block_root, parent_payload_hash) =
             (bid.parent_block_root, bid.parent_payload_hash);
         let key = (bid.slot, BidParent { parent_block_root, parent_payload_hash });
         if let Some(auction) = self.auctions.get(&key) {
-            ignore_unless(bid.value > auction.best_bid.message.value)?;
+            let rank = rank_bid(&self.scores, &signed_bid);
+            let mut better_bids =
+                auction.best_bids.iter().filter(|other| rank_bid(&self.scores, other) >= rank);
+            ignore_unless(better_bids.clone().count() < MAX_BIDDERS)?;
+            ignore_unless(
+                better_bids.all(|other| other.message.builder_index != bid.builder_index),
+            )?;
             let bids = auction.builder_indices.iter().filter(|index| **index == bid.builder_index);
             check_limit(bids.count() < MAX_BIDS_PER_BUILDER, "bids_per_builder")?;
         }
@@ -68,9 +86,11 @@ impl BidPool {
         if self.auctions.len() >= MAX_BIDS && !self.auctions.contains_key(&key) {
             self.evict_oldest_parent(chain);
         }
-        let auction = (self.auctions.entry(key))
-            .or_insert(Auction { best_bid: signed_bid, builder_indices: Vec::new() });
-        auction.best_bid = signed_bid;
+        let auction = self.auctions.entry(key).or_default();
+        auction.best_bids.retain(|other| other.message.builder_index != bid.builder_index);
+        auction.best_bids.push(signed_bid);
+        auction.best_bids.sort_by_key(|bid| Reverse(rank_bid(&self.scores, bid)));
+        auction.best_bids.truncate(MAX_BIDDERS);
         auction.builder_indices.push(bid.builder_index);
         Ok(())
     }

@@ -40,6 +40,11 @@ pub const MAX_SYNC_GROUPS: usize = 256;
 pub const MAX_BIDS: usize = 256;
 /// Accepted bids per builder for one combination of slot, parent root and parent payload hash.
 pub const MAX_BIDS_PER_BUILDER: usize = 4;
+/// Builders whose bids are kept and forwarded for one such combination, so that a proposer that
+/// excludes the highest bidder has others.
+pub const MAX_BIDDERS: usize = 4;
+/// Messages of local validators between two polls of the duties. The oldest is evicted first.
+pub const MAX_UNREAD_LOCAL_MESSAGES: usize = 4096;
 /// Pending slashings of each kind.
 pub const MAX_PENDING_SLASHINGS: usize = 256;
 /// Encoded size of the pending slashings of each kind.

@@ -7,7 +7,9 @@ mod aggregate;
 mod attestations;
 mod batch;
 mod bids;
+mod builder_scores;
 mod limits;
+mod local_signatures;
 mod outcome;
 mod packing;
 mod presence;
@@ -22,14 +24,14 @@ pub(crate) mod tests;
 mod verify;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use cassowary_storage::StorageError;
 use cassowary_types::p2p::Topic;
 use cassowary_types::{
-    Attestation, AttestationData, AttesterSlashing, Checkpoint, Decode, Encode, Head,
-    PayloadAttestation, ProposerSlashing, SignatureScheme, SignedBeaconBlock,
-    SignedExecutionPayloadBid, Slot, SyncVote, Timestamp, ValidatorIndex, get_epoch,
-    get_start_slot,
+    Attestation, AttesterSlashing, Checkpoint, Decode, Encode, Head, PayloadAttestation,
+    ProposerSlashing, SignatureScheme, SignedBeaconBlock, SignedExecutionPayloadBid, Slot,
+    SyncVote, Timestamp, ValidatorIndex, get_epoch, get_start_slot,
 };
 
 pub(crate) use self::aggregate::Aggregate;
@@ -42,6 +44,8 @@ use self::limits::{
     COMPACTION_AGE_SLOTS, EVIDENCE_EPOCHS, MAX_EVIDENCE_SEARCHES, MAX_PROPOSAL_INPUT_AGE_SLOTS,
     MAX_SUBNET_VOTE_AGE_SLOTS,
 };
+use self::local_signatures::LocalSignatures;
+pub(crate) use self::local_signatures::{DutyMessage, LocalSigners};
 pub use self::outcome::GossipOutcome;
 use self::outcome::{Validation, ignore_unless, reject_unless, to_outcome};
 use self::presence::PresencePool;
@@ -69,6 +73,7 @@ pub struct Pools {
     pub(crate) presence: PresencePool,
     bids: BidPool,
     slasher: Slasher,
+    local_signatures: LocalSignatures,
     proposer_slashings: SlashingPool<ProposerSlashing>,
     attester_slashings: SlashingPool<AttesterSlashing>,
     /// The digests of unchanged slots.
@@ -104,6 +109,9 @@ impl Pools {
     ) -> Result<(), StorageError> {
         self.update_window(chain);
         self.collect_evidence(chain);
+        let (slot, message) = (block.message.slot, DutyMessage::Block(block.message.state_root));
+        let proposer = block.message.proposer_index as ValidatorIndex;
+        self.local_signatures.add_signers(slot, message, [proposer]);
         for attestation in &block.message.body.attestations {
             to_outcome(self.add_aggregate(chain, attestation))?;
         }
@@ -166,7 +174,7 @@ impl Pools {
                 let vote = SyncVote::from_ssz_bytes(bytes)?;
                 check_due(chain, vote.slot, now)?;
                 ignore_unless(vote.slot >= first_proposal_input_slot)?;
-                self.sync_votes.insert(chain, &mut self.verifier, &vote)
+                self.sync_votes.insert(chain, &mut self.verifier, &vote, &mut self.local_signatures)
             }
             Topic::Bid => {
                 let bid = SignedExecutionPayloadBid::from_ssz_bytes(bytes)?;
@@ -197,6 +205,11 @@ impl Pools {
         chain.add_vote(attestation)?;
 
         let validators: Vec<_> = insertion.new_signers.iter().map(|it| committee[it]).collect();
+        self.local_signatures.add_signers(
+            data.slot,
+            DutyMessage::Vote(*data),
+            validators.iter().copied(),
+        );
         let has_offenders = self.slasher.record_votes(data, &validators);
         let scheme = chain.get_config().signature_scheme;
         self.attestations.insert(context, aggregate, self.view_slot, scheme);
@@ -240,13 +253,15 @@ impl Pools {
         let is_signed = attestation.fits_committee(committee.len())
             && self.verifier.check_signature(chain, committee, context.signing_root, &aggregate);
         reject_unless(is_signed, "the subnet vote's positions or signature are invalid")?;
+        let signers = aggregate.signers.iter().map(|position| committee[position]);
+        self.local_signatures.add_signers(data.slot, DutyMessage::Vote(*data), signers);
         let vote = SubnetVote { data, aggregate, subnet, committee, is_local };
         self.subnet_votes.insert(chain, vote, now)
     }
 
     fn add_ptc_vote(&mut self, chain: &mut Chain, vote: &PayloadAttestation) -> Validation {
         ignore_unless(vote.data.slot >= self.get_first_counted_slot())?;
-        self.ptc_votes.insert(chain, &mut self.verifier, vote)?;
+        self.ptc_votes.insert(chain, &mut self.verifier, vote, &mut self.local_signatures)?;
         self.digests.remove(&vote.data.slot);
         Ok(())
     }
@@ -302,7 +317,8 @@ impl Pools {
 /// The interface to `Duties`.
 impl Pools {
     /// Names the validators, in increasing order, for which this node aggregates.
-    pub(crate) fn set_local_validators(&mut self, validators: Vec<ValidatorIndex>) {
+    pub(crate) fn set_local_validators(&mut self, validators: Arc<[ValidatorIndex]>) {
+        self.local_signatures.local_validators = validators.clone();
         self.subnet_votes.set_local_validators(validators);
     }
 
@@ -346,12 +362,19 @@ impl Pools {
         Ok(messages)
     }
 
-    /// Returns a test for whether a vote seen on the network forbids a validator to sign `data`.
-    pub(crate) fn build_conflict_test(
-        &self,
-        data: &AttestationData,
-    ) -> impl Fn(ValidatorIndex) -> bool + use<'_> {
-        self.slasher.build_conflict_test(data)
+    /// Returns the messages of local validators that were verified since the last call.
+    pub(crate) fn take_local_signers(&mut self) -> LocalSigners {
+        std::mem::take(&mut self.local_signatures.unread)
+    }
+
+    /// Records whether the builder that won `slot` revealed its payload in time.
+    pub(crate) fn record_payload_outcome(
+        &mut self,
+        builder_index: u64,
+        slot: Slot,
+        is_timely: bool,
+    ) {
+        self.bids.scores.record_outcome(builder_index, slot, is_timely);
     }
 
     /// Returns whether `seat` has a PTC vote on the block `head`.

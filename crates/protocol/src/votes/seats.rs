@@ -11,6 +11,7 @@ use cassowary_types::{
 use super::aggregate::{Aggregate, AggregateSet};
 use super::batch::VoteVerifier;
 use super::limits::{MAX_FORWARDED_VOTES, MAX_SYNC_GROUPS};
+use super::local_signatures::{DutyMessage, LocalSignatures};
 use super::outcome::{GossipOutcome, Validation, check_limit, ignore_unless, reject_unless};
 use crate::chain::Chain;
 
@@ -66,6 +67,7 @@ impl PtcPool {
         chain: &mut Chain,
         verifier: &mut VoteVerifier,
         vote: &PayloadAttestation,
+        local_signatures: &mut LocalSignatures,
     ) -> Validation {
         let (data, root) = (vote.data, vote.data.beacon_block_root);
         let group = self.slots.get(&data.slot).and_then(|groups| groups.get(&data));
@@ -80,6 +82,8 @@ impl PtcPool {
         let is_signed = verifier.check_signature(chain, &members, signing_root, &aggregate);
         reject_unless(is_signed, "the PTC vote's signature is invalid")?;
         chain.add_ptc_vote(vote);
+        let signers = aggregate.signers.iter().map(|seat| members[seat]);
+        local_signatures.add_signers(data.slot, DutyMessage::PtcVote(data), signers);
         insert_aggregate(self.slots.entry(data.slot).or_default(), data, signing_root, aggregate);
         Ok(())
     }
@@ -116,6 +120,7 @@ impl SyncPool {
         chain: &Chain,
         verifier: &mut VoteVerifier,
         vote: &SyncVote,
+        local_signatures: &mut LocalSignatures,
     ) -> Validation {
         let root = vote.beacon_block_root;
         let groups = self.slots.get(&vote.slot);
@@ -146,6 +151,10 @@ impl SyncPool {
             let finalized_period = get_period(chain.get_finalized_anchor().state.get_slot());
             ignore_unless(get_period(inclusion_slot) <= finalized_period + 1)?;
             return Err(GossipOutcome::Reject("the sync vote's signature is invalid").into());
+        }
+        if let Some(block) = chain.get_block(root) {
+            let signers = aggregate.signers.iter().map(|seat| members[seat]);
+            local_signatures.add_signers(block.header.slot, DutyMessage::SyncVote(root), signers);
         }
         insert_aggregate(self.slots.entry(vote.slot).or_default(), root, signing_root, aggregate);
         Ok(())

@@ -64,7 +64,7 @@ pub struct Slasher {
 
 impl Slasher {
     /// Returns a test for whether a validator has a vote that forbids a further vote for `data`.
-    pub fn build_conflict_test(
+    fn build_conflict_test(
         &self,
         data: &AttestationData,
     ) -> impl Fn(ValidatorIndex) -> bool + use<'_> {

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 use cassowary_types::{
     Attestation, AttestationData, NetworkConfig, PositionSet, Slot, Timestamp, ValidatorIndex,
@@ -112,7 +113,7 @@ pub struct SubnetVote<'a> {
 #[derive(Debug, Default)]
 pub struct SubnetPool {
     /// This node's validators, in increasing order.
-    local_validators: Vec<ValidatorIndex>,
+    local_validators: Arc<[ValidatorIndex]>,
     groups: BTreeMap<(Slot, u8), Vec<SubnetGroup>>,
     group_count: usize,
     /// No group has an earlier deadline.
@@ -120,7 +121,7 @@ pub struct SubnetPool {
 }
 
 impl SubnetPool {
-    pub fn set_local_validators(&mut self, local_validators: Vec<ValidatorIndex>) {
+    pub fn set_local_validators(&mut self, local_validators: Arc<[ValidatorIndex]>) {
         self.local_validators = local_validators;
     }
 

@@ -9,7 +9,9 @@ use cassowary_state::{
 };
 use cassowary_storage::{ChainStore, KeyStore, MemoryDisk};
 use cassowary_types::p2p::{MessageId, NetworkCommand, NetworkEvent, PeerId, Verdict};
-use cassowary_types::{BeaconBlockBody, Domain, ExecutionPayloadBid, PositionSet, Root, TreeHash};
+use cassowary_types::{
+    AttestationData, BeaconBlockBody, Domain, ExecutionPayloadBid, PositionSet, Root, TreeHash,
+};
 
 use super::GossipOutcome::{Accept, Future, Ignore, Reject, UnknownBlock};
 use super::*;

@@ -1,25 +1,30 @@
 //! The keys directory: validator keys, the node's network key, and the signing record with the
-//! finality floor. Each `record_*` call that grants a signature returns after the grant is durable.
+//! finality floor. A signature that a `claim_*` call grants may leave the process after `commit_record`.
 
 mod files;
 mod frame;
 pub mod json_file;
 mod last_current;
+mod migration;
 mod record;
 #[cfg(test)]
 mod tests;
+mod vote_bounds;
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
+use cassowary_types::constants::SLOTS_PER_EPOCH;
 use cassowary_types::{
-    AttestationData, Checkpoint, NetworkConfig, PublicKey, Root, SecretKey, SignatureScheme, Slot,
-    ValidatorIndex,
+    AttestationData, Checkpoint, Epoch, NetworkConfig, PublicKey, Root, SecretKey, SignatureScheme,
+    Slot, ValidatorIndex,
 };
 use serde::{Deserialize, Serialize};
 
 pub use self::last_current::LastCurrent;
 use self::last_current::LastCurrentFile;
 use self::record::{RecordFiles, SigningRecord};
+pub use self::vote_bounds::VoteBounds;
 use crate::{Disk, OsDisk, StorageError};
 
 /// Keys that `check_registry` checks at once. A mismatch costs this many key derivations.
@@ -64,6 +69,10 @@ pub struct KeyStore {
     keys: Vec<ValidatorKey>,
     node_key: [u8; 32],
     record: SigningRecord,
+    /// Whether `record` has changes that `commit_record` must write.
+    is_dirty: bool,
+    /// The validators in `record` whose keys have been removed.
+    removed_indices: Vec<ValidatorIndex>,
     record_files: RecordFiles,
     last_current: LastCurrentFile,
     /// The lowest slots that are still free for a block and for a PTC vote.
@@ -111,9 +120,15 @@ impl KeyStore {
         if store.record_files.has_record() {
             return Err(KeysError::AlreadyExists);
         }
-        store.record.start_at(first_signing_slot);
+        let min_target_epoch = first_signing_slot.div_ceil(SLOTS_PER_EPOCH);
+        store.update_vote_bounds(|_| VoteBounds {
+            is_complete: true,
+            min_target_epoch,
+            min_source_epoch: 0,
+        });
+        store.record.first_unreserved_slot = first_signing_slot;
         (store.next_block_slot, store.next_ptc_slot) = (first_signing_slot, first_signing_slot);
-        store.record_files.write(&store.record)?;
+        store.commit_record()?;
         Ok(store)
     }
 
@@ -127,10 +142,15 @@ impl KeyStore {
         if let Some(pair) = keys.windows(2).find(|pair| pair[0].index == pair[1].index) {
             return Err(KeysError::DuplicateValidator(pair[0].index));
         }
-        let (record_files, record) = RecordFiles::open(disk, config.genesis_block_root)?;
+        let (record_files, record) = RecordFiles::open(disk, config.genesis_block_root, &keys)?;
         let mut record = record.unwrap_or_default();
         record.bind_keys(&keys);
+        let removed_indices: Vec<_> = (record.vote_bounds.iter_entries().map(|(index, _)| index))
+            .filter(|index| keys.binary_search_by_key(index, |key| key.index).is_err())
+            .collect();
         Ok(Self {
+            is_dirty: !removed_indices.is_empty(),
+            removed_indices,
             node_key: files::read_or_create_node_key(disk)?,
             last_current: LastCurrentFile::open(disk, record_files.has_record())?,
             next_block_slot: record.first_unreserved_slot,
@@ -189,8 +209,8 @@ impl KeyStore {
         if self.get_finality_floor().is_some_and(|floor| floor.epoch >= checkpoint.epoch) {
             return Ok(());
         }
-        self.record.finality_floor = checkpoint;
-        self.record_files.write(&self.record)
+        (self.record.finality_floor, self.is_dirty) = (checkpoint, true);
+        self.commit_record()
     }
 
     /// Returns when the node was last current. After a power loss it can be an earlier value.
@@ -208,49 +228,113 @@ impl KeyStore {
         self.record.first_unreserved_slot.checked_sub(1)
     }
 
-    /// Returns false if the keys may have signed votes that the record does not cover: the record
-    /// was absent, or the set of keys changed. The first recorded vote makes it true.
-    pub fn has_vote_history(&self) -> bool {
-        self.record.has_vote_history
+    /// Returns the bounds of validator `index` if its key is in the directory.
+    pub fn get_vote_bounds(&self, index: ValidatorIndex) -> Option<VoteBounds> {
+        self.record
+            .vote_bounds
+            .get_bounds(index)
+            .filter(|_| self.removed_indices.binary_search(&index).is_err())
     }
 
-    /// Durably gives up the blocks and PTC votes of `slot` and earlier for every later process, so
-    /// that this process can sign them without a further write.
-    pub fn reserve_slot(&mut self, slot: Slot) -> Result<(), StorageError> {
-        if self.record.reserve_slot(slot) {
-            self.record_files.write(&self.record)?;
+    /// Returns whether the key of `index` is in the directory, and the record covers all its votes.
+    pub fn has_complete_record(&self, index: ValidatorIndex) -> bool {
+        self.record.vote_bounds.get_bounds(index).is_some_and(|bounds| bounds.is_complete)
+    }
+
+    pub fn has_complete_records(&self) -> bool {
+        self.count_keys_by_bounds().keys().all(|bounds| bounds.is_complete)
+    }
+
+    pub fn count_keys_by_bounds(&self) -> BTreeMap<VoteBounds, usize> {
+        let table = &self.record.vote_bounds;
+        let mut key_counts: BTreeMap<_, _> = table.iter_groups().collect();
+        for bounds in self.removed_indices.iter().filter_map(|index| table.get_bounds(*index)) {
+            key_counts.entry(bounds).and_modify(|count| *count -= 1);
         }
-        Ok(())
+        key_counts.retain(|_, count| *count > 0);
+        key_counts
+    }
+
+    /// States that no incomplete key has signed a vote whose source is after `source_epoch`.
+    pub fn complete_records(&mut self, source_epoch: Epoch) {
+        if !self.has_complete_records() {
+            self.update_vote_bounds(|bounds| match bounds.is_complete {
+                true => bounds,
+                false => VoteBounds { is_complete: true, ..bounds.raise_to(source_epoch, 0) },
+            });
+        }
+    }
+
+    /// States that the keys sign votes that this record will not cover.
+    pub fn mark_records_incomplete(&mut self) {
+        self.update_vote_bounds(|bounds| VoteBounds { is_complete: false, ..bounds });
+    }
+
+    fn update_vote_bounds(&mut self, update: impl Fn(VoteBounds) -> VoteBounds) {
+        self.keys.iter().for_each(|key| self.record.vote_bounds.update_bounds(key.index, &update));
+        self.is_dirty = true;
+    }
+
+    /// Returns the first epoch for which no rollback can have removed a vote from the record.
+    pub fn get_first_vote_epoch(&self) -> Epoch {
+        self.record.first_vote_epoch
+    }
+
+    pub fn set_first_vote_epoch(&mut self, epoch: Epoch) {
+        self.is_dirty |= std::mem::replace(&mut self.record.first_vote_epoch, epoch) != epoch;
+    }
+
+    /// Gives up the blocks and PTC votes of `slot` and earlier for every later process, so that this
+    /// process can sign them without a further write.
+    pub fn reserve_slot(&mut self, slot: Slot) {
+        if slot >= self.record.first_unreserved_slot {
+            (self.record.first_unreserved_slot, self.is_dirty) = (slot.saturating_add(1), true);
+        }
     }
 
     /// Returns whether the caller may sign one block for `slot`.
-    pub fn record_block(&mut self, slot: Slot) -> Result<bool, StorageError> {
-        self.reserve_slot(slot)?;
-        Ok(claim_slot(&mut self.next_block_slot, slot))
+    pub fn claim_block(&mut self, slot: Slot) -> bool {
+        self.reserve_slot(slot);
+        claim_slot(&mut self.next_block_slot, slot)
     }
 
     /// Returns whether the caller may sign one PTC vote per seat for `slot`.
-    pub fn record_ptc_vote(&mut self, slot: Slot) -> Result<bool, StorageError> {
-        self.reserve_slot(slot)?;
-        Ok(claim_slot(&mut self.next_ptc_slot, slot))
+    pub fn claim_ptc_vote(&mut self, slot: Slot) -> bool {
+        self.reserve_slot(slot);
+        claim_slot(&mut self.next_ptc_slot, slot)
     }
 
     /// Returns those of `validators` that may sign `data` without a double or surround vote, in
-    /// the given order. The same write reserves `data.slot`.
-    pub fn record_votes(
+    /// the given order, and reserves `data.slot`.
+    pub fn claim_votes(
         &mut self,
         data: &AttestationData,
         validators: &[ValidatorIndex],
-    ) -> Result<Vec<ValidatorIndex>, StorageError> {
+    ) -> Vec<ValidatorIndex> {
         let mut granted = validators.to_vec();
-        granted.retain(|index| {
-            self.find_key_offset(*index).is_some_and(|offset| self.record.claim_vote(offset, data))
-        });
+        granted.retain(|index| self.get_vote_bounds(*index).is_some_and(|it| it.allows_vote(data)));
         if !granted.is_empty() {
-            self.record.reserve_slot(data.slot);
-            self.record_files.write(&self.record)?;
+            self.add_seen_votes(data, &granted);
+            self.reserve_slot(data.slot);
+            self.is_dirty = true;
         }
-        Ok(granted)
+        granted
+    }
+
+    /// Makes the bounds of `validators` cover their votes for `data`. It causes no write of its own.
+    pub fn add_seen_votes(&mut self, data: &AttestationData, validators: &[ValidatorIndex]) {
+        for index in validators {
+            self.record.vote_bounds.update_bounds(*index, |bounds| bounds.include_vote(data));
+        }
+    }
+
+    /// Makes all claims and reservations durable, with one sync or none.
+    pub fn commit_record(&mut self) -> Result<(), StorageError> {
+        if self.is_dirty {
+            self.record_files.write(&self.record)?;
+            self.is_dirty = false;
+        }
+        Ok(())
     }
 }
 

@@ -55,11 +55,12 @@ proptest! {
         for (step, (index, source_epoch, distance, loses_power)) in steps.into_iter().enumerate() {
             let mut data = create_vote(source_epoch, source_epoch + distance);
             data.beacon_block_root = Root::repeat_byte(step as u8);
-            if store.record_votes(&data, &[index]).unwrap() == [index] {
+            if store.claim_votes(&data, &[index]) == [index] {
                 for (_, earlier) in signed.iter().filter(|(signer, _)| *signer == index) {
                     prop_assert!(!data.is_slashable_with(earlier));
                     prop_assert!(!earlier.is_slashable_with(&data));
                 }
+                store.commit_record().unwrap();
                 signed.push((index, data));
             }
             if loses_power {
@@ -74,10 +75,10 @@ proptest! {
 #[test]
 fn each_validator_votes_once_per_epoch_also_with_a_lower_source() {
     let mut store = create_store(&MemoryDisk::default());
-    assert_eq!(store.record_votes(&create_vote(2, 3), &[0, 1, 9]).unwrap(), [0, 1]);
-    assert_eq!(store.record_votes(&create_vote(1, 3), &[1, 2]).unwrap(), [2]);
-    assert!(store.record_votes(&create_vote(1, 4), &[0]).unwrap().is_empty());
-    assert_eq!(store.record_votes(&create_vote(2, 4), &[0, 1, 2]).unwrap(), [0, 1, 2]);
+    assert_eq!(store.claim_votes(&create_vote(2, 3), &[0, 1, 9]), [0, 1]);
+    assert_eq!(store.claim_votes(&create_vote(1, 3), &[1, 2]), [2]);
+    assert_eq!(store.claim_votes(&create_vote(1, 4), &[0, 3]), [3], "source bounds are per key");
+    assert_eq!(store.claim_votes(&create_vote(2, 4), &[0, 1, 2]), [0, 1, 2]);
 }
 
 #[test]
@@ -86,22 +87,24 @@ fn one_write_covers_the_signatures_of_a_slot() {
     let mut store = KeyStore::create(&disk, &create_config(), create_keys(15_000), 0).unwrap();
     let validators: Vec<_> = (0..15_000).collect();
     disk.fail_after(2);
-    assert_eq!(store.record_votes(&create_vote(0, 1), &validators).unwrap(), validators);
-    assert!(store.record_ptc_vote(32).unwrap());
-    assert!(store.record_block(32).unwrap());
+    assert_eq!(store.claim_votes(&create_vote(0, 1), &validators), validators);
+    assert!(store.claim_ptc_vote(32));
+    assert!(store.claim_block(32));
+    (0..2).for_each(|_| store.commit_record().unwrap());
     assert!(disk.open_file("signing_record.1").unwrap().get_length().unwrap() < 2100);
-    assert!(store.record_block(33).is_err());
+    assert!(store.claim_block(33) && store.commit_record().is_err());
 }
 
 #[test]
 fn a_slot_gets_one_block_and_one_ptc_vote_across_power_loss() {
     let disk = MemoryDisk::default();
     let mut store = create_store(&disk);
-    assert!(store.record_block(5).unwrap() && store.record_ptc_vote(5).unwrap());
-    assert!(!store.record_block(5).unwrap() && !store.record_ptc_vote(5).unwrap());
+    assert!(store.claim_block(5) && store.claim_ptc_vote(5));
+    assert!(!store.claim_block(5) && !store.claim_ptc_vote(5));
+    store.commit_record().unwrap();
     let mut store = open_store(&disk.copy_synced());
-    assert!(!store.record_block(5).unwrap() && !store.record_ptc_vote(4).unwrap());
-    assert!(store.record_block(6).unwrap());
+    assert!(!store.claim_block(5) && !store.claim_ptc_vote(4));
+    assert!(store.claim_block(6));
 }
 
 #[test]
@@ -121,17 +124,55 @@ fn a_torn_write_leaves_the_previous_record_and_two_damaged_copies_are_an_error()
 }
 
 #[test]
-fn vote_history_is_unknown_without_a_record_or_after_the_keys_change() {
-    let disk = MemoryDisk::default();
-    open_store(&disk).raise_finality_floor(create_checkpoint(1)).unwrap();
-    let mut store = open_store(&disk);
-    assert!(!store.has_vote_history());
-    store.record_votes(&create_vote(2, 3), &[1]).unwrap();
-    assert!(open_store(&disk).has_vote_history());
+fn keys_without_a_record_vote_only_after_completion_and_with_its_source() {
+    let mut store = open_store(&MemoryDisk::default());
+    assert!(store.claim_votes(&create_vote(2, 3), &[1]).is_empty());
+    store.add_seen_votes(&create_vote(1, 3), &[2]);
+    store.complete_records(2);
+    assert!(store.claim_votes(&create_vote(1, 3), &[1]).is_empty());
+    assert_eq!(store.claim_votes(&create_vote(2, 3), &[1, 2]), [1]);
+}
 
-    let mut store = KeyStore::open(&disk, &create_config(), create_keys(4).split_off(1)).unwrap();
-    assert!(!store.has_vote_history());
-    assert!(store.record_votes(&create_vote(2, 3), &[1]).unwrap().is_empty());
+#[test]
+fn adding_and_removing_keys_keeps_every_record() {
+    let disk = MemoryDisk::default();
+    let reopen_store = |mut store: KeyStore, keys| {
+        store.commit_record().unwrap();
+        KeyStore::open(&disk, &create_config(), keys).unwrap()
+    };
+    let mut store = create_store(&disk);
+    store.claim_votes(&create_vote(2, 3), &[0, 2]);
+
+    let mut store = reopen_store(store, create_keys(5).split_off(1));
+    assert_eq!(store.count_keys_by_bounds().values().sum::<usize>(), 4);
+    assert_eq!(store.claim_votes(&create_vote(2, 3), &[0, 1, 2, 3, 4]), [1, 3]);
+    store.complete_records(0);
+
+    let mut store = reopen_store(store, create_keys(5));
+    assert_eq!(store.claim_votes(&create_vote(2, 4), &[0, 1, 4]), [1, 4], "key 0 was absent");
+    store.complete_records(0);
+    assert!(store.claim_votes(&create_vote(1, 4), &[0]).is_empty());
+    assert_eq!(store.claim_votes(&create_vote(2, 4), &[0]), [0]);
+}
+
+#[test]
+fn merging_many_distinct_bounds_allows_no_slashable_vote_and_blocks_no_current_one() {
+    let mut store =
+        KeyStore::create(&MemoryDisk::default(), &create_config(), create_keys(100), 0).unwrap();
+    let get_epochs = |index: u32| (u64::from(index * 37 % 100 + 1), u64::from(200 + index));
+    for index in 0..100 {
+        let (source, target) = get_epochs(index);
+        assert_eq!(store.claim_votes(&create_vote(source, target), &[index]).len(), 1, "{index}");
+        store.add_seen_votes(&create_vote(0, target), &Vec::from_iter(index..100));
+    }
+    assert!(store.count_keys_by_bounds().len() <= 16);
+    for index in 0..100 {
+        let (source, target) = get_epochs(index);
+        for vote in [create_vote(source, target), create_vote(source - 1, 400)] {
+            assert!(store.claim_votes(&vote, &[index]).is_empty());
+        }
+        assert_eq!(store.claim_votes(&create_vote(100, 400), &[index]), [index]);
+    }
 }
 
 #[test]
@@ -149,7 +190,7 @@ fn a_directory_is_checked_when_it_is_opened() {
     assert!(matches!(result, Err(KeysError::AlreadyExists)));
     let store = KeyStore::open_directory(path, &config).unwrap();
     assert_eq!((store.get_keys(), store.get_node_key()), (&create_keys(3)[..], node_key));
-    assert!(store.has_vote_history());
+    assert!(store.has_complete_record(2));
 
     let scheme = config.signature_scheme;
     let get_public_key = |index| Some(scheme.derive_public_key(store.get_secret_key(index)?));
@@ -173,9 +214,9 @@ fn nothing_is_signed_before_the_first_signing_slot() {
     let disk = MemoryDisk::default();
     KeyStore::create(&disk, &create_config(), create_keys(4), 64).unwrap();
     let mut store = open_store(&disk);
-    assert!(!store.record_block(63).unwrap() && store.record_block(64).unwrap());
-    assert!(store.record_votes(&create_vote(0, 1), &[0]).unwrap().is_empty());
-    assert_eq!(store.record_votes(&create_vote(1, 2), &[0]).unwrap(), [0]);
+    assert!(!store.claim_block(63) && store.claim_block(64));
+    assert!(store.claim_votes(&create_vote(0, 1), &[0]).is_empty());
+    assert_eq!(store.claim_votes(&create_vote(1, 2), &[0]), [0]);
 }
 
 #[test]

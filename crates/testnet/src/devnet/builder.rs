@@ -19,6 +19,7 @@ use crate::checker::record::{Observation, PayloadSample, RevealTiming};
 struct ScenarioPolicy {
     sizes: LogNormalPolicy,
     load: PayloadLoad,
+    min_bid_value: u64,
     seed: u64,
     slot_duration: Duration,
     log: ObservationLog,
@@ -48,7 +49,7 @@ impl BuilderPolicy for ScenarioPolicy {
         let mut random = Xoshiro256PlusPlus::seed_from_u64(!self.seed.rotate_left(32) ^ slot);
         let is_large = random.random_bool(self.load.large_share);
         let byte_count = if is_large { self.load.large_bytes } else { plan.byte_count };
-        PayloadPlan { reveal_offset, byte_count, ..plan }
+        PayloadPlan { reveal_offset, byte_count, bid_value: plan.bid_value.max(self.min_bid_value) }
     }
 
     fn observe_decision(&self, decision: RevealDecision) {
@@ -75,7 +76,10 @@ pub async fn run_scenario_builder(directory: &Path, name: &str) -> anyhow::Resul
         .map(|node| ApiClient::new(&node.get_api_url()));
     let clients = clients.collect::<Result<Vec<_>, _>>()?;
 
-    let load = plan.scenario.payloads.clone();
+    let (mut load, mut min_bid_value) = (plan.scenario.payloads.clone(), 0);
+    if plan.get_class(process).withholds_all_payloads {
+        (load.withheld_share, min_bid_value) = (1.0, u64::MAX);
+    }
     let policy = ScenarioPolicy {
         sizes: LogNormalPolicy {
             seed: plan.scenario.seed.rotate_left(8) ^ key.builder_index,
@@ -84,6 +88,7 @@ pub async fn run_scenario_builder(directory: &Path, name: &str) -> anyhow::Resul
             reveal_offset: Duration::ZERO,
         },
         load,
+        min_bid_value,
         seed: plan.scenario.seed,
         slot_duration: config.get_slot_duration(),
         log: ObservationLog::open(&layout.get_observation_file(process))?,

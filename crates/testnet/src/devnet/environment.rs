@@ -164,6 +164,7 @@ pub fn build_environment(directory: &Path, name: &str) -> anyhow::Result<Environ
 
     let mut environment = Environment { clock: member.build_clock(), ..Environment::default() };
     environment.paused_slots = plan.list_paused_slots();
+    environment.allows_duplicate_keys = process.is_byzantine;
     if plan.needs_link_conditions(process) {
         environment.network_hooks.datagram_hook = Some(Arc::new(Mutex::new(member.build_links()?)));
     }

@@ -11,6 +11,7 @@ use cassowary_types::p2p::{NetworkCommand, Topic};
 use cassowary_types::{Decode, Encode, SignedBeaconBlock, Slot, Timestamp, ValidatorIndex};
 
 use crate::chain::ImportOutcome;
+use crate::duties::SigningPermit;
 use crate::votes::tests::open_chain;
 use crate::{Chain, Duties, GossipOutcome, Pools};
 
@@ -52,12 +53,15 @@ impl Node {
     }
 
     /// Keeps the chain, loses the pools, and continues with `keys_disk`.
-    pub fn restart(&mut self, keys_disk: MemoryDisk, now: Timestamp) {
+    pub fn restart(&mut self, keys_disk: MemoryDisk, now: Timestamp, is_quick_restart: bool) {
         let keys = self.duties.get_key_store().get_keys().to_vec();
         let keys = KeyStore::open(&keys_disk, self.chain.get_config(), keys).unwrap();
         (self.pools, self.keys_disk) = (Pools::new(), keys_disk);
         self.duties = Duties::new(&self.chain, &mut self.pools, keys, now).unwrap();
-        self.duties.enable(Default::default()).unwrap();
+        let slot = self.chain.get_config().get_slot_at(now);
+        let permit =
+            SigningPermit { start_slot: Some(slot), is_quick_restart, current_since_slot: slot };
+        self.duties.enable(permit).unwrap();
     }
 
     /// Returns false if the message must be submitted again.

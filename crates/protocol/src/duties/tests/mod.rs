@@ -2,15 +2,15 @@
 
 mod cluster;
 mod reference_load;
+mod restart;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use cassowary_state::{BlockOptions, GenesisOptions, derive_builder_secret_key};
-use cassowary_storage::MemoryDisk;
 use cassowary_types::{
-    Attestation, Domain, Encode, Epoch, ExecutionPayloadBid, PayloadAttestation, Root,
-    SignatureScheme, SignedBeaconBlock, SignedExecutionPayloadBid, TreeHash,
+    Attestation, AttestationData, Domain, Encode, Epoch, ExecutionPayloadBid, PayloadAttestation,
+    Root, SignatureScheme, SignedBeaconBlock, SignedExecutionPayloadBid, TreeHash,
 };
 
 use self::cluster::{Cluster, Message};
@@ -86,18 +86,16 @@ fn late_votes_become_disjoint_aggregates() {
     assert!(cluster.get_blocks().iter().all(|block| count_votes(block) == 64));
 }
 
-#[test]
-fn the_best_bid_wins_and_a_withheld_payload_is_voted_missing() {
-    let mut cluster = Cluster::new(3, 256);
-    cluster.run_until(3);
+/// Builders 1, 2 and 0 bid in descending order of value, and will reveal nothing.
+fn submit_bids(cluster: &mut Cluster, slot: Slot) -> crate::votes::BidParent {
     let config = cluster.builder.get_config().clone();
-    let parent = get_bid_parents(&mut cluster.nodes[0].chain, 3).unwrap()[0];
+    let parent = get_bid_parents(&mut cluster.nodes[0].chain, slot).unwrap()[0];
     for (builder_index, value) in [(0, 5), (1, 9), (2, 7)] {
         let message = ExecutionPayloadBid {
             parent_block_root: parent.parent_block_root,
             parent_payload_hash: parent.parent_payload_hash,
             payload_hash: Root::repeat_byte(1),
-            slot: 3,
+            slot,
             builder_index,
             value,
         };
@@ -111,6 +109,32 @@ fn the_best_bid_wins_and_a_withheld_payload_is_voted_missing() {
             node.handle_message(Topic::Bid, &bid.as_ssz_bytes(), cluster.time);
         }
     }
+    parent
+}
+
+#[test]
+fn proposers_exclude_builders_that_withhold_and_try_them_again_later() {
+    let mut cluster = Cluster::new(3, 256);
+    for slot in 2..130 {
+        cluster.run_until(slot);
+        submit_bids(&mut cluster, slot);
+    }
+    let blocks = cluster.get_blocks();
+    let list_won_slots = |builder_index| {
+        let bids = blocks.iter().map(|block| block.message.get_bid());
+        Vec::from_iter(bids.filter(|bid| bid.builder_index == builder_index).map(|bid| bid.slot))
+    };
+    assert_eq!(list_won_slots(1), [2, 3, 6, 15, 48, 113]);
+    assert_eq!(list_won_slots(2), [4, 5, 8, 17, 50, 115]);
+    assert_eq!(list_won_slots(cassowary_types::constants::SELF_BUILD_INDEX).len(), 128 - 3 * 6);
+}
+
+#[test]
+fn the_best_bid_wins_and_a_withheld_payload_is_voted_missing() {
+    let mut cluster = Cluster::new(3, 256);
+    cluster.run_until(3);
+    let config = cluster.builder.get_config().clone();
+    let parent = submit_bids(&mut cluster, 3);
     cluster.published.clear();
     cluster.run_until(4);
     let mut ptc_votes = cluster.published.iter().filter(|message| message.topic == Topic::PtcVote);
@@ -179,27 +203,6 @@ fn views_are_equal_after_a_partition_and_one_round_of_repair() {
 }
 
 #[test]
-fn a_restarted_node_waits_for_the_next_slot_and_epoch_or_for_a_later_source() {
-    let mut cluster = Cluster::new(4, 512);
-    let rolled_back_disk = cluster.nodes[0].keys_disk.copy_synced();
-    cluster.run_until(70);
-    (0..4).for_each(|_| cluster.run_step());
-    cluster.nodes[0].restart(rolled_back_disk, cluster.time);
-    cluster.nodes[1].restart(MemoryDisk::default(), cluster.time);
-    cluster.published.clear();
-    cluster.run_until(71);
-    let is_signed = |topic| topic != Topic::Aggregate;
-    assert!(
-        !cluster.published.iter().any(|message| message.sender < 2 && is_signed(message.topic))
-    );
-    cluster.run_until(140);
-    assert_eq!(get_votes(&cluster, 0)[0].target.epoch, 3);
-    assert_eq!(get_votes(&cluster, 1)[0].source.epoch, 3);
-    assert_eq!(cluster.get_blocks().len(), 69);
-    cluster.assert_nothing_is_slashable();
-}
-
-#[test]
 fn votes_of_slots_that_a_busy_node_skipped_are_signed_late_and_included() {
     let mut cluster = Cluster::new(1, 256);
     cluster.run_until(30);
@@ -218,6 +221,7 @@ fn votes_of_slots_that_a_busy_node_skipped_are_signed_late_and_included() {
 #[test]
 fn a_validator_whose_vote_was_seen_on_the_network_does_not_vote_again() {
     let mut cluster = Cluster::new(1, 256);
+    cluster.nodes[0].duties.allow_duplicate_keys();
     let state = cluster.builder.get_state().clone();
     let data = state.build_attestation_data(1, false).unwrap();
     cluster.run_until(1);

@@ -37,6 +37,8 @@ pub struct NodeClass {
     pub stake_exponent: f64,
     /// An earlier class whose keys the members also run, which makes those validators Byzantine.
     pub duplicates_keys_of: Option<String>,
+    /// Whether a builder bids the maximum value and never reveals.
+    pub withholds_all_payloads: bool,
     /// Whether a node starts with the history, or a joiner backfills it.
     pub has_history: bool,
     /// Run slots over which the members start. Zero starts them before the run, or a joiner with it.
@@ -85,6 +87,7 @@ impl NodeClass {
             stake: 0.0,
             stake_exponent: 0.8,
             duplicates_keys_of: None,
+            withholds_all_payloads: false,
             has_history: true,
             start_slots: [0, 0],
             checkpoint_spread_epochs: 0,
@@ -162,6 +165,10 @@ impl NodeClass {
         ensure!(
             self.relay_behaviours.is_empty() != (self.role == Role::Relay),
             "the role relay needs relay_behaviours, and no other role has them"
+        );
+        ensure!(
+            !self.withholds_all_payloads || self.role == Role::Builder,
+            "withholds_all_payloads needs the role builder"
         );
         ensure!(!self.behaviours.is_empty(), "behaviours is empty");
         let [first_slot, last_slot] = self.start_slots;

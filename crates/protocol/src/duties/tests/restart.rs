@@ -1,0 +1,134 @@
+//! What validators sign after a restart, and beside another node with their keys.
+
+use cassowary_storage::MemoryDisk;
+
+use super::cluster::{Cluster, Node};
+use super::*;
+
+fn restart_node(cluster: &mut Cluster, index: usize, is_quick_restart: bool) {
+    let keys_disk = cluster.nodes[index].keys_disk.copy_synced();
+    cluster.nodes[index].restart(keys_disk, cluster.time, is_quick_restart);
+}
+
+fn get_reason(cluster: &Cluster, index: usize) -> Option<NotSigningReason> {
+    cluster.nodes[index].duties.get_signing_status().reason
+}
+
+fn has_signed(cluster: &Cluster, index: usize) -> bool {
+    cluster.published.iter().any(|it| it.sender == index && it.topic != Topic::Aggregate)
+}
+
+#[test]
+fn a_restored_node_signs_from_the_next_slot_and_votes_from_the_next_epoch() {
+    let mut cluster = Cluster::new(4, 512);
+    let backup = cluster.nodes[0].keys_disk.copy_synced();
+    cluster.run_until(70);
+    (0..4).for_each(|_| cluster.run_step());
+    cluster.nodes[0].restart(backup, cluster.time, false);
+    cluster.published.clear();
+    cluster.run_until(71);
+    assert!(!has_signed(&cluster, 0));
+    let reason = Some(NotSigningReason::StartEpoch { resume_epoch: 3 });
+    let expected = SigningStatus { validator_count: 128, not_signing_count: 128, reason };
+    assert_eq!(cluster.nodes[0].duties.get_signing_status(), expected);
+    cluster.run_until(140);
+    assert_eq!((get_votes(&cluster, 0)[0].slot, get_reason(&cluster, 0)), (96, None));
+    assert_eq!(cluster.get_blocks().len(), 69);
+    cluster.assert_nothing_is_slashable();
+}
+
+#[test]
+fn a_quick_restart_costs_one_slot_but_does_not_shorten_an_earlier_wait() {
+    let mut cluster = Cluster::new(2, 1024);
+    cluster.run_until(100);
+    restart_node(&mut cluster, 1, false);
+    cluster.run_until(104);
+    (0..2).for_each(|index| restart_node(&mut cluster, index, true));
+    cluster.published.clear();
+    cluster.run_until(130);
+    assert_eq!([0, 1].map(|index| get_votes(&cluster, index)[0].slot), [105, 128]);
+    cluster.assert_nothing_is_slashable();
+}
+
+#[test]
+fn a_quick_restart_costs_the_epoch_if_its_shuffling_can_still_change() {
+    let mut cluster = Cluster::new(2, 1024);
+    cluster.nodes.pop();
+    cluster.run_until(100);
+    restart_node(&mut cluster, 0, true);
+    cluster.published.clear();
+    cluster.run_until(130);
+    assert_eq!(get_votes(&cluster, 0)[0].slot, 128);
+}
+
+#[test]
+fn finality_resumes_after_every_node_has_lost_its_signing_record() {
+    let mut cluster = Cluster::new(2, 256);
+    cluster.run_until(100);
+    (0..2)
+        .for_each(|index| cluster.nodes[index].restart(MemoryDisk::default(), cluster.time, false));
+    cluster.published.clear();
+    cluster.run_until(192);
+    assert!(!has_signed(&cluster, 0));
+    assert_eq!(
+        get_reason(&cluster, 0),
+        Some(NotSigningReason::NoSigningRecord { resume_epoch: 6 })
+    );
+    cluster.run_until(260);
+    assert_eq!((get_finalized_epoch(&cluster), get_reason(&cluster, 0)), (6, None));
+    cluster.assert_nothing_is_slashable();
+}
+
+/// Adds a second node with the keys of node 0 of 4. It follows the chain and does not sign yet.
+fn create_cluster_with_twin() -> Cluster {
+    let mut cluster = Cluster::new(4, 512);
+    let mut twin = Node::new(&cluster.builder, 0..128, cluster.time - Duration::from_millis(1));
+    twin.duties.disable();
+    cluster.nodes.push(twin);
+    cluster
+}
+
+fn has_stopped(cluster: &Cluster, index: usize) -> bool {
+    matches!(get_reason(cluster, index), Some(NotSigningReason::DuplicateKeys { .. }))
+}
+
+#[test]
+fn a_second_node_with_copied_keys_signs_nothing_also_after_a_quick_restart() {
+    let mut cluster = create_cluster_with_twin();
+    cluster.run_until(10);
+    cluster.nodes[4].restart(MemoryDisk::default(), cluster.time, false);
+    cluster.run_until(130);
+    assert!(has_stopped(&cluster, 4));
+    restart_node(&mut cluster, 4, true);
+    cluster.run_until(140);
+    assert!(has_stopped(&cluster, 4) && !has_signed(&cluster, 4));
+    assert_eq!(get_reason(&cluster, 0), None);
+}
+
+#[test]
+fn one_of_two_nodes_that_sign_identical_messages_stops() {
+    let mut cluster = create_cluster_with_twin();
+    cluster.nodes[4].duties.enable(SigningPermit::default()).unwrap();
+    cluster.run_until(32);
+    let stopped_indices = Vec::from_iter((0..5).filter(|index| has_stopped(&cluster, *index)));
+    let [index @ (0 | 4)] = stopped_indices[..] else { panic!("{stopped_indices:?} stopped") };
+    cluster.assert_nothing_is_slashable();
+    cluster.published.clear();
+    cluster.run_until(40);
+    restart_node(&mut cluster, index, true);
+    cluster.run_until(70);
+    assert!(!has_signed(&cluster, index));
+}
+
+#[test]
+fn overdue_votes_the_current_vote_and_the_next_proposal_share_one_sync() {
+    let mut cluster = Cluster::new(1, 256);
+    cluster.run_until(10);
+    let (config, node) = (cluster.builder.get_config(), &mut cluster.nodes[0]);
+    let now = config.get_slot_time(14, VOTE_DEADLINE_TWELFTHS);
+    node.duties.poll(&mut node.chain, &mut node.pools, now, &mut Vec::new()).unwrap().unwrap();
+    // One write and one sync.
+    node.keys_disk.fail_after(2);
+    assert_eq!(node.poll_duties(now).iter().filter(|(topic, _)| is_subnet(*topic)).count(), 5);
+    assert_eq!(node.duties.get_key_store().get_last_signed_slot(), Some(15));
+}

@@ -1,0 +1,21 @@
+# Builders that never reveal
+
+## Problem
+
+Bids are not paid, so a registered builder that bid the maximum and never revealed won 70 of 70 slots. Gossip forwarded only the
+highest bid, so a proposer that ignored this builder would not have received another.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Charge the bid in the state | Not built: it changes the state transition of existing chains. |
+| Build locally after several empty slots, whoever won them | Not built: one attacker would shut out all honest builders. |
+| Count only payloads that never arrive | Not built: a builder that always reveals after the deadline does the same harm. |
+| A miss count per builder with growing exclusions, and the best 4 bids in gossip (chosen) | Local to each proposer, so nodes need not agree. |
+
+The first miss is free and a timely payload halves the count, so a builder that is late in every third slot is never excluded. The longest
+exclusion is 64 slots: it bounds what an honest builder loses after an outage, and leaves an attacker 1.5% of the slots per key.
+
+Keeping only the best bid of a builder that is not excluded would have kept the traffic as it was. But bids for the next slot arrive before
+this slot's outcome is known, so the slot after each exclusion would have had no other bid.
