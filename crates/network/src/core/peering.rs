@@ -275,6 +275,7 @@ impl NetworkCore {
             let frame_count = self.transport.count_received_frames(state.connection);
             if std::mem::replace(&mut state.received_frame_count, frame_count) != frame_count {
                 self.manager.record_activity(peer, now);
+                self.manager.set_remote_ip(peer, path.remote_address.ip(), now);
                 self.manager.record_round_trip(peer, path.min_round_trip);
             }
             if is_interval_over {

@@ -84,7 +84,9 @@ impl PeerManager {
         ];
         let trial = self.select_trial(&purposes, Direction::Inbound, &record, now);
         let occupied_count = self.connections.len() + self.count_reserved_slots(now);
+        // Other identities can hold all trials. A lost peer then competes with its old rank.
         let has_capacity = self.is_connected(peer)
+            || is_repair
             || trial.is_some()
             || occupied_count < self.config.max_peer_count;
         let admission = Admission {
@@ -171,6 +173,7 @@ impl PeerManager {
         let connection = Connection {
             record,
             remote_address,
+            current_ip: remote_address.ip(),
             direction,
             need,
             trial,

@@ -96,7 +96,10 @@ pub struct Handshake {
 struct Connection {
     /// The peer's own record, which no hint changes.
     record: PeerRecord,
+    /// The address that the handshake has validated.
     remote_address: SocketAddr,
+    /// Differs from `remote_address` once the connection has migrated.
+    current_ip: IpAddr,
     direction: Direction,
     /// Why this node picked the peer, or `None` if it did not. A redial keeps the value, since a
     /// peer that dialled this node can cause one by closing its connection.
