@@ -4,17 +4,20 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
+use anyhow::Context;
 use cassowary_history::ChunkRequest;
 use cassowary_history::backfill::limits::DEFAULT_RESPONSE_BYTES;
 use cassowary_history::messages::{HistoryQuery, HistoryRequest};
-use cassowary_network::{Lanes, Network, NetworkOptions, PeerAddress, format_peer_id};
+use cassowary_network::{
+    CoreConfig, Lanes, Network, NetworkCore, NetworkOptions, PeerAddress, format_peer_id,
+};
 use cassowary_types::constants::SLOTS_PER_CHUNK;
 use cassowary_types::p2p::{
     HistoryCoverage, NetworkCommand, NetworkEvent, OutboundRequest, PeerId, Refusal, RequestId,
     Service, Verdict,
 };
-use cassowary_types::{Encode, NetworkConfig};
-use tokio::net::TcpStream;
+use cassowary_types::{Encode, NetworkConfig, read_system_time};
+use tokio::net::UdpSocket;
 
 use super::{Behaviour, Forger, Reply};
 use crate::checker::record::Observation;
@@ -28,7 +31,6 @@ const UNREAD_MBIT_S: f64 = 0.01;
 const UNREAD_REQUESTS_PER_TICK: u64 = 16;
 const FLOOD_CONNECTIONS_PER_TICK: usize = 16;
 const MAX_FLOOD_IDENTITIES: usize = 64;
-const MAX_FLOOD_SOCKETS: usize = 256;
 /// Attempts to bind the listen address while the previous identity still holds it.
 const MAX_START_ATTEMPTS: u32 = 20;
 
@@ -200,24 +202,45 @@ fn build_chunk_request(peer: PeerId, id: u64, chunk_count: u64) -> NetworkComman
     })
 }
 
+/// Sends the first packet of a handshake, and returns once the node has answered it.
+async fn abandon_handshake(config: &NetworkConfig, address: &PeerAddress) -> anyhow::Result<()> {
+    let socket =
+        UdpSocket::bind(if address.host.contains(':') { "[::]:0" } else { "0.0.0.0:0" }).await?;
+    socket.connect((address.host.as_str(), address.port)).await?;
+    let core_config = CoreConfig {
+        boot_nodes: vec![socket.peer_addr()?.into()],
+        ..CoreConfig::new(
+            rand::random(),
+            config.genesis_block_root,
+            config.get_slot_duration(),
+            rand::random(),
+        )
+    };
+    let (now, mut packet) = (read_system_time(), Vec::new());
+    let mut core = NetworkCore::new(core_config, now);
+    core.run_timers(now);
+    core.poll_transmit(now, &mut packet).context("the core did not dial")?;
+    socket.send(&packet).await?;
+    socket.recv(&mut packet).await?;
+    Ok(())
+}
+
 async fn flood_connections(
     config: &NetworkConfig,
     options: &HostilePeerOptions,
 ) -> anyhow::Result<()> {
-    let (mut identities, mut sockets) = (VecDeque::new(), VecDeque::new());
+    let mut identities = VecDeque::new();
     let mut ticks = tokio::time::interval(TICK_INTERVAL);
     let mut recorder = AttackRecorder::new(options, PeerId(Default::default()));
     loop {
         ticks.tick().await;
         for address in options.peers.iter().cycle().take(FLOOD_CONNECTIONS_PER_TICK) {
             identities.push_front(Network::start(options.build_network_options(config))?);
-            let connection = TcpStream::connect((address.host.as_str(), address.port));
-            if let Ok(Ok(socket)) = tokio::time::timeout(TICK_INTERVAL / 10, connection).await {
-                sockets.push_front(socket);
+            let handshake = abandon_handshake(config, address);
+            if let Ok(Ok(())) = tokio::time::timeout(TICK_INTERVAL / 10, handshake).await {
                 recorder.record_attack(None);
             }
         }
         identities.truncate(MAX_FLOOD_IDENTITIES);
-        sockets.truncate(MAX_FLOOD_SOCKETS);
     }
 }
