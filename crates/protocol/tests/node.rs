@@ -200,28 +200,3 @@ fn few_peers_get_a_status_until_votes_are_missing() {
     assert_eq!(counts, [10, 2, 2, 2, 2, 2, 10, 10, 10, 10, 2, 2]);
     assert_eq!(BTreeSet::from_iter(rounds[1..6].concat()).len(), usize::from(PEER_COUNT));
 }
-
-#[test]
-fn batch_ends_after_a_large_response() {
-    let mut harness = Harness::new();
-    let payload_bytes = cassowary_protocol::sync::limits::RESPONSE_TARGET_BYTES;
-    let options = BlockOptions { payload_bytes, ..BlockOptions::default() };
-    let built = harness.builder.build_block(&options).unwrap();
-    harness.now = harness.node.get_chain().get_config().get_slot_start(built.header.slot);
-    harness.receive_gossip(1, Topic::Block, &built.block);
-    harness.receive_gossip(1, Topic::Payload, &built.envelope);
-    harness.node.update_head().unwrap();
-    harness.node.take_commands();
-
-    let roots = [Root::ZERO, built.root, built.root];
-    let mut events = (0..).zip(roots).map(|(id, root)| NetworkEvent::Request {
-        id: InboundId(id),
-        peer: PeerId(Root::ZERO),
-        service: Service::Chain,
-        body: ChainRequest::Payloads(vec![root]).as_ssz_bytes().into(),
-    });
-    for expected_count in [2, 1] {
-        harness.node.handle_batch(&mut events, || harness.now).unwrap();
-        assert_eq!(harness.node.take_commands().len(), expected_count);
-    }
-}

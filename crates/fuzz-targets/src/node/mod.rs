@@ -156,6 +156,7 @@ impl Harness {
     fn draw_request(&self, input: &mut Input) -> ChainRequest {
         match input.draw_index(5) {
             0 => ChainRequest::Blocks(BlocksRequest {
+                max_count: input.vary(64),
                 target: self.forger.draw_root(input),
                 known_roots: self.forger.draw_roots(input),
             }),

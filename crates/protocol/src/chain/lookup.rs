@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use cassowary_state::{BeaconState, Committee, Shuffling};
 use cassowary_types::{
-    BeaconBlockHeader, Checkpoint, Epoch, ExecutionPayloadBid, Root, Slot, ValidatorIndex,
-    get_epoch, get_start_slot,
+    BeaconBlockHeader, Checkpoint, Epoch, ExecutionPayloadBid, PayloadStatus, Root, Slot,
+    ValidatorIndex, get_epoch, get_start_slot,
 };
 
 use super::held_block::BlockDetails;
@@ -161,6 +161,13 @@ impl Chain {
             slot,
             is_needed: self.tree.get(root).is_some_and(|block| block.has_full_child),
         })
+    }
+
+    /// Returns whether the chain of the held block `leaf_root` builds on `payload`.
+    pub fn is_payload_included(&self, leaf_root: Root, payload: &MissingPayload) -> bool {
+        self.tree
+            .get_child_on_branch(payload.root, leaf_root)
+            .is_some_and(|child| child.parent_status == PayloadStatus::Full)
     }
 
     /// Yields the held blocks from `start_slot` on, in slot order.

@@ -39,6 +39,8 @@ pub enum InvalidReason {
     SlotOrder,
     #[error(transparent)]
     Transition(#[from] BlockError),
+    #[error("the envelope is not valid SSZ")]
+    EnvelopeEncoding,
     #[error(transparent)]
     Envelope(#[from] EnvelopeError),
 }

@@ -7,7 +7,7 @@ use cassowary_types::{
     SignedExecutionPayloadEnvelope, get_start_slot,
 };
 
-use super::{Chain, ChainEvent, IgnoreReason, ImportOutcome};
+use super::{Chain, ChainEvent, IgnoreReason, ImportOutcome, InvalidReason};
 
 /// A payload that matches the bid of its held block.
 #[derive(Debug)]
@@ -29,27 +29,23 @@ impl Chain {
         &mut self,
         envelope: &SignedExecutionPayloadEnvelope,
     ) -> Result<ImportOutcome, StorageError> {
-        Ok(self.import_payloads(std::slice::from_ref(envelope))?.swap_remove(0))
+        Ok(self.import_payloads([envelope.encode().into()])?.swap_remove(0))
     }
 
-    /// Like `import_payload` for each of `envelopes`, with one fsync.
+    /// Like `import_payload` for each envelope in `encodings`, with one fsync.
     pub fn import_payloads(
         &mut self,
-        envelopes: &[SignedExecutionPayloadEnvelope],
+        encodings: impl IntoIterator<Item = Bytes>,
     ) -> Result<Vec<ImportOutcome>, StorageError> {
         let (mut verified, mut outcomes) = (Vec::<VerifiedPayload>::new(), Vec::new());
-        for envelope in envelopes {
-            let block_root = envelope.message.beacon_block_root;
-            let is_repeated = verified.iter().any(|other| other.block_root == block_root);
-            let result =
-                if is_repeated { Err(ImportOutcome::Known) } else { self.check_payload(envelope) };
-            if let Ok(bid) = result {
-                verified.push(VerifiedPayload {
-                    block_root,
-                    bid,
-                    encoding: envelope.encode().into(),
-                });
-            }
+        for encoding in encodings {
+            let result = self.verify_payload(encoding).and_then(|payload| {
+                if verified.iter().any(|other| other.block_root == payload.block_root) {
+                    return Err(ImportOutcome::Known);
+                }
+                verified.push(payload);
+                Ok(())
+            });
             outcomes
                 .push(result.inspect_err(count_payload).err().unwrap_or(ImportOutcome::Imported));
         }
@@ -58,13 +54,14 @@ impl Chain {
     }
 
     /// The first half of `import_payload`. It changes nothing, and does not copy the
-    /// transactions out of the envelope's `encoding`. Returns `None` if they would not be imported.
-    pub fn verify_payload(&self, encoding: Bytes) -> Option<VerifiedPayload> {
-        let prefix = encoding.get(..ENVELOPE_PREFIX_BYTES)?;
-        let envelope = SignedExecutionPayloadEnvelope::from_ssz_bytes(prefix).ok()?;
+    /// transactions out of the envelope's `encoding`.
+    pub fn verify_payload(&self, encoding: Bytes) -> Result<VerifiedPayload, ImportOutcome> {
+        let envelope = (encoding.get(..ENVELOPE_PREFIX_BYTES))
+            .and_then(|prefix| SignedExecutionPayloadEnvelope::from_ssz_bytes(prefix).ok())
+            .ok_or(ImportOutcome::Invalid(InvalidReason::EnvelopeEncoding))?;
         let compute_hash = || PayloadHeader::from_envelope_bytes(&encoding)?.compute_payload_hash();
-        let bid = self.check_envelope(&envelope, compute_hash).ok()?;
-        Some(VerifiedPayload { block_root: envelope.message.beacon_block_root, bid, encoding })
+        let bid = self.check_envelope(&envelope, compute_hash)?;
+        Ok(VerifiedPayload { block_root: envelope.message.beacon_block_root, bid, encoding })
     }
 
     /// The second half of `import_payload`. No other import or head update may precede it.
@@ -84,13 +81,6 @@ impl Chain {
             self.tree.missing_payloads.remove(&(block.slot, root));
             self.fork_choice.add_payload(root);
         }
-    }
-
-    fn check_payload(
-        &self,
-        envelope: &SignedExecutionPayloadEnvelope,
-    ) -> Result<ExecutionPayloadBid, ImportOutcome> {
-        self.check_envelope(envelope, || Some(envelope.message.payload.compute_hash()))
     }
 
     /// Returns the bid that `envelope` fulfils.

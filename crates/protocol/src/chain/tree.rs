@@ -117,6 +117,13 @@ impl BlockTree {
         self.find_ancestor(root, |block| block.slot <= slot)
     }
 
+    /// Returns the child of `root` on the chain of `leaf_root`.
+    pub fn get_child_on_branch(&self, root: Root, leaf_root: Root) -> Option<&HeldBlock> {
+        let depth = self.get(root)?.links.depth;
+        self.find_ancestor(leaf_root, |block| block.links.depth <= depth + 1)
+            .filter(|child| self.get_parent(child).is_some_and(|parent| parent.root == root))
+    }
+
     /// Returns the newest block that is an ancestor of both `root` and `other_root`, or one of them.
     pub fn find_common_ancestor(&self, root: Root, other_root: Root) -> Option<&HeldBlock> {
         self.find_ancestor(root, |block| {

@@ -60,6 +60,7 @@ impl Importer {
             Topic::Payload => self
                 .chain
                 .verify_payload(body.clone())
+                .ok()
                 .map(|payload| Message::Payload(payload.into())),
             _ => None,
         };

@@ -107,15 +107,12 @@ pub enum Missing {
         holder: PeerId,
     },
     /// `Chain::iter_missing_payloads` lists it.
-    Payload {
-        holder: Option<PeerId>,
-    },
+    Payload,
 }
 
 pub struct BlockAdmission {
     pub root: Root,
     pub admission: Admission,
-    pub ignore_reason: Option<IgnoreReason>,
 }
 
 pub struct Importer {
@@ -228,17 +225,12 @@ impl Importer {
             self.pools.add_proposer_slashing(&self.chain, *slashing);
         }
         let root = import.root;
-        let mut ignore_reason = None;
-        match import.outcome {
-            ImportOutcome::Imported => {
-                self.unpooled_block = Some(block.clone());
-                self.ready.extend(self.pending.take_for_block(root));
-                if self.chain.get_block(root).is_some_and(|block| !block.is_connected) {
-                    self.missing.push(Missing::Payload { holder: source.get_peer() });
-                }
+        if import.outcome == ImportOutcome::Imported {
+            self.unpooled_block = Some(block.clone());
+            self.ready.extend(self.pending.take_for_block(root));
+            if !has_child && self.chain.get_block(root).is_some_and(|block| !block.is_connected) {
+                self.missing.push(Missing::Payload);
             }
-            ImportOutcome::Ignored(reason) => ignore_reason = Some(reason),
-            _ => {}
         }
         let slot = block.message.slot;
         let admission = match (import.outcome, source) {
@@ -251,7 +243,7 @@ impl Importer {
             }
             (outcome, _) => Admission::from_import(outcome, slot),
         };
-        Ok(BlockAdmission { root, admission, ignore_reason })
+        Ok(BlockAdmission { root, admission })
     }
 
     /// Returns the highest slot whose block is due at `now`.

@@ -20,7 +20,6 @@ use crate::readiness::limits::get_max_call_gap;
 use crate::readiness::{Readiness, ReadinessMachine, StartOptions};
 use crate::start::check_descent;
 use crate::sync::Sync;
-use crate::sync::limits::RESPONSE_TARGET_BYTES;
 use crate::votes::{Pools, is_batched};
 
 /// The next slot's state is prepared after the slot's votes, and before builders bid on it.
@@ -164,7 +163,7 @@ impl Node {
 
     fn detect_time_jump(&mut self, now: Timestamp) {
         if self.readiness.set_time(&self.importer.chain, self.duties.get_key_store(), now) {
-            self.sync.reset_timers();
+            self.sync.reset_timers(now);
         }
     }
 
@@ -185,12 +184,7 @@ impl Node {
             self.handle_votes(std::mem::take(&mut votes), &read_clock)?;
             let is_last = ends_batch(&event);
             self.handle_event(event, read_clock())?;
-            // The network's byte limits apply to a response only once it has the command.
-            let has_large_response = matches!(
-                self.commands.last(),
-                Some(NetworkCommand::Respond { result: Ok(body), .. }) if body.len() >= RESPONSE_TARGET_BYTES
-            );
-            if is_last || has_large_response || self.importer.has_staged_message() {
+            if is_last || self.importer.has_staged_message() {
                 break;
             }
         }
@@ -220,8 +214,8 @@ impl Node {
         self.importer.import_staged(&mut self.commands)?;
         let context = &mut Context { now, commands: &mut self.commands };
         match event {
-            NetworkEvent::PeerConnected(peer) => self.sync.add_peer(peer),
-            NetworkEvent::PeerDisconnected(peer) => self.sync.remove_peer(peer),
+            NetworkEvent::PeerConnected(peer) => self.sync.add_peer(peer, now),
+            NetworkEvent::PeerDisconnected(peer) => self.sync.remove_peer(peer, context),
             NetworkEvent::Gossip { id, peer, topic, body } => {
                 let verdict =
                     match self.importer.admit(topic, body, Source::Gossip(peer), context)? {
@@ -232,21 +226,22 @@ impl Node {
                             Verdict::Reject
                         }
                     };
+                if (topic, verdict) == (Topic::Block, Verdict::Accept) {
+                    self.sync.establish_peer(peer);
+                }
                 context.commands.push(NetworkCommand::ReportVerdict { id, verdict });
             }
-            NetworkEvent::Request { id, peer, service, body } => {
-                let result = match service {
-                    Service::Chain => {
-                        self.sync.handle_request(peer, &body, &mut self.importer, context)
-                    }
-                    Service::FinalizedBlocks | Service::History => Err(Refusal::InvalidRequest),
-                };
+            NetworkEvent::Request { id, peer, service: Service::Chain, body } => {
+                self.sync.handle_request(id, peer, &body, context);
+            }
+            NetworkEvent::Request { id, .. } => {
+                let result = Err(Refusal::InvalidRequest);
                 context.commands.push(NetworkCommand::Respond { id, result });
             }
-            NetworkEvent::Response { id, result, .. } => {
-                self.sync.handle_response(id, result, &mut self.importer, context)?;
+            NetworkEvent::Response { id, peer, result } => {
+                self.sync.handle_response((id, peer), result, &mut self.importer, context)?;
             }
-            NetworkEvent::ResponseFinished(_) => {}
+            NetworkEvent::ResponseFinished(id) => self.sync.handle_response_finished(id),
         }
         self.import_ready_unless_staged(now)
     }
@@ -308,7 +303,7 @@ impl Node {
         let floor = keys.get_finality_floor();
         check_descent(chain.get_finalized_anchor(), &[floor], |_| None)?;
         let permit = self.readiness.update_phase(&mut self.importer, keys);
-        self.sync.is_current = permit.is_some();
+        self.sync.set_current(permit.is_some());
         let Some(permit) = permit else {
             self.duties.disable();
             return Ok(());
@@ -367,7 +362,7 @@ impl Node {
             }
         }
         let context = &mut Context { now, commands: &mut self.commands };
-        self.sync.poll(&mut self.importer, context);
+        self.sync.poll(&mut self.importer, context)?;
         self.readiness.exchange_presence(&mut self.importer, self.duties.get_key_store(), context);
         self.record_current(self.config.get_slot_at(now))?;
 
@@ -394,7 +389,7 @@ impl Node {
         let precompute_time = Some(self.get_precompute_time(now)).filter(|time| *time > now);
         let deadlines = precompute_time
             .into_iter()
-            .chain(self.sync.get_next_deadline(now))
+            .chain([self.sync.get_next_deadline(now)])
             .chain(self.readiness.get_next_deadline(&self.importer.chain));
         deadlines.fold(self.duties.get_next_deadline(&self.importer.pools, now), Timestamp::min)
     }

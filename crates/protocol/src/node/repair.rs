@@ -39,7 +39,7 @@ impl Node {
         }
         Ok(Self {
             importer: Importer::new(chain, pools),
-            sync: self.sync.restart(now),
+            sync: self.sync.restart(self.config.clone(), now),
             is_poll_unfinished: true,
             recent_repairs: (epoch, repair_count + 1),
             ..self

@@ -59,6 +59,7 @@ pub struct VoteSummary {
 pub struct BlocksRequest {
     pub target: Root,
     pub known_roots: Vec<Root>,
+    pub max_count: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
@@ -111,7 +112,10 @@ impl ChainRequest {
     pub fn is_within_limits(&self) -> bool {
         match self {
             Self::Status(status) => status.is_within_limits(),
-            Self::Blocks(request) => request.known_roots.len() <= MAX_KNOWN_ROOT_COUNT,
+            Self::Blocks(request) => {
+                request.known_roots.len() <= MAX_KNOWN_ROOT_COUNT
+                    && request.max_count <= MAX_BLOCKS_PER_REQUEST as u64
+            }
             Self::Payloads(roots) => roots.len() <= MAX_PAYLOADS_PER_REQUEST,
             Self::Votes(slots) => slots.len() <= MAX_VOTE_SLOTS_PER_REQUEST,
         }

@@ -1,138 +1,153 @@
-//! Status exchange and fetching. Gossip does not redeliver, so peers compare what they hold on
-//! connection and in rotation, and fetch the difference. Catching up is the same mechanism.
+//! How a node gets what gossip has not delivered, after a lost message as after a week offline.
+//!
+//! `exchange` trades statuses with peers. `claims` compares a peer's status with the chain, and
+//! yields requests by `lane`. `scheduler` decides which peer's request is sent, `responses` imports
+//! the result, and `server` answers the same requests from others.
 
+mod claims;
+mod exchange;
+mod lane;
 pub mod limits;
 pub mod messages;
-mod payloads;
-mod peer;
+mod requester;
 mod responses;
-mod rotation;
+mod scheduler;
 mod server;
+#[cfg(test)]
+mod tests;
 
-use std::collections::BTreeMap;
-use std::time::Duration;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
+use cassowary_storage::StorageError;
 use cassowary_types::p2p::*;
-use cassowary_types::{Decode, Encode, NetworkConfig, Slot, Timestamp};
+use cassowary_types::{Decode, Encode, NetworkConfig, Root, Slot, Timestamp};
 
-use self::limits::*;
+use self::claims::{Claims, Query};
+use self::exchange::Exchange;
+use self::lane::{Lane, Subject};
 use self::messages::{ChainRequest, Leaf, Status};
-use self::peer::{ActiveFetches, Fetch, Peer};
-use self::rotation::Rotation;
-use self::server::ServingBudget;
+use self::requester::Requester;
+use self::responses::BlockResponse;
+use self::scheduler::{Offer, Scheduler};
+use self::server::{InboundRequest, Server};
 use crate::chain::FinalityRelation;
 use crate::import::{Context, Importer, Missing};
 
-/// Statuses are exchanged after the slot's payload and votes, and before the next proposal.
-const STATUS_TWELFTHS: u32 = 10;
-const MIN_STRAGGLER_DELAY: Duration = Duration::from_millis(100);
-const MIN_REQUEST_TIMEOUT: Duration = Duration::from_secs(4);
-
-#[derive(Debug)]
-struct SentRequest {
-    peer: PeerId,
-    /// `None` for a status request.
-    fetch: Option<Fetch>,
-    /// From this time on, the same data may be requested from another peer.
-    straggler_time: Timestamp,
-    /// Whether the peer's previous fetch had timed out.
-    is_to_slow_peer: bool,
-}
-
 pub(crate) struct Sync {
-    config: NetworkConfig,
-    peers: BTreeMap<PeerId, Peer>,
-    requests: BTreeMap<RequestId, SentRequest>,
-    next_request_id: u64,
-    /// The gauge's value. Looking the gauge up after every event costs as much as the rest of `poll`.
-    reported_request_count: Option<usize>,
-    /// The peer that is asked first: the last one that delivered.
-    preferred_peer: Option<PeerId>,
-    /// See `ActiveFetches::is_far_behind`.
-    is_far_behind: bool,
-    /// Whether fetched data has not yet been announced. Gossip does not forward it.
-    has_unannounced_data: bool,
-    next_announcement_time: Timestamp,
-    rotation: Rotation,
-    budget: ServingBudget,
-    /// Whether the node is current. Until then, every peer gets a status in every slot.
-    pub is_current: bool,
-    /// The first request since the clock last jumped. The answer to an earlier one is outdated.
-    first_current_request_id: RequestId,
+    claims: BTreeMap<PeerId, Claims>,
+    exchange: Exchange,
+    scheduler: Scheduler,
+    requester: Requester,
+    server: Server,
+    block_responses: VecDeque<BlockResponse>,
+    /// See `Query::last_block`. By `Lane`.
+    last_blocks: [Option<Leaf>; Lane::ALL.len()],
+    /// The head at the last `poll`.
+    head_root: Root,
+    /// Whether the last `poll` left work, or imported blocks that messages may wait for.
+    is_poll_due: bool,
 }
 
 impl Sync {
     pub fn new(config: NetworkConfig, now: Timestamp) -> Self {
+        let requester = Requester::new(config.get_slot_duration(), now);
         Self {
-            is_current: false,
-            config,
-            peers: BTreeMap::new(),
-            requests: BTreeMap::new(),
-            next_request_id: 0,
-            reported_request_count: None,
-            preferred_peer: None,
-            is_far_behind: false,
-            has_unannounced_data: false,
-            next_announcement_time: now,
-            rotation: Rotation::default(),
-            budget: ServingBudget::default(),
-            first_current_request_id: RequestId(0),
+            claims: BTreeMap::new(),
+            exchange: Exchange::new(config),
+            scheduler: Scheduler::new(requester.get_retry_delay()),
+            requester,
+            server: Server::new(),
+            block_responses: VecDeque::new(),
+            last_blocks: Default::default(),
+            head_root: Root::ZERO,
+            is_poll_due: false,
         }
     }
 
     /// Returns the sync of a node that starts at `now` with the same peers. It ignores the responses
     /// to the requests of `self`.
-    pub fn restart(self, now: Timestamp) -> Self {
-        Self {
-            peers: self.peers.into_keys().map(|id| (id, Peer::default())).collect(),
-            next_request_id: self.next_request_id,
-            ..Self::new(self.config, now)
+    pub fn restart(self, config: NetworkConfig, now: Timestamp) -> Self {
+        let mut sync =
+            Self { requester: self.requester, server: self.server, ..Self::new(config, now) };
+        self.claims.into_keys().for_each(|peer| sync.add_peer(peer, now));
+        sync
+    }
+
+    pub fn set_current(&mut self, is_current: bool) {
+        self.exchange.is_current = is_current;
+    }
+
+    pub fn add_peer(&mut self, peer: PeerId, now: Timestamp) {
+        self.claims.insert(peer, Claims::default());
+        self.exchange.add_peer(peer, now);
+    }
+
+    pub fn remove_peer(&mut self, peer: PeerId, context: &mut Context) {
+        self.claims.remove(&peer);
+        self.exchange.remove_peer(peer);
+        self.scheduler.remove_peer(peer);
+        self.server.remove_peer(peer, context);
+    }
+
+    /// Protects the share of the server that `peer` gets. Call it when it has delivered new data.
+    pub fn establish_peer(&mut self, peer: PeerId) {
+        if self.claims.contains_key(&peer) {
+            self.server.establish_peer(peer);
         }
     }
 
-    pub fn add_peer(&mut self, peer: PeerId) {
-        self.peers.insert(peer, Peer::default());
-    }
-
-    pub fn remove_peer(&mut self, peer: PeerId) {
-        self.peers.remove(&peer);
-    }
-
+    /// Queues a request of `Service::Chain`, which `poll` answers.
     pub fn handle_request(
         &mut self,
+        id: InboundId,
         peer: PeerId,
         body: &[u8],
-        importer: &mut Importer,
         context: &mut Context,
-    ) -> Result<Bytes, Refusal> {
-        let request =
-            ChainRequest::from_ssz_bytes(body).ok().filter(ChainRequest::is_within_limits);
-        let is_status = matches!(request, Some(ChainRequest::Status(_)));
-        self.budget.admit(peer, self.config.get_slot_at(context.now), is_status)?;
-        let response = match request.ok_or(Refusal::InvalidRequest)? {
-            ChainRequest::Status(status) => {
-                self.handle_status(peer, status, importer, context);
-                self.build_status(importer, context.now).as_ssz_bytes().into()
-            }
-            ChainRequest::Blocks(request) => server::serve_blocks(&importer.chain, &request)?,
-            ChainRequest::Payloads(roots) => server::serve_payloads(&importer.chain, &roots),
-            ChainRequest::Votes(slots) => {
-                server::serve_votes(&importer.chain, &importer.pools, &slots)
-            }
-        };
-        self.budget.charge(peer, response.len());
-        Ok(response)
+    ) {
+        let refusal =
+            match ChainRequest::from_ssz_bytes(body).ok().filter(ChainRequest::is_within_limits) {
+                None => Refusal::InvalidRequest,
+                Some(_) if !self.claims.contains_key(&peer) => Refusal::Busy,
+                Some(body) => {
+                    return self.server.push_request(InboundRequest { id, peer, body }, context);
+                }
+            };
+        context.commands.push(NetworkCommand::Respond { id, result: Err(refusal) });
     }
 
-    fn build_status(&self, importer: &mut Importer, now: Timestamp) -> Status {
-        let clock_slot = self.config.get_slot_at(now);
-        Status::new(&importer.chain, &mut importer.pools, self.is_current, clock_slot)
+    pub fn handle_response_finished(&mut self, id: InboundId) {
+        self.server.finish_response(id);
+    }
+
+    pub fn handle_response(
+        &mut self,
+        (id, peer): (RequestId, PeerId),
+        result: Result<Bytes, RequestError>,
+        importer: &mut Importer,
+        context: &mut Context,
+    ) -> Result<(), StorageError> {
+        if let Some(fetch) = self.scheduler.finish_fetch(id, result.is_ok(), context.now) {
+            return self.handle_fetch_response(fetch, result, importer, context);
+        }
+        if self.exchange.finish_request(
+            (id, peer),
+            result.is_ok(),
+            &mut self.requester,
+            context.now,
+        ) && let Ok(body) = result
+        {
+            match Status::from_ssz_bytes(&body).ok().filter(Status::is_within_limits) {
+                Some(status) => self.handle_status(peer, status, importer, context),
+                None => context.report_peer(peer, Offense::InvalidData, "invalid status".into()),
+            }
+        }
+        Ok(())
     }
 
     fn handle_status(
         &mut self,
-        id: PeerId,
+        peer: PeerId,
         status: Status,
         importer: &Importer,
         context: &mut Context,
@@ -141,204 +156,116 @@ impl Sync {
             metrics::counter!("cassowary_sync_conflicting_finality_total").increment(1);
             let reason =
                 format!("claims the conflicting finalized checkpoint {}", status.finalized);
-            context.report_peer(id, Offense::ConflictingFinality, reason);
-            return self.remove_peer(id);
+            return context.report_peer(peer, Offense::ConflictingFinality, reason);
         }
-        // An exchange shortly before the regular time replaces the regular one.
-        let earliest_time = context.now + self.config.get_slot_duration() / 8;
-        let next_status_time = self.get_status_time(id, earliest_time);
-        if let Some(peer) = self.peers.get_mut(&id) {
-            if peer.has_answered {
-                peer.next_status_time = next_status_time;
+        if let Some(claims) = self.claims.get_mut(&peer) {
+            claims.set_status(status, &importer.chain);
+            self.exchange.record_status(peer, context.now);
+            Lane::ALL.into_iter().for_each(|lane| self.scheduler.add_offer(peer, lane));
+        }
+    }
+
+    fn serve_request(
+        &mut self,
+        request: InboundRequest,
+        importer: &mut Importer,
+        context: &mut Context,
+    ) {
+        let result = match &request.body {
+            ChainRequest::Status(status) => {
+                self.handle_status(request.peer, status.clone(), importer, context);
+                Ok(build_status(importer, self.exchange.is_current, context.now)
+                    .as_ssz_bytes()
+                    .into())
             }
-            (peer.last_status_time, peer.is_status_required) = (context.now, false);
-            peer.start_round(status, &importer.chain);
-        }
+            ChainRequest::Blocks(request) => server::serve_blocks(&importer.chain, request),
+            ChainRequest::Payloads(roots) => Ok(server::serve_payloads(&importer.chain, roots)),
+            ChainRequest::Votes(slots) => {
+                Ok(server::serve_votes(&importer.chain, &importer.pools, slots))
+            }
+        };
+        self.server.send_response(&request, result, context);
     }
 
-    /// Returns the first regular status time of `peer` after `time`. The identity spreads the
-    /// peers over a twelfth of the slot, in few steps because each costs a wake-up.
-    fn get_status_time(&self, peer: PeerId, time: Timestamp) -> Timestamp {
-        let offset = self.config.get_slot_duration() / 12 * u32::from(peer.0[0] / 64) / 4;
-        let slot = self.config.get_slot_at(time);
-        let status_time = self.config.get_slot_time(slot, STATUS_TWELFTHS) + offset;
-        if status_time > time { status_time } else { status_time + self.config.get_slot_duration() }
-    }
-
-    fn get_request_timeout(&self) -> Duration {
-        self.config.get_slot_duration().max(MIN_REQUEST_TIMEOUT)
-    }
-
-    fn get_straggler_delay(&self) -> Duration {
-        (self.config.get_slot_duration() / 12).max(MIN_STRAGGLER_DELAY)
-    }
-
-    /// Sends the requests that are due. Call it after each batch of events.
-    pub fn poll(&mut self, importer: &mut Importer, context: &mut Context) {
+    /// Adds the claims that gossip implies.
+    fn add_missing_data(&mut self, importer: &mut Importer) {
         for missing in importer.take_missing() {
             match missing {
                 Missing::Block { root, holder } => {
-                    if let Some(peer) = self.peers.get_mut(&holder) {
-                        peer.add_block_target(Leaf { slot: Slot::MAX, root }, &importer.chain);
+                    if let Some(claims) = self.claims.get_mut(&holder) {
+                        claims.add_block_target(Leaf { slot: Slot::MAX, root }, &importer.chain);
+                        self.scheduler.add_offer(holder, Lane::OtherBlocks);
                     }
                 }
-                Missing::Payload { holder } => {
-                    self.preferred_peer = holder.or(self.preferred_peer);
-                    for peer in self.peers.values_mut() {
-                        peer.may_have_payloads |= peer.status.is_some() && !peer.has_failed;
+                Missing::Payload => {
+                    for (peer, claims) in &mut self.claims {
+                        claims.resume_payload_search();
+                        self.scheduler.add_offer(*peer, Lane::OtherPayloads);
                     }
                 }
             }
         }
-        let newest_slot = importer.chain.iter_blocks(0).next_back().map_or(0, |(slot, _)| slot);
-        self.is_far_behind =
-            newest_slot + (MAX_BLOCKS_PER_RESPONSE as Slot) < self.config.get_slot_at(context.now);
-        let mut ids: Vec<PeerId> = self.peers.keys().copied().collect();
-        let first_index = ids.iter().position(|id| Some(*id) == self.preferred_peer);
-        ids.rotate_left(first_index.unwrap_or(0));
-        // Slow peers come last, and take turns for their share of the fetches. A peer's head comes
-        // before any peer's other leaves.
-        ids.sort_by_cached_key(|id| {
-            let peer = &self.peers[id];
-            // Early statuses would let a few refusing peers keep the one block request to themselves.
-            let is_last = peer.is_slow || (peer.has_refused && !self.is_current);
-            (is_last.then_some(peer.retry_time), !peer.has_head_targets())
-        });
-        for id in &ids {
-            self.send_fetch(*id, importer, context);
-        }
-        self.send_statuses(&ids, importer, context);
-        if self.reported_request_count.replace(self.requests.len()) != Some(self.requests.len()) {
-            metrics::gauge!("cassowary_sync_requests_in_flight").set(self.requests.len() as f64);
-        }
     }
 
-    fn send_fetch(&mut self, id: PeerId, importer: &mut Importer, context: &mut Context) {
-        let Some(peer) = self.peers.get_mut(&id) else { return };
-        let fetches = self.requests.values().filter_map(|sent| Some((sent.fetch.as_ref()?, sent)));
-        let slow_count = fetches.clone().filter(|(_, sent)| sent.is_to_slow_peer).count();
-        let is_at_limit = fetches.clone().count() >= MAX_FETCH_COUNT
-            || (peer.is_slow && slow_count >= MAX_SLOW_PEER_FETCH_COUNT);
-        if peer.is_fetch_in_flight || context.now < peer.retry_time || is_at_limit {
-            return;
-        }
-        let active = fetches.filter(|(_, sent)| context.now < sent.straggler_time);
-        let (chain, pools) = (&importer.chain, &mut importer.pools);
-        let active = ActiveFetches {
-            fetches: active.map(|(fetch, _)| fetch).collect(),
-            is_far_behind: self.is_far_behind,
-        };
-        let Some(fetch) = peer.select_fetch(chain, pools, &active) else {
-            return;
-        };
-        (peer.is_fetch_in_flight, peer.has_status_since_fetch) = (true, false);
-        let body = match &fetch {
-            Fetch::FinalizedBlocks { start_slot } => {
-                FinalizedBlocksRequest { start_slot: *start_slot, max_count: u64::MAX }
-                    .as_ssz_bytes()
-            }
-            Fetch::Blocks { target } => {
-                ChainRequest::Blocks(peer.build_blocks_request(*target, chain)).as_ssz_bytes()
-            }
-            Fetch::Payloads(roots) => ChainRequest::Payloads(roots.clone()).as_ssz_bytes(),
-            Fetch::Votes(slots) => ChainRequest::Votes(slots.clone()).as_ssz_bytes(),
-        };
-        self.send_request(id, Some(fetch), body.into(), context);
-    }
-
-    fn send_statuses(&mut self, ids: &[PeerId], importer: &mut Importer, context: &mut Context) {
-        let (now, slot_duration) = (context.now, self.config.get_slot_duration());
-        let slot = self.config.get_slot_at(now);
-        if now >= self.config.get_slot_time(slot, STATUS_TWELFTHS) {
-            self.rotation.begin_slot(slot, &self.peers, importer);
-        }
-        if self.has_unannounced_data && now >= self.next_announcement_time {
-            for id in self.rotation.select_announcement_peers(&self.peers) {
-                if let Some(peer) = self.peers.get_mut(&id) {
-                    (peer.next_status_time, peer.is_status_required) = (now, true);
-                }
-            }
-            self.has_unannounced_data = false;
-            self.next_announcement_time = now + slot_duration / 6;
-        }
-        let mut body: Option<Bytes> = None;
-        for id in ids {
-            let is_due = |peer: &Peer| !peer.is_status_in_flight && now >= peer.next_status_time;
-            if !self.peers.get(id).is_some_and(is_due) {
-                continue;
-            }
-            let next_status_time = self.get_status_time(*id, now);
-            let is_selected = !self.is_current || self.rotation.is_selected(*id);
-            let Some(peer) = self.peers.get_mut(id) else { continue };
-            peer.next_status_time = next_status_time;
-            if !(is_selected || peer.is_status_required || !peer.has_answered) {
-                continue;
-            }
-            (peer.is_status_in_flight, peer.is_status_required) = (true, true);
-            peer.last_status_time = now;
-            let encode =
-                || ChainRequest::Status(self.build_status(importer, now)).as_ssz_bytes().into();
-            let body = body.get_or_insert_with(encode).clone();
-            self.send_request(*id, None, body, context);
-        }
-    }
-
-    fn send_request(
+    /// Does a bounded share of the waiting work, and sends the requests that are due. Call it after
+    /// each batch of events.
+    pub fn poll(
         &mut self,
-        peer: PeerId,
-        fetch: Option<Fetch>,
-        body: Bytes,
+        importer: &mut Importer,
         context: &mut Context,
-    ) {
-        let (service, max_response_bytes, kind) = match fetch {
-            None => (Service::Chain, MAX_STATUS_BYTES, "status"),
-            Some(Fetch::FinalizedBlocks { .. }) => {
-                (Service::FinalizedBlocks, MAX_FINALIZED_BLOCKS_RESPONSE_BYTES, "finalized_blocks")
-            }
-            Some(Fetch::Blocks { .. }) => (Service::Chain, MAX_RESPONSE_BYTES, "blocks"),
-            Some(Fetch::Payloads(_)) => (Service::Chain, MAX_RESPONSE_BYTES, "payloads"),
-            Some(Fetch::Votes(_)) => (Service::Chain, MAX_RESPONSE_BYTES, "votes"),
+    ) -> Result<(), StorageError> {
+        self.is_poll_due = !self.block_responses.is_empty();
+        if let Some(request) = self.server.pop_request() {
+            self.serve_request(request, importer, context);
+            self.is_poll_due |= self.server.has_requests();
+        }
+        self.import_queued_blocks(importer, context)?;
+        self.add_missing_data(importer);
+        let head_root = importer.chain.get_head().root;
+        if std::mem::replace(&mut self.head_root, head_root) != head_root {
+            self.scheduler.invalidate_offers();
+        }
+        let find_offer = |peer, lane, max_count, reserved: &[&Subject]| {
+            let queued_count =
+                self.block_responses.iter().filter(|it| it.fetch.lane == lane).count();
+            let last_block = self.last_blocks[lane as usize];
+            let query = Query { lane, max_count, reserved, last_block, queued_count };
+            self.claims
+                .get_mut(&peer)
+                .map_or(Offer::Exhausted, |it| it.find_offer(&query, importer))
         };
-        tracing::trace!(%peer, ?fetch, "sending a request");
-        metrics::counter!("cassowary_sync_requests_total", "kind" => kind).increment(1);
-        let id = RequestId(self.next_request_id);
-        self.next_request_id += 1;
-        let factor = fetch.as_ref().map_or(1, |fetch| {
-            let late = self.requests.values().filter(|sent| sent.straggler_time <= context.now);
-            let late = late.filter_map(|sent| sent.fetch.as_ref());
-            let straggler_count = late.filter(|other| other.is_same_kind(fetch)).count();
-            fetch.get_straggler_factor(straggler_count, self.is_far_behind)
-        });
-        let straggler_time = context.now + self.get_straggler_delay() * factor;
-        let is_to_slow_peer = self.peers.get(&peer).is_some_and(|peer| peer.is_slow);
-        self.requests.insert(id, SentRequest { peer, fetch, straggler_time, is_to_slow_peer });
-        let timeout = self.get_request_timeout();
-        let request = OutboundRequest { id, peer, service, body, max_response_bytes, timeout };
-        context.commands.push(NetworkCommand::Request(request));
+        self.scheduler.send_fetches(find_offer, &mut self.requester, context);
+        let (is_current, now) = (self.exchange.is_current, context.now);
+        let encode =
+            || ChainRequest::Status(build_status(importer, is_current, now)).as_ssz_bytes();
+        self.exchange.send_statuses(encode, self.get_idle_time(), &mut self.requester, context);
+        Ok(())
+    }
+
+    fn get_idle_time(&self) -> Timestamp {
+        if self.block_responses.is_empty() {
+            self.scheduler.get_idle_time()
+        } else {
+            Timestamp::MAX
+        }
     }
 
     /// Makes every timer due, and asks every peer for its status again. Call it after the clock
     /// has jumped.
-    pub fn reset_timers(&mut self) {
-        self.first_current_request_id = RequestId(self.next_request_id);
-        self.rotation = Rotation::default();
-        self.next_announcement_time = Timestamp::ZERO;
-        self.requests.values_mut().for_each(|sent| sent.straggler_time = Timestamp::ZERO);
-        for peer in self.peers.values_mut() {
-            (peer.next_status_time, peer.retry_time) = (Timestamp::ZERO, Timestamp::ZERO);
-            (peer.has_answered, peer.last_status_time) = (false, Timestamp::ZERO);
-        }
+    pub fn reset_timers(&mut self, now: Timestamp) {
+        self.exchange.reset_timers(now);
+        self.scheduler.reset_timers(now);
     }
 
-    /// Returns the earliest time after `now` at which `poll` has work without a new event.
-    pub fn get_next_deadline(&self, now: Timestamp) -> Option<Timestamp> {
-        let peer_times =
-            self.peers.values().flat_map(|peer| [peer.next_status_time, peer.retry_time]);
-        let fetches = self.requests.values().filter(|sent| sent.fetch.is_some());
-        peer_times
-            .chain(fetches.map(|sent| sent.straggler_time))
-            .chain(self.has_unannounced_data.then_some(self.next_announcement_time))
-            .filter(|time| *time > now)
-            .min()
+    /// Returns the time at which `poll` has work without a new event.
+    pub fn get_next_deadline(&self, now: Timestamp) -> Timestamp {
+        let deadlines =
+            self.scheduler.get_deadline().into_iter().chain(self.is_poll_due.then_some(now));
+        deadlines.fold(self.exchange.get_deadline(self.get_idle_time()), Timestamp::min).max(now)
     }
+}
+
+fn build_status(importer: &mut Importer, is_current: bool, now: Timestamp) -> Status {
+    let clock_slot = importer.chain.get_config().get_slot_at(now);
+    Status::new(&importer.chain, &mut importer.pools, is_current, clock_slot)
 }

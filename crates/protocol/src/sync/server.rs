@@ -1,54 +1,110 @@
-//! Answers peers' requests for unfinalized blocks, payloads and votes, within a budget per slot.
+//! Answers peers' requests for statuses and for unfinalized blocks, payloads and votes.
+//!
+//! Nothing limits the rate but the link: requests wait in a fair queue, and a peer's next one is
+//! served once the transport has sent most of the earlier responses to it.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use cassowary_storage::StorageError;
-use cassowary_types::p2p::{PeerId, Refusal, Topic};
-use cassowary_types::{Encode, Root, Slot};
+use cassowary_types::p2p::{InboundId, NetworkCommand, PeerId, Refusal, Topic};
+use cassowary_types::{Encode, FairBudget, Root, Slot, Standing};
 
 use super::limits::*;
-use super::messages::{BlocksRequest, Body, SlotVotes};
+use super::messages::{BlocksRequest, Body, ChainRequest, SlotVotes};
 use crate::chain::Chain;
+use crate::import::Context;
 use crate::votes::Pools;
 
-#[derive(Clone, Copy, Default)]
-struct Usage {
-    request_count: usize,
-    byte_count: usize,
+/// Charged for each response beside its bytes, since an empty one takes time too.
+const RESPONSE_OVERHEAD_BYTES: usize = 16 * 1024;
+
+pub struct InboundRequest {
+    pub id: InboundId,
+    pub peer: PeerId,
+    pub body: ChainRequest,
 }
 
-/// What has been served in the current slot.
-#[derive(Default)]
-pub struct ServingBudget {
-    slot: Slot,
-    total_byte_count: usize,
-    peers: BTreeMap<PeerId, Usage>,
+/// A peer's statuses have their own queue, so that they do not wait for its downloads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct QueueKey {
+    peer: PeerId,
+    is_status: bool,
 }
 
-impl ServingBudget {
-    /// Counts a request of `peer`, and refuses it if the budget of `slot` is used up. A status
-    /// request is exempt from the byte limits, so that downloads cannot suppress status exchange.
-    pub fn admit(&mut self, peer: PeerId, slot: Slot, is_status: bool) -> Result<(), Refusal> {
-        if self.slot != slot {
-            *self = Self { slot, ..Self::default() };
-        }
-        let usage = self.peers.entry(peer).or_default();
-        usage.request_count += 1;
-        let has_bytes = usage.byte_count < MAX_SERVED_BYTES_PER_PEER_AND_SLOT
-            && self.total_byte_count < MAX_SERVED_BYTES_PER_SLOT;
-        if usage.request_count <= MAX_SERVED_REQUESTS_PER_PEER_AND_SLOT && (is_status || has_bytes)
-        {
-            return Ok(());
-        }
-        metrics::counter!("cassowary_sync_requests_refused_total").increment(1);
-        Err(Refusal::Busy)
+impl InboundRequest {
+    fn get_queue_key(&self) -> QueueKey {
+        QueueKey { peer: self.peer, is_status: matches!(self.body, ChainRequest::Status(_)) }
+    }
+}
+
+pub struct Server {
+    requests: FairBudget<QueueKey, InboundRequest>,
+    /// The charged bytes of the responses that the transport holds.
+    unsent_responses: BTreeMap<InboundId, (QueueKey, usize)>,
+}
+
+fn refuse_request(request: InboundRequest, context: &mut Context) {
+    metrics::counter!("cassowary_sync_requests_refused_total").increment(1);
+    context.commands.push(NetworkCommand::Respond { id: request.id, result: Err(Refusal::Busy) });
+}
+
+impl Server {
+    pub fn new() -> Self {
+        let requests = FairBudget::new(usize::MAX, MAX_QUEUED_REQUEST_COUNT);
+        Self { requests, unsent_responses: BTreeMap::new() }
     }
 
-    pub fn charge(&mut self, peer: PeerId, byte_count: usize) {
-        self.peers.entry(peer).or_default().byte_count += byte_count;
-        self.total_byte_count += byte_count;
-        metrics::counter!("cassowary_sync_served_bytes_total").increment(byte_count as u64);
+    /// Call it for a peer that has delivered new data.
+    pub fn establish_peer(&mut self, peer: PeerId) {
+        for is_status in [false, true] {
+            self.requests.set_standing(QueueKey { peer, is_status }, Standing::Established);
+        }
+    }
+
+    pub fn remove_peer(&mut self, peer: PeerId, context: &mut Context) {
+        for is_status in [false, true] {
+            let requests = self.requests.remove(QueueKey { peer, is_status });
+            requests.into_iter().for_each(|request| refuse_request(request, context));
+        }
+    }
+
+    pub fn push_request(&mut self, request: InboundRequest, context: &mut Context) {
+        if let Some((_, request)) = self.requests.push(request.get_queue_key(), request) {
+            refuse_request(request, context);
+        }
+    }
+
+    pub fn has_requests(&self) -> bool {
+        self.requests.count_items() > 0
+    }
+
+    /// `send_response` must follow.
+    pub fn pop_request(&mut self) -> Option<InboundRequest> {
+        Some(self.requests.pop_if(|_, unsent_bytes| unsent_bytes < MAX_UNSENT_BYTES_PER_PEER)?.1)
+    }
+
+    pub fn send_response(
+        &mut self,
+        request: &InboundRequest,
+        result: Result<Bytes, Refusal>,
+        context: &mut Context,
+    ) {
+        let key = request.get_queue_key();
+        if let Ok(body) = &result {
+            metrics::counter!("cassowary_sync_served_bytes_total").increment(body.len() as u64);
+            self.requests.hold(key, body.len() + RESPONSE_OVERHEAD_BYTES);
+            self.unsent_responses.insert(request.id, (key, body.len() + RESPONSE_OVERHEAD_BYTES));
+        } else {
+            self.requests.charge(key, RESPONSE_OVERHEAD_BYTES);
+        }
+        context.commands.push(NetworkCommand::Respond { id: request.id, result });
+    }
+
+    pub fn finish_response(&mut self, id: InboundId) {
+        if let Some((key, byte_count)) = self.unsent_responses.remove(&id) {
+            self.requests.release(key, byte_count);
+        }
     }
 }
 
@@ -91,8 +147,11 @@ pub fn serve_blocks(chain: &Chain, request: &BlocksRequest) -> Result<Bytes, Ref
         let slot = chain.get_block(*root)?.header.slot;
         (chain.get_ancestor(request.target, slot) == Some(*root)).then_some(slot)
     });
-    let roots =
-        chain.get_branch(request.target, known_slots.max().unwrap_or(0), MAX_BLOCKS_PER_RESPONSE);
+    let roots = chain.get_branch(
+        request.target,
+        known_slots.max().unwrap_or(0),
+        request.max_count as usize,
+    );
     let read_block = |root| discard_error(chain.get_store().read_block_bytes(root));
     Ok(encode_bodies(take_prefix(roots.into_iter().map_while(read_block))))
 }

@@ -99,7 +99,7 @@ fn withheld_payloads_beyond_the_status_list_are_searched_a_few_per_round() {
         ..harness.build_status(&[&blocks[499]])
     };
     harness.answer_statuses(&status);
-    let max_request_count = MAX_UNAVAILABLE_PAYLOADS_PER_ROUND / MAX_PAYLOADS_PER_REQUEST + 1;
+    let max_request_count = 2;
     for _ in 0..16 {
         assert!(harness.run_payload_round(&status, &blocks[..1], 48) <= max_request_count);
     }
@@ -113,13 +113,13 @@ fn long_chain_is_requested_from_one_peer_at_a_time_although_their_heads_differ()
     (0..4).for_each(|index| {
         harness.send_status(index, harness.build_status(&[&blocks[199 - usize::from(index)]]));
     });
-    for batch in blocks.chunks(MAX_BLOCKS_PER_RESPONSE).take(2) {
-        (0..3).for_each(|_| harness.advance_time(SLOT_DURATION / 12));
+    for batch in blocks.chunks(32).take(2) {
+        harness.advance_time(SLOT_DURATION / 13);
         assert_eq!(harness.count_fetches(), 1);
         harness.answer_fetch(&Vec::from_iter(batch.iter().map(|built| &built.block)));
     }
-    harness.advance_time(SLOT_DURATION / 3);
-    assert_eq!(harness.count_fetches(), 2, "a straggler is repeated");
+    harness.advance_time(SLOT_DURATION / 12);
+    assert_eq!(harness.count_fetches(), 2, "an overdue fetch is repeated");
 }
 
 #[test]
@@ -143,24 +143,55 @@ fn peer_that_trickles_a_long_chain_is_replaced() {
     let mut harness = Harness::start_after(&blocks, 2);
     harness.answer_statuses(&harness.build_status(&[&blocks[99]]));
     let (request, _) = harness.take_fetch().unwrap();
+    harness.advance_time(SLOT_DURATION / 13);
     harness.send_response(&request, vec![blocks[0].block.as_ssz_bytes()]);
     assert_ne!(harness.take_fetch().unwrap().0.peer, request.peer);
 }
 
 #[test]
-fn timeout_of_a_lost_fetch_does_not_discard_a_later_status() {
+fn timeout_of_a_lost_fetch_does_not_wait_for_the_regular_status() {
     let mut harness = Harness::new(0, 1);
     let built = harness.build_block();
     let status = harness.build_status(&[&built]);
     harness.answer_statuses(&status);
-    harness.send_status(0, status.clone());
     assert_eq!(harness.answer_requests(false, Err(RequestError::Timeout)), 1);
     harness.advance_time(SLOT_DURATION / 12);
-    // Without a later status, the node asks for one at once.
-    assert_eq!(harness.answer_requests(false, Err(RequestError::Timeout)), 1);
     harness.answer_statuses(&status);
-    harness.advance_time(SLOT_DURATION / 12);
     assert_eq!(harness.count_fetches(), 1);
+}
+
+#[test]
+fn peer_whose_payloads_arrive_second_is_still_asked_for_the_rest() {
+    let blocks = create_builder().build_blocks(6).unwrap();
+    let mut harness = Harness::start_after(&blocks, 1);
+    harness.import_blocks(&blocks);
+    harness.answer_statuses(&harness.build_status(&[&blocks[5]]));
+    let envelopes = [&blocks[0].envelope, &blocks[1].envelope];
+    envelopes.iter().for_each(|envelope| harness.send_gossip(Topic::Payload, *envelope));
+    harness.answer_fetch(&envelopes);
+    assert_eq!((harness.count_fetches(), &harness.reports[..]), (1, &[][..]));
+}
+
+#[test]
+fn peer_that_lacks_a_whole_request_of_payloads_is_still_asked_for_the_rest() {
+    let blocks = create_builder().build_blocks(12).unwrap();
+    let mut harness = Harness::start_after(&blocks, 1);
+    harness.import_blocks(&blocks);
+    let status = harness.build_status(&[&blocks[11]]);
+    harness.answer_statuses(&status);
+    assert_eq!(harness.run_payload_round(&status, &blocks[4..], 48), 3);
+    assert!(blocks[4..].iter().all(|built| harness.node.get_chain().has_payload(built.root)));
+}
+
+#[test]
+fn payloads_that_a_status_lists_as_missing_are_not_requested() {
+    let blocks = build_chain(&mut create_builder(), 1..=8, PayloadStatus::Empty);
+    let mut harness = Harness::start_after(&blocks, 1);
+    harness.import_blocks(&blocks);
+    let missing_payloads = blocks[1..].iter().map(|built| get_short_id(built.root)).collect();
+    harness.answer_statuses(&Status { missing_payloads, ..harness.build_status(&[&blocks[7]]) });
+    assert_eq!(harness.take_fetch().unwrap().1, ChainRequest::Payloads(vec![blocks[0].root]));
+    assert_eq!(harness.count_fetches(), 0);
 }
 
 #[test]
@@ -233,32 +264,11 @@ fn endless_other_leaves_delay_neither_the_head_chain_nor_the_votes() {
         harness.builder.fork_at(genesis_state.clone()).build_block(&options).unwrap()
     }));
     let votes = vec![VoteSummary { slot: 2, signer_count: 1000, digest: 1 }];
-    harness.answer_statuses(&Status { votes: votes.clone(), ..harness.build_status(&[&second]) });
-    let mut requests = Vec::new();
-    for sibling in &siblings {
-        harness.send_status(
-            0,
-            Status { votes: votes.clone(), ..harness.build_status(&[&second, sibling]) },
-        );
-        let is_fetch = |body: &&ChainRequest| !matches!(body, ChainRequest::Status(_));
-        let request = harness.requests.iter().map(|it| &it.1).find(is_fetch).unwrap().clone();
-        let mut blocks = siblings.iter().chain([&first, &second]);
-        match &request {
-            ChainRequest::Blocks(request) if request.target == second.root => {
-                harness.answer_fetch(&[&first.block, &second.block])
-            }
-            ChainRequest::Blocks(request) => {
-                harness.answer_fetch(&[&blocks.find(|it| it.root == request.target).unwrap().block])
-            }
-            ChainRequest::Payloads(roots) => {
-                let blocks = blocks.filter(|it| roots.contains(&it.root));
-                harness.answer_fetch(&Vec::from_iter(blocks.map(|it| &it.envelope)))
-            }
-            _ => harness.answer_fetch(&[&SlotVotes::default()]),
-        }
-        requests.push(request);
-    }
-    assert_eq!(requests[1], ChainRequest::Payloads(vec![first.root, second.root]));
-    assert!(matches!(requests[2], ChainRequest::Blocks(_)));
-    assert!(requests.contains(&ChainRequest::Votes(vec![2])), "{requests:?}");
+    let leaves = Vec::from_iter([&second].into_iter().chain(&siblings));
+    harness.answer_statuses(&Status { votes, ..harness.build_status(&leaves) });
+    harness.answer_fetch(&[&first.block, &second.block]);
+    let requests = Vec::from_iter(std::iter::from_fn(|| Some(harness.take_fetch()?.1)));
+    let payloads = ChainRequest::Payloads(vec![first.root, second.root]);
+    assert_eq!(requests[..2], [payloads, ChainRequest::Votes(vec![2])]);
+    assert!(matches!(requests[2..], [ChainRequest::Blocks(_)]), "{requests:?}");
 }

@@ -15,7 +15,7 @@ use cassowary_types::{Checkpoint, Decode, Encode, PayloadStatus, Root, Slot, Tim
 
 use crate::start::{Fallback, MissingAnchor};
 use crate::sync::limits::*;
-use crate::sync::messages::{Body, ChainRequest, Leaf, Status, get_short_id};
+use crate::sync::messages::{ChainRequest, Leaf, Status, get_short_id};
 use crate::{Node, ProtocolError};
 
 const VALIDATOR_COUNT: usize = 64;
@@ -69,9 +69,13 @@ impl Harness {
     }
 
     fn poll_node(&mut self) {
-        for _ in 0..2 {
+        loop {
             self.node.update_head().unwrap();
             self.node.poll(self.now).unwrap();
+            self.node.update_head().unwrap();
+            if self.node.get_next_deadline() > self.now {
+                break;
+            }
         }
         for command in self.node.take_commands() {
             match command {
@@ -168,80 +172,6 @@ impl Harness {
     fn build_block(&mut self) -> BuiltBlock {
         self.builder.build_block(&BlockOptions::default()).unwrap()
     }
-}
-
-#[test]
-fn peer_whose_payloads_arrive_second_is_still_asked_for_the_rest() {
-    let mut harness = Harness::new(0, 1);
-    harness.now = harness.builder.get_config().get_slot_start(2 * MAX_PAYLOADS_PER_REQUEST as u64);
-    harness.poll_node();
-    let blocks = harness.builder.build_blocks(MAX_PAYLOADS_PER_REQUEST + 2).unwrap();
-    let status = harness.build_status(&[&blocks[blocks.len() - 1]]);
-    (0..2).for_each(|_| _ = harness.answer_requests(true, Ok(status.as_ssz_bytes().into())));
-    harness.answer_fetch(&Vec::from_iter(blocks.iter().map(|built| &built.block)));
-    let envelopes =
-        Vec::from_iter(blocks[..MAX_PAYLOADS_PER_REQUEST].iter().map(|built| &built.envelope));
-    envelopes.iter().for_each(|envelope| harness.send_gossip(Topic::Payload, *envelope));
-    harness.answer_fetch(&envelopes);
-    assert_eq!(harness.count_fetches(), 1);
-    harness.advance_time(SLOT_DURATION);
-    assert!(harness.node.get_snapshot().is_none());
-}
-
-/// Starts a node whose one peer delivers `block_count` blocks but no payload, and whose status lists
-/// the first `listed_count` payloads as missing. Returns the blocks and the requested payloads.
-fn deny_payload_requests(block_count: usize, listed_count: usize) -> (Vec<Root>, Vec<Root>) {
-    let mut harness = Harness::new(0, 1);
-    harness.now = harness.builder.get_config().get_slot_start(block_count as Slot + 1);
-    harness.poll_node();
-    let blocks = harness.builder.build_blocks(block_count).unwrap();
-    let roots = Vec::from_iter(blocks.iter().map(|built| built.root));
-    let status = Status {
-        missing_payloads: roots[..listed_count].iter().copied().map(get_short_id).collect(),
-        ..harness.build_status(&[&blocks[block_count - 1]])
-    };
-    (0..2).for_each(|_| _ = harness.answer_requests(true, Ok(status.as_ssz_bytes().into())));
-    harness.answer_fetch(&Vec::from_iter(blocks.iter().map(|built| &built.block)));
-    let mut requested_roots = Vec::new();
-    let is_fetch = |(_, body): &&(_, ChainRequest)| !matches!(body, ChainRequest::Status(_));
-    while let Some((_, ChainRequest::Payloads(roots))) = harness.requests.iter().find(is_fetch) {
-        requested_roots.extend(roots);
-        assert!(requested_roots.len() <= block_count, "a payload was requested twice");
-        harness.answer_fetch(&[] as &[&Body]);
-    }
-    (roots, requested_roots)
-}
-
-#[test]
-fn peer_that_lacks_a_whole_request_of_payloads_is_still_asked_for_the_rest() {
-    let (roots, requested_roots) = deny_payload_requests(3 * MAX_PAYLOADS_PER_REQUEST, 0);
-    assert_eq!(requested_roots, roots);
-}
-
-#[test]
-fn payloads_that_a_status_lists_as_missing_cost_one_request() {
-    let count = MAX_PAYLOADS_PER_REQUEST;
-    let (roots, requested_roots) = deny_payload_requests(4 * count, 3 * count);
-    assert_eq!(requested_roots, [&roots[..count], &roots[3 * count..]].concat());
-}
-
-#[test]
-fn peers_whose_fetch_timed_out_are_asked_again_but_leave_room_for_others() {
-    let mut harness = Harness::new(0, 12);
-    let built = harness.build_block();
-    let status = harness.build_status(&[&built]);
-    harness.answer_statuses(&status);
-    for _ in 0..2 {
-        (0..12).for_each(|_| harness.advance_time(SLOT_DURATION / 12));
-        assert!(harness.count_fetches() <= MAX_FETCH_COUNT);
-        harness.answer_requests(false, Err(RequestError::Timeout));
-    }
-    (0..12).for_each(|index| harness.send_status(index, status.clone()));
-    (0..12).for_each(|_| harness.advance_time(SLOT_DURATION / 12));
-    assert_eq!(harness.count_fetches(), MAX_SLOW_PEER_FETCH_COUNT);
-    harness.handle_event(NetworkEvent::PeerConnected(get_peer(99)));
-    harness.send_status(99, status);
-    assert_eq!(harness.count_fetches(), MAX_SLOW_PEER_FETCH_COUNT + 1);
 }
 
 #[test]

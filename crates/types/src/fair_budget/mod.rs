@@ -101,13 +101,19 @@ impl<Key: Ord + Copy, Item> FairBudget<Key, Item> {
 
     /// Returns the item that `pop` would take.
     pub fn peek(&self) -> Option<(Key, &Item)> {
-        let (_, _, key) = self.select_key()?;
+        let (_, _, key) = self.select_key(|_, _| true)?;
         Some((key, self.accounts.get(&key)?.items.front()?))
     }
 
     /// Takes the next item. Call `charge` or `hold` for it before the next `pop`.
     pub fn pop(&mut self) -> Option<(Key, Item)> {
-        let (standing, key_time, key) = self.select_key()?;
+        self.pop_if(|_, _| true)
+    }
+
+    /// Like `pop`, but skips keys until `is_ready` accepts one. It gets the key and its held amount.
+    /// A skipped key keeps its position.
+    pub fn pop_if(&mut self, is_ready: impl FnMut(Key, usize) -> bool) -> Option<(Key, Item)> {
+        let (standing, key_time, key) = self.select_key(is_ready)?;
         let group = &mut self.groups[standing as usize];
         group.key_time = group.key_time.max(key_time);
         let group_time = group.group_time;
@@ -170,25 +176,23 @@ impl<Key: Ord + Copy, Item> FairBudget<Key, Item> {
         self.groups.iter().map(|group| group.held_amount).sum()
     }
 
-    fn select_key(&self) -> Option<(Standing, VirtualTime, Key)> {
+    fn select_key(
+        &self,
+        mut is_ready: impl FnMut(Key, usize) -> bool,
+    ) -> Option<(Standing, VirtualTime, Key)> {
         let free_amount = self.capacity.saturating_sub(self.get_held_amount());
-        let candidates =
-            [Standing::Established, Standing::New].into_iter().filter_map(|standing| {
-                let group = &self.groups[standing as usize];
-                let (position, key) = match standing {
-                    Standing::Established => group.waiting_keys.iter().find(|(_, key)| {
-                        self.accounts
-                            .get(key)
-                            .is_some_and(|account| account.held_amount < free_amount)
-                    }),
-                    Standing::New => group
-                        .waiting_keys
-                        .first_key_value()
-                        .filter(|_| group.held_amount < free_amount),
-                }?;
-                Some((standing, position.0, *key))
-            });
-        candidates.min_by_key(|(standing, ..)| self.groups[*standing as usize].group_time)
+        let mut standings = [Standing::Established, Standing::New];
+        standings.sort_by_key(|standing| self.groups[*standing as usize].group_time);
+        standings.into_iter().find_map(|standing| {
+            let group = &self.groups[standing as usize];
+            let (position, key) = group.waiting_keys.iter().find(|(_, key)| {
+                let held_amount = self.accounts.get(key).map_or(0, |account| account.held_amount);
+                let counted_amount =
+                    if standing == Standing::New { group.held_amount } else { held_amount };
+                counted_amount < free_amount && is_ready(**key, held_amount)
+            })?;
+            Some((standing, position.0, *key))
+        })
     }
 
     /// Applies `update` to the account of `key`, and keeps the groups' order and sums consistent.

@@ -145,7 +145,7 @@ fn payloads_of_one_response_share_one_fsync() {
     let envelopes = [0, 1, 1, 2].map(|index| (*blocks[index].envelope).clone());
     // Each payload takes two writes, and the last operation is the fsync.
     node.disk.fail_after(3 * 2 + 1);
-    let outcomes = node.chain.import_payloads(&envelopes).unwrap();
+    let outcomes = node.chain.import_payloads(envelopes.map(|it| it.encode().into())).unwrap();
     assert_eq!(outcomes[1..3], [ImportOutcome::Imported, ImportOutcome::Known]);
 
     node.disk.fail_after(u64::MAX);

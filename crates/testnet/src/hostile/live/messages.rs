@@ -80,7 +80,11 @@ pub fn build_false_status(chain: &Chain, slot: Slot) -> Status {
 pub fn build_large_request(chain: &Chain) -> ChainRequest {
     let head = chain.get_head();
     match random_range(0..4) {
-        0 => ChainRequest::Blocks(BlocksRequest { target: head.root, known_roots: Vec::new() }),
+        0 => ChainRequest::Blocks(BlocksRequest {
+            target: head.root,
+            known_roots: Vec::new(),
+            max_count: MAX_BLOCKS_PER_REQUEST as u64,
+        }),
         1 => ChainRequest::Votes((0..=head.slot).rev().take(MAX_VOTE_SLOTS_PER_REQUEST).collect()),
         _ => {
             let roots = chain.iter_blocks(0).rev().map(|(_, root)| root);

@@ -1,0 +1,272 @@
+//! What one peer claims to hold, and which of it this node lacks.
+
+use std::collections::BTreeSet;
+
+use cassowary_types::constants::SLOTS_PER_EPOCH;
+use cassowary_types::p2p::FinalizedBlocksRequest;
+use cassowary_types::{Root, Slot, get_start_slot};
+
+use super::lane::{Lane, Subject};
+use super::limits::*;
+use super::messages::{BlocksRequest, Leaf, Status, get_short_id, summarize_votes};
+use super::scheduler::Offer;
+use crate::chain::{Chain, MissingPayload};
+use crate::import::Importer;
+
+/// One in this many votes of the current slot may be late or in transit when a status is sent.
+const IN_TRANSIT_VOTE_DIVISOR: u32 = 16;
+
+/// What the next request of a lane has to take into account.
+pub struct Query<'a> {
+    pub lane: Lane,
+    pub max_count: usize,
+    /// What other requests are fetching.
+    pub reserved: &'a [&'a Subject],
+    /// The last block that any peer has delivered in the lane. It may still wait for its import.
+    pub last_block: Option<Leaf>,
+    /// The lane's responses that wait for their import.
+    pub queued_count: usize,
+}
+
+impl Query<'_> {
+    /// Returns whether blocks up to `target_slot` are worth a request. One response is downloaded
+    /// while another is imported.
+    fn needs_blocks(&self, target_slot: Slot) -> bool {
+        let has_gap =
+            self.last_block.is_some_and(|it| it.slot < target_slot.saturating_sub(SLOTS_PER_EPOCH));
+        self.queued_count == 0 || (self.queued_count == 1 && has_gap)
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Claims {
+    status: Status,
+    /// The lanes in which the peer has failed to deliver what `status` claims.
+    failed_lanes: BTreeSet<Lane>,
+    /// Blocks other than the head, newest claim first. The slot is `Slot::MAX` if it is unknown.
+    block_targets: Vec<Leaf>,
+    /// The last held block that the peer has delivered, by `Lane`.
+    last_blocks: [Option<Leaf>; Lane::ALL.len()],
+    /// Whether its last finalized blocks did not continue those of another peer.
+    is_on_other_chain: bool,
+    /// Payloads that the peer did not have. They are skipped until all others have been requested.
+    unavailable_payloads: BTreeSet<Root>,
+    is_payload_search_unfinished: bool,
+}
+
+impl Claims {
+    pub fn set_status(&mut self, status: Status, chain: &Chain) {
+        status.leaves.iter().skip(1).rev().for_each(|leaf| self.add_block_target(*leaf, chain));
+        self.status = status;
+        self.failed_lanes.clear();
+        if !self.is_payload_search_unfinished
+            || self.unavailable_payloads.len() >= MAX_UNAVAILABLE_PAYLOADS_PER_PEER
+        {
+            self.unavailable_payloads.clear();
+        }
+    }
+
+    pub fn add_block_target(&mut self, target: Leaf, chain: &Chain) {
+        if is_missing(target, chain) && self.block_targets.iter().all(|it| it.root != target.root) {
+            self.block_targets.truncate(MAX_BLOCK_TARGETS_PER_PEER - 1);
+            self.block_targets.insert(0, target);
+        }
+    }
+
+    /// Lets the peer be asked again for payloads that it may have received since its status.
+    pub fn resume_payload_search(&mut self) {
+        self.failed_lanes.remove(&Lane::OtherPayloads);
+    }
+
+    /// Records the last held block of a response. Returns whether it is later than the one before.
+    pub fn record_last_block(&mut self, lane: Lane, block: Leaf) -> bool {
+        self.is_on_other_chain &= lane != Lane::HeadBlocks;
+        self.last_blocks[lane as usize].replace(block).is_none_or(|it| it.slot < block.slot)
+    }
+
+    pub fn record_fetched_votes(&mut self, slot: Slot) {
+        self.status.votes.retain(|summary| summary.slot != slot);
+    }
+
+    pub fn record_unavailable_payloads(&mut self, roots: &[Root]) {
+        self.unavailable_payloads.extend(roots);
+    }
+
+    /// Drops the claim that led to a failed request for `subject`.
+    pub fn record_failure(&mut self, lane: Lane, subject: &Subject) {
+        match subject {
+            Subject::Blocks(request) if lane == Lane::OtherBlocks => {
+                self.block_targets.retain(|target| target.root != request.target);
+            }
+            _ => _ = self.failed_lanes.insert(lane),
+        }
+    }
+
+    /// Makes the next request for finalized blocks start earlier than `start_slot`, whose block did
+    /// not extend a held one.
+    pub fn rewind_finalized_blocks(&mut self, start_slot: Slot) {
+        self.is_on_other_chain = true;
+        self.last_blocks[Lane::HeadBlocks as usize].take_if(|it| it.slot + 1 >= start_slot);
+    }
+
+    pub fn find_offer(&mut self, query: &Query, importer: &mut Importer) -> Offer {
+        let (chain, finalized) = (&importer.chain, self.status.finalized);
+        let is_far_ahead =
+            finalized.epoch > chain.get_finalized().epoch && !chain.has_block(finalized.root);
+        let missing_head = (self.status.leaves.first().copied())
+            .filter(|head| is_missing(*head, chain))
+            .filter(|_| !self.failed_lanes.contains(&Lane::HeadBlocks));
+        match (query.lane, missing_head) {
+            _ if self.failed_lanes.contains(&query.lane) => Offer::Exhausted,
+            (Lane::HeadBlocks, _) if is_far_ahead => self.offer_finalized_blocks(query, chain),
+            (Lane::HeadBlocks, Some(head)) if query.needs_blocks(head.slot) => {
+                Offer::Available(self.build_blocks_request(head, query, chain))
+            }
+            (Lane::HeadBlocks, None) => Offer::Exhausted,
+            // All else that a status names depends on the chain of its head.
+            (_, Some(_)) => Offer::Blocked,
+            _ if is_far_ahead => Offer::Blocked,
+            (Lane::OtherBlocks, None) => {
+                self.block_targets.retain(|target| is_missing(*target, chain));
+                let is_reserved = |target: &&Leaf| {
+                    let mut reserved = query.reserved.iter();
+                    query.queued_count > 0
+                        || reserved
+                            .any(|it| matches!(it, Subject::Blocks(it) if it.target == target.root))
+                };
+                let build_request =
+                    |targets: Vec<&Leaf>| self.build_blocks_request(*targets[0], query, chain);
+                offer_items(self.block_targets.iter(), is_reserved, 1, build_request)
+            }
+            (Lane::HeadPayloads, None) => {
+                let payloads = chain.iter_missing_payloads();
+                offer_payloads(payloads.filter(|it| self.is_payload_implied(it, chain)), query)
+            }
+            (Lane::OtherPayloads, None) => self.offer_other_payloads(query, chain),
+            (Lane::Votes, None) => self.offer_votes(query, importer),
+        }
+    }
+
+    fn offer_finalized_blocks(&self, query: &Query, chain: &Chain) -> Offer {
+        let end_slot = get_start_slot(self.status.finalized.epoch);
+        if !query.needs_blocks(end_slot) {
+            return Offer::Blocked;
+        }
+        let shared_block = query.last_block.filter(|_| !self.is_on_other_chain);
+        let last_slot = [self.last_blocks[query.lane as usize], shared_block]
+            .into_iter()
+            .filter_map(|block| Some(block?.slot).filter(|slot| *slot < end_slot))
+            .fold(chain.get_finalized_anchor().block.message.slot, Slot::max);
+        let (start_slot, max_count) = (last_slot + 1, query.max_count as u64);
+        Offer::Available(Subject::FinalizedBlocks(FinalizedBlocksRequest { start_slot, max_count }))
+    }
+
+    /// Names held blocks densely from the target's slot and sparsely towards the finalized block.
+    /// The server starts after the newest that is on the target's chain, so a gap is sent again.
+    fn build_blocks_request(&self, target: Leaf, query: &Query, chain: &Chain) -> Subject {
+        let (head, leaves) = (chain.get_head(), chain.get_leaves(MAX_KNOWN_LEAF_COUNT));
+        let mut known_roots = BTreeSet::from([chain.get_finalized().root]);
+        let own_block = self.last_blocks[query.lane as usize].filter(|it| chain.has_block(it.root));
+        let shared_block =
+            query.last_block.filter(|it| query.queued_count > 0 || chain.has_block(it.root));
+        known_roots.extend([own_block, shared_block].into_iter().flatten().map(|it| it.root));
+        known_roots.extend(leaves.iter().map(|leaf| leaf.1));
+        let finalized_slot = get_start_slot(chain.get_finalized().epoch);
+        // The head stays behind the newest leaf until the payloads have been fetched.
+        for (tip_slot, tip_root) in leaves.into_iter().take(1).chain([(head.slot, head.root)]) {
+            let slots = (0..MAX_KNOWN_ANCESTOR_COUNT)
+                .map_while(|exponent| tip_slot.min(target.slot).checked_sub((1 << exponent) - 1))
+                .take_while(|slot| *slot > finalized_slot);
+            known_roots.extend(slots.filter_map(|slot| chain.get_ancestor(tip_root, slot)));
+        }
+        Subject::Blocks(BlocksRequest {
+            target: target.root,
+            known_roots: known_roots.into_iter().collect(),
+            max_count: query.max_count as u64,
+        })
+    }
+
+    fn is_payload_listed(&self, payload: &MissingPayload) -> bool {
+        self.status.missing_payloads.contains(&get_short_id(payload.root))
+    }
+
+    /// Finality makes the payloads before its block unnecessary.
+    fn is_payload_unfinalized(&self, payload: &MissingPayload) -> bool {
+        let finalized = self.status.finalized;
+        payload.slot > get_start_slot(finalized.epoch) || payload.root == finalized.root
+    }
+
+    /// Returns whether the status is true only if the peer stores `payload`.
+    fn is_payload_implied(&self, payload: &MissingPayload, chain: &Chain) -> bool {
+        let head = self.status.leaves.first().filter(|_| self.is_payload_unfinalized(payload));
+        head.is_some_and(|head| match head.root == payload.root {
+            true => !self.is_payload_listed(payload),
+            false => payload.is_needed && chain.is_payload_included(head.root, payload),
+        })
+    }
+
+    /// A payload that a child builds on may have reached the peer since its status.
+    fn offer_other_payloads(&mut self, query: &Query, chain: &Chain) -> Offer {
+        let newest_slot = self.status.leaves.iter().map(|leaf| leaf.slot).max().unwrap_or(0);
+        let payloads = chain.iter_missing_payloads().rev().filter(|payload| {
+            (payload.is_needed || (payload.slot <= newest_slot && !self.is_payload_listed(payload)))
+                && self.is_payload_unfinalized(payload)
+                && !self.unavailable_payloads.contains(&payload.root)
+                && (self.failed_lanes.contains(&Lane::HeadPayloads)
+                    || !self.is_payload_implied(payload, chain))
+        });
+        let offer = offer_payloads(payloads, query);
+        self.is_payload_search_unfinished =
+            matches!(&offer, Offer::Available(it) if it.count_items() == query.max_count);
+        offer
+    }
+
+    /// A peer with fewer signers fetches from this node first, and then has at least as many.
+    fn offer_votes(&mut self, query: &Query, importer: &mut Importer) -> Offer {
+        let Importer { chain, pools, .. } = importer;
+        let (own_summaries, clock_slot) = (summarize_votes(pools, chain), self.status.clock_slot);
+        self.status.votes.retain(|summary| {
+            let own = own_summaries.iter().find(|own| own.slot == summary.slot);
+            // The relay is still delivering the current slot, so nearly equal counts need no repair.
+            let is_current = summary.slot == clock_slot;
+            let tolerance =
+                if is_current { summary.signer_count / IN_TRANSIT_VOTE_DIVISOR } else { 0 };
+            summary.slot >= pools.get_first_counted_slot()
+                && own.is_none_or(|own| {
+                    own.digest != summary.digest
+                        && own.signer_count <= summary.signer_count - tolerance
+                })
+        });
+        let is_reserved = |slot: &Slot| {
+            (query.reserved.iter()).any(|it| matches!(it, Subject::Votes(it) if it.contains(slot)))
+        };
+        let slots = self.status.votes.iter().map(|summary| summary.slot);
+        offer_items(slots, is_reserved, query.max_count, Subject::Votes)
+    }
+}
+
+/// A block that was imported, finalized and pruned since it was claimed is not missing.
+fn is_missing(block: Leaf, chain: &Chain) -> bool {
+    block.slot > get_start_slot(chain.get_finalized().epoch) && !chain.has_block(block.root)
+}
+
+fn offer_payloads(payloads: impl Iterator<Item = MissingPayload>, query: &Query) -> Offer {
+    let is_reserved = |root: &Root| {
+        (query.reserved.iter()).any(|it| matches!(it, Subject::Payloads(it) if it.contains(root)))
+    };
+    offer_items(payloads.map(|it| it.root), is_reserved, query.max_count, Subject::Payloads)
+}
+
+fn offer_items<Item>(
+    items: impl Iterator<Item = Item>,
+    is_reserved: impl Fn(&Item) -> bool,
+    max_count: usize,
+    create_subject: impl Fn(Vec<Item>) -> Subject,
+) -> Offer {
+    let mut items = items.peekable();
+    if items.peek().is_none() {
+        return Offer::Exhausted;
+    }
+    let items: Vec<Item> = items.filter(|item| !is_reserved(item)).take(max_count).collect();
+    if items.is_empty() { Offer::Blocked } else { Offer::Available(create_subject(items)) }
+}

@@ -1,0 +1,168 @@
+//! Decides which peers get a status, and when. A current node starts a bounded number of exchanges
+//! per slot however many peers it has or gains; announcements spread what one of them reveals.
+
+use std::collections::BTreeMap;
+
+use cassowary_types::p2p::{PeerId, RequestId, Service};
+use cassowary_types::{Backoff, NetworkConfig, Timestamp};
+
+use super::limits::MAX_STATUS_BYTES;
+use super::requester::Requester;
+use crate::import::Context;
+
+/// The regular exchange is after the slot's payload and votes, and before the next proposal.
+const STATUS_TWELFTHS: u32 = 10;
+/// Regular exchanges that a node starts per slot. Its peers start as many with it.
+const REGULAR_PEER_COUNT: usize = 2;
+/// New peers per slot that get a status at once. The others wait for their turn.
+const NEW_PEER_COUNT: usize = 4;
+/// Peers that are told about fetched data, which gossip does not forward.
+const ANNOUNCEMENT_PEER_COUNT: usize = 4;
+const MAX_ANNOUNCEMENTS_PER_SLOT: u32 = 6;
+
+#[derive(Debug, Default)]
+struct Partner {
+    /// When the peer connected, or either side last sent a status.
+    last_exchange_time: Timestamp,
+    due_time: Option<Timestamp>,
+    request_id: Option<RequestId>,
+    backoff: Backoff,
+}
+
+pub struct Exchange {
+    config: NetworkConfig,
+    partners: BTreeMap<PeerId, Partner>,
+    regular_time: Timestamp,
+    /// The peers that have connected since the last regular exchange.
+    new_peer_count: usize,
+    /// When the oldest data arrived that has not been announced.
+    fetch_time: Option<Timestamp>,
+    earliest_announcement_time: Timestamp,
+    /// A node that is not current exchanges a status with every peer in every slot.
+    pub is_current: bool,
+}
+
+impl Exchange {
+    pub fn new(config: NetworkConfig) -> Self {
+        Self {
+            config,
+            partners: BTreeMap::new(),
+            regular_time: Timestamp::ZERO,
+            new_peer_count: 0,
+            fetch_time: None,
+            earliest_announcement_time: Timestamp::ZERO,
+            is_current: false,
+        }
+    }
+
+    pub fn add_peer(&mut self, peer: PeerId, now: Timestamp) {
+        self.new_peer_count += 1;
+        let due_time = (!self.is_current || self.new_peer_count <= NEW_PEER_COUNT).then_some(now);
+        self.partners
+            .insert(peer, Partner { last_exchange_time: now, due_time, ..Partner::default() });
+    }
+
+    pub fn remove_peer(&mut self, peer: PeerId) {
+        self.partners.remove(&peer);
+    }
+
+    /// Schedules an exchange with `peer` at `time`.
+    pub fn request_status(&mut self, peer: PeerId, time: Timestamp) {
+        if let Some(partner) = self.partners.get_mut(&peer) {
+            partner.due_time = Some(partner.due_time.map_or(time, |other| other.min(time)));
+        }
+    }
+
+    pub fn request_announcement(&mut self, now: Timestamp) {
+        self.fetch_time.get_or_insert(now);
+    }
+
+    pub fn record_status(&mut self, peer: PeerId, now: Timestamp) {
+        if let Some(partner) = self.partners.get_mut(&peer) {
+            partner.last_exchange_time = now;
+            partner.backoff.reset();
+        }
+    }
+
+    /// Returns whether `id` is the status request to `peer`. If that failed, the peer may be behind
+    /// a partition, and is asked until it answers.
+    pub fn finish_request(
+        &mut self,
+        (id, peer): (RequestId, PeerId),
+        is_answered: bool,
+        requester: &mut Requester,
+        now: Timestamp,
+    ) -> bool {
+        let partner = self.partners.get_mut(&peer);
+        let Some(partner) = partner.filter(|it| it.request_id == Some(id)) else { return false };
+        partner.request_id = None;
+        if !is_answered {
+            requester.record_failure(&mut partner.backoff, now);
+            partner.due_time = Some(partner.backoff.get_retry_time());
+        }
+        true
+    }
+
+    /// Makes the `count` idle peers due whose last exchange is the oldest.
+    fn select_peers(&mut self, count: usize, now: Timestamp) {
+        let mut partners: Vec<&mut Partner> = (self.partners.values_mut())
+            .filter(|partner| partner.request_id.is_none() && partner.due_time.is_none())
+            .collect();
+        partners.sort_by_key(|partner| partner.last_exchange_time);
+        partners.into_iter().take(count).for_each(|partner| partner.due_time = Some(now));
+    }
+
+    /// An announcement waits up to one interval for `idle_time`, so that it covers blocks, payloads
+    /// and votes at once.
+    fn get_announcement_time(&self, idle_time: Timestamp) -> Option<Timestamp> {
+        let latest_time =
+            self.fetch_time? + self.config.get_slot_duration() / MAX_ANNOUNCEMENTS_PER_SLOT;
+        Some(idle_time.min(latest_time).max(self.earliest_announcement_time))
+    }
+
+    pub fn send_statuses(
+        &mut self,
+        mut encode_request: impl FnMut() -> Vec<u8>,
+        idle_time: Timestamp,
+        requester: &mut Requester,
+        context: &mut Context,
+    ) {
+        let (now, slot_duration) = (context.now, self.config.get_slot_duration());
+        if now >= self.regular_time {
+            let time = self.config.get_slot_time(self.config.get_slot_at(now), STATUS_TWELFTHS);
+            self.regular_time = if time > now { time } else { time + slot_duration };
+            self.new_peer_count = 0;
+            self.select_peers(if self.is_current { REGULAR_PEER_COUNT } else { usize::MAX }, now);
+        }
+        if self.get_announcement_time(idle_time).is_some_and(|time| time <= now) {
+            self.fetch_time = None;
+            self.earliest_announcement_time = now + slot_duration / MAX_ANNOUNCEMENTS_PER_SLOT;
+            self.select_peers(ANNOUNCEMENT_PEER_COUNT, now);
+        }
+        let mut body = None;
+        for (peer, partner) in &mut self.partners {
+            if partner.request_id.is_none() && partner.due_time.take_if(|it| *it <= now).is_some() {
+                let body = body.get_or_insert_with(&mut encode_request).clone();
+                let request = (Service::Chain, body, MAX_STATUS_BYTES);
+                partner.request_id =
+                    Some(requester.send_request(*peer, "status", request, context));
+                partner.last_exchange_time = now;
+            }
+        }
+    }
+
+    pub fn get_deadline(&self, idle_time: Timestamp) -> Timestamp {
+        let idle_partners = self.partners.values().filter(|partner| partner.request_id.is_none());
+        (idle_partners.filter_map(|partner| partner.due_time))
+            .chain(self.get_announcement_time(idle_time))
+            .fold(self.regular_time, Timestamp::min)
+    }
+
+    /// Asks every peer for its status again.
+    pub fn reset_timers(&mut self, now: Timestamp) {
+        (self.regular_time, self.earliest_announcement_time) = (now, now);
+        for partner in self.partners.values_mut() {
+            (partner.last_exchange_time, partner.due_time) = (now, Some(now));
+        }
+    }
+}

@@ -1,0 +1,305 @@
+//! Decides which peer is asked next, for how much, and when the same data may be asked elsewhere.
+//!
+//! The peers that offer data in a lane take turns, and the fastest of them get at least half of
+//! the lane's time. The size of a request follows its peer's measured rate. A fetch
+//! reserves its subject in its lane and the later ones. For another peer it is *overdue* once it has run for twice that peer's own
+//! response time; that peer may then ask for the same data, and cancels an overdue fetch if
+//! `MAX_FETCH_COUNT` are in flight. A slow peer thus delays no fast one, and when every peer is slow,
+//! none repeats the work of another. See `journal/sync.md`.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use cassowary_types::p2p::{NetworkCommand, PeerId, RequestId};
+use cassowary_types::{Backoff, FairBudget, Standing, Timestamp};
+
+use super::lane::{Lane, Subject};
+use super::limits::MAX_FETCH_COUNT;
+use super::requester::Requester;
+use crate::import::Context;
+
+/// A request names as many items as its peer has delivered in this time.
+const TARGET_RESPONSE_TIME: Duration = Duration::from_millis(600);
+/// A faster response counts as taking this long.
+const MIN_RESPONSE_TIME: Duration = Duration::from_millis(10);
+
+/// What a peer can be asked for in one lane.
+#[derive(Debug)]
+pub enum Offer {
+    Available(Subject),
+    /// Its data is reserved, or depends on data that is being fetched.
+    Blocked,
+    /// Nothing until the next `Scheduler::add_offer`.
+    Exhausted,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Outcome {
+    Failure,
+    #[default]
+    NoNewData,
+    NewData {
+        item_count: usize,
+    },
+}
+
+#[derive(Debug)]
+pub struct Fetch {
+    pub peer: PeerId,
+    pub lane: Lane,
+    pub subject: Subject,
+    sent_at: Timestamp,
+    /// Zero until it ends.
+    duration: Duration,
+    /// Of the peer's previous fetch in the lane.
+    previous_outcome: Outcome,
+}
+
+/// The record of one peer in one lane.
+#[derive(Clone, Copy, Debug, Default)]
+struct Source {
+    response_time: Duration,
+    /// New items per `TARGET_RESPONSE_TIME`, in the last response that had any.
+    item_rate: usize,
+    standing: Standing,
+    last_outcome: Outcome,
+    backoff: Backoff,
+}
+
+impl Source {
+    /// Returns when `fetch` is overdue for this source. A peer that failed last time reserves
+    /// nothing against those that did not, so false claims delay a lane only once.
+    fn get_overdue_time(&self, fetch: &Fetch, min_delay: Duration) -> Timestamp {
+        if fetch.previous_outcome == Outcome::Failure && self.last_outcome != Outcome::Failure {
+            return fetch.sent_at;
+        }
+        fetch.sent_at + (2 * self.response_time).max(min_delay)
+    }
+}
+
+pub struct Scheduler {
+    /// No fetch is overdue sooner.
+    min_delay: Duration,
+    /// The peers with an offer, by `Lane`. They are charged microseconds.
+    turns: [FairBudget<PeerId, ()>; Lane::ALL.len()],
+    sources: BTreeMap<(PeerId, Lane), Source>,
+    fetches: BTreeMap<RequestId, Fetch>,
+    /// Until this time, `send_fetches` has nothing to do.
+    deadline: Option<Timestamp>,
+}
+
+impl Scheduler {
+    pub fn new(min_delay: Duration) -> Self {
+        let turns = Lane::ALL.map(|_| FairBudget::new(usize::MAX, usize::MAX));
+        let (sources, fetches) = Default::default();
+        Self { min_delay, turns, sources, fetches, deadline: None }
+    }
+
+    pub fn remove_peer(&mut self, peer: PeerId) {
+        for lane in Lane::ALL {
+            self.sources.remove(&(peer, lane));
+            self.turns[lane as usize].remove(peer);
+        }
+        self.fetches.retain(|_, fetch| fetch.peer != peer);
+        self.invalidate_offers();
+    }
+
+    /// Gives the connected `peer` turns in `lane` until its offer is `Offer::Exhausted`.
+    pub fn add_offer(&mut self, peer: PeerId, lane: Lane) {
+        self.sources.entry((peer, lane)).or_default();
+        if self.turns[lane as usize].count_items_of(peer) == 0 {
+            _ = self.turns[lane as usize].push(peer, ());
+        }
+        self.invalidate_offers();
+    }
+
+    /// Makes the next `send_fetches` look at every offer again.
+    pub fn invalidate_offers(&mut self) {
+        self.deadline = Some(Timestamp::ZERO);
+    }
+
+    pub fn get_deadline(&self) -> Option<Timestamp> {
+        self.deadline
+    }
+
+    /// Returns the time from which no fetch in flight is expected to end soon.
+    pub fn get_idle_time(&self) -> Timestamp {
+        let get_time = |fetch| Source::default().get_overdue_time(fetch, self.min_delay);
+        self.fetches.values().map(get_time).max().unwrap_or_default()
+    }
+
+    /// `find_offer` gets the most items to ask for, and the subjects that are reserved.
+    pub fn send_fetches(
+        &mut self,
+        mut find_offer: impl FnMut(PeerId, Lane, usize, &[&Subject]) -> Offer,
+        requester: &mut Requester,
+        context: &mut Context,
+    ) {
+        if self.deadline.take_if(|deadline| *deadline <= context.now).is_none() {
+            return;
+        }
+        for lane in Lane::ALL {
+            while let Some((peer, offer)) = self.take_turn(lane, &mut find_offer, context.now) {
+                if let Offer::Available(subject) = offer {
+                    self.send_fetch(peer, lane, subject, requester, context);
+                }
+            }
+        }
+        metrics::gauge!("cassowary_sync_requests_in_flight").set(self.fetches.len() as f64);
+    }
+
+    /// Returns the next peer that may fetch and is not blocked. For the peers before it, lowers
+    /// `deadline` to the time at which that can change.
+    fn take_turn(
+        &mut self,
+        lane: Lane,
+        mut find_offer: impl FnMut(PeerId, Lane, usize, &[&Subject]) -> Offer,
+        now: Timestamp,
+    ) -> Option<(PeerId, Offer)> {
+        let mut offer = Offer::Blocked;
+        let (peer, ()) = self.turns[lane as usize].pop_if(|peer, _| {
+            let Some(source) = self.sources.get(&(peer, lane)) else { return false };
+            let get_overdue_time = |fetch| source.get_overdue_time(fetch, self.min_delay);
+            let times = self.fetches.values().map(get_overdue_time);
+            let has_capacity = times.clone().filter(|time| *time > now).count() < MAX_FETCH_COUNT;
+            let times = times.chain([source.backoff.get_retry_time()]).filter(|time| *time > now);
+            self.deadline = times.chain(self.deadline).min();
+
+            let lane_fetches = self.fetches.values().filter(|fetch| fetch.lane == lane);
+            // Only one of the fastest peers gets several requests at once.
+            let is_ready = (lane_fetches.clone().filter(|fetch| fetch.peer == peer)).all(|fetch| {
+                source.standing == Standing::Established && get_overdue_time(fetch) > now
+            });
+            let active_count = lane_fetches.filter(|fetch| get_overdue_time(fetch) > now).count();
+            if has_capacity
+                && is_ready
+                && source.backoff.is_due(now)
+                && active_count < lane.get_max_fetch_count()
+            {
+                let reserved: Vec<&Subject> = (self.fetches.values())
+                    .filter(|fetch| fetch.lane <= lane && get_overdue_time(fetch) > now)
+                    .map(|fetch| &fetch.subject)
+                    .collect();
+                let (min_count, max_count) = lane.get_item_counts().into_inner();
+                offer =
+                    find_offer(peer, lane, source.item_rate.clamp(min_count, max_count), &reserved);
+            }
+            !matches!(offer, Offer::Blocked)
+        })?;
+        Some((peer, offer))
+    }
+
+    fn send_fetch(
+        &mut self,
+        peer: PeerId,
+        lane: Lane,
+        subject: Subject,
+        requester: &mut Requester,
+        context: &mut Context,
+    ) {
+        let (source, now) = (self.sources[&(peer, lane)], context.now);
+        if self.fetches.len() >= MAX_FETCH_COUNT {
+            self.cancel_overdue_fetch(&source, requester, context);
+        }
+        let turns = &mut self.turns[lane as usize];
+        if source.standing == Standing::New {
+            // Paid in advance, or each of many silent identities would go before a proven peer.
+            turns.charge(peer, self.min_delay.as_micros() as usize);
+        }
+        _ = turns.push(peer, ());
+        tracing::trace!(%peer, ?lane, ?subject, "sending a fetch");
+        let id =
+            requester.send_request(peer, subject.get_name(), subject.encode_request(), context);
+        let previous_outcome = source.last_outcome;
+        self.fetches.insert(
+            id,
+            Fetch { peer, lane, subject, sent_at: now, duration: Duration::ZERO, previous_outcome },
+        );
+    }
+
+    /// The cancelled peer's response time rises to the time that it took, so peers that are all slow
+    /// stop cancelling each other.
+    fn cancel_overdue_fetch(
+        &mut self,
+        source: &Source,
+        requester: &mut Requester,
+        context: &mut Context,
+    ) {
+        let cancelled = (self.fetches.iter())
+            .filter(|(_, fetch)| source.get_overdue_time(fetch, self.min_delay) <= context.now)
+            .min_by_key(|(_, fetch)| (fetch.previous_outcome, Reverse(fetch.sent_at)));
+        if let Some((&id, _)) = cancelled
+            && let Some(fetch) = self.finish_fetch(id, true, context.now)
+        {
+            metrics::counter!("cassowary_sync_requests_cancelled_total").increment(1);
+            context.commands.push(NetworkCommand::CancelRequest(id));
+            self.record_outcome(&fetch, Outcome::Failure, requester, context.now);
+        }
+    }
+
+    /// Ends the fetch `id`. `record_outcome` must follow. Without `is_transfer`, its duration says
+    /// nothing about the link.
+    pub fn finish_fetch(
+        &mut self,
+        id: RequestId,
+        is_transfer: bool,
+        now: Timestamp,
+    ) -> Option<Fetch> {
+        let mut fetch = self.fetches.remove(&id)?;
+        self.invalidate_offers();
+        fetch.duration = now.saturating_sub(fetch.sent_at).max(MIN_RESPONSE_TIME);
+        let charged_duration = fetch.duration.min(self.min_delay);
+        self.turns[fetch.lane as usize].charge(fetch.peer, charged_duration.as_micros() as usize);
+        let source = self.sources.get_mut(&(fetch.peer, fetch.lane))?;
+        if is_transfer {
+            source.response_time = fetch.duration.max((source.response_time + fetch.duration) / 2);
+        }
+        Some(fetch)
+    }
+
+    /// Returns the time from which the peer may be asked again in that lane.
+    pub fn record_outcome(
+        &mut self,
+        fetch: &Fetch,
+        outcome: Outcome,
+        requester: &mut Requester,
+        now: Timestamp,
+    ) -> Timestamp {
+        self.invalidate_offers();
+        let turns = &mut self.turns[fetch.lane as usize];
+        let competitors = self.sources.iter().filter(|((peer, lane), _)| {
+            *lane == fetch.lane && *peer != fetch.peer && turns.count_items_of(*peer) > 0
+        });
+        let best_rate = competitors.map(|(_, source)| source.item_rate).max().unwrap_or(0);
+        let Some(source) = self.sources.get_mut(&(fetch.peer, fetch.lane)) else { return now };
+        (source.last_outcome, source.standing) = (outcome, Standing::New);
+        match outcome {
+            Outcome::Failure => {
+                source.item_rate = 0;
+                requester.record_failure(&mut source.backoff, now);
+            }
+            Outcome::NoNewData => source.backoff.reset(),
+            Outcome::NewData { item_count } => {
+                source.backoff.reset();
+                let factor = TARGET_RESPONSE_TIME.div_duration_f64(fetch.duration);
+                source.item_rate = (item_count as f64 * factor) as usize;
+                // Being the best so far is not enough, or slow peers would delay the trial of others.
+                let is_fast =
+                    factor >= 2.0 || source.item_rate >= 2 * fetch.lane.get_item_counts().start();
+                if is_fast && 2 * source.item_rate >= best_rate {
+                    source.standing = Standing::Established;
+                }
+            }
+        }
+        turns.set_standing(fetch.peer, source.standing);
+        source.backoff.get_retry_time()
+    }
+
+    /// Makes every timer due.
+    pub fn reset_timers(&mut self, now: Timestamp) {
+        self.sources.values_mut().for_each(|source| source.backoff.reset());
+        self.fetches.values_mut().for_each(|fetch| fetch.sent_at = now);
+        self.invalidate_offers();
+    }
+}

@@ -1,0 +1,143 @@
+mod network;
+
+use cassowary_state::{BlockOptions, BuiltBlock, ChainBuilder};
+
+use self::network::{Behaviour, Host, Network, get_peer};
+use super::limits::*;
+use super::*;
+
+const FAST_BYTES_PER_SECOND: f64 = 12.5e6;
+
+fn create_builder() -> ChainBuilder {
+    ChainBuilder::new(1, 64)
+}
+
+/// Builds a chain that finalizes nothing, as one side of an even partition does.
+fn build_unfinalized_chain(block_count: usize, mean_payload_bytes: usize) -> Vec<BuiltBlock> {
+    let mut builder = create_builder();
+    let build_block = |index: usize| {
+        let payload_bytes = mean_payload_bytes * (50 + (50 + 37 * index) % 101) / 100;
+        builder
+            .build_block(&BlockOptions { participation: 0.5, payload_bytes, ..Default::default() })
+            .unwrap()
+    };
+    (0..block_count).map(build_block).collect()
+}
+
+fn count_bytes(blocks: &[BuiltBlock]) -> f64 {
+    blocks.iter().map(|it| (it.block.ssz_bytes_len() + it.envelope.ssz_bytes_len()) as f64).sum()
+}
+
+#[test]
+fn long_chain_arrives_once_and_at_the_rate_of_the_link() {
+    let blocks = build_unfinalized_chain(600, 130_000);
+    for peer_count in [1, 16] {
+        let mut network = Network::new(&blocks, FAST_BYTES_PER_SECOND);
+        network.add_peers(peer_count, Behaviour::Honest);
+        let (seconds, needed_bytes) = (network.run_until_synced(), count_bytes(&blocks));
+        assert!(seconds < 1.25 * needed_bytes / FAST_BYTES_PER_SECOND, "{peer_count}: {seconds}");
+        assert!(network.received_bytes < 1.02 * needed_bytes, "{}", network.received_bytes);
+    }
+}
+
+#[test]
+fn link_that_is_slower_than_every_timeout_carries_few_duplicates() {
+    // One payload takes 16 s.
+    let blocks = build_unfinalized_chain(100, 32_000);
+    for peer_count in [1, 16] {
+        let mut network = Network::new(&blocks, 2000.0);
+        network.client.sync.set_current(true);
+        network.add_peers(peer_count, Behaviour::Honest);
+        network.run_until_synced();
+        // Each peer may repeat one smallest request of each lane before its time is known.
+        let max_wasted_bytes = peer_count as f64 * count_bytes(&blocks[..4]);
+        let wasted_bytes = network.received_bytes - count_bytes(&blocks);
+        assert!(wasted_bytes < max_wasted_bytes, "{peer_count}: {wasted_bytes}");
+    }
+}
+
+#[test]
+fn hostile_majority_delays_a_sync_by_a_bounded_time_per_peer() {
+    let unfinalized_blocks = build_unfinalized_chain(300, 1000);
+    for blocks in [unfinalized_blocks, create_builder().build_blocks(600).unwrap()] {
+        for behaviour in
+            [Behaviour::Silent, Behaviour::Trickling, Behaviour::Refusing, Behaviour::Delaying]
+        {
+            let mut network = Network::new(&blocks, FAST_BYTES_PER_SECOND);
+            network.add_peers(12, behaviour);
+            network.add_peers(1, Behaviour::Honest);
+            // Each can hold the blocks for a second, and then the payloads.
+            let seconds = network.run_until_synced();
+            assert!(seconds < 24.0, "{behaviour:?}: {seconds}");
+        }
+    }
+}
+
+#[test]
+fn finalized_blocks_arrive_once_from_several_peers_and_without_payloads() {
+    let mut builder = create_builder();
+    let options = BlockOptions { payload_bytes: 2000, ..Default::default() };
+    let blocks = Vec::from_iter((0..1000).map(|_| builder.build_block(&options).unwrap()));
+    let mut network = Network::new(&blocks, 1e5);
+    network.client.import_blocks(&build_unfinalized_chain(100, 10));
+    network.add_peers(4, Behaviour::Honest);
+    network.run_until_synced();
+    let needed_bytes = count_bytes(&blocks) - 900.0 * 2000.0;
+    assert!(network.received_bytes < needed_bytes, "{}", network.received_bytes);
+}
+
+#[test]
+fn requests_of_a_heal_do_not_grow_with_the_number_of_returning_peers() {
+    let blocks = build_unfinalized_chain(4, 1000);
+    let request_counts = [12, 48].map(|peer_count| {
+        let mut network = Network::new(&blocks, FAST_BYTES_PER_SECOND);
+        network.client.sync.set_current(true);
+        network.run_step();
+        network.add_peers(peer_count, Behaviour::Honest);
+        (0..1100).for_each(|_| network.run_step());
+        assert!(network.has_server_head());
+        network.request_count
+    });
+    assert!(request_counts[0] == request_counts[1] && request_counts[0] < 16, "{request_counts:?}");
+}
+
+#[test]
+fn forks_for_old_slots_do_not_delay_the_head() {
+    let blocks = build_unfinalized_chain(40, 1000);
+    let seconds = [0, 200].map(|fork_count| {
+        let mut network = Network::new(&blocks, FAST_BYTES_PER_SECOND);
+        network.client.import_blocks(&blocks[..38]);
+        for index in 0..fork_count {
+            let graffiti = Root::repeat_byte(index + 1);
+            let options = BlockOptions { graffiti, participation: 0.0, ..Default::default() };
+            let mut builder =
+                create_builder().fork_at(blocks[usize::from(index % 30)].state.clone());
+            network.server.import_blocks(&[builder.build_block(&options).unwrap()]);
+        }
+        network.add_peers(4, Behaviour::Honest);
+        network.run_until_synced()
+    });
+    assert_eq!(seconds[0], seconds[1]);
+}
+
+#[test]
+fn identities_that_flood_requests_and_read_nothing_do_not_starve_a_new_peer() {
+    let blocks = build_unfinalized_chain(1, RESPONSE_TARGET_BYTES);
+    let mut host = Host::new(2, &blocks);
+    let body = ChainRequest::Payloads(vec![blocks[0].root]).as_ssz_bytes();
+    (0..9).for_each(|index| host.sync.add_peer(get_peer(index), Timestamp::ZERO));
+    let mut served_ids = Vec::new();
+    for round in 0..4 {
+        for id in 1000 * (round + 1)..1000 * (round + 2) {
+            host.handle_request(id, get_peer(1 + id as usize % 8), &body);
+        }
+        host.handle_request(round, get_peer(0), &body);
+        served_ids.extend(host.poll_commands().iter().filter_map(|command| match command {
+            NetworkCommand::Respond { id, result: Ok(_) } => Some(id.0),
+            _ => None,
+        }));
+        assert!(served_ids.contains(&round));
+        host.sync.handle_response_finished(InboundId(round));
+    }
+    assert_eq!(served_ids.len(), 4 + 8 * MAX_UNSENT_BYTES_PER_PEER / RESPONSE_TARGET_BYTES);
+}

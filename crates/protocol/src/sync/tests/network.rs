@@ -1,0 +1,214 @@
+//! One syncing node behind a link with a rate, and its peers, on virtual time.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use cassowary_state::BuiltBlock;
+use cassowary_storage::{ChainStore, MemoryDisk};
+
+use super::*;
+use crate::chain::Chain;
+use crate::votes::Pools;
+
+const STEP: Duration = Duration::from_millis(10);
+const ROUND_TRIP: Duration = Duration::from_millis(100);
+
+pub fn get_peer(index: usize) -> PeerId {
+    PeerId(Root::repeat_byte(index as u8))
+}
+
+pub struct Host {
+    pub sync: Sync,
+    pub importer: Importer,
+    commands: Vec<NetworkCommand>,
+    now: Timestamp,
+}
+
+impl Host {
+    pub fn new(slot: Slot, blocks: &[BuiltBlock]) -> Self {
+        let builder = create_builder();
+        let (config, now) = (builder.get_config(), builder.get_config().get_slot_start(slot));
+        let store = ChainStore::open(Arc::new(MemoryDisk::default()), config).unwrap();
+        store.initialize(builder.get_anchor()).unwrap();
+        let importer = Importer::new(Chain::open(config.clone(), store).unwrap(), Pools::new());
+        let mut host =
+            Self { sync: Sync::new(config.clone(), now), importer, commands: Vec::new(), now };
+        host.import_blocks(blocks);
+        host
+    }
+
+    pub fn import_blocks(&mut self, blocks: &[BuiltBlock]) {
+        let chain = &mut self.importer.chain;
+        for built in blocks {
+            chain.import_block(built.block.clone(), built.header.slot, true).unwrap();
+            chain.import_payload(&built.envelope).unwrap();
+        }
+        chain.update_head().unwrap();
+    }
+
+    pub fn handle_request(&mut self, id: u64, peer: PeerId, body: &[u8]) {
+        let context = &mut Context { now: self.now, commands: &mut self.commands };
+        self.sync.handle_request(InboundId(id), peer, body, context);
+    }
+
+    pub fn poll_commands(&mut self) -> Vec<NetworkCommand> {
+        loop {
+            let context = &mut Context { now: self.now, commands: &mut self.commands };
+            self.importer.import_ready(context).unwrap();
+            self.sync.poll(&mut self.importer, context).unwrap();
+            self.importer.chain.update_head().unwrap();
+            if self.sync.get_next_deadline(self.now) > self.now {
+                return std::mem::take(&mut self.commands);
+            }
+        }
+    }
+
+    fn answer_request(&mut self, request: &OutboundRequest) -> Result<Bytes, Refusal> {
+        if request.service == Service::FinalizedBlocks {
+            let FinalizedBlocksRequest { start_slot, max_count } =
+                Decode::from_ssz_bytes(&request.body).unwrap();
+            let store = self.importer.chain.get_store();
+            let roots = store.get_finalized_roots(start_slot..Slot::MAX, max_count as usize);
+            let blocks = roots.iter().map(|(_, root)| store.read_block(*root).unwrap().unwrap());
+            return Ok(Vec::from_iter(blocks).as_ssz_bytes().into());
+        }
+        self.handle_request(0, get_peer(0), &request.body);
+        let result = self.poll_commands().into_iter().find_map(|command| match command {
+            NetworkCommand::Respond { result, .. } => Some(result),
+            _ => None,
+        });
+        self.sync.handle_response_finished(InboundId(0));
+        result.unwrap()
+    }
+}
+
+/// How a peer treats fetches. All peers answer statuses as `Network::server` does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Behaviour {
+    Honest,
+    Silent,
+    /// It sends a byte before each timeout, and never finishes.
+    Trickling,
+    Refusing,
+    /// It answers with one item, just before the request is overdue.
+    Delaying,
+}
+
+struct Transfer {
+    request: OutboundRequest,
+    result: Result<Bytes, RequestError>,
+    start_time: Timestamp,
+    remaining_bytes: f64,
+}
+
+pub struct Network {
+    pub client: Host,
+    /// Holds the chain of every peer.
+    pub server: Host,
+    peers: Vec<Behaviour>,
+    bytes_per_second: f64,
+    transfers: Vec<Transfer>,
+    /// Of fetches only.
+    pub received_bytes: f64,
+    pub request_count: usize,
+}
+
+impl Network {
+    /// Starts in the slot after the server's `blocks`.
+    pub fn new(blocks: &[BuiltBlock], bytes_per_second: f64) -> Self {
+        let slot = blocks.iter().map(|built| built.header.slot + 1).max().unwrap();
+        let (client, mut server) = (Host::new(slot, &[]), Host::new(slot, blocks));
+        server.sync.add_peer(get_peer(0), server.now);
+        let (peers, transfers) = Default::default();
+        Self {
+            client,
+            server,
+            peers,
+            bytes_per_second,
+            transfers,
+            received_bytes: 0.0,
+            request_count: 0,
+        }
+    }
+
+    pub fn add_peers(&mut self, count: usize, behaviour: Behaviour) {
+        for _ in 0..count {
+            self.client.sync.add_peer(get_peer(self.peers.len()), self.client.now);
+            self.peers.push(behaviour);
+        }
+    }
+
+    fn start_transfer(&mut self, request: OutboundRequest) {
+        let is_status = request.max_response_bytes == MAX_STATUS_BYTES;
+        let result = self.server.answer_request(&request).map_err(RequestError::from);
+        let (result, delay) = match self.peers[usize::from(request.peer.0[0])] {
+            _ if is_status => (result, ROUND_TRIP),
+            Behaviour::Honest => (result, ROUND_TRIP),
+            Behaviour::Silent => (Err(RequestError::Timeout), request.timeout),
+            Behaviour::Trickling => (result, Duration::from_secs(1 << 30)),
+            Behaviour::Refusing => (Err(Refusal::Unavailable.into()), ROUND_TRIP),
+            Behaviour::Delaying => {
+                let mut items = Vec::<Vec<u8>>::from_ssz_bytes(&result.unwrap()).unwrap();
+                items.truncate(1);
+                (Ok(items.as_ssz_bytes().into()), Duration::from_millis(950))
+            }
+        };
+        let remaining_bytes = result.as_ref().map_or(0, Bytes::len) as f64;
+        self.request_count += 1;
+        self.transfers.push(Transfer {
+            request,
+            result,
+            start_time: self.client.now + delay,
+            remaining_bytes,
+        });
+    }
+
+    /// The transfers that have started share the link equally.
+    pub fn run_step(&mut self) {
+        for command in self.client.poll_commands() {
+            match command {
+                NetworkCommand::Request(request) => self.start_transfer(request),
+                NetworkCommand::CancelRequest(id) => {
+                    self.transfers.retain(|it| it.request.id != id)
+                }
+                NetworkCommand::ReportPeer { .. } => panic!("unexpected {command:?}"),
+                _ => {}
+            }
+        }
+        let fetches =
+            self.transfers.iter().filter(|it| it.request.max_response_bytes != MAX_STATUS_BYTES);
+        assert!(fetches.count() <= MAX_FETCH_COUNT);
+        let now = self.client.now + STEP;
+        (self.client.now, self.server.now) = (now, now);
+        let started = Vec::from_iter(self.transfers.iter_mut().filter(|it| it.start_time <= now));
+        let share = self.bytes_per_second * STEP.as_secs_f64() / started.len() as f64;
+        for transfer in started {
+            if transfer.request.max_response_bytes != MAX_STATUS_BYTES {
+                self.received_bytes += share.min(transfer.remaining_bytes);
+            }
+            transfer.remaining_bytes -= share;
+        }
+        let Host { sync, importer, commands, .. } = &mut self.client;
+        for Transfer { request, result, .. } in
+            self.transfers.extract_if(.., |it| it.remaining_bytes < 0.0)
+        {
+            let context = &mut Context { now, commands };
+            sync.handle_response((request.id, request.peer), result, importer, context).unwrap();
+        }
+    }
+
+    pub fn has_server_head(&self) -> bool {
+        let (chain, root) =
+            (&self.client.importer.chain, self.server.importer.chain.get_head().root);
+        chain.get_block(root).is_some_and(|block| block.is_connected && block.has_payload)
+    }
+
+    /// Returns the seconds of virtual time until the client holds the server's head and its payloads.
+    pub fn run_until_synced(&mut self) -> f64 {
+        let step_count = (1..1_000_000).find(|_| {
+            self.run_step();
+            self.has_server_head()
+        });
+        (STEP * step_count.expect("the client did not sync")).as_secs_f64()
+    }
+}
