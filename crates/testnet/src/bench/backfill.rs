@@ -71,10 +71,18 @@ pub(super) fn spawn_on_cores(
     process: &ProcessPlan,
     cores: &CpuSet,
 ) -> anyhow::Result<Process> {
+    start_on_cores(&setup.build_argv(process)?, &setup.layout.get_log_file(process), cores)
+}
+
+pub(super) fn start_on_cores(
+    argv: &[String],
+    log_path: &Path,
+    cores: &CpuSet,
+) -> anyhow::Result<Process> {
     // A child inherits the affinity of the thread that starts it.
     let own_cores = sched_getaffinity(None)?;
     sched_setaffinity(None, cores)?;
-    let result = Process::spawn(&setup.build_argv(process)?, &setup.layout.get_log_file(process));
+    let result = Process::spawn(argv, log_path);
     sched_setaffinity(None, &own_cores)?;
     result
 }
@@ -132,35 +140,59 @@ async fn check_records(
     Ok(())
 }
 
+/// The directories of the holders and, as the plan's last process, of one joiner.
+pub(super) struct BenchNetwork {
+    pub plan: Plan,
+    pub history: GeneratedHistory,
+    layout: Layout,
+    lock: std::fs::File,
+}
+
+impl BenchNetwork {
+    pub fn create(options: BackfillOptions<'_>) -> anyhow::Result<Self> {
+        let holders = NodeClass { stake: 1.0, ..NodeClass::new(Role::Node, options.holder_count) };
+        let mut classes = vec![holders, NodeClass::new(Role::Joiner, 1)];
+        if options.scenario.payload_retention >= options.scenario.history_slots {
+            for class in &mut classes {
+                class.arguments = vec!["--payload-retention".into(), "all".into()];
+            }
+        }
+        let scenario = Scenario { slot_ms: 12_000, classes, ..options.scenario };
+        scenario.validate()?;
+        let base_port = find_free_ports(2 * (options.holder_count + 1))?;
+        let mut plan = Plan::new(scenario, vec!["127.0.0.1".into()], base_port)?;
+        // Without validators the chain stands still, so that only backfill is measured.
+        plan.processes.iter_mut().for_each(|process| process.validators = 0..0);
+        let history = obtain_history(&plan.scenario, options.cache_directory)?;
+        let checkpoint = history.get_finalized_checkpoint();
+        ensure!(checkpoint.epoch > 0, "history_slots is too small for a finalized checkpoint");
+
+        let layout = Layout::new(options.work_directory)?;
+        let lock = layout.reset()?;
+        let config = history.create_config(plan.scenario.slot_ms, read_system_time())?;
+        history.write_network_directory(&config, layout.get_root())?;
+        let network = Self { plan, history, layout, lock };
+        network
+            .plan
+            .processes
+            .iter()
+            .try_for_each(|it| network.get_setup().create_directories(it))?;
+        rustix::fs::syncfs(&network.lock)?;
+        Ok(network)
+    }
+
+    pub fn get_setup(&self) -> Setup<'_> {
+        Setup { plan: &self.plan, layout: &self.layout, history: &self.history }
+    }
+}
+
 /// Runs the joiner until its history is verified, and checks what it serves.
 pub async fn backfill_node(options: BackfillOptions<'_>) -> anyhow::Result<BackfilledNode> {
-    let holders = NodeClass { stake: 1.0, ..NodeClass::new(Role::Node, options.holder_count) };
-    let mut classes = vec![holders, NodeClass::new(Role::Joiner, 1)];
     let payload_retention = options.scenario.payload_retention;
-    if payload_retention >= options.scenario.history_slots {
-        for class in &mut classes {
-            class.arguments = vec!["--payload-retention".into(), "all".into()];
-        }
-    }
-    let scenario = Scenario { slot_ms: 12_000, classes, ..options.scenario };
-    scenario.validate()?;
-    let base_port = find_free_ports(2 * (options.holder_count + 1))?;
-    let mut plan = Plan::new(scenario, vec!["127.0.0.1".into()], base_port)?;
-    // Without validators the chain stands still, so that only backfill is measured.
-    plan.processes.iter_mut().for_each(|process| process.validators = 0..0);
-    let history = obtain_history(&plan.scenario, options.cache_directory)?;
-    let checkpoint = history.get_finalized_checkpoint();
-    ensure!(checkpoint.epoch > 0, "history_slots is too small for a finalized checkpoint");
-
-    let layout = Layout::new(options.work_directory)?;
-    let lock = layout.reset()?;
-    let config = history.create_config(plan.scenario.slot_ms, read_system_time())?;
-    history.write_network_directory(&config, layout.get_root())?;
-    let setup = Setup { plan: &plan, layout: &layout, history: &history };
-    plan.processes.iter().try_for_each(|process| setup.create_directories(process))?;
-    rustix::fs::syncfs(&lock)?;
-
     let (joiner_cores, holder_cores) = split_cores(options.core_count)?;
+    let network = BenchNetwork::create(options)?;
+    let (setup, plan, history) = (network.get_setup(), &network.plan, network.history.clone());
+    let checkpoint = history.get_finalized_checkpoint();
     let (joiner, holders) = plan.processes.split_last().context("the plan has no joiner")?;
     let mut holder_processes = Vec::new();
     for holder in holders {
@@ -186,7 +218,7 @@ pub async fn backfill_node(options: BackfillOptions<'_>) -> anyhow::Result<Backf
         wall_s,
         cpu_s: usage.cpu_ms as f64 / 1000.0,
         peak_rss_mib: usage.peak_rss_kib as f64 / 1024.0,
-        stored_bytes: measure_directory(&layout.get_data_directory(joiner))?,
+        stored_bytes: measure_directory(&setup.layout.get_data_directory(joiner))?,
     };
     Ok(BackfilledNode { figures, client, history, process })
 }

@@ -3,6 +3,7 @@
 pub mod backfill;
 mod connection;
 pub mod fork_choice;
+pub mod forward_sync;
 pub mod head;
 mod light_clients;
 pub mod serve;

@@ -2,6 +2,7 @@
 
 mod backfill;
 mod fork_choice;
+mod forward_sync;
 mod head;
 mod serve;
 
@@ -11,6 +12,8 @@ pub enum Command {
     ForkChoice(fork_choice::Arguments),
     /// Times one joiner process that verifies and stores the whole history.
     Backfill(backfill::Arguments),
+    /// Times one node process that imports every block since genesis.
+    Sync(forward_sync::Arguments),
     /// Times history records over HTTP from a node that backfilled them, and verifies each.
     Serve(serve::Arguments),
     /// Times the head of a live chain beside backfill, history requests and 10,000 light clients.
@@ -21,6 +24,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::ForkChoice(arguments) => fork_choice::run(arguments),
         Command::Backfill(arguments) => backfill::run(arguments),
+        Command::Sync(arguments) => forward_sync::run(arguments),
         Command::Serve(arguments) => serve::run(arguments),
         Command::Head(arguments) => head::run(arguments),
     }
