@@ -7,6 +7,7 @@ use bytemuck::Pod;
 use cassowary_types::Root;
 use cassowary_types::hash::hash_blocks;
 use cassowary_types::merkle::merkleize_from_height;
+use rayon::prelude::*;
 
 use crate::hashed::Hashed;
 use crate::layout::ListLayout;
@@ -94,6 +95,12 @@ impl ChunkTree {
             }
             cache_chunk_roots(&batch);
         }
+    }
+
+    /// Caches the roots of the changed chunks, on all cores.
+    pub fn hash_chunks_in_parallel(&self) {
+        let stale_chunks = self.contents.chunks.iter().filter(|it| it.get_cached_root().is_none());
+        Vec::from_iter(stale_chunks).par_chunks(HASH_BATCH_CHUNKS).for_each(cache_chunk_roots);
     }
 
     /// Returns the heap bytes that `self` does not share with `other`.

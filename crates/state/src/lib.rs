@@ -39,7 +39,7 @@ pub use registry::Registry;
 pub use shuffling::{Committee, Shuffling};
 pub use state::{BeaconState, Validator};
 pub use transition::{
-    AppliedBlock, SignatureCheck, StalledBlock, apply_block, check_attestation,
+    AppliedBlock, SignatureCheck, StalledBlock, VerifiedBlock, apply_block, check_attestation,
     check_attester_slashing, check_bid, check_payload_attestation, check_proposer_slashing,
-    complete_block, derive_stalled_blocks, find_new_participants, process_slots,
+    complete_block, derive_stalled_blocks, find_new_participants, process_slots, verify_blocks,
 };

@@ -89,6 +89,13 @@ impl Shuffling {
         Committee { members, range: self.get_member_range(slot) }
     }
 
+    /// Returns the work that `get_committee` would do, for another thread. The order of the cache
+    /// changes now, and so does not depend on that thread.
+    pub(crate) fn create_shuffle_task(self) -> impl FnOnce() + Send {
+        let members = self.registry.shufflings.get_or_insert(self.id);
+        move || _ = members.get_or_init(|| self.compute_members())
+    }
+
     /// Returns the slot offset and committee position of `validator_index`, if it is active.
     pub fn find_assignment(&self, validator_index: ValidatorIndex) -> Option<(Slot, usize)> {
         (0..SLOTS_PER_EPOCH).find_map(|slot| {

@@ -3,22 +3,44 @@
 use std::sync::Arc;
 
 use cassowary_fork_choice::MAX_BLOCKS_PER_PROPOSER_SLOT;
-use cassowary_state::{BeaconState, apply_block};
+use cassowary_state::{BeaconState, apply_block, verify_blocks};
 use cassowary_storage::StorageError;
 use cassowary_types::constants::SLOTS_PER_EPOCH;
 use cassowary_types::{
-    BeaconBlockHeader, Domain, ProposerSlashing, Root, SignedBeaconBlock, SignedBeaconBlockHeader,
-    Slot, TreeHash, get_start_slot,
+    BeaconBlockHeader, Domain, ProposerSlashing, Root, Signature, SignedBeaconBlock,
+    SignedBeaconBlockHeader, Slot, TreeHash, get_start_slot,
 };
 
 use super::held_block::HeldBlock;
-use super::limits::{MAX_STORED_STATES_PER_INTERVAL, STORED_STATE_INTERVAL};
+use super::limits::{
+    MAX_PARALLEL_SLOTS, MAX_STORED_STATES_PER_INTERVAL, MIN_PARALLEL_BLOCK_COUNT,
+    STORED_STATE_INTERVAL,
+};
 use super::states::Origin;
 use super::{
     BlockImport, Chain, ChainEvent, IgnoreReason, ImportOutcome, InvalidReason, LookupError,
 };
 
 impl Chain {
+    /// Verifies a prefix of the chain `blocks` on all cores, if that is worthwhile and not yet done.
+    /// It only lowers the cost of importing those blocks next, in order.
+    pub fn verify_ahead(&mut self, blocks: &[Arc<SignedBeaconBlock>], current_slot: Slot) {
+        let [first, second, ..] = blocks else { return };
+        if self.verified_blocks.is_empty()
+            && first.message.slot > get_start_slot(self.fork_choice.get_finalized().epoch)
+            && !self.has_block(second.message.parent_root)
+            && let Some(state) =
+                self.states.cache.get(first.message.parent_root, first.message.slot)
+        {
+            let last_slot = current_slot.min(state.get_slot() + MAX_PARALLEL_SLOTS);
+            let block_count = blocks.iter().take_while(|it| it.message.slot <= last_slot).count();
+            if block_count >= MIN_PARALLEL_BLOCK_COUNT {
+                self.verified_blocks =
+                    verify_blocks(&state, &blocks[..block_count], &self.config).into();
+            }
+        }
+    }
+
     /// Verifies and stores `block` and adds it to fork choice, without an fsync. It needs the
     /// parent block but not its payload. `is_requested` says that a vote, a child or a peer's
     /// status named the block.
@@ -29,17 +51,27 @@ impl Chain {
         is_requested: bool,
     ) -> Result<BlockImport, StorageError> {
         self.states.set_current_slot(current_slot);
-        let header = block.message.compute_header();
+        let verified = self.verified_blocks.pop_front().filter(|it| Arc::ptr_eq(&it.block, &block));
+        let (header, post_state) = match verified {
+            Some(verified) => (verified.header, Some(verified.post_state)),
+            None => {
+                self.verified_blocks.clear();
+                (block.message.compute_header(), None)
+            }
+        };
         let root = header.tree_hash_root();
         let signed_header = SignedBeaconBlockHeader { message: header, signature: block.signature };
         let is_requested = is_requested || self.fork_choice.is_root_awaited(root);
-        let outcome = match self.check_header(root, &signed_header, current_slot, is_requested) {
+        let signature = post_state.is_none().then_some(&block.signature);
+        let outcome = match self.check_header(root, &header, signature, current_slot, is_requested)
+        {
             Err(outcome) => outcome,
             Ok(()) if !self.is_surplus(&header) => {
-                self.apply_and_hold(root, &block, current_slot, is_requested)?
+                self.apply_and_hold(root, &block, post_state, current_slot, is_requested)?
             }
             Ok(()) if self.surplus.has_capacity(current_slot, is_requested) => {
-                let outcome = self.apply_and_hold(root, &block, current_slot, is_requested)?;
+                let outcome =
+                    self.apply_and_hold(root, &block, post_state, current_slot, is_requested)?;
                 if outcome == ImportOutcome::Imported {
                     self.surplus.charge_block();
                 }
@@ -60,22 +92,28 @@ impl Chain {
     /// parent names.
     pub fn has_expected_proposer(&mut self, block: &SignedBeaconBlock, current_slot: Slot) -> bool {
         let header = block.message.compute_header();
-        let signed_header = SignedBeaconBlockHeader { message: header, signature: block.signature };
-        self.check_header(header.tree_hash_root(), &signed_header, current_slot, false).is_ok()
+        self.check_header(
+            header.tree_hash_root(),
+            &header,
+            Some(&block.signature),
+            current_slot,
+            false,
+        )
+        .is_ok()
             && self.states.cache.get(header.parent_root, header.slot).is_some_and(|state| {
                 state.get_proposer_index(header.slot).map(u64::from) == Ok(header.proposer_index)
             })
     }
 
-    /// Runs the checks that need no state.
+    /// Runs the checks that need no state. `signature` is `None` if it has been verified.
     fn check_header(
         &self,
         root: Root,
-        signed_header: &SignedBeaconBlockHeader,
+        header: &BeaconBlockHeader,
+        signature: Option<&Signature>,
         current_slot: Slot,
         is_requested: bool,
     ) -> Result<(), ImportOutcome> {
-        let header = &signed_header.message;
         if self.has_block(root) {
             return Err(ImportOutcome::Known);
         }
@@ -87,7 +125,7 @@ impl Chain {
         let message = self.config.get_signing_root(Domain::Proposer, root);
         let key = self.get_registry().get_validator_key(header.proposer_index);
         let scheme = self.config.signature_scheme;
-        if !key.is_some_and(|key| scheme.verify(key, message, &signed_header.signature)) {
+        if signature.is_some_and(|it| !key.is_some_and(|key| scheme.verify(key, message, it))) {
             return Err(ImportOutcome::Invalid(InvalidReason::ProposerSignature));
         }
         if header.slot > current_slot {
@@ -115,20 +153,26 @@ impl Chain {
         &mut self,
         root: Root,
         block: &Arc<SignedBeaconBlock>,
+        verified_state: Option<BeaconState>,
         current_slot: Slot,
         is_requested: bool,
     ) -> Result<ImportOutcome, StorageError> {
         let (slot, parent_root) = (block.message.slot, block.message.parent_root);
         let origin = if is_requested { Origin::Requested } else { Origin::Gossip };
-        let mut state = match self.states.load(&self.tree, parent_root, slot, origin) {
-            Err(LookupError::RegenerationBudget) => {
-                return Ok(ImportOutcome::Ignored(IgnoreReason::RegenerationBudget));
+        let state = if let Some(state) = verified_state {
+            state
+        } else {
+            let mut state = match self.states.load(&self.tree, parent_root, slot, origin) {
+                Err(LookupError::RegenerationBudget) => {
+                    return Ok(ImportOutcome::Ignored(IgnoreReason::RegenerationBudget));
+                }
+                result => Arc::unwrap_or_clone(result?),
+            };
+            if let Err(error) = apply_block(&mut state, block, &self.config, true) {
+                return Ok(ImportOutcome::Invalid(error.into()));
             }
-            result => Arc::unwrap_or_clone(result?),
+            state
         };
-        if let Err(error) = apply_block(&mut state, block, &self.config, true) {
-            return Ok(ImportOutcome::Invalid(error.into()));
-        }
         self.store.add_block(block, &state)?;
         // `precompute` stores the states of the live chain; sync outruns it.
         let is_syncing = slot + SLOTS_PER_EPOCH < current_slot;

@@ -40,6 +40,11 @@ pub const MAX_UNCHARGED_GAP_SLOTS: Slot = 64;
 /// Regenerating a shuffling other than the head's is charged one slot per this many validators.
 pub const SHUFFLED_VALIDATORS_PER_SLOT: usize = 16_384;
 
+/// Fewer consecutive blocks are not worth waking the thread pool.
+pub const MIN_PARALLEL_BLOCK_COUNT: usize = 8;
+/// Bounds the post-states that wait for their import, and the work that an invalid block wastes.
+pub const MAX_PARALLEL_SLOTS: Slot = 160;
+
 /// Blocks of one slot that are always held. Two sides of a partition need no more.
 pub const FREE_BLOCKS_PER_SLOT: usize = 2;
 /// Further blocks of a slot that are off the head's proposer schedule, or beyond a proposer's

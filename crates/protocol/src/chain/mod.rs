@@ -28,7 +28,7 @@ use std::sync::Arc;
 
 pub use cassowary_fork_choice::BlockWeights;
 use cassowary_fork_choice::ForkChoice;
-use cassowary_state::{Anchor, BeaconState, Registry, Shuffling};
+use cassowary_state::{Anchor, BeaconState, Registry, Shuffling, VerifiedBlock};
 use cassowary_storage::ChainStore;
 use cassowary_types::{
     BeaconBlockHeader, Checkpoint, Epoch, Head, NetworkConfig, Root, Slot, ValidatorIndex,
@@ -57,6 +57,8 @@ pub struct Chain {
     /// The highest checkpoint that a held block finalizes, connected or not.
     highest_finalized: Checkpoint,
     surplus: SurplusAllowance,
+    /// The results of `verify_ahead`, for the next calls of `import_block`.
+    verified_blocks: VecDeque<VerifiedBlock>,
     unconnected_votes: VecDeque<GossipVote>,
     shufflings: RecentMap<(Root, Epoch), Shuffling>,
     ptcs: RecentMap<Root, Arc<[ValidatorIndex]>>,

@@ -94,6 +94,7 @@ impl Chain {
             states,
             highest_finalized: checkpoint,
             surplus: SurplusAllowance::default(),
+            verified_blocks: VecDeque::new(),
             unconnected_votes: VecDeque::new(),
             shufflings: RecentMap::new("shufflings", MAX_CACHED_SHUFFLINGS),
             ptcs: RecentMap::new("ptcs", MAX_CACHED_PTCS),

@@ -126,6 +126,9 @@ pub struct Importer {
     forwarding: Forwarding,
     /// The last imported block. Its votes enter the pools after its head is reported.
     unpooled_block: Option<Arc<SignedBeaconBlock>>,
+    /// Imported blocks that a peer calls finalized. Only the votes of those that are still held at
+    /// the next other import enter the pools, which would verify each of them again.
+    unpooled_roots: Vec<Root>,
     current_slot: Slot,
 }
 
@@ -142,6 +145,7 @@ impl Importer {
             missing,
             forwarding,
             unpooled_block,
+            unpooled_roots: Vec::new(),
             current_slot: 0,
         }
     }
@@ -247,14 +251,28 @@ impl Importer {
     }
 
     /// Returns the highest slot whose block is due at `now`.
-    fn get_latest_block_slot(&self, now: Timestamp) -> Slot {
+    pub fn get_latest_block_slot(&self, now: Timestamp) -> Slot {
         let config = self.chain.get_config();
         config.get_slot_at(now + config.get_clock_tolerance())
     }
 
     fn pool_block_votes(&mut self) -> Result<(), StorageError> {
-        let block = self.unpooled_block.take();
-        block.map_or(Ok(()), |block| self.pools.handle_block(&mut self.chain, &block))
+        let Some(last_block) = self.unpooled_block.take() else { return Ok(()) };
+        for root in std::mem::take(&mut self.unpooled_roots) {
+            if self.chain.has_block(root) {
+                let block = self.chain.get_store().read_required_record(root)?.block;
+                self.pools.handle_block(&mut self.chain, &block)?;
+            }
+        }
+        self.pools.handle_block(&mut self.chain, &last_block)
+    }
+
+    /// Postpones pooling the votes of the block `root`, if it has just been imported.
+    pub fn expect_finality(&mut self, root: Root) {
+        let pruned_count =
+            self.unpooled_roots.iter().take_while(|it| !self.chain.has_block(**it)).count();
+        self.unpooled_roots.drain(..pruned_count);
+        self.unpooled_roots.extend(self.unpooled_block.take().map(|_| root));
     }
 
     /// Imports the waiting messages whose block has arrived or whose slot has started.

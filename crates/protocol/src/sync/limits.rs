@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use cassowary_types::SignatureScheme;
 use cassowary_types::constants::MAX_PAYLOAD_BYTES;
 
 /// A node learns an older leaf only from a vote or a child that names it.
@@ -30,8 +31,6 @@ pub const MAX_BLOCK_TARGETS_PER_PEER: usize = MAX_STATUS_LEAF_COUNT + 16;
 pub const MAX_UNAVAILABLE_PAYLOADS_PER_PEER: usize = 4096;
 /// Fetches in flight, overdue ones included. Each may buffer `MAX_RESPONSE_BYTES`.
 pub const MAX_FETCH_COUNT: usize = 8;
-/// Fetched blocks that one `Node::poll` imports, so that other events do not wait for a response.
-pub const MAX_BLOCKS_PER_POLL: usize = 32;
 /// A request fails after a slot without progress, and no sooner than this.
 pub const MIN_REQUEST_TIMEOUT: Duration = Duration::from_secs(4);
 
@@ -39,3 +38,12 @@ pub const MIN_REQUEST_TIMEOUT: Duration = Duration::from_secs(4);
 pub const MAX_QUEUED_REQUEST_COUNT: usize = 256;
 /// A peer's next request waits while the transport holds this much of the responses to it.
 pub const MAX_UNSENT_BYTES_PER_PEER: usize = 3 * RESPONSE_TARGET_BYTES;
+
+/// Returns how many fetched blocks one `Node::poll` imports. Other events wait for that, and each
+/// step can cost a finalization.
+pub fn get_max_blocks_per_poll(scheme: SignatureScheme) -> usize {
+    match scheme {
+        SignatureScheme::StandIn => 128,
+        SignatureScheme::Bls => 32,
+    }
+}

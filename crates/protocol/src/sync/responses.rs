@@ -1,6 +1,7 @@
 //! Imports the responses to this node's fetches.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use cassowary_storage::StorageError;
@@ -11,7 +12,7 @@ use cassowary_types::{
 
 use super::Sync;
 use super::lane::Subject;
-use super::limits::MAX_BLOCKS_PER_POLL;
+use super::limits::get_max_blocks_per_poll;
 use super::messages::{Body, Leaf, SlotVotes};
 use super::scheduler::{Fetch, Outcome};
 use crate::chain::ImportOutcome;
@@ -145,7 +146,7 @@ impl Sync {
         Ok(new_count)
     }
 
-    /// Imports up to `MAX_BLOCKS_PER_POLL` blocks of the oldest response in the first lane that has one.
+    /// Imports the next blocks of the oldest response in the first lane that has one.
     pub(super) fn import_queued_blocks(
         &mut self,
         importer: &mut Importer,
@@ -233,13 +234,17 @@ impl BlockResponse {
         importer: &mut Importer,
         context: &Context,
     ) -> Result<Leaf, Failure> {
-        let mut last_block = Err(Failure::Empty);
-        for _ in 0..MAX_BLOCKS_PER_POLL {
-            let Some(body) = self.bodies.front() else { break };
-            let block = SignedBeaconBlock::from_ssz_bytes(body)?;
+        let (mut last_block, mut is_past_finality) = (Err(Failure::Empty), false);
+        let max_count = get_max_blocks_per_poll(importer.chain.get_config().signature_scheme);
+        let blocks = self.bodies.iter().take(max_count).map(|body| Decode::from_ssz_bytes(body));
+        let blocks: Vec<Arc<SignedBeaconBlock>> = blocks.collect::<Result<_, _>>()?;
+        for (index, block) in blocks.iter().enumerate() {
+            importer
+                .chain
+                .verify_ahead(&blocks[index..], importer.get_latest_block_slot(context.now));
             let (slot, source) = (block.message.slot, Source::Response(self.fetch.peer));
             let import =
-                importer.import_block(block.into(), source, self.bodies.len() > 1, context)?;
+                importer.import_block(block.clone(), source, self.bodies.len() > 1, context)?;
             if let Admission::Invalid(reason) = import.admission {
                 return Err(Failure::Invalid(reason));
             }
@@ -250,11 +255,15 @@ impl BlockResponse {
                     context.now,
                 );
             }
+            if let Subject::FinalizedBlocks(_) = self.fetch.subject {
+                importer.expect_finality(import.root);
+            }
             self.bodies.pop_front();
             self.new_count += usize::from(import.admission == Admission::Accepted);
             // Finality can have passed the first blocks since the request.
             let finalized = importer.chain.get_fork_choice().get_finalized();
-            if !importer.chain.has_block(import.root) && slot > get_start_slot(finalized.epoch) {
+            is_past_finality |= slot > get_start_slot(finalized.epoch);
+            if is_past_finality && !importer.chain.has_block(import.root) {
                 return Err(Failure::BlockNotHeld);
             }
             last_block = Ok(Leaf { slot, root: import.root });

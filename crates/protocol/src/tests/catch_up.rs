@@ -1,7 +1,7 @@
 //! Catching up over long chains, and beside peers that are slow or lack much.
 
 use super::*;
-use crate::sync::messages::{SlotVotes, VoteSummary};
+use crate::sync::messages::VoteSummary;
 
 impl Harness {
     /// Returns a node that starts in the slot after `blocks`, and holds none of them.

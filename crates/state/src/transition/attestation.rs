@@ -41,8 +41,13 @@ pub fn check_attestation<'a>(
         return Ok(());
     }
     let signers = attestation.iter_positions().map(|position| members[position]);
-    let keys = state.registry.iter_validator_keys(signers);
-    verifier.verify(keys, Domain::Attester, compute_root, &attestation.signature)
+    verifier.verify_validators(
+        &state.registry,
+        signers,
+        Domain::Attester,
+        compute_root,
+        &attestation.signature,
+    )
 }
 
 /// Returns those of `signers`, which are committee positions, for whom including a vote with `data`

@@ -6,7 +6,7 @@ use cassowary_types::merkle::pack_u64;
 use cassowary_types::*;
 
 use super::duties::mix_randao;
-use super::verifier::{SignatureCheck, Verifier};
+use super::verifier::{DeferredSignatures, SignatureCheck, Verifier};
 use super::{check_bid, check_payload_attestation, process_slots};
 use crate::fields::merkleize_fields;
 use crate::hashed::Hashed;
@@ -38,22 +38,46 @@ pub fn apply_block(
     verifier
         .verify(key, Domain::Proposer, || header.tree_hash_root(), &block.signature)
         .map_err(|_| BlockError::InvalidSignature("signature"))?;
-    let process =
-        |check| process_block(state, header, &block.message.body, Verifier { config, check });
-    let batch = RefCell::new(SignatureBatch::new(config.signature_scheme));
-    let check = if verify_signatures { SignatureCheck::Deferred(&batch) } else { verifier.check };
-    let mut outcome = process(check);
-    if !batch.borrow().verify() {
-        // This pass decides, and names the field whose signature is invalid.
-        outcome = process(SignatureCheck::Immediate);
-    }
-    let (post_state, applied) = outcome?;
+    let batched =
+        verify_signatures.then(|| apply_deferring_signatures(state, header, block, config));
+    let (post_state, applied) = match batched {
+        Some(Ok((post_state, applied, signatures)))
+            if signatures.verify(&state.registry, config.signature_scheme) =>
+        {
+            (post_state, applied)
+        }
+        // After a failure this pass decides, and names the first field that is invalid.
+        _ => process_and_check_root(state, header, block, verifier)?,
+    };
+    *state = post_state;
+    Ok(applied)
+}
+
+/// Returns the post-state of `block`, and the signatures of its body for the caller to verify.
+pub(super) fn apply_deferring_signatures(
+    state: &BeaconState,
+    header: BeaconBlockHeader,
+    block: &SignedBeaconBlock,
+    config: &NetworkConfig,
+) -> Result<(BeaconState, AppliedBlock, DeferredSignatures), BlockError> {
+    let signatures = RefCell::default();
+    let verifier = Verifier { config, check: SignatureCheck::Deferred(&signatures) };
+    let (post_state, applied) = process_and_check_root(state, header, block, verifier)?;
+    Ok((post_state, applied, signatures.into_inner()))
+}
+
+fn process_and_check_root(
+    state: &BeaconState,
+    header: BeaconBlockHeader,
+    block: &SignedBeaconBlock,
+    verifier: Verifier,
+) -> Result<(BeaconState, AppliedBlock), BlockError> {
+    let (post_state, applied) = process_block(state, header, &block.message.body, verifier)?;
     let (actual, expected) = (header.state_root, applied.header.state_root);
     if actual != expected {
         return Err(BlockError::StateRoot { actual, expected });
     }
-    *state = post_state;
-    Ok(applied)
+    Ok((post_state, applied))
 }
 
 /// Applies an unsigned block without verifying signatures, and sets its `state_root`. `state` is

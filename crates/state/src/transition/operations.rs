@@ -54,7 +54,12 @@ pub fn check_payload_attestation<'a>(
     require(!attestation.aggregation_bits.is_zero(), OperationError::InvalidBits)?;
     let seats = state.get_ptc();
     let signers = iter_set_bits(attestation.aggregation_bits.as_slice()).map(|seat| seats[seat]);
-    let keys = state.registry.iter_validator_keys(signers);
     let verifier = Verifier { config, check: signature_check.into() };
-    verifier.verify(keys, Domain::PtcAttester, || data.tree_hash_root(), &attestation.signature)
+    verifier.verify_validators(
+        &state.registry,
+        signers,
+        Domain::PtcAttester,
+        || data.tree_hash_root(),
+        &attestation.signature,
+    )
 }

@@ -2,23 +2,60 @@
 
 use std::cell::RefCell;
 
-use cassowary_types::{Domain, NetworkConfig, PublicKey, Root, Signature, SignatureBatch};
+use cassowary_types::*;
 
 use super::operations::require;
-use crate::OperationError;
+use crate::{OperationError, Registry};
 
 /// When signatures are verified. `true` converts to `Immediate` and `false` to `Skipped`.
 #[derive(Clone, Copy)]
 pub enum SignatureCheck<'a> {
     Skipped,
     Immediate,
-    /// The caller verifies the batch afterwards.
-    Deferred(&'a RefCell<SignatureBatch>),
+    /// The caller verifies them afterwards.
+    Deferred(&'a RefCell<DeferredSignatures>),
 }
 
 impl From<bool> for SignatureCheck<'_> {
     fn from(verify_signatures: bool) -> Self {
         if verify_signatures { Self::Immediate } else { Self::Skipped }
+    }
+}
+
+enum Signers {
+    Keys(Vec<PublicKey>),
+    /// Registered validators, whose keys are read only by the thread that verifies.
+    Validators(Vec<ValidatorIndex>),
+}
+
+/// Signers, messages and signatures that have not been verified.
+#[derive(Default)]
+pub struct DeferredSignatures(Vec<(Signers, Root, Signature)>);
+
+impl DeferredSignatures {
+    /// The state transition has checked the proposer of `header`.
+    pub(super) fn add_proposer_signature(
+        &mut self,
+        header: &BeaconBlockHeader,
+        signature: Signature,
+        config: &NetworkConfig,
+    ) {
+        let message = config.get_signing_root(Domain::Proposer, header.tree_hash_root());
+        let signers = Signers::Validators(vec![header.proposer_index as ValidatorIndex]);
+        self.0.push((signers, message, signature));
+    }
+
+    pub(super) fn verify(&self, registry: &Registry, scheme: SignatureScheme) -> bool {
+        let mut batch = SignatureBatch::new(scheme);
+        let may_be_valid = self.0.iter().all(|(signers, message, signature)| match signers {
+            Signers::Keys(keys) => batch.add(keys, *message, signature),
+            Signers::Validators(indices) => batch.add(
+                registry.iter_validator_keys(indices.iter().copied()),
+                *message,
+                signature,
+            ),
+        });
+        may_be_valid && batch.verify()
     }
 }
 
@@ -45,10 +82,38 @@ impl Verifier<'_> {
                 compute_message(),
                 signature,
             ),
-            SignatureCheck::Deferred(batch) => {
-                batch.borrow_mut().add(keys, compute_message(), signature)
+            SignatureCheck::Deferred(signatures) => {
+                let signers = Signers::Keys(keys.into_iter().copied().collect());
+                signatures.borrow_mut().0.push((signers, compute_message(), *signature));
+                true
             }
         };
         require(is_valid, OperationError::InvalidSignature)
+    }
+
+    /// Like `verify`, with the keys of the registered validators `indices`.
+    pub fn verify_validators(
+        self,
+        registry: &Registry,
+        indices: impl Iterator<Item = ValidatorIndex>,
+        domain: Domain,
+        compute_root: impl FnOnce() -> Root,
+        signature: &Signature,
+    ) -> Result<(), OperationError> {
+        let SignatureCheck::Deferred(signatures) = self.check else {
+            return self.verify(
+                registry.iter_validator_keys(indices),
+                domain,
+                compute_root,
+                signature,
+            );
+        };
+        let message = self.config.get_signing_root(domain, compute_root());
+        signatures.borrow_mut().0.push((
+            Signers::Validators(indices.collect()),
+            message,
+            *signature,
+        ));
+        Ok(())
     }
 }

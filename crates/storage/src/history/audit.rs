@@ -8,6 +8,7 @@ use cassowary_history::{
     encode_payload_response,
 };
 use cassowary_types::{Encode, Period, Slot};
+use rayon::prelude::*;
 
 use super::manifest::{ChunkEntry, Item, PeriodEntry};
 use super::metadata::Metadata;
@@ -43,36 +44,38 @@ pub fn audit_history(disk: Arc<dyn Disk>) -> Result<AuditReport, StorageError> {
     let anchor =
         metadata.restore_anchor(&*disk, coverage.anchor.clone().ok_or_else(create_error)?)?;
     let auditor = Auditor { anchor, reader: &reader, snapshot: &snapshot };
-    let mut report = AuditReport {
-        coverage: coverage.clone(),
-        chunk_count: 0,
-        period_count: 0,
-        payload_count: 0,
-        failed_count: 0,
-        unchecked_count: 0,
-    };
-    let mut count_checked = |result| {
-        let is_checked = accept_unavailable(result)?;
-        report.unchecked_count += u64::from(is_checked == Some(false));
-        Ok::<_, StorageError>(u64::from(is_checked == Some(true)))
-    };
-    for (period, manifest) in (0..).zip(&coverage.manifests) {
-        if let Some(entry) = manifest.record {
-            report.period_count += count_checked(auditor.check_period(period, entry))?;
-        }
-        for entry in manifest.chunks.iter().flatten() {
-            report.chunk_count += count_checked(auditor.check_chunk(entry))?;
-        }
-        for index in period * CHUNKS_PER_PERIOD..(period + 1) * CHUNKS_PER_PERIOD {
-            for slot in coverage.get_payloads(index).slots.iter_slots(index) {
-                report.payload_count += count_checked(auditor.check_payload(slot))?;
-            }
-        }
-    }
+    let manifests = || (0..).zip(&coverage.manifests);
+    let periods = manifests().filter_map(|(period, manifest)| Some((period, manifest.record?)));
+    let chunks = manifests().flat_map(|(_, manifest)| manifest.chunks.iter().flatten());
+    let payload_slots = (0..coverage.manifests.len() as u64 * CHUNKS_PER_PERIOD)
+        .flat_map(|index| Vec::from_iter(coverage.get_payloads(index).slots.iter_slots(index)));
+    let counts = [
+        check_items(periods, |(period, entry)| auditor.check_period(period, entry))?,
+        check_items(chunks, |entry| auditor.check_chunk(entry))?,
+        check_items(payload_slots, |slot| auditor.check_payload(slot))?,
+    ];
     store.commit()?;
-    report.failed_count = reader.0.withdrawn_count.load(Ordering::Relaxed);
-    report.coverage = reader.get_coverage();
-    Ok(report)
+    let [period_count, chunk_count, payload_count] = counts.map(|(checked_count, _)| checked_count);
+    Ok(AuditReport {
+        coverage: reader.get_coverage(),
+        chunk_count,
+        period_count,
+        payload_count,
+        failed_count: reader.0.withdrawn_count.load(Ordering::Relaxed),
+        unchecked_count: counts.iter().map(|(_, unchecked_count)| unchecked_count).sum(),
+    })
+}
+
+/// Checks `items` on all cores. Returns how many are valid, and how many the anchor cannot check.
+fn check_items<Item: Send>(
+    items: impl Iterator<Item = Item>,
+    check_item: impl Fn(Item) -> Result<bool, HistoryError> + Sync,
+) -> Result<(u64, u64), StorageError> {
+    let counts = Vec::from_iter(items).into_par_iter().map(|item| {
+        let is_checked = accept_unavailable(check_item(item))?;
+        Ok((u64::from(is_checked == Some(true)), u64::from(is_checked == Some(false))))
+    });
+    counts.try_reduce(|| (0, 0), |left, right| Ok((left.0 + right.0, left.1 + right.1)))
 }
 
 /// Each check returns whether the anchor could check the item, or an error if it was withdrawn.

@@ -1,6 +1,7 @@
 //! BLS12-381 through `blst`, with keys in G1 and the proof-of-possession ciphersuite.
 
 use std::collections::HashMap;
+use std::hash::{BuildHasherDefault, Hasher};
 use std::sync::LazyLock;
 
 use alloy_primitives::{U256, uint};
@@ -22,8 +23,24 @@ const INFINITY_PREFIX: [u8; 1] = [0xc0];
 const MAX_CACHED_KEY_COUNT: usize = 2 * MAX_VALIDATOR_COUNT;
 
 /// Valid keys and their points. Its contents affect only the cost of a call.
-static POINTS: LazyLock<RwLock<HashMap<PublicKey, curve::PublicKey>>> =
-    LazyLock::new(RwLock::default);
+static POINTS: LazyLock<
+    RwLock<HashMap<PublicKey, curve::PublicKey, BuildHasherDefault<KeyHasher>>>,
+> = LazyLock::new(RwLock::default);
+
+/// Takes the last bytes of a key, which are uniform. Only registered keys are inserted, so peers
+/// cannot cause collisions.
+#[derive(Default)]
+struct KeyHasher(u64);
+
+impl Hasher for KeyHasher {
+    fn write(&mut self, bytes: &[u8]) {
+        self.0 = bytes.last_chunk().map_or(self.0, |word| u64::from_le_bytes(*word));
+    }
+
+    fn finish(&self) -> u64 {
+        self.0
+    }
+}
 
 /// Decompresses and validates `key`, which costs a square root and a subgroup check unless it is
 /// cached.
@@ -79,8 +96,19 @@ pub(super) fn sum_keys<'a>(keys: impl Iterator<Item = &'a PublicKey>) -> Option<
     let keys: Vec<_> = keys.collect();
     // One or two keys can be aggregates that never recur. Longer lists hold only validators' keys.
     let should_cache = keys.len() > 2;
-    let points = keys.into_iter().map(|key| decompress_key(key, should_cache));
-    let points: Vec<_> = points.collect::<Option<_>>()?;
+    let (mut points, mut uncached_keys) = (Vec::with_capacity(keys.len()), Vec::new());
+    // One lock and a short loop let the processor overlap the cache misses of many lookups.
+    let cached_points = POINTS.read();
+    for key in keys {
+        match cached_points.get(key) {
+            Some(point) => points.push(*point),
+            None => uncached_keys.push(key),
+        }
+    }
+    drop(cached_points);
+    for key in uncached_keys {
+        points.push(decompress_key(key, should_cache)?);
+    }
     match points[..] {
         [] => None,
         [point] => Some(point),

@@ -1,0 +1,128 @@
+//! Verification of consecutive blocks on all cores. See `journal/forward-sync.md`.
+
+use std::sync::Arc;
+
+use cassowary_types::{BeaconBlockHeader, NetworkConfig, SignedBeaconBlock, get_epoch};
+use rayon::prelude::*;
+
+use super::block::apply_deferring_signatures;
+use super::process_slots;
+use crate::{BeaconState, StateError};
+
+/// A block that passes `apply_block` with signatures, on the post-state of its parent.
+#[non_exhaustive]
+pub struct VerifiedBlock {
+    pub block: Arc<SignedBeaconBlock>,
+    pub header: BeaconBlockHeader,
+    pub post_state: BeaconState,
+}
+
+/// Returns the longest valid prefix of the chain `blocks`, which extends `state`. The calling thread
+/// runs the transitions in order, while the thread pool hashes, shuffles and verifies signatures. The
+/// result does not depend on the threads.
+pub fn verify_blocks(
+    state: &BeaconState,
+    blocks: &[Arc<SignedBeaconBlock>],
+    config: &NetworkConfig,
+) -> Vec<VerifiedBlock> {
+    let headers: Vec<_> = blocks.par_iter().map(|block| block.message.compute_header()).collect();
+    let (mut verified, mut are_signed) = (Vec::new(), vec![false; blocks.len()]);
+    let (registry, mut state) = (state.get_registry(), state.clone());
+    rayon::in_place_scope(|scope| {
+        for ((block, header), is_signed) in blocks.iter().zip(headers).zip(&mut are_signed) {
+            if get_epoch(header.slot) > state.get_epoch()
+                && enter_epoch(&mut state, &header, config, scope).is_err()
+            {
+                break;
+            }
+            let Ok((post_state, _, mut signatures)) =
+                apply_deferring_signatures(&state, header, block, config)
+            else {
+                break;
+            };
+            scope.spawn(move |_| {
+                signatures.add_proposer_signature(&header, block.signature, config);
+                *is_signed = signatures.verify(registry, config.signature_scheme);
+            });
+            state = post_state.clone();
+            verified.push(VerifiedBlock { block: block.clone(), header, post_state });
+        }
+    });
+    verified.truncate(are_signed.iter().take_while(|is_signed| **is_signed).count());
+    verified
+}
+
+/// Advances `state` to the slot of `header`, hashes the new balances on all cores, and starts the
+/// shuffle that the next epoch needs.
+fn enter_epoch(
+    state: &mut BeaconState,
+    header: &BeaconBlockHeader,
+    config: &NetworkConfig,
+    scope: &rayon::Scope,
+) -> Result<(), StateError> {
+    process_slots(state, header.slot, config)?;
+    state.columns.balances.tree.hash_chunks_in_parallel();
+    let shuffle = state.get_shuffling(state.get_epoch() + 1)?.create_shuffle_task();
+    scope.spawn(|_| shuffle());
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use cassowary_types::{BeaconBlockBody, Domain, SignatureScheme, TreeHash};
+
+    use super::*;
+    use crate::{ChainBuilder, GenesisOptions, apply_block, complete_block};
+
+    #[test]
+    fn prefix_ends_before_any_one_wrong_signature_or_state_root() {
+        for signature_scheme in [SignatureScheme::StandIn, SignatureScheme::Bls] {
+            let options =
+                GenesisOptions { validator_count: 64, signature_scheme, ..Default::default() };
+            let mut builder = ChainBuilder::with_options(&options);
+            let built = builder.build_blocks(34).unwrap().split_off(29);
+            let (config, state, parent_state) =
+                (builder.get_config(), &built[0].state, &built[3].state);
+            let mut blocks = Vec::from_iter(built[1..].iter().map(|it| it.block.clone()));
+            let roots = verify_blocks(state, &blocks, config)
+                .into_iter()
+                .map(|it| it.post_state.compute_root());
+            assert!(roots.eq(built[1..].iter().map(|it| it.header.state_root)));
+
+            let valid = (*blocks[3]).clone();
+            let sign_block = |message: cassowary_types::BeaconBlock| {
+                let signature = builder.sign(
+                    [message.proposer_index as u32],
+                    Domain::Proposer,
+                    message.tree_hash_root(),
+                );
+                SignedBeaconBlock { message, signature }
+            };
+            let signature_fields: [fn(&mut BeaconBlockBody) -> &mut _; 5] = [
+                |body| &mut body.randao_reveal,
+                |body| &mut body.signed_execution_payload_bid.signature,
+                |body| &mut body.attestations[0].signature,
+                |body| &mut body.payload_attestations[0].signature,
+                |body| &mut body.sync_aggregate.sync_committee_signature,
+            ];
+            let mut forgeries = Vec::from(signature_fields.map(|get_field| {
+                let mut message = valid.message.clone();
+                *get_field(&mut message.body) = valid.signature;
+                complete_block(&mut (**parent_state).clone(), &mut message, config).unwrap();
+                sign_block(message)
+            }));
+            forgeries.push(SignedBeaconBlock { signature: blocks[0].signature, ..valid.clone() });
+            forgeries.push(sign_block(cassowary_types::BeaconBlock {
+                state_root: built[0].root,
+                ..valid.message
+            }));
+            for forgery in forgeries {
+                assert!(
+                    apply_block(&mut (**parent_state).clone(), &forgery, config, true).is_err()
+                );
+                blocks[3] = forgery.into();
+                assert_eq!(verify_blocks(state, &blocks, config).len(), 3);
+            }
+        }
+    }
+}
