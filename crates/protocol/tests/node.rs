@@ -177,7 +177,7 @@ fn finality_that_a_late_payload_releases_is_in_the_floor_before_it_is_reported()
 }
 
 #[test]
-fn few_peers_get_a_status_until_votes_are_missing() {
+fn few_peers_get_a_status_in_rotation_also_when_votes_are_missing() {
     const PEER_COUNT: u8 = 10;
     let mut harness = Harness::new();
     for byte in 0..PEER_COUNT {
@@ -197,6 +197,6 @@ fn few_peers_get_a_status_until_votes_are_missing() {
         rounds.push(harness.answer_status_requests());
     }
     let counts: Vec<_> = rounds.iter().map(Vec::len).collect();
-    assert_eq!(counts, [10, 2, 2, 2, 2, 2, 10, 10, 10, 10, 2, 2]);
+    assert_eq!(counts, [10, 2, 2, 2, 2, 2, 2, 2, 2, 2, 2, 2]);
     assert_eq!(BTreeSet::from_iter(rounds[1..6].concat()).len(), usize::from(PEER_COUNT));
 }
