@@ -197,6 +197,6 @@ fn few_peers_get_a_status_in_rotation_also_when_votes_are_missing() {
         rounds.push(harness.answer_status_requests());
     }
     let counts: Vec<_> = rounds.iter().map(Vec::len).collect();
-    assert_eq!(counts, [10, 2, 2, 2, 2, 2, 2, 2, 2, 2, 2, 2]);
+    assert_eq!(counts, [6, 2, 2, 2, 2, 2, 2, 2, 2, 2, 2, 2]);
     assert_eq!(BTreeSet::from_iter(rounds[1..6].concat()).len(), usize::from(PEER_COUNT));
 }

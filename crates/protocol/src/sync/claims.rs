@@ -199,10 +199,10 @@ impl Claims {
     /// Returns whether the status is true only if the peer stores `payload`.
     fn is_payload_implied(&self, payload: &MissingPayload, chain: &Chain) -> bool {
         let head = self.status.leaves.first().filter(|_| self.is_payload_unfinalized(payload));
-        head.is_some_and(|head| match head.root == payload.root {
-            true => !self.is_payload_listed(payload),
-            false => payload.is_needed && chain.is_payload_included(head.root, payload),
-        })
+        head.is_some_and(|head| {
+            head.root == payload.root
+                || (payload.is_needed && chain.is_payload_included(head.root, payload))
+        }) && !self.is_payload_listed(payload)
     }
 
     /// A payload that a child builds on may have reached the peer since its status.

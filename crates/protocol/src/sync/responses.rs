@@ -11,7 +11,7 @@ use cassowary_types::{
 };
 
 use super::Sync;
-use super::lane::Subject;
+use super::lane::{Lane, Subject};
 use super::limits::get_max_blocks_per_poll;
 use super::messages::{Body, Leaf, SlotVotes};
 use super::scheduler::{Fetch, Outcome};
@@ -199,11 +199,14 @@ impl Sync {
         let Err(failure) = result else { return Ok(()) };
         if let Some(claims) = self.claims.get_mut(&peer) {
             claims.record_failure(lane, subject);
+            if lane == Lane::HeadPayloads {
+                // The peer may still have the rest.
+                self.scheduler.add_offer(peer, Lane::OtherPayloads);
+            }
             match (subject, &failure) {
-                (Subject::FinalizedBlocks(_), Failure::Request(error)) => {
-                    if *error != Refusal::Busy.into() {
-                        context.commands.push(NetworkCommand::FindHistoryPeers);
-                    }
+                (_, Failure::Request(RequestError::Refused(Refusal::Busy))) => {}
+                (Subject::FinalizedBlocks(_), Failure::Request(_)) => {
+                    context.commands.push(NetworkCommand::FindHistoryPeers);
                 }
                 (Subject::FinalizedBlocks(request), _) => {
                     claims.rewind_finalized_blocks(request.start_slot)
