@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { routes } from "@lodestar/api";
 import { LightclientEvent, type Lightclient } from "@lodestar/light-client";
@@ -71,6 +72,75 @@ test("the API client reads head_v2 events", OPTIONS, async (): Promise<void> => 
   const { header } = (await api.beacon.getBlockHeader({ blockId: head.block })).value();
   assert.equal(header.message.slot, head.slot);
   assert.ok(head.slot >= firstLiveSlot);
+});
+
+test("the API client reads forks, state roots and the identity", OPTIONS, async (): Promise<void> => {
+  const forks = (await api.config.getForkSchedule()).value();
+  assert.deepEqual(forks.at(-1), (await api.beacon.getStateFork({ stateId: "head" })).value());
+  assert.deepEqual(forks.at(-1)?.currentVersion, config.ALTAIR_FORK_VERSION);
+  const { header } = (await api.beacon.getBlockHeader({ blockId: SLOTS_PER_EPOCH })).value();
+  const { root } = (await api.beacon.getStateRoot({ stateId: SLOTS_PER_EPOCH })).value();
+  assert.deepEqual(root, header.message.stateRoot);
+  const { peerId, p2pAddresses } = (await api.node.getNetworkIdentity()).value();
+  assert.ok(p2pAddresses[0]?.endsWith(`/p2p/${peerId}`));
+});
+
+test("the API client reads committees, duties and liveness", OPTIONS, async (): Promise<void> => {
+  // Early in an epoch, so that every request finds the head in the same one.
+  let slot = 0;
+  while (slot < firstLiveSlot + SLOTS_PER_EPOCH || ![4, 5, 6, 7].includes(slot % SLOTS_PER_EPOCH)) {
+    await sleep(250);
+    slot = (await api.beacon.getBlockHeader({ blockId: "head" })).value().header.message.slot;
+  }
+  const [stateId, epoch] = ["head", Math.floor(slot / SLOTS_PER_EPOCH)];
+  const balances = (await api.beacon.postStateValidatorBalances({ stateId })).value();
+  const indices = balances.map(({ index }): number => index);
+  assert.ok(indices.length > 0 && balances.every(({ balance }): boolean => balance > 0));
+
+  const { header } = (await api.beacon.getBlockHeader({ blockId: slot })).value();
+  const proposers = (await api.validator.getProposerDuties({ epoch })).value();
+  assert.equal(proposers[slot % SLOTS_PER_EPOCH]?.validatorIndex, header.message.proposerIndex);
+  assert.deepEqual((await api.validator.getProposerDutiesV2({ epoch })).value(), proposers);
+
+  const committees = (await api.beacon.getEpochCommittees({ stateId, epoch })).value();
+  const attesters = (await api.validator.getAttesterDuties({ epoch, indices })).value();
+  const members = attesters.map(
+    (duty) => committees[duty.slot % SLOTS_PER_EPOCH]?.validators[duty.validatorCommitteeIndex],
+  );
+  assert.deepEqual(members, indices);
+
+  const seats = (await api.beacon.getEpochSyncCommittees({ stateId })).value().validators;
+  const syncDuties = (await api.validator.getSyncCommitteeDuties({ epoch, indices })).value();
+  assert.deepEqual(new Set(syncDuties.map((duty): number => duty.validatorIndex)), new Set(seats));
+  const ptcDuties = (await api.validator.getPtcDuties({ epoch, indices })).value();
+  assert.equal(new Set(ptcDuties.map((duty): number => duty.slot)).size, SLOTS_PER_EPOCH);
+
+  const liveness = (await api.validator.getLiveness({ epoch, indices })).value();
+  const liveSlots = attesters.filter((_, index) => liveness[index]?.isLive).map((duty) => duty.slot);
+  assert.ok(liveSlots.length > 0 && Math.max(...liveSlots) < (epoch + 1) * SLOTS_PER_EPOCH - 1);
+});
+
+test("the API client reads the other standard events", OPTIONS, async (): Promise<void> => {
+  const { head, blockGossip, executionPayloadGossip, executionPayloadAvailable } =
+    routes.events.EventType;
+  const topics = new Set<routes.events.EventType>([
+    head,
+    blockGossip,
+    executionPayloadGossip,
+    executionPayloadAvailable,
+  ]);
+  const controller = new AbortController();
+  await new Promise<void>((resolve, reject): void => {
+    void api.events.eventstream({
+      topics: [...topics],
+      signal: controller.signal,
+      onError: reject,
+      onEvent: ({ type, message }): void => {
+        if ("slot" in message && message.slot >= firstLiveSlot) topics.delete(type);
+        if (topics.size === 0) resolve();
+      },
+    });
+  }).finally((): void => controller.abort());
 });
 
 test("the light client crosses periods and follows finality", OPTIONS, async (): Promise<void> => {

@@ -1,6 +1,7 @@
 """A real Prometheus scrapes the nodes and evaluates the Grafana dashboard's queries."""
 
 import json
+import re
 import socket
 import subprocess
 from collections.abc import Iterator
@@ -11,6 +12,7 @@ import requests
 
 from harness import REPOSITORY, TIMEOUT_SECONDS, Network, Node, run_process, wait_until
 
+ALERTS_PATH = REPOSITORY / "deploy/alerts.yml"
 DASHBOARD = json.loads((REPOSITORY / "deploy/grafana-dashboard.json").read_text())
 QUERIES = [target["expr"] for panel in DASHBOARD["panels"] for target in panel.get("targets", [])]
 #: Enough for `rate()`.
@@ -69,3 +71,44 @@ def test_promtool_parses_the_metrics(network: Network) -> None:
     result = subprocess.run(["promtool", "check", "metrics"], input=text, check=False)
     # 3 reports style findings only, such as a missing help text.
     assert result.returncode in (0, 3)
+
+
+def test_alert_rules_name_exported_metrics(prometheus: Node) -> None:
+    for name in set(re.findall(r"(?:cassowary|process)_\w+", ALERTS_PATH.read_text())):
+        assert query_instances(prometheus, name), name
+
+
+def test_votes_of_local_validators_are_counted(network: Network, prometheus: Node) -> None:
+    query = 'cassowary_local_votes_total{result="included"} > 0'
+    wait_until(query, lambda: len(query_instances(prometheus, query)) == len(network.nodes))
+
+
+def test_each_alert_fires_only_for_the_faulty_node(tmp_path: Path) -> None:
+    # The samples of a healthy and of a faulty node: the first value and the step per minute.
+    samples = {
+        ("up", ""): ("1+0", "0+0"),
+        ("cassowary_synced", ""): ("1+0", "0+0"),
+        ("cassowary_clock_slot", ""): ("320+0", "320+0"),
+        ("cassowary_finalized_epoch", ""): ("7+0", "5+0"),
+        ("cassowary_local_validators_not_signing", 'reason="duplicate_keys"'): ("0+0", "3+0"),
+        ("cassowary_local_votes_total", 'result="included"'): ("0+99", "0+70"),
+        ("cassowary_local_votes_total", 'result="missed"'): ("0+1", "0+30"),
+        ("cassowary_history_complete", ""): ("0+0", "0+0"),
+        ("cassowary_history_downloaded_bytes_total", ""): ("0+9", "5+0"),
+        ("process_resident_memory_bytes", ""): ("60000000+0", "300000000+0"),
+    }
+    input_series = [
+        {"series": f'{name}{{job="cassowary",instance="{node}",{label}}}', "values": f"{values}x60"}
+        for (name, label), pair in samples.items()
+        for node, values in zip(["healthy", "faulty"], pair, strict=True)
+    ]
+    alert_count = ALERTS_PATH.read_text().count("- alert:")
+    expectation = {
+        "expr": 'count by (instance) (ALERTS{alertstate="firing"})',
+        "eval_time": "50m",
+        "exp_samples": [{"labels": '{instance="faulty"}', "value": alert_count}],
+    }
+    test = {"interval": "1m", "input_series": input_series, "promql_expr_test": [expectation]}
+    path = tmp_path / "test.yml"
+    path.write_text(json.dumps({"rule_files": [str(ALERTS_PATH)], "tests": [test]}))
+    subprocess.run(["promtool", "test", "rules", path], check=True)

@@ -31,6 +31,7 @@ use tokio::net::TcpStream;
 use tokio::task::coop::has_budget_remaining;
 use tokio::time::sleep;
 
+use crate::cors::copy_cors_headers;
 use crate::error::{ApiError, ApiResult};
 use crate::idle::IdleConnections;
 use crate::limits::{
@@ -244,8 +245,11 @@ async fn charge_response(
     byte_count: usize,
     account: &Arc<Account>,
 ) -> ApiResult {
-    let charge = account.charge_output(byte_count).await?;
     let (parts, body) = response.into_parts();
+    let charge = match account.charge_output(byte_count).await {
+        Ok(charge) => charge,
+        Err(error) => return Ok((copy_cors_headers(&parts.headers), error).into_response()),
+    };
     let body = body.collect().await.map_err(|error| ApiError::Internal(error.to_string()))?;
     Ok(Response::from_parts(parts, charge.attach(body.to_bytes()).into()))
 }

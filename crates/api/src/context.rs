@@ -10,12 +10,14 @@ use cassowary_protocol::duties::SigningStatus;
 use cassowary_protocol::history::HistoryProgress;
 use cassowary_protocol::{Chain, ChainEvent, ChainSnapshot, Readiness};
 use cassowary_storage::{ChainStore, HistoryReader, StorageError};
+use cassowary_types::p2p::Topic;
 use cassowary_types::{
     Checkpoint, ExecutionPayloadBid, NetworkConfig, Slot, Timestamp, read_system_time,
 };
 use metrics_exporter_prometheus::PrometheusHandle;
 use tokio::sync::{mpsc, oneshot, watch};
 
+use crate::AllowedOrigin;
 use crate::limits::MAX_FORK_CHOICE_BLOCK_COUNT;
 use crate::schema::BidParent;
 
@@ -86,13 +88,27 @@ pub enum Query {
     },
 }
 
+#[derive(Clone, Debug)]
+pub enum NodeEvent {
+    Chain(Box<ChainEvent>),
+    /// The SSZ of a bid or slashing that the node has accepted or made.
+    Gossip(Topic, Bytes),
+}
+
+impl NodeEvent {
+    /// The topics of `Gossip`.
+    pub const GOSSIP_TOPICS: [Topic; 3] =
+        [Topic::Bid, Topic::ProposerSlashing, Topic::AttesterSlashing];
+}
+
 pub struct ApiContext {
     pub config: NetworkConfig,
+    pub allowed_origins: Vec<AllowedOrigin>,
     /// Lock-free, so that no request can hold up the head thread. Store a status before sending
     /// its events: a client that reacts to an event then reads a status at least as new.
     pub chain_status: Arc<ArcSwap<ChainStatus>>,
     /// Each event with the time at which it happened.
-    pub events: mpsc::Receiver<(ChainEvent, Timestamp)>,
+    pub events: mpsc::Receiver<(NodeEvent, Timestamp)>,
     pub queries: mpsc::Sender<Query>,
     /// Receives unverified slots that clients asked for. A full channel drops them.
     pub requested_slots: mpsc::Sender<Slot>,

@@ -15,7 +15,7 @@ use crate::schema::{Data, JSON_MEDIA_TYPE, LIGHT_CLIENT_VERSION, SSZ_MEDIA_TYPE}
 
 /// Fits a history record in JSON, the most frequent response.
 pub(crate) const TYPICAL_BODY_BYTES: usize = 6 * 1024;
-const VERSION_HEADER: HeaderName = HeaderName::from_static("eth-consensus-version");
+pub(crate) const VERSION_HEADER: HeaderName = HeaderName::from_static("eth-consensus-version");
 
 /// A JSON body with the Beacon API's optional metadata.
 #[derive(Serialize)]

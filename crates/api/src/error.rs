@@ -5,6 +5,7 @@ use axum::http::header::RETRY_AFTER;
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 
+use cassowary_state::StateError;
 use cassowary_storage::{HistoryError, StorageError};
 
 use crate::limits::MAX_VALIDATOR_ID_COUNT;
@@ -53,6 +54,13 @@ impl From<StorageError> for ApiError {
             }
             error => Self::Internal(error.to_string()),
         }
+    }
+}
+
+/// Routes check their ranges before they query a state.
+impl From<StateError> for ApiError {
+    fn from(error: StateError) -> Self {
+        Self::Internal(error.to_string())
     }
 }
 

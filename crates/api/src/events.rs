@@ -4,8 +4,7 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 
 use bytes::Bytes;
-use cassowary_protocol::ChainEvent;
-use cassowary_types::{Timestamp, get_epoch};
+use cassowary_types::Timestamp;
 use futures::stream::Abortable;
 use futures::{Stream, StreamExt};
 use parking_lot::Mutex;
@@ -13,13 +12,11 @@ use serde::Serialize;
 use tokio::sync::broadcast::error::RecvError;
 use tokio::sync::{broadcast, mpsc};
 
-use crate::encoding::{Annotated, serialize_json};
+use crate::NodeEvent;
+use crate::encoding::serialize_json;
 use crate::error::ApiResult;
 use crate::limits::{EVENT_KEEP_ALIVE_INTERVAL, MAX_EVENT_CHANNEL_COUNT, MAX_SUBSCRIBER_LAG};
-use crate::schema::{
-    BlockEvent, EventTopic, FinalizedEvent, HEAD_EVENT_VERSION, HeadEvent, LIGHT_CLIENT_VERSION,
-    PayloadEvent, ReorgEvent,
-};
+use crate::schema::EventTopic;
 use crate::server::Server;
 use crate::subscribers::{ClientAddress, Subscribers};
 
@@ -100,6 +97,13 @@ impl EventHub {
         subscriber_count
     }
 
+    /// Calls `build_data` only if `topic` has a subscriber.
+    pub fn publish_data<T: Serialize>(&self, topic: EventTopic, build_data: impl FnOnce() -> T) {
+        if self.senders.lock().keys().any(|topic_mask| topic_mask & get_topic_mask(topic) != 0) {
+            self.publish(Frame::new(topic, &build_data()));
+        }
+    }
+
     fn publish(&self, frame: Frame) {
         for (topic_mask, sender) in self.senders.lock().iter() {
             if frame.topic_mask & topic_mask != 0 {
@@ -110,17 +114,14 @@ impl EventHub {
 }
 
 impl Server {
-    pub async fn publish_events(&self, mut events: mpsc::Receiver<(ChainEvent, Timestamp)>) {
+    pub async fn publish_events(&self, mut events: mpsc::Receiver<(NodeEvent, Timestamp)>) {
         let mut keep_alive_timer = tokio::time::interval(EVENT_KEEP_ALIVE_INTERVAL);
         keep_alive_timer.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         loop {
             tokio::select! {
                 Some((event, time)) = events.recv() => {
-                    if self.events.count_subscribers() > 0
-                        && self.find_snapshot().is_some()
-                        && let Some(frame) = self.encode_event(event, time)
-                    {
-                        self.events.publish(frame);
+                    if self.events.count_subscribers() > 0 && self.find_snapshot().is_some() {
+                        self.publish_event(event, time);
                     }
                 }
                 _ = keep_alive_timer.tick() => {
@@ -128,83 +129,6 @@ impl Server {
                 }
             }
         }
-    }
-
-    /// Returns `None` for a block that is no longer stored.
-    fn encode_event(&self, event: ChainEvent, time: Timestamp) -> Option<Frame> {
-        let unix_time_us = time.as_micros() as u64;
-        let execution_optimistic = false;
-        Some(match event {
-            ChainEvent::Block { root, slot } => {
-                let block = self.chain_store.read_block(root).ok()??;
-                let bid = block.message.get_bid();
-                let event = BlockEvent {
-                    slot,
-                    block: root,
-                    builder_index: bid.builder_index,
-                    block_hash: bid.payload_hash,
-                    execution_optimistic,
-                    unix_time_us,
-                };
-                Frame::new(EventTopic::Block, &event)
-            }
-            ChainEvent::Payload { block_root, bid } => {
-                let event = PayloadEvent {
-                    slot: bid.slot,
-                    block_root,
-                    builder_index: bid.builder_index,
-                    block_hash: bid.payload_hash,
-                    execution_optimistic,
-                    unix_time_us,
-                };
-                Frame::new(EventTopic::ExecutionPayload, &event)
-            }
-            ChainEvent::Finalized(anchor) => {
-                let event = FinalizedEvent {
-                    block: anchor.checkpoint.root,
-                    state: anchor.block.message.state_root,
-                    epoch: anchor.checkpoint.epoch,
-                    execution_optimistic,
-                };
-                Frame::new(EventTopic::FinalizedCheckpoint, &event)
-            }
-            ChainEvent::Reorg(reorg) => {
-                let event = ReorgEvent {
-                    slot: reorg.new_header.slot,
-                    depth: reorg.depth,
-                    old_head_block: reorg.old_root,
-                    new_head_block: reorg.new_root,
-                    old_head_state: reorg.old_header.state_root,
-                    new_head_state: reorg.new_header.state_root,
-                    epoch: get_epoch(reorg.new_header.slot),
-                    execution_optimistic,
-                };
-                Frame::new(EventTopic::ChainReorg, &event)
-            }
-            ChainEvent::Head(change) => {
-                let event = HeadEvent {
-                    slot: change.head.slot,
-                    block: change.head.root,
-                    state: change.state_root,
-                    payload_status: change.head.payload_status,
-                    epoch_transition: change.is_epoch_transition,
-                    current_epoch_dependent_root: change.current_epoch_dependent_root,
-                    next_epoch_dependent_root: change.next_epoch_dependent_root,
-                    execution_optimistic,
-                    unix_time_us,
-                };
-                let data = Annotated::new(event).with_version(HEAD_EVENT_VERSION);
-                Frame::new(EventTopic::HeadV2, &data)
-            }
-            ChainEvent::FinalityUpdate(update) => {
-                let data = Annotated::new(update).with_version(LIGHT_CLIENT_VERSION);
-                Frame::new(EventTopic::LightClientFinalityUpdate, &data)
-            }
-            ChainEvent::OptimisticUpdate(update) => {
-                let data = Annotated::new(update).with_version(LIGHT_CLIENT_VERSION);
-                Frame::new(EventTopic::LightClientOptimisticUpdate, &data)
-            }
-        })
     }
 }
 

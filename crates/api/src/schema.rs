@@ -246,6 +246,17 @@ pub enum EventTopic {
     ChainReorg,
     LightClientFinalityUpdate,
     LightClientOptimisticUpdate,
+    Head,
+    BlockGossip,
+    ExecutionPayloadGossip,
+    ExecutionPayloadAvailable,
+    ExecutionPayloadBid,
+    ProposerSlashing,
+    AttesterSlashing,
+    // The chain has none of the following objects, so their streams are complete while silent.
+    VoluntaryExit,
+    BlsToExecutionChange,
+    DataColumnSidecar,
 }
 
 impl std::fmt::Display for EventTopic {

@@ -13,6 +13,7 @@ use metrics_exporter_prometheus::PrometheusHandle;
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
 
+use crate::cors::allow_origins;
 use crate::encoding::{Encoded, EncodingCache};
 use crate::error::{ApiError, ApiResult};
 use crate::events::EventHub;
@@ -81,7 +82,7 @@ pub async fn serve(listener: TcpListener, context: ApiContext) {
         large_read_tasks: TaskQueue::new("large read tasks", MAX_LARGE_READ_TASK_COUNT),
         submission_tasks: TaskQueue::new("submission tasks", MAX_BLOCKING_TASK_COUNT),
     });
-    let router = build_router(Arc::clone(&server));
+    let router = allow_origins(build_router(Arc::clone(&server)), context.allowed_origins);
     tokio::join!(
         accept_connections(listener, router, max_connection_count, Arc::clone(&server.memory)),
         server.publish_events(context.events),

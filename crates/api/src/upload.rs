@@ -9,9 +9,10 @@ use futures::StreamExt;
 use serde::de::DeserializeOwned;
 
 use crate::error::{ApiError, ApiResult};
-use crate::limits::{REQUEST_BODY_TIMEOUT, SMALL_BODY_BYTES};
+use crate::limits::{MAX_VALIDATOR_FILTER_BYTES, REQUEST_BODY_TIMEOUT, SMALL_BODY_BYTES};
 use crate::memory::{Account, Charge};
-use crate::negotiation::Format;
+use crate::negotiation::{Format, parse_content_type};
+use crate::schema::JSON_MEDIA_TYPE;
 
 /// A longer JSON body gets an error with a position only, because `serde_json` quotes whole values.
 const MAX_QUOTED_BODY_BYTES: usize = 64 * 1024;
@@ -57,6 +58,21 @@ pub(crate) async fn read_upload(
 
 fn report_invalid_body(cause: String) -> ApiError {
     ApiError::BadRequest(format!("invalid body: {cause:.200}"))
+}
+
+/// Reads a JSON body that selects validators, and passes it to `convert` while it is charged.
+pub(crate) async fn read_filter<Body: DeserializeOwned + Default, T>(
+    request: axum::extract::Request,
+    account: &Arc<Account>,
+    convert: impl FnOnce(Body) -> ApiResult<T>,
+) -> ApiResult<T> {
+    let is_json = parse_content_type(request.headers()).ok() == Some(Format::Json);
+    let upload = read_upload(request.into_body(), MAX_VALIDATOR_FILTER_BYTES, account).await?;
+    match is_json {
+        _ if upload.body.is_empty() => convert(Body::default()),
+        true => convert(parse_json(&upload.body)?),
+        false => Err(ApiError::UnsupportedMediaType(JSON_MEDIA_TYPE)),
+    }
 }
 
 pub(crate) fn parse_json<T: DeserializeOwned>(body: &[u8]) -> ApiResult<T> {

@@ -15,7 +15,7 @@ use crate::Input;
 use crate::fixture::FIXTURE;
 
 /// Each `$` is a parameter.
-const PATHS: [&str; 20] = [
+const PATHS: [&str; 25] = [
     "cassowary/v1/history/$?",
     "cassowary/v1/history/$?trusted_root=$",
     "cassowary/v1/history?start_slot=$&count=$",
@@ -33,6 +33,11 @@ const PATHS: [&str; 20] = [
     "eth/v1/beacon/states/$/validators?id=$,$&status=$",
     "eth/v1/beacon/states/$/validators?start_index=$&count=$",
     "eth/v1/beacon/states/$/validators/$",
+    "eth/v1/beacon/states/$/validator_balances?id=$",
+    "eth/v1/beacon/states/$/root",
+    "eth/v1/beacon/states/$/committees?epoch=$&slot=$",
+    "eth/v1/beacon/states/$/sync_committees?epoch=$",
+    "eth/v2/validator/duties/proposer/$",
     "eth/v1/beacon/light_client/bootstrap/$",
     "eth/v1/beacon/light_client/updates?start_period=$&count=$",
     "eth/v1/events?topics=$",
@@ -60,6 +65,7 @@ static SERVER: LazyLock<(Runtime, reqwest::Client, String)> = LazyLock::new(|| {
     let ((event_sender, events), (network, lanes)) =
         (mpsc::channel(1), Network::start(options).unwrap());
     let context = ApiContext {
+        allowed_origins: Vec::new(),
         config,
         chain_status: Arc::new(ArcSwap::from_pointee(status)),
         events,

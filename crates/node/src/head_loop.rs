@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use arc_swap::ArcSwap;
 use cassowary_api::schema::BidParent;
-use cassowary_api::{ChainStatus, ForkChoiceDump, Query};
+use cassowary_api::{ChainStatus, ForkChoiceDump, NodeEvent, Query};
 use cassowary_network::{DeadlineTimer, DeferrableWaker, Lane, defer_wakeups};
 use cassowary_protocol::duties::get_bid_parents;
 use cassowary_protocol::{Admission, ChainEvent, Driver, Node, ProtocolError, Readiness};
@@ -16,6 +16,7 @@ use cassowary_types::p2p::{NetworkCommand, NetworkEvent, Topic};
 use cassowary_types::{Timestamp, read_system_time};
 use tokio::sync::mpsc;
 
+use crate::gossip_events::GossipEvents;
 use crate::history::HistoryHandle;
 use crate::{Clock, NodeError};
 
@@ -36,7 +37,8 @@ pub struct HeadChannels {
     lane: Lane,
     history: HistoryHandle,
     chain_status: Arc<ArcSwap<ChainStatus>>,
-    event_sender: mpsc::Sender<(ChainEvent, Timestamp)>,
+    event_sender: mpsc::Sender<(NodeEvent, Timestamp)>,
+    gossip_events: GossipEvents,
     /// The `ChainStatus::expiry_time` to publish.
     expiry_time: Timestamp,
     /// The event that ended the last wait.
@@ -50,7 +52,7 @@ impl HeadChannels {
         lane: Lane,
         history: HistoryHandle,
         chain_status: Arc<ArcSwap<ChainStatus>>,
-        event_sender: mpsc::Sender<(ChainEvent, Timestamp)>,
+        event_sender: mpsc::Sender<(NodeEvent, Timestamp)>,
     ) -> Self {
         let (expiry_time, received_event, unsent_commands) = Default::default();
         Self {
@@ -58,9 +60,16 @@ impl HeadChannels {
             history,
             chain_status,
             event_sender,
+            gossip_events: GossipEvents::default(),
             expiry_time,
             received_event,
             unsent_commands,
+        }
+    }
+
+    fn send_event(&self, event: NodeEvent, time: Timestamp) {
+        if self.event_sender.try_send((event, time)).is_err() {
+            metrics::counter!("cassowary_api_events_dropped_total").increment(1);
         }
     }
 
@@ -164,11 +173,17 @@ impl Driver for HeadChannels {
     type Error = NodeError;
 
     fn take_event(&mut self) -> Option<NetworkEvent> {
-        self.received_event.take().or_else(|| self.lane.events.try_recv().ok())
+        let event = self.received_event.take().or_else(|| self.lane.events.try_recv().ok());
+        event.inspect(|event| self.gossip_events.observe_event(event))
     }
 
     fn send_commands(&mut self, _: &Node, commands: Vec<NetworkCommand>) -> Result<(), NodeError> {
-        self.unsent_commands.extend(commands);
+        for command in commands {
+            if let Some(event) = self.gossip_events.observe_command(&command) {
+                self.send_event(event, read_system_time());
+            }
+            self.unsent_commands.push_back(command);
+        }
         defer_wakeups(|| {
             while let Ok(permit) = self.lane.commands.try_reserve()
                 && let Some(command) = self.unsent_commands.pop_front()
@@ -205,8 +220,8 @@ impl Driver for HeadChannels {
             if let ChainEvent::Finalized(anchor) = &event {
                 self.history.set_finalized(anchor.clone());
             }
-            if is_synced && self.event_sender.try_send((event, time)).is_err() {
-                metrics::counter!("cassowary_api_events_dropped_total").increment(1);
+            if is_synced {
+                self.send_event(NodeEvent::Chain(event.into()), time);
             }
         }
         Ok(())

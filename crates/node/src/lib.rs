@@ -2,6 +2,7 @@
 
 pub mod builder;
 mod error;
+mod gossip_events;
 mod head_loop;
 pub mod history;
 mod join;
@@ -10,6 +11,7 @@ mod options;
 mod priority;
 mod runtime;
 mod status_line;
+mod vote_metrics;
 
 pub use error::NodeError;
 pub use options::{Clock, Environment, NodeOptions};

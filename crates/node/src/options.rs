@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use cassowary_api::AllowedOrigin;
 use cassowary_network::{Lane, PeerAddress};
 use cassowary_storage::HistoryOptions;
 use cassowary_types::{Checkpoint, NetworkConfig, Timestamp, read_system_time};
@@ -30,6 +31,7 @@ pub struct NodeOptions {
     pub listen_address: Option<PeerAddress>,
     pub advertised_address: Option<PeerAddress>,
     pub api_address: SocketAddr,
+    pub api_allowed_origins: Vec<AllowedOrigin>,
     pub history: HistoryOptions,
     pub download_order: DownloadOrder,
     pub upload_mbit_s: Option<f64>,

@@ -8,10 +8,9 @@ use std::time::{Duration, Instant};
 
 use arc_swap::ArcSwap;
 use cassowary_api::limits::{MAX_PENDING_EVENT_COUNT, MAX_PENDING_QUERY_COUNT};
-use cassowary_api::{ApiContext, ChainStatus, Query, StatusReader};
+use cassowary_api::{ApiContext, ChainStatus, NodeEvent, Query, StatusReader};
 use cassowary_network::limits::MAX_PEER_COUNT_FACTOR;
 use cassowary_network::{Lane, Network, NetworkOptions, PeerAddress};
-use cassowary_protocol::chain::ChainEvent;
 use cassowary_protocol::{Node, StartOptions};
 use cassowary_storage::{
     CHAIN_DIRECTORY, ChainStore, HISTORY_DIRECTORY, HistoryReader, HistoryStore, KeyStore, OsDisk,
@@ -28,6 +27,7 @@ use crate::join::Join;
 use crate::key_cache::start_caching_keys;
 use crate::priority::{API_NICENESS, create_priority_hook};
 use crate::status_line::log_status_lines;
+use crate::vote_metrics::record_vote_metrics;
 use crate::{Environment, NodeError, NodeOptions};
 
 const MAX_QUEUED_REQUESTED_SLOTS: usize = 256;
@@ -89,13 +89,13 @@ fn log_start(config: &NetworkConfig, network: &Network, api_address: SocketAddr,
 /// The node's ends of the channels in an `ApiContext`.
 struct ApiChannels {
     chain_status: Arc<ArcSwap<ChainStatus>>,
-    event_sender: mpsc::Sender<(ChainEvent, Timestamp)>,
+    event_sender: mpsc::Sender<(NodeEvent, Timestamp)>,
     query_receiver: mpsc::Receiver<Query>,
     slot_receiver: mpsc::Receiver<Slot>,
 }
 
 fn create_api_context(
-    config: &NetworkConfig,
+    options: &NodeOptions,
     chain_store: &ChainStore,
     history_reader: &HistoryReader,
     history: &HistoryHandle,
@@ -109,7 +109,8 @@ fn create_api_context(
     let (queries, query_receiver) = mpsc::channel(MAX_PENDING_QUERY_COUNT);
     let (requested_slots, slot_receiver) = mpsc::channel(MAX_QUEUED_REQUESTED_SLOTS);
     let context = ApiContext {
-        config: config.clone(),
+        config: options.config.clone(),
+        allowed_origins: options.api_allowed_origins.clone(),
         chain_status: chain_status.clone(),
         events,
         queries,
@@ -123,8 +124,12 @@ fn create_api_context(
     (context, ApiChannels { chain_status, event_sender, query_receiver, slot_receiver })
 }
 
-/// Serves the API on its own threads until the process ends.
-fn start_api(listener: std::net::TcpListener, context: ApiContext) -> std::io::Result<()> {
+/// Serves the API, the status line and the metrics on their own threads until the process ends.
+fn start_api(
+    listener: std::net::TcpListener,
+    context: ApiContext,
+    keys: &KeyStore,
+) -> std::io::Result<()> {
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(core_count.min(MAX_API_THREAD_COUNT))
@@ -146,6 +151,9 @@ fn start_api(listener: std::net::TcpListener, context: ApiContext) -> std::io::R
         }
     });
     runtime.spawn(log_status_lines(context.config.clone(), StatusReader::new(&context)));
+    let validator_indices = keys.get_keys().iter().map(|key| key.index).collect();
+    let chain_status = context.chain_status.clone();
+    runtime.spawn(record_vote_metrics(context.config.clone(), chain_status, validator_indices));
     runtime.spawn(cassowary_api::serve(listener, context));
     // A runtime cannot be dropped inside another one.
     std::mem::forget(runtime);
@@ -216,8 +224,8 @@ pub async fn run_node(options: NodeOptions, environment: Environment) -> Result<
     )?;
     log_start(&config, &network, listener.local_addr()?, &keys);
     let (context, api) =
-        create_api_context(&config, &chain_store, &history_reader, &history, &network, metrics);
-    start_api(listener, context)?;
+        create_api_context(&options, &chain_store, &history_reader, &history, &network, metrics);
+    start_api(listener, context, &keys)?;
     let ApiChannels { chain_status, event_sender, query_receiver, slot_receiver } = api;
 
     let follow_chain = async {

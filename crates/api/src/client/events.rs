@@ -17,6 +17,8 @@ pub enum Event {
     Reorg(ReorgEvent),
     FinalityUpdate(Box<LightClientFinalityUpdate>),
     OptimisticUpdate(Box<LightClientOptimisticUpdate>),
+    /// The data of any other topic.
+    Other(EventTopic, serde_json::Value),
 }
 
 impl Event {
@@ -33,6 +35,7 @@ impl Event {
             EventTopic::LightClientOptimisticUpdate => {
                 Self::OptimisticUpdate(parse_json::<Data<_>>(json)?.data)
             }
+            _ => Self::Other(topic, parse_json(json)?),
         })
     }
 }

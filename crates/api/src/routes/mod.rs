@@ -3,6 +3,7 @@
 mod blocks;
 mod builder;
 mod debug;
+mod duties;
 mod history;
 mod light_client;
 mod metrics;
@@ -24,6 +25,7 @@ use axum::routing::{get, post};
 use axum::{Extension, Router};
 
 pub(crate) use self::history::{RecordCache, create_record_cache};
+use self::validators::Detail;
 use crate::error::{ApiError, ApiResult};
 use crate::memory::Account;
 use crate::negotiation::AcceptJson;
@@ -35,6 +37,9 @@ type SharedServer = State<Arc<Server>>;
 type RequestAccount = Extension<Arc<Account>>;
 
 pub(crate) fn build_router(server: Arc<Server>) -> Router {
+    let list_validators = |detail| {
+        get(validators::get_validators).post(validators::search_validators).layer(Extension(detail))
+    };
     // The Beacon API's routes that have no SSZ form.
     let json_routes = Router::new()
         .route("/eth/v1/node/version", get(node::get_version))
@@ -43,16 +48,28 @@ pub(crate) fn build_router(server: Arc<Server>) -> Router {
         .route("/eth/v1/node/peers", get(network::get_peers))
         .route("/eth/v1/node/peer_count", get(network::get_peer_count))
         .route("/eth/v1/config/spec", get(node::get_spec))
+        .route("/eth/v1/config/fork_schedule", get(node::get_fork_schedule))
         .route("/eth/v1/beacon/genesis", get(node::get_genesis))
         .route("/eth/v1/beacon/headers", get(blocks::get_headers))
         .route("/eth/v1/beacon/headers/{block_id}", get(blocks::get_header))
         .route("/eth/v1/beacon/blocks/{block_id}/root", get(blocks::get_root))
         .route("/eth/v1/beacon/states/{state_id}/finality_checkpoints", get(states::get_finality))
+        .route("/eth/v1/beacon/states/{state_id}/root", get(states::get_root))
+        .route("/eth/v1/beacon/states/{state_id}/fork", get(states::get_fork))
+        .route("/eth/v1/beacon/states/{state_id}/committees", get(states::get_committees))
+        .route("/eth/v1/beacon/states/{state_id}/sync_committees", get(states::get_sync_committee))
         .route(
-            "/eth/v1/beacon/states/{state_id}/validators",
-            get(validators::get_validators).post(validators::search_validators),
+            "/eth/v1/beacon/states/{state_id}/validator_balances",
+            list_validators(Detail::Balance),
         )
+        .route("/eth/v1/beacon/states/{state_id}/validators", list_validators(Detail::Everything))
         .route("/eth/v1/beacon/states/{state_id}/validators/{id}", get(validators::get_validator))
+        .route("/eth/v1/validator/duties/proposer/{epoch}", get(duties::get_proposers::<0>))
+        .route("/eth/v2/validator/duties/proposer/{epoch}", get(duties::get_proposers::<1>))
+        .route("/eth/v1/validator/duties/attester/{epoch}", post(duties::get_attesters))
+        .route("/eth/v1/validator/duties/sync/{epoch}", post(duties::get_sync_members))
+        .route("/eth/v1/validator/duties/ptc/{epoch}", post(duties::get_ptc_members))
+        .route("/eth/v1/validator/liveness/{epoch}", post(duties::get_liveness))
         .route("/eth/v2/debug/beacon/heads", get(debug::get_heads))
         .route("/eth/v2/debug/fork_choice", get(debug::get_fork_choice))
         .route_layer(from_extractor::<AcceptJson>());

@@ -1,5 +1,7 @@
 //! The node's identity and peers.
 
+use std::net::IpAddr;
+
 use axum::extract::State;
 use cassowary_network::{Direction, PeerAddress, PeerEntry, format_peer_id};
 use cassowary_types::p2p::HistoryCoverage;
@@ -20,10 +22,29 @@ fn format_direction(entry: &PeerEntry) -> &'static str {
     }
 }
 
+/// Replaces an unspecified host, which nobody can dial, by those of `interface_ips` that it covers.
+/// Loopback addresses come last.
+fn list_dialable_addresses(
+    address: PeerAddress,
+    mut interface_ips: Vec<IpAddr>,
+) -> Vec<PeerAddress> {
+    let Some(listen_ip) = address.host.parse().ok().filter(IpAddr::is_unspecified) else {
+        return vec![address];
+    };
+    interface_ips.retain(|ip| ip.is_ipv4() || listen_ip.is_ipv6());
+    interface_ips.sort_by_key(IpAddr::is_loopback);
+    interface_ips.iter().map(|ip| PeerAddress { host: ip.to_string(), ..address }).collect()
+}
+
 pub async fn get_identity(State(server): SharedServer) -> Encoded {
     let identity = server.network.get_identity();
-    let addresses =
-        Vec::from_iter(identity.advertised_address.as_ref().map(PeerAddress::to_string));
+    let interfaces = if_addrs::get_if_addrs().unwrap_or_default();
+    let interface_ips = interfaces.iter().filter(|it| !it.is_link_local()).map(|it| it.ip());
+    let addresses = identity.advertised_address.clone().map_or_else(Vec::new, |address| {
+        let address = PeerAddress { peer: Some(identity.peer), ..address };
+        list_dialable_addresses(address, interface_ips.collect())
+    });
+    let addresses = Vec::from_iter(addresses.iter().map(PeerAddress::to_string));
     encode_data(json!({
         "peer_id": format_peer_id(identity.peer),
         "enr": "",
@@ -100,4 +121,22 @@ pub async fn get_peer_table(State(server): SharedServer) -> ApiResult<Encoded> {
         Ok(encode_data(json!({ "peers": Value::from_iter(peers), "bans": Value::from_iter(bans) })))
     };
     server.run_read_task(encode).await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn unspecified_host_becomes_the_interface_addresses() {
+        let ips = ["127.0.0.1", "192.0.2.7", "2001:db8::7"].map(|ip| ip.parse().unwrap());
+        for (address, expected) in [
+            ("0.0.0.0:9000", &["192.0.2.7", "127.0.0.1"][..]),
+            ("[::]:9000", &["192.0.2.7", "2001:db8::7", "127.0.0.1"]),
+            ("node.example:9000", &["node.example"]),
+        ] {
+            let addresses = list_dialable_addresses(address.parse().unwrap(), ips.into());
+            assert_eq!(Vec::from_iter(addresses.iter().map(|address| &address.host)), expected);
+        }
+    }
 }

@@ -66,6 +66,19 @@ pub async fn get_genesis(State(server): SharedServer) -> Encoded {
     })
 }
 
+/// Returns the Beacon API's `Fork` of `version`. Both versions start at genesis.
+pub fn describe_fork(version: [u8; 4]) -> serde_json::Value {
+    json!({
+        "previous_version": serde_utils::hex::encode(GENESIS_FORK_VERSION),
+        "current_version": serde_utils::hex::encode(version),
+        "epoch": "0",
+    })
+}
+
+pub async fn get_fork_schedule() -> Encoded {
+    encode_data([GENESIS_FORK_VERSION, FORK_VERSION].map(describe_fork))
+}
+
 pub async fn get_spec(State(server): SharedServer) -> Encoded {
     let config = &server.config;
     let format_version = |version: [u8; 4]| serde_utils::hex::encode(version);

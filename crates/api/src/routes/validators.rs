@@ -1,6 +1,7 @@
 //! The validators of a state.
 
 use std::collections::{BTreeSet, HashSet};
+use std::fmt::Display;
 use std::ops::Range;
 use std::str::FromStr;
 use std::sync::Arc;
@@ -12,17 +13,15 @@ use cassowary_types::{Epoch, PublicKey, Root};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::states::{SelectedState, select_state};
+use super::states::{SelectedState, require_state};
 use super::{RequestAccount, SharedServer};
 use crate::encoding::{Annotated, Encoded, encode_json};
 use crate::error::{ApiError, ApiResult};
-use crate::limits::{MAX_VALIDATOR_FILTER_BYTES, MAX_VALIDATOR_ID_COUNT, MAX_VALIDATOR_PAGE_COUNT};
+use crate::limits::{MAX_VALIDATOR_ID_COUNT, MAX_VALIDATOR_PAGE_COUNT};
 use crate::memory::Account;
-use crate::negotiation::{Format, parse_content_type};
 use crate::parameters::{PathText, QueryString, parse_choice, parse_parameter};
-use crate::schema::JSON_MEDIA_TYPE;
 use crate::server::Server;
-use crate::upload::{parse_json, read_upload};
+use crate::upload::read_filter;
 
 /// A validator's `Value` and its JSON.
 const VALIDATOR_WORKING_BYTES: usize = 3 * 1024;
@@ -107,9 +106,8 @@ pub async fn get_validator(
     State(server): SharedServer,
     PathText((state_id, id)): PathText<(String, String)>,
 ) -> ApiResult<Encoded> {
-    let (state_id, id) = (parse_parameter("state_id", &state_id)?, parse_parameter("id", &id)?);
-    let SelectedState { state, is_finalized } =
-        select_state(&*server.require_snapshot()?, state_id)?;
+    let id = parse_parameter("id", &id)?;
+    let SelectedState { state, is_finalized } = require_state(&server, &state_id)?;
     let encode = move |_: &Server| {
         let index = resolve_indices(&state, vec![id]).pop_first();
         let (_, data) = index
@@ -118,6 +116,13 @@ pub async fn get_validator(
         Ok(encode_json(&Annotated::new(data).with_finality(is_finalized)))
     };
     server.run_read_task(encode).await
+}
+
+/// What a list says about each validator.
+#[derive(Clone, Copy)]
+pub enum Detail {
+    Everything,
+    Balance,
 }
 
 /// Selects the validators in `ids` or `page`, or all if neither is given, that have one of `statuses`.
@@ -130,6 +135,7 @@ struct Filter {
 pub async fn get_validators(
     State(server): SharedServer,
     Extension(account): RequestAccount,
+    Extension(detail): Extension<Detail>,
     PathText(state_id): PathText,
     query: QueryString,
 ) -> ApiResult<Encoded> {
@@ -141,25 +147,29 @@ pub async fn get_validators(
     let page = query.parse_optional::<u64>("start_index")?;
     let page =
         page.map(|_| query.parse_range("start_index", MAX_VALIDATOR_PAGE_COUNT)).transpose()?;
-    list_validators(server, &account, &state_id, Filter { ids, page, statuses }).await
+    list_validators(server, &account, &state_id, Filter { ids, page, statuses }, detail).await
 }
 
-fn parse_filter(body: &[u8]) -> ApiResult<Filter> {
-    #[derive(Deserialize)]
-    struct FilterBody {
-        ids: Option<Vec<String>>,
-        statuses: Option<Vec<String>>,
-    }
-    let FilterBody { ids, statuses } = parse_json(body)?;
-    let ids = ids.unwrap_or_default();
+/// Parses the validators that a request body lists.
+pub fn parse_ids<T: FromStr<Err: Display>>(ids: &[String]) -> ApiResult<Vec<T>> {
     if ids.len() as u64 > MAX_VALIDATOR_PAGE_COUNT {
         let message =
             format!("ids has {} values, expected at most {MAX_VALIDATOR_PAGE_COUNT}", ids.len());
         return Err(ApiError::BadRequest(message));
     }
+    ids.iter().map(|id| parse_parameter("ids", id)).collect()
+}
+
+#[derive(Default, Deserialize)]
+struct FilterBody {
+    ids: Option<Vec<String>>,
+    statuses: Option<Vec<String>>,
+}
+
+fn parse_filter(FilterBody { ids, statuses }: FilterBody) -> ApiResult<Filter> {
     let statuses = statuses.iter().flatten().map(|it| parse_choice("statuses", it, &STATUS_NAMES));
     Ok(Filter {
-        ids: ids.iter().map(|id| parse_parameter("ids", id)).collect::<ApiResult<_>>()?,
+        ids: parse_ids(&ids.unwrap_or_default())?,
         page: None,
         statuses: statuses.collect::<ApiResult<_>>()?,
     })
@@ -169,17 +179,17 @@ fn parse_filter(body: &[u8]) -> ApiResult<Filter> {
 pub async fn search_validators(
     State(server): SharedServer,
     Extension(account): RequestAccount,
+    Extension(detail): Extension<Detail>,
     PathText(state_id): PathText,
     request: Request,
 ) -> ApiResult<Encoded> {
-    if parse_content_type(request.headers()).ok() != Some(Format::Json) {
-        return Err(ApiError::UnsupportedMediaType(JSON_MEDIA_TYPE));
-    }
-    let upload = read_upload(request.into_body(), MAX_VALIDATOR_FILTER_BYTES, &account).await?;
-    let filter = parse_filter(&upload.body)?;
+    let parse_id_list = |ids| parse_filter(FilterBody { ids, statuses: None });
+    let filter = match detail {
+        Detail::Everything => read_filter(request, &account, parse_filter).await?,
+        Detail::Balance => read_filter(request, &account, parse_id_list).await?,
+    };
     let _charge = account.charge_input(size_of_val(&filter.ids[..])).await?;
-    drop(upload);
-    list_validators(server, &account, &state_id, filter).await
+    list_validators(server, &account, &state_id, filter, detail).await
 }
 
 async fn list_validators(
@@ -187,10 +197,9 @@ async fn list_validators(
     account: &Arc<Account>,
     state_id: &str,
     Filter { ids, page, statuses }: Filter,
+    detail: Detail,
 ) -> ApiResult<Encoded> {
-    let state_id = parse_parameter("state_id", state_id)?;
-    let SelectedState { state, is_finalized } =
-        select_state(&*server.require_snapshot()?, state_id)?;
+    let SelectedState { state, is_finalized } = require_state(&server, state_id)?;
     let validator_count = state.get_validator_count() as u64;
     let page = match page {
         Some(page) => page,
@@ -213,7 +222,10 @@ async fn list_validators(
             .filter(|(status, _)| {
                 statuses.is_empty() || statuses.iter().any(|prefix| status.starts_with(prefix))
             })
-            .map(|(_, description)| description)
+            .map(|(_, entry)| match detail {
+                Detail::Everything => entry,
+                Detail::Balance => json!({ "index": entry["index"], "balance": entry["balance"] }),
+            })
             .collect();
         Ok(encode_json(&Annotated::new(data).with_finality(is_finalized)))
     };

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
+use cassowary_api::AllowedOrigin;
 use cassowary_network::PeerAddress;
 use cassowary_network::limits::DEFAULT_TARGET_PEER_COUNT;
 use cassowary_node::history::DownloadOrder;
@@ -65,6 +66,11 @@ pub struct Arguments {
     /// The address of the HTTP API.
     #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:5052")]
     api: SocketAddr,
+    /// Lets web pages of this origin, such as https://wallet.example, use the API (CORS); * allows
+    /// all. May be repeated. Without it, no page that the operator opens can read the API.
+    // Set it on a node that serves browser light clients. See `journal/client-answers.md`.
+    #[arg(long = "api-allow-origin", value_name = "ORIGIN")]
+    api_allowed_origins: Vec<AllowedOrigin>,
     /// The node dials until it has this many peers, and accepts three times as many.
     #[arg(long, value_name = "COUNT", default_value_t = DEFAULT_TARGET_PEER_COUNT, value_parser = clap::value_parser!(u16).range(1..=256))]
     target_peers: u16,
@@ -110,6 +116,7 @@ impl Arguments {
             listen_address: (!self.no_listen).then_some(self.listen),
             advertised_address: self.advertise,
             api_address: self.api,
+            api_allowed_origins: self.api_allowed_origins,
             history: HistoryOptions {
                 history_slots: self.history_slots.0,
                 payload_retention: self.payload_retention.0,

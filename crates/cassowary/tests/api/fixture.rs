@@ -7,11 +7,11 @@ use std::time::Duration;
 use arc_swap::ArcSwap;
 use cassowary_api::client::{ApiClient, ClientError};
 use cassowary_api::schema::BidParent;
-use cassowary_api::{ApiContext, ChainStatus, ForkChoiceDump, Query, serve};
+use cassowary_api::{ApiContext, ChainStatus, ForkChoiceDump, NodeEvent, Query, serve};
 use cassowary_history::HistoryAnchor;
 use cassowary_network::{Lanes, Network, NetworkOptions};
+use cassowary_protocol::Chain;
 use cassowary_protocol::chain::ImportOutcome;
-use cassowary_protocol::{Chain, ChainEvent};
 use cassowary_state::{Anchor, BlockOptions, BuiltBlock, ChainBuilder, GenesisOptions};
 use cassowary_storage::{ChainStore, HistoryOptions, HistoryStore, MemoryDisk};
 use cassowary_types::{
@@ -23,6 +23,7 @@ use tokio::net::TcpListener;
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 
+pub const ALLOWED_ORIGIN: &str = "https://wallet.example";
 pub const SEED: u64 = 7;
 /// Ends a test that would otherwise hang.
 pub const TEST_TIMEOUT: Duration = Duration::from_secs(60);
@@ -57,7 +58,7 @@ pub struct TestNode {
 struct RunningServer {
     address: SocketAddr,
     task: JoinHandle<()>,
-    events: mpsc::Sender<(ChainEvent, Timestamp)>,
+    events: mpsc::Sender<(NodeEvent, Timestamp)>,
     queries: mpsc::Receiver<Query>,
 }
 
@@ -91,6 +92,7 @@ impl TestNode {
         let (query_sender, queries) = mpsc::channel(CHANNEL_CAPACITY);
         let (slot_sender, requested_slots) = mpsc::channel(CHANNEL_CAPACITY);
         let context = ApiContext {
+            allowed_origins: vec![ALLOWED_ORIGIN.parse().unwrap()],
             config: self.config.clone(),
             chain_status: Arc::clone(&self.status),
             events,
@@ -144,8 +146,12 @@ impl TestNode {
             },
         }));
         for event in events {
-            self.server.as_ref().unwrap().events.try_send((event, read_system_time())).unwrap();
+            self.send_event(NodeEvent::Chain(event.into()));
         }
+    }
+
+    pub fn send_event(&self, event: NodeEvent) {
+        self.server.as_ref().unwrap().events.try_send((event, read_system_time())).unwrap();
     }
 
     /// Moves the finalized blocks from the chain store to history.

@@ -4,6 +4,8 @@
 
 mod absence;
 mod builder;
+mod duties;
+mod events;
 mod fixture;
 mod light_client;
 mod routes;

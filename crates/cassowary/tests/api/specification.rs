@@ -4,7 +4,7 @@ use cassowary_state::BlockOptions;
 use cassowary_types::{Encode, Root};
 use serde_json::{Value, json};
 
-use crate::fixture::{TestNode, create_chain_builder};
+use crate::fixture::{ALLOWED_ORIGIN, TestNode, create_chain_builder};
 
 #[tokio::test]
 async fn accept_selects_the_format_or_gets_406() {
@@ -29,7 +29,8 @@ async fn accept_selects_the_format_or_gets_406() {
         let response = request.header("accept", accept).send().await.unwrap();
         assert_eq!(response.status(), expected_code, "{path} {accept}");
         assert_eq!(response.headers()["content-type"], expected_type, "{path} {accept}");
-        assert_eq!(response.headers().contains_key("vary"), expected_code == 200);
+        let varies = response.headers().get_all("vary").iter().any(|value| value == "accept");
+        assert_eq!(varies, expected_code == 200);
     }
     let url = format!("{}/eth/v1/beacon/headers/head", node.client.get_url());
     let response = reqwest::Client::new().delete(url).send().await.unwrap();
@@ -86,4 +87,29 @@ async fn event_stream_forbids_buffering_by_a_proxy() {
     let node = TestNode::start(builder.get_config(), builder.get_anchor(), true).await;
     let url = format!("{}/eth/v1/events?topics=block", node.client.get_url());
     assert_eq!(reqwest::get(url).await.unwrap().headers()["x-accel-buffering"], "no");
+}
+
+#[tokio::test]
+async fn only_an_allowed_origin_can_read_answers_errors_and_events() {
+    let builder = create_chain_builder(0);
+    let node = TestNode::start(builder.get_config(), builder.get_anchor(), true).await;
+    for (method, path, expected_code) in [
+        ("GET", "/eth/v2/beacon/blocks/head", 200),
+        ("GET", "/eth/v1/events?topics=block", 200),
+        ("GET", "/cassowary/v1/history/9", 503),
+        ("GET", "/eth/v9", 404),
+        ("OPTIONS", "/eth/v1/beacon/states/head/validators", 200),
+    ] {
+        for origin in [ALLOWED_ORIGIN, "https://other.example"] {
+            let url = format!("{}{path}", node.client.get_url());
+            let request = reqwest::Client::new().request(method.parse().unwrap(), url);
+            let request =
+                request.header("origin", origin).header("access-control-request-method", "POST");
+            let response = request.send().await.unwrap();
+            assert_eq!(response.status(), expected_code, "{path}");
+            let allowed_origin = response.headers().get("access-control-allow-origin");
+            let allowed_origin = allowed_origin.map(|value| value.to_str().unwrap());
+            assert_eq!(allowed_origin, (origin == ALLOWED_ORIGIN).then_some(origin), "{path}");
+        }
+    }
 }

@@ -34,6 +34,8 @@ pub enum ChainEvent {
 pub struct HeadEvent {
     pub head: Head,
     pub state_root: Root,
+    /// False if only the payload status changed.
+    pub is_new_block: bool,
     /// Whether the head is in a later epoch than the previous head.
     pub is_epoch_transition: bool,
     /// The last block before the epoch that precedes the head's.

@@ -183,6 +183,7 @@ fn describe_head(snapshot: &ChainSnapshot, previous_head: Head) -> HeadEvent {
     HeadEvent {
         head: snapshot.head,
         state_root: snapshot.head_header.state_root,
+        is_new_block: snapshot.head.root != previous_head.root,
         is_epoch_transition: epoch > get_epoch(previous_head.slot),
         current_epoch_dependent_root: get_dependent_root(epoch.saturating_sub(1)),
         next_epoch_dependent_root: get_dependent_root(epoch),

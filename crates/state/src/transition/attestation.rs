@@ -86,6 +86,13 @@ fn align_bits(attestation: &Attestation) -> Vec<u64> {
 }
 
 impl BeaconState {
+    /// Returns whether the chain has included, and rewarded, a vote of the member at `position` of
+    /// the committee of `slot`, which must lie in the current or the previous epoch.
+    pub fn has_included_vote(&self, slot: u64, position: usize) -> bool {
+        let participation = self.get_participation(cassowary_types::get_epoch(slot));
+        (0..FLAG_COUNT).any(|flag| participation.has_flag(slot, flag, position))
+    }
+
     /// `epoch` is the current or the previous epoch.
     pub(super) fn get_participation(&self, epoch: Epoch) -> &Participation {
         if epoch == self.get_epoch() {

@@ -3,7 +3,8 @@
 use cassowary_types::constants::{PTC_SIZE, SLOTS_PER_EPOCH, SYNC_COMMITTEE_SIZE};
 use cassowary_types::hash::hash_parts;
 use cassowary_types::{
-    Epoch, FixedVector, Period, Root, Signature, SignatureScheme, SyncCommittee,
+    Epoch, FixedVector, Period, Root, Signature, SignatureScheme, Slot, SyncCommittee,
+    ValidatorIndex,
 };
 
 use crate::BeaconState;
@@ -69,10 +70,14 @@ impl BeaconState {
             std::mem::replace(&mut fields.next_sync_indices, Hashed::new(seats));
     }
 
+    /// Returns the PTC seats of a block at `slot`, which must lie in the state's epoch.
+    pub fn compute_ptc(&self, slot: Slot) -> Vec<ValidatorIndex> {
+        self.select_validators(self.fields.epoch_seeds[1].seed, Purpose::Ptc, slot, PTC_SIZE)
+    }
+
     /// Selects the PTC of the block at the state's slot.
     pub(crate) fn select_ptc(&mut self) {
-        let seed = self.fields.epoch_seeds[1].seed;
-        let seats = self.select_validators(seed, Purpose::Ptc, self.fields.slot, PTC_SIZE);
+        let seats = self.compute_ptc(self.fields.slot);
         self.fields.latest_ptc = Hashed::new(FixedVector::new(seats).expect("one index per seat"));
     }
 }

@@ -1,0 +1,49 @@
+# Prometheus alert rules for 12 s slots. They expect the scrape job to be named "cassowary".
+groups:
+  - name: cassowary
+    rules:
+      - alert: CassowaryDown
+        expr: up{job="cassowary"} == 0
+        for: 2m
+        labels: { severity: critical }
+        annotations: { summary: "{{ $labels.instance }} does not answer." }
+      - alert: CassowaryNotSynced
+        expr: cassowary_synced == 0
+        for: 5m
+        labels: { severity: critical }
+        annotations: { summary: "{{ $labels.instance }} is not synced. Its status page names the cause." }
+      - alert: CassowaryFinalityStalled
+        expr: floor(cassowary_clock_slot / 32) - cassowary_finalized_epoch > 4
+        for: 5m
+        labels: { severity: critical }
+        annotations: { summary: "Finality on {{ $labels.instance }} is {{ $value }} epochs behind." }
+      - alert: CassowaryDuplicateKeys
+        expr: cassowary_local_validators_not_signing{reason="duplicate_keys"} > 0
+        labels: { severity: critical }
+        annotations: { summary: "Another node signs with the keys of {{ $labels.instance }}." }
+      # Validators without a signing record resume within three epochs.
+      - alert: CassowaryValidatorsNotSigning
+        expr: sum without (reason) (cassowary_local_validators_not_signing) > 0
+        for: 20m
+        labels: { severity: critical }
+        annotations: { summary: "{{ $value }} validators of {{ $labels.instance }} are not signing." }
+      - alert: CassowaryVotesMissed
+        expr: >-
+          sum without (result) (increase(cassowary_local_votes_total{result="missed"}[1h]))
+          / sum without (result) (increase(cassowary_local_votes_total[1h])) > 0.15
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The chain lacks {{ $value | humanizePercentage }} of the votes of {{ $labels.instance }}."
+      - alert: CassowaryBackfillStalled
+        expr: >-
+          cassowary_history_complete == 0
+          unless increase(cassowary_history_downloaded_bytes_total[15m]) > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} lacks history and downloads none." }
+      - alert: CassowaryMemoryHigh
+        expr: process_resident_memory_bytes{job="cassowary"} > 256 * 1024 * 1024
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} uses over 256 MiB of memory." }
