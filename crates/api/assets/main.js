@@ -11,7 +11,7 @@ import { drawTree } from "./tree.js";
 /** @typedef {"good" | "warning" | "bad"} Severity */
 
 const MIN_POLL_INTERVAL_MS = 1000;
-const MAX_POLL_INTERVAL_MS = 10_000;
+const MAX_POLL_INTERVAL_MS = 5000;
 /** The pause after a poll as a multiple of its duration, since a long unfinalized tree is large. */
 const TREE_INTERVAL_FACTOR = 10;
 /** The node counts as not responding while a status request is older than this. */
@@ -58,8 +58,9 @@ async function updateStatus() {
 
 async function updateTree() {
   if (!status) return;
-  // The head is read before the request, so that the tree contains it.
-  const { head } = status;
+  // The head is read just before the tree, which then contains it and rarely a newer one.
+  /** @type {Status} */
+  const { head } = await fetchData("cassowary/v1/status");
   setChildren(
     "tree",
     head

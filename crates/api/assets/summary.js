@@ -56,7 +56,7 @@ function describeBackfill({ backfill }) {
 function createTile(label, value, ...details) {
   const rows = [
     createHtml("dd", { class: "value" }, value),
-    createHtml("dd", { class: "note" }, ...details),
+    ...details.map((detail) => createHtml("dd", { class: "note" }, detail)),
   ];
   return createHtml("div", {}, createHtml("dt", {}, label), ...rows);
 }
@@ -117,7 +117,7 @@ export function showSummary(status) {
           label,
           formatInteger(checkpoint.epoch),
           createId(checkpoint.root),
-          ` · ${getLagEpochs(status, checkpoint)} behind`,
+          `${formatCount(getLagEpochs(status, checkpoint), "epoch")} behind`,
         )
       : createTile(label, "–", fallback);
   const headAge = formatCount(Math.max(0, Number(clock_slot) - Number(head?.slot)), "slot");
@@ -127,12 +127,7 @@ export function showSummary(status) {
     "summary",
     createTile("Clock slot", formatInteger(clock_slot), head ? `head is ${headAge} old` : ""),
     head
-      ? createTile(
-          "Head slot",
-          formatInteger(head.slot),
-          createId(head.root),
-          ` · ${head.payload_status}`,
-        )
+      ? createTile("Head slot", formatInteger(head.slot), createId(head.root), head.payload_status)
       : createTile("Head slot", "–", "not caught up"),
     createCheckpointTile("Justified epoch", status.justified, ""),
     createCheckpointTile(
