@@ -54,6 +54,29 @@ fn format_percentiles(values: impl Iterator<Item = usize>) -> String {
     [0, 50, 99, 100].map(|percent| values[(values.len() - 1) * percent / 100].to_string()).join("/")
 }
 
+/// Cuts the network in half for 16 slots, and prints the cost of that and of the heal.
+fn measure_heal(model: &mut Simulation) {
+    let node_count = model.nodes.len();
+    model.sides = (0..node_count).map(|index| (index % 2) as u8).collect();
+    model.run_slots(15);
+    model.dial_count = 0;
+    model.run_slots(1);
+    println!("partition: {:.1} dials a slot", model.dial_count as f64 / node_count as f64);
+    model.sides.fill(0);
+    model.admission_count = 0;
+    let mut second = 0;
+    for second_count in [1, 1, 2, 8, 12] {
+        model.run_for(Duration::from_secs(second_count));
+        second += second_count;
+        let has_crossed = |index: &usize| model.list_peers(*index).any(|it| it % 2 != index % 2);
+        println!(
+            "heal, second {second}: {} nodes have a peer on the other side, {:.1} connections so far",
+            (0..node_count).filter(has_crossed).count(),
+            model.admission_count as f64 / node_count as f64
+        );
+    }
+}
+
 fn main() {
     let Arguments { nodes: node_count, start_seconds, firewalled_percent } = Arguments::parse();
     let target_count = DEFAULT_TARGET_PEER_COUNT.into();
@@ -80,4 +103,5 @@ fn main() {
         );
         (model.dial_count, model.admission_count) = (0, 0);
     }
+    measure_heal(&mut model);
 }

@@ -3,12 +3,12 @@
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use cassowary_types::Timestamp;
+use cassowary_types::{Backoff, Timestamp};
 
 use super::inventory::Inventory;
 use super::limits::{
     DEFAULT_RESPONSE_BYTES, MAX_POLL_INTERVAL, MAX_REQUESTS_PER_PEER, MAX_RESPONSE_BYTES,
-    MIN_BACKOFF, MIN_POLL_INTERVAL, TARGET_LATENCY,
+    MIN_POLL_INTERVAL, TARGET_LATENCY,
 };
 use super::trials::ClaimClass;
 
@@ -26,8 +26,8 @@ pub(super) struct Peer {
     /// Moving average of the responses delivered per second.
     pub response_rate: f64,
     pub response_limit: usize,
-    pub failure_count: u32,
-    pub busy_count: u32,
+    pub failure_backoff: Backoff,
+    pub busy_backoff: Backoff,
     /// No request is sent before this time. Peers on trial take turns in its order.
     pub ready_time: Timestamp,
 }
@@ -43,8 +43,8 @@ impl Peer {
             verified_count: 0,
             response_rate: 0.0,
             response_limit: DEFAULT_RESPONSE_BYTES,
-            failure_count: 0,
-            busy_count: 0,
+            failure_backoff: Backoff::default(),
+            busy_backoff: Backoff::default(),
             ready_time: now,
         }
     }
@@ -77,7 +77,7 @@ impl Peer {
         let rate = concurrency as f64 / latency.as_secs_f64().max(0.001);
         let weight = if self.response_rate == 0.0 { 1.0 } else { 0.3 };
         self.response_rate += (rate - self.response_rate) * weight;
-        self.busy_count = 0;
+        self.busy_backoff.reset();
         self.set_response_limit(byte_count);
     }
 
@@ -85,12 +85,6 @@ impl Peer {
     pub fn set_response_limit(&mut self, byte_count: usize) {
         let limit = byte_count.clamp(DEFAULT_RESPONSE_BYTES, MAX_RESPONSE_BYTES);
         self.response_limit = limit.next_power_of_two().min(MAX_RESPONSE_BYTES);
-    }
-
-    /// Delays the next request by a time that doubles with `attempt_count`, times `jitter`.
-    pub fn back_off(&mut self, attempt_count: u32, limit: Duration, jitter: f64, now: Timestamp) {
-        let delay = (MIN_BACKOFF * (1 << attempt_count.saturating_sub(1).min(16))).min(limit);
-        self.ready_time = now + delay.mul_f64(jitter);
     }
 
     pub fn schedule_poll(&mut self, is_changing: bool, now: Timestamp) {

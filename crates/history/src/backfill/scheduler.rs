@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use cassowary_types::Timestamp;
 use cassowary_types::p2p::PeerId;
-use rand::{RngExt, SeedableRng};
+use rand::SeedableRng;
 
 use super::inventory::{Inventory, Item, ItemKind};
 use super::limits::*;
@@ -253,7 +253,7 @@ impl Scheduler {
         self.trial_credit.record_verified_response();
         if let Some(peer) = self.peers.get_mut(&request.peer) {
             peer.verified_count += usize::from(!peer.is_on_trial());
-            peer.failure_count = 0;
+            peer.failure_backoff.reset();
             self.mark_proven(request.peer);
             let has_room = self.protected_peers.len() < TARGET_SOURCE_COUNT;
             if has_room && self.protected_peers.insert(request.peer) {
@@ -275,7 +275,6 @@ impl Scheduler {
         let cost = if is_wasted { UNANSWERED_TRIAL_COST } else { 0.0 };
         let Some(request) = self.end_request(ticket, cost) else { return };
         let Some(peer) = self.peers.get_mut(&request.peer) else { return };
-        let jitter = self.selector.random.random_range(0.5..1.5);
         match failure {
             Failure::Obsolete => return,
             Failure::TooLarge { byte_count } if byte_count > request.reserved_bytes => {
@@ -285,9 +284,14 @@ impl Scheduler {
             }
             Failure::TooLarge { .. } => {}
             Failure::Busy => {
-                peer.busy_count += 1;
                 peer.response_rate /= 2.0;
-                return peer.back_off(peer.busy_count, MAX_BUSY_BACKOFF, jitter, now);
+                peer.ready_time = now
+                    + peer.busy_backoff.record_failure(
+                        MIN_BACKOFF..=MAX_BUSY_BACKOFF,
+                        now,
+                        &mut self.selector.random,
+                    );
+                return;
             }
             Failure::Unavailable => {
                 let old_items = peer.get_counted_items().clone();
@@ -299,10 +303,14 @@ impl Scheduler {
         if self.protected_peers.remove(&request.peer) {
             self.actions.push(Action::Protect { peer: request.peer, is_protected: false });
         }
-        peer.failure_count += 1;
         peer.set_response_limit(0);
-        peer.back_off(peer.failure_count, MAX_FAILURE_BACKOFF, jitter, now);
-        if peer.failure_count.is_multiple_of(BROKEN_CLAIM_FAILURE_COUNT) {
+        peer.ready_time = now
+            + peer.failure_backoff.record_failure(
+                MIN_BACKOFF..=MAX_FAILURE_BACKOFF,
+                now,
+                &mut self.selector.random,
+            );
+        if peer.failure_backoff.get_failure_count().is_multiple_of(BROKEN_CLAIM_FAILURE_COUNT) {
             self.actions.push(Action::ReportBrokenClaim { peer: request.peer });
         }
     }
@@ -361,7 +369,7 @@ impl Scheduler {
         for peer in self.peers.values() {
             let has_items = peer.inventory.intersects(missing);
             source_count += usize::from(has_items && !peer.is_on_trial());
-            let is_usable = peer.failure_count == 0
+            let is_usable = peer.failure_backoff.get_failure_count() == 0
                 && (!peer.is_on_trial() || self.trial_credit.has_credit(peer.claim_class));
             // Anyone can say that it is downloading, and without items it never gets a trial.
             let is_growing = peer.is_downloading && !peer.inventory.is_empty();
