@@ -146,7 +146,6 @@ impl Harness {
         Status {
             votes: (0..3).map(draw_summary).collect(),
             finalized: self.forger.vary_checkpoint(input, finalized),
-            is_synced: input.draw(),
             clock_slot: input.vary(slot),
             leaves: roots.iter().map(|root| Leaf { slot: input.vary(slot), root: *root }).collect(),
             missing_payloads: self.forger.draw_roots(input).into_iter().map(get_short_id).collect(),

@@ -174,9 +174,7 @@ impl Sync {
         let result = match &request.body {
             ChainRequest::Status(status) => {
                 self.handle_status(request.peer, status.clone(), importer, context);
-                Ok(build_status(importer, self.exchange.is_current, context.now)
-                    .as_ssz_bytes()
-                    .into())
+                Ok(build_status(importer, context.now).as_ssz_bytes().into())
             }
             ChainRequest::Blocks(request) => server::serve_blocks(&importer.chain, request),
             ChainRequest::Payloads(roots) => Ok(server::serve_payloads(&importer.chain, roots)),
@@ -235,9 +233,8 @@ impl Sync {
                 .map_or(Offer::Exhausted, |it| it.find_offer(&query, importer))
         };
         self.scheduler.send_fetches(find_offer, &mut self.requester, context);
-        let (is_current, now) = (self.exchange.is_current, context.now);
-        let encode =
-            || ChainRequest::Status(build_status(importer, is_current, now)).as_ssz_bytes();
+        let now = context.now;
+        let encode = || ChainRequest::Status(build_status(importer, now)).as_ssz_bytes();
         self.exchange.send_statuses(encode, self.get_idle_time(), &mut self.requester, context);
         Ok(())
     }
@@ -265,7 +262,7 @@ impl Sync {
     }
 }
 
-fn build_status(importer: &mut Importer, is_current: bool, now: Timestamp) -> Status {
+fn build_status(importer: &mut Importer, now: Timestamp) -> Status {
     let clock_slot = importer.chain.get_config().get_slot_at(now);
-    Status::new(&importer.chain, &mut importer.pools, is_current, clock_slot)
+    Status::new(&importer.chain, &mut importer.pools, clock_slot)
 }

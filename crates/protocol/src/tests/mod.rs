@@ -119,7 +119,6 @@ impl Harness {
     fn build_status(&self, leaves: &[&BuiltBlock]) -> Status {
         Status {
             finalized: self.builder.get_anchor().checkpoint,
-            is_synced: true,
             clock_slot: self.get_slot(),
             leaves: leaves
                 .iter()

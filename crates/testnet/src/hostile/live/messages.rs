@@ -68,7 +68,6 @@ pub fn build_false_status(chain: &Chain, slot: Slot) -> Status {
     let leaf_count = *[0, MAX_STATUS_LEAF_COUNT].choose(&mut rand::rng()).unwrap_or(&0);
     Status {
         finalized: if random_range(0..3) == 0 { invented } else { chain.get_finalized() },
-        is_synced: true,
         clock_slot: slot,
         leaves: (0..leaf_count).map(|_| Leaf { slot, root: draw_root() }).collect(),
         missing_payloads: Vec::new(),
