@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
+use cassowary_storage::KeyStore;
 use cassowary_types::constants::{PTC_SIZE, SLOTS_PER_EPOCH};
 use cassowary_types::{Checkpoint, Gwei, PositionSet, Root, Slot};
 
@@ -45,6 +46,13 @@ pub struct Evidence {
 }
 
 impl Evidence {
+    pub fn from_own_keys(chain: &Chain, keys: &KeyStore) -> Self {
+        let validators = keys.get_keys().iter().map(|key| key.index as usize);
+        let mut evidence = Self::default();
+        evidence.add_signers(chain, &PositionSet::from_positions(validators));
+        evidence
+    }
+
     fn update_weights(&mut self, chain: &Chain) {
         if self.finalized.replace(chain.get_finalized()) != Some(chain.get_finalized()) {
             self.total_stake = chain.get_finalized_anchor().state.compute_total_vote_weight();

@@ -53,8 +53,6 @@ pub(crate) struct ReadinessMachine {
     readiness: Readiness,
     /// The highest slot that the node's records, or a majority's signatures, show to have begun.
     proven_slot: Slot,
-    /// The slots by which the clock may be behind, although no chain proves it.
-    unproven_lag_slots: Slot,
     /// Whether the signing record can lack the signatures of a quick restart's slots at most.
     is_record_recent: bool,
     /// The time of the last call of any kind.
@@ -110,7 +108,6 @@ impl ReadinessMachine {
             phase,
             readiness: Readiness::default(),
             proven_slot,
-            unproven_lag_slots: 0,
             is_record_recent: is_quick || is_new_network,
             last_time: now,
         }
@@ -151,7 +148,7 @@ impl ReadinessMachine {
         }
         // Such a start slot was read from a fast clock, which has been corrected.
         let last_plausible_slot =
-            self.proven_slot.max(config.get_slot_at(now) + MAX_UNPROVEN_LAG_SLOTS);
+            self.proven_slot.max(config.get_slot_at(now)) + MAX_UNPROVEN_LAG_SLOTS;
         if has_paused
             || matches!(&self.phase, Phase::Waiting(wait) if wait.start_slot > last_plausible_slot)
         {
@@ -182,7 +179,7 @@ impl ReadinessMachine {
         }
 
         if let Phase::Waiting(wait) = &mut self.phase {
-            self.unproven_lag_slots = self.unproven_lag_slots.max(future_chain.unproven_lag_slots);
+            wait.assume_clock_lag(chain, keys, future_chain.unproven_lag_slots);
             let floor = keys.get_finality_floor();
             let reason = wait.find_reason(chain, pools, floor, self.is_evidence_waived, now);
             let clock_reason = WaitReason::ClockBehind { slot: self.proven_slot };
@@ -194,7 +191,7 @@ impl ReadinessMachine {
                 return None;
             }
             let permit = SigningPermit {
-                start_slot: Some(wait.start_slot + std::mem::take(&mut self.unproven_lag_slots)),
+                start_slot: Some(wait.start_slot),
                 is_quick_restart: std::mem::replace(&mut self.is_record_recent, true),
                 current_since_slot: clock_slot,
             };

@@ -1,7 +1,7 @@
 //! One wait for evidence: from a start, a pause or a clock jump until the node is current.
 
 use cassowary_storage::{KeyStore, LastCurrent};
-use cassowary_types::{Checkpoint, PositionSet, Slot, Timestamp, get_epoch};
+use cassowary_types::{Checkpoint, Slot, Timestamp, get_epoch};
 
 use super::evidence::{Evidence, is_evidence};
 use super::limits::*;
@@ -24,6 +24,8 @@ fn get_progress(chain: &Chain) -> [Slot; 2] {
 pub struct Wait {
     /// The last slot in which the node can have reported or signed something that it has lost.
     pub start_slot: Slot,
+    /// The part of `start_slot` that allows for a clock that may be behind.
+    lag_slots: Slot,
     /// The record of when the node was last current, if that makes the restart quick.
     quick_record: Option<LastCurrent>,
     evidence: Evidence,
@@ -45,17 +47,24 @@ impl Wait {
         is_quick: bool,
         now: Timestamp,
     ) -> Self {
-        let (mut evidence, record) = (Evidence::default(), keys.get_last_current());
-        let own_validators = keys.get_keys().iter().map(|key| key.index as usize);
-        evidence.add_signers(chain, &PositionSet::from_positions(own_validators));
+        let record = keys.get_last_current();
         Self {
             start_slot,
             quick_record: record.filter(|_| is_quick),
-            evidence,
+            lag_slots: 0,
+            evidence: Evidence::from_own_keys(chain, keys),
             progress: get_progress(chain),
             progress_time: now,
             evidence_time: None,
             awaited_head_slot: record.map_or(0, |record| record.head_slot.min(start_slot)),
+        }
+    }
+
+    /// Moves the start to where it is if the clock is at least `lag_slots` behind.
+    pub fn assume_clock_lag(&mut self, chain: &Chain, keys: &KeyStore, lag_slots: Slot) {
+        if lag_slots > self.lag_slots {
+            self.start_slot += lag_slots - std::mem::replace(&mut self.lag_slots, lag_slots);
+            self.evidence = Evidence::from_own_keys(chain, keys);
         }
     }
 
