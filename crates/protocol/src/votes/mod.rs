@@ -13,6 +13,8 @@ mod local_signatures;
 mod outcome;
 mod packing;
 mod presence;
+#[cfg(test)]
+mod presence_tests;
 mod repair;
 mod samples;
 mod seats;

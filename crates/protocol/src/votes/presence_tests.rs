@@ -1,0 +1,117 @@
+//! Gossip rules and aggregation of presence.
+
+use std::ops::Range;
+
+use cassowary_state::{ChainBuilder, GenesisOptions};
+use cassowary_storage::ValidatorKey;
+use cassowary_types::{PositionSet, Root};
+
+use super::GossipOutcome::{Accept, Ignore, Reject};
+use super::limits::MAX_SPARSE_PRESENCE_MESSAGES;
+use super::tests::open_chain;
+use super::*;
+
+const DATA: PresenceData = PresenceData {
+    slot: 10,
+    head_slot: 0,
+    head_root: Root::ZERO,
+    finalized: Checkpoint { epoch: 0, root: Root::ZERO },
+};
+
+fn create_open_pools() -> Pools {
+    let mut pools = Pools::new();
+    pools.presence.set_window(Some(DATA.slot), DATA.slot);
+    pools
+}
+
+fn encode_presence(builder: &ChainBuilder, chain: &Chain, validators: Range<usize>) -> Vec<u8> {
+    let keys = builder.get_secret_keys().iter().take(validators.end).skip(validators.start);
+    let scheme = chain.get_config().signature_scheme;
+    let signature = scheme.sign_aggregate(keys, DATA.compute_signing_root(chain));
+    let signers = PositionSet::from_positions(validators);
+    PresenceMessage::new_signed(DATA, &signers, signature).unwrap().to_gossip_bytes()
+}
+
+#[test]
+fn presence_with_any_changed_bit_or_signers_outside_its_subnet_is_not_accepted() {
+    let builder = ChainBuilder::new(1, 8192);
+    let (mut chain, mut pools) = (open_chain(&builder), create_open_pools());
+    let [valid, spanning, unknown] =
+        [10..60, 4000..4200, 8190..8194].map(|range| encode_presence(&builder, &chain, range));
+    let mut submit = |topic, bytes: &[u8]| {
+        pools.handle_gossip(&mut chain, topic, bytes, Timestamp::ZERO).unwrap()
+    };
+    for bit in 0..8 * valid.len() {
+        let mut bytes = valid.clone();
+        bytes[bit / 8] ^= 1 << (bit % 8);
+        assert_ne!(submit(Topic::Aggregate, &bytes), Accept, "bit {bit}");
+    }
+    for (topic, bytes) in [
+        (Topic::SubnetVote(1), &valid),
+        (Topic::Aggregate, &spanning),
+        (Topic::Aggregate, &unknown),
+    ] {
+        assert!(matches!(submit(topic, bytes), Reject(_)));
+    }
+    assert_eq!([(); 2].map(|()| submit(Topic::SubnetVote(0), &valid)), [Accept, Ignore]);
+}
+
+#[test]
+fn flood_of_single_signatures_does_not_displace_an_aggregate() {
+    let builder = ChainBuilder::new(1, 1024);
+    let (mut chain, mut pools) = (open_chain(&builder), create_open_pools());
+    let mut submit = |validators| {
+        let bytes = encode_presence(&builder, &chain, validators);
+        pools.handle_gossip(&mut chain, Topic::Aggregate, &bytes, Timestamp::ZERO).unwrap()
+    };
+    let accepted_count = (0..300).filter(|index| submit(*index..index + 1) == Accept).count();
+    assert_eq!(accepted_count, MAX_SPARSE_PRESENCE_MESSAGES);
+    assert_eq!(submit(300..400), Accept);
+}
+
+#[test]
+fn batch_verification_covers_presence_and_consumes_no_request() {
+    let signature_scheme = SignatureScheme::Bls;
+    let options = GenesisOptions { validator_count: 64, signature_scheme, ..Default::default() };
+    let builder = ChainBuilder::with_options(&options);
+    let (mut chain, mut pools) = (open_chain(&builder), create_open_pools());
+    let mut messages = vec![PresenceMessage::Request(DATA.slot).to_gossip_bytes()];
+    messages.extend([0..8, 8..16].map(|range| encode_presence(&builder, &chain, range)));
+    let gossip = messages.iter().map(|bytes| (Topic::Aggregate, &bytes[..]));
+    pools.verify_ahead(&mut chain, gossip.clone(), Timestamp::ZERO);
+    assert_eq!(pools.verifier.count_results(true), 2);
+    for (topic, bytes) in gossip {
+        assert_eq!(pools.handle_gossip(&mut chain, topic, bytes, Timestamp::ZERO).unwrap(), Accept);
+    }
+}
+
+/// One subnet of the reference load, in which every message takes 1/24 of a slot.
+#[test]
+fn subnet_of_94_nodes_publishes_one_distinct_aggregate_per_head() {
+    let builder = ChainBuilder::new(1, 94 * 40);
+    let (mut chain, config) = (open_chain(&builder), builder.get_config());
+    let keys = (0..).zip(builder.get_secret_keys().iter().cloned());
+    let keys = Vec::from_iter(keys.map(|(index, secret_key)| ValidatorKey { index, secret_key }));
+    let (mut nodes, mut in_transit) = (Vec::new(), Vec::new());
+    for (index, keys) in keys.chunks(40).enumerate() {
+        let data = PresenceData { head_root: Root::repeat_byte(index as u8 % 2), ..DATA };
+        let mut pools = create_open_pools();
+        in_transit.extend(pools.presence.sign_presence(&chain, keys, data, Timestamp::ZERO));
+        nodes.push(pools);
+    }
+    let mut observer = create_open_pools();
+    for now in (1..24).map(|step| config.get_slot_duration() * step / 24) {
+        for (topic, bytes) in std::mem::take(&mut in_transit) {
+            let observer = (topic == Topic::Aggregate).then_some(&mut observer);
+            for pools in nodes.iter_mut().chain(observer) {
+                pools.handle_gossip(&mut chain, topic, &bytes, now).unwrap();
+            }
+        }
+        for pools in &mut nodes {
+            in_transit.extend(pools.take_due_messages(&mut chain, now).unwrap());
+        }
+    }
+    let verified = observer.presence.take_verified();
+    let signer_counts = verified.iter().map(|(_, signers)| signers.count_members());
+    assert_eq!(Vec::from_iter(signer_counts), [47 * 40; 2]);
+}

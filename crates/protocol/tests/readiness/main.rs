@@ -1,0 +1,324 @@
+//! When a node becomes current after restarts, restores, partitions, pauses and clock errors.
+
+#![allow(clippy::unwrap_used, reason = "test helpers")]
+
+mod network;
+
+use cassowary_protocol::votes::{PresenceData, PresenceMessage};
+use cassowary_protocol::{Readiness, WaitReason};
+use cassowary_types::p2p::Topic;
+use cassowary_types::{Epoch, PositionSet, Root};
+
+use self::network::{Directories, Network};
+
+const EQUAL_STAKES: [u64; 5] = [20; 5];
+
+fn get_finalized_epoch(network: &Network, index: usize) -> Epoch {
+    network.get_snapshot(index).finalized.checkpoint.epoch
+}
+
+/// Returns the head slot and the finalized epoch that a host reported first.
+fn get_first_report(network: &Network, index: usize) -> (u64, Epoch) {
+    let snapshot = network.hosts[index].first_snapshot.as_ref().unwrap();
+    (snapshot.head.slot, snapshot.finalized.checkpoint.epoch)
+}
+
+fn has_voted(network: &Network, index: usize) -> bool {
+    network.hosts[index].published.contains(&Topic::SubnetVote(0))
+}
+
+fn assert_silent(network: &Network, index: usize, expected_state: &str) {
+    assert_eq!(network.get_state_name(index), expected_state);
+    assert!(network.hosts[index].first_snapshot.is_none() && !has_voted(network, index));
+}
+
+/// Returns a network in slot 140, and backups of slot 100 that lack its finalized epoch 2.
+fn create_network_with_backups(stake_percentages: &[u64]) -> (Network, Vec<Directories>) {
+    let mut network = Network::new(stake_percentages);
+    network.run_slots(100);
+    let backups = (0..stake_percentages.len()).map(|index| network.create_backup(index)).collect();
+    assert_eq!(get_finalized_epoch(&network, 0), 0);
+    network.run_slots(40);
+    assert_eq!(get_finalized_epoch(&network, 0), 2);
+    (network, backups)
+}
+
+/// Stops all hosts in slot 10, and starts the first `restarted_count` of them in slot 20.
+fn create_network_after_outage(restarted_count: usize) -> Network {
+    let mut network = Network::new(&EQUAL_STAKES);
+    network.run_slots(10);
+    (0..EQUAL_STAKES.len()).for_each(|index| network.stop_node(index));
+    network.run_slots(10);
+    (0..restarted_count).for_each(|index| network.start_node(index));
+    network
+}
+
+/// Sends host 0 the presence of the stopped host `signer`, for the given slot and head.
+fn send_presence(network: &mut Network, signer: usize, slot: u64, head: (u64, Root)) {
+    let (chain, keys) = (network.get_node(0).get_chain(), &network.hosts[signer].keys);
+    let finalized = chain.get_finalized();
+    let data = PresenceData { slot, head_slot: head.0, head_root: head.1, finalized };
+    let secret_keys = keys.iter().map(|key| &key.secret_key);
+    let scheme = network.config.signature_scheme;
+    let signature = scheme.sign_aggregate(secret_keys, data.compute_signing_root(chain));
+    let signers = PositionSet::from_positions(keys.iter().map(|key| key.index as usize));
+    let message = PresenceMessage::new_signed(data, &signers, signature).unwrap();
+    network.send_gossip(0, Topic::Aggregate, message.to_gossip_bytes().into());
+}
+
+#[test]
+fn restored_site_without_a_majority_is_silent_until_the_partition_heals() {
+    let (mut network, backups) = create_network_with_backups(&EQUAL_STAKES);
+    for (index, backup) in backups.into_iter().take(2).enumerate() {
+        network.hosts[index].side = 1;
+        network.restore_node(index, backup);
+    }
+    network.run_slots(40);
+    assert_silent(&network, 0, "evidence");
+    let Readiness::Waiting { stake, .. } = network.get_readiness(0) else { unreachable!() };
+    assert!((0.35..0.45).contains(&stake.get_fraction()), "{stake}");
+
+    (0..2).for_each(|index| network.hosts[index].side = 0);
+    network.run_slots(4);
+    assert!(get_first_report(&network, 0) > (170, 0) && get_first_report(&network, 0).1 >= 2);
+    assert_eq!(network.get_snapshot(0).head, network.get_snapshot(4).head);
+}
+
+#[test]
+fn stale_peers_that_report_a_head_are_no_evidence() {
+    let mut network = Network::new(&[100, 0, 0, 0, 0]);
+    network.run_slots(10);
+    let backup = network.create_backup(1);
+    (2..5).for_each(|index| network.hosts[index].side = 1);
+    network.run_slots(2);
+    // Only the data directory is old, so the restart is quick but lacks its last head.
+    network.hosts[1].directories.data = backup.data;
+    network.hosts[1].side = 1;
+    network.start_node(1);
+    network.run_slots(20);
+    assert_silent(&network, 1, "evidence");
+    network.hosts[1].side = 0;
+    network.run_steps(1);
+    assert_eq!(get_first_report(&network, 1).0, 32);
+}
+
+#[test]
+fn joiner_is_current_on_the_votes_of_its_start_slot_and_causes_no_presence() {
+    let mut network = Network::new(&[50, 50, 0]);
+    network.stop_node(2);
+    network.run_slots(10);
+    network.run_steps(6);
+    network.restore_node(2, Directories::default());
+    network.run_steps(1);
+    assert_eq!(get_first_report(&network, 2).0, 10);
+    assert_eq!(network.hosts[0].presence_count + network.hosts[1].presence_count, 0);
+}
+
+#[test]
+fn votes_after_the_start_are_no_evidence_once_they_are_old() {
+    let mut network = Network::new(&[100, 0, 0]);
+    network.run_slots(5);
+    network.hosts[2].side = 2;
+    network.restore_node(2, Directories::default());
+    network.run_slots(10);
+    network.hosts[1].side = 1;
+    network.run_slots(10);
+    network.hosts[2].side = 1;
+    network.run_slots(10);
+    assert_eq!(network.get_node(2).get_chain().get_head().slot, 15);
+    assert_silent(&network, 2, "evidence");
+}
+
+#[test]
+fn network_resumes_on_presence_once_over_half_of_the_stake_is_back() {
+    let mut network = create_network_after_outage(2);
+    network.run_slots(10);
+    assert_silent(&network, 0, "evidence");
+    network.start_node(2);
+    network.run_slots(1);
+    assert_silent(&network, 2, "peer_search");
+    network.run_slots(10);
+    assert!((0..3).all(|index| has_voted(&network, index)));
+}
+
+#[test]
+fn presence_counts_only_for_a_recent_slot_after_the_start_and_a_held_block() {
+    let mut network = create_network_after_outage(2);
+    let head = network.get_node(0).get_chain().get_head();
+    network.run_slots(1);
+    for (slot, root) in [(20, head.root), (23, head.root), (21, Root::repeat_byte(1))] {
+        send_presence(&mut network, 2, slot, (head.slot, root));
+        assert_silent(&network, 0, "evidence");
+    }
+    network.run_slots(9);
+    send_presence(&mut network, 2, 25, (head.slot, head.root));
+    assert_silent(&network, 0, "evidence");
+    send_presence(&mut network, 2, 26, (head.slot, head.root));
+    assert_silent(&network, 0, "peer_search");
+}
+
+#[test]
+fn signed_head_that_nobody_serves_prolongs_the_search_by_a_bounded_time() {
+    let mut network = create_network_after_outage(3);
+    network.run_slots(1);
+    for _ in 21..36 {
+        let slot = network.get_slot();
+        send_presence(&mut network, 4, slot, (slot, Root::repeat_byte(1)));
+        assert_silent(&network, 0, "peer_search");
+        // The other hosts must not advance the head.
+        network.hosts[0].side = 1;
+        network.run_slots(1);
+    }
+    assert_eq!(network.get_readiness(0), Readiness::Current);
+}
+
+#[test]
+fn waiver_replaces_the_evidence_but_not_the_search() {
+    let mut network = create_network_after_outage(0);
+    network.hosts[0].options.is_evidence_waived = true;
+    network.start_node(0);
+    network.run_slots(1);
+    assert_silent(&network, 0, "peer_search");
+    network.run_slots(1);
+    assert_eq!(network.get_readiness(0), Readiness::Current);
+}
+
+#[test]
+fn quick_restart_beside_current_peers_is_current_at_once_and_votes_in_its_epoch() {
+    let mut network = Network::new(&EQUAL_STAKES);
+    network.run_slots(34);
+    network.start_node(0);
+    network.run_steps(1);
+    assert_eq!(get_first_report(&network, 0).0, 34);
+    network.run_slots(4);
+    assert!(has_voted(&network, 0));
+}
+
+#[test]
+fn restart_without_peers_needs_no_evidence_only_within_four_slots() {
+    for (down_slots, expected) in [(3, "current"), (4, "evidence")] {
+        let mut network = Network::new(&EQUAL_STAKES);
+        network.run_slots(5);
+        network.stop_node(0);
+        network.hosts[0].side = 1;
+        network.run_slots(down_slots);
+        network.start_node(0);
+        network.run_slots(6);
+        assert_eq!(network.get_state_name(0), expected);
+        assert_eq!(has_voted(&network, 0), expected == "current");
+    }
+}
+
+#[test]
+fn backup_of_the_slots_before_a_finalizing_block_is_no_quick_restart() {
+    let mut network = Network::new(&EQUAL_STAKES);
+    network.run_slots(127);
+    let backup = network.create_backup(0);
+    network.run_slots(2);
+    assert_eq!(get_finalized_epoch(&network, 0), 2);
+    network.hosts[0].side = 1;
+    network.restore_node(0, backup);
+    network.run_slots(10);
+    assert_silent(&network, 0, "evidence");
+}
+
+#[test]
+fn restored_node_with_a_slow_clock_is_silent_until_the_clock_is_corrected() {
+    // The clock is before genesis, before the backup, at the backup, and after the backup.
+    for lag_slots in [200, 60, 40, 20] {
+        let (mut network, mut backups) = create_network_with_backups(&[20, 80]);
+        network.hosts[0].clock_offset_slots = -lag_slots;
+        network.restore_node(0, backups.remove(0));
+        network.run_slots(70);
+        assert_silent(&network, 0, "clock_behind");
+        network.hosts[0].clock_offset_slots = 0;
+        let peer_head_slot = network.get_snapshot(1).head.slot;
+        network.run_slots(10);
+        assert!(get_first_report(&network, 0).0 >= peer_head_slot, "{lag_slots}");
+        assert!(!has_voted(&network, 0), "the epoch of the correction is the start epoch");
+    }
+}
+
+#[test]
+fn clock_that_is_behind_by_less_than_a_chain_can_prove_reports_no_older_head() {
+    let mut network = Network::new(&[100, 0]);
+    network.run_slots(10);
+    network.hosts[1].clock_offset_slots = -1;
+    network.restore_node(1, Directories::default());
+    network.run_slots(4);
+    assert_eq!(network.get_readiness(1), Readiness::Current);
+    assert!(get_first_report(&network, 1).0 >= 10);
+}
+
+#[test]
+fn clock_that_is_hours_ahead_signs_nothing_and_locks_no_validator_out() {
+    let mut network = Network::new(&EQUAL_STAKES);
+    network.run_slots(10);
+    network.hosts[0].published.clear();
+    network.hosts[0].clock_offset_slots = 900;
+    network.run_slots(10);
+    assert!(network.get_node(0).get_snapshot().is_none() && !has_voted(&network, 0));
+    network.start_node(0);
+    network.run_slots(10);
+    assert_silent(&network, 0, "evidence");
+    network.hosts[0].clock_offset_slots = 0;
+    network.run_slots(10);
+    assert!(has_voted(&network, 0));
+}
+
+#[test]
+fn paused_node_needs_evidence_and_then_votes_in_the_same_epoch() {
+    let mut network = Network::new(&EQUAL_STAKES);
+    network.run_slots(5);
+    network.hosts[0].is_paused = true;
+    network.run_slots(5);
+    let host = &mut network.hosts[0];
+    (host.is_paused, host.side, host.published, host.first_snapshot) = (false, 1, Vec::new(), None);
+    network.run_slots(5);
+    assert_silent(&network, 0, "evidence");
+    network.hosts[0].side = 0;
+    network.run_slots(5);
+    assert!(get_first_report(&network, 0).0 > 10 && has_voted(&network, 0));
+}
+
+#[test]
+fn floor_whose_finalizing_block_is_lost_becomes_the_finalized_checkpoint() {
+    let mut network = Network::new(&[40, 60]);
+    network.run_slots(127);
+    network.stop_node(1);
+    network.run_slots(10);
+    let floor = network.get_snapshot(0).finalized.checkpoint;
+    assert_eq!(floor.epoch, 2);
+    network.hosts[0].directories.data = Default::default();
+    network.hosts[0].options.is_evidence_waived = true;
+    network.start_node(0);
+    network.run_slots(20);
+    let Readiness::Waiting { reason, .. } = network.get_readiness(0) else { unreachable!() };
+    assert_eq!(reason, WaitReason::FinalityFloor(floor));
+
+    // Without its keys, the other host only serves its chain.
+    network.hosts[1].keys.clear();
+    network.start_node(1);
+    network.run_slots(20);
+    let first = network.hosts[0].first_snapshot.as_ref().unwrap();
+    assert_eq!(first.head_state.get_finalized_checkpoint().epoch, 0);
+    assert_eq!((first.head.slot, first.finalized.checkpoint), (127, floor));
+    assert!(network.get_snapshot(0).head.slot > 127);
+}
+
+#[test]
+fn under_a_quarter_of_the_stake_for_an_epoch_is_isolated_but_keeps_signing() {
+    let mut network = Network::new(&[15, 30, 55]);
+    network.run_slots(5);
+    (0..3).for_each(|index| network.hosts[index].side = index as u8);
+    network.run_slots(30);
+    assert_eq!(network.get_state_name(0), "current");
+    network.run_slots(4);
+    network.hosts[0].published.clear();
+    network.run_slots(8);
+    assert_eq!([0, 1, 2].map(|it| network.get_state_name(it)), ["isolated", "current", "current"]);
+    assert!(has_voted(&network, 0) && network.get_node(0).get_snapshot().is_some());
+    network.hosts[0].side = 2;
+    network.run_slots(1);
+    assert_eq!(network.get_state_name(0), "current");
+}

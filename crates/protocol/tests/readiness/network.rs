@@ -1,0 +1,253 @@
+//! Whole `Node`s on links without delay, with partitions, backups and wrong clocks.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cassowary_protocol::votes::is_presence;
+use cassowary_protocol::{ChainSnapshot, Node, Readiness, StartOptions};
+use cassowary_state::ChainBuilder;
+use cassowary_storage::{ChainStore, Disk, KeyStore, MemoryDisk, ValidatorKey};
+use cassowary_types::p2p::*;
+use cassowary_types::{Decode, Encode, NetworkConfig, Root, Slot, Timestamp};
+
+const STEP: Duration = Duration::from_secs(1);
+const STEPS_PER_SLOT: u64 = 12;
+const VALIDATOR_COUNT: usize = 512;
+
+#[derive(Clone, Default)]
+pub struct Directories {
+    pub data: Arc<MemoryDisk>,
+    pub keys: Arc<MemoryDisk>,
+}
+
+#[derive(Default)]
+pub struct Host {
+    node: Option<Node>,
+    pub keys: Vec<ValidatorKey>,
+    pub directories: Directories,
+    pub options: StartOptions,
+    pub clock_offset_slots: i64,
+    pub is_paused: bool,
+    /// Hosts with the same side are connected.
+    pub side: u8,
+    peers: BTreeSet<usize>,
+    /// The topics of the published messages, other than presence.
+    pub published: Vec<Topic>,
+    pub presence_count: usize,
+    /// What the node reported first since its start.
+    pub first_snapshot: Option<Arc<ChainSnapshot>>,
+}
+
+pub struct Network {
+    pub builder: ChainBuilder,
+    pub config: NetworkConfig,
+    pub hosts: Vec<Host>,
+    time: Timestamp,
+    events: VecDeque<(usize, NetworkEvent)>,
+    /// The sender and its identifier of each request that has no response yet.
+    requests: BTreeMap<InboundId, (usize, RequestId)>,
+    next_inbound_id: u64,
+}
+
+fn get_peer(index: usize) -> PeerId {
+    PeerId(Root::repeat_byte(index as u8))
+}
+
+/// Copies unsynced writes too, as a backup of a running machine does.
+fn copy_disk(disk: &MemoryDisk) -> Arc<MemoryDisk> {
+    for name in disk.list_files().unwrap() {
+        disk.open_file(&name).unwrap().sync().unwrap();
+    }
+    disk.copy_synced().into()
+}
+
+impl Network {
+    /// Starts, before genesis, one host for each of `stake_percentages`.
+    pub fn new(stake_percentages: &[u64]) -> Self {
+        let builder = ChainBuilder::new(1, VALIDATOR_COUNT);
+        let config = NetworkConfig { genesis_time: 1_000_000, ..builder.get_config().clone() };
+        let weights = builder.get_state().compute_vote_weights();
+        let total_stake: u64 = weights.iter().sum();
+        let mut hosts = Vec::from_iter(stake_percentages.iter().map(|_| Host::default()));
+        let mut deficits =
+            Vec::from_iter(stake_percentages.iter().map(|share| total_stake / 100 * share));
+        for (index, secret_key) in (0..).zip(builder.get_secret_keys().iter().cloned()) {
+            let host = (0..hosts.len()).max_by_key(|host| deficits[*host]).unwrap();
+            deficits[host] = deficits[host].saturating_sub(weights[index as usize]);
+            hosts[host].keys.push(ValidatorKey { index, secret_key });
+        }
+        for host in &hosts {
+            KeyStore::create(&*host.directories.keys, &config, host.keys.clone(), 0).unwrap();
+        }
+        let (time, (events, requests)) = (config.get_slot_start(0) - STEP, Default::default());
+        let mut network =
+            Self { builder, config, hosts, time, events, requests, next_inbound_id: 0 };
+        (0..stake_percentages.len()).for_each(|index| network.start_node(index));
+        network.run_steps(1);
+        network
+    }
+
+    pub fn get_slot(&self) -> Slot {
+        self.config.get_slot_at(self.time)
+    }
+
+    fn read_clock(&self, index: usize) -> Timestamp {
+        let offset_s = self.hosts[index].clock_offset_slots * STEPS_PER_SLOT as i64;
+        Duration::from_secs(self.time.as_secs().saturating_add_signed(offset_s))
+    }
+
+    pub fn get_node(&self, index: usize) -> &Node {
+        self.hosts[index].node.as_ref().unwrap()
+    }
+
+    pub fn get_readiness(&self, index: usize) -> Readiness {
+        self.get_node(index).get_readiness()
+    }
+
+    pub fn get_state_name(&self, index: usize) -> &'static str {
+        self.get_readiness(index).get_name()
+    }
+
+    pub fn get_snapshot(&self, index: usize) -> Arc<ChainSnapshot> {
+        self.get_node(index).get_snapshot().unwrap()
+    }
+
+    pub fn create_backup(&self, index: usize) -> Directories {
+        let Directories { data, keys } = &self.hosts[index].directories;
+        Directories { data: copy_disk(data), keys: copy_disk(keys) }
+    }
+
+    pub fn stop_node(&mut self, index: usize) {
+        self.hosts[index].node = None;
+        self.update_connections();
+        self.deliver_events();
+    }
+
+    pub fn start_node(&mut self, index: usize) {
+        self.stop_node(index);
+        let (now, host) = (self.read_clock(index), &mut self.hosts[index]);
+        let store = ChainStore::open(host.directories.data.clone(), &self.config).unwrap();
+        if store.get_finalized().is_none() {
+            store.initialize(self.builder.get_anchor()).unwrap();
+        }
+        let keys = KeyStore::open(&*host.directories.keys, &self.config, host.keys.clone());
+        let node = Node::open(self.config.clone(), store, keys.unwrap(), host.options, now);
+        (host.node, host.first_snapshot) = (Some(node.unwrap()), None);
+        host.published.clear();
+    }
+
+    pub fn restore_node(&mut self, index: usize, backup: Directories) {
+        self.hosts[index].directories = backup;
+        self.start_node(index);
+    }
+
+    pub fn run_slots(&mut self, slot_count: u64) {
+        self.run_steps(slot_count * STEPS_PER_SLOT);
+    }
+
+    pub fn run_steps(&mut self, step_count: u64) {
+        for _ in 0..step_count {
+            self.time += STEP;
+            self.update_connections();
+            (0..self.hosts.len()).for_each(|index| self.run_node(index, None));
+            self.deliver_events();
+        }
+    }
+
+    /// Delivers a message from a peer that is none of the hosts.
+    pub fn send_gossip(&mut self, index: usize, topic: Topic, body: Bytes) {
+        let (id, peer) = (MessageId(0), get_peer(self.hosts.len()));
+        self.run_node(index, Some(NetworkEvent::Gossip { id, peer, topic, body }));
+    }
+
+    fn update_connections(&mut self) {
+        let get_side = |host: &Host| (host.node.is_some() && !host.is_paused).then_some(host.side);
+        let sides = Vec::from_iter(self.hosts.iter().map(get_side));
+        for (index, host) in self.hosts.iter_mut().enumerate().filter(|(_, it)| !it.is_paused) {
+            for other in (0..sides.len()).filter(|other| *other != index) {
+                let is_connected = sides[index].is_some() && sides[index] == sides[other];
+                if is_connected && host.peers.insert(other) {
+                    self.events.push_back((index, NetworkEvent::PeerConnected(get_peer(other))));
+                } else if !is_connected && host.peers.remove(&other) {
+                    self.events.push_back((index, NetworkEvent::PeerDisconnected(get_peer(other))));
+                }
+            }
+        }
+    }
+
+    fn deliver_events(&mut self) {
+        while let Some((index, event)) = self.events.pop_front() {
+            self.run_node(index, Some(event));
+        }
+    }
+
+    fn run_node(&mut self, index: usize, event: Option<NetworkEvent>) {
+        let (now, host) = (self.read_clock(index), &mut self.hosts[index]);
+        let Some(node) = host.node.as_mut().filter(|_| !host.is_paused) else { return };
+        node.handle_batch(event.into_iter(), || now).unwrap();
+        // A proposal ends the first `poll` early.
+        for _ in 0..2 {
+            node.update_head().unwrap();
+            host.first_snapshot = host.first_snapshot.take().or(node.get_snapshot());
+            node.poll(now).unwrap();
+        }
+        node.update_head().unwrap();
+        node.take_commands().into_iter().for_each(|command| self.route_command(index, command));
+    }
+
+    fn route_command(&mut self, sender: usize, command: NetworkCommand) {
+        let (host, peer) = (&mut self.hosts[sender], get_peer(sender));
+        match command {
+            NetworkCommand::Publish { topic, body } => {
+                match is_presence(topic, &body) {
+                    true => host.presence_count += 1,
+                    false => host.published.push(topic),
+                }
+                let event = NetworkEvent::Gossip { id: MessageId(0), peer, topic, body };
+                self.events.extend(host.peers.iter().map(|receiver| (*receiver, event.clone())));
+            }
+            NetworkCommand::Request(request) => {
+                let receiver = usize::from(request.peer.0[0]);
+                if request.service == Service::FinalizedBlocks {
+                    let result = Ok(self.serve_finalized_blocks(receiver, &request.body));
+                    let (id, peer) = (request.id, request.peer);
+                    return self
+                        .events
+                        .push_back((sender, NetworkEvent::Response { id, peer, result }));
+                }
+                self.next_inbound_id += 1;
+                let (id, service, body) =
+                    (InboundId(self.next_inbound_id), request.service, request.body);
+                self.requests.insert(id, (sender, request.id));
+                self.events
+                    .push_back((receiver, NetworkEvent::Request { id, peer, service, body }));
+            }
+            NetworkCommand::Respond { id, result } => {
+                let (receiver, id) = self.requests.remove(&id).unwrap();
+                let result = result.map_err(Into::into);
+                self.events.push_back((receiver, NetworkEvent::Response { id, peer, result }));
+            }
+            NetworkCommand::ReportVerdict { verdict, .. } => assert_ne!(verdict, Verdict::Reject),
+            _ => {}
+        }
+    }
+
+    /// Stands in for the history service. The chain store keeps what has not been archived.
+    fn serve_finalized_blocks(&self, index: usize, request: &[u8]) -> Bytes {
+        let request = FinalizedBlocksRequest::from_ssz_bytes(request).unwrap();
+        let chain = self.get_node(index).get_chain();
+        let read_block = |root| chain.get_store().read_block(root).unwrap();
+        let newest_first = std::iter::successors(read_block(chain.get_finalized().root), |block| {
+            read_block(block.message.parent_root)
+        });
+        let mut bodies: Vec<_> = newest_first
+            .take_while(|block| block.message.slot >= request.start_slot)
+            .map(|block| block.as_ssz_bytes())
+            .collect();
+        bodies.reverse();
+        bodies.truncate(request.max_count.min(256) as usize);
+        bodies.as_ssz_bytes().into()
+    }
+}
