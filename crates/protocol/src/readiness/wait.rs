@@ -1,7 +1,7 @@
 //! One wait for evidence: from a start, a pause or a clock jump until the node is current.
 
 use cassowary_storage::{KeyStore, LastCurrent};
-use cassowary_types::{Checkpoint, Slot, Timestamp, get_epoch};
+use cassowary_types::{Checkpoint, Root, Slot, Timestamp, get_epoch};
 
 use super::evidence::{Evidence, is_evidence};
 use super::limits::*;
@@ -15,9 +15,18 @@ fn has_reached(chain: &Chain, checkpoint: Checkpoint) -> bool {
         || chain.get_checkpoint(chain.get_head().root, checkpoint.epoch) == Some(checkpoint)
 }
 
-/// Returns the slots of the head and of the newest held block, which may still lack payloads.
-fn get_progress(chain: &Chain) -> [Slot; 2] {
-    [chain.get_head().slot, chain.iter_blocks(0).next_back().map_or(0, |(slot, _)| slot)]
+/// Returns the head and the newest held block, which may still lack payloads, with their slots.
+fn get_tips(chain: &Chain) -> [(Slot, Root); 2] {
+    let head = (chain.get_head().slot, chain.get_head().root);
+    [head, chain.iter_blocks(0).next_back().unwrap_or(head)]
+}
+
+/// Returns the slot of the last block up to `start_slot` on the chain of each of `get_tips`.
+fn measure_progress(chain: &Chain, start_slot: Slot) -> [Slot; 2] {
+    get_tips(chain).map(|(_, root)| {
+        let block = chain.get_ancestor(root, start_slot).and_then(|root| chain.get_block(root));
+        block.map_or(start_slot, |block| block.header.slot)
+    })
 }
 
 #[derive(Debug)]
@@ -29,7 +38,7 @@ pub struct Wait {
     /// The record of when the node was last current, if that makes the restart quick.
     quick_record: Option<LastCurrent>,
     evidence: Evidence,
-    /// The highest results of `get_progress`, until they reach `start_slot`.
+    /// The highest results of `measure_progress`.
     progress: [Slot; 2],
     /// When the wait began or `progress` last increased.
     progress_time: Timestamp,
@@ -53,7 +62,7 @@ impl Wait {
             quick_record: record.filter(|_| is_quick),
             lag_slots: 0,
             evidence: Evidence::from_own_keys(chain, keys),
-            progress: get_progress(chain),
+            progress: measure_progress(chain, start_slot),
             progress_time: now,
             evidence_time: None,
             awaited_head_slot: record.map_or(0, |record| record.head_slot.min(start_slot)),
@@ -85,7 +94,7 @@ impl Wait {
         self.count_signatures(chain, pools, is_intact, now);
         self.record_progress(chain, now);
         // Votes also arrive inside a later block, which may still wait for its parent's payload.
-        let [head_slot, newest_slot] = get_progress(chain);
+        let [(head_slot, _), (newest_slot, _)] = get_tips(chain);
         if self.evidence.find_majority_slot().is_none_or(|slot| slot.max(head_slot) < newest_slot) {
             let StakeShare { seen, total } = self.get_stake();
             if !(seen > total / 2 || is_intact || is_evidence_waived) {
@@ -141,8 +150,9 @@ impl Wait {
     fn record_progress(&mut self, chain: &Chain, now: Timestamp) {
         // A clock that is set back must not extend the search.
         self.progress_time = self.progress_time.min(now);
-        for (known, slot) in self.progress.iter_mut().zip(get_progress(chain)) {
-            if *known < slot.min(self.start_slot) {
+        for (known, slot) in self.progress.iter_mut().zip(measure_progress(chain, self.start_slot))
+        {
+            if *known < slot {
                 (*known, self.progress_time) = (slot, now);
             }
         }
@@ -151,7 +161,7 @@ impl Wait {
     /// Returns when the search for a newer chain ends unless the chain advances, or `None` while the
     /// evidence is insufficient.
     pub fn get_search_end(&self, chain: &Chain) -> Option<Timestamp> {
-        let is_head_missing = self.progress[0] < self.awaited_head_slot;
+        let is_head_missing = chain.get_head().slot < self.awaited_head_slot;
         let factor = if is_head_missing { MISSING_HEAD_SEARCH_FACTOR } else { 1 };
         let end = self.progress_time + get_search_duration(chain.get_config()) * factor;
         Some(end.max(self.evidence_time? + MIN_SEARCH_DURATION))
