@@ -225,6 +225,9 @@ impl Network {
                     .push_back((receiver, NetworkEvent::Request { id, peer, service, body }));
             }
             NetworkCommand::Respond { id, result } => {
+                if result.is_ok() {
+                    self.events.push_back((sender, NetworkEvent::ResponseFinished(id)));
+                }
                 let (receiver, id) = self.requests.remove(&id).unwrap();
                 let result = result.map_err(Into::into);
                 self.events.push_back((receiver, NetworkEvent::Response { id, peer, result }));
