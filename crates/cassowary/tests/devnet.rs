@@ -309,6 +309,11 @@ fn paused_proposals_leave_equal_heads_and_digests() {
 }
 
 #[test]
+fn nodes_join_and_heal_behind_emulated_links() {
+    run_scenario("links/small.toml", &[("joiners_completed", 1), ("heals_checked", 1)]);
+}
+
+#[test]
 fn empty_scenario_file_is_refused() {
     let file = tempfile::NamedTempFile::new().unwrap();
     assert!(format!("{:#}", Scenario::load(file.path()).unwrap_err()).contains("has no keys"));

@@ -1,20 +1,19 @@
 //! The clock, links and live lane of a `devnet-node`. They follow the schedule by the system
 //! clock, so they need no coordinator and hold across restarts.
 
-use std::collections::{HashMap, VecDeque};
-use std::net::{SocketAddr, ToSocketAddrs};
 use std::ops::Range;
 use std::path::Path;
 use std::sync::{Arc, Once};
 use std::time::Duration;
 
-use cassowary_network::{Datagram, DatagramHook, Direction, format_peer_id};
+use cassowary_network::format_peer_id;
 use cassowary_node::{Clock, Environment};
 use cassowary_types::{NetworkConfig, Timestamp, read_system_time};
 use parking_lot::Mutex;
 
 use super::lane::FaultyLane;
-use super::layout::Layout;
+use super::layout::{Layout, read_json};
+use super::links::EmulatedLinks;
 use super::observations::ObservationLog;
 use super::plan::{Plan, ProcessPlan};
 use super::scenario::FaultKind;
@@ -84,72 +83,6 @@ impl Member<'_> {
             })
         })
     }
-
-    fn build_links(&self) -> anyhow::Result<SiteLinks> {
-        let (sites, own_index) = (&self.plan.scenario.sites, self.process.index);
-        let get_delay = |round_trip_ms| {
-            Duration::from_millis(if sites.external { 0 } else { round_trip_ms }) / 2
-        };
-        let mut peers = HashMap::new();
-        for peer in self.plan.processes.iter().filter(|peer| peer.has_node_key()) {
-            let list_blocked_times = |from, to| {
-                let faults = self.iter_faults(FaultKind::Partition);
-                faults.filter(|(_, fault)| fault.blocks(from, to)).map(|(times, _)| times).collect()
-            };
-            let link = PeerLink {
-                is_remote: peer.site_index != self.process.site_index,
-                blocked_times: [
-                    list_blocked_times(peer.index, own_index),
-                    list_blocked_times(own_index, peer.index),
-                ],
-            };
-            let addresses =
-                (&*self.plan.hosts[peer.host_index], peer.listen_port).to_socket_addrs()?;
-            peers.extend(addresses.map(|address| (address, link.clone())));
-        }
-        let queues = [sites.local_round_trip_ms, sites.round_trip_ms]
-            .map(|it| (get_delay(it), VecDeque::new()));
-        Ok(SiteLinks { peers, inbound: queues, outbound: VecDeque::new() })
-    }
-}
-
-#[derive(Clone)]
-struct PeerLink {
-    is_remote: bool,
-    /// Indexed by `Direction`.
-    blocked_times: [Vec<Range<Timestamp>>; 2],
-}
-
-/// Drops the datagrams that a partition blocks, and delays the inbound ones.
-struct SiteLinks {
-    peers: HashMap<SocketAddr, PeerLink>,
-    /// The delay and the waiting datagrams, within the site and between sites.
-    inbound: [(Duration, VecDeque<(Timestamp, Datagram)>); 2],
-    outbound: VecDeque<Datagram>,
-}
-
-impl DatagramHook for SiteLinks {
-    fn push_datagram(&mut self, datagram: Datagram, now: Timestamp) {
-        let link = self.peers.get(&datagram.address);
-        let mut blocked_times =
-            link.iter().flat_map(|it| &it.blocked_times[datagram.direction as usize]);
-        let (delay, queue) = &mut self.inbound[usize::from(link.is_some_and(|it| it.is_remote))];
-        match datagram.direction {
-            _ if blocked_times.any(|times| times.contains(&now)) => {}
-            Direction::Inbound => queue.push_back((now + *delay, datagram)),
-            Direction::Outbound => self.outbound.push_back(datagram),
-        }
-    }
-
-    fn poll_datagram(&mut self, now: Timestamp) -> Option<Datagram> {
-        let mut queues = self.inbound.iter_mut();
-        let inbound = queues.find_map(|(_, queue)| queue.pop_front_if(|(time, _)| *time <= now));
-        inbound.map(|(_, datagram)| datagram).or_else(|| self.outbound.pop_front())
-    }
-
-    fn get_next_deadline(&self) -> Option<Timestamp> {
-        self.inbound.iter().filter_map(|(_, queue)| Some(queue.front()?.0)).min()
-    }
 }
 
 /// Returns the environment of the node `name` of the test network in `directory`.
@@ -165,8 +98,12 @@ pub fn build_environment(directory: &Path, name: &str) -> anyhow::Result<Environ
     let mut environment = Environment { clock: member.build_clock(), ..Environment::default() };
     environment.paused_slots = plan.list_paused_slots();
     environment.allows_duplicate_keys = process.is_byzantine;
-    if plan.needs_link_conditions(process) {
-        environment.network_hooks.datagram_hook = Some(Arc::new(Mutex::new(member.build_links()?)));
+    if plan.needs_emulated_links(process) {
+        let partitions = member.iter_faults(FaultKind::Partition);
+        let partitions = partitions.map(|(times, fault)| (times, fault.clone())).collect();
+        let links =
+            EmulatedLinks::new(&plan, process, read_json(&layout.get_hosts_file())?, partitions);
+        environment.network_hooks.datagram_hook = Some(Arc::new(Mutex::new(links)));
     }
     if let Some(behaviour) = plan.get_class(process).get_relay_behaviour(process.member_index) {
         let peer_id = format_peer_id(plan.derive_peer_id(process));

@@ -76,6 +76,11 @@ impl Layout {
         self.0.join("cluster.json")
     }
 
+    /// Holds the hosts' addresses, so that a node can restart while a name does not resolve.
+    pub fn get_hosts_file(&self) -> PathBuf {
+        self.0.join("hosts.json")
+    }
+
     pub fn get_report_file(&self) -> PathBuf {
         self.0.join("report.json")
     }
@@ -129,13 +134,14 @@ impl Layout {
     }
 
     pub fn read_plan(&self) -> anyhow::Result<Plan> {
-        let path = self.0.join("plan.json");
-        let read = || {
-            let file: PlanFile = serde_json::from_slice(&fs::read(&path)?)?;
-            Plan::new(file.scenario, file.hosts, file.base_port)
-        };
-        read().with_context(|| format!("cannot read {}", path.display()))
+        let file: PlanFile = read_json(&self.0.join("plan.json"))?;
+        Plan::new(file.scenario, file.hosts, file.base_port).context("plan.json is invalid")
     }
+}
+
+pub fn read_json<T: serde::de::DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
+    let read = || anyhow::Ok(serde_json::from_slice(&fs::read(path)?)?);
+    read().with_context(|| format!("cannot read {}", path.display()))
 }
 
 /// Replaces `path` atomically, so that a reader never sees a partial file.

@@ -8,6 +8,7 @@ pub mod environment;
 pub mod html_report;
 mod lane;
 pub(crate) mod layout;
+mod links;
 mod merge;
 pub mod observations;
 pub mod plan;
@@ -30,7 +31,8 @@ use rayon::prelude::*;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use self::actions::{drop_missed_actions, list_actions};
-use self::layout::Layout;
+use self::layout::{Layout, write_json};
+use self::links::resolve_hosts;
 pub use self::merge::{MergeOptions, merge_records};
 use self::plan::Plan;
 pub use self::progress::track_generation;
@@ -160,6 +162,9 @@ impl DevnetOptions {
         lock: &File,
     ) -> anyhow::Result<()> {
         setup.layout.write_plan(setup.plan)?;
+        if setup.plan.processes.iter().any(|process| setup.plan.needs_emulated_links(process)) {
+            write_json(&setup.layout.get_hosts_file(), &resolve_hosts(&setup.plan.hosts)?)?;
+        }
         let processes = setup.plan.processes.par_iter();
         let processes = processes.filter(|process| process.host_index == host_index);
         processes.clone().try_for_each(|process| setup.create_directories(process))?;

@@ -339,7 +339,7 @@ impl Plan {
         pauses.map(|pause| self.get_chain_slots(pause)).collect()
     }
 
-    pub fn needs_link_conditions(&self, process: &ProcessPlan) -> bool {
+    pub fn needs_emulated_links(&self, process: &ProcessPlan) -> bool {
         self.has_emulated_paths()
             || self.iter_own_faults(process, FaultKind::Partition).next().is_some()
     }
@@ -359,7 +359,7 @@ impl Plan {
     /// Returns whether `process` runs as `devnet-node` instead of `node`.
     pub fn needs_environment(&self, process: &ProcessPlan) -> bool {
         process.role == Role::Relay
-            || self.needs_link_conditions(process)
+            || self.needs_emulated_links(process)
             || self.needs_faulty_lane(process)
             || [FaultKind::Clock, FaultKind::FullDisk, FaultKind::PauseProposals]
                 .into_iter()
