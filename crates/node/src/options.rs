@@ -5,7 +5,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use cassowary_api::AllowedOrigin;
-use cassowary_network::{Lane, PeerAddress};
+#[cfg(feature = "testing")]
+use cassowary_network::Lane;
+use cassowary_network::PeerAddress;
 use cassowary_storage::HistoryOptions;
 use cassowary_types::{Checkpoint, NetworkConfig, Timestamp, read_system_time};
 
@@ -68,11 +70,13 @@ pub struct Environment {
     #[cfg(feature = "testing")]
     pub network_hooks: cassowary_network::TestHooks,
     /// The validators neither propose nor vote in these slots.
+    #[cfg(feature = "testing")]
     pub paused_slots: Vec<std::ops::Range<cassowary_types::Slot>>,
     /// Makes the node keep signing although another node runs its keys.
     pub allows_duplicate_keys: bool,
     /// Sits between the protocol and the network. The tasks that it spawns run on the network's
     /// thread.
+    #[cfg(feature = "testing")]
     pub wrap_live_lane: Box<dyn FnOnce(Lane) -> Lane>,
 }
 
@@ -82,8 +86,10 @@ impl Default for Environment {
             clock: Arc::new(read_system_time),
             #[cfg(feature = "testing")]
             network_hooks: Default::default(),
+            #[cfg(feature = "testing")]
             paused_slots: Vec::new(),
             allows_duplicate_keys: false,
+            #[cfg(feature = "testing")]
             wrap_live_lane: Box::new(|lane| lane),
         }
     }

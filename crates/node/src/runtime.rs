@@ -215,7 +215,11 @@ pub async fn run_node(options: NodeOptions, environment: Environment) -> Result<
     #[cfg(feature = "testing")]
     let network_options = NetworkOptions { hooks: environment.network_hooks, ..network_options };
     let (network, lanes) = Network::start(network_options)?;
-    let mut lane = network.call_in_runtime(|| (environment.wrap_live_lane)(lanes.live));
+    let mut lane = lanes.live;
+    #[cfg(feature = "testing")]
+    {
+        lane = network.call_in_runtime(|| (environment.wrap_live_lane)(lane));
+    }
     let history = HistoryHandle::start(
         config.clone(),
         HistoryDriverOptions { order: options.download_order, ..HistoryDriverOptions::default() },
@@ -244,6 +248,7 @@ pub async fn run_node(options: NodeOptions, environment: Environment) -> Result<
         };
         let mut node =
             Node::open(config.clone(), chain_store.clone(), keys, start_options, clock())?;
+        #[cfg(feature = "testing")]
         node.set_paused_slots(environment.paused_slots);
         if environment.allows_duplicate_keys {
             node.allow_duplicate_keys();

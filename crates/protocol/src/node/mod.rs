@@ -134,6 +134,7 @@ impl Node {
     }
 
     /// For test networks: the validators neither propose nor vote in `slots`.
+    #[cfg(feature = "testing")]
     pub fn set_paused_slots(&mut self, slots: Vec<std::ops::Range<cassowary_types::Slot>>) {
         self.duties.paused_slots = slots;
     }

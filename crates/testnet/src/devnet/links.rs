@@ -127,7 +127,7 @@ mod tests {
         Plan::new(toml::from_str(scenario)?, vec!["127.0.0.1".into(), "127.0.0.2".into()], 9000)
     }
 
-    /// Returns how long a small datagram takes through the hooks of both processes.
+    /// Returns how long a small datagram takes through the hooks of both processes, in whole µs.
     fn measure_delay(
         plan: &Plan,
         sender: usize,
@@ -160,13 +160,13 @@ mod tests {
             now = links.get_next_deadline()?;
             assert!(links.poll_datagram(now).is_some());
         }
-        Some(now - start_time)
+        Some(Duration::from_micros((now - start_time).as_micros() as u64))
     }
 
     #[test]
     fn each_delay_applies_once_in_each_direction() {
         for (sites, links) in [
-            ("", "links = [{down_mbit = 1e6, up_mbit = 1e6}],"),
+            ("", "links = ['data-centre'],"),
             ("sites = {count = 2, round_trip_ms = 80, local_round_trip_ms = 8}", ""),
         ] {
             let plan = build_plan(&format!(
