@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use cassowary_types::SignatureScheme;
 use cassowary_types::constants::MAX_PAYLOAD_BYTES;
 
 /// A node learns an older leaf only from a vote or a child that names it.
@@ -38,12 +37,3 @@ pub const MIN_REQUEST_TIMEOUT: Duration = Duration::from_secs(4);
 pub const MAX_QUEUED_REQUEST_COUNT: usize = 256;
 /// A peer's next request waits while the transport holds this much of the responses to it.
 pub const MAX_UNSENT_BYTES_PER_PEER: usize = 3 * RESPONSE_TARGET_BYTES;
-
-/// Returns how many fetched blocks one `Node::poll` imports. Other events wait for that, and each
-/// step can cost a finalization.
-pub fn get_max_blocks_per_poll(scheme: SignatureScheme) -> usize {
-    match scheme {
-        SignatureScheme::StandIn => 128,
-        SignatureScheme::Bls => 32,
-    }
-}

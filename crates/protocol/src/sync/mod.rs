@@ -13,6 +13,7 @@ mod requester;
 mod responses;
 mod scheduler;
 mod server;
+mod step_size;
 #[cfg(test)]
 mod tests;
 
@@ -31,6 +32,7 @@ use self::requester::Requester;
 use self::responses::BlockResponse;
 use self::scheduler::{Offer, Scheduler};
 use self::server::{InboundRequest, Server};
+use self::step_size::StepSize;
 use crate::chain::FinalityRelation;
 use crate::import::{Context, Importer, Missing};
 
@@ -41,6 +43,7 @@ pub(crate) struct Sync {
     requester: Requester,
     server: Server,
     block_responses: VecDeque<BlockResponse>,
+    step_size: StepSize,
     /// See `Query::last_block`. By `Lane`.
     last_blocks: [Option<Leaf>; Lane::ALL.len()],
     /// The head at the last `poll`.
@@ -59,6 +62,7 @@ impl Sync {
             requester,
             server: Server::new(),
             block_responses: VecDeque::new(),
+            step_size: StepSize::new(),
             last_blocks: Default::default(),
             head_root: Root::ZERO,
             is_poll_due: false,

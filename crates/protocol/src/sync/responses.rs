@@ -12,7 +12,6 @@ use cassowary_types::{
 
 use super::Sync;
 use super::lane::{Lane, Subject};
-use super::limits::get_max_blocks_per_poll;
 use super::messages::{Body, Leaf, SlotVotes};
 use super::scheduler::{Fetch, Outcome};
 use crate::chain::ImportOutcome;
@@ -152,10 +151,13 @@ impl Sync {
         importer: &mut Importer,
         context: &mut Context,
     ) -> Result<(), StorageError> {
+        let max_count = self.step_size.update_block_count(context.now);
         let responses = self.block_responses.iter().enumerate();
         let Some((index, _)) = responses.min_by_key(|(_, it)| it.fetch.lane) else { return Ok(()) };
         let response = &mut self.block_responses[index];
-        let result = response.import_next_blocks(importer, context);
+        let previous_count = response.new_count;
+        let result = response.import_next_blocks(max_count, importer, context);
+        self.step_size.record_step(context.now, response.new_count - previous_count);
         if (result.is_err() || response.bodies.is_empty())
             && let Some(BlockResponse { fetch, new_count, .. }) = self.block_responses.remove(index)
         {
@@ -234,11 +236,11 @@ impl BlockResponse {
     /// Returns the last imported block.
     fn import_next_blocks(
         &mut self,
+        max_count: usize,
         importer: &mut Importer,
         context: &Context,
     ) -> Result<Leaf, Failure> {
         let (mut last_block, mut is_past_finality) = (Err(Failure::Empty), false);
-        let max_count = get_max_blocks_per_poll(importer.chain.get_config().signature_scheme);
         let blocks = self.bodies.iter().take(max_count).map(|body| Decode::from_ssz_bytes(body));
         let blocks: Vec<Arc<SignedBeaconBlock>> = blocks.collect::<Result<_, _>>()?;
         for (index, block) in blocks.iter().enumerate() {
