@@ -6,6 +6,7 @@
 
 mod backfill;
 mod coverage;
+mod deadlines;
 mod jobs;
 mod older_states;
 mod outbox;
@@ -25,12 +26,13 @@ use cassowary_history::messages::CheckpointStatus;
 use cassowary_state::{Anchor, MAX_MANIFEST_BYTES, MAX_PIECE_BYTES, Registry};
 use cassowary_storage::StorageError;
 use cassowary_types::constants::MAX_BLOCK_BYTES;
-use cassowary_types::p2p::{NetworkEvent, PeerId, RequestError};
+use cassowary_types::p2p::{NetworkCommand, NetworkEvent, PeerId, RequestError};
 use cassowary_types::{Checkpoint, Decode, Slot, Timestamp};
 
 use self::backfill::Backfill;
 pub use self::backfill::HistoryProgress;
 pub use self::coverage::build_availability;
+use self::deadlines::RequestDeadlines;
 pub use self::jobs::{HistoryStores, Job, JobContext, JobResult};
 use self::jobs::{Outcome, ReplayBase, Task};
 use self::older_states::find_missing_snapshot;
@@ -48,6 +50,7 @@ pub struct HistoryService {
     /// Connected and not banned.
     peers: BTreeSet<PeerId>,
     outbox: Outbox,
+    request_deadlines: RequestDeadlines,
     download: Option<CheckpointDownload>,
     /// Whether `download` is for a snapshot, and not for the caller.
     is_snapshot_download: bool,
@@ -68,6 +71,7 @@ impl HistoryService {
             options,
             peers: BTreeSet::new(),
             outbox: Outbox::default(),
+            request_deadlines: RequestDeadlines::default(),
             download: None,
             is_snapshot_download: false,
             is_writing_snapshot: false,
@@ -158,6 +162,7 @@ impl HistoryService {
             }
             NetworkEvent::ResponseFinished(id) => self.server.uploads.finish(id, now),
             NetworkEvent::Response { id, peer, result } => {
+                self.request_deadlines.remove_request(id);
                 let Some(purpose) = self.outbox.take_purpose(id) else { return };
                 // What a banned peer has sent is not worth verifying.
                 let is_connected = self.peers.contains(&peer);
@@ -237,6 +242,11 @@ impl HistoryService {
 
     /// Returns what to do now. Call it after each batch of inputs, and at `get_deadline`.
     pub fn poll_outputs(&mut self, now: Timestamp) -> Vec<Output> {
+        while let Some((id, peer)) = self.request_deadlines.take_expired(now) {
+            self.outbox.send_command(NetworkCommand::CancelRequest(id));
+            let result = Err(RequestError::Timeout);
+            self.handle_network_event(NetworkEvent::Response { id, peer, result }, now);
+        }
         self.add_older_snapshot(now);
         self.poll_checkpoint_download(now);
         self.backfill.poll(&mut self.outbox, now);
@@ -244,8 +254,15 @@ impl HistoryService {
         let download_deadline = self.download.as_ref().and_then(|it| it.scheduler.get_deadline());
         let deadlines =
             [download_deadline, self.backfill.get_deadline(), self.server.get_deadline(now)];
-        self.deadline = deadlines.into_iter().flatten().min();
-        self.outbox.take_outputs()
+        let outputs = self.outbox.take_outputs();
+        for output in &outputs {
+            if let Output::Command(NetworkCommand::Request(request)) = output {
+                self.request_deadlines.add_request(request, now);
+            }
+        }
+        self.deadline =
+            deadlines.into_iter().flatten().chain(self.request_deadlines.get_deadline()).min();
+        outputs
     }
 
     fn poll_checkpoint_download(&mut self, now: Timestamp) {
@@ -292,6 +309,7 @@ impl HistoryService {
 
     fn remove_peer(&mut self, peer: PeerId) {
         self.peers.remove(&peer);
+        self.request_deadlines.remove_peer(peer);
         self.backfill.scheduler.remove_peer(peer);
         self.server.remove_peer(peer);
         self.download.iter_mut().for_each(|download| download.remove_peer(peer));

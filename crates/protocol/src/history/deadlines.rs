@@ -1,0 +1,79 @@
+//! Takes requests back from peers that trickle. The transport times out only a response that stops,
+//! so such peers could hold every request of a download. A peer's time doubles with each expiry, which
+//! lets an item arrive over a link of any rate.
+
+use std::collections::BTreeMap;
+
+use cassowary_types::Timestamp;
+use cassowary_types::p2p::{OutboundRequest, PeerId, RequestId};
+
+struct Deadline {
+    time: Timestamp,
+    peer: PeerId,
+    timeout_factor: u32,
+}
+
+#[derive(Default)]
+pub(super) struct RequestDeadlines {
+    deadlines: BTreeMap<RequestId, Deadline>,
+    /// The multiple of a request's `timeout` that a connected peer gets in all, unless it is 1.
+    timeout_factors: BTreeMap<PeerId, u32>,
+}
+
+impl RequestDeadlines {
+    pub fn add_request(&mut self, request: &OutboundRequest, now: Timestamp) {
+        let timeout_factor = self.timeout_factors.get(&request.peer).copied().unwrap_or(1);
+        let time = now + request.timeout * timeout_factor;
+        self.deadlines.insert(request.id, Deadline { time, peer: request.peer, timeout_factor });
+    }
+
+    pub fn remove_request(&mut self, id: RequestId) {
+        self.deadlines.remove(&id);
+    }
+
+    pub fn remove_peer(&mut self, peer: PeerId) {
+        self.deadlines.retain(|_, deadline| deadline.peer != peer);
+        self.timeout_factors.remove(&peer);
+    }
+
+    pub fn take_expired(&mut self, now: Timestamp) -> Option<(RequestId, PeerId)> {
+        let (id, deadline) = self.deadlines.extract_if(.., |_, it| it.time <= now).next()?;
+        self.timeout_factors.insert(deadline.peer, deadline.timeout_factor.saturating_mul(2));
+        Some((id, deadline.peer))
+    }
+
+    pub fn get_deadline(&self) -> Option<Timestamp> {
+        self.deadlines.values().map(|deadline| deadline.time).min()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use cassowary_types::Root;
+    use cassowary_types::p2p::Service;
+
+    use super::*;
+
+    #[test]
+    fn time_of_a_peer_doubles_once_for_requests_that_expire_together() {
+        let (mut deadlines, mut now) = (RequestDeadlines::default(), Timestamp::ZERO);
+        for expected_seconds in [10, 30, 70] {
+            for id in (0..3).map(RequestId) {
+                let (peer, service, timeout) =
+                    (PeerId(Root::ZERO), Service::History, Duration::from_secs(10));
+                let (body, max_response_bytes) = Default::default();
+                deadlines.add_request(
+                    &OutboundRequest { id, peer, service, body, max_response_bytes, timeout },
+                    now,
+                );
+            }
+            deadlines.remove_request(RequestId(0));
+            assert_eq!(deadlines.take_expired(now), None);
+            now = deadlines.get_deadline().unwrap();
+            assert_eq!(now.as_secs(), expected_seconds);
+            assert_eq!(std::iter::from_fn(|| deadlines.take_expired(now)).count(), 2);
+        }
+    }
+}
