@@ -111,6 +111,35 @@ paths:
                         parent_payload_hash: { $ref: "#/components/schemas/Root" }
         "400": { $ref: "#/components/responses/BadRequest" }
         "503": { $ref: "#/components/responses/Unavailable" }
+  /cassowary/v1/builder/sealed_payloads:
+    post:
+      operationId: submitSealedPayload
+      summary: Spreads an encrypted payload before its reveal
+      requestBody:
+        required: true
+        description: A SignedPayloadSeal in SSZ, followed by the ciphertext. docs/payloads.md has the layout.
+        content:
+          application/octet-stream: {}
+      responses:
+        "200":
+          description: The seal is valid.
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+  /cassowary/v1/builder/seal_keys:
+    post:
+      operationId: submitSealKey
+      summary: Reveals a sealed payload
+      requestBody:
+        required: true
+        description: A SealKey in SSZ or JSON. docs/payloads.md has the layout.
+        content:
+          application/octet-stream: {}
+          application/json: {}
+      responses:
+        "200":
+          description: The node stores the payload.
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "503": { $ref: "#/components/responses/Unavailable" }
 components:
   parameters:
     TrustedRoot:

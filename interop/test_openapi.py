@@ -38,7 +38,9 @@ def test_every_route_is_documented() -> None:
     assert set(re.findall(r'"(/cassowary/v1/[^"]*)"', source)) == set(load_document()["paths"])
 
 
-@pytest.mark.parametrize("path", load_document()["paths"])
+@pytest.mark.parametrize(
+    "path", [path for path, methods in load_document()["paths"].items() if "get" in methods]
+)
 def test_successful_responses_conform(network: Network, path: str) -> None:
     """Generated parameters rarely name existing data, so these cases do."""
     operation = schemathesis.openapi.from_dict(load_document())[path]["GET"]

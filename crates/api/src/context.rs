@@ -80,9 +80,10 @@ pub enum Query {
         body: Bytes,
         reply: oneshot::Sender<Result<(), String>>,
     },
-    /// Imports and publishes the SSZ of a `SignedExecutionPayloadEnvelope` that the API has
-    /// verified against its stored block. A known envelope is not an error.
-    SubmitEnvelope {
+    /// Imports and publishes an envelope, a sealed payload or a key that the API has
+    /// verified against its stored block. A known one is not an error.
+    SubmitPayload {
+        topic: Topic,
         body: Bytes,
         reply: oneshot::Sender<Result<(), String>>,
     },

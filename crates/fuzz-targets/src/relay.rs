@@ -5,7 +5,7 @@ use std::time::Duration;
 use cassowary_network::Direction;
 use cassowary_network::relay::{Frame, Relay, RelayAction, RelayConfig, Tuning};
 use cassowary_types::p2p::{NetworkEvent, PeerId, Topic, Verdict};
-use cassowary_types::{Encode, PIECE_BYTES, PayloadHeader, Root, Timestamp};
+use cassowary_types::{Encode, PLAIN_SHARD_BYTES, PayloadHeader, Root, Timestamp};
 
 use crate::Input;
 use crate::fixture::FIXTURE;
@@ -13,19 +13,22 @@ use crate::fixture::FIXTURE;
 const RELAY_COUNT: usize = 3;
 const ROUND_COUNT: u32 = 40;
 const ROUND_DURATION: Duration = Duration::from_millis(60);
-const TOPICS: [Topic; 5] =
-    [Topic::Block, Topic::Aggregate, Topic::PtcVote, Topic::SubnetVote(3), Topic::Payload];
+const TOPICS: [Topic; 6] = [
+    Topic::Bid,
+    Topic::Block,
+    Topic::Aggregate,
+    Topic::PtcVote,
+    Topic::SubnetVote(3),
+    Topic::Payload,
+];
 
 fn get_peer(index: usize) -> PeerId {
     PeerId(Root::repeat_byte(index as u8))
 }
 
-fn create_relay(index: usize, input: &mut Input) -> Relay {
+fn create_relay(index: usize) -> Relay {
     let config = RelayConfig {
         slot_duration: Duration::from_secs(1),
-        forwards_pieces: !input.draw_rare(),
-        is_latency_aware: true,
-        resident_payload_bytes: 64 * 1024,
         tuning: Tuning::default(),
         seed: index as u64,
     };
@@ -39,14 +42,20 @@ fn create_relay(index: usize, input: &mut Input) -> Relay {
 }
 
 pub fn check_frames(input: &mut Input) {
-    let mut relays: Vec<_> = (0..RELAY_COUNT).map(|index| create_relay(index, input)).collect();
+    let mut relays: Vec<_> = (0..RELAY_COUNT).map(create_relay).collect();
     let built = &FIXTURE.blocks[3];
-    // One compressible piece, and a short one that is not.
+    // One compressible shard, and a short one that is not.
     let envelope =
-        [&built.envelope.encode()[..], &[7; PIECE_BYTES - 64], built.root.as_slice()].concat();
+        [&built.envelope.encode()[..], &[7; PLAIN_SHARD_BYTES - 64], built.root.as_slice()]
+            .concat();
     let header = PayloadHeader::from_envelope_bytes(&envelope).unwrap().as_ssz_bytes();
     for round in 0..ROUND_COUNT {
         let now = ROUND_DURATION * round;
+        if round == 2 && !input.draw_rare() {
+            let mut bid = cassowary_types::SignedExecutionPayloadBid::default();
+            bid.message.builder_index = built.envelope.message.builder_index;
+            relays[0].publish_message(Topic::Bid, bid.as_ssz_bytes().into(), now);
+        }
         if round == 5 || input.draw_rare() {
             let (topic, body) = match *input.choose(&TOPICS) {
                 _ if round == 5 => (Topic::Payload, envelope.clone()),
@@ -65,8 +74,7 @@ pub fn check_frames(input: &mut Input) {
             relays[index].run_timers(now);
             while let Some(action) = relays[index].poll_action() {
                 let (receiver, frame) = match action {
-                    RelayAction::Send { peer, frame } => (peer, frame),
-                    RelayAction::SendPiece { peer, frame } => (peer, (*frame).clone()),
+                    RelayAction::Send { peer, frame, .. } => (peer, frame),
                     RelayAction::Deliver(NetworkEvent::Gossip { id, topic, body, .. }) => {
                         assert!(
                             topic != Topic::Payload || body == envelope,

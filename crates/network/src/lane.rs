@@ -51,7 +51,12 @@ impl Backlog {
     pub fn push_back(&mut self, event: NetworkEvent) {
         let flow = match event {
             NetworkEvent::Gossip { peer, topic, .. } => match topic {
-                Topic::Block | Topic::PayloadHeader | Topic::Payload => Flow::Blocks(peer),
+                Topic::Block
+                | Topic::PayloadHeader
+                | Topic::Payload
+                | Topic::Seal
+                | Topic::SealKey
+                | Topic::SealedPayload => Flow::Blocks(peer),
                 _ => Flow::Votes(peer),
             },
             _ => Flow::Control,

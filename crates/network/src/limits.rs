@@ -106,10 +106,11 @@ pub const MIN_CACHE_DURATION: Duration = Duration::from_secs(5);
 pub const MAX_CACHED_MESSAGES: usize = 28_672;
 pub const MAX_CACHED_MESSAGE_BYTES: usize = 8 * MIB;
 pub const MAX_PAYLOAD_TRANSFERS: usize = 64;
-/// Uncompressed bytes. A payload occupies up to twice its size until it is complete.
-pub const MAX_CACHED_PAYLOAD_BYTES: usize = 24 * MIB;
-/// The buffer that stays resident for the assembly of one payload.
-pub const RESIDENT_PAYLOAD_BYTES: usize = 2 * MIB;
+/// Shards count with their uncompressed size. Two of the largest payloads fit, with parity.
+pub const MAX_CACHED_PAYLOAD_BYTES: usize = 26 * MIB;
+/// Shards that wait for their header's verdict, about 4 MiB.
+pub const MAX_EARLY_SHARDS: usize = 512;
+pub const MAX_BUILDERS_WITH_TREES: usize = 8;
 /// Announced messages that have been requested.
 pub const MAX_PULLS: usize = 16_384;
 pub const MAX_PULLS_PER_PEER: usize = 4096;

@@ -49,7 +49,10 @@ impl<State> Unvalidated<State> {
     /// Returns whether the limits allow one more message, and counts it as dropped otherwise.
     pub fn admit_message(&self, peer: PeerId, topic: Topic, byte_count: usize) -> bool {
         // Votes may fill only part of the limit, so that a flood of them drops no block or payload.
-        let is_vote = !matches!(topic, Topic::Block | Topic::Payload | Topic::PayloadHeader);
+        let is_vote = !matches!(
+            topic,
+            Topic::Block | Topic::Payload | Topic::PayloadHeader | Topic::Seal | Topic::SealKey
+        );
         let eighths = if is_vote { 7 } else { 8 };
         let has_space = |usage: Usage, divisor: usize| {
             usage.message_count < MAX_UNVALIDATED_MESSAGES / 8 * eighths / divisor
@@ -127,7 +130,9 @@ impl Unpublished {
 
     pub fn push_message(&mut self, topic: Topic, body: Bytes, now: Timestamp) {
         self.messages.push_back((topic, body, now + self.retention));
-        let is_payload = |(topic, ..): &(Topic, Bytes, Timestamp)| *topic == Topic::Payload;
+        let is_payload = |(topic, ..): &(Topic, Bytes, Timestamp)| {
+            matches!(topic, Topic::Payload | Topic::SealedPayload)
+        };
         if self.messages.iter().filter(|entry| is_payload(entry)).count() > MAX_UNPUBLISHED_PAYLOADS
             && let Some(index) = self.messages.iter().position(is_payload)
         {

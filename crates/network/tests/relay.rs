@@ -12,8 +12,9 @@ use bytes::Bytes;
 use cassowary_network::Direction;
 use cassowary_network::limits::*;
 use cassowary_network::relay::*;
+use cassowary_shards::{ShardHeader, compute_shard_root};
 use cassowary_types::p2p::*;
-use cassowary_types::{Encode, PayloadHeader, Root, Timestamp};
+use cassowary_types::{Encode, PayloadHeader, PayloadSeal, Root, SignedPayloadSeal, Timestamp};
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
@@ -40,24 +41,31 @@ fn check_all_votes_arrived(model: &Model) {
 }
 
 #[test]
-fn every_variant_delivers_each_message_once_and_one_copy_of_the_payload() {
-    for (forwards_pieces, is_latency_aware) in [(true, true), (false, true), (true, false)] {
-        let config = RelayConfig { forwards_pieces, is_latency_aware, ..create_config() };
-        let mut model = Model::new(NETWORK_SIZE, 1, 0, config);
+fn each_message_arrives_once_and_the_payload_about_once_with_and_without_trees() {
+    for has_trees in [true, false] {
+        let mut model = Model::new(NETWORK_SIZE, 1, 0, create_config());
+        if has_trees {
+            model.build_trees();
+        }
         check_slot(&mut model);
         check_all_votes_arrived(&model);
         // The payload compresses to half, and the other messages with their copies are 80 KB.
         let byte_count: usize = model.iter_honest_records().map(|it| it.received_bytes).sum();
-        assert!(byte_count / NETWORK_SIZE < PAYLOAD_BYTES, "{byte_count} bytes");
+        assert!(byte_count / NETWORK_SIZE < PAYLOAD_BYTES, "{byte_count} bytes, {has_trees}");
     }
 }
 
 #[test]
 fn messages_arrive_although_half_of_the_nodes_are_hostile() {
     use RelayBehaviour::*;
-    for behaviour in [Silent, Lying, Corrupting] {
+    let cases =
+        [Silent, Lying, Corrupting].map(|behaviour| [(behaviour, true), (behaviour, false)]);
+    for (behaviour, has_trees) in cases.concat() {
         let mut model = Model::new(NETWORK_SIZE, 1, 0, create_config());
         model.nodes.iter_mut().step_by(2).for_each(|node| node.behaviour = Some(behaviour));
+        if has_trees {
+            model.build_trees();
+        }
         (0..6).for_each(|_| check_slot(&mut model));
         check_all_votes_arrived(&model);
         assert_eq!(model.violations.is_empty(), behaviour != Corrupting);
@@ -93,6 +101,7 @@ fn two_links_carry_every_message_after_a_partition() {
 fn providers_on_the_same_host_reduce_the_packets_between_hosts() {
     let [without_count, with_count] = [0, 3].map(|local_dial_count| {
         let mut model = Model::new(1200, 12, local_dial_count, create_config());
+        model.build_trees();
         check_slot(&mut model);
         check_all_votes_arrived(&model);
         model.iter_honest_records().map(|record| record.received_packets).sum::<usize>()
@@ -114,14 +123,14 @@ const PEERS: [PeerId; 2] = [PeerId(Root::repeat_byte(1)), PeerId(Root::repeat_by
 impl Fixture {
     fn new() -> Self {
         let (now, random) = (Timestamp::ZERO, Xoshiro256PlusPlus::seed_from_u64(1));
-        let mut config =
-            RelayConfig { resident_payload_bytes: PAYLOAD_BYTES * 2, ..create_config() };
-        config.tuning.header_delay_per_megabyte = Duration::from_millis(75);
-        let mut fixture = Self { relay: Relay::new(config, now), now, random };
+        let mut fixture = Self { relay: Relay::new(create_config(), now), now, random };
         TOPICS.into_iter().for_each(|topic| fixture.relay.subscribe_topic(topic));
         for peer in PEERS {
             fixture.relay.add_peer(peer, Direction::Inbound, false, now);
-            fixture.send_frame(peer, Frame::Interest { subscribed: u128::MAX, pushed: u128::MAX });
+            fixture.send_frame(
+                peer,
+                Frame::Interest { sequence: 1, subscribed: u128::MAX, pushed: u128::MAX },
+            );
         }
         fixture.advance_time();
         fixture
@@ -142,11 +151,8 @@ impl Fixture {
         let (mut frames, mut messages) = (Vec::new(), Vec::new());
         while let Some(action) = self.relay.poll_action() {
             match action {
-                RelayAction::Send { peer, frame } => {
+                RelayAction::Send { peer, frame, .. } => {
                     frames.push((peer, Frame::decode(frame).unwrap()))
-                }
-                RelayAction::SendPiece { peer, frame } => {
-                    frames.push((peer, Frame::decode(Bytes::clone(&frame)).unwrap()));
                 }
                 RelayAction::Deliver(NetworkEvent::Gossip { id, topic, body, .. }) => {
                     messages.push((id, topic, body));
@@ -157,90 +163,171 @@ impl Fixture {
         (frames, messages)
     }
 
-    /// Reconnects both peers, which answer their first ping after `round_trip`.
-    fn measure_round_trips(&mut self, round_trip: Duration) {
-        for peer in PEERS {
-            self.relay.add_peer(peer, Direction::Inbound, false, self.now);
-            self.send_frame(peer, Frame::Interest { subscribed: u128::MAX, pushed: u128::MAX });
-        }
-        let frames = self.run_timers().0;
-        self.now += round_trip;
-        for (peer, frame) in frames {
-            if let Frame::Ping(nonce) = frame {
-                self.send_frame(peer, Frame::Pong(nonce));
-            }
-        }
+    /// Returns the header and the shards of `envelope`.
+    fn split_envelope(envelope: &Bytes) -> Vec<Frame> {
+        Self::split_payload(Topic::Payload, envelope)
     }
 
-    /// Returns the header and the pieces that a publisher of `envelope` sends to one peer.
-    fn split_envelope(envelope: &Bytes) -> Vec<Frame> {
-        let mut publisher = Self::new();
-        publisher.relay.publish_message(Topic::Payload, envelope.clone(), publisher.now);
-        let frames = publisher.advance_time().0.into_iter().filter(|(peer, _)| *peer == PEERS[0]);
-        let frames = frames.map(|(_, frame)| frame);
-        frames.filter(|it| matches!(it, Frame::Messages(_) | Frame::Piece { .. })).collect()
+    fn split_payload(topic: Topic, body: &[u8]) -> Vec<Frame> {
+        let (header, shards) = ShardHeader::split_payload(topic, body).unwrap();
+        let (topic, body) = header.encode();
+        let id = compute_content_id(topic, &body);
+        let shards =
+            (0..).zip(shards).map(|(index, it)| Frame::Shard { id, index, shard: it.into() });
+        [Frame::Messages(vec![(topic, body.into())])].into_iter().chain(shards).collect()
+    }
+
+    fn accept_header(&mut self, header: Frame) {
+        self.send_frame(PEERS[0], header);
+        let header_id = self.run_timers().1[0].0;
+        self.relay.apply_verdict(header_id, Verdict::Accept, self.now);
+    }
+
+    /// Has `holder`, which has `shards`, answer queries and requests for up to a second. Returns the
+    /// delivered payloads. `send_other_frames` runs every 10 ms.
+    fn run_repair(
+        &mut self,
+        holder: PeerId,
+        shards: &[Frame],
+        mut send_other_frames: impl FnMut(&mut Self),
+    ) -> Vec<Bytes> {
+        for _ in 0..100 {
+            self.now += Duration::from_millis(10);
+            send_other_frames(self);
+            let (frames, messages) = self.run_timers();
+            if !messages.is_empty() {
+                return messages
+                    .into_iter()
+                    .map(|(id, _, body)| {
+                        self.relay.apply_verdict(id, Verdict::Accept, self.now);
+                        body
+                    })
+                    .collect();
+            }
+            for (_, frame) in frames.into_iter().filter(|(peer, _)| *peer == holder) {
+                match frame {
+                    Frame::QueryShards { id, shards } => {
+                        self.send_frame(holder, Frame::OfferShards { id, shards })
+                    }
+                    Frame::RequestShards { shards: indices, .. } => {
+                        indices
+                            .ones()
+                            .for_each(|index| self.send_frame(holder, shards[index].clone()));
+                    }
+                    _ => {}
+                }
+            }
+        }
+        Vec::new()
     }
 }
 
-fn count_pieces(frames: &[(PeerId, Frame)]) -> usize {
-    frames.iter().filter(|(_, frame)| matches!(frame, Frame::Piece { .. })).count()
+fn count_shards(frames: &[(PeerId, Frame)]) -> usize {
+    frames.iter().filter(|(_, frame)| matches!(frame, Frame::Shard { .. })).count()
 }
 
 #[test]
-fn pieces_are_forwarded_once_after_the_verdict_and_before_the_payload_is_complete() {
+fn shards_are_forwarded_once_after_the_verdict_and_before_the_payload_is_complete() {
     let mut fixture = Fixture::new();
     let envelope = create_envelope(PAYLOAD_BYTES, &mut fixture.random);
     let mut frames = Fixture::split_envelope(&envelope);
-    let Some(last_piece @ Frame::Piece { id, .. }) = frames.pop() else { panic!("no piece") };
-    let piece_count = frames.len() - 1;
-    frames.into_iter().for_each(|frame| fixture.send_frame(PEERS[0], frame));
-    let request = Frame::RequestPieces { id, pieces: (0..=piece_count).collect() };
+    let Some(last_shard @ Frame::Shard { id, .. }) = frames.pop() else { panic!("no shard") };
+    let shard_count = frames.len() - 1;
+    // Shards can overtake their header.
+    frames.into_iter().rev().for_each(|frame| fixture.send_frame(PEERS[0], frame));
+    let request = Frame::RequestShards { id, shards: (0..=shard_count).collect() };
     fixture.send_frame(PEERS[1], request.clone());
     let (frames, messages) = fixture.advance_time();
     let [(header_id, Topic::PayloadHeader, header)] = &messages[..] else { panic!("no header") };
-    assert_eq!(count_pieces(&frames), 0);
+    assert_eq!(count_shards(&frames), 0);
 
     // The header was early, as when its block is missing, and is published later.
     fixture.relay.apply_verdict(*header_id, Verdict::Ignore, fixture.now);
     fixture.relay.publish_message(Topic::PayloadHeader, header.clone(), fixture.now);
     (0..3).for_each(|_| fixture.send_frame(PEERS[1], request.clone()));
     let (frames, messages) = fixture.advance_time();
-    assert_eq!((count_pieces(&frames), messages.len()), (piece_count, 0));
-    fixture.send_frame(PEERS[0], last_piece);
+    assert_eq!((count_shards(&frames), messages.len()), (shard_count, 0));
+    fixture.send_frame(PEERS[0], last_shard);
     let (frames, messages) = fixture.advance_time();
-    assert_eq!((count_pieces(&frames), &messages[0].2), (1, &envelope));
+    assert_eq!((count_shards(&frames), &messages[0].2), (1, &envelope));
 }
 
 #[test]
-fn source_that_withholds_or_trickles_pieces_is_replaced_by_a_near_holder() {
-    for (piece_interval_ms, expected_query_ms) in
-        [(None, Some(160)), (Some(150), Some(230)), (Some(10), None)]
-    {
+fn source_that_withholds_or_trickles_shards_is_replaced_by_a_holder() {
+    // Each step takes 10 ms.
+    for (step_interval, shards_per_step) in [(1, 0), (15, 1), (2, 1)] {
         let mut fixture = Fixture::new();
         let envelope = create_envelope(1_000_000, &mut fixture.random);
-        let mut frames = Fixture::split_envelope(&envelope).into_iter();
-        fixture.measure_round_trips(Duration::from_millis(20));
-        fixture.send_frame(PEERS[0], frames.next().unwrap());
-        let header_id = fixture.run_timers().1[0].0;
-        fixture.relay.apply_verdict(header_id, Verdict::Accept, fixture.now);
-        let query = (10..2000).step_by(10).find_map(|elapsed_ms| {
-            fixture.now += Duration::from_millis(10);
-            if piece_interval_ms
-                .is_some_and(|interval_ms| elapsed_ms % interval_ms == 10 % interval_ms)
-            {
-                frames.next().into_iter().for_each(|piece| fixture.send_frame(PEERS[0], piece));
-            }
-            fixture.run_timers().0.into_iter().find_map(|sent| match sent {
-                (peer, Frame::QueryPayload(id)) if peer == PEERS[1] => Some((elapsed_ms, id)),
-                _ => None,
-            })
+        let frames = Fixture::split_envelope(&envelope);
+        fixture.accept_header(frames[0].clone());
+        let (mut unsent, mut steps) = (frames[1..].iter(), 0..);
+        let payloads = fixture.run_repair(PEERS[1], &frames[1..], |fixture| {
+            let count =
+                if steps.next().unwrap() % step_interval == 0 { shards_per_step } else { 0 };
+            unsent
+                .by_ref()
+                .take(count)
+                .for_each(|shard| fixture.send_frame(PEERS[0], shard.clone()));
         });
-        assert_eq!(query.map(|(elapsed_ms, _)| elapsed_ms), expected_query_ms);
-        if let Some((_, id)) = query {
-            fixture.send_frame(PEERS[1], Frame::HavePayload(id));
-            let frames = fixture.run_timers().0;
-            assert!(matches!(frames[0], (peer, Frame::RequestPieces { .. }) if peer == PEERS[1]));
+        assert!(payloads == [envelope]);
+        assert!(steps.next().unwrap() <= 16);
+    }
+}
+
+#[test]
+fn dropped_shards_are_fetched_again_from_the_only_source_while_the_cache_is_full() {
+    let mut fixture = Fixture::new();
+    for _ in 0..MAX_CACHED_PAYLOAD_BYTES / 2_500_000 {
+        let envelope = create_envelope(5_000_000, &mut fixture.random);
+        let frames = Fixture::split_envelope(&envelope);
+        assert!(frames.len() > MAX_EARLY_SHARDS + 1);
+        frames[1..].iter().for_each(|shard| fixture.send_frame(PEERS[0], shard.clone()));
+        fixture.accept_header(frames[0].clone());
+        assert!(fixture.run_repair(PEERS[0], &frames[1..], |_| ()) == [envelope]);
+    }
+}
+
+#[test]
+fn parity_replaces_two_stripes_and_the_node_then_serves_them() {
+    let mut fixture = Fixture::new();
+    let ciphertext = create_random_body(PAYLOAD_BYTES, &mut fixture.random);
+    let message = PayloadSeal {
+        ciphertext_bytes: PAYLOAD_BYTES as u64,
+        parity_stripe_count: 2,
+        shard_root: compute_shard_root(&ciphertext, 2).unwrap(),
+        ..Default::default()
+    };
+    let body =
+        [&SignedPayloadSeal { message, ..Default::default() }.as_ssz_bytes(), &ciphertext[..]]
+            .concat();
+    let mut frames = Fixture::split_payload(Topic::SealedPayload, &body);
+    fixture.accept_header(frames.remove(0));
+    let Frame::Shard { id, .. } = frames[0] else { panic!("no shard") };
+    let (lost, held): (Vec<_>, Vec<_>) = (0..frames.len()).partition(|it| *it < 64 && it % 16 < 2);
+    held.into_iter().for_each(|index| fixture.send_frame(PEERS[0], frames[index].clone()));
+    fixture
+        .send_frame(PEERS[1], Frame::RequestShards { id, shards: lost.iter().copied().collect() });
+    assert!(fixture.run_timers().1[0].2 == body);
+    let sent = fixture.advance_time().0;
+    assert!(lost.into_iter().all(|index| sent.contains(&(PEERS[1], frames[index].clone()))));
+}
+
+#[test]
+fn own_queued_vote_is_sent_whatever_fills_the_cache() {
+    for verdict in [Verdict::Ignore, Verdict::Accept] {
+        let mut fixture = Fixture::new();
+        let vote = (Topic::SyncVote, Bytes::from("vote"));
+        fixture.relay.publish_message(vote.0, vote.1.clone(), fixture.now);
+        for _ in 0..=MAX_CACHED_MESSAGES {
+            let body = create_random_body(
+                2 * MAX_CACHED_MESSAGE_BYTES / MAX_CACHED_MESSAGES,
+                &mut fixture.random,
+            );
+            fixture.send_frame(PEERS[0], Frame::Messages(vec![(Topic::Block, body)]));
+            let id = fixture.run_timers().1[0].0;
+            fixture.relay.apply_verdict(id, verdict, fixture.now);
         }
+        assert!(fixture.advance_time().0.contains(&(PEERS[1], Frame::Messages(vec![vote]))));
     }
 }
 
@@ -332,7 +419,10 @@ fn votes_with_two_senders_share_announcements_and_those_with_one_do_not_wait() {
         let mut fixture = Fixture::new();
         let listener = PeerId(Root::repeat_byte(3));
         fixture.relay.add_peer(listener, Direction::Inbound, false, fixture.now);
-        fixture.send_frame(listener, Frame::Interest { subscribed: u128::MAX, pushed: 0 });
+        fixture.send_frame(
+            listener,
+            Frame::Interest { sequence: 1, subscribed: u128::MAX, pushed: 0 },
+        );
         let mut announcements = Vec::new();
         for index in 0..20 {
             let votes = Frame::Messages(vec![(Topic::Aggregate, vec![index.min(11)].into())]);
@@ -350,22 +440,4 @@ fn votes_with_two_senders_share_announcements_and_those_with_one_do_not_wait() {
         announcements.len()
     });
     assert_eq!((single_count, double_count), (12, 5));
-}
-
-#[test]
-fn large_header_from_this_host_reaches_other_hosts_later_even_without_a_piece() {
-    for (byte_count, is_colocated, is_delayed) in
-        [(2_000_000, true, true), (2_000_000, false, false), (PAYLOAD_BYTES, true, false)]
-    {
-        let mut fixture = Fixture::new();
-        fixture.relay.add_peer(PEERS[0], Direction::Inbound, is_colocated, fixture.now);
-        let envelope = create_envelope(byte_count, &mut fixture.random);
-        let header = Fixture::split_envelope(&envelope).swap_remove(0);
-        fixture.send_frame(PEERS[0], header.clone());
-        let header_id = fixture.advance_time().1[0].0;
-        fixture.relay.apply_verdict(header_id, Verdict::Accept, fixture.now);
-        let forwarded = (PEERS[1], header);
-        assert_eq!(fixture.run_timers().0.contains(&forwarded), !is_delayed);
-        assert_eq!(fixture.advance_time().0.contains(&forwarded), is_delayed);
-    }
 }

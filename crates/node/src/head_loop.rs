@@ -158,8 +158,8 @@ impl HeadLoop {
             Query::SubmitBid { body, reply } => {
                 _ = reply.send(describe_refusal(self.node.submit(Topic::Bid, body, now)?));
             }
-            Query::SubmitEnvelope { body, reply } => {
-                let admission = self.node.submit(Topic::Payload, body, now)?;
+            Query::SubmitPayload { topic, body, reply } => {
+                let admission = self.node.submit(topic, body, now)?;
                 // The reply confirms that the payload is stored.
                 self.node.flush_outputs(&mut self.channels)?;
                 _ = reply.send(describe_refusal(admission));

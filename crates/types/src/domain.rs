@@ -23,6 +23,8 @@ pub enum Domain {
     PtcAttester = 0x0c,
     /// Signs a slot, a head and a finalized checkpoint. It is not slashable and has no weight.
     Presence = 0x20,
+    /// Signs a `PayloadSeal`.
+    Seal = 0x21,
 }
 
 impl NetworkConfig {

@@ -28,6 +28,7 @@ mod peer_id;
 mod positions;
 mod primitives;
 mod record;
+mod seal;
 mod signature;
 mod vote;
 
@@ -42,6 +43,7 @@ pub use payload_header::*;
 pub use positions::*;
 pub use primitives::*;
 pub use record::*;
+pub use seal::*;
 pub use signature::*;
 pub use ssz::{Decode, DecodeError, Encode};
 pub use ssz_types::{BitList, BitVector, FixedVector, VariableList};

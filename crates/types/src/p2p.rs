@@ -17,8 +17,15 @@ pub enum Topic {
     /// `SignedExecutionPayloadEnvelope`.
     Payload,
     /// `PayloadHeader`. A transport that splits payloads sends it to the subscribers of `Payload`,
-    /// and forwards a payload's pieces once its header is accepted.
+    /// and forwards a payload's shards once its header is accepted.
     PayloadHeader,
+    /// `SignedPayloadSeal` followed by its ciphertext. This topic and the next two also go to the
+    /// subscribers of `Payload`.
+    SealedPayload,
+    /// `SignedPayloadSeal`. It is to `SealedPayload` what `PayloadHeader` is to `Payload`.
+    Seal,
+    /// `SealKey`.
+    SealKey,
     /// `SignedExecutionPayloadBid`.
     Bid,
     /// `Attestation` as input to aggregation on one subnet.
@@ -41,6 +48,8 @@ impl Topic {
             Self::Block | Self::AttesterSlashing => MAX_BLOCK_BYTES,
             Self::Payload => MAX_PAYLOAD_BYTES + 1024,
             Self::PayloadHeader => crate::MAX_PIECE_COUNT * 32 + 1024,
+            Self::SealedPayload => crate::SIGNED_SEAL_BYTES + crate::MAX_CIPHERTEXT_BYTES,
+            Self::Seal | Self::SealKey => crate::SIGNED_SEAL_BYTES + size_of::<crate::Root>(),
             Self::SubnetVote(_) | Self::Aggregate => 4608,
             Self::Bid | Self::PtcVote | Self::SyncVote | Self::ProposerSlashing => 512,
         }

@@ -1,20 +1,22 @@
-//! The header that makes each piece of a payload verifiable by itself.
+//! The header that makes each shard of a payload verifiable by itself.
 
 use ssz::Decode;
 use ssz_types::VariableList;
-use typenum::U320;
+use typenum::U16;
 
 use crate::constants::MAX_PAYLOAD_BYTES;
-use crate::merkle::{get_zero_root, merkleize_bytes};
+use crate::merkle::{merkleize_bytes, merkleize_from_height};
 use crate::payload::TRANSACTIONS_DEPTH;
 use crate::{Root, SignedExecutionPayloadEnvelope};
 
-/// A piece is one subtree of the transactions' Merkle tree.
-pub const PIECE_BYTES: usize = 32 * 1024;
-pub const MAX_PIECE_COUNT: usize = MAX_PAYLOAD_BYTES / PIECE_BYTES;
+/// The transactions in one shard of a plain envelope, a subtree of their Merkle tree.
+pub const PLAIN_SHARD_BYTES: usize = 8 * 1024;
+pub const PLAIN_SHARD_DEPTH: usize = (PLAIN_SHARD_BYTES / 32).ilog2() as usize;
+/// A piece is the smallest subtree of shards of which this many cover the transactions. Their
+/// roots fit the header into one packet, and shorten each shard's branch by four nodes.
+pub const MAX_PIECE_COUNT: usize = 16;
 /// The bytes of an encoded `SignedExecutionPayloadEnvelope` that precede its transactions.
 pub const ENVELOPE_PREFIX_BYTES: usize = 188;
-const PIECE_DEPTH: usize = (PIECE_BYTES / 32).ilog2() as usize;
 
 ssz_container! {
     /// An envelope whose transactions are replaced with the roots of their pieces.
@@ -22,19 +24,24 @@ ssz_container! {
         /// Its transactions are empty.
         pub envelope: SignedExecutionPayloadEnvelope,
         pub transaction_bytes: u64,
-        pub piece_roots: VariableList<Root, U320>,
+        pub piece_roots: VariableList<Root, U16>,
     }
 }
 
-pub fn compute_piece_root(piece: &[u8]) -> Root {
-    merkleize_bytes(piece, PIECE_DEPTH)
+/// Returns the number of levels between a shard and its piece.
+fn compute_branch_depth(transaction_bytes: u64) -> usize {
+    let shard_count = transaction_bytes.div_ceil((PLAIN_SHARD_BYTES * MAX_PIECE_COUNT) as u64);
+    shard_count.next_power_of_two().ilog2() as usize
 }
 
 impl PayloadHeader {
     /// Returns the header of an encoded envelope, or `None` if the encoding is invalid.
     pub fn from_envelope_bytes(bytes: &[u8]) -> Option<Self> {
         let (prefix, transactions) = bytes.split_at_checked(ENVELOPE_PREFIX_BYTES)?;
-        let piece_roots = transactions.chunks(PIECE_BYTES).map(compute_piece_root).collect();
+        let length = Some(transactions.len()).filter(|length| *length <= MAX_PAYLOAD_BYTES)?;
+        let depth = compute_branch_depth(length as u64);
+        let pieces = transactions.chunks(PLAIN_SHARD_BYTES << depth);
+        let piece_roots = pieces.map(|it| merkleize_bytes(it, PLAIN_SHARD_DEPTH + depth)).collect();
         Some(Self {
             envelope: Decode::from_ssz_bytes(prefix).ok()?,
             transaction_bytes: transactions.len() as u64,
@@ -42,21 +49,24 @@ impl PayloadHeader {
         })
     }
 
+    /// Returns the length of a shard's branch.
+    pub fn get_branch_depth(&self) -> usize {
+        compute_branch_depth(self.transaction_bytes)
+    }
+
     /// Returns whether the fields agree with each other.
     pub fn is_well_formed(&self) -> bool {
+        let piece_bytes = (PLAIN_SHARD_BYTES as u64) << self.get_branch_depth();
         self.envelope.message.payload.transactions.is_empty()
-            && self.transaction_bytes.div_ceil(PIECE_BYTES as u64) == self.piece_roots.len() as u64
+            && self.transaction_bytes <= MAX_PAYLOAD_BYTES as u64
+            && self.transaction_bytes.div_ceil(piece_bytes) == self.piece_roots.len() as u64
     }
 
     /// Returns the payload hash, or `None` if the header is not well formed.
     pub fn compute_payload_hash(&self) -> Option<Root> {
-        let mut nodes = self.is_well_formed().then(|| self.piece_roots.to_vec())?;
-        for height in PIECE_DEPTH..TRANSACTIONS_DEPTH {
-            nodes.resize(nodes.len().max(1).next_multiple_of(2), get_zero_root(height));
-            nodes = nodes.chunks(2).map(|pair| crate::hash::hash_pair(pair[0], pair[1])).collect();
-        }
-        let payload = &self.envelope.message.payload;
-        Some(payload.combine_hash(*nodes.first()?, self.transaction_bytes as usize))
+        let height = self.is_well_formed().then(|| PLAIN_SHARD_DEPTH + self.get_branch_depth())?;
+        let root = merkleize_from_height(&self.piece_roots, height, TRANSACTIONS_DEPTH);
+        Some(self.envelope.message.payload.combine_hash(root, self.transaction_bytes as usize))
     }
 }
 
@@ -67,7 +77,7 @@ mod tests {
 
     #[test]
     fn header_yields_the_payload_hash() {
-        for length in [0, 1, PIECE_BYTES, PIECE_BYTES + 1, 5 * PIECE_BYTES - 7, MAX_PAYLOAD_BYTES] {
+        for length in [0, 1, 8192, 8193, 131_072, 131_073, 700_001, MAX_PAYLOAD_BYTES] {
             let bytes = (0..length).map(|index| (index % 251) as u8).collect();
             let transactions = VariableList::new(bytes).unwrap();
             let payload = ExecutionPayload { parent_hash: Root::ZERO, slot: 9, transactions };
@@ -78,7 +88,7 @@ mod tests {
                 SignedExecutionPayloadEnvelope { message, signature: Default::default() };
             let mut header = PayloadHeader::from_envelope_bytes(&envelope.encode()).unwrap();
             assert_eq!(header.compute_payload_hash(), Some(expected), "length {length}");
-            header.transaction_bytes += PIECE_BYTES as u64;
+            header.transaction_bytes += (PLAIN_SHARD_BYTES as u64) << header.get_branch_depth();
             assert_eq!(header.compute_payload_hash(), None);
         }
     }

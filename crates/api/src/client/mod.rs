@@ -192,6 +192,15 @@ impl ApiClient {
         self.post_ssz("/eth/v1/beacon/execution_payload_envelopes", envelope_ssz).await
     }
 
+    /// `body` is an encoded `SignedPayloadSeal` followed by its ciphertext.
+    pub async fn submit_sealed_payload(&self, body: Bytes) -> Result<(), ClientError> {
+        self.post_ssz("/cassowary/v1/builder/sealed_payloads", body).await
+    }
+
+    pub async fn submit_seal_key(&self, key: &cassowary_types::SealKey) -> Result<(), ClientError> {
+        self.post_ssz("/cassowary/v1/builder/seal_keys", key.as_ssz_bytes().into()).await
+    }
+
     /// Opens an event stream. It carries the events that happen after this call returns.
     pub async fn subscribe(&self, topics: &[EventTopic]) -> Result<EventStream, ClientError> {
         let topics: Vec<String> = topics.iter().map(EventTopic::to_string).collect();

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use axum::Extension;
 use axum::extract::{Request, State};
 use bytes::Bytes;
+use cassowary_types::p2p::Topic;
 use cassowary_types::{
-    Decode, Domain, Encode, Root, SignedExecutionPayloadBid, SignedExecutionPayloadEnvelope, Slot,
-    TreeHash, read_system_time,
+    Decode, Domain, Encode, ExecutionPayloadBid, PublicKey, Root, SignedExecutionPayloadBid,
+    SignedExecutionPayloadEnvelope, Slot, TreeHash, read_system_time,
 };
 use serde::de::DeserializeOwned;
 use tokio::sync::oneshot;
@@ -71,7 +72,7 @@ pub async fn submit_envelope(
         }
         Ok(novelty)
     };
-    let build_query = |body, reply| Query::SubmitEnvelope { body, reply };
+    let build_query = |body, reply| Query::SubmitPayload { topic: Topic::Payload, body, reply };
     submit_message(server, &account, request, MAX_ENVELOPE_BODY_BYTES, check_envelope, build_query)
         .await
 }
@@ -95,19 +96,28 @@ fn check_bid(server: &Server, bid: &SignedExecutionPayloadBid) -> ApiResult<Nove
     Ok(Novelty::New)
 }
 
-fn check_envelope(
+/// Returns the bid of the block `root`, and the key that signs its payload.
+pub(super) fn read_bid_and_signer(
     server: &Server,
-    envelope: &SignedExecutionPayloadEnvelope,
-) -> ApiResult<Novelty> {
+    root: Root,
+) -> ApiResult<(ExecutionPayloadBid, PublicKey)> {
     let snapshot = server.require_snapshot()?;
-    let root = envelope.message.beacon_block_root;
     let block = server.chain_store.read_block(root)?;
     let block = block.ok_or_else(|| ApiError::NotYetVerified(format!("block {root}")))?;
     let (bid, registry) = (block.message.get_bid(), snapshot.head_state.get_registry());
     let signer = registry.get_bid_signer(bid.builder_index, block.message.proposer_index);
     let signer =
         signer.ok_or_else(|| ApiError::BadRequest(format!("block {root} has no builder")))?;
-    let result = envelope.verify(root, bid, signer, &server.config);
+    Ok((*bid, *signer))
+}
+
+fn check_envelope(
+    server: &Server,
+    envelope: &SignedExecutionPayloadEnvelope,
+) -> ApiResult<Novelty> {
+    let root = envelope.message.beacon_block_root;
+    let (bid, signer) = read_bid_and_signer(server, root)?;
+    let result = envelope.verify(root, &bid, &signer, &server.config);
     result.map_err(|error| ApiError::BadRequest(error.to_string()))?;
     Ok(if server.chain_store.has_payload(root) { Novelty::Known } else { Novelty::New })
 }

@@ -9,6 +9,7 @@ mod light_client;
 mod metrics;
 mod network;
 mod node;
+mod seals;
 mod states;
 mod status_page;
 mod validators;
@@ -86,6 +87,8 @@ pub(crate) fn build_router(server: Arc<Server>) -> Router {
         .route("/eth/v2/beacon/blocks/{block_id}", get(blocks::get_block))
         .route("/eth/v1/beacon/execution_payload_envelopes/{block_id}", get(blocks::get_envelope))
         .route("/eth/v1/beacon/execution_payload_envelopes", post(builder::submit_envelope))
+        .route("/cassowary/v1/builder/sealed_payloads", post(seals::submit_sealed_payload))
+        .route("/cassowary/v1/builder/seal_keys", post(seals::submit_key))
         .route("/eth/v1/beacon/execution_payload_bids", post(builder::submit_bid))
         .route("/eth/v1/beacon/light_client/bootstrap/{root}", get(light_client::get_bootstrap))
         .route("/eth/v1/beacon/light_client/updates", get(light_client::get_updates))

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::ensure;
 use cassowary_api::client::ApiClient;
-use cassowary_node::builder::{BuilderKey, LogNormalPolicy, run_builder};
+use cassowary_node::builder::{BuilderKey, LogNormalPolicy, RevealMode, run_builder};
 use cassowary_types::NetworkConfig;
 use cassowary_types::constants::MAX_PAYLOAD_BYTES;
 
@@ -31,6 +31,10 @@ pub struct Arguments {
     /// bid from before it cannot be revealed [default: the builder index].
     #[arg(long)]
     seed: Option<u64>,
+    /// Send nothing before the reveal. By default the encrypted payload spreads earlier, which is
+    /// faster and discloses its compressed size.
+    #[arg(long)]
+    unsealed: bool,
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -52,6 +56,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         median_bytes,
         p99_bytes,
         reveal_offset: config.get_slot_duration() * 3 / 12,
+        reveal_mode: if arguments.unsealed { RevealMode::Unsealed } else { RevealMode::Sealed },
     };
     ignore_hangup_signal()?;
     tracing::info!(builder_index = key.builder_index, "started the builder");

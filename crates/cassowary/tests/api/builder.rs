@@ -23,7 +23,12 @@ struct RecordingPolicy {
 
 impl BuilderPolicy for RecordingPolicy {
     fn plan_payload(&self, _: Slot) -> PayloadPlan {
-        PayloadPlan { byte_count: PAYLOAD_BYTES, bid_value: 5, reveal_offset: self.reveal_offset }
+        PayloadPlan {
+            byte_count: PAYLOAD_BYTES,
+            bid_value: 5,
+            reveal_offset: self.reveal_offset,
+            reveal_mode: Default::default(),
+        }
     }
 
     fn observe_decision(&self, decision: RevealDecision) {

@@ -217,7 +217,13 @@ impl TestNode {
                 self.bids.push(SignedExecutionPayloadBid::from_ssz_bytes(&body).unwrap());
                 let _ = reply.send(Ok(()));
             }
-            Query::SubmitEnvelope { body, reply } => {
+            // It decrypts nothing, so a builder has to fall back to the plain envelope.
+            Query::SubmitPayload { topic, reply, .. }
+                if topic != cassowary_types::p2p::Topic::Payload =>
+            {
+                _ = reply.send(Ok(()))
+            }
+            Query::SubmitPayload { body, reply, .. } => {
                 let envelope = SignedExecutionPayloadEnvelope::from_ssz_bytes(&body).unwrap();
                 self.chain.import_payload(&envelope).unwrap();
                 self.publish_head();

@@ -75,11 +75,8 @@ impl NetworkCore {
         while let Some(action) = self.relay.poll_action() {
             match action {
                 RelayAction::Deliver(event) => self.push_event(LaneId::Live, event),
-                RelayAction::Send { peer, frame } => {
-                    self.send_relay_frame(peer, TrafficClass::Urgent, frame)
-                }
-                RelayAction::SendPiece { peer, frame } => {
-                    self.send_relay_frame(peer, TrafficClass::Shard, Bytes::clone(&frame));
+                RelayAction::Send { peer, class, frame } => {
+                    self.send_relay_frame(peer, class, frame)
                 }
             }
         }

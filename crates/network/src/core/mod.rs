@@ -141,18 +141,8 @@ impl NetworkCore {
             max_peer_count: config.max_peer_count,
             seed: random.random(),
         });
-        let relay_config = RelayConfig {
-            slot_duration,
-            forwards_pieces: true,
-            is_latency_aware: true,
-            resident_payload_bytes: if config.crypto == Crypto::Tls {
-                RESIDENT_PAYLOAD_BYTES
-            } else {
-                0
-            },
-            tuning: config.relay_tuning,
-            seed: random.random(),
-        };
+        let relay_config =
+            RelayConfig { slot_duration, tuning: config.relay_tuning, seed: random.random() };
         Self {
             config,
             now,

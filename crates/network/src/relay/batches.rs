@@ -60,6 +60,15 @@ impl Class {
     }
 }
 
+/// A valid message that waits to be sent. It holds its body, which the cache may evict meanwhile.
+pub(super) struct Forwarded {
+    pub id: ContentId,
+    pub topic: Topic,
+    pub body: Bytes,
+    /// The peers that get it besides those that asked for the topic.
+    pub seeds: Vec<PeerIndex>,
+}
+
 #[derive(Default)]
 pub(super) struct Batch {
     received: Vec<NetworkEvent>,
@@ -67,8 +76,7 @@ pub(super) struct Batch {
     next_urgent_delivery_at: Timestamp,
     /// Delivered messages without a verdict.
     validating_count: usize,
-    /// Valid messages, and the peers that get them besides those that asked for the topic.
-    accepted: Vec<(ContentId, Vec<PeerIndex>)>,
+    accepted: Vec<Forwarded>,
     send_at: Option<Timestamp>,
 }
 
@@ -110,9 +118,8 @@ impl Relay {
     pub(super) fn select_class(&self, topic: Topic, body: &[u8]) -> Class {
         use Topic::*;
         match topic {
-            Block | Payload | PayloadHeader | ProposerSlashing | AttesterSlashing => {
-                Class::Immediate
-            }
+            Block | Payload | PayloadHeader | SealedPayload | Seal | SealKey | ProposerSlashing
+            | AttesterSlashing => Class::Immediate,
             PtcVote if self.ptc_seats.is_surplus(body) => Class::Background,
             PtcVote => Class::PtcVote,
             Bid => Class::Bid,
@@ -135,7 +142,7 @@ impl Relay {
     pub(super) fn queue_forwarding(
         &mut self,
         class: Class,
-        message: (ContentId, Vec<PeerIndex>),
+        message: Forwarded,
         is_own: bool,
         now: Timestamp,
     ) {
@@ -187,32 +194,23 @@ impl Relay {
         }
     }
 
-    pub(super) fn forward_messages(&mut self, messages: &[(ContentId, Vec<PeerIndex>)]) {
-        let has_seeds = messages.iter().any(|(_, seeds)| !seeds.is_empty());
+    fn forward_messages(&mut self, messages: &[Forwarded]) {
+        let has_seeds = messages.iter().any(|message| !message.seeds.is_empty());
         let peers = self.peers.iter().filter(|(_, peer)| has_seeds || peer.pushed != 0);
         let mut batches: Vec<_> =
             peers.map(|(index, it)| (*index, it.pushed, Vec::new())).collect();
-        let mut piece_receivers = Vec::new();
-        for (id, seeds) in messages {
-            let Some(message) = self.messages.get_mut(*id) else { continue };
-            let mask = get_topic_mask(message.topic);
-            let delayed_peers = self.transfers.get(id).map_or(&[][..], |it| &it.delayed_peers);
+        for Forwarded { id, topic, body, seeds } in messages {
+            let (mut cached, mask) = (self.messages.get_mut(*id), get_topic_mask(*topic));
             for (index, pushed, batch) in &mut batches {
-                let is_pushed = *pushed & mask != 0 && !delayed_peers.contains(index);
-                if (is_pushed || seeds.contains(index)) && message.add_receiver(*index) {
-                    batch.push((message.topic, message.body.clone()));
-                    if message.topic == Topic::PayloadHeader && message.senders.is_empty() {
-                        piece_receivers.push((*index, *id));
-                    }
+                if (*pushed & mask != 0 || seeds.contains(index))
+                    && cached.as_mut().is_none_or(|message| message.add_receiver(*index))
+                {
+                    batch.push((*topic, body.clone()));
                 }
             }
         }
         for (index, _, batch) in batches {
             self.send_messages(index, batch);
-        }
-        // No peer of the publisher has the payload, so waiting for requests would save nothing.
-        for (index, id) in piece_receivers {
-            self.push_pieces(index, id);
         }
     }
 

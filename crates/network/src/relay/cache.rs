@@ -15,7 +15,7 @@ use crate::limits::{MAX_CACHED_MESSAGE_BYTES, MAX_CACHED_MESSAGES};
 
 pub(super) struct Message {
     pub topic: Topic,
-    /// Empty until the message is accepted, except for a payload header.
+    /// Empty until the message is accepted.
     pub body: Bytes,
     pub is_accepted: bool,
     /// The peers that sent the message, in order of arrival.
@@ -24,8 +24,17 @@ pub(super) struct Message {
 }
 
 impl Message {
+    fn new(topic: Topic) -> Self {
+        let (body, senders, receivers) = Default::default();
+        Self { topic, body, is_accepted: false, senders, receivers }
+    }
+
     pub fn is_held_by(&self, index: PeerIndex) -> bool {
         self.senders.contains(&index) || self.receivers.contains(&index)
+    }
+
+    pub fn iter_holders(&self) -> impl Iterator<Item = PeerIndex> {
+        self.senders.iter().chain(&self.receivers).copied()
     }
 
     /// Returns false if the peer already has the message, so that none gets it twice.
@@ -39,8 +48,11 @@ impl Message {
 #[derive(Default)]
 pub(super) struct MessageCache {
     messages: HashMap<ContentId, Message>,
-    /// Oldest first, with the time of insertion.
-    order: VecDeque<(Timestamp, ContentId)>,
+    /// Oldest first, with the time of the verdict.
+    accepted: VecDeque<(Timestamp, ContentId)>,
+    /// Oldest first, with the time of arrival. These are evicted first, because anyone can create
+    /// them. An entry stays when its message is accepted, and then evicts nothing.
+    received: VecDeque<(Timestamp, ContentId)>,
     byte_count: usize,
 }
 
@@ -57,46 +69,76 @@ impl MessageCache {
         self.byte_count
     }
 
-    /// Adds the message if it is absent, and sets its body.
-    pub fn insert(
+    fn reserve_entry(&mut self) {
+        while self.messages.len() >= MAX_CACHED_MESSAGES {
+            match self.received.is_empty() {
+                true => self.remove_oldest_accepted(),
+                false => self.remove_oldest_received(),
+            }
+        }
+    }
+
+    /// Remembers a message that awaits its verdict.
+    pub fn insert_unvalidated(
+        &mut self,
+        id: ContentId,
+        topic: Topic,
+        now: Timestamp,
+    ) -> &mut Message {
+        if self.received.len() >= MAX_CACHED_MESSAGES {
+            self.remove_oldest_received();
+        }
+        self.reserve_entry();
+        self.received.push_back((now, id));
+        self.messages.entry(id).or_insert_with(|| Message::new(topic))
+    }
+
+    pub fn insert_accepted(
         &mut self,
         id: ContentId,
         topic: Topic,
         body: Bytes,
         now: Timestamp,
     ) -> &mut Message {
-        while self.order.len() >= MAX_CACHED_MESSAGES || self.byte_count > MAX_CACHED_MESSAGE_BYTES
-        {
-            self.remove_oldest();
+        while self.byte_count > MAX_CACHED_MESSAGE_BYTES {
+            self.remove_oldest_accepted();
         }
-        let message = match self.messages.entry(id) {
-            Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => {
-                self.order.push_back((now, id));
-                let (body, senders, receivers) = Default::default();
-                entry.insert(Message { topic, body, is_accepted: false, senders, receivers })
-            }
-        };
-        self.byte_count = self.byte_count + body.len() - message.body.len();
-        message.body = body;
+        self.reserve_entry();
+        let message = self.messages.entry(id).or_insert_with(|| Message::new(topic));
+        if !std::mem::replace(&mut message.is_accepted, true) {
+            self.accepted.push_back((now, id));
+            self.byte_count += body.len();
+            message.body = body;
+        }
         message
     }
 
-    /// Yields the accepted messages that arrived at or after `time`.
+    /// Yields the messages that were accepted at or after `time`.
     pub fn iter_accepted(&self, time: Timestamp) -> impl Iterator<Item = (ContentId, &Message)> {
-        let entries = self.order.range(self.order.partition_point(|entry| entry.0 < time)..);
-        let messages = entries.filter_map(|(_, id)| Some((*id, self.messages.get(id)?)));
-        messages.filter(|(_, message)| message.is_accepted)
+        let entries = self.accepted.range(self.accepted.partition_point(|entry| entry.0 < time)..);
+        entries.filter_map(|(_, id)| Some((*id, self.messages.get(id)?)))
     }
 
     pub fn remove_before(&mut self, time: Timestamp) {
-        while self.order.front().is_some_and(|(inserted_at, _)| *inserted_at < time) {
-            self.remove_oldest();
+        while self.accepted.front().is_some_and(|entry| entry.0 < time) {
+            self.remove_oldest_accepted();
+        }
+        while self.received.front().is_some_and(|entry| entry.0 < time) {
+            self.remove_oldest_received();
         }
     }
 
-    fn remove_oldest(&mut self) {
-        let message = self.order.pop_front().and_then(|(_, id)| self.messages.remove(&id));
+    fn remove_oldest_accepted(&mut self) {
+        let message = self.accepted.pop_front().and_then(|(_, id)| self.messages.remove(&id));
         self.byte_count -= message.map_or(0, |message| message.body.len());
+    }
+
+    fn remove_oldest_received(&mut self) {
+        if let Some((_, id)) = self.received.pop_front()
+            && let Entry::Occupied(entry) = self.messages.entry(id)
+            && !entry.get().is_accepted
+        {
+            entry.remove();
+        }
     }
 }

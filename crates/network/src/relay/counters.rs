@@ -3,11 +3,12 @@
 use metrics::{Counter, counter};
 
 use super::batches::Class;
-use super::wire::FRAME_KIND_NAMES;
+use super::wire::FRAME_KINDS;
 
 pub(super) struct Counters {
     /// Indexed by the kind byte.
-    pub received_frames: [Counter; FRAME_KIND_NAMES.len()],
+    pub received_frames: [Counter; FRAME_KINDS.len()],
+    pub received_shard_bytes: Counter,
     pub new_messages: Counter,
     pub duplicate_messages: Counter,
     /// Indexed by `Class`.
@@ -21,8 +22,9 @@ impl Counters {
             Class::ALL.map(|class| counter!(name, "class" => format!("{class:?}")))
         };
         Self {
-            received_frames: FRAME_KIND_NAMES
-                .map(|kind| counter!("cassowary_relay_received_frames_total", "kind" => kind)),
+            received_frames: FRAME_KINDS
+                .map(|(kind, _)| counter!("cassowary_relay_received_frames_total", "kind" => kind)),
+            received_shard_bytes: counter!("cassowary_relay_received_shard_bytes_total"),
             new_messages: counter!("cassowary_gossip_received_total"),
             duplicate_messages: counter!("cassowary_relay_duplicates_total"),
             delivered_messages: register_classes("cassowary_relay_batched_messages_total"),

@@ -3,36 +3,34 @@
 //! A driver reports peers, frames, commands and verdicts. After any number of them, and at
 //! `get_next_deadline`, it calls `run_timers` and drains `poll_action`.
 
-mod assembly;
 mod batches;
-mod buffer;
 mod cache;
 mod counters;
-mod payloads;
 mod peers;
 mod repair;
+mod stripes;
 mod wire;
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use cassowary_shards::ShardHeader;
 use cassowary_types::Timestamp;
-use cassowary_types::p2p::{MessageId, NetworkEvent, PeerId, Topic, Verdict};
+use cassowary_types::p2p::{MessageId, NetworkEvent, PeerId, Topic, TrafficClass, Verdict};
 use metrics::gauge;
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
-use self::batches::{Batch, Class, PtcSeatCounter};
-use self::buffer::BufferPool;
+use self::batches::{Batch, Class, Forwarded, PtcSeatCounter};
 use self::cache::MessageCache;
 use self::counters::Counters;
-use self::payloads::{Transfer, decode_header};
 use self::peers::{Peer, PeerIndex};
 use self::repair::Repair;
-pub use self::wire::Frame;
-use self::wire::{ContentId, TopicMask, compute_content_id, get_topic_mask};
+use self::stripes::{Forest, Transfers};
+pub use self::stripes::{Route, RouteUpdate, ShardSet};
+use self::wire::{ContentId, FRAME_KINDS, TopicMask, get_topic_mask, get_traffic_class};
+pub use self::wire::{Frame, compute_content_id};
 use crate::limits::*;
 use crate::waiting::{Unpublished, Unvalidated};
 
@@ -45,15 +43,6 @@ pub struct Tuning {
     pub vote_provider_counts: (usize, usize),
     pub subnet_provider_count: usize,
     pub ptc_batches_per_slot: u32,
-    /// Time without a new piece after which a node looks for another source.
-    pub piece_timeout: Duration,
-    /// The same for a source's first piece, beyond its round trip and a time for each piece.
-    pub first_piece_timeout: Duration,
-    /// How long a payload's header is withheld from most other hosts, for each megabyte. 75 ms
-    /// lowered the p99 of 2 MB payloads by an eighth on 33 hosts. It is zero because the model of
-    /// 250 hosts loses as much; set it if hosts' uplinks are the bottleneck. See
-    /// `journal/live-path.md`.
-    pub header_delay_per_megabyte: Duration,
 }
 
 impl Default for Tuning {
@@ -63,9 +52,6 @@ impl Default for Tuning {
             vote_provider_counts: (2, 1),
             subnet_provider_count: 3,
             ptc_batches_per_slot: 200,
-            piece_timeout: Duration::from_millis(200),
-            first_piece_timeout: Duration::from_millis(45),
-            header_delay_per_megabyte: Duration::ZERO,
         }
     }
 }
@@ -73,10 +59,6 @@ impl Default for Tuning {
 #[derive(Clone, Copy, Debug)]
 pub struct RelayConfig {
     pub slot_duration: Duration,
-    /// If false, a payload's header is forwarded only after the whole payload has been validated.
-    pub forwards_pieces: bool,
-    pub is_latency_aware: bool,
-    pub resident_payload_bytes: usize,
     pub tuning: Tuning,
     pub seed: u64,
 }
@@ -85,13 +67,8 @@ pub struct RelayConfig {
 pub enum RelayAction {
     Send {
         peer: PeerId,
+        class: TrafficClass,
         frame: Bytes,
-    },
-    /// Goes behind the other frames. A queue should hold it weakly, and skip it once the relay has
-    /// dropped the payload.
-    SendPiece {
-        peer: PeerId,
-        frame: Arc<Bytes>,
     },
     /// A `NetworkEvent::Gossip`, which expects `Relay::apply_verdict`.
     Deliver(NetworkEvent),
@@ -102,11 +79,11 @@ pub enum RelayAction {
 pub enum Violation {
     #[error("malformed relay frame")]
     MalformedFrame,
-    #[error("payload piece differs from its header")]
-    InvalidPiece,
+    #[error("payload shard differs from its header")]
+    InvalidShard,
 }
 
-/// A received message that awaits its verdict. For a payload, `id` is its header's.
+/// A received message that awaits its verdict.
 struct Candidate {
     id: ContentId,
     class: Class,
@@ -129,8 +106,8 @@ pub struct Relay {
     unpublished: Unpublished,
     batches: [Batch; Class::ALL.len()],
     ptc_seats: PtcSeatCounter,
-    transfers: BTreeMap<ContentId, Transfer>,
-    buffers: BufferPool,
+    transfers: Transfers,
+    forest: Forest,
     repair: Repair,
     next_heartbeat_at: Timestamp,
     next_review_at: Timestamp,
@@ -156,8 +133,8 @@ impl Relay {
             unpublished: Unpublished::new(config.slot_duration),
             batches: Default::default(),
             ptc_seats: PtcSeatCounter::default(),
-            transfers: BTreeMap::new(),
-            buffers: BufferPool::new(config.resident_payload_bytes),
+            transfers: Transfers::default(),
+            forest: Forest::new(),
             repair: Repair::default(),
             next_heartbeat_at: now + phase / 12,
             next_review_at: now + phase,
@@ -180,7 +157,7 @@ impl Relay {
 
     pub fn get_next_deadline(&self) -> Timestamp {
         let batches = self.batches.iter().filter_map(Batch::get_deadline);
-        let transfers = self.transfers.values().filter_map(Transfer::get_deadline);
+        let transfers = self.transfers.get_deadline().into_iter().chain(self.forest.get_deadline());
         let selection = self.is_selection_due.then_some(self.next_selection_at);
         batches.chain(transfers).chain(selection).fold(self.next_heartbeat_at, Timestamp::min)
     }
@@ -197,7 +174,7 @@ impl Relay {
             self.retry_unpublished(now);
         }
         self.check_transfers(now);
-        self.forward_delayed_headers(now);
+        self.update_trees(now);
         self.run_batches(now);
     }
 
@@ -205,10 +182,11 @@ impl Relay {
         if now >= self.next_review_at {
             self.next_review_at = now + self.config.slot_duration;
             self.review_providers(now);
+            self.review_trees(now);
         }
         let cutoff = now.saturating_sub(self.get_cache_duration());
         self.messages.remove_before(cutoff);
-        self.remove_transfers_before(cutoff);
+        self.review_transfers(cutoff, now);
         self.ping_new_peers(now);
         self.send_announcements(now);
         self.announce_backlog(now);
@@ -216,7 +194,7 @@ impl Relay {
         self.unpublished.remove_excess(now);
         self.unvalidated.record_metrics();
         gauge!("cassowary_relay_message_bytes").set(self.messages.get_byte_count() as f64);
-        gauge!("cassowary_relay_payload_bytes").set(self.count_payload_bytes() as f64);
+        gauge!("cassowary_relay_payload_bytes").set(self.transfers.count_bytes() as f64);
         gauge!("cassowary_relay_pulls").set(self.repair.count_pulls() as f64);
     }
 
@@ -228,15 +206,20 @@ impl Relay {
         }
     }
 
-    /// `Topic::Payload` includes `Topic::PayloadHeader`.
+    /// `Topic::Payload` includes headers, seals and keys.
     pub fn subscribe_topic(&mut self, topic: Topic) {
         self.subscribed |= get_topic_mask(topic);
         self.is_selection_due = true;
     }
 
     fn send_frame(&mut self, index: PeerIndex, frame: &Frame) {
+        self.send_encoded_frame(index, frame.encode());
+    }
+
+    fn send_encoded_frame(&mut self, index: PeerIndex, frame: Bytes) {
         if let Some(peer) = self.peers.get(&index) {
-            self.actions.push_back(RelayAction::Send { peer: peer.id, frame: frame.encode() });
+            let class = get_traffic_class(&frame);
+            self.actions.push_back(RelayAction::Send { peer: peer.id, class, frame });
         }
     }
 
@@ -257,11 +240,8 @@ impl Relay {
         if self.get_peer_topics() & get_topic_mask(topic) == 0 {
             return self.unpublished.push_message(topic, body, now);
         }
-        if topic == Topic::Payload {
-            return match self.split_payload(&body, now) {
-                Some(header) => self.publish_message(Topic::PayloadHeader, header, now),
-                None => tracing::error!("cannot publish a payload that is not an envelope"),
-            };
+        if matches!(topic, Topic::Payload | Topic::SealedPayload) {
+            return self.publish_payload(topic, &body, now);
         }
         let (id, class) = (compute_content_id(topic, &body), self.select_class(topic, &body));
         self.accept_message(topic, Candidate { id, class, body, announcer: None }, now);
@@ -272,8 +252,7 @@ impl Relay {
         if topic == Topic::PtcVote {
             self.ptc_seats.add_vote(&body);
         }
-        let message = self.messages.insert(id, topic, body, now);
-        message.is_accepted = true;
+        let message = self.messages.insert_accepted(id, topic, body.clone(), now);
         let is_own = message.senders.is_empty();
         for index in &message.senders {
             if let Some(peer) = self.peers.get_mut(index) {
@@ -284,16 +263,14 @@ impl Relay {
         if let Some(index) = announcer.filter(|_| class != Class::Background) {
             self.mark_preferred(index, topic, now);
         }
-        if topic == Topic::PayloadHeader && !self.start_transfer(id, now) {
-            return;
-        }
+        self.observe_message(topic, id, &body, is_own, now);
         let seed_count = match topic {
-            Topic::Block => usize::MAX,
-            Topic::PayloadHeader | Topic::PtcVote => 6,
+            Topic::Block | Topic::SealKey => usize::MAX,
+            Topic::PayloadHeader | Topic::Seal | Topic::PtcVote => 6,
             _ => 3,
         };
         let seeds = if is_own { self.select_seeds(topic, seed_count) } else { Vec::new() };
-        self.queue_forwarding(class, (id, seeds), is_own, now);
+        self.queue_forwarding(class, Forwarded { id, topic, body, seeds }, is_own, now);
         self.queue_announcement(class, id, now);
     }
 
@@ -306,13 +283,9 @@ impl Relay {
     ) -> Option<(PeerId, Topic)> {
         let (peer, topic, candidate) = self.unvalidated.remove_message(id)?;
         let class = candidate.class;
-        match (verdict, topic) {
-            (Verdict::Accept, Topic::Payload) if !self.config.forwards_pieces => {
-                self.queue_forwarding(class, (candidate.id, Vec::new()), false, now);
-                self.queue_announcement(class, candidate.id, now);
-            }
-            (Verdict::Ignore | Verdict::Reject, _) | (_, Topic::Payload) => {}
-            (Verdict::Accept, _) => self.accept_message(topic, candidate, now),
+        // A payload's shards have been forwarded already.
+        if verdict == Verdict::Accept && !matches!(topic, Topic::Payload | Topic::SealedPayload) {
+            self.accept_message(topic, candidate, now);
         }
         self.count_verdict(class, now);
         Some((peer, topic))
@@ -326,12 +299,19 @@ impl Relay {
         now: Timestamp,
     ) -> Result<usize, Violation> {
         let Some(&index) = self.peer_indices.get(&peer) else { return Ok(0) };
+        // A later version may add kinds.
+        if bytes.first().is_some_and(|kind| usize::from(*kind) >= FRAME_KINDS.len()) {
+            return Ok(1);
+        }
         let frame = Frame::decode(bytes.clone()).ok_or(Violation::MalformedFrame)?;
         let item_count = frame.count_items();
         self.counters.received_frames[usize::from(bytes[0])].increment(1);
         match frame {
-            Frame::Interest { subscribed, pushed } => {
-                if let Some(peer) = self.peers.get_mut(&index) {
+            Frame::Interest { sequence, subscribed, pushed } => {
+                if let Some(peer) = self.peers.get_mut(&index)
+                    && peer.received_sequence < sequence
+                {
+                    peer.received_sequence = sequence;
                     self.is_selection_due |= peer.subscribed != subscribed;
                     peer.newly_pushed |= pushed & subscribed & !peer.pushed;
                     (peer.subscribed, peer.pushed) = (subscribed, pushed & subscribed);
@@ -342,12 +322,20 @@ impl Relay {
             Frame::Messages(messages) => self.handle_messages((peer, index), messages, now)?,
             Frame::Announce(ids) => self.handle_announcement(index, ids, now),
             Frame::Request(ids) => self.handle_request(index, ids),
-            Frame::RequestPieces { id, pieces } => self.handle_piece_request(index, id, pieces),
-            Frame::Piece { id, index: piece, .. } => {
-                self.handle_piece(index, (id, piece.into()), bytes, now)?;
+            Frame::RequestShards { id, shards } => {
+                self.update_transfer(id, now, |transfer| transfer.handle_request(index, &shards));
             }
-            Frame::QueryPayload(id) => self.handle_payload_query(index, id),
-            Frame::HavePayload(id) => self.handle_payload_holder(index, id, now),
+            Frame::Shard { id, index: shard_index, .. } => {
+                self.counters.received_shard_bytes.increment(bytes.len() as u64);
+                self.handle_shard(index, (id, shard_index.into()), bytes, now)?;
+            }
+            Frame::QueryShards { id, shards } => {
+                self.update_transfer(id, now, |transfer| transfer.handle_query(index, shards));
+            }
+            Frame::OfferShards { id, shards } => {
+                self.update_transfer(id, now, |transfer| transfer.handle_offer(index, &shards));
+            }
+            Frame::Routes(updates) => self.handle_routes(index, updates),
         }
         Ok(item_count)
     }
@@ -368,7 +356,9 @@ impl Relay {
                 }
                 continue;
             }
-            if topic == Topic::PayloadHeader && decode_header(&body).is_none() {
+            if matches!(topic, Topic::PayloadHeader | Topic::Seal)
+                && ShardHeader::decode(topic, &body).is_none()
+            {
                 return Err(Violation::MalformedFrame);
             }
             if self.subscribed & mask == 0
@@ -379,8 +369,7 @@ impl Relay {
             new_count += 1;
             // A slice would keep the whole frame in memory.
             let body = Bytes::copy_from_slice(&body);
-            let cached = if topic == Topic::PayloadHeader { body.clone() } else { Bytes::new() };
-            self.messages.insert(id, topic, cached, now).senders.push(index);
+            self.messages.insert_unvalidated(id, topic, now).senders.push(index);
             let announcer = self.repair.finish_pull(id, index).then_some(index);
             let class = self.select_class(topic, &body);
             let candidate = Candidate { id, class, body: body.clone(), announcer };
@@ -396,10 +385,10 @@ impl Relay {
     }
 
     /// The limits of unvalidated messages do not apply, because each payload follows a valid header.
-    fn deliver_payload(&mut self, peer: PeerId, id: ContentId, envelope: Bytes, now: Timestamp) {
+    fn deliver_payload(&mut self, peer: PeerId, topic: Topic, body: Bytes, now: Timestamp) {
         let class = Class::Immediate;
-        let candidate = Candidate { id, class, body: Bytes::new(), announcer: None };
-        let event = self.unvalidated.insert_message(peer, Topic::Payload, envelope, candidate, now);
+        let candidate = Candidate { id: 0, class, body: Bytes::new(), announcer: None };
+        let event = self.unvalidated.insert_message(peer, topic, body, candidate, now);
         self.queue_delivery(class, event, now);
     }
 }

@@ -25,11 +25,10 @@ const MARK_SLOTS: u32 = 8;
 const PREFERRED_PROVIDER_COUNT: usize = 2;
 /// The peer with this rank by round trip defines which peers are near.
 const NEAR_REFERENCE_RANK: usize = 3;
+const MAX_ROUND_TRIP: Duration = Duration::from_millis(400);
 /// Pings that a new peer gets soon. Their minimum excludes queueing delay.
 const INITIAL_PING_COUNT: u32 = 3;
 const PINGS_PER_HEARTBEAT: usize = 4;
-/// The share of near peers that get a large payload's header without delay.
-const UNDELAYED_SHARE: f64 = 1.0 / 3.0;
 
 /// Topics that a node marks a peer for, until a time.
 #[derive(Clone, Copy, Default)]
@@ -66,6 +65,11 @@ pub(super) struct Peer {
     pub delivered: TopicMask,
     /// The local subscriptions that the peer has been sent.
     notified: Option<TopicMask>,
+    /// Of the last `Frame::Interest` in each direction.
+    sent_sequence: u32,
+    pub received_sequence: u32,
+    /// What the peer's failures add to its cost as a parent.
+    pub penalty: u32,
     silent: Mark,
     preferred: Mark,
     is_reconnected: bool,
@@ -74,6 +78,13 @@ pub(super) struct Peer {
     pub round_trip: Option<Duration>,
     ping: Option<(u64, Timestamp)>,
     ping_count: u32,
+}
+
+impl Peer {
+    /// A peer can delay its acknowledgements at will, so the result has an upper bound.
+    pub fn get_round_trip(&self) -> Duration {
+        self.round_trip.map_or(MAX_ROUND_TRIP, |time| time.min(MAX_ROUND_TRIP))
+    }
 }
 
 fn get_block_group() -> TopicMask {
@@ -114,6 +125,9 @@ impl Relay {
             reviewed: 0,
             delivered: 0,
             notified: None,
+            sent_sequence: 0,
+            received_sequence: 0,
+            penalty: 0,
             silent: Mark::default(),
             preferred: Mark::default(),
             is_reconnected: false,
@@ -125,14 +139,15 @@ impl Relay {
         self.peers.insert(index, peer);
         self.peer_indices.insert(id, index);
         self.send_ping(index, now);
+        self.forest.request_round();
         self.is_selection_due = true;
     }
 
-    pub fn remove_peer(&mut self, id: PeerId, now: Timestamp) {
+    pub fn remove_peer(&mut self, id: PeerId, _now: Timestamp) {
         if let Some(index) = self.peer_indices.remove(&id) {
             self.peers.remove(&index);
             self.is_selection_due = true;
-            self.handle_lost_source(index, now);
+            self.remove_stripe_peer(index);
         }
     }
 
@@ -142,6 +157,12 @@ impl Relay {
         if let Some(peer) = self.peer_indices.get(&id).and_then(|it| self.peers.get_mut(it)) {
             self.is_selection_due |= peer.is_reconnected != is_reconnected;
             peer.is_reconnected = is_reconnected;
+        }
+    }
+
+    pub fn set_round_trip(&mut self, id: PeerId, round_trip: Duration) {
+        if let Some(peer) = self.peer_indices.get(&id).and_then(|it| self.peers.get_mut(it)) {
+            peer.round_trip = Some(round_trip);
         }
     }
 
@@ -159,13 +180,6 @@ impl Relay {
             let is_provider = peer.provided != 0 || peer.silent.applies(TopicMask::MAX, now);
             (peer.id, is_provider && !peer.is_colocated)
         })
-    }
-
-    pub(super) fn mark_silent(&mut self, index: PeerIndex, topic: Topic, now: Timestamp) {
-        if let Some(peer) = self.peers.get_mut(&index) {
-            peer.silent.add_topics(get_topic_mask(topic), now, self.config.slot_duration);
-            self.is_selection_due = true;
-        }
     }
 
     pub(super) fn mark_preferred(&mut self, index: PeerIndex, topic: Topic, now: Timestamp) {
@@ -236,7 +250,6 @@ impl Relay {
         round_trips.sort_unstable();
         let reference = round_trips.get(NEAR_REFERENCE_RANK).or(round_trips.last());
         let limit = reference.map(|time| *time * 2 + Duration::from_millis(2));
-        let limit = limit.filter(|_| self.config.is_latency_aware);
         move |peer| peer.round_trip.zip(limit).is_some_and(|(time, limit)| time <= limit)
     }
 
@@ -249,19 +262,6 @@ impl Relay {
         peers.shuffle(&mut self.random);
         peers.sort_by_key(|(_, peer)| is_near(peer));
         peers.into_iter().take(count).map(|(index, _)| *index).collect()
-    }
-
-    pub(super) fn is_colocated(&self, index: PeerIndex) -> bool {
-        self.peers.get(&index).is_some_and(|peer| peer.is_colocated)
-    }
-
-    /// Returns the receivers of payload headers on other hosts, except a random share of the near.
-    pub(super) fn select_delayed_peers(&mut self) -> Vec<PeerIndex> {
-        let (mask, is_near) = (get_topic_mask(Topic::PayloadHeader), self.build_near_test());
-        let peers = self.peers.iter().filter(|(_, it)| it.pushed & mask != 0 && !it.is_colocated);
-        let peers =
-            peers.filter(|(_, it)| !(is_near(it) && self.random.random_bool(UNDELAYED_SHARE)));
-        peers.map(|(index, _)| *index).collect()
     }
 
     /// Selects the providers of every group, and tells the peers whose role has changed.
@@ -308,7 +308,9 @@ impl Relay {
             if (peer.provided, peer.notified) != (pushed, Some(subscribed)) {
                 (peer.provided, peer.notified) = (pushed, Some(subscribed));
                 peer.reviewed &= pushed;
-                frames.push((*index, Frame::Interest { subscribed, pushed }));
+                peer.sent_sequence += 1;
+                let sequence = peer.sent_sequence;
+                frames.push((*index, Frame::Interest { sequence, subscribed, pushed }));
             }
         }
         frames.iter().for_each(|(index, frame)| self.send_frame(*index, frame));

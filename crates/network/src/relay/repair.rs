@@ -14,6 +14,9 @@ use crate::limits::*;
 
 /// Peers that are told about a message.
 const ANNOUNCEMENT_PEER_COUNT: usize = 2;
+/// The same for blocks, headers, keys and own messages. With two, a node whose providers are all
+/// silent misses over a quarter of them, and a message whose first receivers are is often lost.
+const WIDE_ANNOUNCEMENT_PEER_COUNT: usize = 8;
 
 /// A message that was announced and has not arrived.
 struct Pull {
@@ -79,7 +82,7 @@ impl Relay {
         let mut peers: Vec<_> =
             self.peers.iter().map(|(index, peer)| (*index, peer.subscribed, Vec::new())).collect();
         peers.shuffle(&mut self.random);
-        for queue in &mut self.repair.unannounced {
+        for (queue, class) in self.repair.unannounced.iter_mut().zip(Class::ALL) {
             let due_count = queue.partition_point(|(time, _)| *time <= now);
             for (_, id) in queue.drain(..due_count) {
                 let Some(message) = self.messages.get(id) else { continue };
@@ -87,7 +90,11 @@ impl Relay {
                 let peers = peers.iter_mut().filter(|(index, subscribed, _)| {
                     subscribed & mask != 0 && !message.is_held_by(*index)
                 });
-                peers.take(ANNOUNCEMENT_PEER_COUNT).for_each(|(_, _, ids)| ids.push(id));
+                let peer_count = match class == Class::Immediate || message.senders.is_empty() {
+                    true => WIDE_ANNOUNCEMENT_PEER_COUNT,
+                    false => ANNOUNCEMENT_PEER_COUNT,
+                };
+                peers.take(peer_count).for_each(|(_, _, ids)| ids.push(id));
             }
         }
         for (index, _, ids) in peers {

@@ -1,18 +1,20 @@
 //! The relay's frames. Each is a kind byte and its fields, with little-endian integers.
 
 use bytes::{Buf, BufMut, Bytes};
-use cassowary_types::MAX_PIECE_COUNT;
+use cassowary_shards::{MAX_SHARD_BYTES, MAX_SHARD_COUNT};
 use cassowary_types::constants::MAX_SUBNET_COUNT;
 use cassowary_types::hash::hash_parts;
-use cassowary_types::p2p::Topic;
+use cassowary_types::p2p::{Topic, TrafficClass};
+
+use super::stripes::{Route, RouteUpdate, ShardSet};
 
 /// The first 16 bytes of `SHA-256(topic index, body)`.
 pub type ContentId = u128;
 /// Bit `i` stands for the topic with index `i`.
 pub type TopicMask = u128;
 
-/// The topics after the subnets. A payload travels as its header and pieces, so it has no index.
-const GLOBAL_TOPICS: [Topic; 8] = [
+/// The topics after the subnets. A payload travels as its header and shards, so it has no index.
+const GLOBAL_TOPICS: [Topic; 10] = [
     Topic::Block,
     Topic::PayloadHeader,
     Topic::ProposerSlashing,
@@ -21,65 +23,63 @@ const GLOBAL_TOPICS: [Topic; 8] = [
     Topic::Aggregate,
     Topic::PtcVote,
     Topic::SyncVote,
+    Topic::Seal,
+    Topic::SealKey,
 ];
-/// The metric label of each kind byte.
-pub const FRAME_KIND_NAMES: [&str; 10] = [
-    "interest",
-    "ping",
-    "pong",
-    "messages",
-    "announce",
-    "request",
-    "request_pieces",
-    "piece",
-    "query_payload",
-    "have_payload",
+/// The metric label and the traffic class of each kind byte. An offer follows the shards that were
+/// pushed before it, so that its receiver does not request those again.
+pub const FRAME_KINDS: [(&str, TrafficClass); 11] = [
+    ("interest", TrafficClass::Vote),
+    ("ping", TrafficClass::Urgent),
+    ("pong", TrafficClass::Urgent),
+    ("messages", TrafficClass::Vote),
+    ("announce", TrafficClass::Vote),
+    ("request", TrafficClass::Vote),
+    ("request_shards", TrafficClass::Urgent),
+    ("shard", TrafficClass::Shard),
+    ("query_shards", TrafficClass::Urgent),
+    ("offer_shards", TrafficClass::Shard),
+    ("routes", TrafficClass::Vote),
 ];
+const MESSAGES_KIND: u8 = 3;
 /// The kind byte, the id and the index.
-pub const PIECE_PREFIX_BYTES: usize = 19;
+pub const SHARD_PREFIX_BYTES: usize = 19;
 
 fn get_topic_index(topic: Topic) -> u8 {
     match topic {
         Topic::SubnetVote(subnet) => subnet % MAX_SUBNET_COUNT as u8,
-        Topic::Payload => get_topic_index(Topic::PayloadHeader),
         _ => (MAX_SUBNET_COUNT + GLOBAL_TOPICS.iter().take_while(|it| **it != topic).count()) as u8,
     }
 }
 
+/// All forms of a payload share one subscription.
 pub fn get_topic_mask(topic: Topic) -> TopicMask {
-    1 << get_topic_index(topic)
+    use Topic::*;
+    let is_payload = matches!(topic, Payload | SealedPayload | Seal | SealKey);
+    1 << get_topic_index(if is_payload { PayloadHeader } else { topic })
 }
 
 pub fn compute_content_id(topic: Topic, body: &[u8]) -> ContentId {
     (&hash_parts(&[&[get_topic_index(topic)], body])[..]).get_u128_le()
 }
 
-/// A set of piece indices.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct PieceSet([u64; MAX_PIECE_COUNT.div_ceil(64)]);
-
-impl PieceSet {
-    pub fn contains(&self, index: usize) -> bool {
-        self.0[index / 64] >> (index % 64) & 1 == 1
-    }
-
-    pub fn insert(&mut self, index: usize) {
-        self.0[index / 64] |= 1 << (index % 64);
-    }
-}
-
-impl FromIterator<usize> for PieceSet {
-    fn from_iter<Indices: IntoIterator<Item = usize>>(indices: Indices) -> Self {
-        let mut set = Self::default();
-        indices.into_iter().for_each(|index| set.insert(index));
-        set
+/// Returns the traffic class of an encoded frame. Messages have that of their first.
+pub fn get_traffic_class(frame: &[u8]) -> TrafficClass {
+    use Topic::*;
+    let urgent_topics = [Block, PayloadHeader, Seal, SealKey, PtcVote].map(get_topic_index);
+    match frame {
+        [MESSAGES_KIND, topic, ..] if urgent_topics.contains(topic) => TrafficClass::Urgent,
+        [kind, ..] => FRAME_KINDS.get(usize::from(*kind)).map_or(TrafficClass::Vote, |it| it.1),
+        [] => TrafficClass::Vote,
     }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Frame {
-    /// The sender's topics, and those of them that it asks the receiver to push.
+    /// The sender's topics, and those of them that it asks the receiver to push. Frames can overtake
+    /// each other, so the one with the highest `sequence` counts.
     Interest {
+        sequence: u32,
         subscribed: TopicMask,
         pushed: TopicMask,
     },
@@ -89,21 +89,26 @@ pub enum Frame {
     /// The sender holds these valid messages.
     Announce(Vec<ContentId>),
     Request(Vec<ContentId>),
-    /// Asks for pieces of the payload with header `id`, each as soon as the receiver has it. It
-    /// replaces the sender's earlier request.
-    RequestPieces {
+    /// Asks for shards of the payload with header `id`, each as soon as the receiver has it.
+    RequestShards {
         id: ContentId,
-        pieces: PieceSet,
+        shards: ShardSet,
     },
-    /// `data` is a zstd frame if it is shorter than the piece.
-    Piece {
+    Shard {
         id: ContentId,
         index: u16,
-        data: Bytes,
+        shard: Bytes,
     },
-    /// Asks for `HavePayload` as soon as the receiver has every piece.
-    QueryPayload(ContentId),
-    HavePayload(ContentId),
+    /// Asks for an offer as soon as the receiver has one of `shards`. It replaces the earlier query.
+    QueryShards {
+        id: ContentId,
+        shards: ShardSet,
+    },
+    OfferShards {
+        id: ContentId,
+        shards: ShardSet,
+    },
+    Routes(Vec<RouteUpdate>),
 }
 
 impl Frame {
@@ -114,12 +119,14 @@ impl Frame {
             ids.iter().for_each(|id| bytes.put_u128_le(*id));
         };
         match self {
-            Self::Interest { subscribed, pushed } => put_ids(0, &[*subscribed, *pushed]),
+            Self::Interest { sequence, subscribed, pushed } => {
+                put_ids(0, &[(*sequence).into(), *subscribed, *pushed])
+            }
             Self::Ping(nonce) => put_ids(1, &[(*nonce).into()]),
             Self::Pong(nonce) => put_ids(2, &[(*nonce).into()]),
             Self::Messages(messages) => {
                 bytes.reserve(messages.iter().map(|(_, body)| body.len() + 5).sum::<usize>() + 1);
-                bytes.put_u8(3);
+                bytes.put_u8(MESSAGES_KIND);
                 for (topic, body) in messages {
                     bytes.put_u8(get_topic_index(*topic));
                     bytes.put_u32_le(body.len() as u32);
@@ -128,17 +135,19 @@ impl Frame {
             }
             Self::Announce(ids) => put_ids(4, ids),
             Self::Request(ids) => put_ids(5, ids),
-            Self::RequestPieces { id, pieces } => {
-                put_ids(6, &[*id]);
-                pieces.0.iter().for_each(|word| bytes.put_u64_le(*word));
-            }
-            Self::Piece { id, index, data } => {
+            Self::RequestShards { id, shards } => encode_shard_set(6, *id, shards, &mut bytes),
+            Self::Shard { id, index, shard } => {
                 put_ids(7, &[*id]);
+                bytes.reserve_exact(size_of::<u16>() + shard.len());
                 bytes.put_u16_le(*index);
-                bytes.put_slice(data);
+                bytes.put_slice(shard);
             }
-            Self::QueryPayload(id) => put_ids(8, &[*id]),
-            Self::HavePayload(id) => put_ids(9, &[*id]),
+            Self::QueryShards { id, shards } => encode_shard_set(8, *id, shards, &mut bytes),
+            Self::OfferShards { id, shards } => encode_shard_set(9, *id, shards, &mut bytes),
+            Self::Routes(updates) => {
+                bytes.put_u8(10);
+                updates.iter().for_each(|update| encode_update(update, &mut bytes));
+            }
         }
         bytes.into()
     }
@@ -148,31 +157,24 @@ impl Frame {
         let bytes = &mut bytes;
         let get_id = |bytes: &mut Bytes| bytes.try_get_u128_le().ok();
         let frame = match bytes.try_get_u8().ok()? {
-            0 => Self::Interest { subscribed: get_id(bytes)?, pushed: get_id(bytes)? },
+            0 => Self::Interest {
+                sequence: get_id(bytes)?.try_into().ok()?,
+                subscribed: get_id(bytes)?,
+                pushed: get_id(bytes)?,
+            },
             1 => Self::Ping(get_id(bytes)? as u64),
             2 => Self::Pong(get_id(bytes)? as u64),
-            3 => {
-                let mut messages = Vec::new();
-                while !bytes.is_empty() {
-                    messages.push(decode_message(bytes)?);
-                }
-                Self::Messages(messages)
-            }
+            MESSAGES_KIND => Self::Messages(decode_list(bytes, decode_message)?),
             4 => Self::Announce(std::iter::from_fn(|| get_id(bytes)).collect()),
             5 => Self::Request(std::iter::from_fn(|| get_id(bytes)).collect()),
-            6 => {
-                let (id, mut pieces) = (get_id(bytes)?, PieceSet::default());
-                for word in &mut pieces.0 {
-                    *word = bytes.try_get_u64_le().ok()?;
-                }
-                Self::RequestPieces { id, pieces }
-            }
+            6 => Self::RequestShards { id: get_id(bytes)?, shards: decode_shard_set(bytes)? },
             7 => {
                 let (id, index) = (get_id(bytes)?, bytes.try_get_u16_le().ok()?);
-                Self::Piece { id, index, data: std::mem::take(bytes) }
+                Self::Shard { id, index, shard: bytes.split_to(bytes.len().min(MAX_SHARD_BYTES)) }
             }
-            8 => Self::QueryPayload(get_id(bytes)?),
-            9 => Self::HavePayload(get_id(bytes)?),
+            8 => Self::QueryShards { id: get_id(bytes)?, shards: decode_shard_set(bytes)? },
+            9 => Self::OfferShards { id: get_id(bytes)?, shards: decode_shard_set(bytes)? },
+            10 => Self::Routes(decode_list(bytes, decode_update)?),
             _ => return None,
         };
         bytes.is_empty().then_some(frame)
@@ -183,9 +185,63 @@ impl Frame {
         match self {
             Self::Messages(messages) => messages.len().max(1),
             Self::Announce(ids) | Self::Request(ids) => ids.len().max(1),
+            Self::Routes(updates) => updates.len().max(1),
             _ => 1,
         }
     }
+}
+
+fn decode_list<Item>(
+    bytes: &mut Bytes,
+    decode: fn(&mut Bytes) -> Option<Item>,
+) -> Option<Vec<Item>> {
+    std::iter::from_fn(|| (!bytes.is_empty()).then(|| decode(bytes))).collect()
+}
+
+fn encode_shard_set(kind: u8, id: ContentId, shards: &ShardSet, bytes: &mut Vec<u8>) {
+    bytes.put_u8(kind);
+    bytes.put_u128_le(id);
+    let offset = bytes.len();
+    bytes.resize(offset + shards.maximum().map_or(0, |index| index / 8 + 1), 0);
+    shards.ones().for_each(|index| bytes[offset + index / 8] |= 1 << (index % 8));
+}
+
+fn decode_shard_set(bytes: &mut Bytes) -> Option<ShardSet> {
+    let is_valid = bytes.len() <= MAX_SHARD_COUNT.div_ceil(8);
+    is_valid.then(|| cassowary_types::iter_set_bits(&std::mem::take(bytes)).collect())
+}
+
+/// An absent route has an empty path.
+fn encode_update(update: &RouteUpdate, bytes: &mut Vec<u8>) {
+    bytes.put_u64_le(update.builder_index);
+    [update.sequence, update.acknowledged, update.pushed]
+        .into_iter()
+        .for_each(|value| bytes.put_u32_le(value));
+    [update.load, update.capacity].into_iter().for_each(|value| bytes.put_u16_le(value));
+    for (route, limit) in update.routes.iter().zip(update.limits) {
+        let Route { delay, path } = route.unwrap_or(Route { delay: 0, path: 0 });
+        bytes.put_u16_le(limit);
+        bytes.put_u16_le(delay);
+        bytes.put_u64_le(path);
+    }
+}
+
+fn decode_update(bytes: &mut Bytes) -> Option<RouteUpdate> {
+    let mut update = RouteUpdate {
+        builder_index: bytes.try_get_u64_le().ok()?,
+        sequence: bytes.try_get_u32_le().ok()?,
+        acknowledged: bytes.try_get_u32_le().ok()?,
+        pushed: bytes.try_get_u32_le().ok()?,
+        load: bytes.try_get_u16_le().ok()?,
+        capacity: bytes.try_get_u16_le().ok()?,
+        ..RouteUpdate::default()
+    };
+    for (route, limit) in update.routes.iter_mut().zip(&mut update.limits) {
+        *limit = bytes.try_get_u16_le().ok()?;
+        let (delay, path) = (bytes.try_get_u16_le().ok()?, bytes.try_get_u64_le().ok()?);
+        *route = (path != 0).then_some(Route { delay, path });
+    }
+    Some(update)
 }
 
 fn decode_message(bytes: &mut Bytes) -> Option<(Topic, Bytes)> {

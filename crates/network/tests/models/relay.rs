@@ -9,15 +9,15 @@ use cassowary_network::Direction;
 use cassowary_network::relay::*;
 pub use cassowary_testnet::hostile::relay::RelayBehaviour;
 use cassowary_types::p2p::*;
-use cassowary_types::{Root, Timestamp};
+use cassowary_types::{Encode, Root, SignedExecutionPayloadBid, Timestamp};
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
 use super::workload::*;
 
 pub const SLOT_DURATION: Duration = Duration::from_secs(12);
-pub const TOPICS: [Topic; 5] =
-    [Topic::Block, Topic::Payload, Topic::PtcVote, Topic::SyncVote, Topic::Aggregate];
+pub const TOPICS: [Topic; 6] =
+    [Topic::Bid, Topic::Block, Topic::Payload, Topic::PtcVote, Topic::SyncVote, Topic::Aggregate];
 const DIALS_PER_NODE: usize = 15;
 
 // Assumed CPU costs. A packet costs both its sender and its receiver. Between hosts, it and its
@@ -54,7 +54,7 @@ pub struct Record {
     pub vote_count: usize,
     pub cpu_time: Duration,
     pub received_bytes: usize,
-    /// From other hosts, without acknowledgements.
+    /// Those with gossip messages from other hosts, without acknowledgements.
     pub received_packets: usize,
 }
 
@@ -81,6 +81,10 @@ pub struct Model {
     events: BTreeMap<(Timestamp, u64), Event>,
     event_count: u64,
     envelope: Bytes,
+    /// These can still arrive after a heal.
+    earlier_envelopes: Vec<Bytes>,
+    /// The root of the trees. Without one, each payload comes from a random node.
+    bidder: Option<usize>,
     /// The votes of the current slot. Earlier ones can still arrive.
     votes: HashSet<Bytes>,
     now: Timestamp,
@@ -97,14 +101,7 @@ fn get_index(peer: PeerId) -> usize {
 
 pub fn create_config() -> RelayConfig {
     let (slot_duration, tuning) = (SLOT_DURATION, Tuning::default());
-    RelayConfig {
-        slot_duration,
-        forwards_pieces: true,
-        is_latency_aware: true,
-        resident_payload_bytes: 0,
-        tuning,
-        seed: 1,
-    }
+    RelayConfig { slot_duration, tuning, seed: 1 }
 }
 
 impl Model {
@@ -131,6 +128,8 @@ impl Model {
             events: BTreeMap::new(),
             event_count: 0,
             envelope: Bytes::new(),
+            bidder: None,
+            earlier_envelopes: Vec::new(),
             votes: HashSet::new(),
             now: Timestamp::ZERO,
             random: Xoshiro256PlusPlus::seed_from_u64(config.seed),
@@ -198,6 +197,15 @@ impl Model {
         }
     }
 
+    /// Has a node bid, and waits for its trees.
+    pub fn build_trees(&mut self) {
+        let index = self.draw_honest_node();
+        let bid = SignedExecutionPayloadBid::default().as_ssz_bytes().into();
+        self.bidder = Some(index);
+        self.schedule_event(self.now, Event::Input(index, Input::Publish(Topic::Bid, bid)));
+        self.run_for(SLOT_DURATION * 2);
+    }
+
     /// Runs one slot with `voter_count` messages of each kind. Returns the times of the block and of
     /// the reveal. The builder's node reveals as soon as it has the block.
     pub fn run_slot(&mut self, payload_bytes: usize, voter_count: usize) -> (Timestamp, Timestamp) {
@@ -228,7 +236,8 @@ impl Model {
                 );
             }
         }
-        let (proposer, builder) = (self.draw_honest_node(), self.draw_honest_node());
+        let proposer = self.draw_honest_node();
+        let builder = self.bidder.unwrap_or_else(|| self.draw_honest_node());
         let block = create_random_body(4096, &mut self.random);
         self.schedule_event(start, Event::Input(proposer, Input::Publish(Topic::Block, block)));
         while self.nodes[builder].record.block_at.is_none() && self.now < start + SLOT_DURATION / 2
@@ -236,7 +245,9 @@ impl Model {
             self.run_for(Duration::from_millis(5));
         }
         let revealed_at = self.now;
-        self.envelope = create_envelope(payload_bytes, &mut self.random);
+        self.earlier_envelopes.push(self.envelope.clone());
+        let builder_index = self.bidder.map_or(cassowary_types::constants::SELF_BUILD_INDEX, |_| 0);
+        self.envelope = create_builder_envelope(builder_index, payload_bytes, &mut self.random);
         let input = Input::Publish(Topic::Payload, self.envelope.clone());
         self.schedule_event(revealed_at, Event::Input(builder, input));
         self.run_for(start + SLOT_DURATION - revealed_at);
@@ -281,7 +292,12 @@ impl Model {
                     let node = &mut self.nodes[index];
                     time += cost;
                     node.record.received_bytes += frames.iter().map(Bytes::len).sum::<usize>();
-                    node.record.received_packets += packet_count;
+                    if frames
+                        .iter()
+                        .any(|it| matches!(Frame::decode(it.clone()), Some(Frame::Messages(_))))
+                    {
+                        node.record.received_packets += packet_count;
+                    }
                     let mut results = frames
                         .into_iter()
                         .map(|it| node.relay.handle_frame(get_peer_id(sender), it, time));
@@ -304,8 +320,7 @@ impl Model {
             node.relay.run_timers(time);
             while let Some(action) = node.relay.poll_action() {
                 let (peer, frame) = match action {
-                    RelayAction::Send { peer, frame } => (peer, frame),
-                    RelayAction::SendPiece { peer, frame } => (peer, Bytes::clone(&frame)),
+                    RelayAction::Send { peer, frame, .. } => (peer, frame),
                     RelayAction::Deliver(event) => {
                         events.push(event);
                         continue;
@@ -358,6 +373,7 @@ impl Model {
                 record.block_at = Some(time);
                 own_vote = sync_vote.take().map(|body| Input::Publish(Topic::SyncVote, body));
             }
+            Topic::Payload if self.earlier_envelopes.contains(body) => {}
             Topic::Payload => {
                 assert!(*body == self.envelope, "node {index} assembled other bytes");
                 time += PAYLOAD_BYTE_COST * body.len() as u32;

@@ -21,12 +21,16 @@ pub fn create_random_body(length: usize, random: &mut impl Rng) -> Bytes {
 
 /// Returns an encoded envelope in which every second kibibyte is compressible.
 pub fn create_envelope(length: usize, random: &mut impl Rng) -> Bytes {
+    create_builder_envelope(0, length, random)
+}
+
+pub fn create_builder_envelope(builder_index: u64, length: usize, random: &mut impl Rng) -> Bytes {
     let mut bytes = vec![0; length];
     bytes.chunks_mut(1024).step_by(2).for_each(|chunk| random.fill_bytes(chunk));
     let transactions = bytes.try_into().unwrap();
     let payload = ExecutionPayload { parent_hash: Root::ZERO, slot: random.random(), transactions };
     let message =
-        ExecutionPayloadEnvelope { payload, builder_index: 0, beacon_block_root: Root::ZERO };
+        ExecutionPayloadEnvelope { payload, builder_index, beacon_block_root: Root::ZERO };
     SignedExecutionPayloadEnvelope { message, signature: Default::default() }.encode().into()
 }
 

@@ -17,13 +17,13 @@ use cassowary_api::BlockId;
 use cassowary_api::client::{ApiClient, ClientError, Event};
 use cassowary_api::schema::{BidParent, EventTopic};
 use cassowary_types::{
-    Encode, ExecutionPayloadBid, NetworkConfig, Root, Slot, Timestamp, TreeHash, read_system_time,
+    ExecutionPayloadBid, NetworkConfig, Root, Slot, Timestamp, TreeHash, read_system_time,
 };
-use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 pub use key::BuilderKey;
-pub use policy::{BuilderPolicy, LogNormalPolicy, PayloadPlan, RevealDecision};
+pub use policy::{BuilderPolicy, LogNormalPolicy, PayloadPlan, RevealDecision, RevealMode};
 use signer::PayloadSigner;
 use tokio::sync::mpsc;
 
@@ -199,39 +199,61 @@ impl Builder {
             return;
         }
         let sign = move |signer: &PayloadSigner| {
-            Some(Bytes::from(signer.sign_envelope(block_root, &bid, &plan)?.as_ssz_bytes()))
+            let envelope = signer.sign_envelope(block_root, &bid, &plan)?;
+            let parity_stripe_count = plan.reveal_mode.get_parity_stripe_count();
+            let sealed =
+                parity_stripe_count.and_then(|count| signer.seal_envelope(&envelope, count));
+            Some((Bytes::from(envelope.encode()), sealed))
         };
-        let Some(envelope) = self.run_signer(sign).await.flatten() else {
+        let Some((envelope, sealed)) = self.run_signer(sign).await.flatten() else {
             tracing::warn!(slot, %block_root, "the bid commits to a payload that this key and policy do not generate");
             return;
         };
-        sleep_until(reveal_time).await;
-        let time = read_system_time();
-        self.policy.observe_decision(RevealDecision { slot, block_root, plan, time });
-        if plan.reveal_offset.is_none() {
-            tracing::info!(slot, %block_root, "withheld the payload");
-            return;
+        let decision = async {
+            sleep_until(reveal_time).await;
+            let time = read_system_time();
+            self.policy.observe_decision(RevealDecision { slot, block_root, plan, time });
         }
-        let submissions =
-            self.nodes.iter().map(|node| self.submit_envelope(node, &envelope, deadline));
-        match join_all(submissions).await.into_iter().reduce(Result::or) {
+        .shared();
+        let submissions = self.nodes.iter().map(async |node| {
+            if plan.reveal_mode != RevealMode::Sealed {
+                decision.clone().await;
+            }
+            let mut key = None;
+            if let Some(sealed) = &sealed {
+                let submit = || node.submit_sealed_payload(sealed.body.clone());
+                key = self.retry_submission(submit, reveal_time).await.ok().map(|()| sealed.key);
+            }
+            decision.clone().await;
+            plan.reveal_offset?;
+            if let Some(key) = key
+                && node.submit_seal_key(&key).await.is_ok()
+            {
+                return Some(Ok(()));
+            }
+            Some(self.retry_submission(|| node.submit_envelope(envelope.clone()), deadline).await)
+        });
+        let (results, ()) = tokio::join!(join_all(submissions), decision.clone());
+        match results.into_iter().flatten().reduce(Result::or) {
+            None => tracing::info!(slot, %block_root, "withheld the payload"),
             Some(Err(error)) => {
                 tracing::warn!(slot, %block_root, %error, "no node took the payload")
             }
-            _ => tracing::info!(slot, %block_root, bytes = plan.byte_count, "revealed the payload"),
+            Some(Ok(())) => {
+                tracing::info!(slot, %block_root, bytes = plan.byte_count, "revealed the payload")
+            }
         }
     }
 
-    /// Retries every error, since a node also refuses an envelope whose block it does not yet have.
-    async fn submit_envelope(
+    /// Retries every error, since a node also refuses a payload whose block it does not yet have.
+    async fn retry_submission<Submission: Future<Output = Result<(), ClientError>>>(
         &self,
-        node: &ApiClient,
-        envelope: &Bytes,
+        submit: impl Fn() -> Submission,
         deadline: Timestamp,
     ) -> Result<(), ClientError> {
         let mut retry_interval = self.get_retry_interval();
         loop {
-            let result = node.submit_envelope(envelope.clone()).await;
+            let result = submit().await;
             if result.is_ok() || read_system_time() + retry_interval > deadline {
                 return result;
             }

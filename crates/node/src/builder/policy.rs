@@ -13,6 +13,31 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 const NORMAL_P99: f64 = 2.326_347_874;
 const BID_VALUE_RANGE: std::ops::Range<Gwei> = 1..1_000_000_000;
 
+/// How a payload reaches the network. `journal/stripes.md` compares them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum RevealMode {
+    /// The ciphertext as soon as a block names the bid, and its key at the reveal.
+    #[default]
+    Sealed,
+    /// Both at the reveal, with parity against packet loss. Nothing leaves the builder earlier, not
+    /// even the compressed size, and the latency grows with that size.
+    Unsealed,
+    /// The envelope at the reveal, through the Beacon API's route. It has no parity.
+    Plain,
+}
+
+impl RevealMode {
+    /// Returns `None` if the payload has no seal.
+    pub fn get_parity_stripe_count(self) -> Option<u64> {
+        match self {
+            // Retransmissions have until the reveal, so parity would only cost bytes.
+            Self::Sealed => Some(0),
+            Self::Unsealed => Some(cassowary_shards::MAX_PARITY_STRIPE_COUNT as u64),
+            Self::Plain => None,
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PayloadPlan {
     /// The length of the transactions. It is capped at `MAX_PAYLOAD_BYTES`.
@@ -21,6 +46,7 @@ pub struct PayloadPlan {
     /// The time of the reveal after the start of the slot, or `None` to withhold the payload.
     /// The reveal also waits for the block.
     pub reveal_offset: Option<Duration>,
+    pub reveal_mode: RevealMode,
 }
 
 /// What the builder does with the payload of a block that contains its bid.
@@ -29,7 +55,7 @@ pub struct RevealDecision {
     pub slot: Slot,
     pub block_root: Root,
     pub plan: PayloadPlan,
-    /// When the builder began to send the envelope, or decided to withhold it.
+    /// When the builder began to send the key or the envelope, or decided to withhold it.
     pub time: Timestamp,
 }
 
@@ -51,6 +77,7 @@ pub struct LogNormalPolicy {
     /// A value below `median_bytes` makes every payload the median's size.
     pub p99_bytes: usize,
     pub reveal_offset: Duration,
+    pub reveal_mode: RevealMode,
 }
 
 impl BuilderPolicy for LogNormalPolicy {
@@ -64,6 +91,7 @@ impl BuilderPolicy for LogNormalPolicy {
             byte_count: (byte_count as usize).min(MAX_PAYLOAD_BYTES),
             bid_value: random.random_range(BID_VALUE_RANGE),
             reveal_offset: Some(self.reveal_offset),
+            reveal_mode: self.reveal_mode,
         }
     }
 }
@@ -79,6 +107,7 @@ mod tests {
             median_bytes: 130_000,
             p99_bytes: 600_000,
             reveal_offset: Duration::ZERO,
+            reveal_mode: RevealMode::Sealed,
         };
         let mut sizes: Vec<_> =
             (0..100_000).map(|slot| policy.plan_payload(slot).byte_count).collect();

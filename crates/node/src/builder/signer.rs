@@ -1,12 +1,15 @@
-//! Generates payloads and signs the bids and envelopes for them.
+//! Generates payloads and signs the bids, envelopes and seals for them.
 
+use bytes::Bytes;
 use cassowary_api::schema::BidParent;
+use cassowary_shards::{compute_shard_root, encrypt_envelope};
 use cassowary_types::constants::MAX_PAYLOAD_BYTES;
 use cassowary_types::hash::hash_parts;
 use cassowary_types::{
-    Domain, ExecutionPayload, ExecutionPayloadBid, ExecutionPayloadEnvelope, NetworkConfig, Root,
-    Signature, SignedExecutionPayloadBid, SignedExecutionPayloadEnvelope, Slot, TreeHash,
-    VariableList,
+    Domain, Encode, ExecutionPayload, ExecutionPayloadBid, ExecutionPayloadEnvelope, NetworkConfig,
+    PayloadSeal, Root, SealKey, Signature, SignedExecutionPayloadBid,
+    SignedExecutionPayloadEnvelope, SignedPayloadSeal, Slot, TreeHash, VariableList,
+    compute_key_hash,
 };
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -15,6 +18,12 @@ use super::{BuilderKey, PayloadPlan};
 
 /// The first half of each segment is random and the second is zero, so payloads compress to half.
 const SEGMENT_BYTES: usize = 256;
+
+pub(super) struct SealedPayload {
+    /// The seal and the ciphertext.
+    pub body: Bytes,
+    pub key: SealKey,
+}
 
 pub(super) struct PayloadSigner {
     pub config: NetworkConfig,
@@ -41,8 +50,8 @@ impl PayloadSigner {
         ExecutionPayload { parent_hash, slot, transactions }
     }
 
-    fn sign_root(&self, object_root: Root) -> Signature {
-        let message = self.config.get_signing_root(Domain::Builder, object_root);
+    fn sign_root(&self, domain: Domain, object_root: Root) -> Signature {
+        let message = self.config.get_signing_root(domain, object_root);
         self.config.signature_scheme.sign(&self.key.secret_key, message)
     }
 
@@ -61,7 +70,10 @@ impl PayloadSigner {
             builder_index: self.key.builder_index,
             value: plan.bid_value,
         };
-        SignedExecutionPayloadBid { message, signature: self.sign_root(message.tree_hash_root()) }
+        SignedExecutionPayloadBid {
+            message,
+            signature: self.sign_root(Domain::Builder, message.tree_hash_root()),
+        }
     }
 
     /// Returns `None` if `plan` does not yield the payload that `bid` commits to.
@@ -77,7 +89,34 @@ impl PayloadSigner {
         }
         let builder_index = self.key.builder_index;
         let message = ExecutionPayloadEnvelope { payload, builder_index, beacon_block_root };
-        let signature = self.sign_root(message.compute_root(bid.payload_hash));
+        let signature = self.sign_root(Domain::Builder, message.compute_root(bid.payload_hash));
         Some(SignedExecutionPayloadEnvelope { message, signature })
+    }
+
+    /// Encrypts `envelope`. The key depends on the envelope, so it encrypts nothing else, and a
+    /// restarted builder signs the same seal.
+    pub fn seal_envelope(
+        &self,
+        envelope: &SignedExecutionPayloadEnvelope,
+        parity_stripe_count: u64,
+    ) -> Option<SealedPayload> {
+        let (message, secret) = (&envelope.message, self.key.secret_key.0.as_slice());
+        let key = hash_parts(&[b"seal", secret, message.beacon_block_root.as_slice()]);
+        let ciphertext = encrypt_envelope(&envelope.encode(), key).ok()?;
+        let message = PayloadSeal {
+            slot: message.payload.slot,
+            beacon_block_root: message.beacon_block_root,
+            builder_index: message.builder_index,
+            ciphertext_bytes: ciphertext.len() as u64,
+            parity_stripe_count,
+            shard_root: compute_shard_root(&ciphertext, parity_stripe_count)?,
+            key_hash: compute_key_hash(key),
+        };
+        let signature = self.sign_root(Domain::Seal, message.tree_hash_root());
+        let seal = SignedPayloadSeal { message, signature };
+        Some(SealedPayload {
+            body: [seal.as_ssz_bytes(), ciphertext].concat().into(),
+            key: SealKey { seal, key },
+        })
     }
 }

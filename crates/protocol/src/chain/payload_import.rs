@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use cassowary_storage::StorageError;
 use cassowary_types::{
-    Decode, ENVELOPE_PREFIX_BYTES, EnvelopeError, ExecutionPayloadBid, PayloadHeader, Root,
-    SignedExecutionPayloadEnvelope, get_start_slot,
+    Decode, ENVELOPE_PREFIX_BYTES, EnvelopeError, ExecutionPayloadBid, PayloadHeader, PublicKey,
+    Root, SignedExecutionPayloadEnvelope, SignedPayloadSeal, Slot, get_start_slot,
 };
 
 use super::{Chain, ChainEvent, IgnoreReason, ImportOutcome, InvalidReason};
@@ -90,27 +90,42 @@ impl Chain {
         compute_hash: impl FnOnce() -> Option<Root>,
     ) -> Result<ExecutionPayloadBid, ImportOutcome> {
         let root = envelope.message.beacon_block_root;
+        let (bid, signer) = self.find_bid_and_signer(root, envelope.message.payload.slot)?;
+        if self.store.has_payload(root) {
+            return Err(ImportOutcome::Known);
+        }
+        compute_hash()
+            .ok_or(EnvelopeError::FieldMismatch("transactions"))
+            .and_then(|hash| envelope.verify_with_hash(hash, root, &bid, signer, &self.config))
+            .map_err(|error| ImportOutcome::Invalid(error.into()))?;
+        Ok(bid)
+    }
+
+    /// Returns `Imported` if the builder of a held block has signed `seal`.
+    pub fn verify_seal(&self, seal: &SignedPayloadSeal) -> ImportOutcome {
+        let found = self.find_bid_and_signer(seal.message.beacon_block_root, seal.message.slot);
+        let result = found.and_then(|(bid, signer)| {
+            seal.verify(&bid, signer, &self.config)
+                .map_err(|error| ImportOutcome::Invalid(error.into()))
+        });
+        result.err().unwrap_or(ImportOutcome::Imported)
+    }
+
+    /// `slot` is the one that a message claims for the block `root`.
+    fn find_bid_and_signer(
+        &self,
+        root: Root,
+        slot: Slot,
+    ) -> Result<(ExecutionPayloadBid, &PublicKey), ImportOutcome> {
         let Some(block) = self.tree.get(root) else {
-            let is_old =
-                envelope.message.payload.slot <= get_start_slot(self.get_finalized().epoch);
-            return Err(match is_old {
+            return Err(match slot <= get_start_slot(self.get_finalized().epoch) {
                 true => ImportOutcome::Ignored(IgnoreReason::Finalized),
                 false => ImportOutcome::MissingParent(root),
             });
         };
-        if self.store.has_payload(root) {
-            return Err(ImportOutcome::Known);
-        }
         let bid = block.read_details().map_err(|_| ImportOutcome::MissingParent(root))?.bid;
-        (self.get_registry())
-            .get_bid_signer(bid.builder_index, block.proposer_index)
-            .ok_or(EnvelopeError::InvalidSignature)
-            .and_then(|signer| {
-                let hash = compute_hash().ok_or(EnvelopeError::FieldMismatch("transactions"))?;
-                envelope.verify_with_hash(hash, root, &bid, signer, &self.config)
-            })
-            .map_err(|error| ImportOutcome::Invalid(error.into()))?;
-        Ok(bid)
+        let signer = self.get_registry().get_bid_signer(bid.builder_index, block.proposer_index);
+        Ok((bid, signer.ok_or(ImportOutcome::Invalid(EnvelopeError::InvalidSignature.into()))?))
     }
 
     fn store_payloads(&mut self, payloads: &[VerifiedPayload]) -> Result<(), StorageError> {

@@ -82,7 +82,7 @@ impl Importer {
     }
 
     pub fn has_staged_message(&self) -> bool {
-        self.forwarding.staged.is_some()
+        self.forwarding.staged.is_some() || self.seals.has_decryptable()
     }
 
     /// Imports the message that `admit` has left, and returns whether there was one.
@@ -90,7 +90,10 @@ impl Importer {
         &mut self,
         commands: &mut Vec<NetworkCommand>,
     ) -> Result<bool, StorageError> {
-        let Some((message, now)) = self.forwarding.staged.take() else { return Ok(false) };
+        let Some((message, now)) = self.forwarding.staged.take() else {
+            let has_decryptable = self.seals.has_decryptable();
+            return self.decrypt_payloads().map(|()| has_decryptable);
+        };
         let context = &mut Context { now, commands };
         match message {
             Message::Payload(payload) => self.chain.store_payload(&payload)?,

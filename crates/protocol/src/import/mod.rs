@@ -3,6 +3,7 @@
 
 mod forwarding;
 mod pending;
+mod seals;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -18,6 +19,7 @@ use cassowary_types::{
 use self::forwarding::Forwarding;
 pub use self::pending::MAX_PENDING_BYTES;
 use self::pending::{PendingMessage, PendingQueue};
+use self::seals::Seals;
 use crate::chain::{Chain, IgnoreReason, ImportOutcome};
 use crate::readiness::FutureChain;
 use crate::votes::{GossipOutcome, Pools};
@@ -124,6 +126,7 @@ pub struct Importer {
     ready: VecDeque<PendingMessage>,
     missing: Vec<Missing>,
     forwarding: Forwarding,
+    seals: Seals,
     /// The last imported block. Its votes enter the pools after its head is reported.
     unpooled_block: Option<Arc<SignedBeaconBlock>>,
     /// Imported blocks that a peer calls finalized. Only the votes of those that are still held at
@@ -146,6 +149,7 @@ impl Importer {
             forwarding,
             unpooled_block,
             unpooled_roots: Vec::new(),
+            seals: Seals::default(),
             current_slot: 0,
         }
     }
@@ -186,6 +190,10 @@ impl Importer {
                 ),
                 Err(error) => error.into(),
             },
+            Topic::Seal | Topic::SealedPayload | Topic::SealKey => self
+                .import_seal_message(topic, &body, context.now)
+                .err()
+                .unwrap_or(Admission::Accepted),
             _ => self.pools.handle_gossip(&mut self.chain, topic, &body, context.now)?.into(),
         };
         if let Admission::Deferred(dependency) = admission {
@@ -279,6 +287,7 @@ impl Importer {
     pub fn import_ready(&mut self, context: &mut Context) -> Result<(), StorageError> {
         let current_slot = self.chain.get_config().get_slot_at(context.now);
         if std::mem::replace(&mut self.current_slot, current_slot) != current_slot {
+            self.seals.advance_to(current_slot);
             self.ready.extend(self.pending.advance_to(current_slot));
         }
         let messages = self.ready.iter().map(|message| (message.topic, &message.body[..]));

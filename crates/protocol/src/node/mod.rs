@@ -43,8 +43,10 @@ const GLOBAL_TOPICS: [Topic; 8] = [
 fn ends_batch(event: &NetworkEvent) -> bool {
     matches!(
         event,
-        NetworkEvent::Gossip { topic: Topic::Block | Topic::PayloadHeader, .. }
-            | NetworkEvent::Response { .. }
+        NetworkEvent::Gossip {
+            topic: Topic::Block | Topic::PayloadHeader | Topic::Seal | Topic::SealKey,
+            ..
+        } | NetworkEvent::Response { .. }
     )
 }
 

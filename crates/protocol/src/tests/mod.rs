@@ -2,6 +2,7 @@
 
 mod catch_up;
 mod repair;
+mod seals;
 
 use std::sync::Arc;
 use std::time::Duration;

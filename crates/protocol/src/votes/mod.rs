@@ -151,9 +151,12 @@ impl Pools {
         reject_unless(bytes.len() <= topic.get_max_message_bytes(), "the message is too long")?;
         let first_proposal_input_slot = self.view_slot.saturating_sub(MAX_PROPOSAL_INPUT_AGE_SLOTS);
         match topic {
-            Topic::Block | Topic::Payload | Topic::PayloadHeader => {
-                Err(GossipOutcome::Ignore.into())
-            }
+            Topic::Block
+            | Topic::Payload
+            | Topic::PayloadHeader
+            | Topic::SealedPayload
+            | Topic::Seal
+            | Topic::SealKey => Err(GossipOutcome::Ignore.into()),
             _ if is_presence(topic, bytes) => {
                 self.presence.insert(chain, &mut self.verifier, topic, bytes)
             }

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use cassowary_api::client::ApiClient;
 use cassowary_node::builder::{
-    BuilderKey, BuilderPolicy, LogNormalPolicy, PayloadPlan, RevealDecision, run_builder,
+    BuilderKey, BuilderPolicy, LogNormalPolicy, PayloadPlan, RevealDecision, RevealMode,
+    run_builder,
 };
 use cassowary_types::{NetworkConfig, Slot};
 use rand::{RngExt, SeedableRng};
@@ -49,7 +50,19 @@ impl BuilderPolicy for ScenarioPolicy {
         let mut random = Xoshiro256PlusPlus::seed_from_u64(!self.seed.rotate_left(32) ^ slot);
         let is_large = random.random_bool(self.load.large_share);
         let byte_count = if is_large { self.load.large_bytes } else { plan.byte_count };
-        PayloadPlan { reveal_offset, byte_count, bid_value: plan.bid_value.max(self.min_bid_value) }
+        let reveal_mode = match [self.load.sealed_share, self.load.plain_share]
+            .map(|share| random.random_bool(share))
+        {
+            [true, _] => RevealMode::Sealed,
+            [false, false] => RevealMode::Unsealed,
+            [false, true] => RevealMode::Plain,
+        };
+        PayloadPlan {
+            reveal_offset,
+            reveal_mode,
+            byte_count,
+            bid_value: plan.bid_value.max(self.min_bid_value),
+        }
     }
 
     fn observe_decision(&self, decision: RevealDecision) {
@@ -86,6 +99,7 @@ pub async fn run_scenario_builder(directory: &Path, name: &str) -> anyhow::Resul
             median_bytes: load.median_bytes,
             p99_bytes: load.p99_bytes,
             reveal_offset: Duration::ZERO,
+            reveal_mode: RevealMode::Sealed,
         },
         load,
         min_bid_value,

@@ -82,9 +82,9 @@ impl FaultyLane {
                     votes.push_front(body.clone());
                     votes.truncate(MAX_RECEIVED_VOTE_COUNT);
                 }
-                &NetworkEvent::Gossip { topic: Topic::Payload, id, .. }
-                    if self.payload_drops.iter().any(|window| window.apply(read_system_time())) =>
-                {
+                &NetworkEvent::Gossip {
+                    topic: Topic::Payload | Topic::SealedPayload, id, ..
+                } if self.payload_drops.iter().any(|window| window.apply(read_system_time())) => {
                     network
                         .send(NetworkCommand::ReportVerdict { id, verdict: Verdict::Ignore })
                         .await

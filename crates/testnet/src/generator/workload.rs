@@ -68,6 +68,7 @@ impl Workload {
         let gap_start = (SLOTS_PER_PERIOD - options.gap_slot_count) / 2;
         let gap = gap_start..gap_start + options.gap_slot_count;
         let retained_sizes = options.payload_median_bytes.map(|median_bytes| LogNormalPolicy {
+            reveal_mode: Default::default(),
             seed: options.seed,
             median_bytes,
             p99_bytes: median_bytes * 60 / 13,

@@ -14,17 +14,17 @@ use tokio::sync::mpsc;
 
 const CHANNEL_CAPACITY: usize = 1024;
 
-/// Each one subscribes, answers pings and exchanges true statuses, but leaves requests for the
+/// Each one subscribes, takes children, answers pings and exchanges true statuses, but leaves requests for the
 /// blocks, payloads and votes of its status unanswered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum RelayBehaviour {
     /// Forwards nothing.
     Silent,
-    /// Forwards blocks and payload headers, so that it stays a provider and is asked for pieces.
-    /// It announces votes and claims complete payloads, and sends neither.
+    /// Forwards blocks and payload headers, so that it stays a provider and is asked for shards.
+    /// It announces votes and offers shards, and sends neither.
     Lying,
-    /// Forwards everything, with one changed bit in each piece.
+    /// Forwards everything, with one changed bit in each shard.
     Corrupting,
 }
 
@@ -32,14 +32,14 @@ impl RelayBehaviour {
     /// Returns what the node sends instead of the relay frame `bytes`.
     pub fn filter_frame(self, bytes: Bytes) -> Option<Bytes> {
         match (self, Frame::decode(bytes.clone())?) {
-            (Self::Corrupting, Frame::Piece { .. }) => {
+            (Self::Corrupting, Frame::Shard { .. }) => {
                 let mut bytes = bytes.to_vec();
                 *bytes.last_mut()? ^= 1;
                 Some(bytes.into())
             }
             (Self::Corrupting, _)
-            | (_, Frame::Interest { .. } | Frame::Ping(_) | Frame::Pong(_))
-            | (Self::Lying, Frame::Announce(_) | Frame::HavePayload(_)) => Some(bytes),
+            | (_, Frame::Interest { .. } | Frame::Ping(_) | Frame::Pong(_) | Frame::Routes(_))
+            | (Self::Lying, Frame::Announce(_) | Frame::OfferShards { .. }) => Some(bytes),
             (Self::Lying, Frame::Messages(mut messages)) => {
                 messages.retain(|(topic, _)| self.forwards_topic(*topic));
                 (!messages.is_empty()).then(|| Frame::Messages(messages).encode())
@@ -49,7 +49,7 @@ impl RelayBehaviour {
     }
 
     fn forwards_topic(self, topic: Topic) -> bool {
-        self == Self::Lying && matches!(topic, Topic::Block | Topic::PayloadHeader)
+        self == Self::Lying && matches!(topic, Topic::Block | Topic::PayloadHeader | Topic::Seal)
     }
 
     /// Makes a node behave so. `report_attack` is called when it first withholds or changes data.

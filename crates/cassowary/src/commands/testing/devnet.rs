@@ -53,6 +53,9 @@ pub struct Arguments {
     /// [default: stand-in]
     #[arg(long, value_name = "stand-in|bls")]
     signatures: Option<SignatureScheme>,
+    /// Builders send nothing before the reveal: `payloads.sealed_share = 0`.
+    #[arg(long)]
+    unsealed: bool,
     /// Accepted for the command lines of 0.3.0.
     #[arg(long, hide = true, value_parser = ["relay"])]
     dissemination: Option<String>,
@@ -146,6 +149,9 @@ impl Arguments {
         scenario.slots = self.slots.unwrap_or(scenario.slots);
         scenario.seed = self.seed.unwrap_or(scenario.seed);
         scenario.signatures = self.signatures.unwrap_or(scenario.signatures);
+        if self.unsealed {
+            scenario.payloads.sealed_share = 0.0;
+        }
         for (role, count) in
             [(Role::Node, self.nodes), (Role::Joiner, self.joiners), (Role::Hostile, self.hostile)]
         {

@@ -17,6 +17,10 @@ pub struct PayloadLoad {
     /// Share of payloads revealed after the PTC deadline.
     pub late_share: f64,
     pub withheld_share: f64,
+    /// Share of payloads whose ciphertext spreads before the reveal.
+    pub sealed_share: f64,
+    /// Share of the other payloads that are revealed as plain envelopes, without parity.
+    pub plain_share: f64,
     /// Bounds of the uniform reveal time, in twelfths of a slot after its start.
     pub on_time_twelfths: [f64; 2],
     pub late_twelfths: [f64; 2],
@@ -64,6 +68,8 @@ impl Default for PayloadLoad {
             large_bytes: 2_000_000,
             late_share: 0.03,
             withheld_share: 0.01,
+            sealed_share: 1.0,
+            plain_share: 0.0,
             on_time_twelfths: [3.0, 4.5],
             late_twelfths: [6.5, 11.0],
         }
@@ -113,6 +119,8 @@ impl PayloadLoad {
         validate_twelfths("late_twelfths", self.late_twelfths)?;
         validate_share("large_share", self.large_share)?;
         validate_share("late_share", self.late_share)?;
+        validate_share("sealed_share", self.sealed_share)?;
+        validate_share("plain_share", self.plain_share)?;
         validate_share("withheld_share", self.withheld_share)?;
         validate_share("late_share + withheld_share", self.late_share + self.withheld_share)
     }

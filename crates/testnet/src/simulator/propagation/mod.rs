@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use cassowary_links::{AccessLink, Topology};
+use cassowary_node::builder::RevealMode;
 use cassowary_types::constants::MAX_PAYLOAD_BYTES;
 use rand::SeedableRng;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -25,6 +26,7 @@ use super::network::Random;
 use crate::hostile::relay::RelayBehaviour;
 
 const MAX_NODE_COUNT: usize = 20_000;
+const BUILDER_COUNT: usize = 4;
 const MAX_FAULTY_PERCENT: usize = 60;
 /// Nodes are killed this long before a slot, which is too short for any peer to notice.
 const KILL_LEAD_TIME: Duration = Duration::from_millis(100);
@@ -51,8 +53,14 @@ pub struct PropagationOptions {
     /// The sizes of the payloads, which are incompressible.
     #[arg(long, value_name = "KIB,...", value_delimiter = ',', default_value = "91,727")]
     pub payload_kib: Vec<usize>,
+    /// Builders send the ciphertext only at the reveal, with parity.
+    #[arg(long)]
+    pub unsealed: bool,
+    /// Builders reveal plain envelopes, which have no parity.
+    #[arg(long, conflicts_with = "unsealed")]
+    pub plain: bool,
     /// The measured slots for each size, each with another proposer and builder.
-    #[arg(long = "slots", value_name = "COUNT", default_value_t = 3)]
+    #[arg(long = "slots", value_name = "COUNT", default_value_t = 4)]
     pub slot_count: u16,
     /// Slots with empty payloads before the first measured one, and after each kill.
     #[arg(long = "warm-up-slots", value_name = "COUNT", default_value_t = 8)]
@@ -117,8 +125,14 @@ pub fn measure_propagation(options: &PropagationOptions) -> Result<PropagationRe
         });
     let get_uplink = |host: &usize| topology.hosts[*host].link.up_mbit;
     let best_uplink = honest_hosts.iter().map(get_uplink).fold(0.0, f64::max);
-    let builders: Vec<_> =
+    let mut builders: Vec<_> =
         honest_hosts.iter().copied().filter(|host| get_uplink(host) == best_uplink).collect();
+    builders.truncate(BUILDER_COUNT);
+    let mode = match (options.plain, options.unsealed) {
+        (true, _) => RevealMode::Plain,
+        (false, true) => RevealMode::Unsealed,
+        (false, false) => RevealMode::Sealed,
+    };
     let voters = Voters::draw(&honest_hosts, &mut random);
 
     let mut cluster = Cluster::new(&topology);
@@ -126,10 +140,10 @@ pub fn measure_propagation(options: &PropagationOptions) -> Result<PropagationRe
     cluster.set_behaviour(&lying_hosts, RelayBehaviour::Lying);
     cluster.start_nodes()?;
     let mut run_slot = |cluster: &mut Cluster, payload_bytes, next_killed_hosts: &[usize]| {
-        let [proposer, builder] = [&honest_hosts, &builders]
-            .map(|hosts| hosts.choose(&mut random).copied().unwrap_or_default());
-        let plan =
-            SlotPlan::new(cluster.now, proposer, builder, payload_bytes, &voters, &mut random)?;
+        let proposer = honest_hosts.choose(&mut random).copied().unwrap_or_default();
+        builders.rotate_left(1);
+        let hosts = [proposer, builders[0], builders[1 % builders.len()]];
+        let plan = SlotPlan::new(cluster.now, hosts, payload_bytes, mode, &voters, &mut random)?;
         let plan = Arc::new(plan);
         cluster.start_slot(&plan);
         cluster.run_for(SLOT_DURATION - KILL_LEAD_TIME)?;

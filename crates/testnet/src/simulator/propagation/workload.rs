@@ -7,6 +7,8 @@ use std::time::Duration;
 use anyhow::{Result, anyhow, ensure};
 use bytes::Bytes;
 use cassowary_network::{LaneId, NetworkCore};
+use cassowary_node::builder::RevealMode;
+use cassowary_shards::{compute_shard_root, encrypt_envelope};
 use cassowary_types::constants::PTC_SIZE;
 use cassowary_types::p2p::{NetworkCommand, NetworkEvent, Topic, Verdict};
 use cassowary_types::*;
@@ -16,10 +18,11 @@ use crate::simulator::SLOT_DURATION;
 use crate::simulator::network::Random;
 use crate::simulator::scenario::HostIndex;
 
-pub const TOPICS: [Topic; 5] =
-    [Topic::Block, Topic::Payload, Topic::PtcVote, Topic::SyncVote, Topic::Aggregate];
+pub const TOPICS: [Topic; 6] =
+    [Topic::Bid, Topic::Block, Topic::Payload, Topic::PtcVote, Topic::SyncVote, Topic::Aggregate];
 pub const BLOCK_BYTES: usize = 4096;
 pub const REVEAL_OFFSET: Duration = Duration::from_secs(SLOT_DURATION.as_secs() / 4);
+const BID_OFFSET: Duration = Duration::from_secs(SLOT_DURATION.as_secs() * 2 / 3);
 const SYNC_VOTE_BYTES: usize = 200;
 const AGGREGATE_BYTES: usize = 250;
 
@@ -69,12 +72,38 @@ fn draw_bytes(length: usize, random: &mut Random) -> Vec<u8> {
     bytes
 }
 
+/// Returns what the builder's node publishes.
+fn plan_reveal(
+    envelope: &SignedExecutionPayloadEnvelope,
+    mode: RevealMode,
+    reveal: Trigger,
+) -> Result<Vec<Publication>> {
+    let Some(parity_stripe_count) = mode.get_parity_stripe_count() else {
+        return Ok(vec![(reveal, Topic::Payload, envelope.encode().into())]);
+    };
+    let key = envelope.message.beacon_block_root;
+    let ciphertext = encrypt_envelope(&envelope.encode(), key)?;
+    let message = PayloadSeal {
+        builder_index: envelope.message.builder_index,
+        ciphertext_bytes: ciphertext.len() as u64,
+        parity_stripe_count,
+        shard_root: compute_shard_root(&ciphertext, parity_stripe_count).unwrap_or_default(),
+        ..Default::default()
+    };
+    let seal = SignedPayloadSeal { message, signature: Default::default() };
+    let trigger = if mode == RevealMode::Sealed { Trigger::Block } else { reveal };
+    Ok(vec![
+        (trigger, Topic::SealedPayload, [seal.as_ssz_bytes(), ciphertext].concat().into()),
+        (reveal, Topic::SealKey, SealKey { seal, key }.as_ssz_bytes().into()),
+    ])
+}
+
 impl SlotPlan {
     pub fn new(
         start_time: Timestamp,
-        proposer: HostIndex,
-        builder: HostIndex,
+        [proposer, builder, next_builder]: [HostIndex; 3],
         payload_bytes: usize,
+        mode: RevealMode,
         voters: &Voters,
         random: &mut Random,
     ) -> Result<Self> {
@@ -84,17 +113,30 @@ impl SlotPlan {
         let transactions = VariableList::new(draw_bytes(payload_bytes, random))
             .map_err(|_| anyhow!("a payload of {payload_bytes} bytes exceeds the limit"))?;
         let payload = ExecutionPayload { parent_hash: Root::ZERO, slot, transactions };
-        let message = ExecutionPayloadEnvelope { payload, builder_index: 0, beacon_block_root };
+        let builder_index = builder as u64;
+        let message = ExecutionPayloadEnvelope { payload, builder_index, beacon_block_root };
         let envelope = SignedExecutionPayloadEnvelope { message, signature: Default::default() };
         let reveal = Trigger::Time(start_time + REVEAL_OFFSET);
-        let payload_parts: Vec<Publication> =
-            vec![(reveal, Topic::Payload, envelope.encode().into())];
+        let payload_parts = plan_reveal(&envelope, mode, reveal)?;
 
         let mut publications = BTreeMap::from([(builder, payload_parts.clone())]);
         let mut add_publication = |host, trigger, topic, body: Bytes| {
             publications.entry(host).or_default().push((trigger, topic, body));
         };
         add_publication(proposer, Trigger::Time(start_time), Topic::Block, block.clone());
+        let message = ExecutionPayloadBid {
+            slot: slot + 1,
+            builder_index: next_builder as u64,
+            ..Default::default()
+        };
+        let bid =
+            SignedExecutionPayloadBid { message, signature: Default::default() }.as_ssz_bytes();
+        add_publication(
+            next_builder,
+            Trigger::Time(start_time + BID_OFFSET),
+            Topic::Bid,
+            bid.into(),
+        );
         for (rank, (&host, seats)) in voters.0.iter().enumerate() {
             let vote = PayloadAttestation {
                 aggregation_bits: seats.clone(),

@@ -1,0 +1,53 @@
+//! What two peers tell each other about the trees of one builder, and the cost of a parent.
+
+use cassowary_shards::STRIPE_COUNT;
+
+/// Bit `i` stands for stripe `i`.
+pub type StripeMask = u32;
+/// Milliseconds, or a penalty that weighs as much.
+pub type Cost = u16;
+
+/// The uplink, in bytes a second, whose capacity is one child for each stripe.
+const REFERENCE_RATE: f64 = 50e6 / 8.0;
+/// Below this, every link of a slow network would have the highest price. Above it, CPU time limits
+/// a node before its uplink does.
+const CAPACITY_RANGE: (f64, f64) = (STRIPE_COUNT as f64 / 4.0, STRIPE_COUNT as f64 * 4.0);
+const PRICE_AT_CAPACITY: f64 = 50.0;
+
+/// A node's path to the builder for one stripe.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Route {
+    /// The time from the builder's node on idle links.
+    pub delay: Cost,
+    /// A Bloom filter of the nodes on the path, which rules out cycles.
+    pub path: u64,
+}
+
+/// The sender's whole state towards the receiver, so a later one replaces all earlier ones.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct RouteUpdate {
+    pub builder_index: u64,
+    pub sequence: u32,
+    /// The `sequence` of the receiver's last update that the sender has applied, or 0.
+    pub acknowledged: u32,
+    /// The sender's children in all stripes.
+    pub load: u16,
+    pub capacity: u16,
+    /// The stripes that the sender pushes to the receiver.
+    pub pushed: StripeMask,
+    pub routes: [Option<Route>; STRIPE_COUNT],
+    /// The sender asks for each stripe whose delay plus price is below this. `Cost::MAX` keeps it.
+    pub limits: [Cost; STRIPE_COUNT],
+}
+
+pub fn compute_capacity(uplink_bytes_per_s: f64) -> u16 {
+    let capacity = uplink_bytes_per_s / REFERENCE_RATE * STRIPE_COUNT as f64;
+    capacity.max(CAPACITY_RANGE.0).min(CAPACITY_RANGE.1).round() as u16
+}
+
+/// Returns what a parent with `load` children costs beyond its delay. It rises steeply at the
+/// capacity, because the busiest uplink on a path decides when a large payload is complete.
+pub fn compute_price(load: usize, capacity: u16) -> u32 {
+    let utilization = load as f64 / f64::from(capacity.max(1));
+    (PRICE_AT_CAPACITY * utilization.powi(4)).min(f64::from(Cost::MAX / 2)) as u32
+}

@@ -1,0 +1,294 @@
+//! The standing trees of one builder, one for each stripe, which a distance-vector protocol builds.
+//!
+//! A node's parent is the peer with the least sum of delay and price. A peer that is asked accepts
+//! only if it is still that cheap, so simultaneous requests do not overload it. The old parent stays
+//! until the new one has accepted.
+
+use std::collections::BTreeMap;
+
+use cassowary_shards::STRIPE_COUNT;
+use rand::Rng;
+use rand::seq::SliceRandom;
+
+use super::routes::{Cost, Route, RouteUpdate, StripeMask, compute_price};
+use crate::relay::peers::PeerIndex;
+
+/// A node's bits in a path. They wrongly exclude about one in a hundred candidates at a depth of six.
+const PATH_BIT_COUNT: usize = 4;
+/// Requests to one peer that await its answer. A peer that is asked for every stripe by whoever
+/// answers first would start a chain instead of one tree for each.
+const MAX_REQUESTS_PER_PEER: usize = 2;
+/// A node changes its parent only for a gain above this.
+const MIN_GAIN: u32 = 6;
+/// How much dearer than its last offer a peer may be when a request reaches it.
+const PRICE_TOLERANCE: u32 = 10;
+const MIN_ANNOUNCED_CHANGE: u32 = 15;
+
+/// What the trees need to know about a peer.
+#[derive(Clone, Copy)]
+pub struct LinkCost {
+    pub delay: Cost,
+    /// For stripes that the peer has failed to deliver.
+    pub penalty: u32,
+}
+
+struct Link {
+    cost: LinkCost,
+    received: RouteUpdate,
+    sent: RouteUpdate,
+    pushed: StripeMask,
+    /// The `sequence` of the last update with a new request.
+    request_sequence: u32,
+    is_reply_due: bool,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Stripe {
+    parent: Option<PeerIndex>,
+    /// The peer that is asked to become the parent, and the limit in that request.
+    candidate: Option<(PeerIndex, Cost)>,
+    own_path_bits: u64,
+}
+
+/// What a peer costs as a parent beyond a stripe's delay.
+struct Quote<'a> {
+    index: PeerIndex,
+    link: &'a Link,
+    request_count: usize,
+    /// For a stripe that it pushes, and for one more.
+    price: u32,
+    next_price: u32,
+    /// For its failures, and for the stripes that already depend on it.
+    surcharge: u32,
+}
+
+impl<'a> Quote<'a> {
+    fn new(index: PeerIndex, link: &'a Link, stripes: &[Stripe]) -> Self {
+        let request_count =
+            stripes.iter().filter(|it| it.candidate.is_some_and(|it| it.0 == index)).count();
+        let stripe_count = stripes.iter().filter(|it| it.parent == Some(index)).count();
+        let RouteUpdate { load, capacity, .. } = link.received;
+        let [price, next_price] =
+            [0, request_count + 1].map(|added| compute_price(usize::from(load) + added, capacity));
+        let surcharge = link.cost.penalty + (stripe_count + request_count) as u32;
+        Self { index, link, request_count, price, next_price, surcharge }
+    }
+}
+
+pub struct Trees {
+    builder_index: u64,
+    /// The builder publishes through this node.
+    pub is_root: bool,
+    pub capacity: u16,
+    stripes: [Stripe; STRIPE_COUNT],
+    links: BTreeMap<PeerIndex, Link>,
+}
+
+impl Trees {
+    pub fn new(builder_index: u64, capacity: u16, random: &mut impl Rng) -> Self {
+        let (stripes, links) = Default::default();
+        let mut trees = Self { builder_index, is_root: false, capacity, stripes, links };
+        trees.renew_path_bits(random);
+        trees
+    }
+
+    pub fn set_link(&mut self, index: PeerIndex, cost: LinkCost) {
+        let create_link = || {
+            let (received, sent) = Default::default();
+            Link { cost, received, sent, pushed: 0, request_sequence: 0, is_reply_due: true }
+        };
+        self.links.entry(index).or_insert_with(create_link).cost = cost;
+    }
+
+    pub fn remove_link(&mut self, index: PeerIndex) {
+        self.links.remove(&index);
+        for stripe in &mut self.stripes {
+            stripe.parent.take_if(|parent| *parent == index);
+            stripe.candidate.take_if(|candidate| candidate.0 == index);
+        }
+    }
+
+    pub fn get_parents(&self) -> [Option<PeerIndex>; STRIPE_COUNT] {
+        self.stripes.map(|stripe| stripe.parent)
+    }
+
+    /// Yields each child with its stripes.
+    pub fn iter_children(&self) -> impl Iterator<Item = (PeerIndex, StripeMask)> {
+        self.links.iter().map(|(index, link)| (*index, link.pushed)).filter(|child| child.1 != 0)
+    }
+
+    /// Withdraws the requests in updates up to `sequence`, and returns the peers that were asked.
+    pub fn expire_requests(&mut self, sequence: u32) -> Vec<PeerIndex> {
+        let is_expired = |(index, _): &mut (PeerIndex, Cost)| {
+            self.links.get(index).is_none_or(|link| link.request_sequence <= sequence)
+        };
+        let candidates = self.stripes.iter_mut().filter_map(|it| it.candidate.take_if(is_expired));
+        candidates.map(|(index, _)| index).collect()
+    }
+
+    fn count_children(&self) -> usize {
+        self.links.values().map(|link| link.pushed.count_ones() as usize).sum()
+    }
+
+    fn count_stripe_children(&self, stripe: usize) -> usize {
+        self.links.values().filter(|link| link.pushed >> stripe & 1 == 1).count()
+    }
+
+    /// Gives stripes without a parent or a child new path bits, since every path may contain the old.
+    pub fn renew_path_bits(&mut self, random: &mut impl Rng) {
+        for stripe in 0..STRIPE_COUNT {
+            if self.stripes[stripe].parent.is_none() && self.count_stripe_children(stripe) == 0 {
+                let bits = rand::seq::index::sample(random, u64::BITS as usize, PATH_BIT_COUNT);
+                self.stripes[stripe].own_path_bits = bits.iter().map(|bit| 1 << bit).sum();
+            }
+        }
+    }
+
+    /// Returns this node's route if `link` were its parent.
+    fn extend_route(&self, link: &Link, stripe: usize) -> Option<Route> {
+        let bits = self.stripes[stripe].own_path_bits;
+        let route = link.received.routes[stripe].filter(|route| route.path & bits != bits)?;
+        Some(Route { delay: route.delay.checked_add(link.cost.delay)?, path: route.path | bits })
+    }
+
+    fn get_route(&self, stripe: usize) -> Option<Route> {
+        match self.is_root {
+            true => Some(Route { delay: 0, path: self.stripes[stripe].own_path_bits }),
+            false => self.extend_route(self.links.get(&self.stripes[stripe].parent?)?, stripe),
+        }
+    }
+
+    pub fn handle_update(&mut self, index: PeerIndex, update: RouteUpdate) {
+        let mut load = self.count_children();
+        let routes: [_; STRIPE_COUNT] = std::array::from_fn(|stripe| self.get_route(stripe));
+        let link = self.links.get_mut(&index);
+        let Some(link) = link.filter(|it| it.received.sequence < update.sequence) else { return };
+        link.is_reply_due |= update.acknowledged == 0;
+        for (stripe_index, stripe) in self.stripes.iter_mut().enumerate() {
+            let (bit, limit) = (1 << stripe_index, update.limits[stripe_index]);
+            if limit == 0 {
+                link.pushed &= !bit;
+            } else if limit != Cost::MAX || link.pushed & bit == 0 {
+                link.is_reply_due = true;
+                let price = compute_price(load + 1, self.capacity);
+                if routes[stripe_index].is_some_and(|it| u32::from(it.delay) + price < limit.into())
+                {
+                    link.pushed |= bit;
+                    load += 1;
+                }
+            }
+            let is_answered = update.acknowledged >= link.request_sequence;
+            let was_asked = stripe.candidate.take_if(|it| it.0 == index && is_answered).is_some();
+            if update.pushed & bit == 0 {
+                stripe.parent.take_if(|parent| *parent == index);
+            } else if was_asked {
+                stripe.parent = Some(index);
+            }
+        }
+        link.received = update;
+    }
+
+    /// Asks the cheapest peer for each stripe, if it costs less than `max_cost` and than the parent.
+    fn select_candidates(&mut self, sequence: u32, max_cost: u32, random: &mut impl Rng) {
+        let mut quotes = Vec::from_iter(
+            self.links.iter().map(|(index, link)| Quote::new(*index, link, &self.stripes)),
+        );
+        let mut order: [usize; STRIPE_COUNT] = std::array::from_fn(|stripe| stripe);
+        order.shuffle(random);
+        let mut asked = Vec::new();
+        for stripe in order {
+            let Stripe { parent, candidate: None, .. } = self.stripes[stripe] else { continue };
+            // A delay affects the whole subtree and a price only this link, so leaves give way to
+            // nodes with children. Without this weight the trees never settle.
+            let weight = 1 + self.count_stripe_children(stripe) as u32;
+            let (mut limit, mut best) = (max_cost.saturating_mul(weight), (u32::MAX, 0, 0));
+            for (position, quote) in quotes.iter().enumerate() {
+                let Some(route) = self.extend_route(quote.link, stripe) else { continue };
+                let cost = (u32::from(route.delay) + quote.surcharge) * weight;
+                if parent == Some(quote.index) {
+                    limit = limit.min((cost + quote.price).saturating_sub(MIN_GAIN * weight));
+                } else {
+                    best = best.min((cost + quote.next_price, position, route.delay));
+                }
+            }
+            let (cost, position, delay) = best;
+            if cost < limit
+                && let Some(quote) = quotes.get_mut(position)
+                && quote.request_count < MAX_REQUESTS_PER_PEER
+            {
+                let max_price = quote.next_price + (limit - cost).min(PRICE_TOLERANCE * weight);
+                let limit = u32::from(delay - quote.link.cost.delay) + max_price;
+                self.stripes[stripe].candidate =
+                    Some((quote.index, limit.min((Cost::MAX - 1).into()) as Cost));
+                *quote = Quote::new(quote.index, quote.link, &self.stripes);
+                asked.push(quote.index);
+            }
+        }
+        for (_, link) in self.links.iter_mut().filter(|(index, _)| asked.contains(index)) {
+            link.request_sequence = sequence;
+        }
+    }
+
+    /// Asks for better parents, and returns the updates to send, which get `sequence`. A changed
+    /// offer goes to children at once, and to the other peers if `is_broadcast`.
+    pub fn run_round(
+        &mut self,
+        sequence: u32,
+        max_cost: u32,
+        is_broadcast: bool,
+        random: &mut impl Rng,
+    ) -> Vec<(PeerIndex, RouteUpdate)> {
+        match self.is_root {
+            true => self.stripes.iter_mut().for_each(|it| (it.parent, it.candidate) = (None, None)),
+            false => self.select_candidates(sequence, max_cost, random),
+        }
+        let routes = std::array::from_fn(|stripe| self.get_route(stripe));
+        let (builder_index, capacity, load) =
+            (self.builder_index, self.capacity, self.count_children());
+        let mut updates = Vec::new();
+        for (&index, link) in &mut self.links {
+            let limits = self.stripes.map(|stripe| match stripe.candidate {
+                Some((candidate, limit)) if candidate == index => limit,
+                _ if stripe.parent == Some(index) => Cost::MAX,
+                _ => 0,
+            });
+            let (acknowledged, pushed, load) = (link.received.sequence, link.pushed, load as u16);
+            let update = RouteUpdate {
+                builder_index,
+                sequence,
+                acknowledged,
+                load,
+                capacity,
+                pushed,
+                routes,
+                limits,
+            };
+            if std::mem::take(&mut link.is_reply_due)
+                || link.request_sequence == sequence
+                || has_changed(&link.sent, &update, is_broadcast)
+            {
+                link.sent = update.clone();
+                updates.push((index, update));
+            }
+        }
+        updates
+    }
+}
+
+/// Returns whether the receiver of `old` needs `new`.
+fn has_changed(old: &RouteUpdate, new: &RouteUpdate, is_broadcast: bool) -> bool {
+    let [old_price, new_price] = [old, new].map(|it| compute_price(it.load.into(), it.capacity));
+    let has_stripe_changed = |stripe: usize| {
+        let is_child = new.pushed >> stripe & 1 == 1;
+        match (old.routes[stripe], new.routes[stripe]) {
+            (Some(old), Some(new)) => {
+                let change =
+                    (u32::from(old.delay) + old_price).abs_diff(u32::from(new.delay) + new_price);
+                is_broadcast && (is_child && old.path != new.path || change > MIN_ANNOUNCED_CHANGE)
+            }
+            (old, new) => old != new && (is_child || is_broadcast),
+        }
+    };
+    old.limits.iter().zip(&new.limits).any(|(old, new)| (*old == 0) != (*new == 0))
+        || (0..STRIPE_COUNT).any(has_stripe_changed)
+}

@@ -1,0 +1,74 @@
+//! The shards of a ciphertext. They have equal sizes, and the leaves of the shard root are their
+//! SHA-256 hashes.
+
+use cassowary_types::hash::hash_parts;
+use cassowary_types::merkle::MerkleTree;
+use cassowary_types::{Encode, Root, SIGNED_SEAL_BYTES, SignedPayloadSeal};
+
+use crate::{Layout, Shard, encode_shard};
+
+fn get_depth(layout: Layout) -> usize {
+    layout.get_shard_count().next_power_of_two().ilog2() as usize
+}
+
+/// Returns the padded `ciphertext` followed by its parity, and the tree of those shards.
+fn add_parity(layout: Layout, ciphertext: &[u8]) -> Option<(Vec<u8>, MerkleTree)> {
+    let Layout { data_count, shard_bytes, .. } = layout;
+    let mut bytes = Vec::with_capacity(layout.get_shard_count() * shard_bytes);
+    bytes.extend_from_slice(ciphertext);
+    bytes.resize(data_count * shard_bytes, 0);
+    if let parity_count @ 1.. = layout.get_parity_count() {
+        let parity = reed_solomon_simd::encode(data_count, parity_count, bytes.chunks(shard_bytes));
+        parity.ok()?.iter().for_each(|shard| bytes.extend_from_slice(shard));
+    }
+    let leaves = Vec::from_iter(bytes.chunks(shard_bytes).map(|data| hash_parts(&[data])));
+    Some((bytes, MerkleTree::new(&leaves, get_depth(layout))))
+}
+
+/// Returns `PayloadSeal::shard_root`, or `None` if `ciphertext` is empty or a parameter exceeds its
+/// limit.
+pub fn compute_shard_root(ciphertext: &[u8], parity_stripe_count: u64) -> Option<Root> {
+    let layout = Layout::for_ciphertext(ciphertext.len() as u64, parity_stripe_count)?;
+    Some(add_parity(layout, ciphertext)?.1.get_root())
+}
+
+pub fn split_ciphertext(layout: Layout, ciphertext: &[u8]) -> Option<(Root, Vec<Vec<u8>>)> {
+    let (bytes, tree) = add_parity(layout, ciphertext)?;
+    let shards = bytes.chunks(layout.shard_bytes).enumerate();
+    Some((tree.get_root(), shards.map(|(index, data)| encode_shard(&tree, index, data)).collect()))
+}
+
+pub fn verify_shard(seal: &SignedPayloadSeal, layout: Layout, index: usize, shard: &[u8]) -> bool {
+    Shard::decode(shard, get_depth(layout)).is_some_and(|shard| {
+        shard.data.len() == layout.shard_bytes
+            && shard.compute_root(hash_parts(&[shard.data]), index) == seal.message.shard_root
+    })
+}
+
+/// Returns the body of `Topic::SealedPayload`.
+pub fn join_shards(
+    seal: &SignedPayloadSeal,
+    layout: Layout,
+    shards: &[Option<&[u8]>],
+) -> Option<Vec<u8>> {
+    let get_data =
+        |index| Some(Shard::decode((*shards.get::<usize>(index)?)?, get_depth(layout))?.data);
+    let iter_held = |first_index: usize, count: usize| {
+        (0..count).filter_map(move |offset| Some((offset, get_data(first_index + offset)?)))
+    };
+    let (data_count, parity_count) = (layout.data_count, layout.get_parity_count());
+    let mut restored = Default::default();
+    if iter_held(0, data_count).count() < data_count {
+        let (data, parity) = (iter_held(0, data_count), iter_held(data_count, parity_count));
+        restored = reed_solomon_simd::decode(data_count, parity_count, data, parity).ok()?;
+    }
+    let mut body = seal.as_ssz_bytes();
+    body.reserve_exact(data_count * layout.shard_bytes);
+    for index in 0..data_count {
+        body.extend_from_slice(
+            get_data(index).or_else(|| restored.get(&index).map(Vec::as_slice))?,
+        );
+    }
+    body.truncate(SIGNED_SEAL_BYTES + seal.message.ciphertext_bytes as usize);
+    Some(body)
+}
