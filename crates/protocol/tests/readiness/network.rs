@@ -187,11 +187,13 @@ impl Network {
         let (now, host) = (self.read_clock(index), &mut self.hosts[index]);
         let Some(node) = host.node.as_mut().filter(|_| !host.is_paused) else { return };
         node.handle_batch(event.into_iter(), || now).unwrap();
-        // A proposal ends the first `poll` early.
-        for _ in 0..2 {
+        loop {
             node.update_head().unwrap();
             host.first_snapshot = host.first_snapshot.take().or(node.get_snapshot());
             node.poll(now).unwrap();
+            if node.get_next_deadline() > now {
+                break;
+            }
         }
         node.update_head().unwrap();
         node.take_commands().into_iter().for_each(|command| self.route_command(index, command));
