@@ -62,7 +62,7 @@ pub enum Family {
 
 impl Family {
     /// The families that seeds cycle through. The others run only when they are named.
-    pub const ROTATION: [Self; 11] = [
+    pub const ROTATION: [Self; 19] = [
         Self::Links,
         Self::Partition,
         Self::LongPartition,
@@ -74,6 +74,14 @@ impl Family {
         Self::Join,
         Self::Byzantine,
         Self::Mixed,
+        Self::SiteRestore,
+        Self::StalePeers,
+        Self::ClockRestore,
+        Self::QuickRestart,
+        Self::LostRecords,
+        Self::Blackout,
+        Self::BoundaryPartition,
+        Self::MixedRestore,
     ];
 
     pub(super) fn has_uneven_hosts(self) -> bool {

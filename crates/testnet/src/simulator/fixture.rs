@@ -30,6 +30,8 @@ pub enum FixtureKind {
     Long,
     /// Like `Short`, with 8,192 validators on two subnets in place of 128 on one.
     Wide,
+    /// Like `Short`, with 16,384 validators of uneven balances, so that one committee is evidence.
+    Uneven,
 }
 
 pub struct Fixture {
@@ -47,22 +49,30 @@ pub struct Fixture {
 
 impl Fixture {
     pub fn get_shared(kind: FixtureKind) -> &'static Self {
-        static FIXTURES: [OnceLock<Fixture>; 4] = [const { OnceLock::new() }; 4];
+        static FIXTURES: [OnceLock<Fixture>; 5] = [const { OnceLock::new() }; 5];
         let first_slot = match kind {
             FixtureKind::Genesis => 0,
-            FixtureKind::Short | FixtureKind::Wide => 22 * SLOTS_PER_EPOCH - 1,
+            FixtureKind::Short | FixtureKind::Wide | FixtureKind::Uneven => {
+                22 * SLOTS_PER_EPOCH - 1
+            }
             FixtureKind::Long => SLOTS_PER_PERIOD - 2 * SLOTS_PER_EPOCH - 1,
         };
-        let validator_count = if kind == FixtureKind::Wide { 8192 } else { 128 };
+        let validator_count = match kind {
+            FixtureKind::Wide => 8192,
+            FixtureKind::Uneven => 16_384,
+            _ => 128,
+        };
         FIXTURES[kind as usize].get_or_init(|| {
-            Self::build(first_slot, validator_count).expect("the fixture's chain is valid")
+            Self::build(first_slot, validator_count, kind == FixtureKind::Uneven)
+                .expect("the fixture's chain is valid")
         })
     }
 
-    fn build(first_slot: Slot, validator_count: usize) -> Result<Self> {
+    fn build(first_slot: Slot, validator_count: usize, has_uneven_balances: bool) -> Result<Self> {
         let mut builder = ChainBuilder::with_options(&GenesisOptions {
             seed: KEY_SEED,
             validator_count,
+            has_uneven_balances,
             genesis_time: GENESIS_TIME,
             slot_duration_ms: SLOT_DURATION.as_millis() as u64,
             ..GenesisOptions::default()

@@ -207,8 +207,8 @@ pub struct Scenario {
     pub has_builder: bool,
     /// Whether every proposer follows the protocol and reaches every node in time.
     pub has_timely_blocks: bool,
-    /// Whether light-client finality and the first head after a start are checked.
-    pub checks_restores: bool,
+    /// The hosts that stop and never return.
+    pub lost_hosts: HostSet,
     /// Each fault with its time after the start of the fixture's first slot.
     pub faults: Vec<(Duration, Fault)>,
     /// Slots after which every fault has ended. Forgers stay hostile.

@@ -268,7 +268,9 @@ impl<'a> Simulation<'a> {
     /// whole history and votes.
     fn check_recovery(&mut self) -> Result<()> {
         let World { scenario, checker, .. } = &self.world;
-        for host in self.hosts.iter_mut().filter(|host| scenario.roles[host.index].is_honest()) {
+        let must_recover =
+            |host: usize| scenario.roles[host].is_honest() && !scenario.lost_hosts.contains(host);
+        for host in self.hosts.iter_mut().filter(|host| must_recover(host.index)) {
             let index = host.index;
             let node =
                 host.get_synced_node().with_context(|| format!("host {index} does not answer"))?;

@@ -15,7 +15,7 @@ pub struct Arguments {
     /// The number of consecutive seeds. A single run also prints its scenario.
     #[arg(long, default_value_t = 1)]
     count: u64,
-    /// The kind of scenario. By default, each seed selects one of the first eleven.
+    /// The kind of scenario. By default, each seed selects one of the short families with faults.
     #[arg(long)]
     family: Option<Family>,
     /// Default: one per core.

@@ -45,7 +45,6 @@ pub struct Checker {
     honest_hosts: HostSet,
     /// Each honest host with the peers that it has banned.
     bans: BTreeSet<(HostIndex, PeerId)>,
-    checks_restores: bool,
     /// By host: what its running process reports.
     snapshots: Vec<Option<Arc<ChainSnapshot>>>,
 }
@@ -64,7 +63,6 @@ impl Checker {
             honest_hosts: (0..host_count)
                 .filter(|host| scenario.roles[*host].is_honest())
                 .collect(),
-            checks_restores: scenario.checks_restores,
             bans: BTreeSet::new(),
             snapshots: vec![None; host_count],
             ledger,
@@ -241,11 +239,9 @@ impl Checker {
         };
         let known = self.finish_wait(host, &snapshot, clock, network)?;
         self.finality.check_report(host, &snapshot, &self.ledger)?;
-        if self.checks_restores {
-            self.finality.check_light_client_updates(host, events, &snapshot)?;
-            if let Some(known) = known {
-                self.restarts.check_first_head(host, snapshot.head, known.head_slot)?;
-            }
+        self.finality.check_light_client_updates(host, events, &snapshot)?;
+        if let Some(known) = known {
+            self.restarts.check_first_head(host, snapshot.head, known.head_slot)?;
         }
         self.restarts.check_report(node, &snapshot, clock, driver, &self.convergence, network)?;
         let has_changed = previous.as_ref().is_none_or(|previous| {

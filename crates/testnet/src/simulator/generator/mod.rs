@@ -109,7 +109,7 @@ impl Generator {
             ),
             has_builder: matches!(family, Family::Flapping | Family::Byzantine) || random.random(),
             has_timely_blocks: matches!(family, Family::Baseline | Family::Flapping),
-            checks_restores: false,
+            lost_hosts: HostSet::default(),
             faults: Vec::new(),
             fault_slot_count: (first_slot + fault_epoch_count * SLOTS_PER_EPOCH)
                 .next_multiple_of(SLOTS_PER_EPOCH)
@@ -160,6 +160,7 @@ impl Generator {
             Family::ClockRestore => self.add_wrong_clock_restore(),
             Family::QuickRestart => self.repeat_restore(4, Self::add_quick_restarts),
             Family::LostRecords => self.add_lost_records(),
+            Family::Blackout if self.random.random_ratio(1, 4) => self.add_permanent_loss(),
             Family::Blackout | Family::LongOutage => self.repeat_restore(1, Self::add_blackout),
             Family::BoundaryPartition => self.add_boundary_partitions(),
             Family::MixedRestore => self.add_combined_restores(),

@@ -15,21 +15,32 @@ use crate::simulator::network::Random;
 use crate::simulator::scenario::*;
 
 const EPOCH_DURATION: Duration = convert_slots(SLOTS_PER_EPOCH);
+const PERMANENT_DOWNTIME: Duration = Duration::from_hours(365 * 24);
 const DIRECTORIES: [Directory; 3] = [Directory::Current, Directory::Old, Directory::Empty];
 
 /// The hosts' shares of the validators. They include exact halves and a host with a majority.
 const STAKE_WEIGHTS: [&[usize]; 7] =
     [&[1; 3], &[1; 4], &[1; 4], &[1; 5], &[3, 2, 2, 1], &[6, 4, 3, 2, 1], &[9, 3, 2, 2]];
 
-fn draw_roles(validator_count: usize, keyless_count: usize, random: &mut Random) -> Vec<Role> {
+fn draw_roles(
+    validator_count: usize,
+    keyless_count: usize,
+    byzantine_count: usize,
+    random: &mut Random,
+) -> Vec<Role> {
     let weights = STAKE_WEIGHTS[random.random_range(0..STAKE_WEIGHTS.len())];
     let mut validators: Vec<_> = (0..validator_count as ValidatorIndex).collect();
     validators.shuffle(random);
+    let byzantine = validators.split_off(validator_count - byzantine_count);
     let mut shares = vec![Vec::new(); weights.len() + keyless_count];
     let owners = weights.iter().enumerate().flat_map(|(host, weight)| vec![host; *weight]);
     owners.cycle().zip(validators).for_each(|(host, index)| shares[host].push(index));
     shares.shuffle(random);
-    shares.into_iter().map(Role::Validator).collect()
+    shares
+        .into_iter()
+        .map(Role::Validator)
+        .chain((byzantine_count > 0).then_some(Role::Byzantine(byzantine)))
+        .collect()
 }
 
 impl Generator {
@@ -38,12 +49,20 @@ impl Generator {
         let fixture = match random.random_range(0..12) {
             0 | 1 => FixtureKind::Genesis,
             2 => FixtureKind::Long,
+            3 if Family::ROTATION.contains(&family) => FixtureKind::Uneven,
             _ => FixtureKind::Short,
         };
         let Fixture { first_slot, validator_count, .. } = *Fixture::get_shared(fixture);
-        let keyless_count =
-            if family == Family::StalePeers { 3 } else { random.random_range(0..=1) };
-        let roles = draw_roles(validator_count, keyless_count, &mut random);
+        let is_sparse = random.random_ratio(1, 8);
+        let keyless_count = random.random_range(0..=1)
+            + if is_sparse || family == Family::StalePeers { 3 } else { 0 };
+        let byzantine_count = match family {
+            Family::StalePeers | Family::MixedRestore if random.random_ratio(1, 3) => {
+                random.random_range(4..validator_count / 4)
+            }
+            _ => 0,
+        };
+        let roles = draw_roles(validator_count, keyless_count, byzantine_count, &mut random);
         let fault_epoch_count = match family {
             Family::LongOutage => 4500,
             Family::LongAbsence => 275,
@@ -54,28 +73,31 @@ impl Generator {
         let scenario = Scenario {
             fixture,
             boot_node_count: random.random_range(1..=2),
-            target_peer_count: 12,
+            target_peer_count: if is_sparse { 3 } else { 12 },
             payload_retention: Some(if random.random_ratio(1, 4) { 32 } else { 8192 }),
             has_builder: random.random_ratio(1, 4),
             has_timely_blocks: false,
-            checks_restores: true,
+            lost_hosts: HostSet::default(),
             faults: Vec::new(),
             fault_slot_count: end_slot.next_multiple_of(SLOTS_PER_EPOCH) - first_slot,
             roles,
         };
-        Self { random, validator_host_count: scenario.roles.len(), scenario }
+        let validator_host_count = scenario.roles.iter().filter(|role| role.is_honest()).count();
+        Self { random, validator_host_count, scenario }
     }
 
-    /// Returns hosts that together have under `sixths` sixths of the validators.
-    fn draw_group(&mut self, sixths: usize) -> HostSet {
+    /// Returns honest hosts that together have under `limit_percent` of the stake.
+    fn draw_group(&mut self, limit_percent: u64) -> HostSet {
         let mut hosts: Vec<_> = (0..self.validator_host_count).collect();
         hosts.shuffle(&mut self.random);
         let max_host_count = self.random.random_range(1..=hosts.len());
-        let total_count = Fixture::get_shared(self.scenario.fixture).validator_count;
-        let mut validator_count = 0;
+        let state = &Fixture::get_shared(self.scenario.fixture).finalized.state;
+        let mut free_stake =
+            (state.compute_total_vote_weight() * limit_percent / 100).saturating_sub(1);
         let is_within_limit = |host: &HostIndex| {
-            let count = validator_count + self.scenario.roles[*host].get_validators().len();
-            (6 * count < sixths * total_count).then(|| validator_count = count).is_some()
+            let validators = self.scenario.roles[*host].get_validators().iter();
+            let stake = validators.map(|index| state.get_vote_weight(*index as usize)).sum();
+            free_stake.checked_sub(stake).inspect(|rest| free_stake = *rest).is_some()
         };
         hosts.into_iter().filter(is_within_limit).take(max_host_count).collect()
     }
@@ -83,8 +105,8 @@ impl Generator {
     /// Returns the hosts that may lose their data directory. They have under two thirds of the
     /// stake, so one voter of each justified checkpoint keeps its chain.
     fn draw_restored_hosts(&mut self) -> HostSet {
-        let sixths = self.draw_item(&[3, 3, 4]);
-        self.draw_group(sixths)
+        let limit_percent = self.draw_item(&[50, 50, 66]);
+        self.draw_group(limit_percent)
     }
 
     /// Calls `add_fault` up to `max_count` times with the same hosts.
@@ -160,12 +182,12 @@ impl Generator {
         }
     }
 
-    /// The hosts without validators, and perhaps others, are cut off early. `hosts` restart beside
-    /// them, and meet the current hosts between a moment and epochs later.
+    /// The hosts without honest validators, and perhaps others, are cut off early. `hosts` restart
+    /// beside them, and meet the current hosts between a moment and epochs later.
     pub(super) fn add_stale_peers(&mut self, hosts: HostSet) {
         let (backup_time, crash_time) = self.add_backup_and_restore(hosts);
-        let sixths = self.draw_item(&[0, 2]);
-        let (staked, roles) = (self.draw_group(sixths), &self.scenario.roles);
+        let limit_percent = self.draw_item(&[0, 33]);
+        let (staked, roles) = (self.draw_group(limit_percent), &self.scenario.roles);
         let is_stale = |host| staked.contains(host) || roles[host].get_validators().is_empty();
         let stale = self.split_hosts(|host| is_stale(host) && !hosts.contains(host)).0;
         self.scenario.faults.push((backup_time, self.create_partition(stale)));
@@ -207,7 +229,7 @@ impl Generator {
 
     /// Over half of the stake keeps the right time, since a majority's clock is the network's.
     pub(super) fn add_wrong_clock_restore(&mut self) {
-        let hosts = self.draw_group(3);
+        let hosts = self.draw_group(50);
         self.add_restore_with_clocks(hosts, hosts);
     }
 
@@ -215,7 +237,7 @@ impl Generator {
     pub(super) fn add_quick_restarts(&mut self, restored_hosts: HostSet) {
         let hosts = match self.random.random_ratio(1, 3) {
             true => (0..self.validator_host_count).collect(),
-            false => self.draw_group(6),
+            false => self.draw_group(100),
         };
         let crash_time = self.draw_crash_time();
         let backup_time = self.draw_time(crash_time - convert_slots(5), crash_time);
@@ -234,7 +256,7 @@ impl Generator {
             }
         }
         if self.random.random_ratio(1, 3) {
-            let side = self.draw_group(4);
+            let side = self.draw_group(66);
             self.add_partition_around(crash_time, side);
         }
     }
@@ -257,7 +279,7 @@ impl Generator {
     }
 
     pub(super) fn add_lost_records(&mut self) {
-        let hosts = self.draw_group(7);
+        let hosts = self.draw_group(101);
         self.add_record_losses(hosts);
     }
 
@@ -280,19 +302,27 @@ impl Generator {
                 true => self.draw_restore(Duration::ZERO),
                 false => self.draw_restart(Duration::ZERO),
             };
-            let crash = Crash { downtime: start_time - stop_time, ..crash };
+            let is_lost = self.scenario.lost_hosts.contains(host);
+            let downtime = if is_lost { PERMANENT_DOWNTIME } else { start_time - stop_time };
+            let crash = Crash { downtime, ..crash };
             self.scenario.faults.push((stop_time, Fault::Crash(host, crash)));
         }
         if self.random.random_ratio(1, 3) {
-            let side = self.draw_group(4);
+            let side = self.draw_group(66);
             self.add_partition_around(return_time, side);
         }
+    }
+
+    /// A blackout from which up to a quarter of the stake, perhaps the only boot node, never returns.
+    pub(super) fn add_permanent_loss(&mut self) {
+        self.scenario.lost_hosts = self.draw_group(26);
+        self.add_blackout(HostSet::default());
     }
 
     /// Hosts return with an empty data directory after their peers have dropped their floor's state.
     pub(super) fn add_long_absence(&mut self) {
         let downtime = self.get_end_time() - 4 * EPOCH_DURATION;
-        for host in self.draw_group(2).iter_hosts() {
+        for host in self.draw_group(33).iter_hosts() {
             let crash = Crash { downtime, data: Directory::Empty, ..Crash::EXIT };
             self.scenario.faults.push((4 * EPOCH_DURATION, Fault::Crash(host, crash)));
         }
@@ -303,16 +333,16 @@ impl Generator {
             let slot = self.scenario.fault_slot_count - epoch_count * SLOTS_PER_EPOCH;
             let start = self.draw_time(convert_slots(slot - 16), convert_slots(slot));
             let end = self.draw_time(convert_slots(slot), convert_slots(slot + 8));
-            let side = self.draw_group(4);
+            let side = self.draw_group(66);
             let partition = self.create_partition(side);
             self.add_interval((start, end), partition, Fault::Partition(Vec::new()));
         }
     }
 
     pub(super) fn add_combined_restores(&mut self) {
-        let (hosts, skewed_hosts) = (self.draw_restored_hosts(), self.draw_group(3));
+        let (hosts, skewed_hosts) = (self.draw_restored_hosts(), self.draw_group(50));
         for _ in 0..self.random.random_range(2..=4) {
-            match self.random.random_range(0..9) {
+            match self.random.random_range(0..10) {
                 0 => self.add_site_restore(hosts),
                 1 => self.add_stale_peers(hosts),
                 2 => self.add_restore_with_clocks(hosts, skewed_hosts),
@@ -321,6 +351,7 @@ impl Generator {
                 5 => self.add_blackout(hosts),
                 6 => self.add_boundary_partitions(),
                 7 => self.repeat_fault(3, Self::add_pause),
+                8 => self.repeat_fault(3, Self::add_attack),
                 _ => self.repeat_fault(2, Self::add_link_fault),
             }
         }
