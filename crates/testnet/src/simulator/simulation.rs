@@ -218,6 +218,9 @@ impl<'a> Simulation<'a> {
             .div_duration_f64(tick_duration)
             .round() as u32;
         self.world.network.schedule_event(tick_duration, Event::SlotTick);
+        if tick == 0 {
+            self.world.checker.evidence.record_slot_start(&self.world.network);
+        }
         if let Some(builder) = &mut self.builder {
             builder.handle_tick(slot, tick, &mut self.hosts, &mut self.world)?;
         }

@@ -42,12 +42,32 @@ impl Progress {
     }
 }
 
-/// A host that has run since another host's start.
+/// A host that has run since the beginning of another host's start slot.
 #[derive(Clone, Copy)]
 struct Signer {
     min_progress: Progress,
     /// The hosts that its signatures may have reached.
     receivers: HostSet,
+}
+
+/// Adds the running hosts to `signers`. Both slices are indexed by host.
+fn record_signers(
+    signers: &mut [Option<Signer>],
+    progress: &[Option<Progress>],
+    network: &Network,
+) {
+    for (host, progress) in progress.iter().enumerate() {
+        if let Some(progress) = *progress {
+            let receivers = HostSet::default().with_host(host);
+            let signer = signers[host].get_or_insert(Signer { min_progress: progress, receivers });
+            signer.min_progress = Progress::from_fields(|get_field| {
+                get_field(&progress).min(get_field(&signer.min_progress))
+            });
+        }
+    }
+    for signer in signers.iter_mut().flatten() {
+        signer.receivers = network.find_reachable_hosts(signer.receivers);
+    }
 }
 
 /// The time from a host's start to its first report.
@@ -65,6 +85,8 @@ pub struct EvidenceModel {
     /// By host: that of its running node. A Byzantine host may sign for any chain, so has none.
     progress: Vec<Option<Progress>>,
     waits: Vec<Option<Wait>>,
+    /// By host: the signers for a start in the current slot.
+    slot_signers: Vec<Option<Signer>>,
     /// The hosts that are paused or have a wrong clock.
     pub disturbed_hosts: HostSet,
 }
@@ -79,6 +101,7 @@ impl EvidenceModel {
             validators: validators.collect(),
             progress: vec![None; scenario.roles.len()],
             waits: scenario.roles.iter().map(|_| None).collect(),
+            slot_signers: vec![None; scenario.roles.len()],
             disturbed_hosts: HostSet::default(),
         }
     }
@@ -86,7 +109,7 @@ impl EvidenceModel {
     /// `needs_majority` is false if the host's record or clock can make old evidence look new.
     pub fn record_start(&mut self, host: HostIndex, needs_majority: bool, network: &Network) {
         self.waits[host] = Some(Wait {
-            signers: vec![None; self.progress.len()],
+            signers: self.slot_signers.clone(),
             reachable_hosts: (0..self.progress.len()).collect(),
             needs_majority,
         });
@@ -127,17 +150,14 @@ impl EvidenceModel {
                     && network.is_reachable(*peer, host)
             };
             wait.reachable_hosts = wait.reachable_hosts.iter_hosts().filter(is_reachable).collect();
-            for (peer, progress) in self.progress.iter().enumerate() {
-                let Some(progress) = *progress else { continue };
-                let receivers = HostSet::default().with_host(peer);
-                let signer =
-                    wait.signers[peer].get_or_insert(Signer { min_progress: progress, receivers });
-                signer.min_progress = Progress::from_fields(|get_field| {
-                    get_field(&progress).min(get_field(&signer.min_progress))
-                });
-                signer.receivers = network.find_reachable_hosts(signer.receivers);
-            }
+            record_signers(&mut wait.signers, &self.progress, network);
         }
+        record_signers(&mut self.slot_signers, &self.progress, network);
+    }
+
+    pub fn record_slot_start(&mut self, network: &Network) {
+        self.slot_signers.fill(None);
+        self.record_links(network);
     }
 
     /// Ends the wait of `host`, if it has one. Returns the progress that it must have learned of.

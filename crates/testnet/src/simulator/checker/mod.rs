@@ -14,6 +14,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use cassowary_network::BanEntry;
+use cassowary_protocol::duties::NotSigningReason;
 use cassowary_protocol::{Chain, ChainEvent, ChainSnapshot, Node};
 use cassowary_storage::{ChainStore, HistoryReader};
 use cassowary_types::p2p::{Offense, PeerId, Topic};
@@ -228,6 +229,13 @@ impl Checker {
                 network.counters.increment("honest_broken_claims");
             }
         }
+        ensure!(
+            !matches!(
+                node.get_signing_status().reason,
+                Some(NotSigningReason::DuplicateKeys { .. })
+            ),
+            "P6: stopped signing for duplicate keys, which no other host has"
+        );
         bounds::check_usage(node, driver, &mut network.counters)?;
 
         let snapshot = node.get_snapshot();

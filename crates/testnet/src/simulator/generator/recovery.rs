@@ -53,7 +53,9 @@ impl Generator {
             _ => FixtureKind::Short,
         };
         let Fixture { first_slot, validator_count, .. } = *Fixture::get_shared(fixture);
-        let is_sparse = random.random_ratio(1, 8);
+        // A paused relay, or one with a slow clock, can partition a sparse network.
+        let is_sparse = !matches!(family, Family::ClockRestore | Family::MixedRestore)
+            && random.random_ratio(1, 8);
         let keyless_count = random.random_range(0..=1)
             + if is_sparse || family == Family::StalePeers { 3 } else { 0 };
         let byzantine_count = match family {
