@@ -86,6 +86,11 @@ impl Chain {
         Ok(events)
     }
 
+    /// Tells the chain whether the evidence of readiness is sufficient.
+    pub fn set_has_evidence(&mut self, has_evidence: bool) {
+        self.states.has_evidence = has_evidence;
+    }
+
     /// Does what would otherwise delay the block of `next_slot`: the epoch transition, its hashing
     /// and shuffling, and the large disk writes. Call it late in each slot.
     pub fn precompute(&mut self, next_slot: Slot) -> Result<(), StorageError> {

@@ -29,6 +29,10 @@ pub struct States {
     pub cache: StateCache,
     /// The block that the next one probably extends.
     pub head_root: Root,
+    /// Whether the node has evidence of stake, so that a gap in its chain is an outage of the network.
+    pub has_evidence: bool,
+    /// The budget slot in which a requested block last crossed an outage.
+    outage_crossing_slot: Option<Slot>,
     config: NetworkConfig,
     store: ChainStore,
     /// The requested and the gossip budget at the start of a slot.
@@ -50,6 +54,8 @@ impl States {
         Self {
             cache: StateCache::default(),
             head_root: Root::ZERO,
+            has_evidence: false,
+            outage_crossing_slot: None,
             config,
             store,
             budget_slot: 0,
@@ -86,7 +92,10 @@ impl States {
         }
         let is_same_epoch = get_epoch(slot) == base_state.get_epoch();
         let is_expected = origin == Origin::Requested || root == self.head_root;
-        let granted_gap = if is_same_epoch || (is_expected && gap <= MAX_UNCHARGED_GAP_SLOTS) {
+        let granted_gap = if is_same_epoch
+            || (is_expected && gap <= MAX_UNCHARGED_GAP_SLOTS)
+            || (origin == Origin::Requested && self.grant_outage_crossing(tree, slot, gap))
+        {
             gap
         } else {
             self.charge(origin, gap)?
@@ -98,6 +107,15 @@ impl States {
             self.cache.insert(root, state.clone());
         }
         if granted_gap < gap { Err(LookupError::RegenerationBudget) } else { Ok(state) }
+    }
+
+    /// Returns whether the `gap` slots before `slot` are uncharged because at least their middle
+    /// half is an outage. Once a slot, that costs at most twice what a proposer needs to resume.
+    fn grant_outage_crossing(&mut self, tree: &BlockTree, slot: Slot, gap: Slot) -> bool {
+        let next_block = tree.iter_from(slot - gap + gap / 4).next();
+        self.has_evidence
+            && next_block.is_none_or(|block| block.slot > slot - gap / 4)
+            && self.outage_crossing_slot.replace(self.budget_slot) != Some(self.budget_slot)
     }
 
     /// Replays blocks from the nearest ancestor whose state is cached or stored. The finalized

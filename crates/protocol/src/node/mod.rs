@@ -307,6 +307,11 @@ impl Node {
         check_descent(chain.get_finalized_anchor(), &[floor], |_| None)?;
         let permit = self.readiness.update_phase(&mut self.importer, keys);
         self.sync.set_current(permit.is_some());
+        let is_searching = matches!(
+            self.readiness.get_readiness(),
+            Readiness::Waiting { reason: crate::WaitReason::PeerSearch, .. }
+        );
+        self.importer.chain.set_has_evidence(permit.is_some() || is_searching);
         let Some(permit) = permit else {
             self.duties.disable();
             return Ok(());
