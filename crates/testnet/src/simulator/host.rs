@@ -251,6 +251,7 @@ impl Host {
             (crash.data == Directory::Empty, "empty_data_directories"),
             (crash.keys == Directory::Old, "old_keys_directories"),
             (crash.keys == Directory::Empty, "lost_keys_directories"),
+            (crash.is_key_removed, "removed_keys"),
         ] {
             network.counters.add(name, is_counted.into());
         }

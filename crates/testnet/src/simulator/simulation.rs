@@ -282,7 +282,12 @@ impl<'a> Simulation<'a> {
                 get_start_slot(epoch) >= self.recovery_slot,
                 "host {index} has finalized only epoch {epoch}"
             );
-            for validator in host.get_validators(scenario) {
+            // The inactivity leak can eject a validator.
+            let state = node.get_chain().get_head_state().clone();
+            let is_active = |index: &&u32| {
+                state.get_validator((**index).into()).is_some_and(|it| it.exit_epoch.is_none())
+            };
+            for validator in host.get_validators(scenario).iter().filter(is_active) {
                 ensure!(
                     checker.signatures.has_voted_since(*validator, self.recovery_slot),
                     "validator {validator} of host {index} does not vote"

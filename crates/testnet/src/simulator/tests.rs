@@ -135,6 +135,52 @@ fn node_returns_by_itself_after_an_hour() {
 }
 
 #[test]
+fn promises_hold_when_a_cut_off_site_is_restored() {
+    let names = "partitions old_data_directories old_keys_directories checked_restores";
+    check_seeds(Family::SiteRestore, 0..4, names);
+}
+
+#[test]
+fn restored_nodes_do_not_take_stale_peers_for_the_network() {
+    check_seeds(Family::StalePeers, 0..3, "partitions old_keys_directories checked_restores");
+}
+
+#[test]
+fn promises_hold_when_restored_nodes_have_wrong_clocks() {
+    check_seeds(Family::ClockRestore, 0..3, "slow_clocks checked_restores");
+}
+
+#[test]
+fn promises_hold_across_quick_restarts() {
+    check_seeds(Family::QuickRestart, 0..3, "kills power_losses checked_restores");
+}
+
+#[test]
+fn every_validator_resumes_after_signing_records_are_lost() {
+    check_seeds(Family::LostRecords, 0..3, "lost_keys_directories removed_keys");
+}
+
+#[test]
+fn network_resumes_after_a_blackout() {
+    check_seeds(Family::Blackout, 0..4, "kills power_losses checked_restores");
+}
+
+#[test]
+fn light_client_finality_is_monotonic_across_short_partitions() {
+    check_seeds(Family::BoundaryPartition, 0..5, "heals reorgs");
+}
+
+#[test]
+fn promises_hold_under_combined_restores() {
+    check_seeds(Family::MixedRestore, 0..3, "partitions checked_restores");
+}
+
+#[test]
+fn every_node_follows_the_first_blocks_after_an_outage_of_weeks() {
+    check_seeds(Family::LongOutage, [0], "checked_catch_ups");
+}
+
+#[test]
 fn run_has_a_thread_whose_name_a_panic_prints() {
     let read_name = || Ok(std::thread::current().name().map(str::to_owned));
     let name = super::run_in_named_thread("--seed 7".into(), read_name).expect("no panic");

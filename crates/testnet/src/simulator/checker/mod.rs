@@ -179,6 +179,12 @@ impl Checker {
         let Some(known) = self.evidence.finish_wait(host, &snapshot.finalized.state)? else {
             return Ok(None);
         };
+        // Nothing tells such a node from one of a new network.
+        let config = &self.ledger.config;
+        let looks_new = clock < config.get_slot_start(0)
+            && snapshot.head.slot == 0
+            && !self.restarts.has_report_since(host, config.get_slot_start(1));
+        let known = if looks_new { Progress::default() } else { known };
         if self.restarts.take_are_keys_replaced(host) {
             let activity = &mut self.signatures.activities[host];
             let is_finality_lost = self.finality.limit_reports(host, known);

@@ -83,6 +83,11 @@ impl RestartChecker {
         self.hosts[host].report_time.is_some_and(|time| clock <= time + MAX_QUICK_RESTART_GAP)
     }
 
+    /// Returns whether the keys directory can record a report at or after `time`.
+    pub fn has_report_since(&self, host: HostIndex, time: Timestamp) -> bool {
+        self.hosts[host].report_time >= Some(time)
+    }
+
     pub fn take_are_keys_replaced(&mut self, host: HostIndex) -> bool {
         std::mem::take(&mut self.hosts[host].are_keys_replaced)
     }
