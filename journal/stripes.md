@@ -1,0 +1,84 @@
+# Striped and sealed payloads
+
+## Problem
+
+In 0.3.0 a node fetched a whole payload from the first peer that sent its header. Early nodes therefore
+uploaded five or more copies in a row. That was invisible on links without a rate limit. On 50 Mbit/s
+uplinks, 727 KiB needed 2,735 ms to reach 100 nodes, against a bound of 206.
+
+## Designs that were rejected on paper
+
+| Design | Why not |
+| --- | --- |
+| One shared tree for each stripe, with an elected root | The way to the root adds up to one crossing of the world, 80 ms of a budget of 170. |
+| Trees within regions, and a push between regions | It needs a notion of region, which real networks do not have. |
+| Trees built anew in each slot by a wave behind the block | About 240 packets a node and slot, more than the median payload has. |
+| One distance for each builder, with stripes divided among nearer peers | The last nodes upload nothing, so the first must upload two copies: 238 ms of transmission instead of 130. |
+| Shards in QUIC datagrams | A Merkle branch is 14% of a datagram, and 6% of a 4 KiB shard. Streams also retransmit for free. |
+| Unsigned parity for plain envelopes | Any relay could race a forged shard root. |
+
+What remained is a distance-vector protocol for each builder and stripe. The bid names the builder seven
+seconds before its first reveal, which is enough to build its trees.
+
+## Tuning the trees
+
+These figures come from a throwaway model: real `Relay`s, frames on rate-limited links in five regions, 100 nodes
+at 100/50 Mbit/s with 12 near and 12 random peers, the true uplink rate, and the mean of four seeds. Each row
+adds to the one before. Times are p99 in ms. "Updates" are route frames received by a node in the first and the third slot.
+
+| Change | 91 KiB | 727 KiB | Updates |
+| --- | --- | --- | --- |
+| Parent by delay + 30 ms × load⁴, the parent checks the price; plain shards | 204 | 402 | 2,737; 142 |
+| The accepted cost rises with time, as in Dijkstra's algorithm | 182 | 387 | 1,793; 89 |
+| Price 100 ms × load² | 183 | 375 | 1,877; 98 |
+| Shards leave oldest first, not round-robin among peers | 202 | 347 | 1,957; 221 |
+| Delay weighs by the node's own children in the stripe | 170 | 350 | 857; 7 |
+| A root offers 70% of its capacity | 167 | 330 | 935; 4 |
+| Two parity stripes | 151 | 297 | 935; 5 |
+| Price 50 ms × load⁴, slower and rarer offers (the defaults) | 150 | 293 | 788; 1 |
+
+A centrally built prototype without verification had reached 142 and 287.
+
+- **The weight was the one that mattered.** Without it, leaves and inner nodes compete as equals for the early
+  uplinks, each move changes a subtree's cost, and the trees never settle. I had expected a steeper price to
+  give better balance. With load¹⁰ they oscillated for ever: 2,400 updates a slot and 605 ms. Moving with a
+  probability of 0.2 only slowed the oscillation.
+- **The price must not be passed on** in a node's own offer. Otherwise a sibling is always dearer than the root, and nobody
+  leaves an overloaded root.
+- **Round-robin among peers is wrong for shards.** A child with three stripes gets each at a third of the rate.
+- **Two Bloom bits for a node were too few.** All paths of a stripe share their first hops, so about 6% of the nodes
+  found themselves in every path of some stripe. Four bits, and new bits for a stripe without a route, fixed it.
+
+## Parity
+
+| Case, p99 ms for 91; 727 KiB | Uncoded | Two parity stripes |
+| --- | --- | --- |
+| No loss | 180; 332 | 150; 291 |
+| 0.25% loss on each link | 256; 443 | 152; 300 |
+| Copies received | 1.05 | 1.19 |
+| Ciphertext complete on home links with a fifth of the relays lying: first payload; fourth | 1,700; 445 | 1,271; 317 |
+
+Parity wins even without loss, since a node need not wait for its two slowest trees. A loss near the root
+takes a stripe from a whole region, so no near peer can repair it.
+
+Both stay. A ciphertext that is sent early has three seconds, so it goes uncoded: 12% fewer bytes, no decoding,
+and the library's 8 MiB table is never touched. An unsealed one has parity. A plain envelope cannot.
+
+## Repair
+
+The first version doubled its timeout at each stall and asked whoever offered a stripe. A lying parent offers
+exactly what it withholds, so the first ciphertext among a fifth of liars took 4,107 ms. Asking such a parent
+last, and doubling only after duplicates, gave 1,700.
+
+Repairing stripes that have not started once 48 shards are held, without a timeout, took the case of a tenth
+of the nodes just killed from 682 to 646 ms (unsealed, 727 KiB). With 24 shards it was 622, but healthy slots then sent four
+needless queries a node. That case stays slow because a repaired stripe crosses each level of the tree only after two more round trips.
+
+Answering each query only once, instead of once for each stripe, looked like a saving of packets. It took the
+ciphertext among liars to 2,648 ms, and the packets had been route updates all along. It was reverted.
+
+## Known weakness
+
+Delays and capacities are claims. A peer that claims no delay attracts its region's trees and delays one
+payload until repair has run. It is then penalized, but identities are free. A sealed payload absorbs that;
+an unsealed one does not.
