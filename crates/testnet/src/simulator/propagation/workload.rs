@@ -57,7 +57,7 @@ pub struct SlotPlan {
     pub start_time: Timestamp,
     pub proposer: HostIndex,
     pub builder: HostIndex,
-    /// The length of the message that reveals the payload.
+    /// The length of the messages that reveal the payload.
     pub reveal_bytes: usize,
     slot: Slot,
     block: Bytes,
@@ -152,7 +152,11 @@ impl SlotPlan {
                 add_publication(host, Trigger::Time(time), Topic::Aggregate, body);
             }
         }
-        let reveal_bytes = payload_parts.last().map_or(0, |(.., body)| body.len());
+        let reveal_bytes = payload_parts
+            .iter()
+            .filter(|part| matches!(part.0, Trigger::Time(_)))
+            .map(|(.., body)| body.len())
+            .sum();
         Ok(Self {
             start_time,
             proposer,
