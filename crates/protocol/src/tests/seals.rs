@@ -7,7 +7,7 @@ use crate::chain::Chain;
 use crate::import::{Context, Importer, Source};
 use crate::votes::Pools;
 use cassowary_shards::encrypt_envelope;
-use cassowary_state::{BuiltBlock, ChainBuilder, derive_builder_secret_key};
+use cassowary_state::{BlockOptions, BuiltBlock, ChainBuilder, derive_builder_secret_key};
 use cassowary_storage::{ChainStore, MemoryDisk};
 use cassowary_types::p2p::{NetworkCommand, PeerId, Topic};
 use cassowary_types::*;
@@ -33,7 +33,8 @@ impl Fixture {
         store.initialize(builder.get_anchor()).unwrap();
         let importer =
             Importer::new(Chain::open(config.clone(), store.clone()).unwrap(), Pools::new());
-        let built = builder.build_block(&Default::default()).unwrap();
+        let built =
+            builder.build_block(&BlockOptions { builder_index: 0, ..Default::default() }).unwrap();
         Self { config, store, importer, built, commands: Vec::new(), slot: 1 }
     }
 
