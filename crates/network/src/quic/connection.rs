@@ -185,6 +185,8 @@ impl Connection {
             StreamEvent::Stopped { id, .. } if id.dir() == Dir::Uni => {
                 return Err(CloseCause::ProtocolError);
             }
+            // quinn must not reset a stream that has not been accepted. `send_response` does it later.
+            StreamEvent::Stopped { .. } if !self.is_admitted => {}
             StreamEvent::Finished { id: stream } | StreamEvent::Stopped { id: stream, .. } => {
                 let is_delivered = matches!(event, StreamEvent::Finished { .. });
                 if !is_delivered {

@@ -438,8 +438,9 @@ impl Transport {
         }
         let Some(connection) = self.touch_connection(id) else { return false };
         let is_open = connection.quic.send_stream(stream).stopped() == Ok(None);
-        if is_open {
-            connection.sender.push_message(queue, stream, record);
+        match is_open {
+            true => connection.sender.push_message(queue, stream, record),
+            false => connection.sender.cancel_message(&mut connection.quic, stream),
         }
         is_open
     }

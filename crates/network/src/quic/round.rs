@@ -1,14 +1,15 @@
 //! The packets that the uplink sent in one interval, and what their acknowledgements show.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use super::ConnectionId;
 use super::feedback::{DelaySample, Outcome};
-use super::window::MAX_RANDOM_LOSS;
 use crate::limits::{MAX_ACKNOWLEDGEMENT_DELAY, PACKET_BYTES, WIRE_PACKET_BYTES};
 
 /// A round is evaluated after this time even if acknowledgements are missing.
 const MAX_FEEDBACK_DELAY: Duration = Duration::from_secs(1);
+const MIN_UNWITNESSED_CONNECTIONS: usize = 6;
 const MAX_BATCHES: usize = 4096;
 /// The resolution of a bound's start.
 const START_INTERVAL: Duration = Duration::from_millis(1);
@@ -34,6 +35,8 @@ pub struct Round {
     /// The time by which every peer should have acknowledged.
     settles_at: Instant,
     batches: Vec<Batch>,
+    /// The connections that were pinged to measure this round's queue.
+    pub witnesses: Vec<ConnectionId>,
     pub data_bytes: u64,
     acknowledged_bytes: u64,
     lost_bytes: u64,
@@ -46,6 +49,7 @@ impl Round {
             ends_at: started_at + duration,
             settles_at: started_at + duration,
             batches: Vec::new(),
+            witnesses: Vec::new(),
             data_bytes: 0,
             acknowledged_bytes: 0,
             lost_bytes: 0,
@@ -148,28 +152,32 @@ impl Round {
         self.batches.iter().filter_map(|batch| Some(batch.sample?.0.max_delay)).min()
     }
 
-    /// Returns the least queueing delay from 40% to 95% of the bytes, if several connections measured
-    /// it. By then a burst has built its queue, and the small packets after a burst are left out.
+    /// Returns the least queueing delay from 40% to 95% of the bytes. By then a burst has built its
+    /// queue, and the small packets after a burst are left out. Returns `None` unless a witness and
+    /// another connection have measured it, or more connections than are likely to be all slow.
     pub fn get_common_delay(&self) -> Option<Duration> {
         let range = self.acknowledged_bytes * 40 / 100..=self.acknowledged_bytes * 95 / 100;
-        let mut delays = self.iter_positions().filter_map(|(position, batch)| {
+        let delays = self.iter_positions().filter_map(|(position, batch)| {
             let (sample, offset) = batch.sample?;
             range
                 .contains(&(position + offset))
                 .then_some((sample.get_likely_delay(), batch.connection))
         });
-        let (delay, connection) = delays.clone().min()?;
-        delays.any(|(_, other)| other != connection).then_some(delay)
+        let connections: BTreeSet<_> = delays.clone().map(|(_, connection)| connection).collect();
+        let has_witness = self.witnesses.iter().any(|witness| connections.contains(witness));
+        let min_count = if has_witness { 2 } else { MIN_UNWITNESSED_CONNECTIONS };
+        delays.map(|(delay, _)| delay).min().filter(|_| connections.len() >= min_count)
     }
 
-    /// Returns whether more was lost than at random, and on a third of the connections or more.
-    pub fn has_common_loss(&self) -> bool {
+    /// Returns the share of bytes lost, or 0 if under a third of the connections lost any.
+    pub fn get_common_loss(&self) -> f64 {
         let count_connections = |filter: fn(&&Batch) -> bool| {
             let connections = self.batches.iter().filter(filter).map(|batch| batch.connection);
-            connections.collect::<std::collections::BTreeSet<_>>().len()
+            connections.collect::<BTreeSet<_>>().len()
         };
-        self.lost_bytes as f64
-            > MAX_RANDOM_LOSS * (self.acknowledged_bytes + self.lost_bytes) as f64
-            && count_connections(|batch| batch.has_loss) >= 2.max(count_connections(|_| true) / 3)
+        match count_connections(|batch| batch.has_loss) >= 2.max(count_connections(|_| true) / 3) {
+            true => self.lost_bytes as f64 / (self.acknowledged_bytes + self.lost_bytes) as f64,
+            false => 0.0,
+        }
     }
 }

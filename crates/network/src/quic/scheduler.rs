@@ -300,7 +300,7 @@ impl Transport {
             connection.flush_queue = Some(queue.clamp(Queue::Shard, Queue::Repair));
             self.refresh_connection(id);
         }
-        if queue.is_bulk() && self.uplink.take_witness_request() {
+        if self.uplink.take_witness_request() {
             self.ping_witness(id);
         }
         Some(transmit)
@@ -314,6 +314,7 @@ impl Transport {
             candidates.map(|it| (it.path.in_flight_bytes > 0, it.id <= last, it.id)).min()
         {
             self.scheduler.last_witness = id;
+            self.uplink.get_open_round(self.now).witnesses.push(id);
             self.send_ping(id);
             self.refresh_connection(id);
         }

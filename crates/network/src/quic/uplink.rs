@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use super::pacer::Pacer;
 use super::round::Round;
+use super::window::MAX_RANDOM_LOSS;
 use crate::limits::WIRE_PACKET_BYTES;
 
 /// In bytes a second. One burst corrects too high a rate, whereas too low a rate would delay it.
@@ -29,8 +30,12 @@ const BUSY_ROUND_BYTES: u64 = MIN_ROUND_BYTES as u64 * 3 / 4;
 const MIN_CAPACITY_SHARE: f64 = 0.5;
 /// One overflow multiplies the capacity by no less than this.
 const MAX_CAPACITY_DECREASE: f64 = 0.2;
+/// More is not lost in a queue that another flow has filled, even in its slow start.
+const MAX_SHARED_QUEUE_LOSS: f64 = 0.7;
 /// A round that uses this share of the rate had enough data.
 const SATURATION: f64 = 0.6;
+/// After this time without a busy round, a rate that was lowered to drain a queue is restored.
+const IDLE_DURATION: Duration = Duration::from_secs(3);
 
 pub struct Uplink {
     pub pacer: Pacer,
@@ -44,6 +49,8 @@ pub struct Uplink {
     witness_bytes: u64,
     lowered_at: Instant,
     probed_at: Instant,
+    /// The time at which the last busy round was evaluated.
+    busy_at: Instant,
 }
 
 impl Uplink {
@@ -56,6 +63,7 @@ impl Uplink {
             witness_bytes: 0,
             lowered_at: now,
             probed_at: now,
+            busy_at: now,
         }
     }
 
@@ -97,14 +105,19 @@ impl Uplink {
                 self.evaluate_round(&round, bound, now);
             }
         }
+        if now >= self.busy_at + IDLE_DURATION {
+            self.pacer.rate = self.pacer.rate.max(UTILIZATION * self.capacity);
+        }
     }
 
     fn evaluate_round(&mut self, round: &Round, bound: f64, now: Instant) {
         self.capacity = self.capacity.max(bound);
-        let (delay, burst) = (round.get_common_delay().unwrap_or_default(), self.get_burst());
-        let (has_queue, has_loss) = (delay > burst * 3 / 2, round.has_common_loss());
+        let (common_delay, loss) = (round.get_common_delay(), round.get_common_loss());
+        let (delay, burst) = (common_delay.unwrap_or_default(), self.get_burst());
+        let (has_queue, has_loss) = (delay > burst * 3 / 2, loss > MAX_RANDOM_LOSS);
         let is_busy = round.data_bytes >= BUSY_ROUND_BYTES;
-        let has_built_queue = round.get_min_delay() <= Some(burst.max(delay * 2 / 3));
+        self.busy_at = if is_busy { now } else { self.busy_at };
+        let has_built_queue = round.get_min_delay() <= Some(burst.max(delay / 3));
         self.is_capacity_known |= is_busy && has_built_queue;
         // The bound of a round that ran out of data may be far below the link's rate.
         let is_saturated = round.get_mean_rate() >= self.pacer.rate * SATURATION;
@@ -112,15 +125,18 @@ impl Uplink {
             self.pacer.rate = self.pacer.rate.max(UTILIZATION * bound);
         }
         if is_busy && self.is_capacity_known && (has_queue || has_loss) {
-            if has_queue && has_loss && has_built_queue {
+            if has_queue && has_loss && (has_built_queue || loss > MAX_SHARED_QUEUE_LOSS) {
                 self.capacity = bound.max(self.capacity * MAX_CAPACITY_DECREASE);
             }
-            let share = if is_saturated { MIN_CAPACITY_SHARE } else { 1.0 };
+            let share = if is_saturated && has_queue { MIN_CAPACITY_SHARE } else { 1.0 };
             let rate = MIN_RATE.max(UTILIZATION * bound.max(self.capacity * share));
             if rate < self.pacer.rate {
                 (self.pacer.rate, self.lowered_at) = (rate, now);
             }
-        } else if is_saturated && delay < burst / 4 && round.started_at >= self.probed_at {
+        } else if is_saturated
+            && common_delay.or(round.get_min_delay()) < Some(burst / 4)
+            && round.started_at >= self.probed_at
+        {
             // Without an idle moment there is no burst, and the bound cannot exceed the rate.
             self.pacer.forgive_debt(burst);
             self.probed_at = now;

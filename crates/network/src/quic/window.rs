@@ -17,8 +17,12 @@ const TARGET_DELAY: Duration = Duration::from_millis(12);
 pub const MAX_RANDOM_LOSS: f64 = 0.1;
 /// Half of Cubic's step, because batches of packets meet a full queue more often than single ones.
 const TCP_DECREASE: f64 = 0.85;
-/// The queueing delay that the first increase after a decrease can cause. Each further one doubles.
+/// The queueing delay that the first increase after a decrease can cause. Further ones double it.
 const PROBE_DELAY: Duration = Duration::from_millis(2);
+const MAX_PROBE_DELAY: Duration = Duration::from_millis(24);
+/// A round that uses less of the window says nothing about it.
+const MIN_USED_SHARE: f64 = 0.3;
+const MAX_DECREASE: f64 = 0.35;
 /// Hosts' scheduling delays dominate shorter round trips.
 const MIN_ROUND_TRIP: Duration = Duration::from_millis(1);
 
@@ -27,6 +31,7 @@ struct Round {
     started_at: Instant,
     acknowledged_bytes: f64,
     lost_bytes: f64,
+    /// Of the second half.
     min_delay: Duration,
 }
 
@@ -41,8 +46,7 @@ pub struct Window {
     tcp_bytes: f64,
     /// The next increase as a share of `bytes`. 1 is slow start.
     growth: f64,
-    /// The last round decreased the window, which this round's measurements do not show yet.
-    is_recovering: bool,
+    decreased_at: Instant,
     round: Round,
 }
 
@@ -52,7 +56,7 @@ impl Window {
             bytes: INITIAL_BYTES,
             tcp_bytes: INITIAL_TCP_BYTES,
             growth: 1.0,
-            is_recovering: false,
+            decreased_at: now,
             round: Round::new(now),
         }
     }
@@ -69,24 +73,28 @@ impl Window {
 
     pub fn record_outcome(&mut self, outcome: Outcome) {
         match outcome.is_lost {
+            true if outcome.sent_at < self.decreased_at => {}
             true => self.round.lost_bytes += outcome.byte_count as f64,
             false => self.round.acknowledged_bytes += outcome.byte_count as f64,
         }
     }
 
     pub fn record_sample(&mut self, sample: &DelaySample, min_round_trip: Duration, now: Instant) {
-        self.round.min_delay = self.round.min_delay.min(sample.get_likely_delay());
-        if sample.sent_at >= self.round.started_at {
-            let round = std::mem::replace(&mut self.round, Round::new(now));
-            if !std::mem::take(&mut self.is_recovering) {
-                self.finish_round(&round, min_round_trip.max(MIN_ROUND_TRIP));
+        if now >= self.round.started_at + min_round_trip / 2 {
+            self.round.min_delay = self.round.min_delay.min(sample.get_likely_delay());
+            if sample.sent_at >= self.round.started_at {
+                let round = std::mem::replace(&mut self.round, Round::new(now));
+                // The round after a decrease still shows the earlier window.
+                if round.started_at > self.decreased_at {
+                    self.finish_round(&round, min_round_trip.max(MIN_ROUND_TRIP), now);
+                }
             }
         }
     }
 
-    fn finish_round(&mut self, round: &Round, round_trip: Duration) {
+    fn finish_round(&mut self, round: &Round, round_trip: Duration, now: Instant) {
         let sent_bytes = round.acknowledged_bytes + round.lost_bytes;
-        let is_used = sent_bytes >= self.bytes / 2.0;
+        let is_used = sent_bytes >= self.bytes * MIN_USED_SHARE;
         let has_overflowed = round.lost_bytes > MIN_BYTES.max(sent_bytes * MAX_RANDOM_LOSS);
         if round.lost_bytes > 0.0 {
             self.tcp_bytes = MIN_BYTES.max(self.tcp_bytes * TCP_DECREASE);
@@ -97,16 +105,23 @@ impl Window {
         if has_overflowed || (is_used && round.min_delay > TARGET_DELAY) {
             let delay_factor =
                 (round_trip + TARGET_DELAY / 2).div_duration_f64(round_trip + round.min_delay);
-            self.bytes *= (delay_factor.min(1.0) * round.acknowledged_bytes / sent_bytes).max(0.5);
+            let delivered_bytes =
+                if has_overflowed { round.acknowledged_bytes } else { self.bytes };
+            self.bytes =
+                (delivered_bytes * delay_factor).clamp(self.bytes * MAX_DECREASE, self.bytes);
             self.growth = PROBE_DELAY.div_duration_f64(round_trip).min(0.5);
         } else if is_used {
-            self.bytes *= 1.0 + self.growth;
-            if round.min_delay < TARGET_DELAY / 4 {
-                self.growth = (2.0 * self.growth).min(1.0);
+            self.bytes =
+                self.bytes.max((self.bytes * (1.0 + self.growth)).min(sent_bytes / MIN_USED_SHARE));
+            if round.min_delay < TARGET_DELAY / 4 && self.growth < 1.0 {
+                let max_growth = MAX_PROBE_DELAY.div_duration_f64(round_trip).min(0.5);
+                self.growth = (2.0 * self.growth).min(max_growth);
             }
         }
         self.tcp_bytes = self.tcp_bytes.min(MAX_CONGESTION_WINDOW_BYTES as f64);
         self.bytes = self.bytes.clamp(self.tcp_bytes, MAX_CONGESTION_WINDOW_BYTES as f64);
-        self.is_recovering = self.bytes < previous_bytes;
+        if self.bytes < previous_bytes {
+            self.decreased_at = now;
+        }
     }
 }

@@ -76,6 +76,76 @@ fn subscribe_blocks(network: &mut TestNetwork) {
 }
 
 #[test]
+fn uploads_fill_any_link_despite_random_loss_and_keep_its_queue_short() {
+    for (up_mbit, loss_percent, client_count) in [
+        (1.0, 0.25, 4),
+        (25.0, 0.0, 8),
+        (50.0, 0.0, 1),
+        (50.0, 0.5, 1),
+        (50.0, 0.5, 8),
+        (50.0, 3.0, 4),
+        (200.0, 0.0, 4),
+    ] {
+        for seed in SEEDS {
+            let mut network = connect_star(AccessLink::new(100.0, up_mbit, loss_percent), 8, seed);
+            for client in 1..=client_count {
+                start_download(
+                    &mut network,
+                    client,
+                    0,
+                    (up_mbit as usize / client_count).max(1) * 8000,
+                );
+            }
+            network.run_for(4 * SECOND);
+            let label = format!("{up_mbit} Mbit/s, {loss_percent}% loss, {client_count} clients");
+            let figures = measure(&mut network, &label, 12 * SECOND);
+            assert!(figures.mbit_s > 0.88 * up_mbit - 0.1);
+            assert!(
+                figures.median_ms < 12.0 + 30.0 / up_mbit && figures.p95_ms < 25.0 + 30.0 / up_mbit
+            );
+        }
+    }
+}
+
+#[test]
+fn downloads_from_fast_peers_fill_the_downlink() {
+    for server_count in [1, 8] {
+        for seed in SEEDS {
+            let mut network = connect_star(AccessLink::HOME, 8, seed);
+            network.probe_hosts = (8, 0);
+            (1..=server_count)
+                .for_each(|server| start_download(&mut network, 0, server, 800_000 / server_count));
+            network.run_for(4 * SECOND);
+            let figures = measure(&mut network, &format!("{server_count} servers"), 10 * SECOND);
+            assert!(figures.mbit_s > 80.0 && figures.median_ms < 25.0);
+        }
+    }
+}
+
+#[test]
+fn one_burst_a_slot_finds_the_rate_and_follows_its_changes() {
+    for seed in SEEDS {
+        let mut network = connect_star(AccessLink::HOME, 12, seed);
+        subscribe_blocks(&mut network);
+        for (up_mbit, burst_count) in [(50.0, 1), (25.0, 2), (200.0, 2), (10.0, 2), (50.0, 2)] {
+            network.links.set_link(0, AccessLink { up_mbit, ..AccessLink::HOME });
+            for _ in 0..burst_count {
+                publish_block(&mut network, 60_000);
+                network.run_for(8 * SECOND);
+            }
+            let estimate = network.nodes[0].core.get_uplink_rate().unwrap() / 125_000.0;
+            println!("{up_mbit} Mbit/s: estimated {estimate:.1} after {burst_count} bursts");
+            assert!((0.85..1.1).contains(&(estimate / up_mbit)));
+        }
+        network.links.set_link(0, AccessLink::UNIFORM);
+        let (duration, bound) =
+            (publish_block(&mut network, 60_000), SECOND * 12 * 60_000 / 6_250_000);
+        println!("a burst takes {duration:.0?}, and its bytes alone {bound:.0?}");
+        assert!(duration < bound * 6 / 5);
+    }
+}
+
+#[test]
 fn block_passes_the_history_that_fills_the_uplink() {
     for seed in SEEDS {
         let mut network = connect_star(AccessLink::UNIFORM, 8, seed);
@@ -83,8 +153,6 @@ fn block_passes_the_history_that_fills_the_uplink() {
         let idle_duration = publish_block(&mut network, 4000);
         (1..=8).for_each(|client| start_download(&mut network, client, 0, 500_000));
         network.run_for(2 * SECOND);
-        let figures = measure(&mut network, "history", 4 * SECOND);
-        assert!(figures.median_ms < 12.0 && figures.p95_ms < 25.0);
         let duration = (0..5).map(|_| publish_block(&mut network, 4000)).max().unwrap();
         println!(
             "a block takes {idle_duration:.1?} on the idle link, and at most {duration:.1?} beside history"
@@ -107,6 +175,30 @@ fn history_keeps_its_share_beside_a_higher_class_and_peers_get_equal_parts() {
     );
     let amounts = network.nodes[1..=3].iter().map(|node| node.downloaded_bytes);
     assert!(amounts.clone().min().unwrap() * 5 > amounts.max().unwrap() * 4);
+}
+
+#[test]
+fn slow_receivers_do_not_lower_the_uplink_rate() {
+    for seed in SEEDS {
+        let slow_link = AccessLink::new(4.0, 4.0, 0.0);
+        let links = [AccessLink::UNIFORM, slow_link, slow_link, slow_link].into_iter();
+        let mut network = TestNetwork::connect(links.chain([AccessLink::DATA_CENTRE; 8]), seed);
+        subscribe_blocks(&mut network);
+        publish_block(&mut network, 20_000);
+        (1..=3).for_each(|client| start_download(&mut network, client, 0, 100_000));
+        let mut estimates: Vec<_> = (0..100)
+            .map(|_| {
+                network.run_for(SECOND / 5);
+                (network.nodes[0].core.get_uplink_rate().unwrap() / 125_000.0) as u64
+            })
+            .collect();
+        estimates.sort();
+        println!(
+            "least and fifth-least of 100 estimates: {} and {} Mbit/s",
+            estimates[0], estimates[4]
+        );
+        assert!(estimates[0] >= 22 && estimates[4] >= 37);
+    }
 }
 
 #[test]
@@ -141,7 +233,11 @@ fn link_is_shared_with_a_tcp_flow() {
                 "upload {is_upload}, {peer_count} peers, {queue_ms} ms, TCP first {is_tcp_first}"
             );
             let Figures { mbit_s, tcp_mbit_s, .. } = measure(&mut network, &label, 40 * SECOND);
-            assert!(mbit_s.min(tcp_mbit_s) > 4.0 && mbit_s + tcp_mbit_s > 22.0);
+            assert!(
+                mbit_s > 4.0
+                    && tcp_mbit_s > 15.0 / (1 + peer_count) as f64
+                    && mbit_s + tcp_mbit_s > 22.0
+            );
         }
     }
 }
