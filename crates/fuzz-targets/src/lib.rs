@@ -14,12 +14,13 @@ mod node;
 mod relay;
 mod state_pieces;
 mod stored_files;
+mod transport;
 
 pub use input::Input;
 
 pub type Target = fn(&mut Input);
 
-pub const TARGETS: [(&str, Target); 14] = [
+pub const TARGETS: [(&str, Target); 15] = [
     ("anchor-file", state_pieces::check_anchor_file),
     ("api", api::check_requests),
     ("chunk", history_items::check_chunk),
@@ -34,6 +35,7 @@ pub const TARGETS: [(&str, Target); 14] = [
     ("stored-chain", stored_files::check_chain_directory),
     ("stored-history", stored_files::check_history_directory),
     ("stored-keys", stored_files::check_keys_directory),
+    ("transport", transport::check_datagrams),
 ];
 
 pub fn find_target(name: &str) -> Option<Target> {

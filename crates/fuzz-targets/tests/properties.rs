@@ -54,6 +54,11 @@ fn relay_delivers_only_the_published_payload() {
 }
 
 #[test]
+fn each_request_gets_one_response_whatever_happens_to_the_datagrams() {
+    check_target("transport", 500, 4096);
+}
+
+#[test]
 fn backfill_over_an_editing_link_stores_the_real_history() {
     check_target("history-service", 30, 256);
 }

@@ -1,6 +1,6 @@
 //! Routes requests and responses between the lanes and the transport, within each lane's limits.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use cassowary_types::Timestamp;
@@ -289,15 +289,24 @@ impl NetworkCore {
     }
 
     pub(super) fn expire_inbound_requests(&mut self) {
-        let mut expired_ids = Vec::new();
-        for (id, request) in &mut self.requests.inbound {
+        // A response waits for the earlier ones of its queue, so their progress counts for it.
+        let mut progressing_queues = BTreeSet::new();
+        for request in self.requests.inbound.values_mut() {
             if let Some((transfer, (connection, stream))) =
                 request.transfer.as_mut().zip(request.stream)
             {
                 let unsent_bytes = self.transport.count_unsent_bytes(connection, stream);
                 if std::mem::replace(&mut transfer.unsent_bytes, unsent_bytes) != unsent_bytes {
-                    request.deadline = self.now + RESPONSE_STALL_TIMEOUT;
+                    progressing_queues.insert((request.peer, request.queue));
                 }
+            }
+        }
+        let mut expired_ids = Vec::new();
+        for (id, request) in &mut self.requests.inbound {
+            if request.transfer.is_some()
+                && progressing_queues.contains(&(request.peer, request.queue))
+            {
+                request.deadline = self.now + RESPONSE_STALL_TIMEOUT;
             }
             expired_ids.extend((request.deadline <= self.now).then_some(*id));
         }

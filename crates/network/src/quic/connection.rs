@@ -219,16 +219,19 @@ impl Connection {
     /// Reads a stream that the peer opened. It holds frames, or one request.
     fn read_records(&mut self, stream: StreamId, events: &mut Events) -> Result<(), CloseCause> {
         let Some(reader) = self.readers.get_mut(&stream) else { return Ok(()) };
-        let (_, end) = read_stream(&mut self.quic, stream, reader, usize::MAX);
+        let (_, mut end) = read_stream(&mut self.quic, stream, reader, usize::MAX);
         let mut pop_record =
             |limit| reader.pop_record(limit).map_err(|_| CloseCause::ProtocolError);
         if stream.dir() == Dir::Uni {
             while let Some(record) = pop_record(MAX_RECORD_BYTES)? {
                 events.push_back((self.id, TransportEvent::Frame(record)));
             }
-        } else if end == ReadEnd::Finished {
-            let record = pop_record(MAX_REQUEST_BYTES)?.ok_or(CloseCause::ProtocolError)?;
+        } else if let Some(record) = pop_record(MAX_REQUEST_BYTES)? {
             events.push_back((self.id, TransportEvent::Request { stream, record }));
+            self.quic.recv_stream(stream).stop(0u32.into()).ok();
+            end = ReadEnd::Finished;
+        } else if end == ReadEnd::Finished {
+            return Err(CloseCause::ProtocolError);
         } else if end == ReadEnd::Reset {
             self.sender.cancel_message(&mut self.quic, stream);
         }

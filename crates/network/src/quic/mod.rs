@@ -11,6 +11,8 @@ mod requests;
 mod round;
 mod scheduler;
 mod sender;
+#[cfg(test)]
+mod tests;
 mod tls;
 mod uplink;
 mod window;

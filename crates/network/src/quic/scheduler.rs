@@ -18,6 +18,7 @@ use crate::limits::*;
 const QUANTUM_DURATION: Duration = Duration::from_millis(2);
 /// The same for bulk transfers, which need few wake-ups more than short turns.
 const BULK_QUANTUM_DURATION: Duration = Duration::from_millis(4);
+const MIN_BATCHES_PER_WINDOW: usize = 8;
 /// Stream bytes that certainly fit in a packet, and the QUIC header of one more record.
 const PACKET_DATA_BYTES: usize = PACKET_BYTES - 37;
 const STREAM_HEADER_BYTES: usize = 16;
@@ -96,13 +97,12 @@ impl Scheduler {
                 continue;
             }
             let ready_at = connection.get_ready_time(queue, now);
-            if connection.flush_queue == Some(queue) || ready_at.is_some_and(|time| time <= now) {
+            if ready_at.is_some_and(|time| time <= now) {
                 connection.is_scheduled[queue as usize] = true;
                 match &mut self.queues[queue as usize] {
                     Waiting::EqualShares(budget) => _ = budget.push(connection.id, ()),
                     Waiting::OldestFirst(order) => {
-                        let number =
-                            ready_at.and(connection.sender.get_next_sequence_number(queue));
+                        let number = connection.sender.get_next_sequence_number(queue);
                         order.insert((number.unwrap_or(self.frame_count), connection.id));
                     }
                 }
@@ -140,15 +140,12 @@ impl Scheduler {
 impl Connection {
     /// Returns when `queue` may send, or `None` if it has no data or waits for acknowledgements.
     fn get_ready_time(&self, queue: Queue, now: Instant) -> Option<Instant> {
-        match (self.sender.has_data(queue), queue.is_bulk()) {
-            (false, _) => None,
-            (true, false) => Some(now),
-            (true, true) => {
-                // Repair passes the history that has used up the pacer or the window.
-                let burst = BULK_QUANTUM_DURATION * if queue == Queue::History { 1 } else { 3 };
-                (self.count_window_packets(queue) > 0).then(|| self.pacer.get_ready_time(burst))
-            }
-        }
+        let has_window = !queue.is_bulk() || self.count_window_packets(queue) > 0;
+        let has_packets =
+            self.flush_queue == Some(queue) || (self.sender.has_data(queue) && has_window);
+        // Repair passes the history that has used up the pacer or the window.
+        let burst = BULK_QUANTUM_DURATION * if queue == Queue::History { 1 } else { 3 };
+        has_packets.then(|| if queue.is_bulk() { self.pacer.get_ready_time(burst) } else { now })
     }
 
     fn count_window_packets(&self, queue: Queue) -> usize {
@@ -221,19 +218,24 @@ impl Transport {
         let id = self.scheduler.pop_connection(queue)?;
         let connection = self.connections.get_mut(&id)?;
         connection.is_scheduled[queue as usize] = false;
+        if connection.get_ready_time(queue, now).is_none_or(|time| time > now) {
+            self.refresh_connection(id);
+            return None;
+        }
+        if queue.is_bulk() {
+            let window = &connection.path.window;
+            connection.pacer.rate = window.get_pacing_rate(connection.quic.min_rtt());
+            let paced_count = connection.pacer.count_bytes(BULK_QUANTUM_DURATION) / PACKET_BYTES;
+            // A full batch is acknowledged at once, and costs little more than one packet.
+            let batch_count = (window.get_bytes() as usize / PACKET_BYTES / MIN_BATCHES_PER_WINDOW)
+                .clamp(1, PACKETS_PER_ACKNOWLEDGEMENT as usize);
+            quantum = quantum.min(paced_count.max(batch_count));
+        }
         if connection.flush_queue == Some(queue) && queue != Queue::Urgent {
             return Some(Turn { id, queue, packet_count: quantum });
         }
-        if connection.get_ready_time(queue, now).is_none_or(|time| time > now) {
-            return Some(Turn { id, queue, packet_count: SPARE_PACKET_COUNT });
-        }
         if queue.is_bulk() {
-            connection.pacer.rate =
-                connection.path.window.get_pacing_rate(connection.quic.min_rtt());
-            let paced_count = connection.pacer.count_bytes(BULK_QUANTUM_DURATION) / PACKET_BYTES;
-            // A full batch is acknowledged at once, and costs little more than one packet.
-            let paced_count = paced_count.max(PACKETS_PER_ACKNOWLEDGEMENT as usize);
-            quantum = quantum.min(paced_count).min(connection.count_window_packets(queue));
+            quantum = quantum.min(connection.count_window_packets(queue));
         }
         let (byte_count, record_count) = connection.sender.write_records(
             &mut connection.quic,
@@ -242,9 +244,6 @@ impl Transport {
         );
         if byte_count > 0 {
             connection.path.expect_acknowledgement(byte_count, now);
-        }
-        if queue.is_bulk() {
-            connection.pacer.charge_bytes(byte_count, now);
         }
         if let Some(cap) = self.upload_cap.as_mut().filter(|_| queue.is_capped()) {
             cap.charge_bytes(byte_count, now);
@@ -268,6 +267,9 @@ impl Transport {
         round.record_sent(id, connection.quic.rtt(), buffer.len(), self.now);
         let header_bytes = sent_count * (WIRE_PACKET_BYTES - PACKET_BYTES);
         self.uplink.pacer.charge_bytes(buffer.len() + header_bytes, self.now);
+        if queue.is_bulk() {
+            connection.pacer.charge_bytes(buffer.len(), self.now);
+        }
         if connection.is_admitted && connection.path.unacknowledged_since.is_some() {
             connection.path.record_sent(sent_count, self.now);
         }
@@ -297,7 +299,10 @@ impl Transport {
         } else {
             // Retransmissions must not take the uplink at the priority of acknowledgements.
             let connection = self.connections.get_mut(&id)?;
-            connection.flush_queue = Some(queue.clamp(Queue::Shard, Queue::Repair));
+            let has_frames =
+                connection.sender.count_frame_bytes() > SPARE_PACKET_COUNT * PACKET_BYTES;
+            connection.flush_queue =
+                Some(if has_frames && !queue.is_bulk() { Queue::Shard } else { Queue::Repair });
             self.refresh_connection(id);
         }
         if self.uplink.take_witness_request() {

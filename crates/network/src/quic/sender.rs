@@ -182,7 +182,8 @@ impl Sender {
     }
 
     pub fn get_next_sequence_number(&self, queue: Queue) -> Option<u64> {
-        self.queues[queue as usize].frames.front().map(|frame| frame.sequence_number)
+        let frame = self.queues[queue as usize].frames.front().filter(|_| self.has_data(queue));
+        frame.map(|frame| frame.sequence_number)
     }
 
     pub fn has_data(&self, queue: Queue) -> bool {

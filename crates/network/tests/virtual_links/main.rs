@@ -5,4 +5,5 @@
 mod connections;
 mod cubic;
 mod harness;
+mod requests;
 mod uplink;

@@ -1,7 +1,5 @@
 //! The hostile behaviours that act on the connection, over loopback.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use cassowary_history::ChunkRequest;
@@ -13,29 +11,15 @@ use cassowary_testnet::hostile::history::{
 };
 use cassowary_types::Encode;
 use cassowary_types::p2p::{
-    NetworkCommand, NetworkEvent, OutboundRequest, PeerId, RequestError, RequestId, Service,
+    NetworkCommand, NetworkEvent, OutboundRequest, PeerId, RequestId, Service,
 };
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream};
 
 use crate::fixture::{FIXTURE, HOLDER, KEY_SEED, LAST_EPOCH, get_anchor};
 
-/// Forwards the first connection of `listener` to `port`, and counts the bytes sent to `port`.
-async fn forward_connection(listener: TcpListener, port: u16, byte_count: Arc<AtomicUsize>) {
-    let (mut client_reader, mut client_writer) = listener.accept().await.unwrap().0.into_split();
-    let server = TcpStream::connect(("127.0.0.1", port)).await.unwrap();
-    let (mut server_reader, mut server_writer) = server.into_split();
-    tokio::spawn(async move { tokio::io::copy(&mut server_reader, &mut client_writer).await });
-    let mut buffer = [0; 4096];
-    while let Ok(length @ 1..) = client_reader.read(&mut buffer).await {
-        byte_count.fetch_add(length, Ordering::Relaxed);
-        server_writer.write_all(&buffer[..length]).await.unwrap();
-    }
-}
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(12);
 
-/// Runs `test` with the history lane of a node that a hostile peer dials, and the number of bytes
-/// that the peer has sent.
-async fn run_attack(behaviour: Behaviour, test: impl AsyncFnOnce(Lane, &AtomicUsize)) {
+/// Runs `test` with the history lane of a node that a hostile peer dials.
+async fn run_attack(behaviour: Behaviour, test: impl AsyncFnOnce(Lane)) {
     let config = &FIXTURE.config;
     let options =
         ForgerOptions { behaviour, honest_response_count: 0, key_seed: KEY_SEED, seed: 1 };
@@ -46,17 +30,13 @@ async fn run_attack(behaviour: Behaviour, test: impl AsyncFnOnce(Lane, &AtomicUs
         ..NetworkOptions::new([1; 32], config.genesis_block_root, config.get_slot_duration())
     })
     .unwrap();
-    let port = network.get_identity().listen_address.as_ref().unwrap().port;
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let peers = vec![listener.local_addr().unwrap().to_string().parse().unwrap()];
-    let byte_count = Arc::new(AtomicUsize::new(0));
-    tokio::spawn(forward_connection(listener, port, byte_count.clone()));
+    let peers = network.get_identity().listen_address.clone().into_iter().collect();
     let options =
         HostilePeerOptions { listen_address: None, peers, renews_identity: false, log: None };
     tokio::select! {
         result = run_hostile_peer(config, forger, &options) => panic!("the peer ended: {result:?}"),
         () = tokio::time::sleep(Duration::from_secs(120)) => panic!("the test did not end"),
-        () = test(lanes.history, &byte_count) => {}
+        () = test(lanes.history) => {}
     }
 }
 
@@ -67,29 +47,29 @@ fn build_request(peer: PeerId, query: HistoryQuery) -> NetworkCommand {
         service: Service::History,
         body: HistoryRequest { max_response_bytes: 1 << 20, query }.as_ssz_bytes().into(),
         max_response_bytes: 1 << 20,
-        timeout: Duration::from_secs(12),
+        timeout: REQUEST_TIMEOUT,
     })
 }
 
 #[tokio::test]
-async fn trickled_response_arrives_in_part_and_times_out() {
-    run_attack(Behaviour::Trickle, async |mut lane, byte_count| {
+async fn trickled_response_outlasts_its_timeout_and_arrives() {
+    run_attack(Behaviour::Trickle, async |mut lane| {
         let Some(NetworkEvent::PeerConnected(peer)) = lane.events.recv().await else { panic!() };
         let chunk = ChunkRequest { index: 1, slot_count: 256, has_branch: true };
         lane.commands.send(build_request(peer, HistoryQuery::Chunk(chunk))).await.unwrap();
+        assert!(tokio::time::timeout(REQUEST_TIMEOUT, lane.events.recv()).await.is_err());
         let Some(NetworkEvent::Response { result, .. }) = lane.events.recv().await else {
             panic!()
         };
-        assert_eq!(result, Err(RequestError::Timeout));
-        let chunk_bytes = HOLDER.reader.read_chunk_response(chunk).unwrap().len();
-        assert!((32_000..chunk_bytes).contains(&byte_count.load(Ordering::Relaxed)));
+        let expected = HOLDER.reader.read_chunk_response(chunk).unwrap();
+        assert!(result.unwrap().ends_with(&expected));
     })
     .await;
 }
 
 #[tokio::test]
 async fn flood_starts_after_a_request_and_its_unread_response_stays_in_transit() {
-    run_attack(Behaviour::UnreadRequests, async |mut lane, _| {
+    run_attack(Behaviour::UnreadRequests, async |mut lane| {
         let Some(NetworkEvent::PeerConnected(peer)) = lane.events.recv().await else { panic!() };
         assert!(tokio::time::timeout(Duration::from_secs(1), lane.events.recv()).await.is_err());
         lane.commands.send(build_request(peer, HistoryQuery::Availability(0))).await.unwrap();

@@ -24,7 +24,7 @@ use crate::checker::record::Observation;
 use crate::devnet::observations::ObservationLog;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(500);
-/// One 32 KB frame in 4 s: a response keeps arriving, but no chunk does within its timeout.
+/// 8 KB a second: a response keeps arriving, but no chunk does within its timeout.
 const TRICKLE_MBIT_S: f64 = 0.064;
 /// 1.25 KB a second, the lowest limit of the network.
 const UNREAD_MBIT_S: f64 = 0.01;

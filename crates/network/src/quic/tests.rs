@@ -1,0 +1,220 @@
+//! Two transports on a perfect link. The client misbehaves through quinn's own interface.
+
+use cassowary_types::Root;
+use cassowary_types::p2p::Refusal;
+use quinn_proto::Dir;
+
+use super::*;
+
+const TIMEOUT: Duration = Duration::from_secs(24);
+
+fn get_address(index: usize) -> SocketAddr {
+    SocketAddr::from(([10, 0, 0, 1], 1 + index as u16))
+}
+
+/// Transport 0 is the server.
+struct Star {
+    now: Timestamp,
+    transports: Vec<Transport>,
+    events: Vec<Vec<(ConnectionId, TransportEvent)>>,
+}
+
+impl Star {
+    fn new() -> Self {
+        let mut star = Self { now: Timestamp::ZERO, transports: Vec::new(), events: Vec::new() };
+        star.add_transport();
+        star
+    }
+
+    fn add_transport(&mut self) -> &mut Transport {
+        let config = Config {
+            identity_seed: [1; 32],
+            genesis_root: Root::ZERO,
+            crypto: Crypto::Null,
+            is_listening: true,
+            timeout: TIMEOUT,
+            upload_mbit_s: None,
+            download_mbit_s: None,
+            seed: self.transports.len() as u64,
+        };
+        self.events.push(Vec::new());
+        self.transports.push(Transport::new(&config, self.now));
+        self.transports.last_mut().unwrap()
+    }
+
+    /// Returns the new client's and the server's id of the connection, if its handshake ends.
+    fn dial_server(&mut self) -> Option<[ConnectionId; 2]> {
+        let client_id = self.add_transport().dial_address(get_address(0), TIMEOUT)?;
+        self.exchange_packets(Duration::ZERO);
+        match self.events[0].pop()? {
+            (server_id, TransportEvent::Authenticated(_)) => Some([client_id, server_id]),
+            _ => None,
+        }
+    }
+
+    fn connect_client(&mut self) -> [ConnectionId; 2] {
+        let [client_id, server_id] = self.dial_server().unwrap();
+        self.transports[0].admit_connection(server_id);
+        self.transports.last_mut().unwrap().admit_connection(client_id);
+        self.exchange_packets(Duration::ZERO);
+        [client_id, server_id]
+    }
+
+    fn exchange_packets(&mut self, duration: Duration) {
+        let (end, mut buffer) = (self.now + duration, Vec::new());
+        loop {
+            let mut is_idle = true;
+            for index in 0..self.transports.len() {
+                let transport = &mut self.transports[index];
+                transport.run_timers();
+                self.events[index].extend(std::iter::from_fn(|| transport.poll_event()));
+                while let Some(transmit) =
+                    self.transports[index].poll_transmit(self.now, &mut buffer)
+                {
+                    is_idle = false;
+                    for bytes in buffer.chunks(transmit.segment_size) {
+                        let receiver =
+                            &mut self.transports[usize::from(transmit.destination.port()) - 1];
+                        receiver.handle_datagram(get_address(index), None, bytes.into());
+                    }
+                }
+            }
+            if is_idle && self.now >= end {
+                return;
+            }
+            self.now += Duration::from_millis(is_idle.into());
+            self.transports.iter_mut().for_each(|transport| transport.set_time(self.now));
+        }
+    }
+
+    /// The last client opens a stream and writes `bytes`.
+    fn write_stream(&mut self, id: ConnectionId, direction: Dir, bytes: &[u8], is_finished: bool) {
+        let quic = &mut self.transports.last_mut().unwrap().touch_connection(id).unwrap().quic;
+        let stream = quic.streams().open(direction).unwrap();
+        assert_eq!(quic.send_stream(stream).write(bytes), Ok(bytes.len()));
+        if is_finished {
+            quic.send_stream(stream).finish().unwrap();
+        }
+    }
+
+    fn list_closed(&self) -> Vec<(ConnectionId, CloseCause)> {
+        let closed = self.events[0].iter().filter_map(|(id, event)| match event {
+            TransportEvent::Closed(cause) => Some((*id, *cause)),
+            _ => None,
+        });
+        closed.collect()
+    }
+
+    fn count_handshakes(&self) -> usize {
+        self.transports[0].connections.values().filter(|it| it.is_inbound_handshake()).count()
+    }
+}
+
+fn create_record(body_bytes: usize) -> Record {
+    Record { kind: 7, body: vec![body_bytes as u8; body_bytes].into() }
+}
+
+#[test]
+fn burst_beyond_the_stream_limit_arrives_whole() {
+    let mut star = Star::new();
+    let [client_id, _] = star.connect_client();
+    let lengths = (0..20 * MAX_FRAME_STREAMS as usize).chain([MAX_RECORD_BYTES]);
+    for (length, queue) in lengths.clone().rev().zip(Queue::ALL.into_iter().rev().cycle()) {
+        star.transports[1].send_frame(client_id, queue, create_record(length));
+    }
+    star.exchange_packets(Duration::from_millis(200));
+    let mut records: Vec<_> = (star.events[0].drain(..))
+        .map(|(_, event)| if let TransportEvent::Frame(record) = event { record } else { panic!() })
+        .collect();
+    records.sort_by_key(|record| record.body.len());
+    assert!(records.into_iter().eq(lengths.map(create_record)));
+    assert_eq!(star.transports[1].connections[&client_id].sender.count_frame_bytes(), 0);
+}
+
+#[test]
+fn oversized_or_truncated_record_closes_the_connection() {
+    for (direction, limit) in
+        [(Dir::Uni, MAX_RECORD_BYTES), (Dir::Bi, cassowary_types::p2p::MAX_REQUEST_BYTES)]
+    {
+        for (length, is_finished) in [(limit + 1, false), (100, true)] {
+            let mut star = Star::new();
+            let [client_id, server_id] = star.connect_client();
+            star.write_stream(
+                client_id,
+                direction,
+                &create_record(length).encode().concat()[..50],
+                is_finished,
+            );
+            star.exchange_packets(Duration::ZERO);
+            assert_eq!(star.list_closed(), [(server_id, CloseCause::ProtocolError)]);
+        }
+    }
+}
+
+#[test]
+fn peer_with_the_most_incomplete_frames_is_disconnected() {
+    let mut star = Star::new();
+    let part = &create_record(MAX_RECORD_BYTES).encode().concat()[..MAX_RECORD_BYTES];
+    let ids = [15, 60, 35].map(|percent| {
+        let [client_id, server_id] = star.connect_client();
+        assert_eq!(star.list_closed(), []);
+        for _ in 0..MAX_INCOMPLETE_BYTES * percent / 100 / part.len() {
+            star.write_stream(client_id, Dir::Uni, part, false);
+        }
+        star.exchange_packets(Duration::from_millis(500));
+        server_id
+    });
+    assert_eq!(star.list_closed(), [(ids[1], CloseCause::BufferLimit)]);
+}
+
+#[test]
+fn largest_response_fails_at_the_limit_of_received_bytes() {
+    let mut star = Star::new();
+    let [client_id, server_id] = star.connect_client();
+    let request = Request {
+        lane: LaneId::Live,
+        id: RequestId(1),
+        record: create_record(1),
+        max_response_bytes: usize::MAX,
+        timeout: TIMEOUT,
+        has_priority: false,
+    };
+    star.transports[1].send_request(client_id, request);
+    star.exchange_packets(Duration::ZERO);
+    let Some((_, TransportEvent::Request { stream, .. })) = star.events[0].pop() else { panic!() };
+    let response = create_record(MAX_RECEIVING_BYTES * 5 / 4);
+    star.transports[0].send_response(server_id, stream, Queue::Repair, response);
+    star.exchange_packets(Duration::from_secs(5));
+    let Some((_, TransportEvent::Response { result, .. })) = star.events[1].pop() else { panic!() };
+    assert!(result == Err(Refusal::Busy.into()));
+}
+
+#[test]
+fn handshakes_from_forged_addresses_hold_limited_state() {
+    let (mut star, mut packet) = (Star::new(), Vec::new());
+    for _ in 0..2 * MAX_INBOUND_HANDSHAKES {
+        let client = star.add_transport();
+        client.dial_address(get_address(0), TIMEOUT);
+        assert!(client.poll_event().is_none());
+        client.poll_transmit(Timestamp::ZERO, &mut packet).unwrap();
+        client.close_all_connections();
+        client.unpaced_packets.clear();
+        star.transports[0].handle_datagram(get_address(1), None, packet[..].into());
+    }
+    assert_eq!(star.count_handshakes(), MAX_UNVALIDATED_HANDSHAKES);
+    star.connect_client();
+}
+
+#[test]
+fn idle_handshakes_give_way_after_the_grace_period() {
+    let mut star = Star::new();
+    for _ in 0..MAX_INBOUND_HANDSHAKES {
+        assert!(star.dial_server().is_some());
+    }
+    assert!(star.dial_server().is_none());
+    star.exchange_packets(HANDSHAKE_GRACE_PERIOD);
+    assert!(star.dial_server().is_some());
+    assert_eq!(star.count_handshakes(), MAX_INBOUND_HANDSHAKES);
+    star.exchange_packets(TIMEOUT + HANDSHAKE_GRACE_PERIOD);
+    assert_eq!(star.count_handshakes(), 0);
+}

@@ -1,0 +1,87 @@
+use cassowary_links::{AccessLink, Region, Topology};
+use cassowary_network::limits::*;
+use cassowary_network::{CoreConfig, LaneId};
+use cassowary_types::p2p::*;
+
+use crate::harness::*;
+
+/// The last client is fast. The others read 1,250 bytes a second.
+fn connect_slow_readers(count: usize) -> TestNetwork {
+    let topology =
+        Topology::new_regional(vec![AccessLink::DATA_CENTRE; count + 2], Region::Europe, 1);
+    let create = |index| CoreConfig {
+        download_mbit_s: (1..=count).contains(&index).then_some(0.01),
+        ..create_config(index)
+    };
+    TestNetwork::new(topology, create).wait_for_connections()
+}
+
+fn count_finished_responses(network: &TestNetwork) -> usize {
+    let events = network.nodes[0].events.iter();
+    events.filter(|(_, event)| matches!(event, NetworkEvent::ResponseFinished(_))).count()
+}
+
+#[test]
+fn queued_transfers_outlast_their_timeout_on_a_slow_link() {
+    let mut network = TestNetwork::connect([AccessLink::new(1.0, 0.5, 1.0), AccessLink::HOME], 1);
+    let request_count = 2 * MAX_OUTBOUND_REQUESTS_PER_PEER;
+    for id in 0..request_count as u64 {
+        let request = OutboundRequest {
+            timeout: 3 * SECOND,
+            ..create_request(id, 0, Service::History, 200_000)
+        };
+        network.send_command(1, LaneId::History, NetworkCommand::Request(request));
+    }
+    network.run_for(180 * SECOND);
+    let events = network.nodes[1].events.iter();
+    let successes =
+        events.filter(|(_, it)| matches!(it, NetworkEvent::Response { result: Ok(_), .. }));
+    assert_eq!(successes.count(), request_count);
+    assert_eq!(count_finished_responses(&network), request_count);
+}
+
+#[test]
+fn request_times_out_once_its_response_stops() {
+    let mut network = TestNetwork::connect([AccessLink::SLOW_HOME; 2], 1);
+    let request = create_request(1, 0, Service::History, 16 << 20);
+    network.send_command(1, LaneId::History, NetworkCommand::Request(request.clone()));
+    network.run_for(3 * SECOND);
+    network.links.set_partition(|_, _| true);
+    let expected_at = network.now + request.timeout;
+    network.run_for(request.timeout + SECOND);
+    let (time, event) = network.nodes[1].events.pop().unwrap();
+    assert!(matches!(event, NetworkEvent::Response { result: Err(RequestError::Timeout), .. }));
+    assert!(time.abs_diff(expected_at) < SECOND / 2);
+}
+
+#[test]
+fn unread_responses_use_up_the_peer_allowance_and_expire() {
+    let mut network = connect_slow_readers(1);
+    let create = |id| create_request(id, 0, Service::History, MAX_SERVING_BYTES_PER_PEER / 15);
+    for id in 0..15 {
+        network.send_command(1, LaneId::History, NetworkCommand::Request(create(id)));
+    }
+    network.run_for(SECOND);
+    assert_eq!(network.run_request(1, LaneId::Live, create(15)).0, Err(Refusal::Busy.into()));
+    let request = create_request(16, 0, Service::Chain, 1 << 20);
+    assert_eq!(network.run_request(1, LaneId::Live, request).0, Ok(1 << 20));
+    network.run_for(RESPONSE_STALL_TIMEOUT + 2 * SECOND);
+    assert_eq!(count_finished_responses(&network), 17);
+    let table = network.nodes[0].core.get_peer_table();
+    assert!(table.peers.iter().any(|entry| entry.score < 0) && table.bans.is_empty());
+}
+
+#[test]
+fn slowest_reader_gives_way_at_the_total_limit() {
+    let byte_count = MAX_SERVING_BYTES_PER_PEER / 2;
+    let reader_count = MAX_SERVING_BYTES / byte_count;
+    let mut network = connect_slow_readers(reader_count);
+    let request = create_request(1, 0, Service::History, byte_count);
+    for reader in 1..=reader_count {
+        network.send_command(reader, LaneId::History, NetworkCommand::Request(request.clone()));
+    }
+    network.run_for(RESPONSE_GRACE_PERIOD + SECOND);
+    assert_eq!(network.run_request(reader_count + 1, LaneId::History, request).0, Ok(byte_count));
+    network.run_for(SECOND);
+    assert_eq!(count_finished_responses(&network), 2);
+}
