@@ -32,7 +32,7 @@ use cassowary_storage::StorageError;
 use cassowary_types::p2p::Topic;
 use cassowary_types::{
     Attestation, AttesterSlashing, Checkpoint, Decode, Encode, Head, PayloadAttestation,
-    ProposerSlashing, SignatureScheme, SignedBeaconBlock, SignedExecutionPayloadBid, Slot,
+    ProposerSlashing, Root, SignatureScheme, SignedBeaconBlock, SignedExecutionPayloadBid, Slot,
     SyncVote, Timestamp, ValidatorIndex, get_epoch, get_start_slot,
 };
 
@@ -103,7 +103,7 @@ impl Pools {
     }
 
     /// Adds the votes of an imported block, so that other forks can include them and peers can
-    /// fetch them. Votes that the pools already hold cost no verification.
+    /// fetch them.
     pub fn handle_block(
         &mut self,
         chain: &mut Chain,
@@ -115,7 +115,9 @@ impl Pools {
         let proposer = block.message.proposer_index as ValidatorIndex;
         self.local_signatures.add_signers(slot, message, [proposer]);
         for attestation in &block.message.body.attestations {
-            to_outcome(self.add_aggregate(chain, attestation))?;
+            let epoch = attestation.data.target.epoch;
+            let shuffling = chain.get_shuffling(block.message.parent_root, epoch).ok();
+            to_outcome(self.add_aggregate(chain, attestation, shuffling.map(|it| it.get_id())))?;
         }
         for vote in &block.message.body.payload_attestations {
             to_outcome(self.add_ptc_vote(chain, vote))?;
@@ -163,7 +165,7 @@ impl Pools {
             Topic::Aggregate => {
                 let attestation = Attestation::from_ssz_bytes(bytes)?;
                 check_due(chain, attestation.data.slot, now)?;
-                self.add_aggregate(chain, &attestation)
+                self.add_aggregate(chain, &attestation, None)
             }
             Topic::SubnetVote(subnet) => {
                 let attestation = Attestation::from_ssz_bytes(bytes)?;
@@ -196,7 +198,14 @@ impl Pools {
         }
     }
 
-    fn add_aggregate(&mut self, chain: &mut Chain, attestation: &Attestation) -> Validation {
+    /// `verified_shuffling_id` names the committees with which a state transition has verified the
+    /// signature. A block can include a vote for a fork that has other committees.
+    fn add_aggregate(
+        &mut self,
+        chain: &mut Chain,
+        attestation: &Attestation,
+        verified_shuffling_id: Option<Root>,
+    ) -> Validation {
         let data = &attestation.data;
         ignore_unless(data.slot >= self.get_first_counted_slot())?;
         let aggregate = read_aggregate(attestation)?;
@@ -204,7 +213,13 @@ impl Pools {
         let context = self.contexts.validate_data(chain, data)?;
         let committee = chain.get_committee_within_budget(&context.shuffling, data.slot)?;
         let is_signed = attestation.fits_committee(committee.len())
-            && self.verifier.check_signature(chain, &committee, context.signing_root, &aggregate);
+            && (verified_shuffling_id == Some(context.shuffling.get_id())
+                || self.verifier.check_signature(
+                    chain,
+                    &committee,
+                    context.signing_root,
+                    &aggregate,
+                ));
         reject_unless(is_signed, "the aggregate's positions or signature are invalid")?;
         let insertion = self.attestations.validate(context, &aggregate)?;
         chain.add_vote(attestation)?;
@@ -356,7 +371,7 @@ impl Pools {
         let config = chain.get_config();
         let mut messages = self.presence.take_due_aggregates(config.signature_scheme, now);
         for attestation in self.subnet_votes.take_due_aggregates(config, &self.attestations, now) {
-            if to_outcome(self.add_aggregate(chain, &attestation))? == GossipOutcome::Accept {
+            if to_outcome(self.add_aggregate(chain, &attestation, None))? == GossipOutcome::Accept {
                 messages.push((Topic::Aggregate, attestation.as_ssz_bytes()));
             }
         }

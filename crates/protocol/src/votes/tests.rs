@@ -184,6 +184,22 @@ fn no_message_with_a_changed_byte_or_length_is_accepted() {
 }
 
 #[test]
+fn included_vote_for_a_fork_is_pooled_only_if_the_committee_of_that_fork_signed_it() {
+    let (mut fixture, mut fork) = (Fixture::new(256, 100), ChainBuilder::new(SEED, 256));
+    let options = BlockOptions { slot: Some(100), participation: 0.0, ..Default::default() };
+    fixture.import_block(&fork.build_block(&options).unwrap());
+    let data = fork.get_state().build_attestation_data(100, false).unwrap();
+    let votes = [fixture.sign(data, 0..8), sign_vote(&fork, fork.get_state(), data, 0..8)];
+    let mut block = (*fixture.extend_chain(0.0).block).clone();
+    let are_pooled = votes.map(|vote| {
+        block.message.body.attestations = vec![vote].try_into().unwrap();
+        fixture.pools.handle_block(&mut fixture.chain, &block).unwrap();
+        fixture.pools.attestations.has_signers(&data, &PositionSet::from_positions(0..8))
+    });
+    assert_eq!(are_pooled, [false, true]);
+}
+
+#[test]
 fn batch_verification_changes_no_outcome() {
     let builder = create_bls_builder();
     let [mut batched, mut single] = [(); 2].map(|()| Fixture::with_builder(builder.clone(), 1));

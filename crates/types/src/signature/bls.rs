@@ -1,12 +1,11 @@
 //! BLS12-381 through `blst`, with keys in G1 and the proof-of-possession ciphersuite.
 
-use std::collections::HashMap;
-use std::hash::{BuildHasherDefault, Hasher};
 use std::sync::LazyLock;
 
 use alloy_primitives::{U256, uint};
 use blst::BLST_ERROR::BLST_SUCCESS;
 use blst::{MultiPoint, min_pk as curve};
+use hashbrown::HashTable;
 use parking_lot::RwLock;
 
 use super::{PublicKey, SecretKey, Signature};
@@ -22,31 +21,31 @@ const GROUP_ORDER: U256 =
 const INFINITY_PREFIX: [u8; 1] = [0xc0];
 const MAX_CACHED_KEY_COUNT: usize = 2 * MAX_VALIDATOR_COUNT;
 
-/// Valid keys and their points. Its contents affect only the cost of a call.
-static POINTS: LazyLock<
-    RwLock<HashMap<PublicKey, curve::PublicKey, BuildHasherDefault<KeyHasher>>>,
-> = LazyLock::new(RwLock::default);
+/// Valid keys and their points, by `get_key_tag`. Its contents affect only the cost of a call.
+static POINTS: LazyLock<RwLock<HashTable<CachedKey>>> = LazyLock::new(RwLock::default);
+/// Lookups whose cache misses overlap. Their entries fit the L1 cache.
+const LOOKUP_BATCH_SIZE: usize = 64;
 
-/// Takes the last bytes of a key, which are uniform. Only registered keys are inserted, so peers
+struct CachedKey {
+    key: PublicKey,
+    point: curve::PublicKey,
+}
+
+/// Returns the last bytes of a key, which are uniform. Only registered keys are cached, so peers
 /// cannot cause collisions.
-#[derive(Default)]
-struct KeyHasher(u64);
+fn get_key_tag(key: &PublicKey) -> u64 {
+    u64::from_le_bytes(key.0.as_chunks().0[5])
+}
 
-impl Hasher for KeyHasher {
-    fn write(&mut self, bytes: &[u8]) {
-        self.0 = bytes.last_chunk().map_or(self.0, |word| u64::from_le_bytes(*word));
-    }
-
-    fn finish(&self) -> u64 {
-        self.0
-    }
+fn find_point(points: &HashTable<CachedKey>, key: &PublicKey) -> Option<curve::PublicKey> {
+    points.find(get_key_tag(key), |entry| entry.key == *key).map(|entry| entry.point)
 }
 
 /// Decompresses and validates `key`, which costs a square root and a subgroup check unless it is
 /// cached.
 fn decompress_key(key: &PublicKey, should_cache: bool) -> Option<curve::PublicKey> {
-    if let Some(point) = POINTS.read().get(key) {
-        return Some(*point);
+    if let Some(point) = find_point(&POINTS.read(), key) {
+        return Some(point);
     }
     let point = curve::PublicKey::key_validate(key.0.as_slice()).ok()?;
     if should_cache {
@@ -54,7 +53,8 @@ fn decompress_key(key: &PublicKey, should_cache: bool) -> Option<curve::PublicKe
         if points.len() >= MAX_CACHED_KEY_COUNT {
             points.clear();
         }
-        points.insert(*key, point);
+        let entry = points.entry(get_key_tag(key), |it| it.key == *key, |it| get_key_tag(&it.key));
+        entry.insert(CachedKey { key: *key, point });
     }
     Some(point)
 }
@@ -62,7 +62,7 @@ fn decompress_key(key: &PublicKey, should_cache: bool) -> Option<curve::PublicKe
 pub fn reserve_key_cache(key_count: usize) {
     let mut points = POINTS.write();
     let missing_count = key_count.min(MAX_CACHED_KEY_COUNT).saturating_sub(points.len());
-    points.reserve(missing_count);
+    points.reserve(missing_count, |entry| get_key_tag(&entry.key));
 }
 
 pub fn cache_key(key: &PublicKey) {
@@ -70,7 +70,7 @@ pub fn cache_key(key: &PublicKey) {
 }
 
 pub fn is_key_cached(key: &PublicKey) -> bool {
-    POINTS.read().contains_key(key)
+    find_point(&POINTS.read(), key).is_some()
 }
 
 /// Returns `None` unless `signature` is a point of the subgroup other than infinity, which is no
@@ -97,12 +97,20 @@ pub(super) fn sum_keys<'a>(keys: impl Iterator<Item = &'a PublicKey>) -> Option<
     // One or two keys can be aggregates that never recur. Longer lists hold only validators' keys.
     let should_cache = keys.len() > 2;
     let (mut points, mut uncached_keys) = (Vec::with_capacity(keys.len()), Vec::new());
-    // One lock and a short loop let the processor overlap the cache misses of many lookups.
     let cached_points = POINTS.read();
-    for key in keys {
-        match cached_points.get(key) {
-            Some(point) => points.push(*point),
-            None => uncached_keys.push(key),
+    for batch in keys.chunks(LOOKUP_BATCH_SIZE) {
+        // Loops that only load keep many cache misses in flight.
+        let entries = batch.iter().filter_map(|key| cached_points.find(get_key_tag(key), |_| true));
+        let words = Vec::from_iter(entries).into_iter().map(|CachedKey { key, point }| {
+            let point: &blst::blst_p1_affine = point.into();
+            get_key_tag(key) ^ u64::from(key.0[0]) ^ point.x.l[0] ^ point.y.l[0]
+        });
+        std::hint::black_box(words.fold(0, u64::wrapping_add));
+        for key in batch {
+            match find_point(&cached_points, key) {
+                Some(point) => points.push(point),
+                None => uncached_keys.push(key),
+            }
         }
     }
     drop(cached_points);
