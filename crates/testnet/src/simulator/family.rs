@@ -58,11 +58,13 @@ pub enum Family {
     LongOutage,
     /// Nodes return with empty data directories after 270 epochs.
     LongAbsence,
+    /// A builder that misuses sealed payloads.
+    HostileSeals,
 }
 
 impl Family {
     /// The families that seeds cycle through. The others run only when they are named.
-    pub const ROTATION: [Self; 19] = [
+    pub const ROTATION: [Self; 20] = [
         Self::Links,
         Self::Partition,
         Self::LongPartition,
@@ -82,10 +84,11 @@ impl Family {
         Self::Blackout,
         Self::BoundaryPartition,
         Self::MixedRestore,
+        Self::HostileSeals,
     ];
 
     pub(super) fn has_uneven_hosts(self) -> bool {
-        self >= Self::SiteRestore
+        (Self::SiteRestore..=Self::LongAbsence).contains(&self)
     }
 
     pub fn from_seed(seed: u64) -> Self {

@@ -30,7 +30,7 @@ pub enum Input {
     /// The deadline of the node or its history service, or their events.
     Wake,
     Job(Job),
-    /// A builder's API call. Without `is_forwarded`, the node does not publish the payload.
+    /// A builder's API call. Without `is_forwarded`, the node does not publish the message.
     Submit {
         topic: Topic,
         body: Bytes,

@@ -185,7 +185,7 @@ impl NodeProcess {
         );
         for command in node.take_commands() {
             if is_forwarded
-                || !matches!(command, NetworkCommand::Publish { topic: Topic::Payload, .. })
+                || !matches!(command, NetworkCommand::Publish { topic: published, .. } if published == topic)
             {
                 environment.driver.run_command(LaneId::Live, command, environment.network);
             }

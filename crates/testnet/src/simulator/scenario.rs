@@ -167,6 +167,8 @@ pub enum RevealPolicy {
     AroundDeadline,
     /// For each slot one of: timely, around the deadline, slots late, to one node only, never.
     Hostile,
+    /// Withholds a key or a ciphertext, gives one to a single node, seals garbage, or seals twice.
+    HostileSeals,
 }
 
 #[derive(Clone, Debug)]

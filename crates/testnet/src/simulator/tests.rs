@@ -29,7 +29,8 @@ fn one_seed_gives_one_run() {
 
 #[test]
 fn network_without_faults_never_reorgs_or_delays_finality() {
-    let counters = check_seeds(Family::Baseline, [0], "honest_blocks checked_history_slots");
+    let counters =
+        check_seeds(Family::Baseline, [0], "honest_blocks sealed_payloads checked_history_slots");
     for name in
         ["reorgs", "full_to_empty_flips", "epochs_with_delayed_finality", "honest_broken_claims"]
     {
@@ -178,6 +179,13 @@ fn promises_hold_under_combined_restores() {
 #[test]
 fn every_node_follows_the_first_blocks_after_an_outage_of_weeks() {
     check_seeds(Family::LongOutage, [0], "checked_catch_ups");
+}
+
+#[test]
+fn heads_agree_whatever_a_builder_does_with_its_seals() {
+    let names = "withheld_keys withheld_ciphertexts partial_keys partial_ciphertexts \
+                 invalid_ciphertexts equivocated_seals";
+    check_seeds(Family::HostileSeals, 0..4, names);
 }
 
 #[test]

@@ -58,8 +58,8 @@ impl Generator {
             _ => FixtureKind::Short,
         };
         let Fixture { first_slot, validator_count, .. } = *Fixture::get_shared(fixture);
-        let is_sparse =
-            matches!(family, Family::Partition | Family::Links) && random.random_ratio(1, 6);
+        let is_sparse = matches!(family, Family::Partition | Family::Links | Family::HostileSeals)
+            && random.random_ratio(1, 6);
         let validator_host_count = match family {
             Family::Stall => 3,
             _ if is_sparse => 8,
@@ -107,7 +107,10 @@ impl Generator {
                     8192
                 },
             ),
-            has_builder: matches!(family, Family::Flapping | Family::Byzantine) || random.random(),
+            has_builder: matches!(
+                family,
+                Family::Flapping | Family::Byzantine | Family::HostileSeals
+            ) || random.random(),
             has_timely_blocks: matches!(family, Family::Baseline | Family::Flapping),
             lost_hosts: HostSet::default(),
             faults: Vec::new(),
@@ -155,6 +158,11 @@ impl Generator {
             }
             Family::Mixed => self.add_mixed_faults(),
             Family::Baseline => {}
+            Family::HostileSeals => self.add_interval(
+                whole_run,
+                Fault::Reveal(RevealPolicy::HostileSeals),
+                Fault::Reveal(RevealPolicy::Timely),
+            ),
             Family::SiteRestore => self.repeat_restore(2, Self::add_site_restore),
             Family::StalePeers => self.repeat_restore(1, Self::add_stale_peers),
             Family::ClockRestore => self.add_wrong_clock_restore(),
