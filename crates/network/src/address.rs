@@ -6,7 +6,7 @@ use std::str::FromStr;
 
 use cassowary_types::p2p::{ParsePeerIdError, PeerId};
 
-/// An endpoint, and optionally the identity that it must prove.
+/// A UDP endpoint, and optionally the identity that it must prove.
 ///
 /// Parses `HOST:PORT`, `/{ip4,ip6,dns,dns4,dns6}/HOST/udp/PORT/quic-v1` and the same with
 /// `/tcp/PORT`, each with an optional `/p2p/PEER_ID` suffix. Displays as a multiaddr.
@@ -20,7 +20,9 @@ pub struct PeerAddress {
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum AddressError {
-    #[error("invalid address {0:?}, expected HOST:PORT or /ip4/HOST/tcp/PORT[/p2p/PEER_ID]")]
+    #[error(
+        "invalid address {0:?}, expected HOST:PORT or /ip4/HOST/udp/PORT/quic-v1[/p2p/PEER_ID]"
+    )]
     Syntax(String),
     #[error(transparent)]
     PeerId(#[from] ParsePeerIdError),
@@ -56,7 +58,7 @@ impl fmt::Display for PeerAddress {
             Ok(IpAddr::V6(_)) => "ip6",
             Err(_) => "dns",
         };
-        write!(formatter, "/{protocol}/{}/tcp/{}", self.host, self.port)?;
+        write!(formatter, "/{protocol}/{}/udp/{}/quic-v1", self.host, self.port)?;
         self.peer.map_or(Ok(()), |peer| write!(formatter, "/p2p/{peer}"))
     }
 }
@@ -97,12 +99,12 @@ mod tests {
     fn parses_plain_and_multiaddr_forms() {
         let peer = derive_peer_id([7; 32]);
         for (text, expected) in [
-            ("127.0.0.1:9000", "/ip4/127.0.0.1/tcp/9000"),
-            ("[::1]:9000", "/ip6/::1/tcp/9000"),
-            ("host.example:1", "/dns/host.example/tcp/1"),
-            ("/dns4/host.example/tcp/1", "/dns/host.example/tcp/1"),
-            ("/ip6/0::1/udp/2/quic-v1", "/ip6/::1/tcp/2"),
-            ("/ip4/10.0.0.1/tcp/0", "/ip4/10.0.0.1/tcp/0"),
+            ("127.0.0.1:9000", "/ip4/127.0.0.1/udp/9000/quic-v1"),
+            ("[::1]:9000", "/ip6/::1/udp/9000/quic-v1"),
+            ("host.example:1", "/dns/host.example/udp/1/quic-v1"),
+            ("/dns4/host.example/tcp/1", "/dns/host.example/udp/1/quic-v1"),
+            ("/ip6/0::1/udp/2/quic-v1", "/ip6/::1/udp/2/quic-v1"),
+            ("/ip4/10.0.0.1/tcp/0", "/ip4/10.0.0.1/udp/0/quic-v1"),
         ] {
             assert_eq!(text.parse::<PeerAddress>().unwrap().to_string(), expected);
             let suffix = format!("/p2p/{peer}");

@@ -11,11 +11,6 @@ pub fn derive_peer_id(seed: [u8; 32]) -> PeerId {
     PeerId(Root::from_slice(key_pair.public_key().as_ref()))
 }
 
-/// Returns the base58 form that multiaddrs and the Beacon API use.
-pub fn format_peer_id(peer: PeerId) -> String {
-    peer.to_string()
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;

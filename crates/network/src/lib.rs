@@ -25,7 +25,7 @@ pub use address::{AddressError, PeerAddress};
 pub use handle::{Lane, Lanes, LocalIdentity, Network, StartError};
 #[cfg(feature = "testing")]
 pub use hooks::{Datagram, DatagramHook, FrameFilter, SharedDatagramHook, TestHooks};
-pub use identity::{derive_peer_id, format_peer_id};
+pub use identity::derive_peer_id;
 pub use lane::LaneId;
 pub use options::NetworkOptions;
 pub use peer_table::{BanEntry, Direction, PeerEntry, PeerTable};

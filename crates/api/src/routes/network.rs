@@ -3,7 +3,7 @@
 use std::net::IpAddr;
 
 use axum::extract::State;
-use cassowary_network::{Direction, PeerAddress, PeerEntry, format_peer_id};
+use cassowary_network::{Direction, PeerAddress, PeerEntry};
 use cassowary_types::p2p::HistoryCoverage;
 use serde_json::{Value, json};
 
@@ -46,7 +46,7 @@ pub async fn get_identity(State(server): SharedServer) -> Encoded {
     });
     let addresses = Vec::from_iter(addresses.iter().map(PeerAddress::to_string));
     encode_data(json!({
-        "peer_id": format_peer_id(identity.peer),
+        "peer_id": identity.peer.to_string(),
         "enr": "",
         "p2p_addresses": addresses,
         "discovery_addresses": addresses,
@@ -70,7 +70,7 @@ pub async fn get_peers(State(server): SharedServer, query: QueryString) -> ApiRe
         });
         let describe_peer = |entry: &PeerEntry| {
             json!({
-                "peer_id": format_peer_id(entry.peer),
+                "peer_id": entry.peer.to_string(),
                 "enr": null,
                 "last_seen_p2p_address": PeerAddress::from(entry.address).to_string(),
                 "state": "connected",
@@ -97,7 +97,7 @@ pub async fn get_peer_table(State(server): SharedServer) -> ApiResult<Encoded> {
         let table = server.network.get_peer_table();
         let peers = table.peers.iter().map(|entry| {
             json!({
-                "peer_id": format_peer_id(entry.peer),
+                "peer_id": entry.peer.to_string(),
                 "address": PeerAddress::from(entry.address).to_string(),
                 "direction": format_direction(entry),
                 "score": entry.score.to_string(),
@@ -111,7 +111,7 @@ pub async fn get_peer_table(State(server): SharedServer) -> ApiResult<Encoded> {
         });
         let bans = table.bans.iter().map(|entry| {
             json!({
-                "peer_id": format_peer_id(entry.peer),
+                "peer_id": entry.peer.to_string(),
                 "address": entry.address.map(|address| PeerAddress::from(address).to_string()),
                 "reason": entry.reason,
                 "banned_at": entry.banned_at.as_secs().to_string(),

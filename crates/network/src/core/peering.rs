@@ -263,8 +263,9 @@ impl NetworkCore {
         if is_interval_over {
             self.rate_interval_ends_at = now + GOSSIP_RATE_INTERVAL;
         }
-        for (peer, is_provider) in self.relay.iter_remote_provider_flags(now) {
+        for (peer, is_provider, is_child) in self.relay.iter_peer_roles() {
             self.manager.set_provider(peer, is_provider);
+            self.manager.set_child(peer, is_child);
         }
         for (&peer, state) in &mut self.peers {
             let Some(path) = self.transport.get_path_state(state.connection) else { continue };
@@ -275,7 +276,6 @@ impl NetworkCore {
             let frame_count = self.transport.count_received_frames(state.connection);
             if std::mem::replace(&mut state.received_frame_count, frame_count) != frame_count {
                 self.manager.record_activity(peer, now);
-                self.manager.set_remote_ip(peer, path.remote_address.ip(), now);
                 self.manager.record_round_trip(peer, path.min_round_trip);
             }
             if is_interval_over {

@@ -52,12 +52,6 @@ pub(super) struct Admission {
 }
 
 impl PeerManager {
-    /// Returns the most connections that can be admitted at once, trials included.
-    pub fn get_connection_limit(&self) -> usize {
-        // Besides checkpoints, there are four purposes, of which history counts twice.
-        self.config.max_peer_count * 3 / 2 + 5 * MAX_TRIALS_PER_PURPOSE
-    }
-
     /// Decides on a connection that a peer dialled. A refusal still lists other nodes.
     pub fn handle_inbound_hello(
         &mut self,
@@ -173,7 +167,6 @@ impl PeerManager {
         let connection = Connection {
             record,
             remote_address,
-            current_ip: remote_address.ip(),
             direction,
             need,
             trial,

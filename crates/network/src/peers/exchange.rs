@@ -9,7 +9,7 @@ use super::known_peers::Peer;
 use super::limits::*;
 use super::messages::encode_ip;
 use super::search::Need;
-use super::{Connection, Hello, HelloReply, Hint, PeerAction, PeerManager, PeerRecord};
+use super::{Hello, HelloReply, Hint, PeerAction, PeerManager, PeerRecord};
 
 impl PeerManager {
     /// Adds `subnet` to the local record. An index of 64 or more has no effect.
@@ -56,7 +56,7 @@ impl PeerManager {
         }
     }
 
-    pub fn send_exchange(&mut self, peer: PeerId, needs_hints: bool, now: Timestamp) {
+    pub(super) fn send_exchange(&mut self, peer: PeerId, needs_hints: bool, now: Timestamp) {
         let Some(connection) = self.connections.get(&peer) else { return };
         let hello = Hello { needs_hints, ..self.create_hello(connection.remote_address, now) };
         self.update_connection(peer, |connection| connection.sent_record = hello.record);
@@ -105,20 +105,6 @@ impl PeerManager {
         HelloReply { record: self.create_record(remote_address), is_accepted, observed_ip, hints }
     }
 
-    /// Reports the IP address from which the packets of `peer` now come. If the peer advertises the
-    /// previous one, its record follows.
-    pub fn set_remote_ip(&mut self, peer: PeerId, ip: IpAddr, now: Timestamp) {
-        let Some(connection) = self.connections.get_mut(&peer) else { return };
-        let previous_ip = std::mem::replace(&mut connection.current_ip, ip);
-        if previous_ip != ip {
-            let Connection { record, remote_address, .. } = *connection;
-            let addresses = record
-                .iter_addresses()
-                .map(|it| if it.ip() == previous_ip { (ip, it.port()).into() } else { it });
-            self.store_own_record(peer, remote_address, record.with_addresses(addresses), now);
-        }
-    }
-
     /// Stores and returns the record that `peer` sent about itself.
     pub(super) fn store_own_record(
         &mut self,
@@ -127,11 +113,8 @@ impl PeerManager {
         record: PeerRecord,
         now: Timestamp,
     ) -> PeerRecord {
-        let connection =
-            self.connections.get(&peer).filter(|it| it.remote_address == remote_address);
-        let ip = connection.map_or(remote_address.ip(), |connection| connection.current_ip);
         let record = match record.get_peer() == peer {
-            true => record.resolve_local_ips(ip),
+            true => record.resolve_local_ips(remote_address.ip()),
             false => PeerRecord::new(peer, None),
         };
         self.known_peers.insert_own_record(record, remote_address, now);

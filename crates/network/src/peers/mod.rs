@@ -98,8 +98,6 @@ struct Connection {
     record: PeerRecord,
     /// The address that the handshake has validated.
     remote_address: SocketAddr,
-    /// Differs from `remote_address` once the connection has migrated.
-    current_ip: IpAddr,
     direction: Direction,
     /// Why this node picked the peer, or `None` if it did not. A redial keeps the value, since a
     /// peer that dialled this node can cause one by closing its connection.
@@ -135,7 +133,7 @@ pub struct PeerManager {
     /// In the order of their expiry.
     bans: VecDeque<BanEntry>,
     isolation: Isolation,
-    next_decay_at: Timestamp,
+    next_slot_at: Timestamp,
     next_store_at: Timestamp,
     actions: VecDeque<PeerAction>,
 }
@@ -155,7 +153,7 @@ impl PeerManager {
             search: Search::default(),
             bans: VecDeque::new(),
             isolation: Isolation::default(),
-            next_decay_at: Timestamp::ZERO,
+            next_slot_at: Timestamp::ZERO,
             next_store_at: Timestamp::ZERO,
             actions: VecDeque::new(),
             config,
@@ -173,8 +171,13 @@ impl PeerManager {
     }
 
     pub fn handle_tick(&mut self, now: Timestamp) {
-        self.update_reputations(now);
+        self.lift_bans(now);
         self.end_trials(now);
+        if now >= self.next_slot_at {
+            self.next_slot_at = now + self.config.slot_duration;
+            self.decay_scores();
+            self.close_surplus_connection(now);
+        }
         self.ping_idle_peers(now);
         self.announce_record(now);
         self.resolve_names(now);

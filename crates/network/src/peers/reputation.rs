@@ -99,7 +99,7 @@ impl PeerManager {
     }
 
     /// Lifts the bans that have expired, and the oldest beyond `MAX_BANS`.
-    fn lift_bans(&mut self, now: Timestamp) {
+    pub(super) fn lift_bans(&mut self, now: Timestamp) {
         let expired_count = self.bans.iter().take_while(|ban| ban.expires_at <= now).count();
         let count = expired_count.max(self.bans.len().saturating_sub(MAX_BANS));
         for ban in self.bans.drain(..count) {
@@ -107,14 +107,10 @@ impl PeerManager {
         }
     }
 
-    pub(super) fn update_reputations(&mut self, now: Timestamp) {
-        self.lift_bans(now);
-        if now >= self.next_decay_at {
-            self.next_decay_at = now + self.config.slot_duration;
-            for peer in self.connections.keys() {
-                let state = self.known_peers.get_or_insert(*peer);
-                state.score = decay_score(state.score);
-            }
+    pub(super) fn decay_scores(&mut self) {
+        for peer in self.connections.keys() {
+            let state = self.known_peers.get_or_insert(*peer);
+            state.score = decay_score(state.score);
         }
     }
 

@@ -12,7 +12,8 @@ use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 
 use super::known_peers::{Host, Peer};
 use super::limits::*;
-use super::{DialTarget, PeerManager, PeerRecord};
+use super::{Connection, DialTarget, PeerManager, PeerRecord};
+use crate::Direction;
 
 /// A reason to dial. A connection that has several keeps the greatest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -145,6 +146,16 @@ impl PeerManager {
         self.connections.values().filter(|it| it.need == Some(Need::Random)).count()
     }
 
+    fn get_near_target(&self) -> usize {
+        self.config.target_peer_count / 2
+    }
+
+    /// Leaves out the peers that this node has picked at random.
+    fn count_near_peers(&self) -> usize {
+        let others = self.connections.iter().filter(|(_, it)| it.need != Some(Need::Random));
+        others.filter(|(peer, _)| self.is_near(**peer)).count()
+    }
+
     fn is_near(&self, peer: PeerId) -> bool {
         self.known_peers.get(peer).and_then(Peer::is_near) == Some(true)
     }
@@ -169,10 +180,7 @@ impl PeerManager {
         let (target_count, count) = match need {
             Need::Near if is_full => (0, 0),
             Need::Random => (self.get_random_target(), self.count_random_peers()),
-            Need::Near => {
-                let others = self.connections.iter().filter(|it| it.1.need != Some(Need::Random));
-                (self.config.target_peer_count / 2, others.filter(|it| self.is_near(*it.0)).count())
-            }
+            Need::Near => (self.get_near_target(), self.count_near_peers()),
             Need::Subnet(index) => {
                 // A node with more subnets than its table can cover would otherwise dial without end.
                 (if is_full { 1 } else { SUBNET_PEER_COUNT }, self.count_subnet_peers(index))
@@ -217,6 +225,38 @@ impl PeerManager {
             self.query_peer(!needs_peers, now);
         }
         self.dial_candidates(now);
+    }
+
+    /// Closes the youngest unneeded link if this node has more than its share of the network's links.
+    /// Heals and history searches add links, which would otherwise fill every table.
+    pub(super) fn close_surplus_connection(&mut self, now: Timestamp) {
+        let is_own = |connection: &&Connection| match connection.need {
+            None => connection.direction == Direction::Outbound,
+            Some(need) => !matches!(need, Need::BootNode | Need::Subnet(_)),
+        };
+        let target_count = self.config.target_peer_count;
+        if self.connections.len() <= 2 * target_count
+            || self.connections.values().filter(is_own).count() <= target_count
+        {
+            return;
+        }
+        let scarce_subnets = self.get_subnets_below(SUBNET_PEER_COUNT + 1);
+        let surplus_connections = self.connections.iter().filter(|(peer, it)| {
+            let is_in_use = it.is_protected || it.is_provider || it.is_child || it.trial.is_some();
+            let is_needed = match it.need {
+                None => it.direction == Direction::Inbound,
+                Some(Need::BootNode) => true,
+                Some(Need::Random) => self.count_random_peers() <= self.get_random_target(),
+                Some(Need::Near) => self.count_near_peers() <= self.get_near_target(),
+                Some(Need::History) => self.is_established(**peer),
+                Some(Need::Any | Need::Subnet(_)) => false,
+            };
+            !is_in_use && !is_needed && it.record.subnets & scarce_subnets == 0
+        });
+        if let Some((&peer, _)) = surplus_connections.max_by_key(|(_, it)| it.first_connected_at) {
+            // The peer redials once, and a refusal ends that.
+            self.disconnect_peer(peer, "surplus", self.get_tick_interval() * 3, now);
+        }
     }
 
     /// Asks a random peer for hints. Only a near peer knows which other nodes are near.

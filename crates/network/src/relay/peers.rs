@@ -170,15 +170,11 @@ impl Relay {
         self.peers.get(self.peer_indices.get(&id)?)?.round_trip
     }
 
-    /// Yields each peer, and whether it is a provider on another host. One that was replaced for
-    /// its silence still counts, because its connection may be dead.
-    pub fn iter_remote_provider_flags(
-        &self,
-        now: Timestamp,
-    ) -> impl Iterator<Item = (PeerId, bool)> {
-        self.peers.values().map(move |peer| {
-            let is_provider = peer.provided != 0 || peer.silent.applies(TopicMask::MAX, now);
-            (peer.id, is_provider && !peer.is_colocated)
+    /// Yields each peer, whether it is a provider or a stripe's parent, and whether it is a child.
+    pub fn iter_peer_roles(&self) -> impl Iterator<Item = (PeerId, bool, bool)> {
+        self.peers.iter().map(|(index, peer)| {
+            let (is_parent, is_child) = self.forest.get_roles(*index);
+            (peer.id, is_parent || peer.provided != 0, is_child)
         })
     }
 

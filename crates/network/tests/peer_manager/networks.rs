@@ -316,17 +316,19 @@ fn boot_node_that_has_never_answered_is_reached_a_slot_after_a_heal() {
 }
 
 #[test]
-fn about_half_of_the_peers_are_near_after_three_slots_and_then_nothing_changes() {
+fn about_half_of_the_peers_are_near_after_three_slots_and_then_no_node_searches() {
     let mut simulation = Simulation::new(500, 16, 48);
     simulation.run_slots(3);
     let near_counts = Vec::from_iter((0..500).map(|index| simulation.count_near_peers(index)));
     assert!(near_counts.iter().all(|count| *count >= 8), "{near_counts:?}");
     let near_percent = 100 * near_counts.iter().sum::<usize>() / simulation.links.len();
     assert!((45..=65).contains(&near_percent), "{near_percent}");
-    let (links, dial_count) = (simulation.links.clone(), simulation.dial_count);
+    let (link_count, dial_count) = (simulation.links.len(), simulation.dial_count);
     simulation.run_slots(32);
-    assert!(simulation.links == links);
-    assert_eq!(simulation.dial_count, dial_count);
+    // The other end of a surplus link redials once.
+    let closed_count = (link_count - simulation.links.len()) / 2;
+    assert!(closed_count <= 5, "{closed_count}");
+    assert_eq!(simulation.dial_count, dial_count + closed_count);
 }
 
 #[test]
@@ -347,4 +349,20 @@ fn many_dead_peers_cost_about_ten_dials_a_slot() {
     simulation.dial_count = 0;
     simulation.run_slots(100);
     assert!((800..=1100).contains(&simulation.dial_count), "{}", simulation.dial_count);
+}
+
+#[test]
+fn repeated_partitions_leave_room_for_new_nodes() {
+    let mut simulation = Simulation::new(160, 8, 24);
+    simulation.running_count = 128;
+    for round in 0..7 {
+        simulation.sides = (0..160).map(|index| index >> round & 1).collect();
+        simulation.run_slots(8);
+        simulation.sides.fill(0);
+        simulation.run_slots(16);
+    }
+    assert!(simulation.links.len() <= 128 * 17, "{} links", simulation.links.len());
+    simulation.running_count = 160;
+    simulation.run_slots(2);
+    assert!((128..160).all(|index| simulation.list_peers(index).count() >= 8));
 }

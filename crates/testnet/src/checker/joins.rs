@@ -2,8 +2,6 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
-use cassowary_network::format_peer_id;
-
 use super::record::Observation;
 use super::{Analysis, Promise, Report};
 use crate::devnet::plan::Plan;
@@ -26,7 +24,7 @@ fn check_bans(analysis: &Analysis, report: &mut Report) {
     let (run, plan) = (analysis.run, analysis.run.plan);
     let honest_nodes = plan.processes.iter().filter(|process| process.is_honest_node());
     let honest_names: HashMap<_, _> =
-        honest_nodes.map(|node| (format_peer_id(plan.derive_peer_id(node)), &node.name)).collect();
+        honest_nodes.map(|node| (plan.derive_peer_id(node).to_string(), &node.name)).collect();
     let (mut banned_peers, mut attacks) = (HashSet::new(), Vec::new());
     for record in run.records {
         match &record.observation {

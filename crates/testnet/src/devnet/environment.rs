@@ -6,7 +6,6 @@ use std::path::Path;
 use std::sync::{Arc, Once};
 use std::time::Duration;
 
-use cassowary_network::format_peer_id;
 use cassowary_node::{Clock, Environment};
 use cassowary_types::{NetworkConfig, Timestamp, read_system_time};
 use parking_lot::Mutex;
@@ -106,7 +105,7 @@ pub fn build_environment(directory: &Path, name: &str) -> anyhow::Result<Environ
         environment.network_hooks.datagram_hook = Some(Arc::new(Mutex::new(links)));
     }
     if let Some(behaviour) = plan.get_class(process).get_relay_behaviour(process.member_index) {
-        let peer_id = format_peer_id(plan.derive_peer_id(process));
+        let peer_id = plan.derive_peer_id(process).to_string();
         let report_attack = move || {
             log.append(Observation::Attack { peer_id: peer_id.clone(), target_peer_id: None })
         };

@@ -8,7 +8,6 @@ use std::time::Duration;
 use cassowary_api::BlockId;
 use cassowary_api::client::{ApiClient, ClientError, Event};
 use cassowary_api::schema::{EventTopic, Status};
-use cassowary_network::format_peer_id;
 use cassowary_types::{Head, PayloadStatus, Root, Slot, Timestamp, read_system_time};
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
@@ -90,7 +89,7 @@ fn find_lost_range(previous: &Ranges, current: &Ranges) -> Option<(Slot, Slot)> 
 /// Returns the process index of each honest node by its peer id.
 fn index_nodes(plan: &Plan) -> HashMap<String, usize> {
     let nodes = plan.processes.iter().filter(|process| process.is_honest_node());
-    nodes.map(|node| (format_peer_id(plan.derive_peer_id(node)), node.index)).collect()
+    nodes.map(|node| (plan.derive_peer_id(node).to_string(), node.index)).collect()
 }
 
 fn convert_status(status: &Status) -> StatusSample {

@@ -65,6 +65,13 @@ impl Forest {
         self.entries.get(&builder_index).map(|entry| &entry.trees)
     }
 
+    /// Returns whether the peer `index` is a parent in any tree, and whether it is a child.
+    pub fn get_roles(&self, index: PeerIndex) -> (bool, bool) {
+        let mut trees = self.entries.values().map(|entry| &entry.trees);
+        let is_parent = trees.clone().any(|it| it.get_parents().contains(&Some(index)));
+        (is_parent, trees.any(|it| it.iter_children().any(|(child, _)| child == index)))
+    }
+
     pub fn get_deadline(&self) -> Option<Timestamp> {
         let deadlines = self.entries.values().filter_map(|entry| match entry.is_round_due {
             true => Some(self.next_round_at),

@@ -3,7 +3,6 @@
 mod coverage;
 mod figures;
 
-use cassowary_network::format_peer_id;
 use cassowary_types::{BeaconBlockHeader, Checkpoint, Head, PayloadStatus, Root, TreeHash};
 
 use super::record::*;
@@ -221,7 +220,7 @@ fn single_wrong_observation_violates_its_promise() {
         BlockSummary { root: Root::repeat_byte(2), ..create_block(HISTORY_SLOTS + 5) };
     let slashing = BlockSummary { slashed_validators: vec![9], ..create_block(HISTORY_SLOTS + 99) };
     let honest_peer = Fixture::new("").plan;
-    let honest_peer = format_peer_id(honest_peer.derive_peer_id(&honest_peer.processes[0]));
+    let honest_peer = honest_peer.derive_peer_id(&honest_peer.processes[0]).to_string();
     for (observation, promise, text) in [
         (
             Observation::PayloadProbe { root: Root::ZERO, http_status: 404, lacks_payload: false },

@@ -8,9 +8,7 @@ use anyhow::Context;
 use cassowary_history::ChunkRequest;
 use cassowary_history::backfill::limits::DEFAULT_RESPONSE_BYTES;
 use cassowary_history::messages::{HistoryQuery, HistoryRequest};
-use cassowary_network::{
-    CoreConfig, Lanes, Network, NetworkCore, NetworkOptions, PeerAddress, format_peer_id,
-};
+use cassowary_network::{CoreConfig, Lanes, Network, NetworkCore, NetworkOptions, PeerAddress};
 use cassowary_types::constants::SLOTS_PER_CHUNK;
 use cassowary_types::p2p::{
     HistoryCoverage, NetworkCommand, NetworkEvent, OutboundRequest, PeerId, Refusal, RequestId,
@@ -67,8 +65,11 @@ impl<'a> AttackRecorder<'a> {
     /// Records the first attack on `target`, which is `None` for a flood.
     fn record_attack(&mut self, target: Option<PeerId>) {
         if let Some(log) = self.log.filter(|_| self.recorded_targets.insert(target)) {
-            let peer_id = format_peer_id(self.identity);
-            log.append(Observation::Attack { peer_id, target_peer_id: target.map(format_peer_id) });
+            let peer_id = self.identity.to_string();
+            log.append(Observation::Attack {
+                peer_id,
+                target_peer_id: target.map(|peer| peer.to_string()),
+            });
         }
     }
 }

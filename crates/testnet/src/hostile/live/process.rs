@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
-use cassowary_network::{Lanes, Network, NetworkOptions, PeerAddress, format_peer_id};
+use cassowary_network::{Lanes, Network, NetworkOptions, PeerAddress};
 use cassowary_protocol::Node;
 use cassowary_protocol::sync::limits::MAX_RESPONSE_BYTES;
 use cassowary_protocol::sync::messages::ChainRequest;
@@ -92,8 +92,7 @@ pub async fn run_flood_peer(
         for command in &subscriptions {
             lanes.live.commands.send(command.clone()).await?;
         }
-        peer.run_identity(lanes, || report_attack(format_peer_id(network.get_identity().peer)))
-            .await?;
+        peer.run_identity(lanes, || report_attack(network.get_identity().peer.to_string())).await?;
     }
 }
 
