@@ -1,9 +1,9 @@
-//! Runs test networks of separate processes, one at a time.
+//! Runs test networks of separate processes, as many at a time as the cores allow.
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Condvar, LazyLock, Mutex};
 use std::time::{Duration, Instant};
 
 use cassowary_testnet::devnet::find_free_ports;
@@ -15,10 +15,30 @@ use serde_json::Value;
 
 const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
 
-/// The directory of a test. It keeps the other tests waiting, since each needs the machine's cores.
+const CORES_PER_NETWORK: usize = 2;
+const MAX_NETWORK_COUNT: usize = 12;
+const PORTS_PER_NETWORK: usize = 64;
+
+/// The first port of each range that no test is using.
+static FREE_BASE_PORTS: LazyLock<Mutex<Vec<u16>>> = LazyLock::new(|| {
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let count = (core_count / CORES_PER_NETWORK).clamp(1, MAX_NETWORK_COUNT);
+    let first_port = find_free_ports(count * PORTS_PER_NETWORK).expect("ports are free");
+    Mutex::new((first_port..).step_by(PORTS_PER_NETWORK).take(count).collect())
+});
+static BASE_PORT_RETURNED: Condvar = Condvar::new();
+
+/// The directory and the ports of a test. Their number limits how many tests run at once.
 struct Workspace {
     directory: tempfile::TempDir,
-    _lock: MutexGuard<'static, ()>,
+    base_port: u16,
+}
+
+impl Drop for Workspace {
+    fn drop(&mut self) {
+        FREE_BASE_PORTS.lock().expect("no holder panics").push(self.base_port);
+        BASE_PORT_RETURNED.notify_one();
+    }
 }
 
 /// A child process, which is asked to stop when the value is dropped.
@@ -56,9 +76,13 @@ fn send_signal(process: &Value, signal: Signal) {
 
 impl Workspace {
     fn new() -> Self {
-        static LOCK: Mutex<()> = Mutex::new(());
-        let _lock = LOCK.lock().unwrap_or_else(PoisonError::into_inner);
-        Self { directory: tempfile::tempdir().expect("the temporary directory is writable"), _lock }
+        let ports = FREE_BASE_PORTS.lock().expect("no holder panics");
+        let ports = BASE_PORT_RETURNED.wait_while(ports, |ports| ports.is_empty());
+        let base_port = ports.expect("no holder panics").remove(0);
+        Self {
+            directory: tempfile::tempdir().expect("the temporary directory is writable"),
+            base_port,
+        }
     }
 
     fn get_path(&self, name: &str) -> PathBuf {
@@ -79,6 +103,10 @@ impl Workspace {
             .stdout(open_log().expect("the log opens"))
             .stderr(open_log().expect("the log opens"));
         Process(command.spawn().expect("the binary starts"))
+    }
+
+    fn start_devnet(&self, flags: &str) -> Process {
+        self.start(&format!("devnet --base-port {} {flags}", self.base_port))
     }
 
     fn read_text(&self, name: &str) -> String {
@@ -134,7 +162,7 @@ impl Workspace {
 fn run_scenario(name: &str, expected_counts: &[(&str, u64)]) {
     let workspace = Workspace::new();
     workspace.copy_scenario(name);
-    workspace.wait_for_success(workspace.start("devnet --scenario scenario.toml"));
+    workspace.wait_for_success(workspace.start_devnet("--scenario scenario.toml"));
     workspace.assert_counts(expected_counts);
 }
 
@@ -157,8 +185,7 @@ fn every_shipped_scenario_has_a_plan() {
 #[test]
 fn small_devnet_finalizes_and_backfills_past_a_hostile_peer() {
     let workspace = Workspace::new();
-    workspace.wait_for_success(workspace.start(
-        "devnet --nodes 3 --joiners 1 --hostile 1 --validators 256 --history-slots 8704 --slot-ms 400 --slots 112",
+    workspace.wait_for_success(workspace.start_devnet("--nodes 3 --joiners 1 --hostile 1 --validators 256 --history-slots 8704 --slot-ms 400 --slots 112",
     ));
     workspace.assert_counts(&[
         ("epochs_finalized", 1),
@@ -178,8 +205,8 @@ fn degenerate_sizes_run_without_a_violation() {
         ("--history-slots 0 --nodes 1 --joiners 0 --hostile 0", 6),
         ("--history-slots 40 --nodes 2 --joiners 1 --signatures bls --slot-ms 1000", 4),
     ] {
-        let arguments = format!("devnet --validators 64 --slots {slot_count} {arguments}");
-        workspace.wait_for_success(workspace.start(&arguments));
+        let arguments = format!("--validators 64 --slots {slot_count} {arguments}");
+        workspace.wait_for_success(workspace.start_devnet(&arguments));
         workspace.assert_counts(&[("slots_recorded", slot_count)]);
     }
 }
@@ -207,8 +234,7 @@ fn joiner_with_only_hostile_peers_refuses_until_a_holder_appears() {
 #[test]
 fn outside_script_can_pause_kill_wipe_and_restart_nodes() {
     let workspace = Workspace::new();
-    let launcher = workspace.start(
-        "devnet --nodes 3 --joiners 0 --hostile 0 --validators 256 --history-slots 1024 --slot-ms 500 --slots 40",
+    let launcher = workspace.start_devnet("--nodes 3 --joiners 0 --hostile 0 --validators 256 --history-slots 1024 --slot-ms 500 --slots 40",
     );
     let processes = workspace.list_processes("devnet");
     let fault_slot = workspace.wait_for_slot(9);
@@ -258,7 +284,7 @@ fn host_with_an_exported_history_resumes_after_losing_its_launcher() {
     let export = format!("{devnet} --generate-only --cache-dir cache --export-dir export");
     workspace.wait_for_success(workspace.start(&export));
 
-    let (start_time, base_port) = (read_system_time().as_secs() + 8, find_free_ports(4).unwrap());
+    let (start_time, base_port) = (read_system_time().as_secs() + 8, workspace.base_port);
     let host = format!(
         "{devnet} --hosts 127.0.0.1,127.0.0.2 --start-time {start_time} --base-port {base_port} --records-dir records"
     );
@@ -295,7 +321,7 @@ fn host_with_an_exported_history_resumes_after_losing_its_launcher() {
 fn interrupted_run_is_incomplete() {
     let workspace = Workspace::new();
     workspace.copy_scenario("short-partitions.toml");
-    let launcher = workspace.start("devnet --scenario scenario.toml");
+    let launcher = workspace.start_devnet("--scenario scenario.toml");
     workspace.list_processes("devnet");
     kill_process(Pid::from_child(&launcher.0), Signal::INT).unwrap();
     workspace.wait_for_exit_code(launcher, 3);
