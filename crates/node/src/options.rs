@@ -73,6 +73,7 @@ pub struct Environment {
     #[cfg(feature = "testing")]
     pub paused_slots: Vec<std::ops::Range<cassowary_types::Slot>>,
     /// Makes the node keep signing although another node runs its keys.
+    #[cfg(feature = "testing")]
     pub allows_duplicate_keys: bool,
     /// Sits between the protocol and the network. The tasks that it spawns run on the network's
     /// thread.
@@ -88,6 +89,7 @@ impl Default for Environment {
             network_hooks: Default::default(),
             #[cfg(feature = "testing")]
             paused_slots: Vec::new(),
+            #[cfg(feature = "testing")]
             allows_duplicate_keys: false,
             #[cfg(feature = "testing")]
             wrap_live_lane: Box::new(|lane| lane),

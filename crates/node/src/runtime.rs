@@ -250,6 +250,7 @@ pub async fn run_node(options: NodeOptions, environment: Environment) -> Result<
             Node::open(config.clone(), chain_store.clone(), keys, start_options, clock())?;
         #[cfg(feature = "testing")]
         node.set_paused_slots(environment.paused_slots);
+        #[cfg(feature = "testing")]
         if environment.allows_duplicate_keys {
             node.allow_duplicate_keys();
         }

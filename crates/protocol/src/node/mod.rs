@@ -142,6 +142,7 @@ impl Node {
     }
 
     /// See `Duties::allow_duplicate_keys`.
+    #[cfg(feature = "testing")]
     pub fn allow_duplicate_keys(&mut self) {
         self.duties.allow_duplicate_keys();
     }
