@@ -67,8 +67,10 @@ impl BuilderPolicy for ScenarioPolicy {
 
     fn observe_decision(&self, decision: RevealDecision) {
         let (root, slot) = (decision.block_root, decision.slot);
-        let payload =
-            PayloadSample { byte_count: decision.plan.byte_count as u64, is_sealed: false };
+        let payload = PayloadSample {
+            byte_count: decision.plan.byte_count as u64,
+            is_sealed: decision.plan.reveal_mode == RevealMode::Sealed,
+        };
         let observation =
             Observation::Reveal { root, slot, timing: self.draw_timing(slot).0, payload };
         self.log.append_at(decision.time, observation);

@@ -380,6 +380,8 @@ fn pause_of_proposals_must_end_with_equal_heads_and_digests() {
     let mut fixture = create_fixture();
     fixture.add(1, 11.0, Observation::Head(get_head(8)));
     fixture.assert_violates(Promise::P1, "at the end of the pause");
+    fixture.add(1, 13.5, Observation::Head(get_head(9)));
+    fixture.assert_violates(Promise::P5, "heads still differed at slot 13.50");
 
     let mut fixture = create_fixture();
     fixture.add_status(1, 9.9, |status| status.digest_tag = Some(1000));

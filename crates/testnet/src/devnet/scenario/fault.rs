@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 const MAX_REPEAT_COUNT: usize = 1000;
 /// The two slots of P5, and one in which the nodes are polled.
-const MIN_PROPOSAL_PAUSE_SLOTS: f64 = 3.0;
+pub const MIN_PROPOSAL_PAUSE_SLOTS: f64 = 3.0;
 const MAX_CLOCK_OFFSET_MS: u64 = 365 * 24 * 3600 * 1000;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -15,7 +15,7 @@ use cassowary_types::constants::MAX_VALIDATOR_COUNT;
 use serde::{Deserialize, Serialize};
 
 pub use self::class::{NodeClass, Role};
-pub use self::fault::{DiskState, Fault, FaultKind, KeysState};
+pub use self::fault::{DiskState, Fault, FaultKind, KeysState, MIN_PROPOSAL_PAUSE_SLOTS};
 pub use self::load::{LightClientLoad, PayloadLoad, Sites, VoteLoad};
 use crate::generator::BUILDER_COUNT;
 
