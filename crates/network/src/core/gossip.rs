@@ -84,8 +84,7 @@ impl NetworkCore {
 
     fn send_relay_frame(&mut self, peer: PeerId, class: TrafficClass, body: Bytes) {
         #[cfg(feature = "testing")]
-        let Some(body) =
-            self.config.frame_filter.iter().try_fold(body, |body, filter| filter(body))
+        let Some(body) = self.frame_filter.iter().try_fold(body, |body, filter| filter(body))
         else {
             return;
         };

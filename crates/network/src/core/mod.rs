@@ -101,7 +101,8 @@ struct Peer {
 }
 
 pub struct NetworkCore {
-    config: CoreConfig,
+    #[cfg(feature = "testing")]
+    frame_filter: Option<crate::FrameFilter>,
     now: Timestamp,
     transport: Transport,
     manager: PeerManager,
@@ -144,7 +145,8 @@ impl NetworkCore {
         let relay_config =
             RelayConfig { slot_duration, tuning: config.relay_tuning, seed: random.random() };
         Self {
-            config,
+            #[cfg(feature = "testing")]
+            frame_filter: config.frame_filter,
             now,
             transport: Transport::new(&transport_config, now),
             manager,
