@@ -222,9 +222,12 @@ impl Builder {
         config: &NetworkConfig,
         network: &mut Network,
     ) -> Result<()> {
+        let is_checkpoint =
+            envelope.message.payload.slot.is_multiple_of(constants::SLOTS_PER_EPOCH);
         let choice = match self.policy {
             RevealPolicy::Timely => 0,
             RevealPolicy::AroundDeadline => 1,
+            RevealPolicy::Hostile if is_checkpoint && network.draw_percent(50) => 4,
             RevealPolicy::Hostile => network.random.random_range(0..5),
             RevealPolicy::HostileSeals => {
                 return submit_hostile_seal(envelope, clients, config, network);

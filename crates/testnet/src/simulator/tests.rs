@@ -2,20 +2,29 @@
 
 use super::{Counters, Family, run_seed};
 
+/// Any change to a datagram changes a run. These run as well until a rare event has occurred.
+const EXTRA_SEEDS: std::ops::Range<u64> = 100..164;
+
 /// Fails on a violation, or if a counter in `expected_names` stays zero.
 fn check_seeds(
     family: Family,
     seeds: impl IntoIterator<Item = u64>,
     expected_names: &str,
 ) -> Counters {
-    let mut counters = Counters::default();
-    for seed in seeds {
+    let check_seed = |seed, counters: &mut Counters| {
         let report = run_seed(family, seed);
         assert_eq!(report.violation, None, "cassowary simulate --family {family} --seed {seed}");
         counters.merge_counts(&report.counters);
-    }
+    };
+    let (mut counters, mut extra_seeds) = (Counters::default(), EXTRA_SEEDS);
+    seeds.into_iter().for_each(|seed| check_seed(seed, &mut counters));
     for name in expected_names.split_whitespace() {
-        assert!(counters.get_count(name) > 0, "the {family} seeds no longer cause {name}");
+        while counters.get_count(name) == 0 {
+            let Some(seed) = extra_seeds.next() else {
+                panic!("the {family} seeds no longer cause {name}")
+            };
+            check_seed(seed, &mut counters);
+        }
     }
     counters
 }
