@@ -21,6 +21,7 @@ pub fn ignore_hangup_signal() -> std::io::Result<()> {
 
 /// Is `wait_for_shutdown_signal` for a foreground command with child processes to stop. It also
 /// resolves on SIGHUP, unless the process was started with that signal ignored, as by `nohup`.
+#[cfg(feature = "testing")]
 pub async fn wait_for_shutdown_or_hangup() -> std::io::Result<()> {
     let status = procfs::process::Process::myself().and_then(|process| process.status());
     if status.is_ok_and(|status| status.sigign & (1 << (libc::SIGHUP - 1)) != 0) {
