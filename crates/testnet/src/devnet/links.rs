@@ -14,8 +14,8 @@ use cassowary_types::Timestamp;
 use super::plan::{Plan, ProcessPlan};
 use super::schedule::ScheduledFault;
 
-/// A datagram that is due this soon passes at once, so that most need no wake-up of their own.
-const RELEASE_SLACK: Duration = Duration::from_micros(250);
+/// Times of release are rounded to a multiple of this, so that a burst needs few wake-ups.
+const RESOLUTION: Duration = Duration::from_millis(1);
 
 /// The index of the host that has each address.
 pub type HostIndices = HashMap<IpAddr, usize>;
@@ -109,11 +109,12 @@ impl DatagramHook for EmulatedLinks {
     }
 
     fn poll_datagram(&mut self, now: Timestamp) -> Option<Datagram> {
-        self.endpoint.poll_datagram(now + RELEASE_SLACK)
+        self.endpoint.poll_datagram(now + RESOLUTION / 2)
     }
 
     fn get_next_deadline(&self) -> Option<Timestamp> {
-        self.endpoint.get_deadline()
+        let time = self.endpoint.get_deadline()? + RESOLUTION / 2;
+        Some(time - Duration::from_nanos((time.as_nanos() % RESOLUTION.as_nanos()) as u64))
     }
 }
 
@@ -157,7 +158,8 @@ mod tests {
                 Datagram { direction, address, local_ip: None, bytes: Default::default() },
                 now,
             );
-            now = links.get_next_deadline()?;
+            now = links.endpoint.get_deadline()?;
+            assert!(links.get_next_deadline()?.abs_diff(now) <= RESOLUTION / 2);
             assert!(links.poll_datagram(now).is_some());
         }
         Some(Duration::from_micros((now - start_time).as_micros() as u64))

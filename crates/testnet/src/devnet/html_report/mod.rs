@@ -148,7 +148,7 @@ fn render_page(report: &ReportData) -> anyhow::Result<String> {
                     h1 { "Devnet report: " (report.scenario) }
                     span.badge.(report.outcome) { (report.outcome) }
                     span {
-                        "Violations: " (report.violation_count) ". "
+                        (report.violation_count) @if report.violation_count == 1 { " violation, " } @else { " violations, " }
                         (report.count_nodes()) " nodes, " (report.count_slots()) " slots. "
                         "A gap in a line is a slot without a sample, or with an infinite one."
                     }
