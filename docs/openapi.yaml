@@ -82,6 +82,16 @@ paths:
                       peers: { type: array, items: { $ref: "#/components/schemas/Peer" } }
                       bans: { type: array, items: { $ref: "#/components/schemas/Ban" } }
         "503": { $ref: "#/components/responses/Unavailable" }
+  /cassowary/v1/checkpoint:
+    get:
+      operationId: getCheckpoint
+      summary: The finalized checkpoint with its block and state, from which a node can join
+      responses:
+        "200":
+          description: An anchor file without public keys.
+          content:
+            application/octet-stream: {}
+        "503": { $ref: "#/components/responses/Unavailable" }
   /cassowary/v1/builder/parents/{slot}:
     get:
       operationId: getBidParents

@@ -6,6 +6,7 @@ mod config_file;
 mod key_files;
 mod log_queue;
 mod logging;
+mod payload_input;
 mod shutdown;
 mod slot_count;
 

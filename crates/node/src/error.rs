@@ -33,6 +33,8 @@ pub enum NodeError {
     ApiAddress { address: SocketAddr, cause: std::io::Error },
     #[error("cannot install the metrics recorder: {0}")]
     Metrics(#[from] metrics_exporter_prometheus::BuildError),
+    #[error("cannot use the checkpoint from {origin}")]
+    CheckpointSource { origin: String, source: Box<dyn std::error::Error + Send + Sync> },
     #[error("cannot use the anchor file {path}: {cause}")]
     AnchorFile { path: PathBuf, cause: AnchorError },
     #[error(transparent)]

@@ -1,6 +1,7 @@
 //! Threads and channels that connect the protocol to the network, the disk and the API.
 
 pub mod builder;
+mod checkpoint_source;
 mod error;
 mod gossip_events;
 mod head_loop;
@@ -13,6 +14,7 @@ mod runtime;
 mod status_line;
 mod vote_metrics;
 
+pub use checkpoint_source::CheckpointSource;
 pub use error::NodeError;
 pub use options::{Clock, Environment, NodeOptions};
 pub use runtime::run_node;

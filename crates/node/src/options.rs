@@ -21,7 +21,7 @@ pub struct NodeOptions {
     pub keys_directory: PathBuf,
     pub checkpoint: Option<Checkpoint>,
     /// The anchor file of `checkpoint`, which then is not downloaded.
-    pub checkpoint_file: Option<PathBuf>,
+    pub checkpoint_source: Option<crate::CheckpointSource>,
     /// The anchor file of genesis. If it does not exist, peers provide the anchor and the keys.
     pub genesis_file: PathBuf,
     /// See `StartOptions::is_evidence_waived`.

@@ -82,6 +82,11 @@ impl Anchor {
         output
     }
 
+    /// Returns the checkpoint that either encoding claims.
+    pub fn read_checkpoint(bytes: &[u8]) -> Result<Checkpoint, AnchorError> {
+        Ok(ANCHOR_FORMAT.read_header(bytes)?.read_ssz("checkpoint")?)
+    }
+
     /// Reads either encoding, and checks that checkpoint, block and state hash to each other.
     /// `registry` is required without keys, and is shared if given.
     pub fn decode(bytes: &[u8], registry: Option<&Arc<Registry>>) -> Result<Self, AnchorError> {

@@ -23,10 +23,13 @@ use crate::schema::{
     BidParent, Data, ErrorMessage, EventTopic, Genesis, HeaderEntry, SSZ_MEDIA_TYPE, Status,
 };
 
+/// The largest state takes this long at about 1 Mbit/s.
+const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(120);
+
 #[derive(Debug, thiserror::Error)]
 pub enum ClientError {
     /// Holds the cause. The URL itself can contain a secret.
-    #[error("invalid API URL: {0}; expected http://[USER:PASSWORD@]HOST[:PORT][/PATH]")]
+    #[error("invalid API URL: {0}; expected http[s]://[USER:PASSWORD@]HOST[:PORT][/PATH]")]
     InvalidUrl(String),
     #[error("HTTP request failed")]
     Transport(#[source] reqwest::Error),
@@ -75,21 +78,26 @@ impl std::fmt::Debug for ApiClient {
 }
 
 impl ApiClient {
-    /// `url` is `[http://][USER:PASSWORD@]HOST[:PORT][/PATH]`.
+    /// `url` is `[http[s]://][USER:PASSWORD@]HOST[:PORT][/PATH]`.
     pub fn new(url: &str) -> Result<Self, ClientError> {
         let scheme = if url.contains("://") { "" } else { "http://" };
         let secret_url = format!("{scheme}{}", url.trim_end_matches('/'));
         let url = reqwest::Url::parse(&secret_url);
         let url = url.map_err(|cause| ClientError::InvalidUrl(cause.to_string()))?;
-        if url.scheme() != "http" {
-            return Err(ClientError::InvalidUrl("the scheme is not http".into()));
+        if !matches!(url.scheme(), "http" | "https") {
+            return Err(ClientError::InvalidUrl("the scheme is neither http nor https".into()));
         }
         if url.path().contains('@') || url.query().is_some() || url.fragment().is_some() {
             let cause = "it has a query or a fragment, or a password with an unescaped /, ? or #";
             return Err(ClientError::InvalidUrl(cause.into()));
         }
         let origin = url.origin().ascii_serialization();
-        let http_client = reqwest::Client::builder()
+        let mut builder = reqwest::Client::builder();
+        if url.scheme() == "http" {
+            // Loading the system's certificates takes time, and fails on a system without any.
+            builder = builder.tls_certs_only([]);
+        }
+        let http_client = builder
             .no_proxy()
             .redirect(reqwest::redirect::Policy::none())
             .pool_idle_timeout(CLIENT_IDLE_TIMEOUT)
@@ -177,6 +185,11 @@ impl ApiClient {
 
     pub async fn get_optimistic_update(&self) -> Result<LightClientOptimisticUpdate, ClientError> {
         self.get_data("/eth/v1/beacon/light_client/optimistic_update").await
+    }
+
+    /// Returns the anchor file of the finalized checkpoint.
+    pub async fn get_checkpoint(&self) -> Result<Vec<u8>, ClientError> {
+        self.clone().with_timeout(CHECKPOINT_TIMEOUT).get_bytes("/cassowary/v1/checkpoint").await
     }
 
     pub async fn get_bid_parents(&self, slot: Slot) -> Result<Vec<BidParent>, ClientError> {

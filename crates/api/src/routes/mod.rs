@@ -2,6 +2,7 @@
 
 mod blocks;
 mod builder;
+mod checkpoint;
 mod debug;
 mod duties;
 mod history;
@@ -82,6 +83,7 @@ pub(crate) fn build_router(server: Arc<Server>) -> Router {
         .route("/cassowary/v1/peers", get(network::get_peer_table))
         .route("/cassowary/v1/history", get(history::get_records))
         .route("/cassowary/v1/history/{slot}", get(history::get_record))
+        .route("/cassowary/v1/checkpoint", get(checkpoint::get_checkpoint))
         .route("/cassowary/v1/builder/parents/{slot}", get(builder::get_parents))
         .route("/eth/v1/node/health", get(node::get_health))
         .route("/eth/v2/beacon/blocks/{block_id}", get(blocks::get_block))

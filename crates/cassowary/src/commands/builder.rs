@@ -1,14 +1,21 @@
 //! `cassowary builder`.
 
-use std::path::PathBuf;
+use std::io::BufReader;
+use std::path::{Path, PathBuf};
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use cassowary_api::client::ApiClient;
-use cassowary_node::builder::{BuilderKey, LogNormalPolicy, RevealMode, run_builder};
-use cassowary_types::NetworkConfig;
+use cassowary_node::builder::{
+    BuilderKey, BuilderPolicy, LogNormalPolicy, PayloadPlan, RevealMode, publish_payloads,
+    run_builder,
+};
 use cassowary_types::constants::MAX_PAYLOAD_BYTES;
+use cassowary_types::{Gwei, NetworkConfig, Slot};
 
 use crate::shutdown::{ignore_hangup_signal, wait_for_shutdown_signal};
+use tokio::sync::mpsc;
+
+use crate::payload_input::Framing;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -21,6 +28,16 @@ pub struct Arguments {
     /// A node's API. Repeat the option to use several nodes at once.
     #[arg(long = "api", value_name = "URL", required = true, value_parser = ApiClient::new)]
     nodes: Vec<ApiClient>,
+    /// Publishes the payloads in this file or pipe, once each and in order, and exits when all are
+    /// finalized. - is standard input [default: generated payloads].
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["payload_median_bytes", "payload_p99_bytes"])]
+    payloads: Option<PathBuf>,
+    /// How --payloads separates its payloads.
+    #[arg(long, default_value = "whole", requires = "payloads")]
+    framing: Framing,
+    /// The value of each bid. The highest wins, and nothing is paid [default: random, below 10^9].
+    #[arg(long, value_name = "GWEI")]
+    bid_value: Option<Gwei>,
     /// The median of the log-normal payload sizes.
     #[arg(long, default_value_t = 130_000)]
     payload_median_bytes: usize,
@@ -37,6 +54,41 @@ pub struct Arguments {
     unsealed: bool,
 }
 
+struct Policy {
+    base: LogNormalPolicy,
+    bid_value: Option<Gwei>,
+}
+
+impl BuilderPolicy for Policy {
+    fn plan_payload(&self, slot: Slot) -> PayloadPlan {
+        let plan = self.base.plan_payload(slot);
+        PayloadPlan { bid_value: self.bid_value.unwrap_or(plan.bid_value), ..plan }
+    }
+}
+
+fn read_contents(
+    path: &Path,
+    framing: Framing,
+    send_content: impl Fn(Vec<u8>) -> bool,
+) -> anyhow::Result<()> {
+    let input: Box<dyn std::io::Read> = match path == "-" {
+        true => Box::new(std::io::stdin()),
+        false => Box::new(
+            std::fs::File::open(path).with_context(|| format!("cannot open {}", path.display()))?,
+        ),
+    };
+    let mut input = BufReader::new(input);
+    for number in 1_u64.. {
+        let content = framing.read_content(&mut input);
+        let content = content
+            .with_context(|| format!("cannot read payload {number} of {}", path.display()))?;
+        if !content.is_some_and(&send_content) {
+            break;
+        }
+    }
+    Ok(())
+}
+
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let median_bytes = arguments.payload_median_bytes;
@@ -51,7 +103,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     );
     let config = NetworkConfig::load(&arguments.network)?;
     let key = BuilderKey::load(&arguments.key, &config)?;
-    let policy = LogNormalPolicy {
+    let base = LogNormalPolicy {
         seed: arguments.seed.unwrap_or(key.builder_index),
         median_bytes,
         p99_bytes,
@@ -60,8 +112,26 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     };
     ignore_hangup_signal()?;
     tracing::info!(builder_index = key.builder_index, "started the builder");
+    let policy = Policy { base, bid_value: arguments.bid_value };
+    let build = async {
+        let Some(path) = arguments.payloads else {
+            match run_builder(config, key, arguments.nodes, policy).await {}
+        };
+        let (sender, receiver) = mpsc::channel(1);
+        // The runtime would wait for a blocking task at its shutdown, and a pipe may never end.
+        let reader = std::thread::spawn(move || {
+            read_contents(&path, arguments.framing, |content| {
+                sender.blocking_send(content.into()).is_ok()
+            })
+            .inspect_err(|error| {
+                tracing::error!("{error:#}; exiting once the earlier ones are finalized")
+            })
+        });
+        publish_payloads(config, key, arguments.nodes, policy, receiver).await?;
+        reader.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    };
     tokio::select! {
         result = wait_for_shutdown_signal() => Ok(result?),
-        never = run_builder(config, key, arguments.nodes, policy) => match never {},
+        result = build => result,
     }
 }

@@ -1,6 +1,7 @@
 //! One module per subcommand.
 
 mod builder;
+mod checkpoint;
 mod fork_choice;
 mod genesis;
 mod history;
@@ -23,6 +24,9 @@ pub enum Command {
     Builder(builder::Arguments),
     /// Follows the chain from a trusted root, or verifies the record of one old slot.
     LightClient(light_client::Arguments),
+    /// Exports a node's finalized checkpoint.
+    #[command(subcommand)]
+    Checkpoint(checkpoint::Command),
     /// Runs the node's fork choice on recorded messages.
     #[command(subcommand)]
     ForkChoice(fork_choice::Command),
@@ -55,6 +59,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         Command::Keys(command) => keys::run(command),
         Command::Builder(arguments) => builder::run(arguments),
         Command::LightClient(arguments) => light_client::run(arguments),
+        Command::Checkpoint(command) => checkpoint::run(command),
         Command::ForkChoice(command) => fork_choice::run(command),
         Command::History(command) => history::run(command),
         #[cfg(feature = "testing")]

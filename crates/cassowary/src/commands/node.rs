@@ -5,10 +5,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use cassowary_api::AllowedOrigin;
+use cassowary_api::client::ApiClient;
 use cassowary_network::PeerAddress;
 use cassowary_network::limits::DEFAULT_TARGET_PEER_COUNT;
 use cassowary_node::history::DownloadOrder;
-use cassowary_node::{Environment, NodeOptions, run_node};
+use cassowary_node::{CheckpointSource, Environment, NodeOptions, run_node};
 use cassowary_storage::HistoryOptions;
 use cassowary_types::{Checkpoint, GENESIS_FILE, NetworkConfig};
 
@@ -44,9 +45,14 @@ pub struct Arguments {
     /// A trusted finalized checkpoint to join from [default: genesis].
     #[arg(long, value_name = "ROOT:EPOCH")]
     checkpoint: Option<Checkpoint>,
-    /// Reads the block and state of --checkpoint from this file instead of from peers.
-    #[arg(long, value_name = "FILE", requires = "checkpoint")]
+    /// Joins from this file of `cassowary checkpoint export`. Without --checkpoint, a new node
+    /// trusts the file.
+    #[arg(long, value_name = "FILE")]
     checkpoint_file: Option<PathBuf>,
+    /// Joins from the finalized checkpoint of the node with this API. Without --checkpoint, a new
+    /// node trusts that node.
+    #[arg(long, value_name = "URL", conflicts_with = "checkpoint_file", value_parser = ApiClient::new)]
+    checkpoint_url: Option<ApiClient>,
     /// Reports and signs without signatures of more than half of the stake. Only for a network that
     /// has lost that stake for good, and only with directories that were not restored from a backup.
     #[arg(long)]
@@ -109,7 +115,8 @@ impl Arguments {
             data_directory: self.data_dir,
             keys_directory: self.keys_dir,
             checkpoint: self.checkpoint,
-            checkpoint_file: self.checkpoint_file,
+            checkpoint_source: (self.checkpoint_file.map(CheckpointSource::File))
+                .or(self.checkpoint_url.map(CheckpointSource::Api)),
             is_evidence_waived: self.waive_evidence,
             peers: self.peers,
             target_peer_count: self.target_peers.into(),

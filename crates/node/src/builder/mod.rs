@@ -1,10 +1,11 @@
 //! A builder: an HTTP client that bids before each slot and reveals the payloads that win.
 //!
 //! It talks to all of its nodes at once, so a dead or paused node delays nothing. It stores
-//! nothing: a payload is a function of the key, the slot and the policy's plan.
+//! nothing: a generated payload is a function of the key, the slot and the policy's plan.
 
 mod key;
 mod policy;
+mod queue;
 mod signer;
 
 use std::collections::{BTreeSet, HashSet};
@@ -16,14 +17,17 @@ use bytes::Bytes;
 use cassowary_api::BlockId;
 use cassowary_api::client::{ApiClient, ClientError, Event};
 use cassowary_api::schema::{BidParent, EventTopic};
+use cassowary_types::constants::MAX_PAYLOAD_BYTES;
 use cassowary_types::{
-    ExecutionPayloadBid, NetworkConfig, Root, Slot, Timestamp, TreeHash, read_system_time,
+    ExecutionPayloadBid, NetworkConfig, Root, SignedExecutionPayloadBid, Slot, Timestamp, TreeHash,
+    read_system_time,
 };
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 pub use key::BuilderKey;
 pub use policy::{BuilderPolicy, LogNormalPolicy, PayloadPlan, RevealDecision, RevealMode};
+use queue::PayloadQueue;
 use signer::PayloadSigner;
 use tokio::sync::mpsc;
 
@@ -49,9 +53,15 @@ struct Builder {
     signer: Arc<PayloadSigner>,
     nodes: Vec<ApiClient>,
     policy: Box<dyn BuilderPolicy>,
+    /// `None` generates the payloads.
+    queue: Option<Arc<PayloadQueue>>,
 }
 
-/// Bids and reveals through `nodes` until the future is dropped.
+#[derive(Debug, thiserror::Error)]
+#[error("a payload has {0} bytes, expected at most {MAX_PAYLOAD_BYTES}")]
+pub struct OversizedPayload(pub usize);
+
+/// Bids generated payloads and reveals them through `nodes`, until the future is dropped.
 pub async fn run_builder(
     config: NetworkConfig,
     key: BuilderKey,
@@ -59,11 +69,46 @@ pub async fn run_builder(
     policy: impl BuilderPolicy,
 ) -> Infallible {
     let signer = Arc::new(PayloadSigner { config, key });
-    let builder = Builder { signer, nodes, policy: Box::new(policy) };
-    let (sender, receiver) = mpsc::channel(MAX_TRACKED_BLOCK_COUNT);
-    let bidders = join_all(builder.nodes.iter().map(|node| builder.run_bidder(node)));
-    let watchers = join_all(builder.nodes.iter().map(|node| builder.run_watcher(node, &sender)));
-    tokio::join!(builder.run_revealer(receiver), bidders, watchers).0
+    Builder { signer, nodes, policy: Box::new(policy), queue: None }.run().await
+}
+
+/// Has the chain include each of `contents` once, in order, and ignores the sizes that `policy`
+/// plans. Returns once the channel is closed and all are finalized. An oversized one ends the input,
+/// and is reported once those before it are finalized.
+pub async fn publish_payloads(
+    config: NetworkConfig,
+    key: BuilderKey,
+    nodes: Vec<ApiClient>,
+    policy: impl BuilderPolicy,
+    mut contents: mpsc::Receiver<Bytes>,
+) -> Result<(), OversizedPayload> {
+    let queue = Arc::new(PayloadQueue::new(config.get_slot_at(read_system_time()) + 1));
+    let mut finality_checks = tokio::time::interval(config.get_slot_duration());
+    let signer = Arc::new(PayloadSigner { config, key });
+    let builder = Builder { signer, nodes, policy: Box::new(policy), queue: Some(queue.clone()) };
+    let fill_queue = async {
+        let mut outcome = None;
+        loop {
+            if let Some(outcome) = outcome.take_if(|_| queue.is_empty()) {
+                return outcome;
+            }
+            tokio::select! {
+                content = contents.recv(), if outcome.is_none() && queue.has_space() => match content {
+                    Some(content) if content.len() <= MAX_PAYLOAD_BYTES => queue.push_content(content),
+                    Some(content) => outcome = Some(Err(OversizedPayload(content.len()))),
+                    None => outcome = Some(Ok(())),
+                },
+                // The bidders report a node's failures.
+                _ = finality_checks.tick() => {
+                    join_all(builder.nodes.iter().map(|node| queue.remove_finalized(node))).await;
+                }
+            }
+        }
+    };
+    tokio::select! {
+        outcome = fill_queue => outcome,
+        never = builder.run() => match never {},
+    }
 }
 
 async fn sleep_until(time: Timestamp) {
@@ -71,6 +116,13 @@ async fn sleep_until(time: Timestamp) {
 }
 
 impl Builder {
+    async fn run(&self) -> Infallible {
+        let (sender, receiver) = mpsc::channel(MAX_TRACKED_BLOCK_COUNT);
+        let bidders = join_all(self.nodes.iter().map(|node| self.run_bidder(node)));
+        let watchers = join_all(self.nodes.iter().map(|node| self.run_watcher(node, &sender)));
+        tokio::join!(self.run_revealer(receiver), bidders, watchers).0
+    }
+
     fn get_config(&self) -> &NetworkConfig {
         &self.signer.config
     }
@@ -112,12 +164,10 @@ impl Builder {
         slot: Slot,
         submitted_parents: &mut HashSet<BidParent>,
     ) -> Result<(), ClientError> {
-        let plan = self.policy.plan_payload(slot);
         let mut result = Ok(());
         for parent in node.get_bid_parents(slot).await?.into_iter().take(MAX_BID_PARENT_COUNT) {
             if !submitted_parents.contains(&parent)
-                && let Some(bid) =
-                    self.run_signer(move |signer| signer.sign_bid(slot, parent, &plan)).await
+                && let Some(bid) = self.create_bid(node, slot, parent).await?
             {
                 match node.submit_bid(&bid).await {
                     Ok(()) => drop(submitted_parents.insert(parent)),
@@ -126,6 +176,26 @@ impl Builder {
             }
         }
         result
+    }
+
+    /// Returns `None` if the branch `parent` has all of the queue's payloads.
+    async fn create_bid(
+        &self,
+        node: &ApiClient,
+        slot: Slot,
+        parent: BidParent,
+    ) -> Result<Option<SignedExecutionPayloadBid>, ClientError> {
+        let plan = self.policy.plan_payload(slot);
+        let sign_bid = |content: Option<Bytes>| {
+            self.run_signer(move |signer| {
+                let content = content.unwrap_or_else(|| signer.generate_content(slot, &plan));
+                signer.sign_bid(slot, parent, plan.bid_value, content)
+            })
+        };
+        let Some(queue) = &self.queue else { return Ok(sign_bid(None).await.flatten()) };
+        let index = queue.count_included(node, parent).await?;
+        let content @ Some(_) = queue.get_content(index) else { return Ok(None) };
+        Ok(sign_bid(content).await.flatten().inspect(|bid| queue.record_bid(&bid.message, index)))
     }
 
     async fn run_watcher(&self, node: &ApiClient, sender: &mpsc::Sender<WinningBlock>) {
@@ -198,15 +268,17 @@ impl Builder {
         if now > deadline || slot > config.get_slot_at(now) + 1 {
             return;
         }
+        let content = self.queue.as_ref().and_then(|queue| queue.find_bid_content(&bid));
         let sign = move |signer: &PayloadSigner| {
-            let envelope = signer.sign_envelope(block_root, &bid, &plan)?;
+            let content = content.unwrap_or_else(|| signer.generate_content(slot, &plan));
+            let envelope = signer.sign_envelope(block_root, &bid, content)?;
             let parity_stripe_count = plan.reveal_mode.get_parity_stripe_count();
             let sealed =
                 parity_stripe_count.and_then(|count| signer.seal_envelope(&envelope, count));
             Some((Bytes::from(envelope.encode()), sealed))
         };
         let Some((envelope, sealed)) = self.run_signer(sign).await.flatten() else {
-            tracing::warn!(slot, %block_root, "the bid commits to a payload that this key and policy do not generate");
+            tracing::warn!(slot, %block_root, "the bid commits to a payload that this process does not have");
             return;
         };
         let decision = async {

@@ -6,8 +6,8 @@ use cassowary_shards::{compute_shard_root, encrypt_envelope};
 use cassowary_types::constants::MAX_PAYLOAD_BYTES;
 use cassowary_types::hash::hash_parts;
 use cassowary_types::{
-    Domain, Encode, ExecutionPayload, ExecutionPayloadBid, ExecutionPayloadEnvelope, NetworkConfig,
-    PayloadSeal, Root, SealKey, Signature, SignedExecutionPayloadBid,
+    Domain, Encode, ExecutionPayload, ExecutionPayloadBid, ExecutionPayloadEnvelope, Gwei,
+    NetworkConfig, PayloadSeal, Root, SealKey, Signature, SignedExecutionPayloadBid,
     SignedExecutionPayloadEnvelope, SignedPayloadSeal, Slot, TreeHash, VariableList,
     compute_key_hash,
 };
@@ -30,14 +30,17 @@ pub(super) struct PayloadSigner {
     pub key: BuilderKey,
 }
 
+fn create_payload(slot: Slot, parent_hash: Root, content: Bytes) -> Option<ExecutionPayload> {
+    Some(ExecutionPayload {
+        parent_hash,
+        slot,
+        transactions: VariableList::new(content.into()).ok()?,
+    })
+}
+
 impl PayloadSigner {
     /// The secret key seeds the contents, so only this builder can generate them again.
-    fn generate_payload(
-        &self,
-        slot: Slot,
-        parent_hash: Root,
-        plan: &PayloadPlan,
-    ) -> ExecutionPayload {
+    pub fn generate_content(&self, slot: Slot, plan: &PayloadPlan) -> Bytes {
         let seed = hash_parts(&[b"payload", self.key.secret_key.0.as_slice(), &slot.to_le_bytes()]);
         // The generator's output reveals its state, so it is seeded with a hash, not the key.
         let mut random = Xoshiro256PlusPlus::from_seed(seed.0);
@@ -46,8 +49,7 @@ impl PayloadSigner {
             let random_length = segment.len().div_ceil(2);
             random.fill_bytes(&mut segment[..random_length]);
         }
-        let transactions = VariableList::new(bytes).expect("the length is capped");
-        ExecutionPayload { parent_hash, slot, transactions }
+        bytes.into()
     }
 
     fn sign_root(&self, domain: Domain, object_root: Root) -> Signature {
@@ -59,31 +61,30 @@ impl PayloadSigner {
         &self,
         slot: Slot,
         parent: BidParent,
-        plan: &PayloadPlan,
-    ) -> SignedExecutionPayloadBid {
-        let payload = self.generate_payload(slot, parent.parent_payload_hash, plan);
+        value: Gwei,
+        content: Bytes,
+    ) -> Option<SignedExecutionPayloadBid> {
+        let payload = create_payload(slot, parent.parent_payload_hash, content)?;
         let message = ExecutionPayloadBid {
             parent_block_root: parent.parent_block_root,
             parent_payload_hash: parent.parent_payload_hash,
             payload_hash: payload.compute_hash(),
             slot,
             builder_index: self.key.builder_index,
-            value: plan.bid_value,
+            value,
         };
-        SignedExecutionPayloadBid {
-            message,
-            signature: self.sign_root(Domain::Builder, message.tree_hash_root()),
-        }
+        let signature = self.sign_root(Domain::Builder, message.tree_hash_root());
+        Some(SignedExecutionPayloadBid { message, signature })
     }
 
-    /// Returns `None` if `plan` does not yield the payload that `bid` commits to.
+    /// Returns `None` if `content` does not yield the payload that `bid` commits to.
     pub fn sign_envelope(
         &self,
         beacon_block_root: Root,
         bid: &ExecutionPayloadBid,
-        plan: &PayloadPlan,
+        content: Bytes,
     ) -> Option<SignedExecutionPayloadEnvelope> {
-        let payload = self.generate_payload(bid.slot, bid.parent_payload_hash, plan);
+        let payload = create_payload(bid.slot, bid.parent_payload_hash, content)?;
         if payload.compute_hash() != bid.payload_hash {
             return None;
         }

@@ -1,0 +1,32 @@
+//! The finalized checkpoint with its block and state, from which another node can join.
+
+use axum::Extension;
+use axum::extract::State;
+
+use super::{RequestAccount, SharedServer};
+use crate::encoding::Encoded;
+use crate::error::ApiResult;
+use crate::limits::READ_TASK_BYTES;
+use crate::negotiation::Format;
+use crate::server::Server;
+
+/// The state's columns, and their encoding.
+const WORKING_BYTES_PER_VALIDATOR: usize = 40;
+
+/// It omits the public keys, which are most of a state and which the genesis file has.
+pub async fn get_checkpoint(
+    State(server): SharedServer,
+    Extension(account): RequestAccount,
+) -> ApiResult<Encoded> {
+    let anchor = server.require_snapshot()?.finalized.clone();
+    let working_bytes =
+        READ_TASK_BYTES + anchor.state.get_validator_count() * WORKING_BYTES_PER_VALIDATOR;
+    let encode = move |_: &Server| {
+        Ok(Encoded {
+            bytes: anchor.encode_without_keys().into(),
+            format: Format::Ssz,
+            version: None,
+        })
+    };
+    server.run_large_read_task(&account, working_bytes, encode).await
+}
