@@ -13,7 +13,7 @@ pub const QUICK_RESTART_SLOTS: Slot = 4;
 pub const MAX_UNPROVEN_LAG_SLOTS: Slot = 3;
 /// The slots in which a quarter of the stake must have signed for a node not to be isolated.
 pub const ISOLATION_SLOTS: Slot = SLOTS_PER_EPOCH;
-/// The multiple of the search duration for which a signed head that the node lacks is awaited.
+/// The multiple of the search duration for which a head that the node lacks is awaited.
 pub const MISSING_HEAD_SEARCH_FACTOR: u32 = 8;
 
 /// Dialling, fetching and verifying take a time that does not shrink with the slot.

@@ -159,10 +159,12 @@ impl ReadinessMachine {
 
     /// Applies what has been imported, and returns the permit to sign if the node is current. The
     /// finality floor is then an ancestor of the head. Call it after each head update.
+    /// `source_head_slot` is the highest head that the peers claim whose data it imported.
     pub fn update_phase(
         &mut self,
         importer: &mut Importer,
         keys: &KeyStore,
+        source_head_slot: Slot,
     ) -> Option<SigningPermit> {
         let Importer { chain, pools, future_chain, .. } = importer;
         let (now, future_chain) = (self.last_time, std::mem::take(future_chain));
@@ -179,6 +181,7 @@ impl ReadinessMachine {
         }
 
         if let Phase::Waiting(wait) = &mut self.phase {
+            wait.source_head_slot = wait.source_head_slot.max(source_head_slot);
             wait.assume_clock_lag(chain, keys, future_chain.unproven_lag_slots);
             let floor = keys.get_finality_floor();
             let reason = wait.find_reason(chain, pools, floor, self.is_evidence_waived, now);

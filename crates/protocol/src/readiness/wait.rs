@@ -33,6 +33,8 @@ fn measure_progress(chain: &Chain, start_slot: Slot) -> [Slot; 2] {
 pub struct Wait {
     /// The last slot in which the node can have reported or signed something that it has lost.
     pub start_slot: Slot,
+    /// The highest head that a peer claimed when it delivered data.
+    pub source_head_slot: Slot,
     /// The part of `start_slot` that allows for a clock that may be behind.
     lag_slots: Slot,
     /// The record of when the node was last current, if that makes the restart quick.
@@ -44,7 +46,7 @@ pub struct Wait {
     progress_time: Timestamp,
     /// Since when the evidence has been sufficient.
     evidence_time: Option<Timestamp>,
-    /// The highest head that this node has reported or another has signed, up to `start_slot`.
+    /// The highest head that this node has reported or another has signed.
     awaited_head_slot: Slot,
 }
 
@@ -60,12 +62,13 @@ impl Wait {
         Self {
             start_slot,
             quick_record: record.filter(|_| is_quick),
+            source_head_slot: 0,
             lag_slots: 0,
             evidence: Evidence::from_own_keys(chain, keys),
             progress: measure_progress(chain, start_slot),
             progress_time: now,
             evidence_time: None,
-            awaited_head_slot: record.map_or(0, |record| record.head_slot.min(start_slot)),
+            awaited_head_slot: record.map_or(0, |record| record.head_slot),
         }
     }
 
@@ -93,11 +96,10 @@ impl Wait {
         let is_intact = self.has_lost_nothing(chain);
         self.count_signatures(chain, pools, is_intact, now);
         self.record_progress(chain, now);
-        // Votes also arrive inside a later block, which may still wait for its parent's payload.
-        let [(head_slot, _), (newest_slot, _)] = get_tips(chain);
-        if self.evidence.find_majority_slot().is_none_or(|slot| slot.max(head_slot) < newest_slot) {
+        let majority_slot = self.evidence.find_majority_slot();
+        if !majority_slot.is_some_and(|slot| self.is_at_tip(chain, slot)) {
             let StakeShare { seen, total } = self.get_stake();
-            if !(seen > total / 2 || is_intact || is_evidence_waived) {
+            if !(majority_slot.is_some() || seen > total / 2 || is_intact || is_evidence_waived) {
                 self.evidence_time = None;
                 return Some(WaitReason::Evidence);
             }
@@ -107,6 +109,13 @@ impl Wait {
             }
         }
         floor.filter(|floor| !has_reached(chain, *floor)).map(WaitReason::FinalityFloor)
+    }
+
+    /// Returns whether the import that brought the votes of `majority_slot` has reached its end. Until
+    /// then a newer block can lack a payload, or follow in the future of a slow clock.
+    fn is_at_tip(&self, chain: &Chain, majority_slot: Slot) -> bool {
+        let [(head_slot, _), (newest_slot, _)] = get_tips(chain);
+        majority_slot.max(head_slot) >= newest_slot.max(self.source_head_slot)
     }
 
     /// Returns whether the restart is quick, the last head is back, and the slots that a backup can
@@ -136,8 +145,7 @@ impl Wait {
             {
                 self.evidence.add_signers(chain, &signers);
             } else if !chain.get_fork_choice().is_block_live(data.head_root) {
-                let slot = data.head_slot.min(self.start_slot);
-                self.awaited_head_slot = self.awaited_head_slot.max(slot);
+                self.awaited_head_slot = self.awaited_head_slot.max(data.head_slot);
             }
         }
         // A node that has lost nothing needs votes only to see that its peers are not stale.
@@ -161,7 +169,8 @@ impl Wait {
     /// Returns when the search for a newer chain ends unless the chain advances, or `None` while the
     /// evidence is insufficient.
     pub fn get_search_end(&self, chain: &Chain) -> Option<Timestamp> {
-        let is_head_missing = chain.get_head().slot < self.awaited_head_slot;
+        let awaited_slot = self.awaited_head_slot.max(self.source_head_slot).min(self.start_slot);
+        let is_head_missing = chain.get_head().slot < awaited_slot;
         let factor = if is_head_missing { MISSING_HEAD_SEARCH_FACTOR } else { 1 };
         let end = self.progress_time + get_search_duration(chain.get_config()) * factor;
         Some(end.max(self.evidence_time? + MIN_SEARCH_DURATION))

@@ -84,6 +84,10 @@ impl Claims {
         self.last_blocks[lane as usize].replace(block).is_none_or(|it| it.slot < block.slot)
     }
 
+    pub fn get_head_slot(&self) -> Slot {
+        self.status.leaves.first().map_or(0, |head| head.slot)
+    }
+
     pub fn record_fetched_votes(&mut self, slot: Slot) {
         self.status.votes.retain(|summary| summary.slot != slot);
     }

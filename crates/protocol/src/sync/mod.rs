@@ -44,6 +44,7 @@ pub(crate) struct Sync {
     server: Server,
     block_responses: VecDeque<BlockResponse>,
     step_size: StepSize,
+    source_head_slot: Slot,
     /// See `Query::last_block`. By `Lane`.
     last_blocks: [Option<Leaf>; Lane::ALL.len()],
     /// The head at the last `poll`.
@@ -63,6 +64,7 @@ impl Sync {
             server: Server::new(),
             block_responses: VecDeque::new(),
             step_size: StepSize::new(),
+            source_head_slot: 0,
             last_blocks: Default::default(),
             head_root: Root::ZERO,
             is_poll_due: false,
@@ -80,6 +82,15 @@ impl Sync {
 
     pub fn set_current(&mut self, is_current: bool) {
         self.exchange.is_current = is_current;
+    }
+
+    /// Returns the highest head that is claimed by a peer whose blocks are being imported, or that has
+    /// delivered new data since the last call.
+    pub fn take_source_head_slot(&mut self) -> Slot {
+        let sources = self.block_responses.iter().filter_map(|it| self.claims.get(&it.fetch.peer));
+        sources
+            .map(Claims::get_head_slot)
+            .fold(std::mem::take(&mut self.source_head_slot), Slot::max)
     }
 
     pub fn add_peer(&mut self, peer: PeerId, now: Timestamp) {

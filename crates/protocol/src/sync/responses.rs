@@ -196,6 +196,8 @@ impl Sync {
             self.scheduler.record_outcome(fetch, outcome, &mut self.requester, context.now);
         if let Outcome::NewData { .. } = outcome {
             self.establish_peer(peer);
+            let head_slot = self.claims.get(&peer).map_or(0, |claims| claims.get_head_slot());
+            self.source_head_slot = self.source_head_slot.max(head_slot);
             self.exchange.request_announcement(context.now);
         }
         let Err(failure) = result else { return Ok(()) };

@@ -240,6 +240,22 @@ fn restored_node_with_a_slow_clock_is_silent_until_the_clock_is_corrected() {
 }
 
 #[test]
+fn votes_that_look_new_on_a_slow_clock_do_not_end_the_wait_before_their_peers_blocks_arrive() {
+    let mut network = Network::new(&[100, 0]);
+    network.run_slots(10);
+    let backup = network.create_backup(1);
+    network.run_slots(10);
+    // A restored machine snapshot, whose clock continues from the snapshot.
+    network.hosts[1].clock_offset_slots = -10;
+    network.delays_block_requests = true;
+    network.restore_node(1, backup);
+    network.run_steps(1);
+    assert_silent(&network, 1, "peer_search");
+    network.run_slots(4);
+    assert_silent(&network, 1, "clock_behind");
+}
+
+#[test]
 fn clock_that_is_behind_by_less_than_a_chain_can_prove_reports_no_older_head() {
     let mut network = Network::new(&[100, 0]);
     network.run_slots(10);

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use cassowary_protocol::sync::messages::ChainRequest;
 use cassowary_protocol::votes::is_presence;
 use cassowary_protocol::{ChainSnapshot, Node, Readiness, StartOptions};
 use cassowary_state::ChainBuilder;
@@ -44,6 +45,9 @@ pub struct Network {
     pub builder: ChainBuilder,
     pub config: NetworkConfig,
     pub hosts: Vec<Host>,
+    /// Whether requests for unfinalized blocks take a step.
+    pub delays_block_requests: bool,
+    delayed_events: Vec<(usize, NetworkEvent)>,
     time: Timestamp,
     events: VecDeque<(usize, NetworkEvent)>,
     /// The sender and its identifier of each request that has no response yet.
@@ -82,8 +86,17 @@ impl Network {
             KeyStore::create(&*host.directories.keys, &config, host.keys.clone(), 0).unwrap();
         }
         let (time, (events, requests)) = (config.get_slot_start(0) - STEP, Default::default());
-        let mut network =
-            Self { builder, config, hosts, time, events, requests, next_inbound_id: 0 };
+        let mut network = Self {
+            builder,
+            config,
+            hosts,
+            time,
+            events,
+            requests,
+            next_inbound_id: 0,
+            delays_block_requests: false,
+            delayed_events: Vec::new(),
+        };
         (0..stake_percentages.len()).for_each(|index| network.start_node(index));
         network.run_steps(1);
         network
@@ -150,6 +163,7 @@ impl Network {
     pub fn run_steps(&mut self, step_count: u64) {
         for _ in 0..step_count {
             self.time += STEP;
+            self.events.extend(self.delayed_events.drain(..));
             self.update_connections();
             (0..self.hosts.len()).for_each(|index| self.run_node(index, None));
             self.deliver_events();
@@ -223,8 +237,13 @@ impl Network {
                 let (id, service, body) =
                     (InboundId(self.next_inbound_id), request.service, request.body);
                 self.requests.insert(id, (sender, request.id));
-                self.events
-                    .push_back((receiver, NetworkEvent::Request { id, peer, service, body }));
+                let is_delayed = self.delays_block_requests
+                    && matches!(ChainRequest::from_ssz_bytes(&body), Ok(ChainRequest::Blocks(_)));
+                let event = (receiver, NetworkEvent::Request { id, peer, service, body });
+                match is_delayed {
+                    true => self.delayed_events.push(event),
+                    false => self.events.push_back(event),
+                }
             }
             NetworkCommand::Respond { id, result } => {
                 if result.is_ok() {
