@@ -144,6 +144,7 @@ impl Harness {
             digest: input.vary(0),
         };
         Status {
+            is_current: true,
             votes: (0..3).map(draw_summary).collect(),
             finalized: self.forger.vary_checkpoint(input, finalized),
             clock_slot: input.vary(slot),

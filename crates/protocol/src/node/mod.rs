@@ -306,11 +306,7 @@ impl Node {
         let (keys, chain) = (self.duties.get_key_store(), &self.importer.chain);
         let floor = keys.get_finality_floor();
         check_descent(chain.get_finalized_anchor(), &[floor], |_| None)?;
-        let permit = self.readiness.update_phase(
-            &mut self.importer,
-            keys,
-            self.sync.take_source_head_slot(),
-        );
+        let permit = self.readiness.update_phase(&mut self.importer, keys, &mut self.sync);
         self.sync.set_current(permit.is_some());
         let is_searching = matches!(
             self.readiness.get_readiness(),

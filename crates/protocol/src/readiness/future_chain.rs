@@ -3,7 +3,7 @@
 //! One key can sign a block for any slot. A block's sync aggregate, however, signs its parent's
 //! root, so a majority of it proves that the parent's slot has begun on honest clocks.
 
-use cassowary_types::constants::SYNC_COMMITTEE_SIZE;
+use cassowary_types::constants::{SLOTS_PER_EPOCH, SYNC_COMMITTEE_SIZE};
 use cassowary_types::{
     Decode, Domain, SignedBeaconBlock, Slot, Timestamp, TreeHash, iter_set_bits,
 };
@@ -31,10 +31,7 @@ impl FutureChain {
         self.unproven_lag_slots =
             self.unproven_lag_slots.max(lag_slots.min(MAX_UNPROVEN_LAG_SLOTS));
 
-        let child = newest_first.find(|block| {
-            let seats = &block.message.body.sync_aggregate.sync_committee_bits;
-            2 * seats.num_set_bits() > SYNC_COMMITTEE_SIZE
-        });
+        let child = newest_first.find(has_sync_majority);
         if let Some((child, parent)) = child.zip(newest_first.next())
             && child.message.parent_root == parent.message.tree_hash_root()
             && has_valid_sync_aggregate(chain, &child)
@@ -42,6 +39,22 @@ impl FutureChain {
             self.proven_slot = self.proven_slot.max(parent.message.slot);
         }
     }
+}
+
+/// Returns the newest slot that a majority of the sync committee has signed, among the last epoch's
+/// worth of blocks of the head's chain.
+pub fn find_stored_majority_slot(chain: &Chain) -> Option<Slot> {
+    let read_block = |root| chain.get_store().read_block(root).ok().flatten();
+    let newest_first = std::iter::successors(read_block(chain.get_head().root), |block| {
+        read_block(block.message.parent_root)
+    });
+    let mut newest_first = newest_first.take(SLOTS_PER_EPOCH as usize);
+    newest_first.find(|block| has_sync_majority(block))?;
+    Some(newest_first.next()?.message.slot)
+}
+
+fn has_sync_majority(block: &SignedBeaconBlock) -> bool {
+    2 * block.message.body.sync_aggregate.sync_committee_bits.num_set_bits() > SYNC_COMMITTEE_SIZE
 }
 
 fn has_valid_sync_aggregate(chain: &Chain, block: &SignedBeaconBlock) -> bool {

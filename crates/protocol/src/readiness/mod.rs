@@ -18,12 +18,14 @@ use cassowary_types::{Slot, Timestamp, get_start_slot};
 
 use self::evidence::Evidence;
 pub(crate) use self::future_chain::FutureChain;
+use self::future_chain::find_stored_majority_slot;
 use self::limits::*;
 pub use self::report::{Readiness, StakeShare, WaitReason};
 use self::wait::Wait;
 use crate::chain::Chain;
 use crate::duties::SigningPermit;
 use crate::import::{Context, Importer};
+use crate::sync::Sync;
 use crate::votes::{PresenceData, PresenceMessage};
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -67,6 +69,7 @@ fn find_recorded_slot(chain: &Chain, keys: &KeyStore) -> Slot {
         // A proposer reserves its slot one slot early.
         keys.get_last_signed_slot().map(|slot| slot.saturating_sub(1)),
         keys.get_finality_floor().map(|floor| get_start_slot(floor.epoch)),
+        find_stored_majority_slot(chain),
     ];
     slots
         .into_iter()
@@ -101,7 +104,10 @@ impl ReadinessMachine {
                 SigningPermit { start_slot: None, is_quick_restart: false, current_since_slot: 0 };
             Phase::Current { permit, recent_votes: Evidence::default() }
         } else {
-            Phase::Waiting(Wait::new(chain, keys, start_slot.max(proven_slot), is_quick, now))
+            let first_slot = start_slot.max(proven_slot);
+            let start_slot =
+                chain.get_head().slot.clamp(first_slot, first_slot + MAX_UNPROVEN_LAG_SLOTS);
+            Phase::Waiting(Wait::new(chain, keys, start_slot, is_quick, now))
         };
         Self {
             is_evidence_waived: options.is_evidence_waived,
@@ -159,12 +165,11 @@ impl ReadinessMachine {
 
     /// Applies what has been imported, and returns the permit to sign if the node is current. The
     /// finality floor is then an ancestor of the head. Call it after each head update.
-    /// `source_head_slot` is the highest head that the peers claim whose data it imported.
     pub fn update_phase(
         &mut self,
         importer: &mut Importer,
         keys: &KeyStore,
-        source_head_slot: Slot,
+        sync: &mut Sync,
     ) -> Option<SigningPermit> {
         let Importer { chain, pools, future_chain, .. } = importer;
         let (now, future_chain) = (self.last_time, std::mem::take(future_chain));
@@ -181,8 +186,8 @@ impl ReadinessMachine {
         }
 
         if let Phase::Waiting(wait) = &mut self.phase {
-            wait.source_head_slot = wait.source_head_slot.max(source_head_slot);
             wait.assume_clock_lag(chain, keys, future_chain.unproven_lag_slots);
+            wait.record_claims(sync);
             let floor = keys.get_finality_floor();
             let reason = wait.find_reason(chain, pools, floor, self.is_evidence_waived, now);
             let clock_reason = WaitReason::ClockBehind { slot: self.proven_slot };
@@ -207,6 +212,7 @@ impl ReadinessMachine {
             .filter(|_| majority_slot.is_none_or(|slot| slot + 1 < clock_slot));
         pools.presence.set_window(first_slot, clock_slot);
         pools.presence.take_verified();
+        sync.take_source_head_slot();
         self.proven_slot = self.proven_slot.max(clock_slot);
         if !self.is_current() {
             self.set_readiness(Readiness::Current);

@@ -7,6 +7,7 @@ use super::evidence::{Evidence, is_evidence};
 use super::limits::*;
 use super::{StakeShare, WaitReason};
 use crate::chain::Chain;
+use crate::sync::Sync;
 use crate::votes::Pools;
 
 /// Returns whether `checkpoint` is finalized, or can be because its block is an ancestor of the head.
@@ -34,7 +35,9 @@ pub struct Wait {
     /// The last slot in which the node can have reported or signed something that it has lost.
     pub start_slot: Slot,
     /// The highest head that a peer claimed when it delivered data.
-    pub source_head_slot: Slot,
+    source_head_slot: Slot,
+    /// The lowest head of the peers that have claimed to be current since the start.
+    lowest_peer_head_slot: Option<Slot>,
     /// The part of `start_slot` that allows for a clock that may be behind.
     lag_slots: Slot,
     /// The record of when the node was last current, if that makes the restart quick.
@@ -63,6 +66,7 @@ impl Wait {
             start_slot,
             quick_record: record.filter(|_| is_quick),
             source_head_slot: 0,
+            lowest_peer_head_slot: None,
             lag_slots: 0,
             evidence: Evidence::from_own_keys(chain, keys),
             progress: measure_progress(chain, start_slot),
@@ -78,6 +82,12 @@ impl Wait {
             self.start_slot += lag_slots - std::mem::replace(&mut self.lag_slots, lag_slots);
             self.evidence = Evidence::from_own_keys(chain, keys);
         }
+    }
+
+    /// A claim is never evidence. It can only make the node search.
+    pub fn record_claims(&mut self, sync: &mut Sync) {
+        self.source_head_slot = self.source_head_slot.max(sync.take_source_head_slot());
+        self.lowest_peer_head_slot = sync.find_lowest_current_head_slot(self.start_slot);
     }
 
     pub fn get_stake(&self) -> StakeShare {
@@ -115,7 +125,8 @@ impl Wait {
     /// then a newer block can lack a payload, or follow in the future of a slow clock.
     fn is_at_tip(&self, chain: &Chain, majority_slot: Slot) -> bool {
         let [(head_slot, _), (newest_slot, _)] = get_tips(chain);
-        majority_slot.max(head_slot) >= newest_slot.max(self.source_head_slot)
+        self.lowest_peer_head_slot.is_some_and(|peer_slot| head_slot >= peer_slot)
+            && majority_slot.max(head_slot) >= newest_slot.max(self.source_head_slot)
     }
 
     /// Returns whether the restart is quick, the last head is back, and the slots that a backup can

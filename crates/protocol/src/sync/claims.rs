@@ -84,6 +84,10 @@ impl Claims {
         self.last_blocks[lane as usize].replace(block).is_none_or(|it| it.slot < block.slot)
     }
 
+    pub fn is_current_in(&self, first_slot: Slot) -> bool {
+        self.status.is_current && self.status.clock_slot >= first_slot
+    }
+
     pub fn get_head_slot(&self) -> Slot {
         self.status.leaves.first().map_or(0, |head| head.slot)
     }

@@ -29,6 +29,8 @@ pub enum ChainRequest {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct Status {
     pub finalized: Checkpoint,
+    /// Whether the node reports its head.
+    pub is_current: bool,
     /// The slot on the node's clock.
     pub clock_slot: Slot,
     /// The head, then the newest blocks without a child.
@@ -82,7 +84,7 @@ pub fn summarize_votes(pools: &mut Pools, chain: &Chain) -> Vec<VoteSummary> {
 }
 
 impl Status {
-    pub fn new(chain: &Chain, pools: &mut Pools, clock_slot: Slot) -> Self {
+    pub fn new(chain: &Chain, pools: &mut Pools, is_current: bool, clock_slot: Slot) -> Self {
         let head = chain.get_head();
         let other_leaves = chain.get_leaves(MAX_STATUS_LEAF_COUNT - 1).into_iter();
         let leaves = std::iter::once((head.slot, head.root))
@@ -91,6 +93,7 @@ impl Status {
             chain.iter_missing_payloads().rev().take(MAX_STATUS_MISSING_PAYLOAD_COUNT);
         Self {
             finalized: chain.get_finalized(),
+            is_current,
             clock_slot,
             leaves: leaves.map(|(slot, root)| Leaf { slot, root }).collect(),
             missing_payloads: missing_payloads.map(|entry| get_short_id(entry.root)).collect(),

@@ -93,6 +93,12 @@ impl Sync {
             .fold(std::mem::take(&mut self.source_head_slot), Slot::max)
     }
 
+    /// Returns the lowest head of the peers that have claimed to be current in `first_slot` or later.
+    pub fn find_lowest_current_head_slot(&self, first_slot: Slot) -> Option<Slot> {
+        let current_peers = self.claims.values().filter(|claims| claims.is_current_in(first_slot));
+        current_peers.map(Claims::get_head_slot).min()
+    }
+
     pub fn add_peer(&mut self, peer: PeerId, now: Timestamp) {
         self.claims.insert(peer, Claims::default());
         self.exchange.add_peer(peer, now);
@@ -189,7 +195,9 @@ impl Sync {
         let result = match &request.body {
             ChainRequest::Status(status) => {
                 self.handle_status(request.peer, status.clone(), importer, context);
-                Ok(build_status(importer, context.now).as_ssz_bytes().into())
+                Ok(build_status(importer, self.exchange.is_current, context.now)
+                    .as_ssz_bytes()
+                    .into())
             }
             ChainRequest::Blocks(request) => server::serve_blocks(&importer.chain, request),
             ChainRequest::Payloads(roots) => Ok(server::serve_payloads(&importer.chain, roots)),
@@ -248,8 +256,9 @@ impl Sync {
                 .map_or(Offer::Exhausted, |it| it.find_offer(&query, importer))
         };
         self.scheduler.send_fetches(find_offer, &mut self.requester, context);
-        let now = context.now;
-        let encode = || ChainRequest::Status(build_status(importer, now)).as_ssz_bytes();
+        let (now, is_current) = (context.now, self.exchange.is_current);
+        let encode =
+            || ChainRequest::Status(build_status(importer, is_current, now)).as_ssz_bytes();
         self.exchange.send_statuses(encode, self.get_idle_time(), &mut self.requester, context);
         Ok(())
     }
@@ -277,7 +286,7 @@ impl Sync {
     }
 }
 
-fn build_status(importer: &mut Importer, now: Timestamp) -> Status {
+fn build_status(importer: &mut Importer, is_current: bool, now: Timestamp) -> Status {
     let clock_slot = importer.chain.get_config().get_slot_at(now);
-    Status::new(&importer.chain, &mut importer.pools, clock_slot)
+    Status::new(&importer.chain, &mut importer.pools, is_current, clock_slot)
 }

@@ -18,7 +18,7 @@ pub struct FalseStatus {
 
 impl FalseStatus {
     pub fn new(finalized: Checkpoint, slot: Slot, random: &mut Random) -> Self {
-        let mut status = Status { finalized, ..Status::default() };
+        let mut status = Status { finalized, is_current: true, ..Status::default() };
         match random.random_range(0..12) {
             0 => status.finalized.root = Root::new(random.random()),
             1..4 => {

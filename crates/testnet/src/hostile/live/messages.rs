@@ -67,6 +67,7 @@ pub fn build_false_status(chain: &Chain, slot: Slot) -> Status {
     };
     let leaf_count = *[0, MAX_STATUS_LEAF_COUNT].choose(&mut rand::rng()).unwrap_or(&0);
     Status {
+        is_current: true,
         finalized: if random_range(0..3) == 0 { invented } else { chain.get_finalized() },
         clock_slot: slot,
         leaves: (0..leaf_count).map(|_| Leaf { slot, root: draw_root() }).collect(),
