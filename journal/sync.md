@@ -25,6 +25,8 @@ digest only the side that has fewer fetches first, which halves the transfers.
 
 ## The start-up gate
 
+[Readiness from evidence of stake](readiness.md) has replaced the gate.
+
 First draft: open when the first three peers are drained. Three fast peers with old disks, or liars
 that claim nothing, would then override an honest fourth that is still delivering. Now every peer that
 answered within the window holds the gate while blocks or payloads keep arriving.

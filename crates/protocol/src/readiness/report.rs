@@ -36,7 +36,7 @@ pub enum WaitReason {
     Evidence,
     /// The evidence has no votes of others, so peers get time to deliver a better chain.
     PeerSearch,
-    /// The finality floor is not an ancestor of the head.
+    /// The head's chain does not contain the finality floor, or has not justified it.
     FinalityFloor(Checkpoint),
 }
 

@@ -118,7 +118,12 @@ impl Wait {
                 return Some(WaitReason::PeerSearch);
             }
         }
-        floor.filter(|floor| !has_reached(chain, *floor)).map(WaitReason::FinalityFloor)
+        // Below an adopted floor, fork choice would drop a branch that has not justified it.
+        let justified = chain.get_head_state().get_unrealized_justified_checkpoint();
+        let justified_epoch = justified.epoch.max(chain.get_finalized().epoch);
+        let is_reached =
+            |floor: &Checkpoint| has_reached(chain, *floor) && floor.epoch <= justified_epoch;
+        floor.filter(|floor| !is_reached(floor)).map(WaitReason::FinalityFloor)
     }
 
     /// Returns whether the import that brought the votes of `majority_slot` has reached its end. Until

@@ -119,6 +119,7 @@ impl Harness {
 
     fn build_status(&self, leaves: &[&BuiltBlock]) -> Status {
         Status {
+            is_current: true,
             finalized: self.builder.get_anchor().checkpoint,
             clock_slot: self.get_slot(),
             leaves: leaves

@@ -323,6 +323,39 @@ fn floor_whose_finalizing_block_is_lost_becomes_the_finalized_checkpoint() {
 }
 
 #[test]
+fn floor_is_not_reached_on_a_branch_that_has_not_justified_it() {
+    let mut network = Network::new(&[80, 20, 0]);
+    network.run_slots(66);
+    network.hosts[1].side = 1;
+    network.run_slots(74);
+    assert_eq!(get_finalized_epoch(&network, 2), 2);
+    let host = &mut network.hosts[2];
+    (host.side, host.directories.data, host.options.is_evidence_waived) =
+        (1, Default::default(), true);
+    network.start_node(2);
+    network.run_slots(20);
+    assert_eq!(network.get_node(2).get_chain().get_head(), network.get_snapshot(1).head);
+    assert_silent(&network, 2, "finality_floor");
+}
+
+#[test]
+fn stored_chain_proves_a_slow_clock_without_any_peer() {
+    let mut network = Network::new(&[100]);
+    network.run_slots(10);
+    let backup = network.create_backup(0);
+    network.run_slots(10);
+    network.hosts[0].clock_offset_slots = -10;
+    network.hosts[0].directories.keys = backup.keys;
+    network.start_node(0);
+    network.run_slots(7);
+    assert_silent(&network, 0, "clock_behind");
+    network.run_slots(3);
+    assert_eq!(network.hosts[0].published, []);
+    network.run_slots(1);
+    assert_eq!(network.get_snapshot(0).head.slot, 21);
+}
+
+#[test]
 fn under_a_quarter_of_the_stake_for_an_epoch_is_isolated_but_keeps_signing() {
     let mut network = Network::new(&[15, 30, 55]);
     network.run_slots(5);
