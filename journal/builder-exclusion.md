@@ -19,3 +19,15 @@ exclusion is 64 slots: it bounds what an honest builder loses after an outage, a
 
 Keeping only the best bid of a builder that is not excluded would have kept the traffic as it was. But bids for the next slot arrive before
 this slot's outcome is known, so the slot after each exclusion would have had no other bid.
+
+## Results
+
+One run of each scenario, on an 8-core machine with four runs side by side:
+
+| Scenario | Builders | Result |
+| --- | --- | --- |
+| `withholding-builder` | One never reveals; one is late in a tenth of the slots | The first won 6 of 96 slots, the second all others |
+| `flapping` | Half of the reveals are around the deadline | Proposers built 59 of 1,000 payloads themselves |
+| `late-messages` | 30% late and 10% withheld | Proposers built 39 of 184 payloads themselves |
+
+The last two rows bound the cost: a self-built payload is empty, and those builders miss a quarter of their payloads.

@@ -24,3 +24,6 @@ richest exit at the churn limit, 4 an epoch, until it does. A working chain can 
 A node with an empty data directory asked for the state of its finality floor for ever. Peers refuse it if it is over 256 epochs old, or if
 this node alone had finalized it. Taking a newer state from peers would be quick, but anyone can invent a state whose history contains the floor.
 The node therefore falls back to the next older checkpoint that it trusts, in the end genesis, and imports blocks from there.
+
+With 50 ms slots, a node that had been away for 270 epochs caught up in 32 s, of which 30 s were the wait for peers to serve the floor. In the
+other case, 346 of the node's 683 keys had voted with the lost justification. The others voted at once, and all did after the next justification.

@@ -80,3 +80,16 @@ blocks with a graffiti would make every proposal slashable. Delaying committee v
 instead, in a random half of its first 32 slots.
 
 A stopped node does not resume by itself. If both nodes had stopped, both would resume in the same epoch.
+
+The stop first lasted for the life of the process. In 4 of 100 simulated restores with a slow clock, the node took its previous process's
+votes for another node's, and never voted again. The stop now also ends when the node becomes current anew, as after the clock's correction.
+That is safe because the keys then wait for two epochs. Signatures up to the newest stored block no longer count either,
+which leaves a temporary false stop in 1 of 200 runs, where data, record and clock were all set back.
+
+On five processes with 16 shared keys, one run each, nobody was slashed and the other node kept signing:
+
+| Second node | Stopped at | Signed by the stopped node |
+| --- | --- | --- |
+| Started together with the first | Slot 0 | No block or committee vote |
+| Started in slot 40 with the key file | Slot 42 | No block or committee vote |
+| Started in slot 40 with a copy of the directory | Slot 42 | 1 block and 1 vote |

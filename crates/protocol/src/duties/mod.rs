@@ -95,7 +95,7 @@ impl Duties {
         })?;
         let duties = Self {
             config,
-            signer: Signer::new(keys, start_time),
+            signer: Signer::new(keys, chain, start_time),
             progress: SlotProgress::default(),
             paused_slots: Vec::new(),
         };

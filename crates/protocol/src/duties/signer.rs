@@ -43,7 +43,7 @@ pub struct Signer {
     pub detector: DuplicateDetector,
     /// `None` while the node is not current.
     permit: Option<SigningPermit>,
-    /// The `DuplicateKeys` that has stopped this process from signing.
+    /// The `DuplicateKeys` that has stopped signing until the next permit.
     stop_reason: Option<NotSigningReason>,
     highest_justified_epoch: Epoch,
     status: SigningStatus,
@@ -52,9 +52,11 @@ pub struct Signer {
 }
 
 impl Signer {
-    pub fn new(keys: KeyStore, start_time: Timestamp) -> Self {
+    pub fn new(keys: KeyStore, chain: &Chain, start_time: Timestamp) -> Self {
         let mut detector = DuplicateDetector::new(start_time);
-        if let Some(slot) = keys.get_last_signed_slot() {
+        // Both directories show how long the previous process ran, even if the clock is now slow.
+        let slot_after_blocks = chain.iter_blocks(1).next_back().map(|(slot, _)| slot + 1);
+        if let Some(slot) = keys.get_last_signed_slot().max(slot_after_blocks) {
             detector.ignore_until(slot);
         }
         let mut signer = Self {
@@ -74,7 +76,9 @@ impl Signer {
         if self.permit.replace(permit) == Some(permit) || self.keys.get_keys().is_empty() {
             return Ok(());
         }
-        self.status_slot = None;
+        // Under a slow clock, the previous process looks like a duplicate. After a correction the node
+        // therefore observes the keys again, as after a restart.
+        (self.status_slot, self.stop_reason) = (None, None);
         // A quick restart inherits the wait of the process before it.
         let epoch = permit.get_epoch_after_start();
         let inherited_epoch = self.keys.get_first_vote_epoch().min(epoch);

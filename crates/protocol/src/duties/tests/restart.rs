@@ -121,6 +121,28 @@ fn one_of_two_nodes_that_sign_identical_messages_stops() {
 }
 
 #[test]
+fn after_a_clock_correction_a_stopped_node_resumes_only_if_the_other_signatures_have_ended() {
+    for is_other_running in [true, false] {
+        let mut cluster = create_cluster_with_twin();
+        cluster.run_until(40);
+        restart_node(&mut cluster, 4, false);
+        cluster.run_until(50);
+        assert!(has_stopped(&cluster, 4) && !has_stopped(&cluster, 0));
+        if !is_other_running {
+            cluster.nodes[0].duties.disable();
+        }
+        let permit =
+            SigningPermit { start_slot: Some(50), is_quick_restart: true, current_since_slot: 50 };
+        cluster.nodes[4].duties.enable(permit).unwrap();
+        cluster.published.clear();
+        cluster.run_until(128);
+        assert!(!has_signed(&cluster, 4));
+        cluster.run_until(132);
+        assert_eq!(has_signed(&cluster, 4), !is_other_running);
+    }
+}
+
+#[test]
 fn overdue_votes_the_current_vote_and_the_next_proposal_share_one_sync() {
     let mut cluster = Cluster::new(1, 256);
     cluster.run_until(10);
