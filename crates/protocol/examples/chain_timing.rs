@@ -3,6 +3,8 @@
 //! `chain_timing generate DIRECTORY BLOCK_COUNT PARTICIPATION PAYLOAD_BYTES` writes the input, and
 //! `chain_timing follow DIRECTORY` imports it. They are separate so that the memory is the chain's.
 //! `chain_timing restart DIRECTORY` only opens the input, as a restarted node does.
+//! `chain_timing stall DIRECTORY BLOCK_COUNT VALIDATOR_COUNT ORPHAN_INTERVAL` writes an input without
+//! finality, in which 1% of the payloads are withheld and 3% late.
 
 use std::collections::BTreeMap;
 use std::error::Error;
@@ -10,11 +12,11 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use cassowary_protocol::chain::limits::STORED_STATE_INTERVAL;
+use cassowary_protocol::chain::limits::{MAX_STALLED_RUN_BLOCKS, STORED_STATE_INTERVAL};
 use cassowary_protocol::chain::{Chain, ImportOutcome};
 use cassowary_state::{BlockOptions, ChainBuilder, GenesisOptions};
 use cassowary_storage::{ChainStore, OsDisk};
-use cassowary_types::NetworkConfig;
+use cassowary_types::{NetworkConfig, PayloadStatus};
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
@@ -24,16 +26,54 @@ fn open_store(path: &Path, config: &NetworkConfig) -> Result<ChainStore> {
     Ok(ChainStore::open(Arc::new(OsDisk::open(path)?), config)?)
 }
 
-fn generate(directory: &Path, block_count: usize, options: &BlockOptions) -> Result<()> {
-    let genesis = GenesisOptions {
-        validator_count: 300_000,
-        has_uneven_balances: true,
-        ..Default::default()
-    };
-    let mut builder = ChainBuilder::with_options(&genesis);
+fn create_input(directory: &Path, validator_count: usize) -> Result<(ChainBuilder, ChainStore)> {
+    let genesis =
+        GenesisOptions { validator_count, has_uneven_balances: true, ..Default::default() };
+    let builder = ChainBuilder::with_options(&genesis);
     let store = open_store(&directory.join("input"), builder.get_config())?;
     builder.get_config().save(&directory.join("network.toml"))?;
     store.initialize(builder.get_anchor())?;
+    Ok((builder, store))
+}
+
+fn generate_stall(
+    directory: &Path,
+    [block_count, validator_count, orphan_interval]: [usize; 3],
+) -> Result<()> {
+    let (mut builder, store) = create_input(directory, validator_count)?;
+    let mut payloads = Vec::new();
+    for index in 1..=block_count {
+        let parent_status =
+            if index % 25 == 0 { PayloadStatus::Empty } else { PayloadStatus::Full };
+        let options = BlockOptions {
+            participation: 0.3,
+            payload_bytes: 100,
+            parent_status,
+            ..Default::default()
+        };
+        if index % orphan_interval == 0 {
+            let options = BlockOptions { participation: 0.0, ..options.clone() };
+            let orphan = builder.clone().build_block(&options)?;
+            store.add_block(&orphan.block, &orphan.state)?;
+        }
+        let built = builder.build_block(&options)?;
+        store.add_block(&built.block, &built.state)?;
+        if index % 100 != 99 {
+            payloads.push((built.header.slot, built.root, built.envelope.encode()));
+        }
+        // Half as many states as a node stores, to save disk space.
+        if index % MAX_STALLED_RUN_BLOCKS == 0 || index == block_count {
+            store.add_encoded_payloads(payloads.iter().map(|it| (it.0, it.1, &it.2[..])))?;
+            payloads.clear();
+            store.add_state(built.root, &built.state)?;
+            store.rotate_log()?;
+        }
+    }
+    Ok(())
+}
+
+fn generate(directory: &Path, block_count: usize, options: &BlockOptions) -> Result<()> {
+    let (mut builder, store) = create_input(directory, 300_000)?;
     for _ in 0..block_count {
         let built = builder.build_block(options)?;
         store.add_block(&built.block, &built.state)?;
@@ -127,9 +167,14 @@ fn main() -> Result<()> {
             };
             generate(directory.as_ref(), block_count.parse()?, &options)
         }
+        ["stall", directory, block_count, validator_count, orphan_interval] => {
+            let counts = [block_count.parse()?, validator_count.parse()?, orphan_interval.parse()?];
+            generate_stall(directory.as_ref(), counts)
+        }
         ["follow", directory] => follow(directory.as_ref()),
         ["restart", directory] => restart(directory.as_ref()),
         _ => Err("expected `generate DIRECTORY BLOCK_COUNT PARTICIPATION PAYLOAD_BYTES`, \
+            `stall DIRECTORY BLOCK_COUNT VALIDATOR_COUNT ORPHAN_INTERVAL`, \
             `follow DIRECTORY` or `restart DIRECTORY`"
             .into()),
     }
