@@ -49,7 +49,7 @@ struct Checkpoints {
     unrealized_justified: Checkpoint,
 }
 
-/// It stays in memory until finality, so it is small: see [`BlockTree::get_block`].
+/// There can be many, so it is small: see [`BlockTree::get_block`].
 pub(crate) struct LiveBlock {
     slot: u32,
     pub has_payload: bool,
@@ -207,12 +207,12 @@ impl BlockTree {
         self.by_slot.range((to_key(first_slot), 0)..).map(|key| key.1)
     }
 
-    /// Returns the number of blocks before the newest `max_count`, and those in slot order.
-    pub fn select_newest(&self, max_count: usize) -> (usize, Vec<BlockIndex>) {
-        let mut indices =
-            Vec::from_iter(self.by_slot.iter().rev().take(max_count).map(|key| key.1));
+    /// Returns the newest `max_count` blocks from `first_slot` on, in slot order.
+    pub fn select_newest(&self, max_count: usize, first_slot: Slot) -> Vec<BlockIndex> {
+        let keys = self.by_slot.range((to_key(first_slot), 0)..).rev().take(max_count);
+        let mut indices = Vec::from_iter(keys.map(|key| key.1));
         indices.reverse();
-        (self.by_slot.len() - indices.len(), indices)
+        indices
     }
 
     pub fn iter_leaves(&self) -> impl Iterator<Item = Block> {
@@ -309,6 +309,26 @@ impl BlockTree {
             }
         }
         (new_indices, removed)
+    }
+
+    /// Yields each block and whether its payload is stored, parents first.
+    pub fn iter_blocks(&self) -> impl Iterator<Item = (Block, bool)> {
+        (0..)
+            .zip(self.blocks.values())
+            .map(|(index, live)| (self.get_block(index), live.has_payload))
+    }
+
+    /// Rebuilds the tree from `blocks`, parents first, without weight and with the same digest.
+    /// Returns each block's new index.
+    pub fn replace_blocks(
+        &mut self,
+        blocks: impl IntoIterator<Item = (Block, bool)>,
+    ) -> Vec<Option<BlockIndex>> {
+        let empty_tree = Self { filter: self.filter, ..Self::new(self.parameters) };
+        let Self { blocks: old_blocks, digest, .. } = std::mem::replace(self, empty_tree);
+        blocks.into_iter().for_each(|(block, has_payload)| _ = self.insert(block, has_payload));
+        self.digest = digest;
+        old_blocks.keys().map(|root| self.get_index(*root)).collect()
     }
 
     /// Returns the jump target and the depth of a child of `parent_index`.

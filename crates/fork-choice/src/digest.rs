@@ -22,6 +22,10 @@ impl SetDigest {
         self.insert(new_hash);
     }
 
+    pub fn from_bytes(bytes: [u8; 32]) -> Self {
+        Self(U256::from_le_bytes(bytes))
+    }
+
     pub fn to_bytes(self) -> [u8; 32] {
         self.0.to_le_bytes()
     }

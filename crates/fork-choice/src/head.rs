@@ -64,7 +64,7 @@ impl ForkChoice {
         Ok(head)
     }
 
-    /// Returns every live block with its weights, in slot order. See [`Self::get_head`].
+    /// Returns every live block from the horizon on with its weights, in slot order. See [`Self::get_head`].
     pub fn dump_tree<E: From<ForkChoiceError>>(
         &mut self,
         load_balances: impl FnOnce(Checkpoint) -> Result<Vec<Gwei>, E>,
@@ -93,7 +93,8 @@ impl ForkChoice {
                 ptc_missing_count: self.get_ptc_seat_count(block.root, false),
             }
         };
-        let (omitted_count, indices) = self.tree.select_newest(max_count);
+        let indices = self.tree.select_newest(max_count, self.folds.horizon_slot);
+        let omitted_count = self.get_statistics().live_block_count - indices.len();
         let blocks = indices.into_iter().map(describe_block).collect();
         self.spill.check_reads()?;
         Ok((omitted_count, blocks))

@@ -8,6 +8,7 @@ use crate::Committee;
 use crate::balances::Balances;
 use crate::block_tree::BlockIndex;
 use crate::limits::{MAX_DEFERRED_INCLUSIONS, MAX_DEFERRED_VOTE_GROUPS};
+use crate::path_tree::NodeIndex;
 use crate::positions::{PositionSet, PositionSlice};
 use crate::targets::{NO_TARGET, TargetIndex, Targets};
 use crate::voters::{BATCH_SIZE, visit_voters};
@@ -40,6 +41,21 @@ pub(crate) struct LatestVotes {
     deferred_votes: Vec<(Root, Aggregate)>,
     balances: Arc<Balances>,
     pub targets: Targets,
+}
+
+/// Each validator's latest vote in a live block.
+#[derive(ssz_derive::Encode, ssz_derive::Decode)]
+pub(crate) struct IncludedVotes {
+    targets: Vec<(Slot, NodeIndex)>,
+    votes: Vec<TargetIndex>,
+}
+
+impl From<IncludedVotes> for LatestVotes {
+    fn from(IncludedVotes { targets, votes }: IncludedVotes) -> Self {
+        let mut latest = Self { counted: votes.clone(), included: votes, ..Self::default() };
+        targets.into_iter().for_each(|(slot, node)| _ = latest.targets.get_or_insert(slot, node));
+        latest
+    }
 }
 
 impl LatestVotes {
@@ -198,11 +214,34 @@ impl LatestVotes {
         self.targets.prune(end_slot, new_indices);
         self.deferred_inclusions.retain(|entry| self.targets.get(entry.target).end_slot > 0);
         if self.targets.count_forgotten() > self.counted.len() / VALIDATORS_PER_FORGOTTEN_TARGET {
-            let new_targets = self.targets.compact();
-            let deferred = self.deferred_inclusions.iter_mut().map(|entry| &mut entry.target);
-            let targets = self.counted.iter_mut().chain(&mut self.included).chain(deferred);
-            targets.for_each(|target| *target = new_targets[*target as usize]);
+            self.compact_targets();
         }
+    }
+
+    fn compact_targets(&mut self) {
+        let new_targets = self.targets.compact();
+        let deferred = self.deferred_inclusions.iter_mut().map(|entry| &mut entry.target);
+        let targets = self.counted.iter_mut().chain(&mut self.included).chain(deferred);
+        targets.for_each(|target| *target = new_targets[*target as usize]);
+    }
+
+    /// Drops the targets that are no validator's latest vote, and yields the nodes of the others. The
+    /// tree's weights are stale until the next [`Self::prune`].
+    pub fn retain_used_targets(&mut self) -> impl Iterator<Item = NodeIndex> {
+        self.apply_deferred_votes();
+        self.merge_deferred_inclusions();
+        let mut are_used = vec![false; self.targets.entries.len()];
+        self.counted.iter().chain(&self.included).for_each(|it| are_used[*it as usize] = true);
+        self.targets.forget_unused(&are_used);
+        self.compact_targets();
+        self.targets.iter_nodes()
+    }
+
+    pub fn export_included_votes(&mut self) -> IncludedVotes {
+        self.apply_deferred_votes();
+        self.merge_deferred_inclusions();
+        self.compact_targets();
+        IncludedVotes { targets: self.targets.iter_keys().collect(), votes: self.included.clone() }
     }
 
     pub fn set_balances(&mut self, balances: Arc<Balances>) {

@@ -18,6 +18,7 @@
 mod balances;
 mod block_tree;
 mod digest;
+mod folding;
 mod head;
 mod latest_votes;
 mod limits;
@@ -30,6 +31,7 @@ mod queries;
 mod seats;
 mod spill;
 mod store;
+mod summary;
 mod targets;
 mod unconnected;
 mod vote_group;

@@ -16,8 +16,8 @@ pub const MAX_EXPIRED_GROUPS_PER_SLOT: usize = 16;
 /// Epochs before the vote window whose votes stay in memory, and likewise epochs of PTC seats. The
 /// others are spilled. A chain that finalizes has fewer.
 pub const MAX_RESIDENT_EPOCHS: usize = 8;
-/// While there are more unconnected blocks than this, the votes of each new one are spilled.
-pub const MAX_RESIDENT_UNCONNECTED_BLOCKS: usize = 512;
+/// Epochs whose folded blocks return to memory together. Summaries depend on it.
+pub const FOLD_INTERVAL_EPOCHS: u64 = 8;
 /// Included vote groups whose bookkeeping waits for `ForkChoice::run_deferred_work`.
 pub const MAX_DEFERRED_INCLUSIONS: usize = 32;
 /// Vote groups whose new gossip waits for the next head, to be counted in validator order.

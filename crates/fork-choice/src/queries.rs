@@ -23,6 +23,8 @@ pub enum BlockStatus {
 pub struct Statistics {
     /// Live blocks, the finalized one included.
     pub live_block_count: usize,
+    /// Those of them that are not in memory.
+    pub folded_block_count: usize,
     /// Blocks that wait for an ancestor or a payload.
     pub unconnected_block_count: usize,
     /// Distinct (slot, root, payload_present, committee) tuples with a vote in memory.
@@ -159,7 +161,8 @@ impl ForkChoice {
     /// Returns the sizes of the collections, in constant time.
     pub fn get_statistics(&self) -> Statistics {
         Statistics {
-            live_block_count: self.tree.get_block_count(),
+            live_block_count: self.tree.get_block_count() + self.folds.block_count,
+            folded_block_count: self.folds.block_count,
             unconnected_block_count: self.unconnected.get_block_count(),
             vote_group_count: self.votes.get_group_count(),
             awaited_root_count: self.votes.count_awaited_roots(),

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use cassowary_types::{Decode, Encode, Root, Slot};
 
-use crate::limits::{MAX_RESIDENT_EPOCHS, MAX_RESIDENT_UNCONNECTED_BLOCKS};
+use crate::limits::{FOLD_INTERVAL_EPOCHS, MAX_RESIDENT_EPOCHS};
 use crate::positions::PositionSet;
 use crate::{Committee, ForkChoiceError};
 
@@ -28,8 +28,8 @@ pub struct SpillOptions {
     pub store: Arc<dyn SpillStore>,
     /// See [`MAX_RESIDENT_EPOCHS`].
     pub resident_epoch_count: usize,
-    /// See [`MAX_RESIDENT_UNCONNECTED_BLOCKS`].
-    pub resident_unconnected_count: usize,
+    /// See [`FOLD_INTERVAL_EPOCHS`].
+    pub interval_epochs: u64,
 }
 
 impl SpillOptions {
@@ -38,7 +38,7 @@ impl SpillOptions {
         Self {
             store,
             resident_epoch_count: MAX_RESIDENT_EPOCHS,
-            resident_unconnected_count: MAX_RESIDENT_UNCONNECTED_BLOCKS,
+            interval_epochs: FOLD_INTERVAL_EPOCHS,
         }
     }
 }
@@ -59,8 +59,8 @@ impl Spill {
         self.options.as_ref().map_or(usize::MAX, |options| options.resident_epoch_count)
     }
 
-    pub fn get_resident_unconnected_count(&self) -> usize {
-        self.options.as_ref().map_or(usize::MAX, |options| options.resident_unconnected_count)
+    pub fn get_interval_epochs(&self) -> u64 {
+        self.options.as_ref().map_or(u64::MAX, |options| options.interval_epochs.max(1))
     }
 
     pub fn write<T: Encode>(&self, records: Vec<T>) -> Option<Box<dyn SpilledBytes>> {

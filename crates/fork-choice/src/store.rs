@@ -6,12 +6,13 @@ use cassowary_types::{Checkpoint, PayloadStatus, Root, Slot, iter_set_bits};
 
 use crate::balances::BalanceCache;
 use crate::block_tree::BlockTree;
+use crate::folding::Folds;
 use crate::messages::{AnchorBlock, Block, ForkChoiceError, Parameters, Vote, check_slot};
 use crate::payloads::EarlyPayloads;
 use crate::positions::PositionSet;
 use crate::seats::LiveSeats;
 use crate::spill::{Spill, SpillOptions};
-use crate::unconnected::{IncludedVotes, UnconnectedBlock, UnconnectedBlocks};
+use crate::unconnected::{UnconnectedBlock, UnconnectedBlocks};
 use crate::vote_store::{OwnedVote, VoteStore};
 
 /// The messages that can still affect the head, and the weights derived from them.
@@ -25,6 +26,7 @@ pub struct ForkChoice {
     pub(crate) spill: Arc<Spill>,
     pub(crate) votes: VoteStore,
     pub(crate) balance_cache: BalanceCache,
+    pub(crate) folds: Folds,
     pruned_blocks: Vec<PrunedBlock>,
     revision: u64,
 }
@@ -91,6 +93,7 @@ impl ForkChoice {
             votes: VoteStore::new(parameters, spill.clone()),
             spill,
             balance_cache: BalanceCache::default(),
+            folds: Folds::default(),
             pruned_blocks: Vec::new(),
             revision: 0,
         };
@@ -129,9 +132,9 @@ impl ForkChoice {
             return Ok(BlockOutcome::Pruned);
         }
         self.revision += 1;
-        self.unconnected.insert(UnconnectedBlock { block, votes: IncludedVotes::Resident(votes) });
+        self.folds.record_named_root(block.parent_root);
+        self.unconnected.insert(UnconnectedBlock { block, votes });
         self.connect_descendants(block.parent_root);
-        self.unconnected.spill_if_excess(block.root, &self.spill);
         self.record_metrics();
         Ok(match self.tree.get_index(block.root) {
             Some(_) => BlockOutcome::Live,
@@ -146,6 +149,7 @@ impl ForkChoice {
             return;
         }
         self.revision += 1;
+        self.folds.record_named_root(root);
         if let Some(index) = self.tree.get_index(root) {
             self.tree.set_payload_stored(index);
             self.votes.resolve_waiting(root, &self.tree);
@@ -159,6 +163,7 @@ impl ForkChoice {
 
     /// Adds votes that arrived outside a block. Returns whether any of them is newly held.
     pub fn add_vote(&mut self, vote: &Vote<'_>) -> Result<bool, ForkChoiceError> {
+        self.folds.record_named_root(vote.root);
         let vote = OwnedVote::new(vote)?;
         let is_new = self.votes.insert(vote, None, &self.tree, self.get_finalized_slot());
         self.votes.spill_excess_epochs();
@@ -208,7 +213,7 @@ impl ForkChoice {
         std::mem::take(&mut self.pruned_blocks)
     }
 
-    fn get_finalized_slot(&self) -> Slot {
+    pub(crate) fn get_finalized_slot(&self) -> Slot {
         self.parameters.get_start_slot(self.finalized.epoch)
     }
 
@@ -222,7 +227,7 @@ impl ForkChoice {
         }
     }
 
-    fn connect_descendants(&mut self, root: Root) {
+    pub(crate) fn connect_descendants(&mut self, root: Root) {
         let mut finalized = self.finalized;
         let mut parent_roots = vec![root];
         while let Some(parent_root) = parent_roots.pop() {
@@ -235,9 +240,14 @@ impl ForkChoice {
                     self.discard_blocks(vec![PrunedBlock::from_orphan(&block)]);
                     continue;
                 }
-                self.insert_live_block(block, child.votes.load(&self.spill));
-                if block.finalized.epoch > finalized.epoch && self.is_own_checkpoint(&block) {
-                    finalized = block.finalized;
+                self.insert_live_block(block, child.votes);
+                if block.finalized.epoch > finalized.epoch {
+                    if self.is_before_horizon(block.finalized.root) {
+                        self.folds.restart_checkpoint =
+                            self.folds.restart_checkpoint.max(block.finalized);
+                    } else if self.is_own_checkpoint(&block) {
+                        finalized = block.finalized;
+                    }
                 }
                 parent_roots.push(block.root);
             }
@@ -245,6 +255,12 @@ impl ForkChoice {
         if finalized != self.finalized {
             self.prune(finalized);
         }
+    }
+
+    /// The block `root` is live, and folded if it is not in the tree.
+    fn is_before_horizon(&self, root: Root) -> bool {
+        self.tree.get_index(root).map_or(0, |index| self.tree.get(index).get_slot())
+            < self.folds.horizon_slot
     }
 
     /// Returns whether the finalized checkpoint of the live `block` is on the block's own chain,
@@ -262,7 +278,16 @@ impl ForkChoice {
             *self.seats.get_or_insert(epoch, block.root) = payload.seats;
         }
         self.votes.register_block(&block, &self.tree);
+        let parent = self.tree.get_parent(index).map(|parent| self.tree.get_block(parent));
+        for checkpoint in [block.justified, block.unrealized_justified] {
+            if parent
+                .is_some_and(|it| ![it.justified, it.unrealized_justified].contains(&checkpoint))
+            {
+                self.folds.record_named_root(checkpoint.root);
+            }
+        }
         for vote in votes {
+            self.folds.record_named_root(vote.key.root);
             self.votes.insert(vote, Some(index), &self.tree, self.get_finalized_slot());
         }
         self.votes.spill_excess_epochs();
@@ -273,7 +298,8 @@ impl ForkChoice {
         self.finalized = finalized;
         let finalized_slot = self.get_finalized_slot();
         let (new_indices, mut removed) = self.tree.prune(finalized_index, finalized_slot);
-        self.votes.prune(&new_indices, &self.tree, finalized_slot);
+        self.votes.prune(&new_indices, &self.tree, finalized_slot, self.folds.horizon_slot);
+        self.folds = Folds::default();
         self.seats.remove_before(self.parameters.get_epoch(self.tree.get(0).get_slot()));
         let stale_blocks = self.unconnected.remove_through_slot(finalized_slot);
         removed
@@ -293,10 +319,11 @@ impl ForkChoice {
         self.pruned_blocks.append(&mut blocks);
     }
 
-    fn record_metrics(&self) {
+    pub(crate) fn record_metrics(&self) {
         let statistics = self.get_statistics();
         for (name, count) in [
             ("cassowary_fork_choice_live_blocks", statistics.live_block_count),
+            ("cassowary_fork_choice_folded_blocks", statistics.folded_block_count),
             ("cassowary_fork_choice_unconnected_blocks", statistics.unconnected_block_count),
             ("cassowary_fork_choice_vote_groups", statistics.vote_group_count),
             ("cassowary_fork_choice_awaited_roots", statistics.awaited_root_count),

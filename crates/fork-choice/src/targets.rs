@@ -126,6 +126,22 @@ impl Targets {
         }
     }
 
+    /// Forgets each target for which `are_used` is false.
+    pub fn forget_unused(&mut self, are_used: &[bool]) {
+        for (target, _) in self.entries.iter_mut().zip(are_used).filter(|(_, is_used)| !**is_used) {
+            target.end_slot = 0;
+        }
+    }
+
+    pub fn iter_nodes(&self) -> impl Iterator<Item = NodeIndex> {
+        self.entries.iter().map(|target| target.node).filter(|node| *node != NO_NODE)
+    }
+
+    /// Yields the slot and node of each target after `NO_TARGET`. None may be forgotten.
+    pub fn iter_keys(&self) -> impl Iterator<Item = (Slot, NodeIndex)> {
+        self.entries[1..].iter().map(|target| (Slot::from(target.end_slot - 1), target.node))
+    }
+
     pub fn count_forgotten(&self) -> usize {
         self.entries.len() - 1 - self.indices.len()
     }

@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use cassowary_types::{PayloadStatus, Root, Slot};
 
 use crate::Block;
-use crate::spill::{Spill, SpilledVotes};
 use crate::vote_store::OwnedVote;
 
 const MAX_ROOT: Root = Root::repeat_byte(0xff);
@@ -13,21 +12,7 @@ const MAX_ROOT: Root = Root::repeat_byte(0xff);
 pub(crate) struct UnconnectedBlock {
     pub block: Block,
     /// The included votes, which count only once the block is live.
-    pub votes: IncludedVotes,
-}
-
-pub(crate) enum IncludedVotes {
-    Resident(Vec<OwnedVote>),
-    Spilled(SpilledVotes),
-}
-
-impl IncludedVotes {
-    pub fn load(self, spill: &Spill) -> Vec<OwnedVote> {
-        match self {
-            Self::Resident(votes) => votes,
-            Self::Spilled(spilled) => OwnedVote::read_all(&spilled, spill),
-        }
-    }
+    pub votes: Vec<OwnedVote>,
 }
 
 #[derive(Default)]
@@ -62,17 +47,6 @@ impl UnconnectedBlocks {
         self.by_slot.insert((slot, root));
         self.by_parent.insert((parent_root, parent_payload, root));
         self.by_root.insert(root, Box::new(entry));
-    }
-
-    /// Spills the votes of the block `root` if it is held, and is one too many.
-    pub fn spill_if_excess(&mut self, root: Root, spill: &Spill) {
-        if self.by_root.len() > spill.get_resident_unconnected_count()
-            && let Some(entry) = self.by_root.get_mut(&root)
-            && let IncludedVotes::Resident(votes) = &entry.votes
-            && let Some(spilled) = OwnedVote::spill_all(votes, spill)
-        {
-            entry.votes = IncludedVotes::Spilled(spilled);
-        }
     }
 
     /// Removes the children on the empty branch of `parent_root`, and those on its full branch if

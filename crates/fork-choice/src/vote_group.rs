@@ -38,7 +38,7 @@ pub(crate) struct Group {
     gossip: Gossip,
     /// The votes that live blocks include.
     inclusions: Vec<(BlockIndex, PackedPositions)>,
-    /// The group's element of the digest; zero if none of its votes count.
+    /// The group's element of the digest; zero if it has none.
     pub hash: Root,
     pub is_hash_stale: bool,
 }
@@ -106,6 +106,10 @@ impl Group {
 
     pub fn has_inclusions(&self) -> bool {
         !self.inclusions.is_empty()
+    }
+
+    pub fn iter_including_blocks(&self) -> impl Iterator<Item = BlockIndex> {
+        self.inclusions.iter().map(|(index, _)| *index)
     }
 
     pub fn get_gossip(&self) -> Cow<'_, PositionSet> {
@@ -214,7 +218,11 @@ impl Group {
         }
     }
 
+    /// Before the vote window only included votes count, and the roots of their blocks commit to them.
     pub fn compute_hash(&self, key: &GroupKey, window_start: Slot) -> Root {
+        if key.slot < window_start {
+            return Root::ZERO;
+        }
         let positions = self.collect_counted_positions(key, window_start);
         if positions.is_empty() {
             return Root::ZERO;

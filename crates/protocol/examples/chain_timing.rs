@@ -43,14 +43,13 @@ fn generate_stall(
     let (mut builder, store) = create_input(directory, validator_count)?;
     let mut payloads = Vec::new();
     for index in 1..=block_count {
+        // The leak ends with a few validators holding all weight, and finality needs adjacent epochs.
+        let participation =
+            if builder.get_state().get_epoch().is_multiple_of(5) { 0.3 } else { 0.0 };
         let parent_status =
             if index % 25 == 0 { PayloadStatus::Empty } else { PayloadStatus::Full };
-        let options = BlockOptions {
-            participation: 0.3,
-            payload_bytes: 100,
-            parent_status,
-            ..Default::default()
-        };
+        let options =
+            BlockOptions { participation, payload_bytes: 100, parent_status, ..Default::default() };
         if index % orphan_interval == 0 {
             let options = BlockOptions { participation: 0.0, ..options.clone() };
             let orphan = builder.clone().build_block(&options)?;
@@ -100,8 +99,14 @@ fn print_memory(field_name: &str) -> Result<()> {
 fn restart(directory: &Path) -> Result<()> {
     let config = NetworkConfig::load(&directory.join("network.toml"))?;
     let start = Instant::now();
-    let chain = Chain::open(config.clone(), open_store(&directory.join("input"), &config)?)?;
-    println!("restart: {:.2?}", start.elapsed());
+    let store = open_store(&directory.join("input"), &config)?;
+    let store_duration = start.elapsed();
+    let mut chain = Chain::open(config.clone(), store)?;
+    println!("restart: {:.2?}, of which the store {store_duration:.2?}", start.elapsed());
+    let start = Instant::now();
+    chain.precompute(chain.get_head().slot + 1)?;
+    println!("first precompute, with any summary: {:.2?}", start.elapsed());
+    println!("{:?}", chain.get_fork_choice().get_statistics());
     println!("head {:?}, view digest {}", chain.get_head(), chain.get_snapshot().view_digest);
     print_memory("VmHWM")
 }

@@ -36,7 +36,7 @@ pub use error::*;
 pub use genesis::{GenesisParameters, create_genesis};
 pub use limits::*;
 pub use registry::Registry;
-pub use shuffling::{Committee, Shuffling};
+pub use shuffling::{Committee, Shuffling, ShufflingRecord, ShufflingTable};
 pub use state::{BeaconState, Validator};
 pub use transition::{
     AppliedBlock, SignatureCheck, StalledBlock, VerifiedBlock, apply_block, check_attestation,

@@ -9,8 +9,9 @@ use cassowary_types::hash::hash_pair;
 use cassowary_types::{Epoch, Root, Slot, ValidatorIndex};
 use parking_lot::Mutex;
 
-use crate::column::Column;
+use crate::column::{ChunkTree, Column};
 use crate::fields::EpochSeed;
+use crate::layout::U32_PER_VALIDATOR;
 use crate::selection::{Purpose, Sampler};
 use crate::{MAX_CACHED_SHUFFLING_COUNT, Registry};
 
@@ -141,6 +142,78 @@ impl Shuffling {
             *cursor += 1;
         }
         members
+    }
+}
+
+/// A `Shuffling` as a `ShufflingTable` saves it.
+#[derive(ssz_derive::Encode, ssz_derive::Decode)]
+pub struct ShufflingRecord {
+    id: Root,
+    epoch: Epoch,
+    seed: Root,
+    exited_count: u64,
+    queue_index: u64,
+}
+
+/// Saves many shufflings, with one exit queue for all that share a branch.
+#[derive(Default)]
+pub struct ShufflingTable(Vec<Column<ValidatorIndex>>);
+
+impl ShufflingTable {
+    /// Newer shufflings must come first to share a queue, since it only grows.
+    pub fn encode_shuffling(&mut self, shuffling: &Shuffling) -> ShufflingRecord {
+        let &Shuffling { id, epoch, seed, exited_count, ref exit_indices, .. } = shuffling;
+        let has_same_exits = |queue: &Column<ValidatorIndex>| {
+            let step = Column::<ValidatorIndex>::CHUNK_ITEMS;
+            queue.len() >= exited_count
+                && (0..exited_count).step_by(step).all(|start| {
+                    let [left, right] = [queue, exit_indices]
+                        .map(|it| it.get_run(start, step.min(exited_count - start)));
+                    std::ptr::eq(left, right) || left == right
+                })
+        };
+        let queue_index = self.0.iter().position(has_same_exits).unwrap_or_else(|| {
+            self.0.push(exit_indices.clone());
+            self.0.len() - 1
+        }) as u64;
+        ShufflingRecord { id, epoch, seed, exited_count: exited_count as u64, queue_index }
+    }
+
+    /// Returns an equal shuffling that does not keep its own version of the exit queue in memory.
+    pub fn share_exit_queue(&mut self, shuffling: &Shuffling) -> Shuffling {
+        let queue_index = self.encode_shuffling(shuffling).queue_index as usize;
+        Shuffling { exit_indices: self.0[queue_index].clone(), ..shuffling.clone() }
+    }
+
+    pub fn list_exit_queues(&self) -> Vec<Vec<ValidatorIndex>> {
+        self.0.iter().map(|queue| queue.iter().collect()).collect()
+    }
+
+    pub fn from_exit_queues(queues: &[Vec<ValidatorIndex>]) -> Self {
+        let create_column = |queue: &Vec<ValidatorIndex>| {
+            let mut tree = ChunkTree::new(U32_PER_VALIDATOR, queue.len());
+            tree.fill_chunks(0, bytemuck::cast_slice(queue));
+            tree.into()
+        };
+        Self(queues.iter().map(create_column).collect())
+    }
+
+    pub fn decode_shuffling(
+        &self,
+        record: &ShufflingRecord,
+        registry: &Arc<Registry>,
+    ) -> Option<Shuffling> {
+        let &ShufflingRecord { id, epoch, seed, exited_count, queue_index } = record;
+        let (exit_indices, registry) =
+            (self.0.get(queue_index as usize)?.clone(), registry.clone());
+        Some(Shuffling {
+            id,
+            epoch,
+            seed,
+            exit_indices,
+            exited_count: exited_count as usize,
+            registry,
+        })
     }
 }
 

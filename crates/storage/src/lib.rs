@@ -5,16 +5,21 @@ mod disk;
 mod error;
 mod history;
 mod keys;
+mod paged;
 mod scratch;
 mod snapshots;
 
-pub use chain::{CHAIN_FORMAT_VERSION, ChainStore, InitializeError};
+pub use chain::{
+    CHAIN_FORMAT_VERSION, ChainStore, InitializeError, SUMMARY_FORMAT_VERSION, SummaryReader,
+    SummaryWriter,
+};
 #[cfg(feature = "testing")]
 pub use disk::MemoryDisk;
 pub use disk::{Disk, DiskFile, OsDisk, create_directory_durably, sync_parent_directory};
 pub use error::StorageError;
 pub use history::*;
 pub use keys::{KeyStore, KeysError, LastCurrent, ValidatorKey, VoteBounds, json_file};
+pub use paged::PagedList;
 pub use scratch::{ScratchFile, ScratchRecord};
 pub use snapshots::*;
 

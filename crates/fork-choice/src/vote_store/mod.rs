@@ -44,7 +44,7 @@ fn sort_by_committee(
 
 /// A [`Vote`] that is within the limits and owns its bits.
 pub(crate) struct OwnedVote {
-    key: GroupKey,
+    pub key: GroupKey,
     committee: Arc<dyn Committee>,
     positions: PositionSet,
 }
@@ -260,14 +260,14 @@ impl VoteStore {
 
     /// Removes the votes for pruned blocks and the inclusions by them, after `tree` was renumbered
     /// by `new_indices`. A removed vote can uncover an earlier one or end a conflict, so the slots
-    /// up to the last removed vote are counted again.
+    /// up to the last removed vote are counted again, and at least those before `recount_end_slot`.
     pub fn prune(
         &mut self,
         new_indices: &[Option<BlockIndex>],
         tree: &BlockTree,
         finalized_slot: Slot,
+        mut recount_end_slot: Slot,
     ) {
-        let mut recount_end_slot = 0;
         let mut view_slot = tree.get_highest_slot();
         self.waiting.clear();
         let mut prune_groups = |store: &mut Self| {
@@ -332,7 +332,7 @@ impl VoteStore {
         self.parameters.get_start_slot(self.parameters.get_epoch(self.view_slot).saturating_sub(1))
     }
 
-    fn raise_view_slot(&mut self, slot: Slot) {
+    pub fn raise_view_slot(&mut self, slot: Slot) {
         if slot <= self.view_slot {
             return;
         }

@@ -1,35 +1,14 @@
 //! Moves the eligible groups of expired epochs out of memory, and back when a message touches one.
-//! Their weights and digest elements stay counted, so no head needs them.
+//! Their weights stay counted, so no head needs them.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use cassowary_types::{Epoch, Slot};
 
-use super::{OwnedVote, VoteStore, get_key_range, sort_by_committee};
-use crate::spill::{CommitteeTable, EncodedPositions, Spill, SpilledVotes, decode_positions};
+use super::{VoteStore, get_key_range, sort_by_committee};
+use crate::spill::{CommitteeTable, SpilledVotes};
 use crate::vote_group::{Group, GroupKey, GroupRecord};
-
-impl OwnedVote {
-    /// Returns `None` if `votes` have to stay in memory.
-    pub fn spill_all(votes: &[Self], spill: &Spill) -> Option<SpilledVotes> {
-        let mut committees = CommitteeTable::default();
-        let encode_vote = |Self { key, committee, positions }: &Self| {
-            (*key, committees.insert(key.committee_id, key.slot, committee), positions.encode())
-        };
-        let bytes = spill.write(votes.iter().map(encode_vote).collect())?;
-        Some(SpilledVotes { bytes, committees })
-    }
-
-    pub fn read_all(spilled: &SpilledVotes, spill: &Spill) -> Vec<Self> {
-        let decode_vote = |(key, index, positions): (GroupKey, u32, EncodedPositions)| Self {
-            key,
-            committee: spilled.committees.get(index, key.slot),
-            positions: decode_positions(&positions),
-        };
-        spill.read(&*spilled.bytes).into_iter().map(decode_vote).collect()
-    }
-}
 
 impl VoteStore {
     /// Makes the groups of `epoch` resident, and queues the epoch to be spilled.
@@ -67,6 +46,29 @@ impl VoteStore {
             resident_groups.extend(std::mem::take(&mut self.groups));
         }
         (self.groups, self.stale_keys) = (resident_groups, resident_stale_keys);
+    }
+
+    pub fn visit_groups(&self, mut visit: impl FnMut(&GroupKey, &Group)) {
+        let mut visit_all = |groups: &BTreeMap<GroupKey, Box<Group>>| {
+            groups.iter().for_each(|(key, group)| visit(key, group))
+        };
+        visit_all(&self.groups);
+        self.spilled_epochs.values().for_each(|spilled| visit_all(&self.read_groups(spilled)));
+    }
+
+    /// Drops the groups before `slot`, which starts an epoch before the vote window. Their weights
+    /// stay counted. Included votes that still wait for their block or payload are kept.
+    pub fn remove_groups_before(&mut self, slot: Slot) {
+        self.compute_digest();
+        self.spilled_epochs = self.spilled_epochs.split_off(&self.parameters.get_epoch(slot));
+        let keys = get_key_range(0..slot);
+        self.groups
+            .extract_if(keys, |_, it| it.node.is_some() || !it.has_inclusions())
+            .for_each(drop);
+        self.waiting.retain(|_, keys| {
+            keys.retain(|key| self.groups.contains_key(key));
+            !keys.is_empty()
+        });
     }
 
     /// Counts the spilled groups before `end_slot` again.

@@ -24,10 +24,21 @@ struct Generator {
     /// How many of the newest blocks a block or vote usually chooses from.
     fork_width: usize,
     finality_probability: f64,
+    /// Scales the probabilities of old messages, of justification, and of votes.
+    activity: [f64; 3],
 }
 
 /// Returns a network and its messages, roughly in the order of their creation.
 pub fn generate_messages(seed: u64) -> (Network, Vec<Message>) {
+    generate_with_shape(seed, false)
+}
+
+/// Like `generate_messages`, with long runs of blocks that neither fork nor justify.
+pub fn generate_stalled_messages(seed: u64) -> (Network, Vec<Message>) {
+    generate_with_shape(seed, true)
+}
+
+fn generate_with_shape(seed: u64, is_stalled: bool) -> (Network, Vec<Message>) {
     let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
     let anchor = make_genesis_anchor(make_root(rng.random()));
     let validator_count = *[4, 12, 12, 200].choose(&mut rng).unwrap();
@@ -50,10 +61,17 @@ pub fn generate_messages(seed: u64) -> (Network, Vec<Message>) {
         finalized: anchor.checkpoint,
         fork_width: rng.random_range(1..6),
         finality_probability: *[0.0, 0.3, 0.9].choose(&mut rng).unwrap(),
+        activity: [1.0; 3],
         rng,
     };
     let mut messages = vec![Message::Payload(genesis.root)];
-    for _ in 0..generator.rng.random_range(5..45) {
+    for index in 0..generator.rng.random_range(5..45) + if is_stalled { 100 } else { 0 } {
+        if is_stalled && index % 20 == 0 {
+            let rng = &mut generator.rng;
+            generator.fork_width = *[1, 1, 1, 2].choose(rng).unwrap();
+            let choices = [[0.0, 0.2, 1.0], [0.0, 0.0, 0.3], [0.0, 0.1, 1.0]];
+            generator.activity = choices.map(|values| *values.choose(rng).unwrap());
+        }
         generator.append_block_messages(&mut messages);
     }
     let mut balances = HashMap::new();
@@ -83,7 +101,7 @@ impl Generator {
         }
         self.blocks.push(block);
         messages.push(Message::Block(block, included));
-        if self.rng.random_bool(0.95) {
+        if self.rng.random_bool(1.0 - 0.05 * self.activity[0]) {
             messages.push(Message::Payload(block.root));
         }
         for _ in 0..self.rng.random_range(0..4) {
@@ -103,15 +121,20 @@ impl Generator {
     }
 
     fn choose_block(&mut self) -> Block {
-        let width = if self.rng.random_bool(0.08) { usize::MAX } else { self.fork_width };
+        let width = if self.rng.random_bool(0.08 * self.activity[0]) {
+            usize::MAX
+        } else {
+            self.fork_width
+        };
         *self.blocks[self.blocks.len().saturating_sub(width)..].choose(&mut self.rng).unwrap()
     }
 
     fn generate_aggregate(&mut self, slot: Slot, root: Root) -> Aggregate {
         let committee = self.committees[usize::from(self.rng.random_bool(0.2))].clone();
         let density = *[0.02, 0.3, 0.8].choose(&mut self.rng).unwrap();
-        let positions =
-            (0..committee.members.len()).filter(|_| self.rng.random_bool(density)).collect();
+        let positions = (0..committee.members.len())
+            .filter(|_| self.rng.random_bool(density * self.activity[2]))
+            .collect();
         Aggregate { slot, root, payload_present: self.rng.random(), committee, positions }
     }
 
@@ -137,7 +160,7 @@ impl Generator {
                 self.try_finalize(&mut block, finalized_epoch);
             }
         }
-        if self.rng.random_bool(0.5) {
+        if self.rng.random_bool(0.5 * self.activity[1]) {
             let justified_epoch =
                 ((slot - 1) / SLOTS_PER_EPOCH).saturating_sub(self.rng.random_range(0..2));
             let checkpoint = self.get_checkpoint(parent.root, justified_epoch);

@@ -60,14 +60,24 @@ impl Aggregate {
     }
 }
 
+fn visit_votes(aggregates: &[Aggregate], visit: impl FnOnce(&[Vote])) {
+    let bitfields: Vec<_> = aggregates.iter().map(Aggregate::pack_positions).collect();
+    visit(&Vec::from_iter(aggregates.iter().zip(&bitfields).map(|(a, bits)| a.to_vote(bits))));
+}
+
 impl Message {
+    pub fn deliver_included_votes(&self, fork_choice: &mut ForkChoice) {
+        if let Self::Block(block, aggregates) = self {
+            visit_votes(aggregates, |votes| {
+                fork_choice.add_included_votes(block.root, votes).unwrap()
+            });
+        }
+    }
+
     pub fn deliver_to(&self, fork_choice: &mut ForkChoice) {
         match self {
             Self::Block(block, aggregates) => {
-                let bitfields: Vec<_> = aggregates.iter().map(Aggregate::pack_positions).collect();
-                let votes: Vec<_> =
-                    aggregates.iter().zip(&bitfields).map(|(a, bits)| a.to_vote(bits)).collect();
-                fork_choice.add_block(*block, &votes).unwrap();
+                visit_votes(aggregates, |votes| _ = fork_choice.add_block(*block, votes).unwrap());
             }
             Self::Payload(root) => fork_choice.add_payload(*root),
             Self::Vote(aggregate) => {

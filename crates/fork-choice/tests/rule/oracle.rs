@@ -133,7 +133,13 @@ impl<'a> View<'a> {
         CountedInputs {
             finalized: self.finalized,
             blocks: self.live.keys().map(|root| (*root, self.payloads.contains(root))).collect(),
-            votes: self.votes.clone(),
+            // The live roots determine the counted votes before the window.
+            votes: self
+                .votes
+                .iter()
+                .filter(|vote| self.get_epoch(vote.slot) + 1 >= self.get_epoch(self.slot))
+                .cloned()
+                .collect(),
             seats: self.seats.iter().filter(|seat| is_recent(&seat.0)).copied().collect(),
         }
     }

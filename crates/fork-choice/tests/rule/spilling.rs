@@ -12,7 +12,7 @@ use crate::harness::Network;
 use crate::properties::{get_seed_count, scramble_messages};
 
 #[derive(Default)]
-struct Controls {
+pub struct Controls {
     is_full: AtomicBool,
     is_unreadable: AtomicBool,
     read_count: AtomicUsize,
@@ -35,7 +35,7 @@ impl SpilledBytes for MemoryBytes {
     }
 }
 
-fn start_spilling(
+pub fn start_spilling(
     network: &Network,
     controls: &Arc<Controls>,
     resident_count: usize,
@@ -43,7 +43,7 @@ fn start_spilling(
     let options = SpillOptions {
         store: Arc::new(MemoryStore(controls.clone())),
         resident_epoch_count: resident_count,
-        resident_unconnected_count: resident_count,
+        interval_epochs: 6,
     };
     ForkChoice::with_spill(network.parameters, network.anchor, Some(options)).unwrap()
 }

@@ -39,9 +39,13 @@ impl Chain {
     ) -> Result<Vec<ChainEvent>, StorageError> {
         if self.is_restart_due() {
             self.restart_fork_choice(self.highest_finalized)?;
-        } else if self.snapshot_revision == Some(self.fork_choice.get_revision()) {
+        }
+        while let Some(checkpoint) = self.fork_choice.get_restart_checkpoint() {
+            self.restart_fork_choice(checkpoint)?;
+        }
+        if self.snapshot_revision == Some(self.fork_choice.get_revision()) {
             self.check_head_payload(self.snapshot.head)?;
-            self.tree.scratch.check_reads()?;
+            self.tree.check_reads()?;
             return Ok(std::mem::take(&mut self.pending_events));
         }
         let load = |checkpoint| load_weights(&mut self.states, &self.tree, checkpoint);
@@ -79,7 +83,7 @@ impl Chain {
         if head.root != previous_head.root || has_finality_advanced {
             self.refresh_light_client_data(&mut snapshot, &mut events)?;
         }
-        self.tree.scratch.check_reads()?;
+        self.tree.check_reads()?;
         self.snapshot_revision =
             (snapshot.finalized.checkpoint == finalized).then(|| self.fork_choice.get_revision());
         self.snapshot = Arc::new(snapshot);
@@ -118,10 +122,9 @@ impl Chain {
             self.store.add_state(head.root, &self.snapshot.head_state)?;
         }
         for root in self.store.take_withdrawn_payloads() {
-            if let Some(block) = self.tree.get(root).filter(|_| !self.store.has_payload(root)) {
-                self.tree.missing_payloads.insert((block.slot, root));
-            }
+            self.tree.refresh_payload(root);
         }
+        self.write_summary_if_due()?;
         metrics::gauge!("cassowary_chain_held_blocks").set(self.tree.get_block_count() as f64);
         metrics::gauge!("cassowary_chain_scratch_bytes")
             .set(self.tree.scratch.get_used_bytes() as f64);
@@ -134,7 +137,7 @@ impl Chain {
     fn is_restart_due(&self) -> bool {
         let (candidate, finalized) = (self.highest_finalized, self.fork_choice.get_finalized());
         candidate.epoch > finalized.epoch
-            && !self.fork_choice.is_block_live(candidate.root)
+            && !self.is_connected(candidate.root)
             && self.get_checkpoint(candidate.root, finalized.epoch) == Some(finalized)
     }
 

@@ -1,13 +1,14 @@
-//! What lookups need of one held block. It stays in memory until finality, so it is small.
+//! What lookups need of one held block.
 
 use std::sync::Arc;
 
-use cassowary_state::{BeaconState, Shuffling, StalledBlock, StateError};
-use cassowary_storage::{ScratchFile, ScratchRecord, StorageError};
+use cassowary_state::{BeaconState, Shuffling, StateError};
+use cassowary_storage::StorageError;
 use cassowary_types::{
-    BeaconBlockHeader, Checkpoint, Decode, Encode, Epoch, ExecutionPayloadBid, PayloadStatus, Root,
-    Slot, get_epoch,
+    BeaconBlockHeader, Checkpoint, Epoch, ExecutionPayloadBid, PayloadStatus, Root, Slot, get_epoch,
 };
+
+use super::tree::BlockTree;
 
 /// What a post-state says about finality and committees. Most blocks share it with their parent.
 #[derive(Clone, Debug)]
@@ -18,24 +19,23 @@ pub struct BranchContext {
     /// The header of `finalized`. Unknown for a block that the node never held.
     pub finalized_header: Option<Arc<BeaconBlockHeader>>,
     /// Of the block's epoch and the adjacent ones.
-    shufflings: Arc<[Shuffling]>,
+    pub shufflings: Arc<[Shuffling]>,
 }
 
-#[derive(Clone, Copy, Debug, ssz_derive::Encode, ssz_derive::Decode)]
+#[derive(Clone, Copy, Debug)]
 pub struct BlockDetails {
     pub header: BeaconBlockHeader,
     pub bid: ExecutionPayloadBid,
 }
 
-#[derive(Debug)]
-enum StoredDetails {
-    Resident(Box<BlockDetails>),
-    Spilled(ScratchRecord),
-}
-
-/// Indices of the block's relatives in its `BlockTree`.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Links {
+/// A block as its `BlockTree` stores it.
+#[derive(Clone, Copy, Debug, Default, bytemuck::Pod, bytemuck::Zeroable)]
+#[repr(C)]
+pub struct BlockEntry {
+    pub root: [u8; 32],
+    pub slot: Slot,
+    pub proposer_index: u32,
+    pub context_index: u32,
     /// The oldest block is its own parent.
     pub parent_index: u32,
     /// The ancestor at `depth` without its lowest set bit, which makes ancestor lookups
@@ -43,27 +43,39 @@ pub struct Links {
     pub skip_index: u32,
     /// Ancestors since the oldest block.
     pub depth: u32,
+    pub flags: u32,
 }
 
-#[derive(Debug)]
-pub struct HeldBlock {
+impl BlockEntry {
+    pub const HAS_FULL_PARENT: u32 = 1;
+    pub const HAS_FULL_CHILD: u32 = 2;
+    /// Fork choice has counted the block since its last restart.
+    pub const IS_CONNECTED: u32 = 4;
+
+    pub fn has_flag(&self, flag: u32) -> bool {
+        self.flags & flag != 0
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct HeldBlock<'a> {
     pub root: Root,
     pub slot: Slot,
     pub proposer_index: u64,
     pub parent_status: PayloadStatus,
-    pub has_full_child: bool,
-    pub context: Arc<BranchContext>,
-    pub links: Links,
-    details: StoredDetails,
+    pub context: &'a BranchContext,
+    pub index: u32,
+    pub entry: BlockEntry,
+    pub tree: &'a BlockTree,
 }
 
 impl BranchContext {
-    /// Returns the context of the post-state `state`, which is that of `parent` if they are equal.
-    fn derive(
+    /// Returns the context of the post-state `state`, or `None` if it is that of `parent`.
+    pub fn derive(
         state: &BeaconState,
-        parent: Option<&HeldBlock>,
+        parent: Option<HeldBlock>,
         finalized_header: Option<Arc<BeaconBlockHeader>>,
-    ) -> Result<Arc<Self>, StateError> {
+    ) -> Result<Option<Self>, StateError> {
         let epoch = state.get_epoch();
         let checkpoints @ (justified, unrealized_justified, finalized) = (
             state.get_justified_checkpoint(),
@@ -71,101 +83,28 @@ impl BranchContext {
             state.get_finalized_checkpoint(),
         );
         let sibling = parent.filter(|parent| get_epoch(parent.slot) == epoch);
-        let shufflings = match sibling.map(|parent| &parent.context) {
+        let shufflings = match sibling.map(|parent| parent.context) {
             Some(own)
                 if (own.justified, own.unrealized_justified, own.finalized) == checkpoints =>
             {
-                return Ok(own.clone());
+                return Ok(None);
             }
             Some(own) => own.shufflings.clone(),
             None => (epoch.saturating_sub(1)..=epoch + 1)
                 .map(|epoch| state.get_shuffling(epoch))
                 .collect::<Result<_, _>>()?,
         };
-        Ok(Arc::new(Self {
-            justified,
-            unrealized_justified,
-            finalized,
-            finalized_header,
-            shufflings,
-        }))
+        Ok(Some(Self { justified, unrealized_justified, finalized, finalized_header, shufflings }))
     }
 }
 
-impl HeldBlock {
-    /// Describes the latest block of the post-state `state`.
-    pub fn new(
-        state: &BeaconState,
-        parent: Option<&HeldBlock>,
-        finalized_header: Option<Arc<BeaconBlockHeader>>,
-    ) -> Result<Self, super::LookupError> {
-        let (header, bid) = (state.get_latest_block_header(), *state.get_latest_bid());
-        let context = BranchContext::derive(state, parent, finalized_header)?;
-        Ok(Self::from_parts(
-            state.get_latest_block_root(),
-            BlockDetails { header, bid },
-            context,
-            parent,
-        )?)
-    }
-
-    /// Describes `block`, a child of `parent` with the bid `bid`.
-    pub fn from_stalled(
-        block: StalledBlock,
-        bid: ExecutionPayloadBid,
-        parent: &HeldBlock,
-    ) -> Result<Self, StorageError> {
-        let context = block.shufflings.map_or_else(
-            || parent.context.clone(),
-            |shufflings| Arc::new(BranchContext { shufflings, ..(*parent.context).clone() }),
-        );
-        Self::from_parts(
-            block.root,
-            BlockDetails { header: block.header, bid },
-            context,
-            Some(parent),
-        )
-    }
-
-    fn from_parts(
-        root: Root,
-        details: BlockDetails,
-        context: Arc<BranchContext>,
-        parent: Option<&HeldBlock>,
-    ) -> Result<Self, StorageError> {
-        let BlockDetails { header, bid } = details;
-        let parent_bid = parent.map(HeldBlock::read_details).transpose()?.map(|parent| parent.bid);
-        Ok(Self {
-            root,
-            slot: header.slot,
-            proposer_index: header.proposer_index,
-            parent_status: parent_bid
-                .map_or(PayloadStatus::Empty, |parent_bid| bid.get_parent_status(&parent_bid)),
-            has_full_child: false,
-            context,
-            links: Links::default(),
-            details: StoredDetails::Resident(Box::new(details)),
-        })
-    }
-
-    pub fn get_shuffling(&self, epoch: Epoch) -> Option<&Shuffling> {
+impl<'a> HeldBlock<'a> {
+    pub fn get_shuffling(&self, epoch: Epoch) -> Option<&'a Shuffling> {
         self.context.shufflings.iter().find(|shuffling| shuffling.get_epoch() == epoch)
     }
 
     /// A failure also fails every later head update, so a caller may treat it as an unknown block.
     pub fn read_details(&self) -> Result<BlockDetails, StorageError> {
-        match &self.details {
-            StoredDetails::Resident(details) => Ok(**details),
-            StoredDetails::Spilled(record) => BlockDetails::from_ssz_bytes(&record.read()?)
-                .map_err(|error| StorageError::Damaged(format!("block {}: {error:?}", self.root))),
-        }
-    }
-
-    pub fn spill_details(&mut self, scratch: &ScratchFile) {
-        if let StoredDetails::Resident(details) = &self.details
-            && let Some(record) = scratch.write(&details.as_ssz_bytes())
-        {
-            self.details = StoredDetails::Spilled(record);
-        }
+        self.tree.read_details(self)
     }
 }

@@ -208,7 +208,7 @@ impl Chain {
         if finalized.epoch > self.highest_finalized.epoch {
             self.highest_finalized = finalized;
         }
-        self.add_to_fork_choice(root, block)
+        self.connect_new_block(root, block)
     }
 
     /// Returns the header of a held block, or of a finalized one that is stored intact.
@@ -231,7 +231,7 @@ impl Chain {
     pub(super) fn iter_proposals(
         &self,
         header: &BeaconBlockHeader,
-    ) -> impl Iterator<Item = &HeldBlock> {
+    ) -> impl Iterator<Item = HeldBlock<'_>> {
         self.tree
             .iter_from(header.slot)
             .take_while(|block| block.slot == header.slot)

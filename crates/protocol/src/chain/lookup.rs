@@ -8,7 +8,7 @@ use cassowary_types::{
     ValidatorIndex, get_epoch, get_start_slot,
 };
 
-use super::held_block::BlockDetails;
+use super::held_block::{BlockDetails, BlockEntry};
 use super::limits::SHUFFLED_VALIDATORS_PER_SLOT;
 use super::states::Origin;
 use super::{Chain, LookupError};
@@ -60,7 +60,7 @@ impl Chain {
             root,
             header,
             bid,
-            is_connected: self.fork_choice.is_block_live(root),
+            is_connected: self.is_connected(root),
             has_payload: self.has_payload(root),
         })
     }
@@ -156,11 +156,29 @@ impl Chain {
 
     /// Yields the held blocks without a stored payload, oldest first. Genesis has no payload.
     pub fn iter_missing_payloads(&self) -> impl DoubleEndedIterator<Item = MissingPayload> + '_ {
-        self.tree.missing_payloads.iter().map(|&(slot, root)| MissingPayload {
+        self.tree.iter_missing_payloads().map(|entry| self.describe_missing_payload(entry))
+    }
+
+    /// Yields those of `iter_missing_payloads` that a child builds on.
+    pub fn iter_needed_payloads(&self) -> impl Iterator<Item = MissingPayload> + '_ {
+        let entries = self.tree.iter_missing_payloads().filter(|(_, is_needed)| *is_needed);
+        entries.map(|entry| self.describe_missing_payload(entry))
+    }
+
+    /// Returns `None` unless the block `root` is held and its payload is not stored.
+    pub fn get_missing_payload(&self, root: Root) -> Option<MissingPayload> {
+        let block =
+            self.tree.get(root).filter(|block| block.slot > 0 && !self.has_payload(root))?;
+        Some(MissingPayload {
             root,
-            slot,
-            is_needed: self.tree.get(root).is_some_and(|block| block.has_full_child),
+            slot: block.slot,
+            is_needed: block.entry.has_flag(BlockEntry::HAS_FULL_CHILD),
         })
+    }
+
+    fn describe_missing_payload(&self, (index, is_needed): (u32, bool)) -> MissingPayload {
+        let block = self.tree.get_at(index);
+        MissingPayload { root: block.root, slot: block.slot, is_needed }
     }
 
     /// Returns whether the chain of the held block `leaf_root` builds on `payload`.

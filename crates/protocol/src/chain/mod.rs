@@ -3,6 +3,7 @@
 //! A block is *held* if it is the finalized block or a valid descendant, and *connected* if every
 //! payload that its chain builds on is stored. Fork choice counts only connected blocks.
 
+mod connection;
 mod event;
 mod head;
 mod held_block;
@@ -17,6 +18,7 @@ mod restore;
 mod snapshot;
 mod state_cache;
 mod states;
+mod summary;
 mod surplus;
 #[cfg(test)]
 mod tests;
@@ -56,6 +58,11 @@ pub struct Chain {
     fork_choice: ForkChoice,
     /// The highest checkpoint that a held block finalizes, connected or not.
     highest_finalized: Checkpoint,
+    /// Fork choice folds its old blocks once it has this many in memory.
+    fold_block_count: usize,
+    /// The finalized checkpoint and the number of blocks of the last summary.
+    summary_extent: (Checkpoint, usize),
+    has_lost_votes: bool,
     surplus: SurplusAllowance,
     /// The results of `verify_ahead`, for the next calls of `import_block`.
     verified_blocks: VecDeque<VerifiedBlock>,

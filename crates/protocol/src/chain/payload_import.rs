@@ -76,11 +76,12 @@ impl Chain {
     }
 
     /// Records that the payload of the held block `root` is stored durably.
-    pub(super) fn hold_payload(&mut self, root: Root) {
-        if let Some(block) = self.tree.get(root) {
-            self.tree.missing_payloads.remove(&(block.slot, root));
-            self.fork_choice.add_payload(root);
+    pub(super) fn hold_payload(&mut self, root: Root) -> Result<(), StorageError> {
+        self.tree.refresh_payload(root);
+        if self.is_connected(root) {
+            self.connect_descendants(root)?;
         }
+        Ok(())
     }
 
     /// Returns the bid that `envelope` fulfils.
@@ -132,7 +133,7 @@ impl Chain {
         let records = payloads.iter().map(|it| (it.bid.slot, it.block_root, &it.encoding[..]));
         self.store.add_encoded_payloads(records)?;
         for &VerifiedPayload { block_root, bid, .. } in payloads {
-            self.hold_payload(block_root);
+            self.hold_payload(block_root)?;
             self.pending_events.push(ChainEvent::Payload { block_root, bid });
             count_payload(&ImportOutcome::Imported);
         }

@@ -36,8 +36,19 @@ impl Chain {
         'attempts: loop {
             let mut chain = Self::start_at(config.clone(), store.clone(), anchor.clone())
                 .map_err(StorageError::from)?;
-            chain.restore_payload(anchor.checkpoint.root);
-            let roots = store.get_unfinalized_roots();
+            let roots = match store.take_summary().map(|reader| chain.read_summary(reader)) {
+                Some(Ok(later_roots)) => later_roots,
+                Some(Err(error)) => {
+                    tracing::warn!(%error, "restoring the unfinalized chain without its summary");
+                    continue 'attempts;
+                }
+                None => {
+                    chain
+                        .connect_descendants(anchor.checkpoint.root)
+                        .map_err(StorageError::from)?;
+                    store.get_unfinalized_roots()
+                }
+            };
             let run_ends = find_run_ends(&store, &roots, anchor.checkpoint.root);
             let mut replayed_count = 0;
             for root in roots {
@@ -64,7 +75,7 @@ impl Chain {
         anchor: Anchor,
     ) -> Result<Self, LookupError> {
         let (checkpoint, state) = (anchor.checkpoint, anchor.state.clone());
-        let mut tree = BlockTree::new(store.create_scratch_file()?);
+        let mut tree = BlockTree::new(store.clone(), store.create_scratch_file()?);
         tree.insert(
             &state,
             read_header(&store, state.get_finalized_checkpoint().root).map(Arc::new),
@@ -87,12 +98,15 @@ impl Chain {
             store: store.clone(),
         };
         Ok(Self {
-            fork_choice: start_fork_choice(&tree, checkpoint)?,
+            fork_choice: start_fork_choice(&mut tree, checkpoint)?,
             config,
             store,
             tree,
             states,
             highest_finalized: checkpoint,
+            fold_block_count: 0,
+            summary_extent: (checkpoint, 0),
+            has_lost_votes: false,
             surplus: SurplusAllowance::default(),
             verified_blocks: VecDeque::new(),
             unconnected_votes: VecDeque::new(),
@@ -121,7 +135,6 @@ impl Chain {
         let mut state = Arc::unwrap_or_clone(parent_state);
         self.store.replay_block(&mut state, root)?;
         self.hold_block(root, &block, Arc::new(state))?;
-        self.restore_payload(root);
         Ok(true)
     }
 
@@ -156,8 +169,7 @@ impl Chain {
             let (root, bid) =
                 (stalled_block.root, &block.message.body.signed_execution_payload_bid);
             self.tree.insert_stalled(stalled_block, bid.message)?;
-            self.add_to_fork_choice(root, block)?;
-            self.restore_payload(root);
+            self.connect_new_block(root, block)?;
         }
         // States from different files share no memory, and a fork can read this one again.
         if start_root != self.get_finalized().root {

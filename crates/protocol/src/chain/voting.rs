@@ -9,10 +9,10 @@ use cassowary_fork_choice::{
 use cassowary_state::Shuffling;
 use cassowary_storage::{ScratchFile, ScratchRecord, StorageError};
 use cassowary_types::{
-    Attestation, Checkpoint, Gwei, Head, PayloadAttestation, Root, SignedBeaconBlock, Slot,
-    ValidatorIndex, get_epoch, get_start_slot,
+    Attestation, Checkpoint, Gwei, Head, PayloadAttestation, Root, Slot, ValidatorIndex, get_epoch,
 };
 
+use super::held_block::BlockEntry;
 use super::limits::MAX_UNCONNECTED_VOTES;
 use super::states::{Origin, States};
 use super::tree::BlockTree;
@@ -58,14 +58,14 @@ impl SpilledBytes for Scratch<ScratchRecord> {
     }
 }
 
-fn convert_vote<'a>(attestation: &'a Attestation, shuffling: &Shuffling) -> Vote<'a> {
+pub fn convert_vote<'a>(attestation: &'a Attestation, shuffling: &Shuffling) -> Vote<'a> {
     let committee = SlotCommittee { shuffling: shuffling.clone(), slot: attestation.data.slot };
     Vote::from_attestation(attestation, Arc::new(committee))
 }
 
 /// Returns a fork choice that holds only the held block of `checkpoint`.
 pub fn start_fork_choice(
-    tree: &BlockTree,
+    tree: &mut BlockTree,
     checkpoint: Checkpoint,
 ) -> Result<ForkChoice, LookupError> {
     let block = tree.get(checkpoint.root).ok_or(LookupError::UnknownBlock(checkpoint.root))?;
@@ -75,6 +75,10 @@ pub fn start_fork_choice(
         justified: block.context.justified,
         unrealized_justified: block.context.unrealized_justified,
     };
+    let anchor_index = block.index;
+    for index in anchor_index..tree.get_block_count() as u32 {
+        tree.set_flag(index, BlockEntry::IS_CONNECTED, index == anchor_index);
+    }
     let spill_options = SpillOptions::new(Arc::new(Scratch(tree.scratch.clone())));
     Ok(ForkChoice::with_spill(Default::default(), anchor, Some(spill_options))?)
 }
@@ -134,46 +138,17 @@ impl Chain {
         Ok(self.fork_choice.dump_newest_blocks(max_count, load)?)
     }
 
-    pub(super) fn add_to_fork_choice(
-        &mut self,
-        root: Root,
-        block: &SignedBeaconBlock,
-    ) -> Result<(), LookupError> {
-        let held_block = self.tree.get(root).ok_or(LookupError::UnknownBlock(root))?;
-        let body = &block.message.body;
-        // A valid block includes only votes of its own epoch and the one before.
-        let votes: Vec<Vote> = (body.attestations.iter())
-            .filter_map(|vote| {
-                Some(convert_vote(vote, held_block.get_shuffling(get_epoch(vote.data.slot))?))
-            })
-            .collect();
-        self.fork_choice.add_block(self.tree.to_fork_choice_block(held_block), &votes)?;
-        for attestation in &body.payload_attestations {
-            self.insert_ptc_vote(attestation);
-        }
-        Ok(())
-    }
-
-    /// Replaces fork choice with one that starts at `checkpoint`, whose held block is unconnected.
-    /// The payloads before that block are no longer needed.
+    /// Replaces fork choice with one that starts at the held block of `checkpoint`. The payloads before
+    /// that block are no longer needed.
     pub(super) fn restart_fork_choice(
         &mut self,
         checkpoint: Checkpoint,
     ) -> Result<(), LookupError> {
         metrics::counter!("cassowary_chain_fork_choice_restarts_total").increment(1);
-        self.fork_choice = start_fork_choice(&self.tree, checkpoint)?;
+        self.has_lost_votes |= self.is_connected(checkpoint.root);
+        self.fork_choice = start_fork_choice(&mut self.tree, checkpoint)?;
         (self.snapshot_revision, self.duty_head) = (None, None);
-        let later_blocks = self.tree.iter_from(get_start_slot(checkpoint.epoch) + 1);
-        let later_blocks: Vec<_> = later_blocks
-            .filter_map(|block| Some((block.root, self.tree.get_parent(block)?.root)))
-            .collect();
-        self.restore_payload(checkpoint.root);
-        for (root, parent_root) in later_blocks {
-            if self.fork_choice.is_block_held(parent_root) {
-                self.add_to_fork_choice(root, &self.store.read_required_record(root)?.block)?;
-                self.restore_payload(root);
-            }
-        }
+        self.connect_descendants(checkpoint.root)?;
         for vote in std::mem::take(&mut self.unconnected_votes) {
             match vote {
                 GossipVote::Committee(vote, shuffling) => self.insert_vote(&vote, shuffling)?,
@@ -183,11 +158,9 @@ impl Chain {
         Ok(())
     }
 
-    /// Adds the payload of the held block `root` to fork choice if it is stored.
-    pub(super) fn restore_payload(&mut self, root: Root) {
-        if self.store.has_payload(root) {
-            self.hold_payload(root);
-        }
+    /// Returns whether fork choice has lost the votes that no block includes, and resets that.
+    pub fn take_vote_loss(&mut self) -> bool {
+        std::mem::take(&mut self.has_lost_votes)
     }
 
     fn insert_vote(
@@ -196,9 +169,10 @@ impl Chain {
         shuffling: Shuffling,
     ) -> Result<(), LookupError> {
         let root = attestation.data.beacon_block_root;
-        if self.fork_choice.is_block_held(root)
+        if self.has_block(root)
             && self.fork_choice.add_vote(&convert_vote(attestation, &shuffling))?
         {
+            self.unfold_named_blocks();
             self.keep_if_unconnected(root, || {
                 GossipVote::Committee(attestation.clone().into(), shuffling)
             });
@@ -207,9 +181,9 @@ impl Chain {
     }
 
     /// Returns whether a seat's vote is new.
-    fn insert_ptc_vote(&mut self, attestation: &PayloadAttestation) -> bool {
+    pub(super) fn insert_ptc_vote(&mut self, attestation: &PayloadAttestation) -> bool {
         let (data, seat_bits) = (attestation.data, attestation.aggregation_bits.as_slice());
-        self.fork_choice.is_block_held(data.beacon_block_root)
+        self.has_block(data.beacon_block_root)
             && self.fork_choice.add_ptc_vote(
                 data.beacon_block_root,
                 data.payload_present,
@@ -219,7 +193,7 @@ impl Chain {
 
     /// Only unconnected blocks survive a restart of fork choice, so only their votes are kept.
     fn keep_if_unconnected(&mut self, root: Root, build_vote: impl FnOnce() -> GossipVote) {
-        if !self.fork_choice.is_block_live(root) {
+        if !self.is_connected(root) {
             if self.unconnected_votes.len() == MAX_UNCONNECTED_VOTES {
                 self.unconnected_votes.pop_front();
             }

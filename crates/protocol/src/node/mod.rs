@@ -287,11 +287,21 @@ impl Node {
     /// With `may_defer_finality`, the syncs for the head block's own finality are left to the next
     /// `update_head`, after the head has been reported and voted for. Those of an earlier block
     /// cannot wait.
+    fn restore_lost_votes(&mut self) -> Result<(), ProtocolError> {
+        let Importer { chain, pools, .. } = &mut self.importer;
+        if chain.take_vote_loss() {
+            pools.restore_votes(chain)?;
+            self.events.extend(chain.update_head()?);
+        }
+        Ok(())
+    }
+
     fn refresh_head(&mut self, may_defer_finality: bool) -> Result<(), ProtocolError> {
         self.events.extend(match may_defer_finality && self.readiness.is_current() {
             true => self.importer.chain.update_head_before_finality()?,
             false => self.importer.chain.update_head()?,
         });
+        self.restore_lost_votes()?;
         let was_current = self.readiness.is_current();
         self.update_readiness()?;
         if !was_current {
@@ -317,14 +327,17 @@ impl Node {
             self.duties.disable();
             return Ok(());
         };
-        let Importer { chain, pools, .. } = &mut self.importer;
         // The block that finalized the floor may be lost, but the checkpoint stays final.
-        if let Some(floor) = floor.filter(|floor| floor.epoch > chain.get_finalized().epoch) {
-            chain.adopt_finality(floor)?;
-            pools.restore_votes(chain)?;
-            self.events.extend(chain.update_head()?);
+        if let Some(floor) =
+            floor.filter(|floor| floor.epoch > self.get_chain().get_finalized().epoch)
+        {
+            self.importer.chain.adopt_finality(floor)?;
+            self.restore_lost_votes()?;
+            self.events.extend(self.importer.chain.update_head()?);
         }
-        self.duties.get_key_store_mut().raise_finality_floor(chain.get_finalized())?;
+        self.duties
+            .get_key_store_mut()
+            .raise_finality_floor(self.importer.chain.get_finalized())?;
         Ok(self.duties.enable(permit)?)
     }
 

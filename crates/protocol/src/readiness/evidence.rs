@@ -15,7 +15,7 @@ use crate::votes::{Pools, SlotSigners};
 /// Returns whether a signature of `slot` for the block `root` shows that its signer knew all that a
 /// node can have reported up to `start_slot`, and that this node now holds the signer's chain.
 pub fn is_evidence(chain: &Chain, start_slot: Slot, slot: Slot, root: Root) -> bool {
-    chain.get_fork_choice().is_block_live(root)
+    chain.is_connected(root)
         && (slot > start_slot
             || chain.get_block(root).is_some_and(|block| block.header.slot >= start_slot))
 }

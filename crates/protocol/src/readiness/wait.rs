@@ -142,8 +142,7 @@ impl Wait {
             let next_finalized = chain.get_head_state().get_unrealized_finalized_checkpoint();
             let may_hide_finality = get_epoch(head_slot) < get_epoch(self.start_slot)
                 && next_finalized.epoch > chain.get_finalized().epoch;
-            let has_last_head =
-                head_slot > record.slot || chain.get_fork_choice().is_block_live(record.head_root);
+            let has_last_head = head_slot > record.slot || chain.is_connected(record.head_root);
             has_last_head && !may_hide_finality
         })
     }
@@ -160,7 +159,7 @@ impl Wait {
                 && has_reached(chain, data.finalized)
             {
                 self.evidence.add_signers(chain, &signers);
-            } else if !chain.get_fork_choice().is_block_live(data.head_root) {
+            } else if !chain.is_connected(data.head_root) {
                 self.awaited_head_slot = self.awaited_head_slot.max(data.head_slot);
             }
         }

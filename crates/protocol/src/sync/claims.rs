@@ -147,7 +147,9 @@ impl Claims {
                 offer_items(self.block_targets.iter(), is_reserved, 1, build_request)
             }
             (Lane::HeadPayloads, None) => {
-                let payloads = chain.iter_missing_payloads();
+                let head =
+                    self.status.leaves.first().and_then(|it| chain.get_missing_payload(it.root));
+                let payloads = chain.iter_needed_payloads().chain(head.filter(|it| !it.is_needed));
                 offer_payloads(payloads.filter(|it| self.is_payload_implied(it, chain)), query)
             }
             (Lane::OtherPayloads, None) => self.offer_other_payloads(query, chain),
@@ -216,13 +218,16 @@ impl Claims {
     /// A payload that a child builds on may have reached the peer since its status.
     fn offer_other_payloads(&mut self, query: &Query, chain: &Chain) -> Offer {
         let newest_slot = self.status.leaves.iter().map(|leaf| leaf.slot).max().unwrap_or(0);
-        let payloads = chain.iter_missing_payloads().rev().filter(|payload| {
-            (payload.is_needed || (payload.slot <= newest_slot && !self.is_payload_listed(payload)))
-                && self.is_payload_unfinalized(payload)
-                && !self.unavailable_payloads.contains(&payload.root)
-                && (self.failed_lanes.contains(&Lane::HeadPayloads)
-                    || !self.is_payload_implied(payload, chain))
-        });
+        let payloads = chain.iter_missing_payloads().rev().take(MAX_SEARCHED_PAYLOAD_COUNT).filter(
+            |payload| {
+                (payload.is_needed
+                    || (payload.slot <= newest_slot && !self.is_payload_listed(payload)))
+                    && self.is_payload_unfinalized(payload)
+                    && !self.unavailable_payloads.contains(&payload.root)
+                    && (self.failed_lanes.contains(&Lane::HeadPayloads)
+                        || !self.is_payload_implied(payload, chain))
+            },
+        );
         let offer = offer_payloads(payloads, query);
         self.is_payload_search_unfinished =
             matches!(&offer, Offer::Available(it) if it.count_items() == query.max_count);

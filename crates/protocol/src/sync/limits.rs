@@ -28,6 +28,8 @@ pub const MAX_RESPONSE_BYTES: usize = RESPONSE_TARGET_BYTES + MAX_PAYLOAD_BYTES 
 pub const MAX_BLOCK_TARGETS_PER_PEER: usize = MAX_STATUS_LEAF_COUNT + 16;
 /// Payloads that one peer is remembered to lack. The search then starts again.
 pub const MAX_UNAVAILABLE_PAYLOADS_PER_PEER: usize = 4096;
+/// Of the payloads that no peer's head builds on, only this many of the newest missing ones are fetched.
+pub const MAX_SEARCHED_PAYLOAD_COUNT: usize = 16_384;
 /// Fetches in flight, overdue ones included. Each may buffer `MAX_RESPONSE_BYTES`.
 pub const MAX_FETCH_COUNT: usize = 8;
 /// A request fails after a slot without progress, and no sooner than this.

@@ -9,6 +9,7 @@ use cassowary_types::{Checkpoint, Root, Slot, get_start_slot};
 use super::index::Finality;
 use super::preamble::PREAMBLE_BYTES;
 use super::record_file::{RecordKey, RecordKind};
+use super::summary::parse_summary_number;
 use super::{ChainStore, describe_damage};
 use crate::StorageError;
 
@@ -26,6 +27,10 @@ pub enum InitializeError {
 
 fn get_state_file_name(root: Root) -> String {
     format!("{STATE_PREFIX}{root}")
+}
+
+pub fn parse_state_root(name: &str) -> Option<Root> {
+    name.strip_prefix(STATE_PREFIX)?.parse().ok()
 }
 
 impl ChainStore {
@@ -138,15 +143,16 @@ impl ChainStore {
         result
     }
 
-    /// Needs no lock against `add_state`: it skips every block that `add_state` accepts.
+    /// Also removes outdated summaries. Needs no lock against `add_state`: it skips every block that `add_state` accepts.
     pub(super) fn remove_unused_states(&self) -> Result<(), StorageError> {
         for name in self.0.directory.disk.list_files()? {
-            let root = name.strip_prefix(STATE_PREFIX).and_then(|root| root.parse().ok());
+            let root = parse_state_root(&name);
             let is_unused = |root| {
                 let index = self.0.index.read();
                 !index.states.contains_key(&root) && !index.is_held(root)
             };
-            if root.is_some_and(is_unused) {
+            let is_outdated = |number| number < self.0.index.read().first_valid_summary;
+            if root.is_some_and(is_unused) || parse_summary_number(&name).is_some_and(is_outdated) {
                 self.0.directory.disk.remove_file(&name)?;
             }
         }

@@ -1,22 +1,15 @@
 //! The in-memory index of the chain store, which `ChainStore::open` rebuilds from the files.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use cassowary_types::{Checkpoint, Root, Slot, get_start_slot};
-use indexmap::IndexMap;
 
+use super::block_table::{BlockId, BlockTable};
 use super::log::Location;
-use super::lookup::BlockLookup;
 
-#[derive(Debug)]
-pub struct BlockEntry {
-    pub slot: Slot,
-    pub parent_root: Root,
-    /// An ancestor, at the oldest the last one before the block's range of `SKIP_INTERVAL_SLOTS`.
-    pub skip_root: Root,
-    pub block: Location,
-    pub payload: Option<Location>,
-}
+/// A removal rebuilds the table, so archived blocks leave a larger one only an eighth at a time.
+const MAX_EAGERLY_PRUNED_BLOCK_COUNT: usize = 16_384;
 
 #[derive(Debug)]
 pub struct Finality {
@@ -29,65 +22,80 @@ pub struct Finality {
 
 #[derive(Debug, Default)]
 pub struct Index {
-    /// Dense, unlike a `HashMap`, whose empty buckets are as large as the full ones.
-    /// Only `insert_block` and `remove_block` change its keys, because `lookup` holds its indices.
-    pub blocks: IndexMap<Root, BlockEntry>,
-    pub lookup: BlockLookup,
+    pub blocks: BlockTable,
     /// Consecutive blocks that end with the finalized one.
-    pub finalized_roots: BTreeMap<Slot, Root>,
+    finalized_ids: Vec<BlockId>,
     /// The blocks whose post-state has a file, with their slots.
     pub states: BTreeMap<Root, Slot>,
     pub finality: Option<Finality>,
     /// Blocks whose damaged payload was dropped since the writer last asked.
     pub withdrawn_payloads: BTreeSet<Root>,
+    /// The summary files before this number are outdated.
+    pub first_valid_summary: u64,
+    pub next_summary: u64,
 }
 
 impl Index {
     pub fn insert_block(&mut self, root: Root, slot: Slot, parent_root: Root, block: Location) {
-        match self.blocks.get_mut(&root) {
-            Some(entry) => entry.block = block,
-            None => {
-                let skip_root = self.compute_skip_root(slot, parent_root);
-                let entry = BlockEntry { slot, parent_root, skip_root, block, payload: None };
-                self.lookup.insert(self.blocks.len(), &entry);
-                self.blocks.insert(root, entry);
-            }
+        self.blocks.insert_block(root, slot, parent_root, block);
+    }
+
+    pub fn get_block_location(&self, root: Root) -> Option<Location> {
+        Some(self.blocks.get_block_location(self.blocks.find_id(root)?))
+    }
+
+    pub fn get_payload_location(&self, root: Root) -> Option<Location> {
+        self.blocks.get_payload_location(self.blocks.find_id(root)?)
+    }
+
+    pub fn withdraw_payload(&mut self, root: Root) {
+        if self.blocks.set_payload_location(root, None) {
+            self.withdrawn_payloads.insert(root);
+            self.invalidate_summaries();
         }
     }
 
-    fn remove_block(&mut self, root: Root) {
-        let Some((block_index, _, entry)) = self.blocks.swap_remove_full(&root) else { return };
-        self.lookup.remove(block_index, &entry);
-        if let Some((_, moved_entry)) = self.blocks.get_index(block_index) {
-            self.lookup.remove(self.blocks.len(), moved_entry);
-            self.lookup.insert(block_index, moved_entry);
-        }
+    /// Call it when the index loses a block or a payload.
+    fn invalidate_summaries(&mut self) {
+        self.first_valid_summary = self.next_summary;
     }
 
-    /// Returns the blocks outside `finalized_roots`, parents before their children.
-    pub fn sort_unfinalized_roots(&self) -> Vec<Root> {
-        let keys = self.blocks.iter().map(|(root, entry)| (entry.slot, *root));
-        let mut keys = Vec::from_iter(keys.filter(|&(slot, root)| !self.is_finalized(slot, root)));
-        keys.sort_unstable();
-        keys.into_iter().map(|(_, root)| root).collect()
+    /// Yields the slots and roots of the finalized blocks in `slots`.
+    pub fn iter_finalized(
+        &self,
+        slots: Range<Slot>,
+    ) -> impl DoubleEndedIterator<Item = (Slot, Root)> {
+        let positions =
+            self.count_finalized(slots.start)..self.count_finalized(slots.end.max(slots.start));
+        self.finalized_ids[positions].iter().map(|id| self.blocks.get_key(*id))
+    }
+
+    fn count_finalized(&self, end_slot: Slot) -> usize {
+        self.finalized_ids.partition_point(|id| self.blocks.get_key(*id).0 < end_slot)
+    }
+
+    /// Every stored block before this slot is finalized, and no other.
+    pub fn get_first_unfinalized_slot(&self) -> Slot {
+        self.finalized_ids.last().map_or(0, |id| self.blocks.get_key(*id).0 + 1)
+    }
+
+    /// Returns the unfinalized blocks of `slots`, parents before their children.
+    pub fn list_unfinalized_roots(&self, slots: Range<Slot>) -> Vec<Root> {
+        let ids = self
+            .blocks
+            .get_slot_range(slots.start.max(self.get_first_unfinalized_slot())..slots.end);
+        ids.iter().map(|id| self.blocks.get_key(*id).1).collect()
     }
 
     /// Returns whether `root` is the finalized block or a stored unfinalized one.
     pub fn is_held(&self, root: Root) -> bool {
-        self.finality.as_ref().is_some_and(|finality| finality.checkpoint.root == root)
-            || self.blocks.get(&root).is_some_and(|entry| !self.is_finalized(entry.slot, root))
-    }
-
-    pub fn is_finalized(&self, slot: Slot, root: Root) -> bool {
-        self.finalized_roots.get(&slot) == Some(&root)
+        (self.iter_ancestors(root).next())
+            .is_some_and(|(slot, _)| slot + 1 >= self.get_first_unfinalized_slot())
     }
 
     /// Yields `root` and its ancestors with their slots, as far as they are stored.
-    pub fn iter_ancestors(&self, mut root: Root) -> impl Iterator<Item = (Slot, Root)> + '_ {
-        std::iter::from_fn(move || {
-            let entry = self.blocks.get(&root)?;
-            Some((entry.slot, std::mem::replace(&mut root, entry.parent_root)))
-        })
+    pub fn iter_ancestors(&self, root: Root) -> impl Iterator<Item = (Slot, Root)> + '_ {
+        self.blocks.iter_ancestors(root).map(|id| self.blocks.get_key(id))
     }
 
     /// Returns the newest of `root` and its ancestors whose post-state has a file.
@@ -97,59 +105,59 @@ impl Index {
 
     /// Finalizes the ancestors of the checkpoint and drops every block that conflicts with it.
     pub fn apply_finality(&mut self, finality: Finality) {
-        let finalized_root = finality.checkpoint.root;
-        let mut new_roots = Vec::new();
-        let mut common_slot = None;
-        for (slot, root) in self.iter_ancestors(finalized_root) {
-            if self.is_finalized(slot, root) {
-                common_slot = Some(slot);
-                break;
-            }
-            new_roots.push((slot, root));
-        }
-        // Only a new anchor leaves finalized blocks that are not linked to the checkpoint.
-        let first_unlinked_slot = common_slot.map_or(0, |slot| slot + 1);
-        for root in self.finalized_roots.split_off(&first_unlinked_slot).into_values() {
-            self.remove_block(root);
-        }
-        self.finalized_roots.extend(new_roots);
         self.finality = Some(finality);
-        self.remove_orphans();
+        self.remove_orphans(None);
     }
 
     /// Drops the unfinalized block `root` and its descendants.
     pub fn remove_branch(&mut self, root: Root) {
-        self.remove_block(root);
-        self.remove_orphans();
+        self.remove_orphans(Some(root));
     }
 
-    /// Drops the unfinalized blocks that do not descend from the finalized checkpoint, and the
-    /// states that no held block needs.
-    fn remove_orphans(&mut self) {
+    /// Keeps the ancestors of the finalized checkpoint, its descendants other than `removed_root` and
+    /// its own, and the states that held blocks need.
+    fn remove_orphans(&mut self, removed_root: Option<Root>) {
         let Some(&Finality { checkpoint, base_root, .. }) = self.finality.as_ref() else { return };
-        let mut live_roots = HashSet::from([checkpoint.root]);
-        for root in self.sort_unfinalized_roots() {
-            let BlockEntry { slot, parent_root, .. } = self.blocks[&root];
-            if live_roots.contains(&parent_root) && slot > get_start_slot(checkpoint.epoch) {
-                live_roots.insert(root);
-            } else {
-                self.remove_block(root);
-            }
+        self.invalidate_summaries();
+        let blocks = &mut self.blocks;
+        let mut are_kept = vec![false; blocks.count_blocks()];
+        blocks.find_id(checkpoint.root).inspect(|id| are_kept[id.get_index()] = true);
+        for &id in
+            blocks.get_slot_range(get_start_slot(checkpoint.epoch).saturating_add(1)..Slot::MAX)
+        {
+            are_kept[id.get_index()] = Some(blocks.get_key(id).1) != removed_root
+                && blocks.get_parent(id).is_some_and(|parent| are_kept[parent.get_index()]);
         }
-        self.blocks.shrink_to(self.blocks.len() * 4);
-        self.states.retain(|root, _| *root == base_root || live_roots.contains(root));
+        self.states.retain(|root, _| {
+            *root == base_root || blocks.find_id(*root).is_some_and(|id| are_kept[id.get_index()])
+        });
+        self.finalized_ids = blocks.iter_ancestors(checkpoint.root).collect();
+        self.finalized_ids.reverse();
+        self.finalized_ids.iter().for_each(|id| are_kept[id.get_index()] = true);
+        self.retain_blocks(&are_kept);
+    }
+
+    fn retain_blocks(&mut self, are_kept: &[bool]) {
+        if are_kept.contains(&false) {
+            let new_ids = self.blocks.retain(are_kept);
+            self.finalized_ids =
+                self.finalized_ids.iter().filter_map(|id| new_ids[id.get_index()]).collect();
+        }
     }
 
     /// Drops finalized blocks before `before_slot`, except the last of them and the blocks from the
     /// base state on.
     pub fn prune_finalized(&mut self, before_slot: Slot) {
-        let base = self.finality.as_ref().and_then(|finality| self.blocks.get(&finality.base_root));
-        let end_slot = before_slot.min(base.map_or(0, |entry| entry.slot + 1));
-        if let Some((&first_kept_slot, _)) = self.finalized_roots.range(..end_slot).next_back() {
-            let kept_roots = self.finalized_roots.split_off(&first_kept_slot);
-            for root in std::mem::replace(&mut self.finalized_roots, kept_roots).into_values() {
-                self.remove_block(root);
-            }
+        let base = self.finality.as_ref().and_then(|it| self.iter_ancestors(it.base_root).next());
+        let end_slot = before_slot.min(base.map_or(0, |(slot, _)| slot + 1));
+        let (pruned_count, block_count) =
+            (self.count_finalized(end_slot).saturating_sub(1), self.blocks.count_blocks());
+        if block_count <= MAX_EAGERLY_PRUNED_BLOCK_COUNT.max(8 * pruned_count) {
+            let mut are_kept = vec![true; block_count];
+            self.finalized_ids[..pruned_count]
+                .iter()
+                .for_each(|id| are_kept[id.get_index()] = false);
+            self.retain_blocks(&are_kept);
         }
     }
 }

@@ -47,6 +47,18 @@ pub struct Log {
 }
 
 impl Location {
+    pub fn get_segment_name(&self) -> &str {
+        &self.segment.name
+    }
+
+    pub fn get_offset(&self) -> u64 {
+        self.offset
+    }
+
+    pub fn with_offset(&self, offset: u64) -> Self {
+        Self { segment: self.segment.clone(), offset }
+    }
+
     pub fn read(&self, kind: RecordKind, root: Root) -> Result<Vec<u8>, StorageError> {
         let Segment { name, directory, open_file } = &*self.segment;
         let file = open_file.read().clone();
@@ -55,32 +67,46 @@ impl Location {
 }
 
 impl Log {
+    /// Starts with the sealed segments `names`, without reading them.
+    pub fn new(directory: RecordDirectory, names: &[&String]) -> Self {
+        let mut log = Self { directory, segments: Vec::new(), tail: None };
+        names.iter().for_each(|name| _ = log.push_segment(name.to_string(), None));
+        log
+    }
+
+    /// Returns a location in each segment, oldest first.
+    pub fn list_segments(&self) -> Vec<Location> {
+        self.segments
+            .iter()
+            .map(|it| Location { segment: it.clone(), offset: PREAMBLE_BYTES })
+            .collect()
+    }
+
     /// Calls `visit` for each intact record of the segments `names` in write order, and syncs what
     /// a killed process left in the page cache. Nothing is written over a torn or unreadable end:
     /// the next append starts a new segment.
-    pub fn recover<'a>(
-        directory: RecordDirectory,
-        names: impl Iterator<Item = &'a String>,
+    pub fn recover(
+        &mut self,
+        names: &[&String],
         mut visit: impl FnMut(RecordKey, Location),
-    ) -> Result<Self, StorageError> {
-        let mut log = Self { directory, segments: Vec::new(), tail: None };
+    ) -> Result<(), StorageError> {
         for name in names {
-            let file = log.directory.open_file(name)?;
-            let segment = log.push_segment(name.clone(), file.clone());
+            let file = self.directory.open_file(name)?;
+            let segment = self.push_segment(name.to_string(), file.clone());
             let locate = |offset| Location { segment: segment.clone(), offset };
-            log.tail = None;
+            self.tail = None;
             if let Some(file) = file {
                 let end = locate(file.scan(|offset, key| visit(key, locate(offset)))?);
-                log.tail = Some(Tail { file, end });
+                self.tail = Some(Tail { file, end });
             }
         }
-        log.sync()?;
-        if let Some(Tail { file, end }) = &log.tail
+        self.sync()?;
+        if let Some(Tail { file, end }) = &self.tail
             && file.get_length()? != end.offset
         {
-            log.tail = None;
+            self.tail = None;
         }
-        Ok(log)
+        Ok(())
     }
 
     /// The record is durable after the next `sync`.

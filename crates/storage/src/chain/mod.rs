@@ -5,6 +5,7 @@
 //! and holds no lock during a system call, so the writer never waits for another thread's I/O.
 
 mod anchor;
+mod block_table;
 mod index;
 mod keys;
 mod log;
@@ -12,6 +13,7 @@ mod lookup;
 mod preamble;
 mod record_file;
 mod recovery;
+mod summary;
 #[cfg(test)]
 mod tests;
 
@@ -31,6 +33,7 @@ use self::index::Index;
 use self::log::Log;
 pub use self::preamble::CHAIN_FORMAT_VERSION;
 use self::record_file::{RecordDirectory, RecordKey, RecordKind};
+pub use self::summary::{SUMMARY_FORMAT_VERSION, SummaryReader, SummaryWriter};
 use crate::{BlockSource, ScratchFile, StorageError};
 
 /// The body of a block's record.
@@ -53,6 +56,7 @@ struct Shared {
     config: NetworkConfig,
     log: Mutex<Log>,
     index: RwLock<Index>,
+    summary: Mutex<Option<SummaryReader>>,
     registry: Mutex<Option<Arc<Registry>>>,
 }
 
@@ -109,9 +113,7 @@ impl ChainStore {
         }
         let mut index = self.0.index.write();
         for (root, location) in locations {
-            if let Some(entry) = index.blocks.get_mut(&root) {
-                entry.payload = Some(location);
-            }
+            index.blocks.set_payload_location(root, Some(location));
         }
         Ok(())
     }
@@ -160,25 +162,22 @@ impl ChainStore {
 
     /// Returns the slot of the oldest stored finalized block. Every later finalized block is stored.
     pub fn get_first_finalized_slot(&self) -> Option<Slot> {
-        self.0.index.read().finalized_roots.keys().next().copied()
+        self.0.index.read().iter_finalized(0..Slot::MAX).next().map(|(slot, _)| slot)
     }
 
     /// Returns the slots and roots of the first `max_count` stored finalized blocks in `slots`.
     pub fn get_finalized_roots(&self, slots: Range<Slot>, max_count: usize) -> Vec<(Slot, Root)> {
-        let index = self.0.index.read();
-        let roots = index.finalized_roots.range(slots.start..slots.end.max(slots.start));
-        roots.take(max_count).map(|(slot, root)| (*slot, *root)).collect()
+        self.0.index.read().iter_finalized(slots).take(max_count).collect()
     }
 
     /// Returns the last finalized block at or before `slot` with its slot, if it is stored.
     pub fn get_finalized_root_at(&self, slot: Slot) -> Option<(Slot, Root)> {
-        let index = self.0.index.read();
-        index.finalized_roots.range(..=slot).next_back().map(|(slot, root)| (*slot, *root))
+        self.0.index.read().iter_finalized(0..slot.saturating_add(1)).next_back()
     }
 
     /// Returns the blocks that descend from the finalized one, parents before their children.
     pub fn get_unfinalized_roots(&self) -> Vec<Root> {
-        self.0.index.read().sort_unfinalized_roots()
+        self.0.index.read().list_unfinalized_roots(0..Slot::MAX)
     }
 
     /// Drops the unfinalized block `root`, which is damaged, and its descendants.
@@ -188,15 +187,16 @@ impl ChainStore {
 
     /// Returns the slot and the parent root of a stored block, without reading the disk.
     pub fn get_slot_and_parent(&self, root: Root) -> Option<(Slot, Root)> {
-        self.0.index.read().blocks.get(&root).map(|entry| (entry.slot, entry.parent_root))
+        let blocks = &self.0.index.read().blocks;
+        blocks.find_id(root).map(|id| (blocks.get_key(id).0, blocks.get_parent_root(id)))
     }
 
     pub fn has_block(&self, root: Root) -> bool {
-        self.0.index.read().blocks.contains_key(&root)
+        self.0.index.read().blocks.find_id(root).is_some()
     }
 
     pub fn has_payload(&self, root: Root) -> bool {
-        self.0.index.read().blocks.get(&root).is_some_and(|entry| entry.payload.is_some())
+        self.0.index.read().get_payload_location(root).is_some()
     }
 
     /// Returns the SSZ encoding of the `SignedBeaconBlock`.
@@ -209,7 +209,7 @@ impl ChainStore {
     }
 
     pub fn read_record(&self, root: Root) -> Result<Option<BlockRecord>, StorageError> {
-        let location = self.0.index.read().blocks.get(&root).map(|entry| entry.block.clone());
+        let location = self.0.index.read().get_block_location(root);
         let Some(location) = location else { return Ok(None) };
         let StoredBlock { block, field_roots, finalized, sync_committees } =
             decode_stored(&location.read(RecordKind::Block, root)?, root)?;
@@ -223,15 +223,10 @@ impl ChainStore {
     /// finalized block that stayed empty may have one too. A damaged payload is withdrawn, so that
     /// the node fetches it again.
     pub fn read_payload_bytes(&self, root: Root) -> Result<Option<Vec<u8>>, StorageError> {
-        let location =
-            self.0.index.read().blocks.get(&root).and_then(|entry| entry.payload.clone());
+        let location = self.0.index.read().get_payload_location(root);
         let result = location.map(|location| location.read(RecordKind::Payload, root)).transpose();
         if let Err(StorageError::Damaged(_)) = result {
-            let mut index = self.0.index.write();
-            if let Some(entry) = index.blocks.get_mut(&root) {
-                entry.payload = None;
-                index.withdrawn_payloads.insert(root);
-            }
+            self.0.index.write().withdraw_payload(root);
         }
         result
     }

@@ -19,6 +19,8 @@ pub enum RecordKind {
     Finality,
     State,
     Keys,
+    Summary,
+    SummaryEnd,
 }
 
 /// Identifies a record without decoding its body.
@@ -163,6 +165,11 @@ impl RecordFile {
             offset = end_offset;
         }
         Ok(intact_length)
+    }
+
+    /// Returns the key of the record at `offset`, if its header is intact.
+    pub fn read_key(&self, offset: u64) -> Result<Option<RecordKey>, StorageError> {
+        Ok(self.read_header(offset)?.map(|header| header.key))
     }
 
     pub fn get_length(&self) -> Result<u64, StorageError> {

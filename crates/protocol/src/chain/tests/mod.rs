@@ -5,6 +5,7 @@ mod damage;
 mod finality;
 mod import;
 mod light_client;
+mod long_chain;
 mod restart;
 mod stalled_restart;
 

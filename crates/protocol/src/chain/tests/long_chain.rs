@@ -1,0 +1,135 @@
+//! A chain without finality that is long enough to be folded and summarized.
+
+use cassowary_storage::Disk;
+
+use super::*;
+use crate::chain::limits::LONG_CHAIN_BLOCK_COUNT;
+
+/// Returns the blocks, and a node that has followed them and written a summary.
+fn follow_long_chain(builder: &mut ChainBuilder) -> (Vec<BuiltBlock>, Harness) {
+    let mut node = Harness::new(builder);
+    let blocks = build_unjustified(builder, LONG_CHAIN_BLOCK_COUNT + 20);
+    node.follow(&blocks);
+    assert!(
+        node.chain.get_fork_choice().get_statistics().folded_block_count
+            > LONG_CHAIN_BLOCK_COUNT / 2
+    );
+    (blocks, node)
+}
+
+fn list_summaries(disk: &MemoryDisk) -> Vec<String> {
+    disk.list_files().unwrap().into_iter().filter(|name| name.starts_with("summary-")).collect()
+}
+
+/// Restarts from a copy of the disk that `edit` has changed. Returns the number of replayed blocks.
+fn check_restart(node: &Harness, edit: impl Fn(&MemoryDisk)) -> (Harness, usize) {
+    let (disk, config) = (Arc::new(node.disk.copy_synced()), node.chain.get_config().clone());
+    edit(&disk);
+    let store = ChainStore::open(disk.clone(), &config).unwrap();
+    let (chain, replayed_count) = Chain::restore(config, store).unwrap();
+    let restarted = Harness { disk, chain };
+    assert_eq!(restarted.get_view(), node.get_view());
+    assert!(restarted.chain.iter_missing_payloads().eq(node.chain.iter_missing_payloads()));
+    let describe_blocks = |node: &Harness| {
+        Vec::from_iter(
+            node.chain
+                .tree
+                .iter_from(0)
+                .map(|it| (node.chain.get_block(it.root), format!("{:?}", it.context))),
+        )
+    };
+    assert!(describe_blocks(&restarted) == describe_blocks(node));
+    (restarted, replayed_count)
+}
+
+#[test]
+fn start_reads_only_what_follows_an_intact_summary() {
+    let (_, node) = follow_long_chain(&mut create_builder());
+    let [name] = &list_summaries(&node.disk)[..] else { panic!("expected one summary") };
+    assert_eq!(check_restart(&node, |_| ()).1, 21);
+    let length = node.disk.open_file(name).unwrap().get_length().unwrap();
+    for offset in [100, length / 3, length - 200, length - 1] {
+        assert!(
+            check_restart(&node, |disk| disk
+                .open_file(name)
+                .unwrap()
+                .write_at(offset, b"damaged")
+                .unwrap())
+            .1 > 21
+        );
+    }
+    assert!(
+        check_restart(&node, |disk| disk.open_file(name).unwrap().set_length(length / 2).unwrap())
+            .1
+            > 21
+    );
+}
+
+#[test]
+fn old_fork_with_the_latest_votes_wins_also_after_a_restart() {
+    let mut builder = create_builder();
+    let (blocks, node) = follow_long_chain(&mut builder);
+    let mut fork = builder.fork_at(blocks[300].state.clone());
+    let options = BlockOptions {
+        slot: Some(builder.get_state().get_slot() + 1),
+        participation: 0.0,
+        ..Default::default()
+    };
+    let mut fork_blocks = vec![build(&mut fork, options)];
+    fork_blocks.extend(build_unjustified(&mut fork, 100));
+    let mut nodes = [check_restart(&node, |_| ()).0, node];
+    for node in &mut nodes {
+        node.chain.get_state(blocks[300].root, fork_blocks[0].header.slot).unwrap();
+        node.import_batch(&fork_blocks);
+        assert_eq!(node.chain.get_head().root, fork.get_head_root());
+        check_restart(node, |_| ());
+    }
+    assert_eq!(nodes[0].get_view(), nodes[1].get_view());
+}
+
+#[test]
+fn payload_after_the_summary_connects_the_blocks_before_it() {
+    let mut builder = create_builder();
+    let mut node = Harness::new(&builder);
+    let (blocks, expected) = follow_long_chain(&mut builder);
+    blocks.iter().for_each(|built| node.import_block(built));
+    blocks.iter().skip(1).for_each(|built| node.import_payload(built));
+    assert_eq!(node.update_head().0, blocks[0].root);
+    assert_eq!(node.chain.get_fork_choice().get_statistics().unconnected_block_count, 0);
+    node.chain.precompute(2).unwrap();
+    node.import_payload(&blocks[0]);
+    node.update_head();
+    assert_eq!(node.get_view(), expected.get_view());
+    assert_eq!(check_restart(&node, |_| ()).1, 0);
+}
+
+#[test]
+fn fork_that_finalizes_a_folded_block_gives_the_view_of_a_node_that_had_it_first() {
+    let mut builder = create_builder();
+    let [mut node, mut expected] = [(); 2].map(|()| Harness::new(&builder));
+    // The chain justifies epoch 10. The fork justifies the next, which finalizes a common block.
+    let mut blocks = build_unjustified(&mut builder, 320);
+    blocks.extend(builder.build_blocks(32).unwrap());
+    let fork_blocks = builder.clone().build_blocks(33).unwrap();
+    blocks.extend(build_unjustified(&mut builder, LONG_CHAIN_BLOCK_COUNT));
+    for batch in [&blocks[..352], &fork_blocks, &blocks[352..]] {
+        expected.import_batch(batch);
+    }
+    node.follow(&blocks);
+    assert_eq!(node.chain.get_finalized().epoch, 0);
+    node.import_batch(&fork_blocks);
+    assert_eq!((node.chain.get_finalized().epoch, node.chain.take_vote_loss()), (10, true));
+    assert_eq!(node.get_view(), expected.get_view());
+    assert!(node.chain.is_connected(builder.get_head_root()));
+    check_restart(&node, |_| ());
+}
+
+#[test]
+fn finality_removes_the_summary() {
+    let mut builder = create_builder();
+    let (mut node, _) = check_restart(&follow_long_chain(&mut builder).1, |_| ());
+    node.follow(&builder.build_blocks(100).unwrap());
+    assert!(node.chain.get_finalized().epoch > 0 && !node.chain.take_vote_loss());
+    assert!(list_summaries(&node.disk).is_empty());
+    check_restart(&node, |_| ());
+}
