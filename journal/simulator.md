@@ -105,3 +105,6 @@ answers nothing wrong. Telling the two apart needs a checksum there, which is a 
   the tie at a third of the stake.
 - With 40% of the stake offline, 256 epochs of leak do not restore finality. `stall` takes 43 of 128 validators offline,
   which needs 291.
+
+The substitute transport of this entry has since been replaced: see [simulated-links.md](simulated-links.md).
+[simulated-restores.md](simulated-restores.md) has the families without its assumptions.
