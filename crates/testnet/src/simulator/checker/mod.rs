@@ -179,11 +179,13 @@ impl Checker {
         let Some(known) = self.evidence.finish_wait(host, &snapshot.finalized.state)? else {
             return Ok(None);
         };
-        // Nothing tells such a node from one of a new network.
+        // Nothing tells such a node from one of a new network. Only a signature or finality makes
+        // the record of a report durable.
         let config = &self.ledger.config;
-        let looks_new = clock < config.get_slot_start(0)
-            && snapshot.head.slot == 0
-            && !self.restarts.has_report_since(host, config.get_slot_start(1));
+        let has_record = self.restarts.has_report_since(host, config.get_slot_start(1))
+            && (self.signatures.activities[host].latest_slot > 0
+                || self.finality.get_highest().epoch > 0);
+        let looks_new = clock < config.get_slot_start(0) && snapshot.head.slot == 0 && !has_record;
         let known = if looks_new { Progress::default() } else { known };
         if self.restarts.take_are_keys_replaced(host) {
             let activity = &mut self.signatures.activities[host];

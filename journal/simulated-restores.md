@@ -1,0 +1,70 @@
+# Simulating restores of several nodes
+
+## Problem
+
+Release 0.3.0 passed 10,000 seeds and still reverted finality on real processes. Its families stayed inside its own
+assumptions: one host rolled back its keys, always beside a current peer and with a right clock; there were two boot
+nodes, and the first kept its data; stake was even. Light-client finality was not checked, and one voting validator
+stood for its whole host.
+
+## Deciding what a restored node owes
+
+No design can recover what no reachable node holds, so wider families need a line between a bug and a lost cause.
+
+| Option | Result |
+| --- | --- |
+| Generate only scenarios that are safe by construction | That is what hid the defects. Whether the last holder of a checkpoint is reachable depends on the run, not on the scenario. |
+| Ask the node which evidence it used | A wrong node would excuse itself. |
+| Model the evidence from the links and the other hosts | Chosen. A node owes what the least advanced majority that could reach it held. Without such a majority it must not report at all. |
+
+The model errs toward excusing. It marks about one restore in eight as outside the assumptions, and over one in four in
+`clock-restore`. Such a run goes on with every other check, and about one run in a thousand ends at an excused signature.
+
+## The families on the start-up gate of 0.3.0
+
+Commit 3caf78a has the families and the old gate. `cassowary simulate --family FAMILY --count 200`; each cell has the
+number of runs with that first violation, and its lowest seeds. Reporting without a majority was only counted then (525 times).
+
+| Family | Failed | Finality reverts | Light-client finality reverts | Older first head | No recovery | P5 |
+| --- | --- | --- | --- | --- | --- | --- |
+| `site-restore` | 48 | 26: 3, 8 | 3: 44 | 17: 5, 18 | 2: 40 | |
+| `stale-peers` | 67 | 27: 1, 12 | 4: 62 | 23: 9, 15 | 13: 24 | |
+| `clock-restore` | 47 | 18: 1, 44 | 6: 17 | 15: 3, 21 | 5: 43 | 3: 63 |
+| `quick-restart` | 18 | 1: 111 | 2: 126 | 2: 63 | 12: 2 | 1: 112 |
+| `lost-records` | 133 | | | | 133: 0, 1 | |
+| `blackout` | 15 | 2: 126 | 2: 169 | 5: 46 | 6: 3 | |
+| `boundary-partition` | 79 | | 79: 4, 10 | | | |
+| `mixed-restore` | 58 | 14: 52 | 16: 13 | 8: 17 | 20: 24 | |
+| `long-outage`, 6 runs | 6 | | | | 4: 1 | 2: 0 |
+| `long-absence`, 6 runs | 5 | | | | 5: 0 | |
+
+No run shows a slashing, since a run ends at its first violation and the wrong report comes first.
+
+## What they found in the readiness machine
+
+Seeds are those of the commit before each fix.
+
+| Seeds | Bug |
+| --- | --- |
+| `lost-records` 11 and a tenth of that family | A quick restart ended on the previous slot's votes, with a head that every peer had left 2 s before. |
+| `clock-restore` 97 | With a clock one slot slow, votes from before the crash counted as new. |
+| `clock-restore` 14, 51, 61 | A node with old keys and a slow clock took the votes in its own stored chain as evidence. It then saw its old votes "after its start", and stopped signing for good. |
+| `clock-restore` 3, 238 | With disks and clock restored together, fetched old votes won the race against the proof of the slow clock. Finality went from epoch 22 to 21. |
+| `clock` 21720 | After a pause, votes from the socket buffer ended the wait. |
+| `stale-peers` 21805 | The only reachable chain descended from the floor but had not justified it. The node reported the floor's block as its head, 74 slots old. |
+| `long-outage`, 7 of 12 | A node without keys needed 140 slots of its regeneration budget to import the first block after 4,500 epochs, and reported the old head meanwhile. |
+
+The first fix for the last one advanced a current node's head state without a budget. It changed nothing (8 of 12 failed):
+the state was then one slot past the block. The second let one requested block a slot cross a gap in a current node's
+chain. That left 6 of 24, whose search for a newer chain ran out before the budget did. With the same allowance during
+that search, 48 of 48 pass. A node without evidence keeps the budget, since one key could otherwise make a syncing node
+skip its whole distance to the clock in every slot.
+
+## Mistakes in the checker
+
+- It required evidence from after the start. The machine also accepts signatures for the start slot's block, so signers
+  now count from the beginning of that slot.
+- With three peers each, two correct nodes were connected only through nodes with slow clocks, which forward a block a
+  slot late. That is a partition, so the families with clocks and pauses have no sparse networks.
+- It required votes of two validators that the leak had ejected during a long outage.
+- It failed a wiped node whose clock was before genesis. Nothing distinguishes that from a new network.
