@@ -73,7 +73,7 @@ fn promises_hold_under_partitions_that_outlast_the_vote_window() {
 fn promises_hold_under_wrong_clocks_and_pauses() {
     check_seeds(
         Family::Clock,
-        0..5,
+        (0..5).chain([21_720]),
         "fast_clocks slow_clocks clocks_wrong_by_hours pauses checked_catch_ups",
     );
 }
@@ -152,12 +152,16 @@ fn promises_hold_when_a_cut_off_site_is_restored() {
 
 #[test]
 fn restored_nodes_do_not_take_stale_peers_for_the_network() {
-    check_seeds(Family::StalePeers, 0..3, "partitions old_keys_directories checked_restores");
+    check_seeds(
+        Family::StalePeers,
+        [0, 1, 2, 21_805],
+        "partitions old_keys_directories checked_restores",
+    );
 }
 
 #[test]
 fn promises_hold_when_restored_nodes_have_wrong_clocks() {
-    check_seeds(Family::ClockRestore, 0..3, "slow_clocks checked_restores");
+    check_seeds(Family::ClockRestore, [0, 1, 2, 3, 14, 51, 238], "slow_clocks checked_restores");
 }
 
 #[test]
