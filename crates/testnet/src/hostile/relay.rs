@@ -21,7 +21,7 @@ const CHANNEL_CAPACITY: usize = 1024;
 pub enum RelayBehaviour {
     /// Forwards nothing.
     Silent,
-    /// Forwards blocks and payload headers, so that it stays a provider and is asked for shards.
+    /// Forwards blocks, payload headers and keys, so that it stays a provider and is asked for shards.
     /// It announces votes and offers shards, and sends neither.
     Lying,
     /// Forwards everything, with one changed bit in each shard.
@@ -49,7 +49,8 @@ impl RelayBehaviour {
     }
 
     fn forwards_topic(self, topic: Topic) -> bool {
-        self == Self::Lying && matches!(topic, Topic::Block | Topic::PayloadHeader | Topic::Seal)
+        self == Self::Lying
+            && matches!(topic, Topic::Block | Topic::PayloadHeader | Topic::Seal | Topic::SealKey)
     }
 
     /// Makes a node behave so. `report_attack` is called when it first withholds or changes data.

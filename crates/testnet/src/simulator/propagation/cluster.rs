@@ -99,11 +99,12 @@ impl<'a> Cluster<'a> {
         hosts.iter().for_each(|host| self.nodes[*host].core = None);
     }
 
-    pub fn start_slot(&mut self, plan: &Arc<SlotPlan>) {
+    pub fn start_slot(&mut self, plan: &Arc<SlotPlan>, has_bls_delays: bool) {
         for node in &mut self.nodes {
             let counters = node.access.counters;
             node.earlier_counts = (counters.received_bytes, counters.received_count);
-            (node.application, node.deadline) = (Application::new(node.host, plan), self.now);
+            node.application.start_slot(node.host, plan, has_bls_delays);
+            node.deadline = self.now;
         }
     }
 

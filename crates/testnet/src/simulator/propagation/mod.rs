@@ -20,7 +20,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use self::cluster::Cluster;
 pub use self::report::PropagationReport;
 use self::report::Samples;
-use self::workload::{SlotPlan, Voters};
+use self::workload::{REVEAL_OFFSET, SlotPlan, Voters};
 use super::SLOT_DURATION;
 use super::network::Random;
 use crate::hostile::relay::RelayBehaviour;
@@ -28,7 +28,7 @@ use crate::hostile::relay::RelayBehaviour;
 const MAX_NODE_COUNT: usize = 20_000;
 const BUILDER_COUNT: usize = 4;
 const MAX_FAULTY_PERCENT: usize = 60;
-/// Nodes are killed this long before a slot, which is too short for any peer to notice.
+/// Nodes are killed this long before a slot or a reveal, which is too short for any peer to notice.
 const KILL_LEAD_TIME: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -74,6 +74,12 @@ pub struct PropagationOptions {
     /// The share of nodes that are killed 100 ms before each measured slot, and restart after it.
     #[arg(long, value_name = "PERCENT", default_value_t = 0)]
     pub killed_percent: usize,
+    /// Kills those nodes 100 ms before the reveal instead.
+    #[arg(long)]
+    pub kill_at_reveal: bool,
+    /// Each node takes as long to verify messages as it would under BLS.
+    #[arg(long)]
+    pub bls_delays: bool,
     /// Selects the topology and the run.
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
@@ -139,16 +145,20 @@ pub fn measure_propagation(options: &PropagationOptions) -> Result<PropagationRe
     cluster.set_behaviour(&silent_hosts, RelayBehaviour::Silent);
     cluster.set_behaviour(&lying_hosts, RelayBehaviour::Lying);
     cluster.start_nodes()?;
-    let mut run_slot = |cluster: &mut Cluster, payload_bytes, next_killed_hosts: &[usize]| {
+    let (kill_offset, [killed_before_slot, killed_in_slot]) = match options.kill_at_reveal {
+        true => (REVEAL_OFFSET - KILL_LEAD_TIME, [&[][..], &killed_hosts]),
+        false => (SLOT_DURATION - KILL_LEAD_TIME, [&killed_hosts[..], &[]]),
+    };
+    let mut run_slot = |cluster: &mut Cluster, payload_bytes, killed_hosts: &[usize]| {
         let proposer = honest_hosts.choose(&mut random).copied().unwrap_or_default();
         builders.rotate_left(1);
         let hosts = [proposer, builders[0], builders[1 % builders.len()]];
         let plan = SlotPlan::new(cluster.now, hosts, payload_bytes, mode, &voters, &mut random)?;
         let plan = Arc::new(plan);
-        cluster.start_slot(&plan);
-        cluster.run_for(SLOT_DURATION - KILL_LEAD_TIME)?;
-        cluster.kill_nodes(next_killed_hosts);
-        cluster.run_for(KILL_LEAD_TIME).map(|()| plan)
+        cluster.start_slot(&plan, options.bls_delays);
+        cluster.run_for(kill_offset)?;
+        cluster.kill_nodes(killed_hosts);
+        cluster.run_for(SLOT_DURATION - kill_offset).map(|()| plan)
     };
     let mut samples = Samples::new(&topology, &honest_hosts, &voters);
     let mut sizes = Vec::new();
@@ -158,10 +168,10 @@ pub fn measure_propagation(options: &PropagationOptions) -> Result<PropagationRe
                 for _ in 1..options.warm_up_slot_count {
                     run_slot(&mut cluster, 0, &[])?;
                 }
-                run_slot(&mut cluster, 0, &killed_hosts)?;
+                run_slot(&mut cluster, 0, killed_before_slot)?;
                 samples.record_empty_slot(&cluster);
             }
-            let plan = run_slot(&mut cluster, payload_bytes, &[])?;
+            let plan = run_slot(&mut cluster, payload_bytes, killed_in_slot)?;
             samples.record_slot(&cluster, &plan);
             killed_hosts.iter().for_each(|host| cluster.start_node(*host));
         }

@@ -21,6 +21,16 @@ pub struct Latency {
     pub bound_ms: Distribution,
 }
 
+/// A slot's PTC votes and sync votes, as means over the honest nodes and the measured slots.
+#[derive(Debug, Serialize)]
+pub struct SeatVotes {
+    pub message_count: f64,
+    /// The time to verify them under BLS, in the batches in which they arrived.
+    pub bls_ms: f64,
+    /// The share of the seats whose votes a node has at the end of the slot.
+    pub coverage_percent: f64,
+}
+
 #[derive(Debug, Serialize)]
 pub struct SizeReport {
     pub payload_bytes: usize,
@@ -30,6 +40,7 @@ pub struct SizeReport {
     /// What a node receives beyond a slot with an empty payload, in payloads. It includes headers,
     /// parity and acknowledgements.
     pub received_copies: f64,
+    pub seat_votes: SeatVotes,
 }
 
 #[derive(Debug, Serialize)]
@@ -52,6 +63,7 @@ pub struct Samples<'a> {
     latencies: [Vec<(Option<Duration>, Duration)>; 3],
     /// By measured slot.
     extra_bytes: Vec<f64>,
+    seat_votes: Vec<SeatVotes>,
     empty_slot_bytes: f64,
     empty_slot_datagrams: f64,
 }
@@ -83,6 +95,7 @@ impl<'a> Samples<'a> {
             voters,
             latencies,
             extra_bytes,
+            seat_votes: Vec::new(),
             empty_slot_bytes,
             empty_slot_datagrams,
         }
@@ -127,6 +140,16 @@ impl<'a> Samples<'a> {
                 latencies.push((time.map(|time| time - origin), bound));
             }
         }
+        let count_seats = |RelayNode { application, .. }: &RelayNode| {
+            (application.ptc_seats.num_set_bits() + application.sync_seats.num_set_bits()) as u64
+        };
+        let get_micros = |node: &RelayNode| node.application.seat_vote_duration.as_micros() as u64;
+        self.seat_votes.push(SeatVotes {
+            message_count: self.compute_mean(cluster, |node| node.application.seat_vote_count),
+            bls_ms: self.compute_mean(cluster, get_micros) / 1e3,
+            coverage_percent: 100.0 * self.compute_mean(cluster, count_seats)
+                / (2 * PTC_SIZE) as f64,
+        });
         self.extra_bytes.push(self.compute_mean(cluster, get_slot_bytes) - self.empty_slot_bytes);
     }
 
@@ -134,8 +157,16 @@ impl<'a> Samples<'a> {
     pub fn take_report(&mut self, payload_bytes: usize) -> SizeReport {
         let [block, payload, full_head] = std::mem::take(&mut self.latencies);
         let extra_bytes = std::mem::take(&mut self.extra_bytes);
+        let slots = std::mem::take(&mut self.seat_votes);
+        let compute_mean =
+            |get: fn(&SeatVotes) -> f64| slots.iter().map(get).sum::<f64>() / slots.len() as f64;
         SizeReport {
             payload_bytes,
+            seat_votes: SeatVotes {
+                message_count: compute_mean(|slot| slot.message_count),
+                bls_ms: compute_mean(|slot| slot.bls_ms),
+                coverage_percent: compute_mean(|slot| slot.coverage_percent),
+            },
             block: summarize_latencies(&block),
             reveal_to_stored: summarize_latencies(&payload),
             reveal_to_full_head: summarize_latencies(&full_head),
@@ -190,6 +221,12 @@ impl std::fmt::Display for PropagationReport {
                     measured.missing_count
                 )?;
             }
+            let SeatVotes { message_count, bls_ms, coverage_percent } = size.seat_votes;
+            writeln!(
+                formatter,
+                "  {message_count:.0} PTC and sync votes cover {coverage_percent:.2}% of the seats, \
+                 and take {bls_ms:.0} ms to verify under BLS"
+            )?;
         }
         write!(
             formatter,

@@ -10,7 +10,7 @@ use cassowary_network::{LaneId, NetworkCore};
 use cassowary_node::builder::RevealMode;
 use cassowary_shards::{compute_shard_root, encrypt_envelope};
 use cassowary_types::constants::PTC_SIZE;
-use cassowary_types::p2p::{NetworkCommand, NetworkEvent, Topic, Verdict};
+use cassowary_types::p2p::{MessageId, NetworkCommand, NetworkEvent, Topic, Verdict};
 use cassowary_types::*;
 use rand::{Rng, RngExt};
 
@@ -20,11 +20,16 @@ use crate::simulator::scenario::HostIndex;
 
 pub const TOPICS: [Topic; 6] =
     [Topic::Bid, Topic::Block, Topic::Payload, Topic::PtcVote, Topic::SyncVote, Topic::Aggregate];
-pub const BLOCK_BYTES: usize = 4096;
+/// A block's size on the wire. Its other bytes are nearly uniform bit lists.
+pub const BLOCK_BYTES: usize = 1800;
+const UNCOMPRESSED_BLOCK_BYTES: usize = 5400;
 pub const REVEAL_OFFSET: Duration = Duration::from_secs(SLOT_DURATION.as_secs() / 4);
 const BID_OFFSET: Duration = Duration::from_secs(SLOT_DURATION.as_secs() * 2 / 3);
-const SYNC_VOTE_BYTES: usize = 200;
-const AGGREGATE_BYTES: usize = 250;
+/// An aggregate's signature and bits, and the vote data that all aggregates of a slot share.
+const AGGREGATE_BYTES: [usize; 2] = [122, 128];
+/// The time to verify BLS signatures together, as the `signature_cost` example measures it.
+const BLS_BATCH_DURATION: Duration = Duration::from_micros(1200);
+const BLS_SIGNATURE_DURATION: Duration = Duration::from_micros(170);
 
 /// By host: its PTC seats. Each of these hosts also sends a sync vote, and every second one an
 /// aggregate.
@@ -72,6 +77,10 @@ fn draw_bytes(length: usize, random: &mut Random) -> Vec<u8> {
     bytes
 }
 
+fn draw_signature(random: &mut Random) -> Signature {
+    Signature(random.random::<[u8; 96]>().into())
+}
+
 /// Returns what the builder's node publishes.
 fn plan_reveal(
     envelope: &SignedExecutionPayloadEnvelope,
@@ -108,8 +117,9 @@ impl SlotPlan {
         random: &mut Random,
     ) -> Result<Self> {
         let slot = start_time.as_secs() / SLOT_DURATION.as_secs();
-        let (block, beacon_block_root) =
-            (Bytes::from(draw_bytes(BLOCK_BYTES, random)), Root::new(random.random()));
+        let mut block = draw_bytes(BLOCK_BYTES, random);
+        block.resize(UNCOMPRESSED_BLOCK_BYTES, 0);
+        let (block, beacon_block_root) = (Bytes::from(block), Root::new(random.random()));
         let transactions = VariableList::new(draw_bytes(payload_bytes, random))
             .map_err(|_| anyhow!("a payload of {payload_bytes} bytes exceeds the limit"))?;
         let payload = ExecutionPayload { parent_hash: Root::ZERO, slot, transactions };
@@ -137,18 +147,21 @@ impl SlotPlan {
             Topic::Bid,
             bid.into(),
         );
+        let vote_data = draw_bytes(AGGREGATE_BYTES[1], random);
         for (rank, (&host, seats)) in voters.0.iter().enumerate() {
             let vote = PayloadAttestation {
                 aggregation_bits: seats.clone(),
                 data: PayloadAttestationData { beacon_block_root, slot, payload_present: true },
-                signature: Default::default(),
+                signature: draw_signature(random),
             };
             add_publication(host, Trigger::Payload, Topic::PtcVote, vote.as_ssz_bytes().into());
-            let body = draw_bytes(SYNC_VOTE_BYTES, random).into();
-            add_publication(host, Trigger::Block, Topic::SyncVote, body);
+            let (aggregation_bits, signature) = (seats.clone(), draw_signature(random));
+            let vote = SyncVote { slot, beacon_block_root, aggregation_bits, signature };
+            add_publication(host, Trigger::Block, Topic::SyncVote, vote.as_ssz_bytes().into());
             if rank % 2 == 0 {
                 let time = start_time + SLOT_DURATION * (4 + rank as u32 % 3) / 12;
-                let body = draw_bytes(AGGREGATE_BYTES, random).into();
+                let body =
+                    [draw_bytes(AGGREGATE_BYTES[0], random), vote_data.clone()].concat().into();
                 add_publication(host, Trigger::Time(time), Topic::Aggregate, body);
             }
         }
@@ -170,7 +183,7 @@ impl SlotPlan {
     }
 }
 
-/// One node's state in one slot. It takes no time to verify or store a message.
+/// One node's state in one slot. It takes no time to store a message.
 #[derive(Default)]
 pub struct Application {
     pub block_time: Option<Timestamp>,
@@ -180,12 +193,22 @@ pub struct Application {
     plan: Arc<SlotPlan>,
     publications: Vec<Publication>,
     missing_parts: Vec<Publication>,
-    seats: SeatBits,
+    pub ptc_seats: SeatBits,
+    pub sync_seats: SeatBits,
+    /// What the received PTC votes and sync votes would take to verify under BLS.
+    pub seat_vote_duration: Duration,
+    pub seat_vote_count: u64,
+    has_bls_delays: bool,
+    /// The messages that are being verified, until `verified_at`.
+    batch: Vec<(MessageId, Topic, Bytes)>,
+    verified_at: Timestamp,
 }
 
 impl Application {
-    pub fn new(host: HostIndex, plan: &Arc<SlotPlan>) -> Self {
-        Self {
+    pub fn start_slot(&mut self, host: HostIndex, plan: &Arc<SlotPlan>, has_bls_delays: bool) {
+        *self = Self {
+            has_bls_delays,
+            batch: std::mem::take(&mut self.batch),
             plan: plan.clone(),
             publications: plan.publications.get(&host).cloned().unwrap_or_default(),
             missing_parts: plan.payload_parts.clone(),
@@ -203,15 +226,18 @@ impl Application {
 
     pub fn get_deadline(&self) -> Timestamp {
         let times = self.publications.iter().map(|(trigger, ..)| self.get_trigger_time(*trigger));
-        times.min().unwrap_or(Timestamp::MAX)
+        times.chain(self.batch.first().map(|_| self.verified_at)).min().unwrap_or(Timestamp::MAX)
     }
 
     /// Handles the events of `core` and publishes what is due. Returns whether it sent a command.
     pub fn run_step(&mut self, core: &mut NetworkCore, now: Timestamp) -> Result<bool> {
         let mut has_sent = false;
         while core.poll_event(LaneId::History).is_some() {}
-        while let Some(event) = core.poll_event(LaneId::Live) {
-            let NetworkEvent::Gossip { id, topic, body, .. } = event else { continue };
+        if self.batch.is_empty() {
+            self.start_batch(core, now);
+        }
+        let verified_count = if now >= self.verified_at { self.batch.len() } else { 0 };
+        for (id, topic, body) in Vec::from_iter(self.batch.drain(..verified_count)) {
             let verdict = self.import_message(topic, &body, now)?;
             core.handle_command(LaneId::Live, NetworkCommand::ReportVerdict { id, verdict }, now);
             has_sent = true;
@@ -229,15 +255,45 @@ impl Application {
         Ok(has_sent)
     }
 
+    fn start_batch(&mut self, core: &mut NetworkCore, now: Timestamp) {
+        while let Some(event) = core.poll_event(LaneId::Live) {
+            if let NetworkEvent::Gossip { id, topic, body, .. } = event {
+                self.batch.push((id, topic, body));
+            }
+        }
+        let compute_duration = |count: usize| {
+            BLS_BATCH_DURATION * u32::from(count > 0) + BLS_SIGNATURE_DURATION * count as u32
+        };
+        let count_messages =
+            |topics: &[Topic]| self.batch.iter().filter(|it| topics.contains(&it.1)).count();
+        let vote_count = count_messages(&[Topic::PtcVote, Topic::SyncVote]);
+        // The seal's signature covers these.
+        let unsigned_count = count_messages(&[Topic::SealKey, Topic::SealedPayload]);
+        self.seat_vote_count += vote_count as u64;
+        self.seat_vote_duration += compute_duration(vote_count);
+        let duration = compute_duration(self.batch.len() - unsigned_count);
+        self.verified_at = now + duration * u32::from(self.has_bls_delays);
+    }
+
     fn import_message(&mut self, topic: Topic, body: &Bytes, now: Timestamp) -> Result<Verdict> {
-        if topic == Topic::PtcVote {
-            let vote = PayloadAttestation::from_ssz_bytes(body)
-                .map_err(|error| anyhow!("received an undecodable PTC vote: {error:?}"))?;
-            ensure!(vote.data.payload_present, "received a PTC vote that nobody has published");
-            if vote.data.slot != self.plan.slot || vote.aggregation_bits.is_subset(&self.seats) {
+        let describe = |error| anyhow!("received an undecodable {topic:?}: {error:?}");
+        let vote = match topic {
+            Topic::PtcVote => {
+                let vote = PayloadAttestation::from_ssz_bytes(body).map_err(describe)?;
+                ensure!(vote.data.payload_present, "received a PTC vote that nobody has published");
+                Some((vote.data.slot, vote.aggregation_bits, &mut self.ptc_seats))
+            }
+            Topic::SyncVote => {
+                let vote = SyncVote::from_ssz_bytes(body).map_err(describe)?;
+                Some((vote.slot, vote.aggregation_bits, &mut self.sync_seats))
+            }
+            _ => None,
+        };
+        if let Some((slot, seats, known_seats)) = vote {
+            if slot != self.plan.slot || seats.is_subset(known_seats) {
                 return Ok(Verdict::Ignore);
             }
-            self.seats = self.seats.union(&vote.aggregation_bits);
+            *known_seats = known_seats.union(&seats);
         }
         if topic == Topic::Block && *body == self.plan.block {
             self.block_time.get_or_insert(now);
@@ -249,7 +305,7 @@ impl Application {
         }
         if self.full_head_time.is_none()
             && self.block_time.and(self.payload_time).is_some()
-            && self.seats.num_set_bits() > PTC_SIZE / 2
+            && self.ptc_seats.num_set_bits() > PTC_SIZE / 2
         {
             self.full_head_time = Some(now);
         }
