@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cassowary_network::Direction;
-use cassowary_network::relay::{Frame, Relay, RelayAction, RelayConfig, Tuning};
+use cassowary_network::relay::{Frame, Relay, RelayAction, RelayConfig};
 use cassowary_types::p2p::{NetworkEvent, PeerId, Topic, Verdict};
 use cassowary_types::{Encode, PLAIN_SHARD_BYTES, PayloadHeader, Root, Timestamp};
 
@@ -29,14 +29,14 @@ fn get_peer(index: usize) -> PeerId {
 fn create_relay(index: usize) -> Relay {
     let config = RelayConfig {
         slot_duration: Duration::from_secs(1),
-        tuning: Tuning::default(),
+        signature_scheme: cassowary_types::SignatureScheme::StandIn,
         seed: index as u64,
     };
     let mut relay = Relay::new(config, Timestamp::ZERO);
     TOPICS.into_iter().for_each(|topic| relay.subscribe_topic(topic));
     for other in (0..RELAY_COUNT).filter(|other| *other != index) {
         let direction = if index < other { Direction::Outbound } else { Direction::Inbound };
-        relay.add_peer(get_peer(other), direction, false, Timestamp::ZERO);
+        relay.add_peer(get_peer(other), direction, Duration::ZERO, Timestamp::ZERO);
     }
     relay
 }
@@ -99,7 +99,7 @@ pub fn check_frames(input: &mut Input) {
                         .is_err()
                     {
                         relay.remove_peer(get_peer(index), now);
-                        relay.add_peer(get_peer(index), Direction::Inbound, false, now);
+                        relay.add_peer(get_peer(index), Direction::Inbound, Duration::ZERO, now);
                     }
                 }
             }

@@ -165,6 +165,7 @@ fn create_driver(options: &NetworkOptions) -> Result<(LocalIdentity, Driver, Lan
     };
     let config = CoreConfig {
         advertised_address,
+        signature_scheme: options.signature_scheme,
         boot_nodes: options.boot_nodes.clone(),
         stored_peers: crate::peer_io::load_peers(options.peer_file.as_ref()),
         target_peer_count: options.target_peer_count,

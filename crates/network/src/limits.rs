@@ -115,6 +115,11 @@ pub const MAX_BUILDERS_WITH_TREES: usize = 8;
 pub const MAX_PULLS: usize = 16_384;
 pub const MAX_PULLS_PER_PEER: usize = 4096;
 pub const MAX_PULL_ANNOUNCERS: usize = 8;
+/// Bounds the work that a compressed frame causes for each of its bytes.
+pub const MAX_COMPRESSION_RATIO: usize = 16;
+/// Distinct data of PTC votes and sync votes, and the votes on each. Further votes are flooded.
+pub const MAX_COLLECTION_ROUNDS: usize = 8;
+pub const MAX_VOTES_PER_ROUND: usize = 1024;
 
 // Gossip
 

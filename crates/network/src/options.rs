@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cassowary_types::Root;
+use cassowary_types::{Root, SignatureScheme};
 
 use crate::PeerAddress;
 use crate::limits::{DEFAULT_TARGET_PEER_COUNT, MAX_PEER_COUNT_FACTOR};
@@ -15,6 +15,8 @@ pub struct NetworkOptions {
     pub genesis_root: Root,
     /// Heartbeat, redial and liveness intervals derive from it.
     pub slot_duration: Duration,
+    /// The scheme of the votes that the relay aggregates.
+    pub signature_scheme: SignatureScheme,
     /// `None` accepts no inbound connection. Port 0 selects a free port.
     pub listen_address: Option<PeerAddress>,
     /// The address that others dial. Default: the listen address, in which peers replace an
@@ -44,6 +46,7 @@ impl NetworkOptions {
             identity_seed,
             genesis_root,
             slot_duration,
+            signature_scheme: SignatureScheme::StandIn,
             listen_address: None,
             advertised_address: None,
             boot_nodes: Vec::new(),

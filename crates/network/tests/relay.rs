@@ -1,6 +1,8 @@
 //! Tests of the relay on virtual time.
 #![allow(clippy::unwrap_used)]
 
+#[path = "relay/collection.rs"]
+mod collection;
 #[path = "models/relay.rs"]
 mod model;
 #[path = "models/workload.rs"]
@@ -36,7 +38,8 @@ fn check_slot(model: &mut Model) {
 
 fn check_all_votes_arrived(model: &Model) {
     for record in model.iter_honest_records() {
-        assert_eq!(record.vote_count, VOTER_COUNT * 5 / 2);
+        let seat_counts = [&record.ptc_seats, &record.sync_seats].map(|it| it.count_members());
+        assert_eq!((seat_counts, record.aggregate_count), ([512; 2], VOTER_COUNT / 2));
     }
 }
 
@@ -118,6 +121,7 @@ struct Fixture {
 
 type Delivery = (MessageId, Topic, Bytes);
 
+const ROUND_TRIP: Duration = Duration::from_millis(400);
 const PEERS: [PeerId; 2] = [PeerId(Root::repeat_byte(1)), PeerId(Root::repeat_byte(2))];
 
 impl Fixture {
@@ -126,10 +130,15 @@ impl Fixture {
         let mut fixture = Self { relay: Relay::new(create_config(), now), now, random };
         TOPICS.into_iter().for_each(|topic| fixture.relay.subscribe_topic(topic));
         for peer in PEERS {
-            fixture.relay.add_peer(peer, Direction::Inbound, false, now);
+            fixture.relay.add_peer(peer, Direction::Inbound, ROUND_TRIP, now);
             fixture.send_frame(
                 peer,
-                Frame::Interest { sequence: 1, subscribed: u128::MAX, pushed: u128::MAX },
+                Frame::Interest {
+                    sequence: 1,
+                    subscribed: u128::MAX,
+                    pushed: u128::MAX,
+                    collector: CollectorRoute::default(),
+                },
             );
         }
         fixture.advance_time();
@@ -418,10 +427,15 @@ fn votes_with_two_senders_share_announcements_and_those_with_one_do_not_wait() {
     let [single_count, double_count] = [1, 2].map(|sender_count| {
         let mut fixture = Fixture::new();
         let listener = PeerId(Root::repeat_byte(3));
-        fixture.relay.add_peer(listener, Direction::Inbound, false, fixture.now);
+        fixture.relay.add_peer(listener, Direction::Inbound, ROUND_TRIP, fixture.now);
         fixture.send_frame(
             listener,
-            Frame::Interest { sequence: 1, subscribed: u128::MAX, pushed: 0 },
+            Frame::Interest {
+                sequence: 1,
+                subscribed: u128::MAX,
+                pushed: 0,
+                collector: CollectorRoute::default(),
+            },
         );
         let mut announcements = Vec::new();
         for index in 0..20 {
@@ -440,4 +454,18 @@ fn votes_with_two_senders_share_announcements_and_those_with_one_do_not_wait() {
         announcements.len()
     });
     assert_eq!((single_count, double_count), (12, 5));
+}
+
+#[test]
+fn compressed_frames_round_trip_and_those_beyond_the_ratio_are_refused() {
+    let mut body = create_random_body(500, &mut Fixture::new().random).to_vec();
+    body.resize(5000, 0);
+    let frame = Frame::Messages(vec![(Topic::Block, body.into())]);
+    assert!(frame.encode().len() < 600);
+    assert_eq!(Frame::decode(frame.encode()), Some(frame));
+
+    let plain = Frame::Messages(vec![(Topic::Block, vec![0; 5000].into())]).encode();
+    assert!(plain.len() > 5000);
+    let compressed = [&[2], &plain[..2], &zstd::bulk::compress(&plain[2..], 1).unwrap()].concat();
+    assert_eq!(Frame::decode(compressed.into()), None);
 }

@@ -131,6 +131,11 @@ impl PositionSet {
         self.iter_words().all(|(index, word)| word & !other.get_word(index) == 0)
     }
 
+    /// Returns whether the sets share a member, and neither contains the other.
+    pub fn overlaps_partly(&self, other: &Self) -> bool {
+        !(self.is_disjoint(other) || self.is_subset(other) || other.is_subset(self))
+    }
+
     pub fn is_disjoint(&self, other: &Self) -> bool {
         self.iter_words().all(|(index, word)| word & other.get_word(index) == 0)
     }

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use cassowary_types::p2p::{NetworkCommand, NetworkEvent, PeerId};
-use cassowary_types::{Root, Timestamp};
+use cassowary_types::{Root, SignatureScheme, Timestamp};
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
@@ -24,7 +24,7 @@ use crate::lane::{Backlog, LaneId};
 use crate::limits::*;
 use crate::peers::{PeerManager, PeerManagerConfig, StoredPeer};
 use crate::quic::{self, ConnectionId, Crypto, Record, Transmit, Transport, TransportEvent};
-use crate::relay::{Relay, RelayConfig, Tuning};
+use crate::relay::{Relay, RelayConfig};
 use crate::{PeerAddress, PeerTable, derive_peer_id};
 
 /// `Record::kind` of a frame. A node ignores the kinds that it does not know.
@@ -50,7 +50,8 @@ pub struct CoreConfig {
     pub upload_mbit_s: Option<f64>,
     /// Limit of the responses that the history lane receives, in Mbit/s.
     pub download_mbit_s: Option<f64>,
-    pub relay_tuning: Tuning,
+    /// The scheme of the votes that the relay aggregates.
+    pub signature_scheme: SignatureScheme,
     pub crypto: Crypto,
     /// With `Crypto::Null`, the same seed and inputs give the same outputs. Each start of a node needs
     /// a new seed, or it would repeat its connection ids.
@@ -80,7 +81,7 @@ impl CoreConfig {
             max_peer_count: MAX_PEER_COUNT_FACTOR * target_peer_count,
             upload_mbit_s: None,
             download_mbit_s: None,
-            relay_tuning: Tuning::default(),
+            signature_scheme: SignatureScheme::StandIn,
             crypto: Crypto::Tls,
             seed,
             #[cfg(feature = "testing")]
@@ -120,7 +121,8 @@ pub struct NetworkCore {
 
 impl NetworkCore {
     pub fn new(config: CoreConfig, now: Timestamp) -> Self {
-        let CoreConfig { identity_seed, genesis_root, slot_duration, .. } = config;
+        let CoreConfig { identity_seed, genesis_root, slot_duration, signature_scheme, .. } =
+            config;
         let mut random = Xoshiro256PlusPlus::seed_from_u64(config.seed);
         let transport_config = quic::Config {
             identity_seed,
@@ -142,8 +144,7 @@ impl NetworkCore {
             max_peer_count: config.max_peer_count,
             seed: random.random(),
         });
-        let relay_config =
-            RelayConfig { slot_duration, tuning: config.relay_tuning, seed: random.random() };
+        let relay_config = RelayConfig { slot_duration, signature_scheme, seed: random.random() };
         Self {
             #[cfg(feature = "testing")]
             frame_filter: config.frame_filter,

@@ -208,11 +208,9 @@ impl NetworkCore {
         self.transport.admit_connection(connection);
         self.broadcast_event(&NetworkEvent::PeerConnected(peer));
 
-        let remote_ip = path.remote_address.ip();
-        let is_colocated = path.local_ip == Some(remote_ip) && !remote_ip.is_loopback();
         // A redial of a peer that dialled first must not make it a random provider.
         let direction = if self.manager.is_selected(peer) { direction } else { Direction::Inbound };
-        self.relay.add_peer(peer, direction, is_colocated, self.now);
+        self.relay.add_peer(peer, direction, path.min_round_trip, self.now);
         self.relay.set_reconnected(peer, self.manager.is_reconnected(peer, self.now));
     }
 

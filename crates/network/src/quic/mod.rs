@@ -95,7 +95,6 @@ pub enum TransportEvent {
 
 pub struct PathState {
     pub remote_address: SocketAddr,
-    pub local_ip: Option<IpAddr>,
     pub min_round_trip: Duration,
     /// How long packets have been in flight without any acknowledgement.
     pub unacknowledged_duration: Duration,
@@ -466,7 +465,6 @@ impl Transport {
         let connection = self.connections.get(&id)?;
         Some(PathState {
             remote_address: connection.quic.remote_address(),
-            local_ip: connection.local_ip,
             min_round_trip: connection.quic.min_rtt(),
             unacknowledged_duration: self.now
                 - connection.path.unacknowledged_since.unwrap_or(self.now),

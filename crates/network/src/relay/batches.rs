@@ -6,12 +6,13 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cassowary_types::p2p::{NetworkEvent, Topic};
-use cassowary_types::{Decode, PayloadAttestation, PayloadAttestationData, SeatBits, Timestamp};
+use cassowary_types::Timestamp;
+use cassowary_types::p2p::{NetworkEvent, PeerId, Topic};
 
-use super::peers::PeerIndex;
+use super::collection::SeatVote;
+use super::peers::{PeerIndex, is_broadcast_topic};
 use super::wire::{ContentId, Frame, get_topic_mask};
-use super::{Relay, RelayAction, RelayConfig};
+use super::{Candidate, Relay, RelayAction, RelayConfig};
 use crate::limits::MAX_BATCH_BYTES;
 
 /// Topics that share a timer.
@@ -40,7 +41,7 @@ impl Class {
     pub fn get_delay(self, config: &RelayConfig) -> Duration {
         let batches_per_slot = match self {
             Self::Immediate => return Duration::ZERO,
-            Self::PtcVote => config.tuning.ptc_batches_per_slot,
+            Self::PtcVote => super::tune("PTC", 1200) as u32,
             Self::Bid => 120,
             Self::SubnetVote | Self::Aggregate => 40,
             Self::Background => 20,
@@ -48,9 +49,13 @@ impl Class {
         config.slot_duration / batches_per_slot
     }
 
-    /// Returns the indices of the classes that are released together. Nothing delays `Immediate`.
+    /// Returns the indices of the classes that are released together. Nothing delays the head.
     fn get_group(self) -> Range<usize> {
-        if self == Self::Immediate { 0..1 } else { 1..Self::ALL.len() }
+        match self {
+            Self::Immediate => 0..1,
+            Self::PtcVote => 1..2,
+            _ => 2..Self::ALL.len(),
+        }
     }
 
     /// Returns whether the first message after a pause passes at once. The other classes wait, which
@@ -67,6 +72,7 @@ pub(super) struct Forwarded {
     pub body: Bytes,
     /// The peers that get it besides those that asked for the topic.
     pub seeds: Vec<PeerIndex>,
+    pub is_own: bool,
 }
 
 #[derive(Default)]
@@ -86,50 +92,30 @@ impl Batch {
     }
 }
 
-/// The seats of the valid PTC votes for the newest data. A peer that gets what this node forwards
-/// has a majority when this node has, so the votes after that are not urgent.
-#[derive(Default)]
-pub(super) struct PtcSeatCounter {
-    data: PayloadAttestationData,
-    seats: SeatBits,
-    has_majority: bool,
-}
-
-impl PtcSeatCounter {
-    pub fn add_vote(&mut self, body: &[u8]) {
-        let Ok(vote) = PayloadAttestation::from_ssz_bytes(body) else { return };
-        let get_rank = |data: &PayloadAttestationData| (data.slot, data.payload_present);
-        if get_rank(&vote.data) > get_rank(&self.data) {
-            *self = Self { data: vote.data, ..Self::default() };
-        }
-        if vote.data == self.data && !self.has_majority {
-            self.seats = self.seats.union(&vote.aggregation_bits);
-            self.has_majority = self.seats.num_set_bits() > self.seats.len() / 2;
-        }
-    }
-
-    fn is_surplus(&self, body: &[u8]) -> bool {
-        self.has_majority
-            && PayloadAttestation::from_ssz_bytes(body).is_ok_and(|vote| vote.data == self.data)
-    }
-}
-
 impl Relay {
     pub(super) fn select_class(&self, topic: Topic, body: &[u8]) -> Class {
         use Topic::*;
         match topic {
             Block | Payload | PayloadHeader | SealedPayload | Seal | SealKey | ProposerSlashing
             | AttesterSlashing => Class::Immediate,
-            PtcVote if self.ptc_seats.is_surplus(body) => Class::Background,
-            PtcVote => Class::PtcVote,
+            PtcVote | SyncVote => SeatVote::decode(topic, body)
+                .map_or(Class::Background, |vote| self.select_vote_class(&vote)),
             Bid => Class::Bid,
             SubnetVote(_) => Class::SubnetVote,
             Aggregate => Class::Aggregate,
-            SyncVote => Class::Background,
         }
     }
 
-    pub(super) fn queue_delivery(&mut self, class: Class, event: NetworkEvent, now: Timestamp) {
+    pub(super) fn queue_delivery(
+        &mut self,
+        peer: PeerId,
+        topic: Topic,
+        body: Bytes,
+        candidate: Candidate,
+        now: Timestamp,
+    ) {
+        let class = candidate.class;
+        let event = self.unvalidated.insert_message(peer, topic, body, candidate, now);
         let batch = &mut self.batches[class as usize];
         batch.received.push(event);
         batch.deliver_at.get_or_insert(match class.is_urgent() {
@@ -139,15 +125,9 @@ impl Relay {
     }
 
     /// Queues a valid message. An aggregate or an urgent message of this node leaves at once.
-    pub(super) fn queue_forwarding(
-        &mut self,
-        class: Class,
-        message: Forwarded,
-        is_own: bool,
-        now: Timestamp,
-    ) {
+    pub(super) fn queue_forwarding(&mut self, class: Class, message: Forwarded, now: Timestamp) {
         let batch = &mut self.batches[class as usize];
-        let delay = match is_own && (class.is_urgent() || class == Class::Aggregate) {
+        let delay = match message.is_own && (class.is_urgent() || class == Class::Aggregate) {
             true => Duration::ZERO,
             false => class.get_delay(&self.config),
         };
@@ -168,7 +148,7 @@ impl Relay {
 
     pub(super) fn run_batches(&mut self, now: Timestamp) {
         let is_due = |time: Option<Timestamp>| time.is_some_and(|time| time <= now);
-        for group in [Class::Immediate, Class::PtcVote].map(Class::get_group) {
+        for group in [Class::Immediate, Class::PtcVote, Class::Bid].map(Class::get_group) {
             if self.batches[group.clone()].iter().any(|batch| is_due(batch.deliver_at)) {
                 Class::ALL[group.clone()].iter().for_each(|class| self.deliver_batch(*class, now));
             }
@@ -197,32 +177,55 @@ impl Relay {
     fn forward_messages(&mut self, messages: &[Forwarded]) {
         let has_seeds = messages.iter().any(|message| !message.seeds.is_empty());
         let peers = self.peers.iter().filter(|(_, peer)| has_seeds || peer.pushed != 0);
+        // The last copy leaves a home uplink several milliseconds after the first.
+        let mut peers = Vec::from_iter(peers);
+        if super::tune("SORT", 1) == 1 {
+            peers.sort_by_key(|(_, peer)| std::cmp::Reverse(peer.get_round_trip()));
+        }
         let mut batches: Vec<_> =
-            peers.map(|(index, it)| (*index, it.pushed, Vec::new())).collect();
-        for Forwarded { id, topic, body, seeds } in messages {
+            peers.into_iter().map(|(index, it)| (*index, it.pushed, Vec::new())).collect();
+        for (position, Forwarded { id, topic, seeds, .. }) in messages.iter().enumerate() {
             let (mut cached, mask) = (self.messages.get_mut(*id), get_topic_mask(*topic));
             for (index, pushed, batch) in &mut batches {
                 if (*pushed & mask != 0 || seeds.contains(index))
                     && cached.as_mut().is_none_or(|message| message.add_receiver(*index))
                 {
-                    batch.push((*topic, body.clone()));
+                    batch.push(position);
                 }
             }
         }
-        for (index, _, batch) in batches {
-            self.send_messages(index, batch);
+        // Most peers get the same messages, which are compressed once.
+        let (mut encoded_batch, mut frames) = (Vec::new(), Vec::new());
+        for (index, _, batch) in batches.into_iter().filter(|(.., batch)| !batch.is_empty()) {
+            if batch != encoded_batch {
+                let (broadcasts, others): (Vec<_>, _) = batch
+                    .iter()
+                    .map(|position| &messages[*position])
+                    .partition(|it: &&Forwarded| it.is_own && is_broadcast_topic(it.topic));
+                frames = broadcasts
+                    .iter()
+                    .map(|it| Frame::Broadcast(it.topic, it.body.clone()).encode())
+                    .collect();
+                frames.extend(encode_messages(
+                    others.iter().map(|it| (it.topic, it.body.clone())).collect(),
+                ));
+                encoded_batch = batch;
+            }
+            frames.iter().for_each(|frame| self.send_encoded_frame(index, frame.clone()));
         }
     }
+}
 
-    pub(super) fn send_messages(&mut self, index: PeerIndex, mut messages: Vec<(Topic, Bytes)>) {
-        while !messages.is_empty() {
-            let mut byte_count = 0;
-            let fitting = messages.iter().take_while(|(_, body)| {
-                byte_count += body.len() + 5;
-                byte_count <= MAX_BATCH_BYTES
-            });
-            let rest = messages.split_off(fitting.count().max(1));
-            self.send_frame(index, &Frame::Messages(std::mem::replace(&mut messages, rest)));
-        }
+pub(super) fn encode_messages(mut messages: Vec<(Topic, Bytes)>) -> Vec<Bytes> {
+    let mut frames = Vec::new();
+    while !messages.is_empty() {
+        let mut byte_count = 0;
+        let fitting = messages.iter().take_while(|(_, body)| {
+            byte_count += body.len() + 5;
+            byte_count <= MAX_BATCH_BYTES
+        });
+        let rest = messages.split_off(fitting.count().max(1));
+        frames.push(Frame::Messages(std::mem::replace(&mut messages, rest)).encode());
     }
+    frames
 }

@@ -5,6 +5,7 @@
 
 mod batches;
 mod cache;
+mod collection;
 mod counters;
 mod peers;
 mod repair;
@@ -12,18 +13,21 @@ mod stripes;
 mod wire;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::Bytes;
 use cassowary_shards::ShardHeader;
-use cassowary_types::Timestamp;
 use cassowary_types::p2p::{MessageId, NetworkEvent, PeerId, Topic, TrafficClass, Verdict};
+use cassowary_types::{SignatureScheme, Timestamp};
 use metrics::gauge;
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
-use self::batches::{Batch, Class, Forwarded, PtcSeatCounter};
+use self::batches::{Batch, Class, Forwarded};
 use self::cache::MessageCache;
+pub use self::collection::CollectorRoute;
+use self::collection::{Collection, SeatVote};
 use self::counters::Counters;
 use self::peers::{Peer, PeerIndex};
 use self::repair::Repair;
@@ -34,33 +38,28 @@ pub use self::wire::{Frame, compute_content_id};
 use crate::limits::*;
 use crate::waiting::{Unpublished, Unvalidated};
 
-/// The parameters that `journal/dissemination.md` compares.
-#[derive(Clone, Copy, Debug)]
-pub struct Tuning {
-    /// Near and random providers of blocks, payloads and slashings.
-    pub block_provider_counts: (usize, usize),
-    /// Near and random providers of bids, aggregates, PTC votes and sync votes.
-    pub vote_provider_counts: (usize, usize),
-    pub subnet_provider_count: usize,
-    pub ptc_batches_per_slot: u32,
-}
-
-impl Default for Tuning {
-    fn default() -> Self {
-        Self {
-            block_provider_counts: (4, 2),
-            vote_provider_counts: (2, 1),
-            subnet_provider_count: 3,
-            ptc_batches_per_slot: 200,
-        }
-    }
+/// Returns the environment variable `T_<name>`, for comparisons.
+pub(crate) fn tune(name: &str, default: usize) -> usize {
+    static VALUES: std::sync::LazyLock<BTreeMap<String, usize>> = std::sync::LazyLock::new(|| {
+        std::env::vars()
+            .filter_map(|(k, v)| Some((k.strip_prefix("T_")?.to_owned(), v.parse().ok()?)))
+            .collect()
+    });
+    VALUES.get(name).copied().unwrap_or(default)
 }
 
 #[derive(Clone, Copy, Debug)]
 pub struct RelayConfig {
     pub slot_duration: Duration,
-    pub tuning: Tuning,
+    pub signature_scheme: SignatureScheme,
     pub seed: u64,
+}
+
+impl RelayConfig {
+    /// Returns for how long a peer that has failed in a role is avoided.
+    fn get_retry_delays(&self) -> RangeInclusive<Duration> {
+        self.slot_duration * 16..=self.slot_duration * 128
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -90,6 +89,15 @@ struct Candidate {
     body: Bytes,
     /// The peer that announced the message and was asked for it.
     announcer: Option<PeerIndex>,
+    /// The peer that sent it in a `Frame::Contribution`.
+    contributor: Option<PeerIndex>,
+    is_broadcast: bool,
+}
+
+impl Candidate {
+    fn new(id: ContentId, class: Class, body: Bytes) -> Self {
+        Self { id, class, body, announcer: None, contributor: None, is_broadcast: false }
+    }
 }
 
 pub struct Relay {
@@ -105,7 +113,7 @@ pub struct Relay {
     unvalidated: Unvalidated<Candidate>,
     unpublished: Unpublished,
     batches: [Batch; Class::ALL.len()],
-    ptc_seats: PtcSeatCounter,
+    collection: Collection,
     transfers: Transfers,
     forest: Forest,
     repair: Repair,
@@ -121,6 +129,7 @@ impl Relay {
         let phase = config.slot_duration.mul_f64(random.random());
         Self {
             config,
+            collection: Collection::new(random.random()),
             random,
             subscribed: 0,
             peers: BTreeMap::new(),
@@ -132,7 +141,6 @@ impl Relay {
             unvalidated: Unvalidated::default(),
             unpublished: Unpublished::new(config.slot_duration),
             batches: Default::default(),
-            ptc_seats: PtcSeatCounter::default(),
             transfers: Transfers::default(),
             forest: Forest::new(),
             repair: Repair::default(),
@@ -159,10 +167,15 @@ impl Relay {
         let batches = self.batches.iter().filter_map(Batch::get_deadline);
         let transfers = self.transfers.get_deadline().into_iter().chain(self.forest.get_deadline());
         let selection = self.is_selection_due.then_some(self.next_selection_at);
-        batches.chain(transfers).chain(selection).fold(self.next_heartbeat_at, Timestamp::min)
+        batches
+            .chain(transfers)
+            .chain(selection)
+            .chain(self.collection.deadline)
+            .fold(self.next_heartbeat_at, Timestamp::min)
     }
 
     pub fn run_timers(&mut self, now: Timestamp) {
+        self.run_collection(now);
         if now >= self.next_heartbeat_at {
             self.next_heartbeat_at = now + self.get_heartbeat_interval();
             self.run_heartbeat(now);
@@ -170,6 +183,7 @@ impl Relay {
         if self.is_selection_due && now >= self.next_selection_at {
             self.is_selection_due = false;
             self.next_selection_at = now + self.get_heartbeat_interval() / 8;
+            self.select_collector(now);
             self.select_providers(now);
             self.retry_unpublished(now);
         }
@@ -186,8 +200,8 @@ impl Relay {
         }
         let cutoff = now.saturating_sub(self.get_cache_duration());
         self.messages.remove_before(cutoff);
+        self.collection.remove_before(cutoff);
         self.review_transfers(cutoff, now);
-        self.ping_new_peers(now);
         self.send_announcements(now);
         self.announce_backlog(now);
         self.retry_pulls(now);
@@ -243,15 +257,22 @@ impl Relay {
         if matches!(topic, Topic::Payload | Topic::SealedPayload) {
             return self.publish_payload(topic, &body, now);
         }
+        // The cache holds a vote that arrived in a flood and was ignored.
+        match SeatVote::decode(topic, &body) {
+            Some(vote) if self.messages.get(compute_content_id(topic, &body)).is_none() => {
+                self.add_contribution(vote, None, now)
+            }
+            _ => self.flood_message(topic, body, now),
+        }
+    }
+
+    fn flood_message(&mut self, topic: Topic, body: Bytes, now: Timestamp) {
         let (id, class) = (compute_content_id(topic, &body), self.select_class(topic, &body));
-        self.accept_message(topic, Candidate { id, class, body, announcer: None }, now);
+        self.accept_message(topic, Candidate::new(id, class, body), now);
     }
 
     fn accept_message(&mut self, topic: Topic, candidate: Candidate, now: Timestamp) {
-        let Candidate { id, class, body, announcer } = candidate;
-        if topic == Topic::PtcVote {
-            self.ptc_seats.add_vote(&body);
-        }
+        let Candidate { id, class, body, announcer, is_broadcast, .. } = candidate;
         let message = self.messages.insert_accepted(id, topic, body.clone(), now);
         let is_own = message.senders.is_empty();
         for index in &message.senders {
@@ -264,13 +285,11 @@ impl Relay {
             self.mark_preferred(index, topic, now);
         }
         self.observe_message(topic, id, &body, is_own, now);
-        let seed_count = match topic {
-            Topic::Block | Topic::SealKey => usize::MAX,
-            Topic::PayloadHeader | Topic::Seal | Topic::PtcVote => 6,
-            _ => 3,
-        };
-        let seeds = if is_own { self.select_seeds(topic, seed_count) } else { Vec::new() };
-        self.queue_forwarding(class, Forwarded { id, topic, body, seeds }, is_own, now);
+        let mut seeds = self.select_seeds(id, topic, class, is_broadcast);
+        if let Some(vote) = SeatVote::decode(topic, &body) {
+            seeds.extend(self.record_flooded_vote(vote, now));
+        }
+        self.queue_forwarding(class, Forwarded { id, topic, body, seeds, is_own }, now);
         self.queue_announcement(class, id, now);
     }
 
@@ -283,9 +302,15 @@ impl Relay {
     ) -> Option<(PeerId, Topic)> {
         let (peer, topic, candidate) = self.unvalidated.remove_message(id)?;
         let class = candidate.class;
-        // A payload's shards have been forwarded already.
-        if verdict == Verdict::Accept && !matches!(topic, Topic::Payload | Topic::SealedPayload) {
-            self.accept_message(topic, candidate, now);
+        match (verdict, SeatVote::decode(topic, &candidate.body), candidate.contributor) {
+            // A payload's shards have been forwarded already.
+            _ if matches!(topic, Topic::Payload | Topic::SealedPayload) => {}
+            (Verdict::Accept, _, None) => self.accept_message(topic, candidate, now),
+            (Verdict::Accept, Some(vote), sender) => self.add_contribution(vote, sender, now),
+            (Verdict::Ignore, Some(vote), None) if self.is_sum_of_contributions(&vote) => {
+                self.accept_message(topic, candidate, now)
+            }
+            _ => {}
         }
         self.count_verdict(class, now);
         Some((peer, topic))
@@ -307,19 +332,32 @@ impl Relay {
         let item_count = frame.count_items();
         self.counters.received_frames[usize::from(bytes[0])].increment(1);
         match frame {
-            Frame::Interest { sequence, subscribed, pushed } => {
+            Frame::Interest { sequence, subscribed, pushed, collector } => {
                 if let Some(peer) = self.peers.get_mut(&index)
                     && peer.received_sequence < sequence
                 {
                     peer.received_sequence = sequence;
-                    self.is_selection_due |= peer.subscribed != subscribed;
+                    self.is_selection_due |=
+                        (peer.subscribed, peer.collector) != (subscribed, collector);
+                    peer.collector = collector;
                     peer.newly_pushed |= pushed & subscribed & !peer.pushed;
                     (peer.subscribed, peer.pushed) = (subscribed, pushed & subscribed);
                 }
             }
-            Frame::Ping(nonce) => self.send_frame(index, &Frame::Pong(nonce)),
-            Frame::Pong(nonce) => self.handle_pong(index, nonce, now),
-            Frame::Messages(messages) => self.handle_messages((peer, index), messages, now)?,
+            Frame::Contribution(topic, body) => {
+                if self.admit_message(peer, topic, &body) {
+                    let candidate =
+                        Candidate::new(0, Class::Immediate, Bytes::copy_from_slice(&body));
+                    let candidate = Candidate { contributor: Some(index), ..candidate };
+                    self.queue_delivery(peer, topic, candidate.body.clone(), candidate, now);
+                }
+            }
+            Frame::Messages(messages) => {
+                self.handle_messages((peer, index), messages, false, now)?
+            }
+            Frame::Broadcast(topic, body) => {
+                self.handle_messages((peer, index), vec![(topic, body)], true, now)?
+            }
             Frame::Announce(ids) => self.handle_announcement(index, ids, now),
             Frame::Request(ids) => self.handle_request(index, ids),
             Frame::RequestShards { id, shards } => {
@@ -340,10 +378,16 @@ impl Relay {
         Ok(item_count)
     }
 
+    fn admit_message(&self, peer: PeerId, topic: Topic, body: &[u8]) -> bool {
+        self.subscribed & get_topic_mask(topic) != 0
+            && self.unvalidated.admit_message(peer, topic, body.len())
+    }
+
     fn handle_messages(
         &mut self,
         (peer, index): (PeerId, PeerIndex),
         messages: Vec<(Topic, Bytes)>,
+        is_broadcast: bool,
         now: Timestamp,
     ) -> Result<(), Violation> {
         let (mut delivered, mut new_count, total_count) = (0, 0, messages.len() as u64);
@@ -361,9 +405,7 @@ impl Relay {
             {
                 return Err(Violation::MalformedFrame);
             }
-            if self.subscribed & mask == 0
-                || !self.unvalidated.admit_message(peer, topic, body.len())
-            {
+            if !self.admit_message(peer, topic, &body) {
                 continue;
             }
             new_count += 1;
@@ -372,9 +414,9 @@ impl Relay {
             self.messages.insert_unvalidated(id, topic, now).senders.push(index);
             let announcer = self.repair.finish_pull(id, index).then_some(index);
             let class = self.select_class(topic, &body);
-            let candidate = Candidate { id, class, body: body.clone(), announcer };
-            let event = self.unvalidated.insert_message(peer, topic, body, candidate, now);
-            self.queue_delivery(class, event, now);
+            let candidate =
+                Candidate { announcer, is_broadcast, ..Candidate::new(id, class, body.clone()) };
+            self.queue_delivery(peer, topic, body, candidate, now);
         }
         if let Some(peer) = self.peers.get_mut(&index) {
             peer.delivered |= delivered;
@@ -386,9 +428,7 @@ impl Relay {
 
     /// The limits of unvalidated messages do not apply, because each payload follows a valid header.
     fn deliver_payload(&mut self, peer: PeerId, topic: Topic, body: Bytes, now: Timestamp) {
-        let class = Class::Immediate;
-        let candidate = Candidate { id: 0, class, body: Bytes::new(), announcer: None };
-        let event = self.unvalidated.insert_message(peer, topic, body, candidate, now);
-        self.queue_delivery(class, event, now);
+        let candidate = Candidate::new(0, Class::Immediate, Bytes::new());
+        self.queue_delivery(peer, topic, body, candidate, now);
     }
 }

@@ -6,14 +6,16 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cassowary_types::Timestamp;
 use cassowary_types::constants::MAX_SUBNET_COUNT;
 use cassowary_types::p2p::{PeerId, Topic};
+use cassowary_types::{Backoff, Timestamp};
 use rand::RngExt;
 use rand::seq::{IteratorRandom, SliceRandom};
 
 use super::Relay;
-use super::wire::{Frame, TopicMask, get_topic_mask};
+use super::batches::Class;
+use super::collection::CollectorRoute;
+use super::wire::{ContentId, Frame, TopicMask, get_topic_mask};
 use crate::Direction;
 
 /// Identifies one connection to a peer. It is reused only after 2^32 connections.
@@ -26,9 +28,8 @@ const PREFERRED_PROVIDER_COUNT: usize = 2;
 /// The peer with this rank by round trip defines which peers are near.
 const NEAR_REFERENCE_RANK: usize = 3;
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(400);
-/// Pings that a new peer gets soon. Their minimum excludes queueing delay.
-const INITIAL_PING_COUNT: u32 = 3;
-const PINGS_PER_HEARTBEAT: usize = 4;
+/// A larger message would queue on the uplink for longer than further copies save.
+const MAX_FANNED_OUT_BYTES: usize = 32 * 1024;
 
 /// Topics that a node marks a peer for, until a time.
 #[derive(Clone, Copy, Default)]
@@ -51,7 +52,6 @@ impl Mark {
 pub(super) struct Peer {
     pub id: PeerId,
     direction: Direction,
-    pub is_colocated: bool,
     pub subscribed: TopicMask,
     /// The topics that the peer asks this node to push.
     pub pushed: TopicMask,
@@ -63,8 +63,11 @@ pub(super) struct Peer {
     reviewed: TopicMask,
     /// The topics on which the peer sent a valid message in the current review interval.
     pub delivered: TopicMask,
-    /// The local subscriptions that the peer has been sent.
-    notified: Option<TopicMask>,
+    /// The local subscriptions and the route that the peer has been sent.
+    notified: Option<(TopicMask, CollectorRoute)>,
+    pub collector: CollectorRoute,
+    /// Counts the contributions through this peer that timed out.
+    pub parent_backoff: Backoff,
     /// Of the last `Frame::Interest` in each direction.
     sent_sequence: u32,
     pub received_sequence: u32,
@@ -75,16 +78,18 @@ pub(super) struct Peer {
     is_reconnected: bool,
     /// Random. Of equal peers, the lowest are providers.
     rank: u32,
-    pub round_trip: Option<Duration>,
-    ping: Option<(u64, Timestamp)>,
-    ping_count: u32,
+    round_trip: Duration,
 }
 
 impl Peer {
     /// A peer can delay its acknowledgements at will, so the result has an upper bound.
     pub fn get_round_trip(&self) -> Duration {
-        self.round_trip.map_or(MAX_ROUND_TRIP, |time| time.min(MAX_ROUND_TRIP))
+        self.round_trip.min(MAX_ROUND_TRIP)
     }
+}
+
+pub(super) fn is_broadcast_topic(topic: Topic) -> bool {
+    matches!(topic, Topic::Block | Topic::SealKey)
 }
 
 fn get_block_group() -> TopicMask {
@@ -108,7 +113,7 @@ impl Relay {
         &mut self,
         id: PeerId,
         direction: Direction,
-        is_colocated: bool,
+        round_trip: Duration,
         now: Timestamp,
     ) {
         self.remove_peer(id, now);
@@ -117,7 +122,6 @@ impl Relay {
         let peer = Peer {
             id,
             direction,
-            is_colocated,
             subscribed: 0,
             pushed: 0,
             newly_pushed: 0,
@@ -132,13 +136,12 @@ impl Relay {
             preferred: Mark::default(),
             is_reconnected: false,
             rank: self.random.random(),
-            round_trip: None,
-            ping: None,
-            ping_count: 0,
+            round_trip,
+            collector: CollectorRoute::default(),
+            parent_backoff: Backoff::default(),
         };
         self.peers.insert(index, peer);
         self.peer_indices.insert(id, index);
-        self.send_ping(index, now);
         self.forest.request_round();
         self.is_selection_due = true;
     }
@@ -162,12 +165,8 @@ impl Relay {
 
     pub fn set_round_trip(&mut self, id: PeerId, round_trip: Duration) {
         if let Some(peer) = self.peer_indices.get(&id).and_then(|it| self.peers.get_mut(it)) {
-            peer.round_trip = Some(round_trip);
+            peer.round_trip = round_trip;
         }
-    }
-
-    pub fn get_round_trip(&self, id: PeerId) -> Option<Duration> {
-        self.peers.get(self.peer_indices.get(&id)?)?.round_trip
     }
 
     /// Yields each peer, whether it is a provider or a stripe's parent, and whether it is a child.
@@ -190,85 +189,92 @@ impl Relay {
         }
     }
 
-    fn send_ping(&mut self, index: PeerIndex, now: Timestamp) {
-        // The nonce keeps a peer from answering before the ping has arrived.
-        let nonce = self.random.random();
-        if let Some(peer) = self.peers.get_mut(&index) {
-            peer.ping = Some((nonce, now));
-            peer.ping_count = peer.ping_count.saturating_add(1);
-            self.send_frame(index, &Frame::Ping(nonce));
-        }
-    }
-
-    pub(super) fn handle_pong(&mut self, index: PeerIndex, nonce: u64, now: Timestamp) {
-        if let Some(peer) = self.peers.get_mut(&index)
-            && let Some((_, sent_at)) = peer.ping.take_if(|ping| ping.0 == nonce)
-        {
-            let sample = now.saturating_sub(sent_at);
-            // An estimate falls at once and rises slowly.
-            peer.round_trip = Some(peer.round_trip.map_or(sample, |old| sample.min(old * 5 / 4)));
-        }
-    }
-
-    pub(super) fn ping_new_peers(&mut self, now: Timestamp) {
-        let peers = self.peers.iter().filter(|(_, peer)| peer.ping_count < INITIAL_PING_COUNT);
-        let indices = peers
-            .filter(|(_, peer)| peer.ping.is_none() && !peer.is_colocated)
-            .map(|(index, _)| *index);
-        for index in indices.sample(&mut self.random, PINGS_PER_HEARTBEAT) {
-            self.send_ping(index, now);
-        }
-    }
-
     /// Runs once a slot. Marks the providers that delivered nothing, and varies the others.
     pub(super) fn review_providers(&mut self, now: Timestamp) {
         let active = self.peers.values().fold(0, |topics, peer| topics | peer.delivered);
         for peer in self.peers.values_mut() {
             for group in iter_groups(self.subscribed) {
-                // A peer on this host often gets a block from this node, and does not return it.
-                let exempt = if peer.is_colocated { peer.pushed } else { 0 };
-                if group & active & peer.reviewed & !exempt != 0 && group & peer.delivered == 0 {
+                if group & active & peer.reviewed != 0 && group & peer.delivered == 0 {
                     peer.silent.add_topics(group, now, self.config.slot_duration);
                 }
             }
             (peer.reviewed, peer.delivered) = (peer.provided, 0);
         }
-        if let Some((&index, peer)) = self.peers.iter_mut().choose(&mut self.random) {
+        if let Some(peer) = self.peers.values_mut().choose(&mut self.random) {
             peer.rank = self.random.random();
-            self.send_ping(index, now);
         }
         self.is_selection_due = true;
     }
 
-    pub(super) fn build_near_test(&self) -> impl Fn(&Peer) -> bool + use<> {
-        let remote_peers = self.peers.values().filter(|peer| !peer.is_colocated);
-        let mut round_trips: Vec<_> = remote_peers.filter_map(|it| it.round_trip).collect();
+    fn build_near_test(&self) -> impl Fn(&Peer) -> bool + use<> {
+        let mut round_trips: Vec<_> = self.peers.values().map(|it| it.round_trip).collect();
         round_trips.sort_unstable();
         let reference = round_trips.get(NEAR_REFERENCE_RANK).or(round_trips.last());
         let limit = reference.map(|time| *time * 2 + Duration::from_millis(2));
-        move |peer| peer.round_trip.zip(limit).is_some_and(|(time, limit)| time <= limit)
+        move |peer| limit.is_some_and(|limit| peer.round_trip <= limit)
     }
 
-    /// Returns up to `count` random subscribers of `topic` that are not its receivers anyway, and
-    /// distant ones first: each then starts the spread in its own region.
-    pub(super) fn select_seeds(&mut self, topic: Topic, count: usize) -> Vec<PeerIndex> {
+    /// Returns the subscribers that get the accepted message `id` without having asked for its topic.
+    ///
+    /// A publisher selects distant ones first, each of which starts the spread in its region. A node
+    /// that gets a block or a key from a distant peer is among the first in its region, and selects
+    /// all its near peers.
+    pub(super) fn select_seeds(
+        &mut self,
+        id: ContentId,
+        topic: Topic,
+        class: Class,
+        is_broadcast: bool,
+    ) -> Vec<PeerIndex> {
+        let is_critical = is_broadcast_topic(topic)
+            || (super::tune("PTCFAN", 0) == 1
+                && class == Class::PtcVote
+                && topic == Topic::PtcVote);
+        let message = self.messages.get(id);
+        let Some(message) = message.filter(|it| is_critical || it.senders.is_empty()) else {
+            return Vec::new();
+        };
         let (mask, is_near) = (get_topic_mask(topic), self.build_near_test());
         let peers = self.peers.iter().filter(|(_, it)| it.subscribed & !it.pushed & mask != 0);
         let mut peers: Vec<_> = peers.collect();
-        peers.shuffle(&mut self.random);
-        peers.sort_by_key(|(_, peer)| is_near(peer));
-        peers.into_iter().take(count).map(|(index, _)| *index).collect()
+        if let Some(sender) = message.senders.first() {
+            let is_entry = message.body.len() <= MAX_FANNED_OUT_BYTES
+                && self.peers.get(sender).is_some_and(|peer| !is_near(peer));
+            let is_unasked = self.peers.get(sender).is_some_and(|peer| peer.provided & mask == 0);
+            peers.retain(|(_, peer)| match super::tune("FAN", 0) {
+                _ if is_broadcast && super::tune("BC", 1) == 1 => true,
+                _ if is_broadcast && super::tune("BC", 1) == 2 => {
+                    !is_entry
+                        || peer.round_trip
+                            < self.peers[sender].round_trip.min(Duration::from_millis(90))
+                }
+                0 => false,
+                1 => is_entry && is_near(peer),
+                2 => is_entry,
+                3 => true,
+                _ => is_entry && is_unasked && is_near(peer),
+            });
+        } else if !is_critical {
+            peers.shuffle(&mut self.random);
+            peers.sort_by_key(|(_, peer)| is_near(peer));
+            peers.truncate(if matches!(class, Class::Immediate | Class::PtcVote) {
+                super::tune("SEEDS", 12)
+            } else {
+                3
+            });
+        }
+        peers.into_iter().map(|(index, _)| *index).collect()
     }
 
     /// Selects the providers of every group, and tells the peers whose role has changed.
     pub(super) fn select_providers(&mut self, now: Timestamp) {
-        let (is_near, tuning) = (self.build_near_test(), self.config.tuning);
+        let is_near = self.build_near_test();
         let mut provided: BTreeMap<PeerIndex, TopicMask> = BTreeMap::new();
         for group in iter_groups(self.subscribed) {
             let (near_count, random_count) = match group {
-                _ if group & get_block_group() != 0 => tuning.block_provider_counts,
-                _ if group >> MAX_SUBNET_COUNT != 0 => tuning.vote_provider_counts,
-                _ => (0, tuning.subnet_provider_count),
+                _ if group & get_block_group() != 0 => (super::tune("BN", 4), super::tune("BR", 2)),
+                _ if group >> MAX_SUBNET_COUNT != 0 => (super::tune("VN", 2), super::tune("VR", 1)),
+                _ => (0, 3),
             };
             let candidates = self.peers.iter().filter(|(_, peer)| peer.subscribed & group != 0);
             let mut candidates: Vec<_> = candidates.collect();
@@ -287,12 +293,10 @@ impl Relay {
             select(random_count, &|peer| {
                 Some(
                     u8::from(peer.direction == Direction::Inbound)
-                        + 2 * u8::from(peer.is_colocated),
+                        + 2 * u8::from(is_near(peer) && super::tune("FAR", 1) == 1),
                 )
             });
-            select(near_count, &|peer| {
-                Some(if peer.is_colocated { 0 } else { 1 + u8::from(!is_near(peer)) })
-            });
+            select(near_count, &|peer| Some(u8::from(!is_near(peer))));
             select(PREFERRED_PROVIDER_COUNT, &|peer| {
                 (peer.is_reconnected || peer.preferred.applies(group, now)).then_some(0)
             });
@@ -301,12 +305,17 @@ impl Relay {
         let mut frames = Vec::new();
         for (index, peer) in &mut self.peers {
             let pushed = provided.get(index).copied().unwrap_or(0);
-            if (peer.provided, peer.notified) != (pushed, Some(subscribed)) {
-                (peer.provided, peer.notified) = (pushed, Some(subscribed));
+            let collector = if peer.is_collection_link() {
+                self.collection.route
+            } else {
+                CollectorRoute::default()
+            };
+            if (peer.provided, peer.notified) != (pushed, Some((subscribed, collector))) {
+                (peer.provided, peer.notified) = (pushed, Some((subscribed, collector)));
                 peer.reviewed &= pushed;
                 peer.sent_sequence += 1;
                 let sequence = peer.sent_sequence;
-                frames.push((*index, Frame::Interest { sequence, subscribed, pushed }));
+                frames.push((*index, Frame::Interest { sequence, subscribed, pushed, collector }));
             }
         }
         frames.iter().for_each(|(index, frame)| self.send_frame(*index, frame));

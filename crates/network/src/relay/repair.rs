@@ -7,7 +7,7 @@ use metrics::counter;
 use rand::seq::SliceRandom;
 
 use super::Relay;
-use super::batches::Class;
+use super::batches::{Class, encode_messages};
 use super::peers::PeerIndex;
 use super::wire::{ContentId, Frame, get_topic_mask};
 use crate::limits::*;
@@ -184,7 +184,8 @@ impl Relay {
             let message = self.messages.get_mut(id).filter(|message| message.is_accepted)?;
             message.add_receiver(index).then(|| (message.topic, message.body.clone()))
         });
-        let messages = messages.collect();
-        self.send_messages(index, messages);
+        for frame in encode_messages(messages.collect()) {
+            self.send_encoded_frame(index, frame);
+        }
     }
 }

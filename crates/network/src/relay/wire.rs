@@ -6,7 +6,9 @@ use cassowary_types::constants::MAX_SUBNET_COUNT;
 use cassowary_types::hash::hash_parts;
 use cassowary_types::p2p::{Topic, TrafficClass};
 
+use super::collection::CollectorRoute;
 use super::stripes::{Route, RouteUpdate, ShardSet};
+use crate::limits::{MAX_BATCH_BYTES, MAX_COMPRESSION_RATIO};
 
 /// The first 16 bytes of `SHA-256(topic index, body)`.
 pub type ContentId = u128;
@@ -28,10 +30,10 @@ const GLOBAL_TOPICS: [Topic; 10] = [
 ];
 /// The metric label and the traffic class of each kind byte. An offer follows the shards that were
 /// pushed before it, so that its receiver does not request those again.
-pub const FRAME_KINDS: [(&str, TrafficClass); 11] = [
+pub const FRAME_KINDS: [(&str, TrafficClass); 12] = [
     ("interest", TrafficClass::Vote),
-    ("ping", TrafficClass::Urgent),
-    ("pong", TrafficClass::Urgent),
+    ("contribution", TrafficClass::Urgent),
+    ("compressed", TrafficClass::Vote),
     ("messages", TrafficClass::Vote),
     ("announce", TrafficClass::Vote),
     ("request", TrafficClass::Vote),
@@ -40,8 +42,14 @@ pub const FRAME_KINDS: [(&str, TrafficClass); 11] = [
     ("query_shards", TrafficClass::Urgent),
     ("offer_shards", TrafficClass::Shard),
     ("routes", TrafficClass::Vote),
+    ("broadcast", TrafficClass::Urgent),
 ];
+/// Is followed by the first two bytes of another frame, and by the rest in a zstd frame.
+const COMPRESSED_KIND: u8 = 2;
 const MESSAGES_KIND: u8 = 3;
+/// A shorter frame fits in one packet.
+const MIN_COMPRESSED_BYTES: usize = 1150;
+const COMPRESSION_LEVEL: i32 = 1;
 /// The kind byte, the id and the index.
 pub const SHARD_PREFIX_BYTES: usize = 19;
 
@@ -68,6 +76,7 @@ pub fn get_traffic_class(frame: &[u8]) -> TrafficClass {
     use Topic::*;
     let urgent_topics = [Block, PayloadHeader, Seal, SealKey, PtcVote].map(get_topic_index);
     match frame {
+        [COMPRESSED_KIND, inner @ ..] => get_traffic_class(inner),
         [MESSAGES_KIND, topic, ..] if urgent_topics.contains(topic) => TrafficClass::Urgent,
         [kind, ..] => FRAME_KINDS.get(usize::from(*kind)).map_or(TrafficClass::Vote, |it| it.1),
         [] => TrafficClass::Vote,
@@ -82,9 +91,10 @@ pub enum Frame {
         sequence: u32,
         subscribed: TopicMask,
         pushed: TopicMask,
+        collector: CollectorRoute,
     },
-    Ping(u64),
-    Pong(u64),
+    /// A PTC vote or a sync vote for the receiver's collector.
+    Contribution(Topic, Bytes),
     Messages(Vec<(Topic, Bytes)>),
     /// The sender holds these valid messages.
     Announce(Vec<ContentId>),
@@ -109,6 +119,8 @@ pub enum Frame {
         shards: ShardSet,
     },
     Routes(Vec<RouteUpdate>),
+    /// A block or a key from its publisher, which the receiver forwards to all its peers.
+    Broadcast(Topic, Bytes),
 }
 
 impl Frame {
@@ -119,19 +131,25 @@ impl Frame {
             ids.iter().for_each(|id| bytes.put_u128_le(*id));
         };
         match self {
-            Self::Interest { sequence, subscribed, pushed } => {
-                put_ids(0, &[(*sequence).into(), *subscribed, *pushed])
+            Self::Interest { sequence, subscribed, pushed, collector } => {
+                put_ids(0, &[(*sequence).into(), *subscribed, *pushed]);
+                bytes.put_u64_le(collector.priority);
+                bytes.put_u16_le(collector.delay_ms);
             }
-            Self::Ping(nonce) => put_ids(1, &[(*nonce).into()]),
-            Self::Pong(nonce) => put_ids(2, &[(*nonce).into()]),
+            Self::Contribution(topic, body) => {
+                bytes.put_u8(1);
+                encode_message(*topic, body, &mut bytes);
+            }
             Self::Messages(messages) => {
                 bytes.reserve(messages.iter().map(|(_, body)| body.len() + 5).sum::<usize>() + 1);
                 bytes.put_u8(MESSAGES_KIND);
-                for (topic, body) in messages {
-                    bytes.put_u8(get_topic_index(*topic));
-                    bytes.put_u32_le(body.len() as u32);
-                    bytes.put_slice(body);
-                }
+                messages.iter().for_each(|(topic, body)| encode_message(*topic, body, &mut bytes));
+                bytes = compress_messages(&bytes).unwrap_or(bytes);
+            }
+            Self::Broadcast(topic, body) => {
+                bytes.put_u8(11);
+                encode_message(*topic, body, &mut bytes);
+                bytes = compress_messages(&bytes).unwrap_or(bytes);
             }
             Self::Announce(ids) => put_ids(4, ids),
             Self::Request(ids) => put_ids(5, ids),
@@ -154,6 +172,9 @@ impl Frame {
 
     /// Returns `None` if `bytes` is not a frame. Bodies are slices of `bytes`.
     pub fn decode(mut bytes: Bytes) -> Option<Self> {
+        if let [COMPRESSED_KIND, inner @ ..] = &bytes[..] {
+            bytes = decompress_messages(inner)?;
+        }
         let bytes = &mut bytes;
         let get_id = |bytes: &mut Bytes| bytes.try_get_u128_le().ok();
         let frame = match bytes.try_get_u8().ok()? {
@@ -161,9 +182,17 @@ impl Frame {
                 sequence: get_id(bytes)?.try_into().ok()?,
                 subscribed: get_id(bytes)?,
                 pushed: get_id(bytes)?,
+                collector: CollectorRoute {
+                    priority: bytes.try_get_u64_le().ok()?,
+                    delay_ms: bytes.try_get_u16_le().ok()?,
+                },
             },
-            1 => Self::Ping(get_id(bytes)? as u64),
-            2 => Self::Pong(get_id(bytes)? as u64),
+            1 => match decode_message(bytes)? {
+                (topic @ (Topic::PtcVote | Topic::SyncVote), body) => {
+                    Self::Contribution(topic, body)
+                }
+                _ => return None,
+            },
             MESSAGES_KIND => Self::Messages(decode_list(bytes, decode_message)?),
             4 => Self::Announce(std::iter::from_fn(|| get_id(bytes)).collect()),
             5 => Self::Request(std::iter::from_fn(|| get_id(bytes)).collect()),
@@ -174,6 +203,7 @@ impl Frame {
             }
             8 => Self::QueryShards { id: get_id(bytes)?, shards: decode_shard_set(bytes)? },
             9 => Self::OfferShards { id: get_id(bytes)?, shards: decode_shard_set(bytes)? },
+            11 => decode_message(bytes).map(|(topic, body)| Self::Broadcast(topic, body))?,
             10 => Self::Routes(decode_list(bytes, decode_update)?),
             _ => return None,
         };
@@ -242,6 +272,35 @@ fn decode_update(bytes: &mut Bytes) -> Option<RouteUpdate> {
         *route = (path != 0).then_some(Route { delay, path });
     }
     Some(update)
+}
+
+fn encode_message(topic: Topic, body: &[u8], bytes: &mut Vec<u8>) {
+    bytes.put_u8(get_topic_index(topic));
+    bytes.put_u32_le(body.len() as u32);
+    bytes.put_slice(body);
+}
+
+fn get_max_decompressed_bytes(compressed: &[u8]) -> usize {
+    MAX_BATCH_BYTES.min(compressed.len() * MAX_COMPRESSION_RATIO)
+}
+
+/// Returns `None` unless the compressed form of `frame` is shorter and within the receiver's limit.
+fn compress_messages(frame: &[u8]) -> Option<Vec<u8>> {
+    if !(MIN_COMPRESSED_BYTES..=MAX_BATCH_BYTES).contains(&frame.len())
+        || super::tune("ZSTD", 1) == 0
+    {
+        return None;
+    }
+    let compressed = zstd::bulk::compress(&frame[2..], COMPRESSION_LEVEL).ok()?;
+    (compressed.len() + 4..=get_max_decompressed_bytes(&compressed))
+        .contains(&frame.len())
+        .then(|| [&[COMPRESSED_KIND, frame[0], frame[1]], &compressed[..]].concat())
+}
+
+fn decompress_messages(bytes: &[u8]) -> Option<Bytes> {
+    let (prefix, compressed) = bytes.split_at_checked(2)?;
+    let rest = zstd::bulk::decompress(compressed, get_max_decompressed_bytes(compressed)).ok()?;
+    Some([prefix, &rest].concat().into())
 }
 
 fn decode_message(bytes: &mut Bytes) -> Option<(Topic, Bytes)> {

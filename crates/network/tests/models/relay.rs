@@ -1,7 +1,7 @@
-//! Real `Relay`s on virtual time, with link delay and with several nodes on each core.
+//! Real `Relay`s on virtual time, with link delay, and a graph that tests control.
 #![allow(dead_code)]
 
-use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,7 +9,9 @@ use cassowary_network::Direction;
 use cassowary_network::relay::*;
 pub use cassowary_testnet::hostile::relay::RelayBehaviour;
 use cassowary_types::p2p::*;
-use cassowary_types::{Encode, Root, SignedExecutionPayloadBid, Timestamp};
+use cassowary_types::{
+    Encode, PositionSet, Root, SignatureScheme, SignedExecutionPayloadBid, Slot, Timestamp,
+};
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
@@ -20,26 +22,10 @@ pub const TOPICS: [Topic; 6] =
     [Topic::Bid, Topic::Block, Topic::Payload, Topic::PtcVote, Topic::SyncVote, Topic::Aggregate];
 const DIALS_PER_NODE: usize = 15;
 
-// Assumed CPU costs. A packet costs both its sender and its receiver. Between hosts, it and its
-// acknowledgement also pass through a tunnel on each side.
-const WAKE_COST: Duration = Duration::from_micros(30);
-const PACKET_COST: Duration = Duration::from_micros(40);
-const TUNNEL_COST: Duration = Duration::from_micros(160);
-const MTU_BYTES: usize = 60_000;
-const WIRE_BYTE_COST: Duration = Duration::from_nanos(4);
-const VOTE_COST: Duration = Duration::from_micros(8);
-const BLOCK_COST: Duration = Duration::from_micros(1500);
-const PAYLOAD_BYTE_COST: Duration = Duration::from_nanos(4);
-
 enum Input {
-    Packet(usize, Vec<Bytes>),
+    Frame(usize, Bytes),
     Publish(Topic, Bytes),
     Timer,
-}
-
-enum Event {
-    Input(usize, Input),
-    CoreIdle(usize),
 }
 
 /// What one node did in one slot.
@@ -48,11 +34,11 @@ pub struct Record {
     pub block_at: Option<Timestamp>,
     pub payload_at: Option<Timestamp>,
     pub majority_at: Option<Timestamp>,
-    pub last_vote_at: Option<Timestamp>,
-    pub seat_count: usize,
-    /// PTC votes, sync votes and aggregates.
-    pub vote_count: usize,
-    pub cpu_time: Duration,
+    pub ptc_seats: PositionSet,
+    pub sync_seats: PositionSet,
+    pub aggregate_count: usize,
+    /// Received PTC votes and sync votes.
+    pub seat_vote_count: usize,
     pub received_bytes: usize,
     /// Those with gossip messages from other hosts, without acknowledgements.
     pub received_packets: usize,
@@ -63,7 +49,6 @@ pub struct Node {
     /// `None` is honest.
     pub behaviour: Option<RelayBehaviour>,
     pub record: Record,
-    inputs: Vec<Input>,
     timer: Timestamp,
     /// Published when the block, and when the payload, has arrived.
     sync_vote: Option<Bytes>,
@@ -76,17 +61,17 @@ pub struct Model {
     pub links: BTreeSet<(usize, usize)>,
     /// Pairs of the accuser and the offender.
     pub violations: BTreeSet<(usize, usize)>,
-    /// The runnable nodes of each core. The first is running.
-    cores: Vec<VecDeque<usize>>,
-    events: BTreeMap<(Timestamp, u64), Event>,
+    host_count: usize,
+    slot: Slot,
+    events: BTreeMap<(Timestamp, u64), (usize, Input)>,
     event_count: u64,
     envelope: Bytes,
     /// These can still arrive after a heal.
     earlier_envelopes: Vec<Bytes>,
     /// The root of the trees. Without one, each payload comes from a random node.
     bidder: Option<usize>,
-    /// The votes of the current slot. Earlier ones can still arrive.
-    votes: HashSet<Bytes>,
+    /// The aggregates of the current slot. Earlier ones can still arrive.
+    aggregates: HashSet<Bytes>,
     now: Timestamp,
     random: Xoshiro256PlusPlus,
 }
@@ -100,16 +85,19 @@ fn get_index(peer: PeerId) -> usize {
 }
 
 pub fn create_config() -> RelayConfig {
-    let (slot_duration, tuning) = (SLOT_DURATION, Tuning::default());
-    RelayConfig { slot_duration, tuning, seed: 1 }
+    RelayConfig {
+        slot_duration: SLOT_DURATION,
+        signature_scheme: SignatureScheme::StandIn,
+        seed: 1,
+    }
 }
 
 impl Model {
-    /// Returns a random graph that has been idle for a slot. Each core is a host, and each node
+    /// Returns a random graph that has been idle for a slot. Each node
     /// makes `local_dial_count` of its dials on its own host.
     pub fn new(
         node_count: usize,
-        nodes_per_core: usize,
+        nodes_per_host: usize,
         local_dial_count: usize,
         config: RelayConfig,
     ) -> Self {
@@ -117,20 +105,21 @@ impl Model {
             let seed = config.seed << 32 | index as u64;
             let mut relay = Relay::new(RelayConfig { seed, ..config }, Timestamp::ZERO);
             TOPICS.into_iter().for_each(|topic| relay.subscribe_topic(topic));
-            let (record, inputs, timer, sync_vote, ptc_vote) = Default::default();
-            Node { relay, behaviour: None, record, inputs, timer, sync_vote, ptc_vote }
+            let (record, timer, sync_vote, ptc_vote) = Default::default();
+            Node { relay, behaviour: None, record, timer, sync_vote, ptc_vote }
         };
         let mut model = Self {
             nodes: (0..node_count).map(create_node).collect(),
             links: BTreeSet::new(),
             violations: BTreeSet::new(),
-            cores: vec![VecDeque::new(); node_count.div_ceil(nodes_per_core)],
+            host_count: node_count.div_ceil(nodes_per_host),
+            slot: 0,
             events: BTreeMap::new(),
             event_count: 0,
             envelope: Bytes::new(),
             bidder: None,
             earlier_envelopes: Vec::new(),
-            votes: HashSet::new(),
+            aggregates: HashSet::new(),
             now: Timestamp::ZERO,
             random: Xoshiro256PlusPlus::seed_from_u64(config.seed),
         };
@@ -148,15 +137,14 @@ impl Model {
     }
 
     fn is_colocated(&self, index: usize, other: usize) -> bool {
-        index % self.cores.len() == other % self.cores.len()
+        index % self.host_count == other % self.host_count
     }
 
-    /// Returns the packets through the tunnel, and the CPU time, of one end of a write.
-    fn get_write_cost(&self, index: usize, other: usize, frames: &[Bytes]) -> (usize, Duration) {
-        let byte_count: usize = frames.iter().map(Bytes::len).sum();
-        let count =
-            if self.is_colocated(index, other) { 0 } else { byte_count.div_ceil(MTU_BYTES) };
-        (count, PACKET_COST + TUNNEL_COST * count as u32 + WIRE_BYTE_COST * byte_count as u32)
+    fn get_delay(&self, index: usize, other: usize) -> Duration {
+        match self.is_colocated(index, other) {
+            true => Duration::ZERO,
+            false => get_link_delay(index % self.host_count, other % self.host_count),
+        }
     }
 
     fn is_linked(&self, index: usize, other: usize) -> bool {
@@ -165,13 +153,13 @@ impl Model {
 
     pub fn connect_nodes(&mut self, dialer: usize, listener: usize, is_reconnected: bool) {
         self.links.insert((dialer, listener));
-        let is_colocated = self.is_colocated(dialer, listener);
+        let round_trip = 2 * self.get_delay(dialer, listener);
         for (index, other, direction) in
             [(dialer, listener, Direction::Outbound), (listener, dialer, Direction::Inbound)]
         {
-            self.nodes[index].relay.add_peer(get_peer_id(other), direction, is_colocated, self.now);
+            self.nodes[index].relay.add_peer(get_peer_id(other), direction, round_trip, self.now);
             self.nodes[index].relay.set_reconnected(get_peer_id(other), is_reconnected);
-            self.schedule_event(self.now, Event::Input(index, Input::Timer));
+            self.schedule_input(self.now, index, Input::Timer);
         }
     }
 
@@ -179,13 +167,13 @@ impl Model {
         for (index, other) in [(first, second), (second, first)] {
             self.links.remove(&(index, other));
             self.nodes[index].relay.remove_peer(get_peer_id(other), self.now);
-            self.schedule_event(self.now, Event::Input(index, Input::Timer));
+            self.schedule_input(self.now, index, Input::Timer);
         }
     }
 
-    fn schedule_event(&mut self, time: Timestamp, event: Event) {
+    fn schedule_input(&mut self, time: Timestamp, index: usize, input: Input) {
         self.event_count += 1;
-        self.events.insert((time, self.event_count), event);
+        self.events.insert((time, self.event_count), (index, input));
     }
 
     fn draw_honest_node(&mut self) -> usize {
@@ -202,7 +190,7 @@ impl Model {
         let index = self.draw_honest_node();
         let bid = SignedExecutionPayloadBid::default().as_ssz_bytes().into();
         self.bidder = Some(index);
-        self.schedule_event(self.now, Event::Input(index, Input::Publish(Topic::Bid, bid)));
+        self.schedule_input(self.now, index, Input::Publish(Topic::Bid, bid));
         self.run_for(SLOT_DURATION * 2);
     }
 
@@ -211,35 +199,28 @@ impl Model {
     pub fn run_slot(&mut self, payload_bytes: usize, voter_count: usize) -> (Timestamp, Timestamp) {
         let start = self.now;
         self.nodes.iter_mut().for_each(|node| node.record = Record::default());
-        self.votes.clear();
+        self.aggregates.clear();
+        self.slot += 1;
         let mut voters = BTreeSet::new();
         while voters.len() < voter_count {
             voters.insert(self.draw_honest_node());
         }
         for (rank, index) in voters.into_iter().enumerate() {
             let seats = (rank..512).step_by(voter_count);
-            self.nodes[index].ptc_vote = Some(create_ptc_vote(start.as_secs(), seats));
-            self.nodes[index].sync_vote = Some(create_random_body(200, &mut self.random));
-            self.votes.extend(
-                [&self.nodes[index].ptc_vote, &self.nodes[index].sync_vote]
-                    .into_iter()
-                    .flatten()
-                    .cloned(),
-            );
+            self.nodes[index].ptc_vote =
+                Some(create_seat_vote(Topic::PtcVote, self.slot, seats.clone()));
+            self.nodes[index].sync_vote = Some(create_seat_vote(Topic::SyncVote, self.slot, seats));
             if rank % 2 == 0 {
                 let body = create_random_body(250, &mut self.random);
-                self.votes.insert(body.clone());
+                self.aggregates.insert(body.clone());
                 let time = start + SLOT_DURATION * (4 + rank as u32 % 3) / 12;
-                self.schedule_event(
-                    time,
-                    Event::Input(index, Input::Publish(Topic::Aggregate, body)),
-                );
+                self.schedule_input(time, index, Input::Publish(Topic::Aggregate, body));
             }
         }
         let proposer = self.draw_honest_node();
         let builder = self.bidder.unwrap_or_else(|| self.draw_honest_node());
         let block = create_random_body(4096, &mut self.random);
-        self.schedule_event(start, Event::Input(proposer, Input::Publish(Topic::Block, block)));
+        self.schedule_input(start, proposer, Input::Publish(Topic::Block, block));
         while self.nodes[builder].record.block_at.is_none() && self.now < start + SLOT_DURATION / 2
         {
             self.run_for(Duration::from_millis(5));
@@ -249,7 +230,7 @@ impl Model {
         let builder_index = self.bidder.map_or(cassowary_types::constants::SELF_BUILD_INDEX, |_| 0);
         self.envelope = create_builder_envelope(builder_index, payload_bytes, &mut self.random);
         let input = Input::Publish(Topic::Payload, self.envelope.clone());
-        self.schedule_event(revealed_at, Event::Input(builder, input));
+        self.schedule_input(revealed_at, builder, input);
         self.run_for(start + SLOT_DURATION - revealed_at);
         (start, revealed_at)
     }
@@ -258,142 +239,97 @@ impl Model {
         let end = self.now + duration;
         while let Some(entry) = self.events.first_entry().filter(|entry| entry.key().0 <= end) {
             self.now = entry.key().0;
-            let core = match entry.remove() {
-                Event::Input(index, input) => {
-                    let (core, node) = (index % self.cores.len(), &mut self.nodes[index]);
-                    node.inputs.push(input);
-                    self.cores[core].extend((node.inputs.len() == 1).then_some(index));
-                    if node.inputs.len() > 1 || self.cores[core].len() > 1 {
-                        continue;
-                    }
-                    core
-                }
-                Event::CoreIdle(core) => {
-                    self.cores[core].pop_front();
-                    core
-                }
-            };
-            if let Some(&index) = self.cores[core].front() {
-                let finished_at = self.run_node(index);
-                self.nodes[index].record.cpu_time += finished_at - self.now;
-                self.schedule_event(finished_at, Event::CoreIdle(core));
-            }
+            let (index, input) = entry.remove();
+            self.run_node(index, input);
         }
         self.now = end;
     }
 
-    /// Handles a node's inputs, and returns when its core is free again.
-    fn run_node(&mut self, index: usize) -> Timestamp {
-        let mut time = self.now;
-        for input in std::mem::take(&mut self.nodes[index].inputs) {
-            match input {
-                Input::Packet(sender, frames) => {
-                    let (packet_count, cost) = self.get_write_cost(index, sender, &frames);
-                    let node = &mut self.nodes[index];
-                    time += cost;
-                    node.record.received_bytes += frames.iter().map(Bytes::len).sum::<usize>();
-                    if frames
-                        .iter()
-                        .any(|it| matches!(Frame::decode(it.clone()), Some(Frame::Messages(_))))
-                    {
-                        node.record.received_packets += packet_count;
-                    }
-                    let mut results = frames
-                        .into_iter()
-                        .map(|it| node.relay.handle_frame(get_peer_id(sender), it, time));
-                    if results.any(|result| result.is_err()) {
-                        self.violations.insert((index, sender));
-                        self.disconnect_nodes(index, sender);
-                    }
+    fn run_node(&mut self, index: usize, input: Input) {
+        let now = self.now;
+        match input {
+            Input::Frame(sender, frame) => {
+                let is_remote_message = !self.is_colocated(index, sender)
+                    && matches!(Frame::decode(frame.clone()), Some(Frame::Messages(_)));
+                let node = &mut self.nodes[index];
+                node.record.received_bytes += frame.len();
+                node.record.received_packets += usize::from(is_remote_message);
+                if node.relay.handle_frame(get_peer_id(sender), frame, now).is_err() {
+                    self.violations.insert((index, sender));
+                    self.disconnect_nodes(index, sender);
                 }
-                Input::Publish(topic, body) => {
-                    self.nodes[index].relay.publish_message(topic, body.clone(), time);
-                    time = self.import_message(index, topic, &body, time);
-                }
-                Input::Timer if self.nodes[index].timer <= time => time += WAKE_COST,
-                Input::Timer => {}
             }
+            Input::Publish(topic, body) => {
+                self.nodes[index].relay.publish_message(topic, body.clone(), now);
+                self.import_message(index, topic, &body);
+            }
+            Input::Timer => {}
         }
-        loop {
-            let (node, mut events) = (&mut self.nodes[index], Vec::new());
-            let mut packets: BTreeMap<PeerId, Vec<Bytes>> = BTreeMap::new();
-            node.relay.run_timers(time);
-            while let Some(action) = node.relay.poll_action() {
-                let (peer, frame) = match action {
-                    RelayAction::Send { peer, frame, .. } => (peer, frame),
-                    RelayAction::Deliver(event) => {
-                        events.push(event);
-                        continue;
+        self.nodes[index].relay.run_timers(now);
+        while let Some(action) = self.nodes[index].relay.poll_action() {
+            match action {
+                RelayAction::Send { peer, frame, .. } => {
+                    let (other, behaviour) = (get_index(peer), self.nodes[index].behaviour);
+                    if let Some(frame) =
+                        behaviour.map_or(Some(frame.clone()), |it| it.filter_frame(frame))
+                    {
+                        self.schedule_input(
+                            now + self.get_delay(index, other),
+                            other,
+                            Input::Frame(index, frame),
+                        );
                     }
-                };
-                let frame = node.behaviour.map_or(Some(frame.clone()), |it| it.filter_frame(frame));
-                frame.into_iter().for_each(|frame| packets.entry(peer).or_default().push(frame));
-            }
-            for (peer, frames) in packets {
-                let (other, host_count) = (get_index(peer), self.cores.len());
-                time += self.get_write_cost(index, other, &frames).1;
-                let delay = match self.is_colocated(index, other) {
-                    true => Duration::ZERO,
-                    false => get_link_delay(index % host_count, other % host_count),
-                };
-                let event = Event::Input(other, Input::Packet(index, frames));
-                self.schedule_event(time + delay, event);
-            }
-            if events.is_empty() {
-                break;
-            }
-            time += WAKE_COST * 2;
-            for event in events {
-                let NetworkEvent::Gossip { id, topic, body, .. } = event else { unreachable!() };
-                time = self.import_message(index, topic, &body, time);
-                self.nodes[index].relay.apply_verdict(id, Verdict::Accept, time);
+                }
+                RelayAction::Deliver(event) => {
+                    let NetworkEvent::Gossip { id, topic, body, .. } = event else {
+                        unreachable!()
+                    };
+                    let verdict = self.import_message(index, topic, &body);
+                    self.nodes[index].relay.apply_verdict(id, verdict, now);
+                }
             }
         }
         let deadline = self.nodes[index].relay.get_next_deadline();
-        if std::mem::replace(&mut self.nodes[index].timer, deadline) != deadline {
-            self.schedule_event(deadline.max(time), Event::Input(index, Input::Timer));
+        if std::mem::replace(&mut self.nodes[index].timer, deadline) != deadline || deadline <= now
+        {
+            self.schedule_input(deadline.max(now), index, Input::Timer);
         }
-        time
     }
 
-    /// Returns the time at which the import ends.
-    fn import_message(
-        &mut self,
-        index: usize,
-        topic: Topic,
-        body: &Bytes,
-        mut time: Timestamp,
-    ) -> Timestamp {
+    fn import_message(&mut self, index: usize, topic: Topic, body: &Bytes) -> Verdict {
         let Node { record, sync_vote, ptc_vote, .. } = &mut self.nodes[index];
         let mut own_vote = None;
-        time += VOTE_COST;
         match topic {
             Topic::Block => {
-                time += BLOCK_COST;
-                record.block_at = Some(time);
+                record.block_at = Some(self.now);
                 own_vote = sync_vote.take().map(|body| Input::Publish(Topic::SyncVote, body));
             }
             Topic::Payload if self.earlier_envelopes.contains(body) => {}
             Topic::Payload => {
                 assert!(*body == self.envelope, "node {index} assembled other bytes");
-                time += PAYLOAD_BYTE_COST * body.len() as u32;
-                record.payload_at = Some(time);
+                record.payload_at = Some(self.now);
                 own_vote = ptc_vote.take().map(|body| Input::Publish(Topic::PtcVote, body));
             }
-            _ if !self.votes.contains(body) => {}
-            _ => {
-                record.vote_count += 1;
-                record.last_vote_at = Some(time);
-                record.seat_count +=
-                    if topic == Topic::PtcVote { count_ptc_seats(body) } else { 0 };
-                record.majority_at =
-                    record.majority_at.or((record.seat_count > 256).then_some(time));
+            Topic::PtcVote | Topic::SyncVote => {
+                record.seat_vote_count += 1;
+                let (slot, seats) = verify_seat_vote(topic, body);
+                let known_seats = if topic == Topic::PtcVote {
+                    &mut record.ptc_seats
+                } else {
+                    &mut record.sync_seats
+                };
+                if slot != self.slot || seats.is_subset(known_seats) {
+                    return Verdict::Ignore;
+                }
+                known_seats.insert_all(&seats);
+                if record.ptc_seats.count_members() > 256 {
+                    record.majority_at.get_or_insert(self.now);
+                }
             }
+            _ => record.aggregate_count += usize::from(self.aggregates.contains(body)),
         }
-        own_vote
-            .into_iter()
-            .for_each(|input| self.schedule_event(time, Event::Input(index, input)));
-        time
+        own_vote.into_iter().for_each(|input| self.schedule_input(self.now, index, input));
+        Verdict::Accept
     }
 
     pub fn iter_honest_records(&self) -> impl Iterator<Item = &Record> {

@@ -2,6 +2,7 @@
 #![allow(dead_code)]
 
 use bytes::Bytes;
+use cassowary_types::p2p::Topic;
 use cassowary_types::*;
 use rand::{Rng, RngExt};
 
@@ -34,16 +35,33 @@ pub fn create_builder_envelope(builder_index: u64, length: usize, random: &mut i
     SignedExecutionPayloadEnvelope { message, signature: Default::default() }.encode().into()
 }
 
-pub fn create_ptc_vote(slot: Slot, seats: impl Iterator<Item = usize>) -> Bytes {
-    let mut aggregation_bits = SeatBits::new();
-    seats.for_each(|seat| aggregation_bits.set(seat, true).unwrap());
-    let data =
-        PayloadAttestationData { beacon_block_root: Root::ZERO, slot, payload_present: true };
-    PayloadAttestation { aggregation_bits, data, signature: Default::default() }
-        .as_ssz_bytes()
-        .into()
+/// Returns the signature of `seats`, which depends on nothing else.
+pub fn sign_seats(seats: &PositionSet) -> Signature {
+    let create_key = |seat: usize| SecretKey(hash::hash_parts(&[&seat.to_le_bytes()]));
+    SignatureScheme::StandIn
+        .sign_aggregate(&Vec::from_iter(seats.iter().map(create_key)), Root::ZERO)
 }
 
-pub fn count_ptc_seats(body: &[u8]) -> usize {
-    PayloadAttestation::from_ssz_bytes(body).map_or(0, |vote| vote.aggregation_bits.num_set_bits())
+/// Returns a message of `Topic::PtcVote` or `Topic::SyncVote`.
+pub fn create_seat_vote(topic: Topic, slot: Slot, seats: impl Iterator<Item = usize>) -> Bytes {
+    let (seats, beacon_block_root) = (PositionSet::from_positions(seats), Root::ZERO);
+    let (aggregation_bits, signature) = (seats.to_seats(), sign_seats(&seats));
+    let data = PayloadAttestationData { beacon_block_root, slot, payload_present: true };
+    Bytes::from(match topic {
+        Topic::PtcVote => PayloadAttestation { aggregation_bits, data, signature }.as_ssz_bytes(),
+        _ => SyncVote { slot, beacon_block_root, aggregation_bits, signature }.as_ssz_bytes(),
+    })
+}
+
+/// Returns the slot and the seats of such a message, and panics if its signature is wrong.
+pub fn verify_seat_vote(topic: Topic, body: &[u8]) -> (Slot, PositionSet) {
+    let (slot, bits, signature) = match topic {
+        Topic::PtcVote => PayloadAttestation::from_ssz_bytes(body)
+            .map(|it| (it.data.slot, it.aggregation_bits, it.signature)),
+        _ => SyncVote::from_ssz_bytes(body).map(|it| (it.slot, it.aggregation_bits, it.signature)),
+    }
+    .unwrap();
+    let seats = PositionSet::from_seats(&bits);
+    assert_eq!(signature, sign_seats(&seats));
+    (slot, seats)
 }

@@ -95,6 +95,11 @@ impl AggregateSet {
                 self.parts_bytes -= part.get_size_bytes();
             }
         }
+        self.push_part(aggregate);
+    }
+
+    /// Adds `aggregate` and keeps every other part.
+    pub fn push_part(&mut self, aggregate: Aggregate) {
         self.signers.insert_all(&aggregate.signers);
         self.parts_bytes += aggregate.get_size_bytes();
         // Most sets of a flood keep one part, and a first `push` would reserve four.

@@ -34,6 +34,8 @@ pub const MAX_SUBNET_VOTE_AGE_SLOTS: Slot = 32;
 pub const MAX_SUBNET_GROUPS: usize = 8192;
 /// Age, from the view slot, up to which sync votes and bids are kept.
 pub const MAX_PROPOSAL_INPUT_AGE_SLOTS: Slot = 1;
+/// Parts of a PTC vote or sync vote above which a further one must add a seat.
+pub const MAX_SEAT_PARTS: usize = 1024;
 /// Combinations of slot and block root with sync votes.
 pub const MAX_SYNC_GROUPS: usize = 256;
 /// Combinations of slot, parent root and parent payload hash with a bid.

@@ -10,7 +10,7 @@ use cassowary_types::{
 
 use super::aggregate::{Aggregate, AggregateSet};
 use super::batch::VoteVerifier;
-use super::limits::{MAX_FORWARDED_VOTES, MAX_SYNC_GROUPS};
+use super::limits::{MAX_FORWARDED_VOTES, MAX_SEAT_PARTS, MAX_SYNC_GROUPS};
 use super::local_signatures::{DutyMessage, LocalSignatures};
 use super::outcome::{GossipOutcome, Validation, check_limit, ignore_unless, reject_unless};
 use crate::chain::Chain;
@@ -19,12 +19,25 @@ use crate::chain::Chain;
 struct SeatGroup {
     signing_root: Root,
     aggregates: AggregateSet,
+    /// Whether two parts cannot be merged. A block then needs smaller ones to include all seats.
+    has_overlap: bool,
+}
+
+impl SeatGroup {
+    fn is_useful(&self, signers: &PositionSet) -> bool {
+        let (parts, seat_count) = (self.aggregates.get_parts(), signers.count_members());
+        let mut intersecting = parts.iter().filter(|part| !part.signers.is_disjoint(signers));
+        !signers.is_subset(self.aggregates.get_signers())
+            || (self.has_overlap
+                && parts.len() < MAX_SEAT_PARTS
+                && intersecting.all(|part| part.signers.count_members() > seat_count))
+    }
 }
 
 /// The groups of one slot, by message.
 type SlotGroups<Message> = BTreeMap<Message, SeatGroup>;
 
-/// Returns the unverified aggregate, if it adds a seat to `group`.
+/// Returns the unverified aggregate, if it is useful to `group`.
 fn read_new_seats(
     seats: &SeatBits,
     signature: Signature,
@@ -32,7 +45,7 @@ fn read_new_seats(
 ) -> Validation<Aggregate> {
     let signers = PositionSet::from_seats(seats);
     reject_unless(!signers.is_empty(), "the vote has no signer")?;
-    ignore_unless(group.is_none_or(|group| !signers.is_subset(group.aggregates.get_signers())))?;
+    ignore_unless(group.is_none_or(|group| group.is_useful(&signers)))?;
     Ok(Aggregate { signers, signature })
 }
 
@@ -42,8 +55,16 @@ fn insert_aggregate<Message: Ord>(
     signing_root: Root,
     aggregate: Aggregate,
 ) {
-    let create_group = || SeatGroup { signing_root, aggregates: AggregateSet::default() };
-    groups.entry(message).or_insert_with(create_group).aggregates.insert(aggregate);
+    let create_group =
+        || SeatGroup { signing_root, aggregates: AggregateSet::default(), has_overlap: false };
+    let SeatGroup { aggregates, has_overlap, .. } =
+        groups.entry(message).or_insert_with(create_group);
+    *has_overlap |=
+        aggregates.get_parts().iter().any(|part| part.signers.overlaps_partly(&aggregate.signers));
+    match has_overlap {
+        true => aggregates.push_part(aggregate),
+        false => aggregates.insert(aggregate),
+    }
 }
 
 /// Holds at most two groups per held block, because the data names a block and one flag.
@@ -95,7 +116,11 @@ impl PtcPool {
     /// Merges the aggregates of the slots before `first_recent_slot`.
     pub fn compact_before(&mut self, first_recent_slot: Slot, scheme: SignatureScheme) {
         for (_, groups) in self.slots.range_mut(..first_recent_slot) {
-            groups.values_mut().for_each(|group| group.aggregates.compact_parts(scheme));
+            for group in groups.values_mut() {
+                group.aggregates.compact_parts(scheme);
+                // The parts that were merged must not become useful again.
+                group.has_overlap = false;
+            }
         }
     }
 }

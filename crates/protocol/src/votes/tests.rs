@@ -402,6 +402,24 @@ fn replayed_sync_votes_do_not_displace_those_for_the_new_block() {
 }
 
 #[test]
+fn single_votes_complete_a_block_whose_aggregates_overlap() {
+    let mut fixture = Fixture::new(1024, 1);
+    for (seats, expected) in [
+        (0..300, Accept),
+        (0..100, Ignore),
+        (299..512, Accept),
+        (300..400, Accept),
+        (400..512, Accept),
+        (400..512, Ignore),
+        (300..512, Ignore),
+    ] {
+        let vote = sign_sync_vote(&fixture.builder, 1, seats.clone());
+        assert_eq!(fixture.submit(Topic::SyncVote, &vote), expected, "{seats:?}");
+    }
+    assert_eq!(fixture.pack_body().sync_aggregate.sync_committee_bits.num_set_bits(), 512);
+}
+
+#[test]
 fn only_a_higher_bid_is_kept_and_forwarded() {
     let mut fixture = Fixture::new(64, 2);
     for (value, expected) in [(5, Accept), (4, Ignore), (6, Accept), (7, Accept), (8, Accept)] {

@@ -14,7 +14,7 @@ use tokio::sync::mpsc;
 
 const CHANNEL_CAPACITY: usize = 1024;
 
-/// Each one subscribes, takes children, answers pings and exchanges true statuses, but leaves requests for the
+/// Each one subscribes, takes children and contributions, and exchanges true statuses, but leaves requests for the
 /// blocks, payloads and votes of its status unanswered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -38,7 +38,7 @@ impl RelayBehaviour {
                 Some(bytes.into())
             }
             (Self::Corrupting, _)
-            | (_, Frame::Interest { .. } | Frame::Ping(_) | Frame::Pong(_) | Frame::Routes(_))
+            | (_, Frame::Interest { .. } | Frame::Routes(_))
             | (Self::Lying, Frame::Announce(_) | Frame::OfferShards { .. }) => Some(bytes),
             (Self::Lying, Frame::Messages(mut messages)) => {
                 messages.retain(|(topic, _)| self.forwards_topic(*topic));

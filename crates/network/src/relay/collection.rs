@@ -1,0 +1,317 @@
+//! Collection of PTC votes and sync votes. See `docs/network.md`.
+//!
+//! A vote travels over one path to the collector of its region, which floods the sum of the votes
+//! that it has received. Each vote has one path, so aggregates are disjoint and a block can merge
+//! them. A node on the path floods the vote itself if no flooded message covers it in time.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cassowary_types::constants::PTC_SIZE;
+use cassowary_types::p2p::Topic;
+use cassowary_types::{
+    Decode, Encode, PayloadAttestation, PayloadAttestationData, PositionSet, Root, Signature,
+    SignatureScheme, Slot, SyncVote, Timestamp,
+};
+
+use super::Relay;
+use super::batches::Class;
+use super::peers::{Peer, PeerIndex};
+use super::wire::{Frame, get_topic_mask};
+use crate::limits::{MAX_COLLECTION_ROUNDS, MAX_VOTES_PER_ROUND};
+
+/// A path to a collector has only links up to this round trip.
+const MAX_LINK_ROUND_TRIP: Duration = Duration::from_millis(44);
+const MAX_ROUTE_DELAY_MS: u16 = 64;
+/// What each hop adds to a route's delay, for verification.
+const HOP_DELAY_MS: u16 = 3;
+/// A collector does not wait for more PTC votes once it holds this many seats.
+const FULL_AGGREGATE_SEAT_COUNT: usize = PTC_SIZE / 4;
+
+/// The way to a collector.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct CollectorRoute {
+    /// The collector's random number. The highest within `MAX_ROUTE_DELAY_MS` wins.
+    pub priority: u64,
+    pub delay_ms: u16,
+}
+
+/// What a vote signs.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Subject {
+    slot: Slot,
+    beacon_block_root: Root,
+    /// `None` in a sync vote.
+    payload_present: Option<bool>,
+}
+
+#[derive(Clone, PartialEq)]
+pub(super) struct SeatVote {
+    subject: Subject,
+    seats: PositionSet,
+    signature: Signature,
+}
+
+impl SeatVote {
+    pub fn decode(topic: Topic, body: &[u8]) -> Option<Self> {
+        let (slot, beacon_block_root, payload_present, bits, signature) = match topic {
+            Topic::PtcVote => {
+                let PayloadAttestation { aggregation_bits: bits, data, signature } =
+                    Decode::from_ssz_bytes(body).ok()?;
+                (data.slot, data.beacon_block_root, Some(data.payload_present), bits, signature)
+            }
+            Topic::SyncVote => {
+                let vote = SyncVote::from_ssz_bytes(body).ok()?;
+                (vote.slot, vote.beacon_block_root, None, vote.aggregation_bits, vote.signature)
+            }
+            _ => return None,
+        };
+        let subject = Subject { slot, beacon_block_root, payload_present };
+        Some(Self { subject, seats: PositionSet::from_seats(&bits), signature })
+    }
+
+    fn encode(&self) -> (Topic, Bytes) {
+        let Subject { slot, beacon_block_root, payload_present } = self.subject;
+        let (aggregation_bits, signature) = (self.seats.to_seats(), self.signature);
+        let Some(payload_present) = payload_present else {
+            let vote = SyncVote { slot, beacon_block_root, aggregation_bits, signature };
+            return (Topic::SyncVote, vote.as_ssz_bytes().into());
+        };
+        let data = PayloadAttestationData { beacon_block_root, slot, payload_present };
+        let vote = PayloadAttestation { aggregation_bits, data, signature };
+        (Topic::PtcVote, vote.as_ssz_bytes().into())
+    }
+}
+
+/// Sums those of `votes` that are disjoint from the ones before them.
+fn merge_votes<'a>(
+    votes: impl Iterator<Item = &'a SeatVote>,
+    scheme: SignatureScheme,
+) -> Option<SeatVote> {
+    let (mut subject, mut seats, mut signatures) = (None, PositionSet::default(), Vec::new());
+    for vote in votes {
+        if vote.seats.is_disjoint(&seats) {
+            subject = Some(vote.subject);
+            seats.insert_all(&vote.seats);
+            signatures.push(&vote.signature);
+        }
+    }
+    Some(SeatVote { subject: subject?, seats, signature: scheme.aggregate(signatures)? })
+}
+
+/// A valid vote on its way to a collector.
+struct Contribution {
+    vote: SeatVote,
+    /// `None` is this node, in both fields.
+    sender: Option<PeerIndex>,
+    receiver: Option<PeerIndex>,
+    /// When this node floods the vote. `None` once a flooded message has covered it.
+    due_at: Option<Timestamp>,
+}
+
+/// The valid votes on one subject.
+#[derive(Default)]
+struct Round {
+    contributions: Vec<Contribution>,
+    flooded: Vec<PositionSet>,
+    flooded_seats: PositionSet,
+    /// Whether two of `flooded` cannot be merged, and neither contains the other.
+    has_overlap: bool,
+    updated_at: Timestamp,
+}
+
+impl Round {
+    fn iter_pending(&self) -> impl Iterator<Item = &Contribution> {
+        self.contributions.iter().filter(|it| it.due_at.is_some())
+    }
+
+    /// Yields the pending votes of which this node is the collector.
+    fn iter_collected(&self) -> impl Iterator<Item = &SeatVote> {
+        self.iter_pending().filter(|it| it.receiver.is_none()).map(|it| &it.vote)
+    }
+}
+
+pub(super) struct Collection {
+    priority: u64,
+    pub route: CollectorRoute,
+    /// The next hop of `route`. Without one, this node is a collector.
+    pub parent: Option<PeerIndex>,
+    rounds: BTreeMap<Subject, Round>,
+    /// No contribution is due before it.
+    pub deadline: Option<Timestamp>,
+}
+
+impl Collection {
+    pub fn new(priority: u64) -> Self {
+        let route = CollectorRoute { priority, delay_ms: 0 };
+        Self { priority, route, parent: None, rounds: BTreeMap::new(), deadline: None }
+    }
+
+    /// Returns `None` if the limits leave no space for a vote on `subject`.
+    fn open_round(&mut self, subject: Subject, now: Timestamp) -> Option<&mut Round> {
+        if self.rounds.len() >= MAX_COLLECTION_ROUNDS && !self.rounds.contains_key(&subject) {
+            self.rounds.extract_if(.., |_, round| round.iter_pending().next().is_none()).next()?;
+        }
+        let round = self.rounds.entry(subject).or_default();
+        round.updated_at = now;
+        (round.contributions.len() + round.flooded.len() < MAX_VOTES_PER_ROUND).then_some(round)
+    }
+
+    pub fn remove_before(&mut self, time: Timestamp) {
+        self.rounds.retain(|_, round| round.updated_at >= time);
+    }
+}
+
+impl Peer {
+    pub fn is_collection_link(&self) -> bool {
+        self.get_round_trip() <= MAX_LINK_ROUND_TRIP
+            && self.subscribed & get_topic_mask(Topic::PtcVote) != 0
+    }
+}
+
+impl Relay {
+    /// A cycle ends when its delay has grown beyond `MAX_ROUTE_DELAY_MS`.
+    pub(super) fn select_collector(&mut self, now: Timestamp) {
+        let peers = self.peers.iter();
+        let peers =
+            peers.filter(|(_, it)| it.is_collection_link() && it.parent_backoff.is_due(now));
+        let routes = peers.map(|(index, peer)| {
+            let link_delay_ms = peer.get_round_trip().as_millis() as u16 / 2 + HOP_DELAY_MS;
+            let delay_ms = peer.collector.delay_ms.saturating_add(link_delay_ms);
+            (CollectorRoute { delay_ms, ..peer.collector }, Some(*index))
+        });
+        let own = (CollectorRoute { priority: self.collection.priority, delay_ms: 0 }, None);
+        (self.collection.route, self.collection.parent) = routes
+            .filter(|(route, _)| {
+                route.delay_ms <= MAX_ROUTE_DELAY_MS && route.priority > own.0.priority
+            })
+            .max_by_key(|(route, _)| (route.priority, std::cmp::Reverse(route.delay_ms)))
+            .unwrap_or(own);
+    }
+
+    /// Returns the class of a flooded vote. A peer that gets what this node forwards has a PTC
+    /// majority when this node has, so later votes are urgent only for a contributor's timeout.
+    pub(super) fn select_vote_class(&self, vote: &SeatVote) -> Class {
+        let round = self.collection.rounds.get(&vote.subject);
+        let mut pending = round.into_iter().flat_map(Round::iter_pending);
+        let is_needed = vote.subject.payload_present.is_some()
+            && round.is_none_or(|round| round.flooded_seats.count_members() <= PTC_SIZE / 2);
+        match is_needed || pending.any(|it| it.vote.seats.is_subset(&vote.seats)) {
+            true => Class::PtcVote,
+            false => Class::Background,
+        }
+    }
+
+    /// Sends a valid vote towards the collector. `sender` is `None` for a local one.
+    pub(super) fn add_contribution(
+        &mut self,
+        vote: SeatVote,
+        sender: Option<PeerIndex>,
+        now: Timestamp,
+    ) {
+        let (subject, (topic, body)) = (vote.subject, vote.encode());
+        let (receiver, slot_duration) = (self.collection.parent, self.config.slot_duration);
+        let window = slot_duration
+            / if topic == Topic::PtcVote { super::tune("WINDOW", 400) as u32 } else { 40 };
+        // A third of the route's delay is slack, so that the node next to a fault times out first.
+        let timeout = Duration::from_millis(3 * u64::from(self.collection.route.delay_ms))
+            + slot_duration / super::tune("MARGIN", 400) as u32;
+        let due_at = now + window + timeout * u32::from(receiver.is_some());
+        let Some(round) = self
+            .collection
+            .open_round(subject, now)
+            .filter(|it| !it.has_overlap && super::tune("COLLECT", 1) == 1)
+        else {
+            return self.flood_message(topic, body, now);
+        };
+        round.contributions.push(Contribution { vote, sender, receiver, due_at: Some(due_at) });
+        let seat_count: usize = round.iter_collected().map(|it| it.seats.count_members()).sum();
+        self.collection.deadline = self.collection.deadline.into_iter().chain([due_at]).min();
+        if let Some(index) = receiver {
+            self.send_frame(index, &Frame::Contribution(topic, body));
+        } else if topic == Topic::PtcVote && seat_count >= FULL_AGGREGATE_SEAT_COUNT {
+            self.flood_aggregate(subject, now);
+        }
+    }
+
+    fn flood_aggregate(&mut self, subject: Subject, now: Timestamp) {
+        let votes =
+            self.collection.rounds.get(&subject).into_iter().flat_map(Round::iter_collected);
+        if let Some(aggregate) = merge_votes(votes, self.config.signature_scheme) {
+            metrics::counter!("cassowary_relay_collected_aggregates_total").increment(1);
+            let (topic, body) = aggregate.encode();
+            self.flood_message(topic, body, now);
+        }
+    }
+
+    /// Records a valid flooded vote. Returns the peers whose contributions it covers.
+    pub(super) fn record_flooded_vote(&mut self, vote: SeatVote, now: Timestamp) -> Vec<PeerIndex> {
+        let Some(round) = self.collection.open_round(vote.subject, now) else { return Vec::new() };
+        let seats = vote.seats;
+        let is_first_overlap =
+            !round.has_overlap && round.flooded.iter().any(|other| seats.overlaps_partly(other));
+        round.has_overlap |= is_first_overlap;
+        round.flooded_seats.insert_all(&seats);
+        round.flooded.push(seats);
+        let (mut senders, mut own_votes) = (Vec::new(), Vec::new());
+        for Contribution { vote, sender, due_at, .. } in &mut round.contributions {
+            if due_at.take_if(|_| vote.seats.is_subset(&round.flooded_seats)).is_some() {
+                senders.extend(*sender);
+            }
+            // A faulty node has given a vote to two collectors, so a block needs the single votes.
+            if is_first_overlap && sender.is_none() {
+                own_votes.push(vote.encode());
+            }
+        }
+        own_votes.into_iter().for_each(|(topic, body)| self.flood_message(topic, body, now));
+        senders
+    }
+
+    /// Returns whether `vote` is a sum of contributions, not all of which have been flooded. The
+    /// validator ignores such a vote, since it has its seats.
+    pub(super) fn is_sum_of_contributions(&self, vote: &SeatVote) -> bool {
+        self.collection.rounds.get(&vote.subject).is_some_and(|round| {
+            let parts = round.contributions.iter().map(|it| &it.vote);
+            let parts = parts.filter(|part| part.seats.is_subset(&vote.seats));
+            !vote.seats.is_subset(&round.flooded_seats)
+                && merge_votes(parts, self.config.signature_scheme).as_ref() == Some(vote)
+        })
+    }
+
+    pub(super) fn run_collection(&mut self, now: Timestamp) {
+        if self.collection.deadline.is_none_or(|time| time > now) {
+            return;
+        }
+        let is_due = |it: &Contribution| it.due_at.is_some_and(|time| time <= now);
+        let rounds = self.collection.rounds.iter();
+        let rounds = rounds.filter(|(_, round)| {
+            round.iter_pending().any(|it| is_due(it) && it.receiver.is_none())
+        });
+        for subject in Vec::from_iter(rounds.map(|(subject, _)| *subject)) {
+            self.flood_aggregate(subject, now);
+        }
+        let contributions =
+            self.collection.rounds.values_mut().flat_map(|it| &mut it.contributions);
+        let uncovered = contributions.filter(|it| is_due(it)).map(|it| {
+            it.due_at = None;
+            (it.vote.encode(), it.receiver)
+        });
+        for ((topic, body), receiver) in Vec::from_iter(uncovered) {
+            metrics::counter!("cassowary_relay_uncollected_votes_total").increment(1);
+            self.flood_message(topic, body, now);
+            if let Some(peer) = receiver.and_then(|index| self.peers.get_mut(&index))
+                && peer.parent_backoff.is_due(now)
+            {
+                peer.parent_backoff.record_failure(
+                    self.config.get_retry_delays(),
+                    now,
+                    &mut self.random,
+                );
+                self.is_selection_due = true;
+            }
+        }
+        let pending = self.collection.rounds.values().flat_map(Round::iter_pending);
+        self.collection.deadline = pending.filter_map(|it| it.due_at).min();
+    }
+}

@@ -1,0 +1,115 @@
+//! Tests of the collection of PTC votes and sync votes.
+
+use std::ops::Range;
+
+use super::*;
+
+const NEAR_ROUND_TRIP: Duration = Duration::from_millis(16);
+
+fn create_vote(seats: Range<usize>) -> Bytes {
+    create_seat_vote(Topic::PtcVote, 1, seats)
+}
+
+fn create_flood(seats: Range<usize>) -> Frame {
+    Frame::Messages(vec![(Topic::PtcVote, create_vote(seats))])
+}
+
+fn create_contribution(seats: Range<usize>) -> Frame {
+    Frame::Contribution(Topic::PtcVote, create_vote(seats))
+}
+
+impl Fixture {
+    /// Both peers offer a route to one collector, and the first is nearer to it.
+    fn with_parent() -> Self {
+        let mut fixture = Self::new();
+        for (peer, delay_ms) in PEERS.into_iter().zip([0, 10]) {
+            let collector = CollectorRoute { priority: u64::MAX, delay_ms };
+            let (subscribed, pushed) = (u128::MAX, u128::MAX);
+            fixture.relay.set_round_trip(peer, NEAR_ROUND_TRIP);
+            fixture
+                .send_frame(peer, Frame::Interest { sequence: 2, subscribed, pushed, collector });
+        }
+        fixture.advance_time();
+        fixture
+    }
+
+    /// Gives `verdict` to every message, and returns the votes that `peer` gets within two seconds.
+    fn collect_votes(&mut self, verdict: Verdict, peer: PeerId) -> Vec<Frame> {
+        let mut votes = Vec::new();
+        for _ in 0..200 {
+            self.now += Duration::from_millis(10);
+            let (frames, messages) = self.run_timers();
+            for (id, ..) in messages {
+                self.relay.apply_verdict(id, verdict, self.now);
+            }
+            votes.extend(frames.into_iter().filter(|it| it.0 == peer).map(|it| it.1));
+        }
+        votes.retain(|frame| matches!(frame, Frame::Messages(_) | Frame::Contribution(..)));
+        votes
+    }
+}
+
+#[test]
+fn nodes_receive_a_few_aggregates_in_place_of_the_single_votes() {
+    let mut model = Model::new(NETWORK_SIZE, 1, 0, create_config());
+    model.build_trees();
+    model.run_slot(PAYLOAD_BYTES, 100);
+    let mut vote_count = 0;
+    for record in model.iter_honest_records() {
+        assert_eq!([&record.ptc_seats, &record.sync_seats].map(|it| it.count_members()), [512; 2]);
+        vote_count += record.seat_vote_count;
+    }
+    assert!(vote_count / NETWORK_SIZE <= 25, "{vote_count} votes");
+}
+
+#[test]
+fn collector_floods_the_sum_of_the_valid_disjoint_contributions() {
+    let mut fixture = Fixture::new();
+    fixture.send_frame(PEERS[0], create_contribution(20..30));
+    assert_eq!(fixture.collect_votes(Verdict::Ignore, PEERS[1]), []);
+    for seats in [0..4, 4..8, 7..9] {
+        fixture.send_frame(PEERS[0], create_contribution(seats));
+    }
+    let votes = [0..8, 7..9].map(|seats| (Topic::PtcVote, create_vote(seats)));
+    assert_eq!(fixture.collect_votes(Verdict::Accept, PEERS[1]), [Frame::Messages(votes.into())]);
+}
+
+#[test]
+fn uncovered_vote_is_flooded_and_the_next_one_avoids_its_parent() {
+    let mut fixture = Fixture::with_parent();
+    fixture.relay.publish_message(Topic::PtcVote, create_vote(0..2), fixture.now);
+    let expected = [create_contribution(0..2), create_flood(0..2)];
+    assert_eq!(fixture.collect_votes(Verdict::Accept, PEERS[0]), expected);
+    fixture.relay.publish_message(Topic::PtcVote, create_vote(2..4), fixture.now);
+    assert_eq!(fixture.collect_votes(Verdict::Accept, PEERS[1])[0], create_contribution(2..4));
+}
+
+#[test]
+fn ignored_aggregate_of_forwarded_contributions_is_flooded_only_with_the_right_signature() {
+    for is_forged in [false, true] {
+        let mut fixture = Fixture::with_parent();
+        for seats in [0..2, 2..4] {
+            fixture.relay.publish_message(Topic::PtcVote, create_vote(seats), fixture.now);
+        }
+        let mut aggregate = create_vote(0..4).to_vec();
+        *aggregate.last_mut().unwrap() ^= u8::from(is_forged);
+        fixture.send_frame(PEERS[0], Frame::Messages(vec![(Topic::PtcVote, aggregate.into())]));
+        let singles = [0..2, 2..4].map(|seats| (Topic::PtcVote, create_vote(seats)));
+        let expected = if is_forged { Frame::Messages(singles.into()) } else { create_flood(0..4) };
+        assert_eq!(fixture.collect_votes(Verdict::Ignore, PEERS[1]), [expected]);
+    }
+}
+
+#[test]
+fn covered_vote_is_flooded_once_aggregates_overlap() {
+    let mut fixture = Fixture::with_parent();
+    fixture.relay.publish_message(Topic::PtcVote, create_vote(0..2), fixture.now);
+    for (seats, expected) in [
+        (0..10, vec![create_contribution(0..2)]),
+        (10..20, vec![]),
+        (19..30, vec![create_flood(0..2)]),
+    ] {
+        fixture.send_frame(PEERS[0], create_flood(seats));
+        assert_eq!(fixture.collect_votes(Verdict::Accept, PEERS[0]), expected);
+    }
+}
