@@ -115,6 +115,8 @@ pub const MAX_BUILDERS_WITH_TREES: usize = 8;
 pub const MAX_PULLS: usize = 16_384;
 pub const MAX_PULLS_PER_PEER: usize = 4096;
 pub const MAX_PULL_ANNOUNCERS: usize = 8;
+/// The largest message that a peer can make a node send to all its peers.
+pub const MAX_BROADCAST_BYTES: usize = 32 * KIB;
 /// Bounds the work that a compressed frame causes for each of its bytes.
 pub const MAX_COMPRESSION_RATIO: usize = 16;
 /// Distinct data of PTC votes and sync votes, and the votes on each. Further votes are flooded.

@@ -2,6 +2,7 @@
 //! that its thread wakes once. The accepted ones leave when the last verdict has arrived. A timer
 //! also releases the other classes that wait, which then need no wake-up and no packet of their own.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use cassowary_types::Timestamp;
 use cassowary_types::p2p::{NetworkEvent, PeerId, Topic};
 
 use super::collection::SeatVote;
-use super::peers::{PeerIndex, is_broadcast_topic};
+use super::peers::PeerIndex;
 use super::wire::{ContentId, Frame, get_topic_mask};
 use super::{Candidate, Relay, RelayAction, RelayConfig};
 use crate::limits::MAX_BATCH_BYTES;
@@ -41,7 +42,7 @@ impl Class {
     pub fn get_delay(self, config: &RelayConfig) -> Duration {
         let batches_per_slot = match self {
             Self::Immediate => return Duration::ZERO,
-            Self::PtcVote => super::tune("PTC", 1200) as u32,
+            Self::PtcVote => 1200,
             Self::Bid => 120,
             Self::SubnetVote | Self::Aggregate => 40,
             Self::Background => 20,
@@ -58,6 +59,10 @@ impl Class {
         }
     }
 
+    pub fn affects_head(self) -> bool {
+        matches!(self, Self::Immediate | Self::PtcVote)
+    }
+
     /// Returns whether the first message after a pause passes at once. The other classes wait, which
     /// keeps them away from the block and the payload that they follow.
     fn is_urgent(self) -> bool {
@@ -72,7 +77,7 @@ pub(super) struct Forwarded {
     pub body: Bytes,
     /// The peers that get it besides those that asked for the topic.
     pub seeds: Vec<PeerIndex>,
-    pub is_own: bool,
+    pub is_broadcast: bool,
 }
 
 #[derive(Default)]
@@ -125,9 +130,15 @@ impl Relay {
     }
 
     /// Queues a valid message. An aggregate or an urgent message of this node leaves at once.
-    pub(super) fn queue_forwarding(&mut self, class: Class, message: Forwarded, now: Timestamp) {
+    pub(super) fn queue_forwarding(
+        &mut self,
+        class: Class,
+        message: Forwarded,
+        is_own: bool,
+        now: Timestamp,
+    ) {
         let batch = &mut self.batches[class as usize];
-        let delay = match message.is_own && (class.is_urgent() || class == Class::Aggregate) {
+        let delay = match is_own && (class.is_urgent() || class == Class::Aggregate) {
             true => Duration::ZERO,
             false => class.get_delay(&self.config),
         };
@@ -177,43 +188,36 @@ impl Relay {
     fn forward_messages(&mut self, messages: &[Forwarded]) {
         let has_seeds = messages.iter().any(|message| !message.seeds.is_empty());
         let peers = self.peers.iter().filter(|(_, peer)| has_seeds || peer.pushed != 0);
-        // The last copy leaves a home uplink several milliseconds after the first.
-        let mut peers = Vec::from_iter(peers);
-        if super::tune("SORT", 1) == 1 {
-            peers.sort_by_key(|(_, peer)| std::cmp::Reverse(peer.get_round_trip()));
-        }
-        let mut batches: Vec<_> =
-            peers.into_iter().map(|(index, it)| (*index, it.pushed, Vec::new())).collect();
-        for (position, Forwarded { id, topic, seeds, .. }) in messages.iter().enumerate() {
+        let mut batches: Vec<_> = peers.map(|(index, peer)| (*index, peer, Vec::new())).collect();
+        for message @ Forwarded { id, topic, seeds, .. } in messages {
             let (mut cached, mask) = (self.messages.get_mut(*id), get_topic_mask(*topic));
-            for (index, pushed, batch) in &mut batches {
-                if (*pushed & mask != 0 || seeds.contains(index))
+            for (index, peer, batch) in &mut batches {
+                if (peer.pushed & mask != 0 || seeds.contains(index))
                     && cached.as_mut().is_none_or(|message| message.add_receiver(*index))
                 {
-                    batch.push(position);
+                    batch.push(message);
                 }
             }
         }
+        batches.retain(|(.., batch)| !batch.is_empty());
+        // The last copy leaves a home uplink several milliseconds after the first.
+        batches.sort_by_key(|(_, peer, _)| std::cmp::Reverse(peer.get_round_trip()));
         // Most peers get the same messages, which are compressed once.
-        let (mut encoded_batch, mut frames) = (Vec::new(), Vec::new());
-        for (index, _, batch) in batches.into_iter().filter(|(.., batch)| !batch.is_empty()) {
-            if batch != encoded_batch {
-                let (broadcasts, others): (Vec<_>, _) = batch
-                    .iter()
-                    .map(|position| &messages[*position])
-                    .partition(|it: &&Forwarded| it.is_own && is_broadcast_topic(it.topic));
-                frames = broadcasts
-                    .iter()
-                    .map(|it| Frame::Broadcast(it.topic, it.body.clone()).encode())
-                    .collect();
-                frames.extend(encode_messages(
-                    others.iter().map(|it| (it.topic, it.body.clone())).collect(),
-                ));
-                encoded_batch = batch;
+        let mut encodings: BTreeMap<Vec<ContentId>, Vec<Bytes>> = BTreeMap::new();
+        for (index, batch) in Vec::from_iter(batches.into_iter().map(|it| (it.0, it.2))) {
+            let entry = encodings.entry(batch.iter().map(|message| message.id).collect());
+            for frame in entry.or_insert_with(|| encode_batch(&batch)) {
+                self.send_encoded_frame(index, frame.clone());
             }
-            frames.iter().for_each(|frame| self.send_encoded_frame(index, frame.clone()));
         }
     }
+}
+
+fn encode_batch(batch: &[&Forwarded]) -> Vec<Bytes> {
+    let broadcasts = batch.iter().filter(|it| it.is_broadcast);
+    let frames = broadcasts.map(|it| Frame::Broadcast(it.topic, it.body.clone()).encode());
+    let others = batch.iter().filter(|it| !it.is_broadcast).map(|it| (it.topic, it.body.clone()));
+    frames.chain(encode_messages(others.collect())).collect()
 }
 
 pub(super) fn encode_messages(mut messages: Vec<(Topic, Bytes)>) -> Vec<Bytes> {

@@ -26,6 +26,9 @@ const MAX_LINK_ROUND_TRIP: Duration = Duration::from_millis(44);
 const MAX_ROUTE_DELAY_MS: u16 = 64;
 /// What each hop adds to a route's delay, for verification.
 const HOP_DELAY_MS: u16 = 3;
+/// A collector waits for one window after the first vote of an aggregate.
+const PTC_WINDOWS_PER_SLOT: u32 = 400;
+const SYNC_WINDOWS_PER_SLOT: u32 = 40;
 /// A collector does not wait for more PTC votes once it holds this many seats.
 const FULL_AGGREGATE_SEAT_COUNT: usize = PTC_SIZE / 4;
 
@@ -35,6 +38,13 @@ pub struct CollectorRoute {
     /// The collector's random number. The highest within `MAX_ROUTE_DELAY_MS` wins.
     pub priority: u64,
     pub delay_ms: u16,
+}
+
+impl CollectorRoute {
+    /// A better route has a higher value.
+    fn get_order(self) -> (u64, std::cmp::Reverse<u16>) {
+        (self.priority, std::cmp::Reverse(self.delay_ms))
+    }
 }
 
 /// What a vote signs.
@@ -164,30 +174,41 @@ impl Collection {
 }
 
 impl Peer {
-    pub fn is_collection_link(&self) -> bool {
-        self.get_round_trip() <= MAX_LINK_ROUND_TRIP
+    /// Returns `route` as seen from the other end of the link, if it is usable there.
+    fn extend_route(&self, route: CollectorRoute) -> Option<CollectorRoute> {
+        let link_delay_ms = self.get_round_trip().as_millis() as u16 / 2 + HOP_DELAY_MS;
+        let delay_ms = route.delay_ms.saturating_add(link_delay_ms);
+        let is_usable = self.get_round_trip() <= MAX_LINK_ROUND_TRIP
             && self.subscribed & get_topic_mask(Topic::PtcVote) != 0
+            && delay_ms <= MAX_ROUTE_DELAY_MS;
+        is_usable.then_some(CollectorRoute { delay_ms, ..route })
+    }
+
+    /// Returns `sent` if the peer has a better route than `sent` and `current`, which saves a packet.
+    pub fn select_offered_route(
+        &self,
+        sent: CollectorRoute,
+        current: CollectorRoute,
+    ) -> CollectorRoute {
+        // The two ends of a link measure slightly different delays.
+        let delay_ms = self.collector.delay_ms.saturating_add(HOP_DELAY_MS - 1);
+        let min_order = CollectorRoute { delay_ms, ..self.collector }.get_order();
+        let is_relevant =
+            |route| self.extend_route(route).is_some_and(|it| it.get_order() >= min_order);
+        if is_relevant(sent) || is_relevant(current) { current } else { sent }
     }
 }
 
 impl Relay {
     /// A cycle ends when its delay has grown beyond `MAX_ROUTE_DELAY_MS`.
     pub(super) fn select_collector(&mut self, now: Timestamp) {
-        let peers = self.peers.iter();
-        let peers =
-            peers.filter(|(_, it)| it.is_collection_link() && it.parent_backoff.is_due(now));
-        let routes = peers.map(|(index, peer)| {
-            let link_delay_ms = peer.get_round_trip().as_millis() as u16 / 2 + HOP_DELAY_MS;
-            let delay_ms = peer.collector.delay_ms.saturating_add(link_delay_ms);
-            (CollectorRoute { delay_ms, ..peer.collector }, Some(*index))
-        });
-        let own = (CollectorRoute { priority: self.collection.priority, delay_ms: 0 }, None);
-        (self.collection.route, self.collection.parent) = routes
-            .filter(|(route, _)| {
-                route.delay_ms <= MAX_ROUTE_DELAY_MS && route.priority > own.0.priority
-            })
-            .max_by_key(|(route, _)| (route.priority, std::cmp::Reverse(route.delay_ms)))
-            .unwrap_or(own);
+        let own_route = CollectorRoute { priority: self.collection.priority, delay_ms: 0 };
+        let peers = self.peers.iter().filter(|(_, peer)| peer.parent_backoff.is_due(now));
+        (self.collection.route, self.collection.parent) = peers
+            .filter_map(|(index, peer)| Some((peer.extend_route(peer.collector)?, Some(*index))))
+            .filter(|(route, _)| route.priority > own_route.priority)
+            .max_by_key(|(route, _)| route.get_order())
+            .unwrap_or((own_route, None));
     }
 
     /// Returns the class of a flooded vote. A peer that gets what this node forwards has a PTC
@@ -213,15 +234,12 @@ impl Relay {
         let (subject, (topic, body)) = (vote.subject, vote.encode());
         let (receiver, slot_duration) = (self.collection.parent, self.config.slot_duration);
         let window = slot_duration
-            / if topic == Topic::PtcVote { super::tune("WINDOW", 400) as u32 } else { 40 };
+            / if topic == Topic::PtcVote { PTC_WINDOWS_PER_SLOT } else { SYNC_WINDOWS_PER_SLOT };
         // A third of the route's delay is slack, so that the node next to a fault times out first.
         let timeout = Duration::from_millis(3 * u64::from(self.collection.route.delay_ms))
-            + slot_duration / super::tune("MARGIN", 400) as u32;
+            + slot_duration / PTC_WINDOWS_PER_SLOT;
         let due_at = now + window + timeout * u32::from(receiver.is_some());
-        let Some(round) = self
-            .collection
-            .open_round(subject, now)
-            .filter(|it| !it.has_overlap && super::tune("COLLECT", 1) == 1)
+        let Some(round) = self.collection.open_round(subject, now).filter(|it| !it.has_overlap)
         else {
             return self.flood_message(topic, body, now);
         };

@@ -38,15 +38,9 @@ pub use self::wire::{Frame, compute_content_id};
 use crate::limits::*;
 use crate::waiting::{Unpublished, Unvalidated};
 
-/// Returns the environment variable `T_<name>`, for comparisons.
-pub(crate) fn tune(name: &str, default: usize) -> usize {
-    static VALUES: std::sync::LazyLock<BTreeMap<String, usize>> = std::sync::LazyLock::new(|| {
-        std::env::vars()
-            .filter_map(|(k, v)| Some((k.strip_prefix("T_")?.to_owned(), v.parse().ok()?)))
-            .collect()
-    });
-    VALUES.get(name).copied().unwrap_or(default)
-}
+/// Peers that get a local message without having asked for its topic.
+const SEED_COUNT: usize = 3;
+const URGENT_SEED_COUNT: usize = 6;
 
 #[derive(Clone, Copy, Debug)]
 pub struct RelayConfig {
@@ -285,11 +279,26 @@ impl Relay {
             self.mark_preferred(index, topic, now);
         }
         self.observe_message(topic, id, &body, is_own, now);
-        let mut seeds = self.select_seeds(id, topic, class, is_broadcast);
+        // Further copies of a large block would queue on the uplink for longer than they save.
+        let is_critical = matches!(topic, Topic::Block | Topic::SealKey);
+        let may_broadcast = is_critical && body.len() <= MAX_BROADCAST_BYTES;
+        let mut seeds = match (is_own, class) {
+            (true, _) if is_critical => self.select_seeds(topic, usize::MAX),
+            (true, _) if class.affects_head() => self.select_seeds(topic, URGENT_SEED_COUNT),
+            (true, _) => self.select_seeds(topic, SEED_COUNT),
+            (false, _) if is_broadcast && may_broadcast => self.select_seeds(topic, usize::MAX),
+            (false, _) => Vec::new(),
+        };
         if let Some(vote) = SeatVote::decode(topic, &body) {
             seeds.extend(self.record_flooded_vote(vote, now));
         }
-        self.queue_forwarding(class, Forwarded { id, topic, body, seeds, is_own }, now);
+        let is_broadcast = is_own && may_broadcast;
+        self.queue_forwarding(
+            class,
+            Forwarded { id, topic, body, seeds, is_broadcast },
+            is_own,
+            now,
+        );
         self.queue_announcement(class, id, now);
     }
 

@@ -13,39 +13,37 @@ use rand::RngExt;
 use rand::seq::{IteratorRandom, SliceRandom};
 
 use super::Relay;
-use super::batches::Class;
 use super::collection::CollectorRoute;
-use super::wire::{ContentId, Frame, TopicMask, get_topic_mask};
+use super::wire::{Frame, TopicMask, get_topic_mask};
 use crate::Direction;
 
 /// Identifies one connection to a peer. It is reused only after 2^32 connections.
 pub(super) type PeerIndex = u32;
 
-/// Slots for which a peer stays silent or preferred.
-const MARK_SLOTS: u32 = 8;
+/// Near and random providers of blocks, payloads and slashings.
+const BLOCK_PROVIDER_COUNTS: (usize, usize) = (4, 2);
+/// With three and a fifth of the relays faulty, 0.8% of the nodes would have no honest one.
+const PTC_PROVIDER_COUNTS: (usize, usize) = (3, 1);
+/// The same for bids, aggregates and sync votes.
+const VOTE_PROVIDER_COUNTS: (usize, usize) = (2, 1);
+const SUBNET_PROVIDER_COUNTS: (usize, usize) = (0, 3);
+const PREFERENCE_SLOTS: u32 = 8;
 /// Additional providers that reconnected, or that delivered what the others did not.
 const PREFERRED_PROVIDER_COUNT: usize = 2;
 /// The peer with this rank by round trip defines which peers are near.
 const NEAR_REFERENCE_RANK: usize = 3;
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(400);
-/// A larger message would queue on the uplink for longer than further copies save.
-const MAX_FANNED_OUT_BYTES: usize = 32 * 1024;
 
-/// Topics that a node marks a peer for, until a time.
+/// Topics that a node prefers a peer for, until a time.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Mark {
+struct Preference {
     topics: TopicMask,
     expires_at: Timestamp,
 }
 
-impl Mark {
-    fn applies(&self, topics: TopicMask, now: Timestamp) -> bool {
-        self.topics & topics != 0 && now < self.expires_at
-    }
-
-    fn add_topics(&mut self, topics: TopicMask, now: Timestamp, slot_duration: Duration) {
-        self.topics = topics | if now < self.expires_at { self.topics } else { 0 };
-        self.expires_at = now + slot_duration * MARK_SLOTS;
+impl Preference {
+    fn get_topics(&self, now: Timestamp) -> TopicMask {
+        if now < self.expires_at { self.topics } else { 0 }
     }
 }
 
@@ -73,8 +71,10 @@ pub(super) struct Peer {
     pub received_sequence: u32,
     /// What the peer's failures add to its cost as a parent.
     pub penalty: u32,
-    silent: Mark,
-    preferred: Mark,
+    /// The topics that the peer failed to provide, until `provider_backoff` is due.
+    silent: TopicMask,
+    provider_backoff: Backoff,
+    preferred: Preference,
     is_reconnected: bool,
     /// Random. Of equal peers, the lowest are providers.
     rank: u32,
@@ -82,14 +82,14 @@ pub(super) struct Peer {
 }
 
 impl Peer {
+    fn get_silent_topics(&self, now: Timestamp) -> TopicMask {
+        if self.provider_backoff.is_due(now) { 0 } else { self.silent }
+    }
+
     /// A peer can delay its acknowledgements at will, so the result has an upper bound.
     pub fn get_round_trip(&self) -> Duration {
         self.round_trip.min(MAX_ROUND_TRIP)
     }
-}
-
-pub(super) fn is_broadcast_topic(topic: Topic) -> bool {
-    matches!(topic, Topic::Block | Topic::SealKey)
 }
 
 fn get_block_group() -> TopicMask {
@@ -101,9 +101,10 @@ fn get_block_group() -> TopicMask {
 /// connection, so it never waits for the block.
 fn iter_groups(subscribed: TopicMask) -> impl Iterator<Item = TopicMask> {
     use Topic::*;
-    let vote_group = [Bid, Aggregate, PtcVote, SyncVote].map(get_topic_mask).iter().sum();
+    let vote_group = [Bid, Aggregate, SyncVote].map(get_topic_mask).iter().sum();
     let subnets = (0..MAX_SUBNET_COUNT as u8).map(|subnet| get_topic_mask(SubnetVote(subnet)));
-    let groups = [get_block_group(), vote_group].into_iter().chain(subnets);
+    let groups =
+        [get_block_group(), get_topic_mask(PtcVote), vote_group].into_iter().chain(subnets);
     groups.map(move |group| group & subscribed).filter(|group| *group != 0)
 }
 
@@ -132,8 +133,9 @@ impl Relay {
             sent_sequence: 0,
             received_sequence: 0,
             penalty: 0,
-            silent: Mark::default(),
-            preferred: Mark::default(),
+            silent: 0,
+            provider_backoff: Backoff::default(),
+            preferred: Preference::default(),
             is_reconnected: false,
             rank: self.random.random(),
             round_trip,
@@ -169,11 +171,15 @@ impl Relay {
         }
     }
 
-    /// Yields each peer, whether it is a provider or a stripe's parent, and whether it is a child.
+    /// Yields each peer, whether it is a provider or a parent, and whether it is a child.
     pub fn iter_peer_roles(&self) -> impl Iterator<Item = (PeerId, bool, bool)> {
         self.peers.iter().map(|(index, peer)| {
             let (is_parent, is_child) = self.forest.get_roles(*index);
-            (peer.id, is_parent || peer.provided != 0, is_child)
+            (
+                peer.id,
+                is_parent || peer.provided != 0 || self.collection.parent == Some(*index),
+                is_child,
+            )
         })
     }
 
@@ -182,9 +188,11 @@ impl Relay {
         let is_subnet = matches!(topic, Topic::SubnetVote(_));
         let mask =
             if is_subnet { get_topic_mask(topic) } else { TopicMask::MAX << MAX_SUBNET_COUNT };
-        if let Some(peer) = self.peers.get_mut(&index).filter(|it| !it.preferred.applies(mask, now))
+        if let Some(Peer { preferred, .. }) = self.peers.get_mut(&index)
+            && preferred.get_topics(now) & mask == 0
         {
-            peer.preferred.add_topics(mask, now, self.config.slot_duration);
+            preferred.topics = preferred.get_topics(now) | mask;
+            preferred.expires_at = now + self.config.slot_duration * PREFERENCE_SLOTS;
             self.is_selection_due = true;
         }
     }
@@ -193,11 +201,19 @@ impl Relay {
     pub(super) fn review_providers(&mut self, now: Timestamp) {
         let active = self.peers.values().fold(0, |topics, peer| topics | peer.delivered);
         for peer in self.peers.values_mut() {
+            let mut silent = peer.get_silent_topics(now);
             for group in iter_groups(self.subscribed) {
-                if group & active & peer.reviewed != 0 && group & peer.delivered == 0 {
-                    peer.silent.add_topics(group, now, self.config.slot_duration);
+                if group & peer.delivered != 0 {
+                    silent &= !group;
+                } else if group & active & peer.reviewed != 0 {
+                    silent |= group;
                 }
             }
+            if silent != 0 && peer.provider_backoff.is_due(now) {
+                let delays = self.config.get_retry_delays();
+                peer.provider_backoff.record_failure(delays, now, &mut self.random);
+            }
+            peer.silent = silent;
             (peer.reviewed, peer.delivered) = (peer.provided, 0);
         }
         if let Some(peer) = self.peers.values_mut().choose(&mut self.random) {
@@ -214,56 +230,15 @@ impl Relay {
         move |peer| limit.is_some_and(|limit| peer.round_trip <= limit)
     }
 
-    /// Returns the subscribers that get the accepted message `id` without having asked for its topic.
-    ///
-    /// A publisher selects distant ones first, each of which starts the spread in its region. A node
-    /// that gets a block or a key from a distant peer is among the first in its region, and selects
-    /// all its near peers.
-    pub(super) fn select_seeds(
-        &mut self,
-        id: ContentId,
-        topic: Topic,
-        class: Class,
-        is_broadcast: bool,
-    ) -> Vec<PeerIndex> {
-        let is_critical = is_broadcast_topic(topic)
-            || (super::tune("PTCFAN", 0) == 1
-                && class == Class::PtcVote
-                && topic == Topic::PtcVote);
-        let message = self.messages.get(id);
-        let Some(message) = message.filter(|it| is_critical || it.senders.is_empty()) else {
-            return Vec::new();
-        };
+    /// Returns up to `count` random subscribers of `topic` that are not its receivers anyway, and
+    /// distant ones first: each then starts the spread in its own region.
+    pub(super) fn select_seeds(&mut self, topic: Topic, count: usize) -> Vec<PeerIndex> {
         let (mask, is_near) = (get_topic_mask(topic), self.build_near_test());
         let peers = self.peers.iter().filter(|(_, it)| it.subscribed & !it.pushed & mask != 0);
         let mut peers: Vec<_> = peers.collect();
-        if let Some(sender) = message.senders.first() {
-            let is_entry = message.body.len() <= MAX_FANNED_OUT_BYTES
-                && self.peers.get(sender).is_some_and(|peer| !is_near(peer));
-            let is_unasked = self.peers.get(sender).is_some_and(|peer| peer.provided & mask == 0);
-            peers.retain(|(_, peer)| match super::tune("FAN", 0) {
-                _ if is_broadcast && super::tune("BC", 1) == 1 => true,
-                _ if is_broadcast && super::tune("BC", 1) == 2 => {
-                    !is_entry
-                        || peer.round_trip
-                            < self.peers[sender].round_trip.min(Duration::from_millis(90))
-                }
-                0 => false,
-                1 => is_entry && is_near(peer),
-                2 => is_entry,
-                3 => true,
-                _ => is_entry && is_unasked && is_near(peer),
-            });
-        } else if !is_critical {
-            peers.shuffle(&mut self.random);
-            peers.sort_by_key(|(_, peer)| is_near(peer));
-            peers.truncate(if matches!(class, Class::Immediate | Class::PtcVote) {
-                super::tune("SEEDS", 12)
-            } else {
-                3
-            });
-        }
-        peers.into_iter().map(|(index, _)| *index).collect()
+        peers.shuffle(&mut self.random);
+        peers.sort_by_key(|(_, peer)| is_near(peer));
+        peers.into_iter().take(count).map(|(index, _)| *index).collect()
     }
 
     /// Selects the providers of every group, and tells the peers whose role has changed.
@@ -272,16 +247,17 @@ impl Relay {
         let mut provided: BTreeMap<PeerIndex, TopicMask> = BTreeMap::new();
         for group in iter_groups(self.subscribed) {
             let (near_count, random_count) = match group {
-                _ if group & get_block_group() != 0 => (super::tune("BN", 4), super::tune("BR", 2)),
-                _ if group >> MAX_SUBNET_COUNT != 0 => (super::tune("VN", 2), super::tune("VR", 1)),
-                _ => (0, 3),
+                _ if group & get_block_group() != 0 => BLOCK_PROVIDER_COUNTS,
+                _ if group == get_topic_mask(Topic::PtcVote) => PTC_PROVIDER_COUNTS,
+                _ if group >> MAX_SUBNET_COUNT != 0 => VOTE_PROVIDER_COUNTS,
+                _ => SUBNET_PROVIDER_COUNTS,
             };
             let candidates = self.peers.iter().filter(|(_, peer)| peer.subscribed & group != 0);
             let mut candidates: Vec<_> = candidates.collect();
             let mut select = |count: usize, get_cost: &dyn Fn(&Peer) -> Option<u8>| {
                 candidates.sort_by_key(|(_, peer)| {
                     let cost = get_cost(peer);
-                    (cost.is_none(), peer.silent.applies(group, now), cost, peer.rank)
+                    (cost.is_none(), peer.get_silent_topics(now) & group != 0, cost, peer.rank)
                 });
                 let eligible = candidates.iter().filter(|(_, peer)| get_cost(peer).is_some());
                 let count = eligible.count().min(count);
@@ -291,25 +267,19 @@ impl Relay {
             };
             // An attacker can be near and can dial in, but does not choose whom this node dials.
             select(random_count, &|peer| {
-                Some(
-                    u8::from(peer.direction == Direction::Inbound)
-                        + 2 * u8::from(is_near(peer) && super::tune("FAR", 1) == 1),
-                )
+                Some(2 * u8::from(peer.direction == Direction::Inbound) + u8::from(is_near(peer)))
             });
             select(near_count, &|peer| Some(u8::from(!is_near(peer))));
             select(PREFERRED_PROVIDER_COUNT, &|peer| {
-                (peer.is_reconnected || peer.preferred.applies(group, now)).then_some(0)
+                (peer.is_reconnected || peer.preferred.get_topics(now) & group != 0).then_some(0)
             });
         }
         let subscribed = self.subscribed;
         let mut frames = Vec::new();
         for (index, peer) in &mut self.peers {
             let pushed = provided.get(index).copied().unwrap_or(0);
-            let collector = if peer.is_collection_link() {
-                self.collection.route
-            } else {
-                CollectorRoute::default()
-            };
+            let collector = peer
+                .select_offered_route(peer.notified.unwrap_or_default().1, self.collection.route);
             if (peer.provided, peer.notified) != (pushed, Some((subscribed, collector))) {
                 (peer.provided, peer.notified) = (pushed, Some((subscribed, collector)));
                 peer.reviewed &= pushed;

@@ -14,8 +14,9 @@ use crate::limits::*;
 
 /// Peers that are told about a message.
 const ANNOUNCEMENT_PEER_COUNT: usize = 2;
-/// The same for blocks, headers, keys and own messages. With two, a node whose providers are all
-/// silent misses over a quarter of them, and a message whose first receivers are is often lost.
+/// The same for messages that affect the head and own messages. With two, a node whose providers
+/// are all silent misses over a quarter of them, and a message whose first receivers are is often
+/// lost.
 const WIDE_ANNOUNCEMENT_PEER_COUNT: usize = 8;
 
 /// A message that was announced and has not arrived.
@@ -90,7 +91,7 @@ impl Relay {
                 let peers = peers.iter_mut().filter(|(index, subscribed, _)| {
                     subscribed & mask != 0 && !message.is_held_by(*index)
                 });
-                let peer_count = match class == Class::Immediate || message.senders.is_empty() {
+                let peer_count = match class.affects_head() || message.senders.is_empty() {
                     true => WIDE_ANNOUNCEMENT_PEER_COUNT,
                     false => ANNOUNCEMENT_PEER_COUNT,
                 };

@@ -144,12 +144,12 @@ impl Frame {
                 bytes.reserve(messages.iter().map(|(_, body)| body.len() + 5).sum::<usize>() + 1);
                 bytes.put_u8(MESSAGES_KIND);
                 messages.iter().for_each(|(topic, body)| encode_message(*topic, body, &mut bytes));
-                bytes = compress_messages(&bytes).unwrap_or(bytes);
+                bytes = compress_frame(&bytes).unwrap_or(bytes);
             }
             Self::Broadcast(topic, body) => {
                 bytes.put_u8(11);
                 encode_message(*topic, body, &mut bytes);
-                bytes = compress_messages(&bytes).unwrap_or(bytes);
+                bytes = compress_frame(&bytes).unwrap_or(bytes);
             }
             Self::Announce(ids) => put_ids(4, ids),
             Self::Request(ids) => put_ids(5, ids),
@@ -173,7 +173,7 @@ impl Frame {
     /// Returns `None` if `bytes` is not a frame. Bodies are slices of `bytes`.
     pub fn decode(mut bytes: Bytes) -> Option<Self> {
         if let [COMPRESSED_KIND, inner @ ..] = &bytes[..] {
-            bytes = decompress_messages(inner)?;
+            bytes = decompress_frame(inner)?;
         }
         let bytes = &mut bytes;
         let get_id = |bytes: &mut Bytes| bytes.try_get_u128_le().ok();
@@ -285,10 +285,8 @@ fn get_max_decompressed_bytes(compressed: &[u8]) -> usize {
 }
 
 /// Returns `None` unless the compressed form of `frame` is shorter and within the receiver's limit.
-fn compress_messages(frame: &[u8]) -> Option<Vec<u8>> {
-    if !(MIN_COMPRESSED_BYTES..=MAX_BATCH_BYTES).contains(&frame.len())
-        || super::tune("ZSTD", 1) == 0
-    {
+fn compress_frame(frame: &[u8]) -> Option<Vec<u8>> {
+    if !(MIN_COMPRESSED_BYTES..=MAX_BATCH_BYTES).contains(&frame.len()) {
         return None;
     }
     let compressed = zstd::bulk::compress(&frame[2..], COMPRESSION_LEVEL).ok()?;
@@ -297,7 +295,7 @@ fn compress_messages(frame: &[u8]) -> Option<Vec<u8>> {
         .then(|| [&[COMPRESSED_KIND, frame[0], frame[1]], &compressed[..]].concat())
 }
 
-fn decompress_messages(bytes: &[u8]) -> Option<Bytes> {
+fn decompress_frame(bytes: &[u8]) -> Option<Bytes> {
     let (prefix, compressed) = bytes.split_at_checked(2)?;
     let rest = zstd::bulk::decompress(compressed, get_max_decompressed_bytes(compressed)).ok()?;
     Some([prefix, &rest].concat().into())
