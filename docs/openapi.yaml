@@ -133,6 +133,7 @@ paths:
       responses:
         "200":
           description: The seal is valid.
+        "413": { description: The body exceeds its limit. }
         "400": { $ref: "#/components/responses/BadRequest" }
         "503": { $ref: "#/components/responses/Unavailable" }
   /cassowary/v1/builder/seal_keys:
@@ -148,6 +149,8 @@ paths:
       responses:
         "200":
           description: The node stores the payload.
+        "415": { description: The body is neither SSZ nor JSON. }
+        "413": { description: The body exceeds its limit. }
         "400": { $ref: "#/components/responses/BadRequest" }
         "503": { $ref: "#/components/responses/Unavailable" }
 components:

@@ -6,8 +6,8 @@ export default [
   ...typescript.configs.strict,
   { rules: { "@typescript-eslint/explicit-function-return-type": "error" } },
   {
-    // The status page has its types in JSDoc, and tsc checks its names against the browser's.
-    files: ["crates/api/assets/*.js"],
+    // The pages have their types in JSDoc, and tsc checks their names against the browser's.
+    files: ["crates/api/assets/*.js", "crates/light-client-wasm/page/*.js"],
     rules: { "@typescript-eslint/explicit-function-return-type": "off", "no-undef": "off" },
   },
 ];

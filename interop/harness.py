@@ -2,6 +2,7 @@
 
 import os
 import signal
+import socket
 import subprocess
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -54,6 +55,12 @@ class Network:
     #: Started from a checkpoint with an empty data directory, and has completed its backfill.
     joiner: Node
     first_live_slot: int
+
+
+def find_free_address(kind: socket.SocketKind) -> str:
+    with socket.socket(type=kind) as probe:
+        probe.bind(("127.0.0.1", 0))
+        return f"127.0.0.1:{probe.getsockname()[1]}"
 
 
 def wait_until(description: str, poll: Callable[[], T | None]) -> T:

@@ -15,6 +15,7 @@ from harness import (
     INTEROP_DIRECTORY,
     TIMEOUT_SECONDS,
     Node,
+    find_free_address,
     run_process,
     wait_until,
 )
@@ -24,12 +25,6 @@ BINARY = BUILD_DIRECTORY / "cassowary"
 
 def run_command(*arguments: str | Path, stdin: str = "") -> str:
     return subprocess.check_output(arguments, input=stdin, text=True, timeout=TIMEOUT_SECONDS)
-
-
-def find_free_address(kind: socket.SocketKind) -> str:
-    with socket.socket(type=kind) as probe:
-        probe.bind(("127.0.0.1", 0))
-        return f"127.0.0.1:{probe.getsockname()[1]}"
 
 
 @contextmanager

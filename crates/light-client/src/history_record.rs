@@ -6,8 +6,8 @@ use cassowary_types::constants::{
 };
 use cassowary_types::merkle::fold_branch;
 use cassowary_types::{
-    BeaconBlockHeader, ExecutionPayloadBid, PayloadStatus, Root, Slot, SyncAggregate, TreeHash,
-    get_period,
+    BeaconBlockHeader, ExecutionPayload, ExecutionPayloadBid, PayloadStatus, Root, Slot,
+    SyncAggregate, TreeHash, get_period,
 };
 use serde::{Deserialize, Serialize};
 
@@ -129,6 +129,16 @@ impl HistoryRecord {
             }
             _ => Err(HistoryRecordError("only one of block and payload_included is present")),
         }
+    }
+
+    /// Checks that the chain includes `payload` at the slot of this record, which has been verified.
+    pub fn verify_payload(&self, payload: &ExecutionPayload) -> Result<(), HistoryRecordError> {
+        let block = self.block.as_ref().filter(|_| self.payload_included == Some(true));
+        let block = block.ok_or(HistoryRecordError("the slot includes no payload"))?;
+        require(
+            payload.compute_hash() == block.bid.payload_hash,
+            "the payload does not hash to bid.payload_hash",
+        )
     }
 
     fn verify_body_fields(&self, block: &BlockProof) -> Result<(), HistoryRecordError> {

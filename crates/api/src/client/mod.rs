@@ -51,9 +51,12 @@ impl From<reqwest::Error> for ClientError {
 
 impl ClientError {
     /// Returns whether the same request can succeed later: the node is unreachable, busy or has
-    /// not yet verified the data.
+    /// not yet verified the data, or a gateway in front of it has failed.
     pub fn is_transient(&self) -> bool {
-        matches!(self, Self::Transport(_) | Self::StreamTimeout | Self::Status { code: 503, .. })
+        matches!(
+            self,
+            Self::Transport(_) | Self::StreamTimeout | Self::Status { code: 408 | 429 | 500.., .. }
+        )
     }
 
     pub fn is_not_found(&self) -> bool {

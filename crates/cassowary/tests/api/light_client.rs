@@ -1,7 +1,7 @@
 use std::process::Output;
 
 use axum::Router;
-use axum::http::Uri;
+use axum::http::{StatusCode, Uri};
 use cassowary_state::BuiltBlock;
 use cassowary_types::Root;
 use cassowary_types::constants::SLOTS_PER_PERIOD;
@@ -57,10 +57,7 @@ async fn start_forging_proxy(
         }
         body.to_string()
     };
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let url = format!("http://{}", listener.local_addr().unwrap());
-    tokio::spawn(axum::serve(listener, Router::new().fallback(forward_request)).into_future());
-    url
+    start_server(Router::new().fallback(forward_request)).await
 }
 
 #[tokio::test]
@@ -126,4 +123,69 @@ async fn retries_unverified_data_until_it_is_verified_or_the_timeout_ends() {
     let (output, ()) =
         tokio::join!(run_light_client(&url, root, &["--slot", "7"]), archive_on_request);
     assert!(read_last_line(output).starts_with("verified slot=7 "));
+}
+
+async fn start_server(router: Router) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, router).into_future());
+    url
+}
+
+#[tokio::test]
+async fn fails_over_from_broken_forging_and_stale_servers_and_resumes_from_its_state() {
+    let mut builder = create_chain_builder(300);
+    let mut stale = TestNode::start(builder.get_config(), builder.get_anchor(), true).await;
+    let trusted_root = stale.extend_chain(&mut builder, 1..=170)[63].root;
+    let mut builder = create_chain_builder(300);
+    let mut current = TestNode::start(builder.get_config(), builder.get_anchor(), true).await;
+    let blocks = current.extend_chain(&mut builder, 1..=300);
+    [&mut stale, &mut current].into_iter().for_each(|node| node.archive());
+    let pointer = "/data/finalized_header/beacon/slot";
+    let forger = start_forging_proxy(&stale, "finality", pointer, json!("1")).await;
+    let gateway = start_server(Router::new().fallback(StatusCode::BAD_GATEWAY)).await;
+    let directory = tempfile::tempdir().unwrap();
+    let [state, payload] =
+        ["state", "payload"].map(|it| directory.path().join(it).display().to_string());
+
+    let urls = [&forger, stale.client.get_url(), current.client.get_url()];
+    let mut arguments = urls.map(|url| ["--api", url]).concat();
+    arguments.extend(["--state", &state, "--slot", "200", "--payload-output", &payload, "--json"]);
+    let output = run_light_client(&gateway, trusted_root, &arguments).await;
+    let log = String::from_utf8_lossy(&output.stderr).into_owned();
+    assert!(["502", "forged", "stale"].iter().all(|word| log.contains(word)), "{log}");
+    let line: Value = serde_json::from_str(&read_last_line(output)).unwrap();
+    assert_eq!(line["root"], json!(blocks[199].root));
+    assert_eq!(
+        std::fs::read(&payload).unwrap(),
+        blocks[199].envelope.message.payload.transactions[..]
+    );
+
+    let arguments = ["--state", &state, "--finalized-count", "0"];
+    let output = run_light_client(current.client.get_url(), trusted_root, &arguments).await;
+    assert!(read_last_line(output).ends_with(&current.chain.get_finalized().root.to_string()));
+}
+
+#[tokio::test]
+async fn payloads_are_read_in_order_and_a_changed_one_is_not_written() {
+    let (node, trusted_block) = start_node(1).await;
+    let client = node.client.clone();
+    let forward_request = async move |uri: Uri| match uri.path().split_once("envelopes/") {
+        Some((_, slot)) => {
+            let envelope = client.get_envelope(slot.parse().unwrap()).await.unwrap().encode();
+            [&envelope[..], if slot == "66" { b"!" } else { b"" }].concat()
+        }
+        None => client.get_bytes(&uri.to_string()).await.unwrap(),
+    };
+    let url = start_server(Router::new().fallback(forward_request)).await;
+    let directory = tempfile::tempdir().unwrap();
+    let arguments = ["--from-slot", "62", "--payload-dir", directory.path().to_str().unwrap()];
+    let output = run_light_client(&url, trusted_block.root, &arguments).await;
+    let lines = String::from_utf8_lossy(&output.stdout).into_owned();
+    assert_failure(output, "forged payload");
+    let slots = Vec::from_iter(lines.lines().map(|line| line.split(' ').nth(1).unwrap()));
+    assert_eq!(slots, ["slot=62", "slot=63", "slot=64", "slot=65"]);
+    let expected = &trusted_block.envelope.message.payload.transactions[..];
+    assert_eq!(std::fs::read(directory.path().join("64.payload")).unwrap(), expected);
+    assert!(!directory.path().join("66.payload").exists());
 }

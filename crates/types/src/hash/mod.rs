@@ -3,8 +3,6 @@
 #[cfg(target_arch = "x86_64")]
 mod avx512;
 
-use std::sync::Once;
-
 use sha2::{Digest, Sha256};
 
 use crate::Root;
@@ -25,15 +23,20 @@ pub fn hash_pair(left: Root, right: Root) -> Root {
 /// # Panics
 /// If `input` is not twice as long as `output`, or is not a whole number of blocks.
 pub fn hash_blocks(input: &[u8], output: &mut [u8]) {
-    static CPU_DETECTION: Once = Once::new();
     assert!(input.len() == output.len() * 2 && input.len().is_multiple_of(64));
     let hashed_count = hash_blocks_avx512(input, output);
     let (input, output) = (&input[hashed_count * 64..], &mut output[hashed_count * 32..]);
+    #[cfg(not(target_arch = "wasm32"))]
     if !input.is_empty() {
+        static CPU_DETECTION: std::sync::Once = std::sync::Once::new();
         CPU_DETECTION.call_once(|| {
             hashtree_rs::init();
         });
         hashtree_rs::hash(output, input, input.len() / 64);
+    }
+    #[cfg(target_arch = "wasm32")]
+    for (block, hash) in input.chunks(64).zip(output.chunks_mut(32)) {
+        hash.copy_from_slice(hash_parts(&[block]).as_slice());
     }
 }
 

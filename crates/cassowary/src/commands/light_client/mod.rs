@@ -1,0 +1,100 @@
+//! `cassowary light-client`, which trusts one block root and nothing that a server says.
+
+mod following;
+mod output;
+mod records;
+mod servers;
+mod state_file;
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Context;
+use cassowary_api::client::ApiClient;
+use cassowary_types::{Root, SignatureScheme, Slot};
+
+use self::following::LightClient;
+use self::records::print_earlier_record;
+use self::servers::Servers;
+use self::state_file::SavedState;
+
+const DEFAULT_TIMEOUT_SECONDS: u32 = 60;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The API of a node, which need not be honest. Repeat the option for servers to fail over to.
+    #[arg(long = "api", value_name = "URL", required = true, value_parser = ApiClient::new)]
+    nodes: Vec<ApiClient>,
+    /// The block root of a finalized checkpoint.
+    #[arg(long, value_name = "ROOT", required_unless_present = "state")]
+    trusted_root: Option<Root>,
+    /// Keeps the newest finalized root in this file, and resumes from it.
+    #[arg(long, value_name = "FILE")]
+    state: Option<PathBuf>,
+    /// Verifies and prints the record of this slot, once it is finalized, and exits.
+    #[arg(long, conflicts_with_all = ["finalized_count", "from_slot"])]
+    slot: Option<Slot>,
+    /// Writes the verified payload of --slot to this file.
+    #[arg(long, value_name = "FILE", requires = "slot")]
+    payload_output: Option<PathBuf>,
+    /// Verifies and prints the record of each slot from this one on, as they are finalized.
+    #[arg(long, value_name = "SLOT", conflicts_with = "finalized_count")]
+    from_slot: Option<Slot>,
+    /// Exits after this slot.
+    #[arg(long, value_name = "SLOT", requires = "from_slot")]
+    to_slot: Option<Slot>,
+    /// Writes each included payload to SLOT.payload in this directory, before it prints the record.
+    #[arg(long, value_name = "DIR", requires = "from_slot")]
+    payload_dir: Option<PathBuf>,
+    /// Exits after printing this many new finalized headers.
+    #[arg(long, value_name = "COUNT")]
+    finalized_count: Option<u64>,
+    /// Prints one JSON object on each line.
+    #[arg(long)]
+    json: bool,
+    /// The network file. Without it, a server supplies the clock and the signing domain.
+    #[arg(long, value_name = "FILE")]
+    network: Option<PathBuf>,
+    /// The expected scheme, stand-in or bls [default: the one that the trusted root proves].
+    #[arg(long, value_name = "SCHEME", conflicts_with = "network")]
+    signatures: Option<SignatureScheme>,
+    /// How long to retry a request while no server answers it [default: 60, and without end once a
+    /// command that does not exit by itself has started].
+    #[arg(long, value_name = "SECONDS")]
+    timeout: Option<u32>,
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    if let (Some(first_slot), Some(last_slot)) = (arguments.from_slot, arguments.to_slot) {
+        anyhow::ensure!(
+            first_slot <= last_slot,
+            "--to-slot is {last_slot}, expected at least {first_slot}"
+        );
+    }
+    if let Some(directory) = &arguments.payload_dir {
+        std::fs::create_dir_all(directory)
+            .with_context(|| format!("cannot create {}", directory.display()))?;
+    }
+    let timeout = Duration::from_secs(arguments.timeout.unwrap_or(DEFAULT_TIMEOUT_SECONDS).into());
+    let mut servers = Servers::new(arguments.nodes.clone(), timeout);
+    let state = SavedState::load(arguments.state.as_deref(), arguments.trusted_root)?;
+    if let Some(slot) = arguments.slot
+        && print_earlier_record(&arguments, &mut servers, slot, state.finalized_root).await?
+    {
+        return Ok(());
+    }
+    let mut client = LightClient::start(&arguments, servers, state).await?;
+    if arguments.timeout.is_none()
+        && arguments.slot.or(arguments.to_slot).or(arguments.finalized_count).is_none()
+    {
+        client.servers.retry_timeout = Duration::MAX;
+    }
+    match arguments.slot.or(arguments.from_slot) {
+        Some(first_slot) => {
+            let last_slot = arguments.slot.or(arguments.to_slot).unwrap_or(Slot::MAX);
+            client.print_records(first_slot, last_slot).await
+        }
+        None => client.print_headers().await,
+    }
+}

@@ -1,0 +1,91 @@
+//! Proves finalized slots and their payloads.
+
+use anyhow::{Context, ensure};
+use cassowary_api::BlockId;
+use cassowary_api::client::ApiClient;
+use cassowary_light_client::HistoryRecord;
+use cassowary_types::{Root, Slot, TreeHash};
+
+use super::Arguments;
+use super::following::LightClient;
+use super::output::print_record;
+use super::servers::{Failure, Servers};
+
+const RECORDS_PER_REQUEST: u64 = 64;
+
+/// Prints the record of `slot` with one request, if it precedes the block `root`. Returns false if
+/// a server has that block's bootstrap but no such record.
+pub async fn print_earlier_record(
+    arguments: &Arguments,
+    servers: &mut Servers,
+    slot: Slot,
+    root: Root,
+) -> anyhow::Result<bool> {
+    let get_record = async |node: &ApiClient| match node.get_history_record(slot, Some(root)).await
+    {
+        Ok(record) => verify_record(&record, slot, root).map(|()| Some(record)),
+        Err(error) => node.get_bootstrap(root).await.map(|_| None).map_err(|_| error.into()),
+    };
+    let Some(record) = servers.fetch("the record", get_record).await? else { return Ok(false) };
+    write_payload(arguments, servers, &record).await?;
+    print_record(&record, arguments.json)?;
+    Ok(true)
+}
+
+fn verify_record(record: &HistoryRecord, slot: Slot, root: Root) -> Result<(), Failure> {
+    record.verify(slot, root).map_err(|error| Failure::Forgery("record", error.to_string()))
+}
+
+impl LightClient<'_> {
+    /// Prints the records of these slots in order. It follows the chain as far as they need.
+    pub async fn print_records(&mut self, mut slot: Slot, last_slot: Slot) -> anyhow::Result<()> {
+        while slot <= last_slot {
+            self.follow_until(|client| client.follower.get_finalized_header().slot > slot).await?;
+            let header = self.follower.get_finalized_header();
+            let count = (last_slot.min(header.slot - 1) - slot + 1).min(RECORDS_PER_REQUEST);
+            let root = header.tree_hash_root();
+            let get_records = async |node: &ApiClient| {
+                let records = node.get_history_records(slot, count, Some(root)).await?;
+                if records.len() as u64 != count {
+                    return Err(Failure::Forgery(
+                        "range",
+                        format!("{} records, expected {count}", records.len()),
+                    ));
+                }
+                (slot..).zip(&records).try_for_each(|(slot, it)| verify_record(it, slot, root))?;
+                Ok(records)
+            };
+            for record in self.servers.fetch("the record", get_records).await? {
+                write_payload(self.arguments, &mut self.servers, &record).await?;
+                print_record(&record, self.arguments.json)?;
+            }
+            slot += count;
+        }
+        Ok(())
+    }
+}
+
+async fn write_payload(
+    arguments: &Arguments,
+    servers: &mut Servers,
+    record: &HistoryRecord,
+) -> anyhow::Result<()> {
+    let slot = record.slot;
+    if record.payload_included != Some(true) {
+        ensure!(
+            arguments.payload_output.is_none(),
+            "the chain provably includes no payload at slot {slot}"
+        );
+        return Ok(());
+    }
+    let path = arguments.payload_dir.as_ref().map(|it| it.join(format!("{slot}.payload")));
+    let Some(path) = path.or_else(|| arguments.payload_output.clone()) else { return Ok(()) };
+    let get_payload = async |node: &ApiClient| {
+        let payload = node.get_envelope(BlockId::Slot(slot)).await?.message.payload;
+        let result = record.verify_payload(&payload).map(|()| payload);
+        result.map_err(|error| Failure::Forgery("payload", error.to_string()))
+    };
+    let payload = servers.fetch(&format!("the payload of slot {slot}"), get_payload).await?;
+    std::fs::write(&path, &payload.transactions[..])
+        .with_context(|| format!("cannot write {}", path.display()))
+}

@@ -1,0 +1,99 @@
+//! JavaScript bindings of `cassowary-light-client`. Objects cross as the JSON of the API's `data`
+//! fields, and a failed check throws. See `docs/light-client.md`.
+
+use cassowary_light_client::types::{
+    BeaconBlockHeader, NETWORK_FORMAT_VERSION, NetworkConfig, TreeHash, get_period,
+};
+use cassowary_light_client::{Follower, HistoryRecord, Root, UpdateError, verify_bootstrap};
+use serde_json::from_str;
+use wasm_bindgen::prelude::*;
+
+#[wasm_bindgen(getter_with_clone)]
+pub struct Header {
+    pub slot: u64,
+    pub root: String,
+}
+
+impl From<BeaconBlockHeader> for Header {
+    fn from(header: BeaconBlockHeader) -> Self {
+        Self { slot: header.slot, root: header.tree_hash_root().to_string() }
+    }
+}
+
+fn throw_forgery(result: Result<(), UpdateError>) -> Result<(), JsError> {
+    result.err().filter(UpdateError::is_forgery).map_or(Ok(()), |error| Err(error.into()))
+}
+
+#[wasm_bindgen]
+pub struct LightClient(Follower);
+
+#[wasm_bindgen]
+impl LightClient {
+    /// A wrong `genesis_validators_root` only makes every update fail.
+    #[wasm_bindgen(constructor)]
+    pub fn new(
+        trusted_root: &str,
+        genesis_validators_root: &str,
+        bootstrap: &str,
+    ) -> Result<Self, JsError> {
+        let (trusted_root, bootstrap) = (trusted_root.parse()?, from_str(bootstrap)?);
+        let config = NetworkConfig {
+            format_version: NETWORK_FORMAT_VERSION,
+            signature_scheme: verify_bootstrap(trusted_root, &bootstrap)?,
+            genesis_validators_root: genesis_validators_root.parse()?,
+            // The caller has the clock, and no check reads the rest.
+            genesis_time: 0,
+            slot_duration_ms: 0,
+            genesis_block_root: Root::ZERO,
+            boot_nodes: Vec::new(),
+        };
+        Ok(Self(Follower::new(config, trusted_root, bootstrap)?))
+    }
+
+    #[wasm_bindgen(js_name = getFinalizedHeader)]
+    pub fn get_finalized_header(&self) -> Header {
+        self.0.get_finalized_header().into()
+    }
+
+    #[wasm_bindgen(js_name = getOptimisticHeader)]
+    pub fn get_optimistic_header(&self) -> Header {
+        self.0.get_optimistic_header().into()
+    }
+
+    /// Returns the period whose update `processUpdate` needs next, if any.
+    #[wasm_bindgen(js_name = getRequiredPeriod)]
+    pub fn get_required_period(&self, current_slot: u64) -> Option<u64> {
+        self.0.get_next_required_period(get_period(current_slot))
+    }
+
+    #[wasm_bindgen(js_name = processUpdate)]
+    pub fn process_update(&mut self, update: &str, current_slot: u64) -> Result<(), JsError> {
+        throw_forgery(self.0.process_update(from_str(update)?, current_slot))
+    }
+
+    #[wasm_bindgen(js_name = processFinalityUpdate)]
+    pub fn process_finality_update(
+        &mut self,
+        update: &str,
+        current_slot: u64,
+    ) -> Result<(), JsError> {
+        throw_forgery(self.0.process_finality_update(from_str(update)?, current_slot))
+    }
+
+    #[wasm_bindgen(js_name = processOptimisticUpdate)]
+    pub fn process_optimistic_update(
+        &mut self,
+        update: &str,
+        current_slot: u64,
+    ) -> Result<(), JsError> {
+        throw_forgery(self.0.process_optimistic_update(from_str(update)?, current_slot))
+    }
+}
+
+/// Returns the proven fields of `record`, and no others.
+#[wasm_bindgen(js_name = verifyRecord)]
+pub fn verify_record(record: &str, slot: u64, trusted_root: &str) -> Result<String, JsError> {
+    let record: HistoryRecord = from_str(record)?;
+    record.verify(slot, trusted_root.parse()?)?;
+    Ok(serde_json::to_string(&record)?)
+}
