@@ -25,7 +25,9 @@ The guess was that datagrams would dominate a run. With 8-byte payloads, 22 runs
 quiet one. The profile stays flat: `memmove` 5%, the allocator 8%, quinn's `poll_transmit` 1.3%. So does that of the
 network-only mode, where the scheduling loop is 1.8%. Nothing was tuned.
 
-SCALE
+`simulate-network --nodes 6000 --slots 2` runs 14 slots. On eight AMD EPYC cores, in the dev profile, that took 859 s,
+4,273 CPU seconds and 26.3 GiB. A node then received 745 KB of votes and control frames in 830 datagrams even in a slot without
+a payload, so the ten slots of start and warm-up are not cheap.
 
 ## What it found
 
