@@ -40,12 +40,14 @@ reported a later block than one of its start slot, so these votes prove as much,
 **Evidence must be recent.** "After the start" alone fails on a slow link: a node that starts in slot 300 and imports slot 301 in slot 600 would be current.
 The age limit also replaces all guards against a fast clock, for which no signature is ever recent.
 
-With 12 s slots, 300,000 validators and 8 nodes on the loopback of one 8-core VM, in one run:
+With 12 s slots, 300,000 validators and 8 nodes on the loopback of one 8-core VM, in two runs beside other tests. Only the second had the last three rules of the attacks below.
 
 | Time from the start of the process to a reported head | Median | Maximum |
 | --- | --- | --- |
-| 24 joiners, started over five slots | 390 ms | 1,076 ms |
-| 13 quick restarts, spread over the phases of a slot | 232 ms | 2,523 ms |
+| 24 joiners, started over five slots | 390, 498 ms | 1,076, 1,489 ms |
+| 13 quick restarts, spread over the phases of a slot | 232, 270 ms | 2,523, 2,518 ms |
+
+In the second run, each quick restart was current within 50 ms of logging its first wait. The rest of the slowest one is not explained.
 
 ## Presence
 
@@ -95,3 +97,6 @@ Removing the rule of a row marked * makes a test in `protocol/tests/readiness` f
 
 A node that was down or paused for four slots stays silent in a partition that has at most half of the stake, where the gate let it continue. A node with over half of the stake is
 its own evidence, so peers' clocks no longer stop it from signing under a fast clock.
+
+If six of eight nodes are cut off and restored together from backups that are 112 slots old, they see what a majority sees after an outage, and continue. On real processes their
+finality went back 3 epochs, and the other two nodes did not rejoin them. Refusing to continue would stop every network that loses a quarter of its stake in an outage.
