@@ -286,11 +286,12 @@ impl Relay {
         senders
     }
 
-    /// Returns whether `vote` is a sum of contributions, not all of which have been flooded. The
-    /// validator ignores such a vote, since it has its seats.
+    /// Returns whether `vote` is a sum of forwarded contributions, not all of which have been
+    /// flooded. The validator ignores such a vote, since it has its seats.
     pub(super) fn is_sum_of_contributions(&self, vote: &SeatVote) -> bool {
         self.collection.rounds.get(&vote.subject).is_some_and(|round| {
-            let parts = round.contributions.iter().map(|it| &it.vote);
+            let parts =
+                round.contributions.iter().filter(|it| it.receiver.is_some()).map(|it| &it.vote);
             let parts = parts.filter(|part| part.seats.is_subset(&vote.seats));
             !vote.seats.is_subset(&round.flooded_seats)
                 && merge_votes(parts, self.config.signature_scheme).as_ref() == Some(vote)
@@ -309,12 +310,9 @@ impl Relay {
         for subject in Vec::from_iter(rounds.map(|(subject, _)| *subject)) {
             self.flood_aggregate(subject, now);
         }
-        let contributions =
-            self.collection.rounds.values_mut().flat_map(|it| &mut it.contributions);
-        let uncovered = contributions.filter(|it| is_due(it)).map(|it| {
-            it.due_at = None;
-            (it.vote.encode(), it.receiver)
-        });
+        // A vote stays pending while it is flooded, so that its sender gets it before timing out too.
+        let pending = self.collection.rounds.values().flat_map(Round::iter_pending);
+        let uncovered = pending.filter(|it| is_due(it)).map(|it| (it.vote.encode(), it.receiver));
         for ((topic, body), receiver) in Vec::from_iter(uncovered) {
             metrics::counter!("cassowary_relay_uncollected_votes_total").increment(1);
             self.flood_message(topic, body, now);
@@ -329,7 +327,12 @@ impl Relay {
                 self.is_selection_due = true;
             }
         }
-        let pending = self.collection.rounds.values().flat_map(Round::iter_pending);
-        self.collection.deadline = pending.filter_map(|it| it.due_at).min();
+        let contributions =
+            self.collection.rounds.values_mut().flat_map(|it| &mut it.contributions);
+        let due_times = contributions.filter_map(|it| {
+            it.due_at = it.due_at.filter(|time| *time > now);
+            it.due_at
+        });
+        self.collection.deadline = due_times.min();
     }
 }

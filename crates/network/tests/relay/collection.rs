@@ -85,6 +85,17 @@ fn uncovered_vote_is_flooded_and_the_next_one_avoids_its_parent() {
 }
 
 #[test]
+fn uncovered_sync_vote_returns_to_its_sender_at_the_timeout() {
+    let mut fixture = Fixture::with_parent();
+    let vote = create_seat_vote(Topic::SyncVote, 1, 0..2);
+    fixture.send_frame(PEERS[1], Frame::Contribution(Topic::SyncVote, vote.clone()));
+    let id = fixture.run_timers().1[0].0;
+    fixture.relay.apply_verdict(id, Verdict::Accept, fixture.now);
+    let expected = (PEERS[1], Frame::Messages(vec![(Topic::SyncVote, vote)]));
+    assert!(fixture.advance_time().0.contains(&expected));
+}
+
+#[test]
 fn ignored_aggregate_of_forwarded_contributions_is_flooded_only_with_the_right_signature() {
     for is_forged in [false, true] {
         let mut fixture = Fixture::with_parent();
