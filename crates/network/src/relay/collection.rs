@@ -184,7 +184,7 @@ impl Peer {
         is_usable.then_some(CollectorRoute { delay_ms, ..route })
     }
 
-    /// Returns `sent` if the peer has a better route than `sent` and `current`, which saves a packet.
+    /// Returns `sent` if `current` is an improvement that the peer cannot use, which saves a packet.
     pub fn select_offered_route(
         &self,
         sent: CollectorRoute,
@@ -193,9 +193,8 @@ impl Peer {
         // The two ends of a link measure slightly different delays.
         let delay_ms = self.collector.delay_ms.saturating_add(HOP_DELAY_MS - 1);
         let min_order = CollectorRoute { delay_ms, ..self.collector }.get_order();
-        let is_relevant =
-            |route| self.extend_route(route).is_some_and(|it| it.get_order() >= min_order);
-        if is_relevant(sent) || is_relevant(current) { current } else { sent }
+        let is_useful = self.extend_route(current).is_some_and(|it| it.get_order() >= min_order);
+        if is_useful || current.get_order() < sent.get_order() { current } else { sent }
     }
 }
 

@@ -96,6 +96,29 @@ fn uncovered_sync_vote_returns_to_its_sender_at_the_timeout() {
 }
 
 #[test]
+fn lost_route_is_withdrawn_from_a_peer_that_has_a_better_one() {
+    let mut fixture = Fixture::with_parent();
+    let mut offer_route = |peer, sequence, priority| {
+        let collector = CollectorRoute { priority, delay_ms: 0 };
+        fixture.send_frame(
+            peer,
+            Frame::Interest { sequence, subscribed: u128::MAX, pushed: 0, collector },
+        );
+        fixture.advance_time().0.into_iter().find_map(|(peer, frame)| match frame {
+            Frame::Interest { collector, .. } if peer == PEERS[1] => Some(collector.priority),
+            _ => None,
+        })
+    };
+    assert_eq!(offer_route(PEERS[1], 3, 0), Some(u64::MAX));
+    assert_eq!(offer_route(PEERS[1], 4, u64::MAX), None);
+    // Both peers become unreachable as parents.
+    PEERS.into_iter().for_each(|peer| fixture.relay.set_round_trip(peer, ROUND_TRIP));
+    let mut frames = (0..13).flat_map(|_| fixture.advance_time().0);
+    assert!(frames.any(|(peer, frame)| peer == PEERS[1]
+        && matches!(frame, Frame::Interest { collector, .. } if collector.priority < u64::MAX)));
+}
+
+#[test]
 fn ignored_aggregate_of_forwarded_contributions_is_flooded_only_with_the_right_signature() {
     for is_forged in [false, true] {
         let mut fixture = Fixture::with_parent();

@@ -21,8 +21,8 @@ use crate::simulator::scenario::HostIndex;
 pub const TOPICS: [Topic; 6] =
     [Topic::Bid, Topic::Block, Topic::Payload, Topic::PtcVote, Topic::SyncVote, Topic::Aggregate];
 /// A block's size on the wire. Its other bytes are nearly uniform bit lists.
-pub const BLOCK_BYTES: usize = 1800;
-const UNCOMPRESSED_BLOCK_BYTES: usize = 5400;
+pub const BLOCK_BYTES: usize = 1280;
+const UNCOMPRESSED_BLOCK_BYTES: usize = 2560;
 pub const REVEAL_OFFSET: Duration = Duration::from_secs(SLOT_DURATION.as_secs() / 4);
 const BID_OFFSET: Duration = Duration::from_secs(SLOT_DURATION.as_secs() * 2 / 3);
 /// An aggregate's signature and bits, and the vote data that all aggregates of a slot share.
