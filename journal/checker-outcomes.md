@@ -43,6 +43,11 @@ Equal heads alone would be weak, since heads are nearly always equal. The checke
 delivered everything. With the synchronization of 0.3.0, all four pauses of six slots under the flood of old votes ended with one digest,
 also across an epoch boundary.
 
+Wrong guess: that six slots are enough. With later code, two of three runs ended a pause with two digests. The nodes' metrics showed votes still
+arriving, and regenerations being refused. The flood's votes name more shufflings than the cache holds, and the budget allows seven new ones a slot. That
+limit is intended, and no promise gives a time for hostile votes. Eight longer pauses needed 1 to 18 slots. The scenario now has two pauses of 30 slots, and
+so that the length excuses nothing, heads must be equal at every instant after a pause's third slot.
+
 | Planted bug `first-seen-vote` | Result |
 | --- | --- |
 | `pauses/double-votes` | 19 violations of P1 and P5 |
