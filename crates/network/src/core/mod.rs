@@ -299,6 +299,11 @@ impl NetworkCore {
         self.transport.get_next_deadline().map_or(deadline, |time| time.min(deadline))
     }
 
+    /// Returns whether a datagram since the last call has left a frame or a response incomplete.
+    pub fn take_expects_datagrams(&mut self) -> bool {
+        std::mem::take(&mut self.transport.expects_packets)
+    }
+
     /// Closes every connection. `poll_transmit` then has the packets that tell the peers.
     pub fn close_connections(&mut self) {
         self.transport.close_all_connections();

@@ -28,6 +28,25 @@ const MAX_TRANSMITS_PER_ROUND: usize = 32;
 /// The resolution of the timers while a socket's send buffer is full.
 const BLOCKED_TIMER_INTERVAL: Duration = Duration::from_millis(5);
 
+static COAL: std::sync::LazyLock<Duration> = std::sync::LazyLock::new(|| {
+    Duration::from_micros(std::env::var("COAL").map_or(700, |it| it.parse().unwrap_or(0)))
+});
+/// More datagrams at once already share their wake-up.
+const MAX_COALESCED_DATAGRAMS: usize = 24;
+
+/// Starts at the system time and is monotonic from there.
+#[derive(Clone, Copy)]
+struct Clock {
+    origin: Instant,
+    origin_time: Timestamp,
+}
+
+impl Clock {
+    fn read_time(self) -> Timestamp {
+        self.origin_time + self.origin.elapsed()
+    }
+}
+
 struct LaneChannels {
     commands: mpsc::Receiver<NetworkCommand>,
     events: PollSender<NetworkEvent>,
@@ -45,8 +64,10 @@ pub(crate) struct Driver {
     command_waker: DeferrableWaker,
     peer_io: PeerIo,
     timer: DeadlineTimer,
-    /// The core's clock starts at the system time and is monotonic from there.
-    clock_origin: (Instant, Timestamp),
+    clock: Clock,
+    /// The datagrams of the last `receive_datagrams`.
+    received_count: usize,
+    coalescing_delay: Option<Duration>,
     #[cfg(feature = "testing")]
     link: Option<HookedLink>,
 }
@@ -64,8 +85,8 @@ impl Driver {
             let channels = LaneChannels { commands, events: PollSender::new(event_sender) };
             (channels, Lane { commands: command_sender, events })
         });
-        let clock_origin = (Instant::now(), read_system_time());
-        let core = Arc::new(Mutex::new(NetworkCore::new(config, clock_origin.1)));
+        let clock = Clock { origin: Instant::now(), origin_time: read_system_time() };
+        let core = Arc::new(Mutex::new(NetworkCore::new(config, clock.origin_time)));
         let driver = Self {
             core,
             sockets,
@@ -75,7 +96,9 @@ impl Driver {
             command_waker: DeferrableWaker::default(),
             peer_io: PeerIo::new(options.peer_file.clone()),
             timer: DeadlineTimer::new()?,
-            clock_origin,
+            clock,
+            received_count: 0,
+            coalescing_delay: None,
             #[cfg(feature = "testing")]
             link: options.hooks.datagram_hook.clone().map(HookedLink::new),
         };
@@ -89,7 +112,12 @@ impl Driver {
     /// Runs until `shutdown` changes, and then tells the peers.
     pub async fn run(mut self, mut shutdown: watch::Receiver<()>) {
         let core = self.core.clone();
-        let run = std::future::poll_fn(|context| self.poll_core(&mut core.lock(), context));
+        let run = std::future::poll_fn(|context| {
+            let result = self.poll_core(&mut core.lock(), context);
+            // The runtime would wake the thread for each datagram, so it must not be the one to wait.
+            self.coalescing_delay.take().into_iter().for_each(std::thread::sleep);
+            result
+        });
         tokio::select! {
             _ = shutdown.changed() => {}
             cause = run => tracing::error!(%cause, "the network's timer failed"),
@@ -103,15 +131,11 @@ impl Driver {
         );
     }
 
-    fn read_clock(&self) -> Timestamp {
-        self.clock_origin.1 + self.clock_origin.0.elapsed()
-    }
-
     /// Handles one round of input, so that the runtime's other tasks and its sockets get their turn.
     fn poll_core(&mut self, core: &mut NetworkCore, context: &mut Context<'_>) -> Poll<io::Error> {
         let mut has_more =
             self.receive_datagrams(core, context) | self.receive_commands(core, context);
-        let now = self.read_clock();
+        let now = self.clock.read_time();
         core.run_timers(now);
         defer_wakeups(|| self.deliver_events(core, context));
         has_more |= self.run_peer_io(core, context);
@@ -120,10 +144,14 @@ impl Driver {
             Poll::Ready(has_transmits) => has_more |= has_transmits,
             Poll::Pending => deadline += BLOCKED_TIMER_INTERVAL,
         }
+        let expects_datagrams = core.take_expects_datagrams();
         if !has_more {
             deadline = deadline.max(self.get_next_deadline(core));
-            let deadline = self.clock_origin.0 + (deadline - self.clock_origin.1);
-            if let Err(cause) = ready!(self.timer.poll_deadline(context, deadline)) {
+            let deadline = self.clock.origin + (deadline - self.clock.origin_time);
+            if expects_datagrams && self.received_count < MAX_COALESCED_DATAGRAMS && !COAL.is_zero()
+            {
+                self.coalescing_delay = Some((*COAL).min(deadline - Instant::now()));
+            } else if let Err(cause) = ready!(self.timer.poll_deadline(context, deadline)) {
                 return Poll::Ready(cause);
             }
         }
@@ -142,8 +170,12 @@ impl Driver {
 
     /// Returns whether more datagrams may be waiting.
     fn receive_datagrams(&mut self, core: &mut NetworkCore, context: &mut Context<'_>) -> bool {
-        let now = self.read_clock();
+        self.received_count = 0;
+        let (clock, mut received_at) = (self.clock, None);
         let has_more = self.sockets.receive_datagrams(context, |source, local_ip, bytes| {
+            self.received_count += 1;
+            // A time before the system call would shorten the round trips.
+            let now = *received_at.get_or_insert_with(|| clock.read_time());
             #[cfg(feature = "testing")]
             if let Some(link) = &self.link {
                 return link.push_inbound(source, local_ip, bytes, now);
@@ -151,13 +183,14 @@ impl Driver {
             core.handle_datagram(source, local_ip, bytes.into(), now);
         });
         #[cfg(feature = "testing")]
-        self.link.iter_mut().for_each(|link| link.deliver_inbound(core, now));
+        self.link.iter_mut().for_each(|link| link.deliver_inbound(core, clock.read_time()));
         has_more
     }
 
     /// Returns whether more commands may be waiting.
     fn receive_commands(&mut self, core: &mut NetworkCore, context: &Context<'_>) -> bool {
-        let (now, context) = (self.read_clock(), &mut self.command_waker.wrap_context(context));
+        let (now, context) =
+            (self.clock.read_time(), &mut self.command_waker.wrap_context(context));
         let mut has_more = false;
         for (lane, channels) in LaneId::ALL.into_iter().zip(&mut self.lanes) {
             let mut remaining_count = EVENT_CHANNEL_CAPACITY;
@@ -196,7 +229,7 @@ impl Driver {
         let Poll::Ready((name, result)) = self.peer_io.poll_resolved_name(context) else {
             return false;
         };
-        core.handle_resolved_name(&name, result, self.read_clock());
+        core.handle_resolved_name(&name, result, self.clock.read_time());
         true
     }
 
@@ -218,7 +251,7 @@ impl Driver {
     }
 
     fn take_transmit(&mut self, core: &mut NetworkCore) -> Option<Transmit> {
-        let now = self.read_clock();
+        let now = self.clock.read_time();
         #[cfg(feature = "testing")]
         if let Some(link) = &mut self.link {
             return link.poll_transmit(core, now, &mut self.send_buffer);

@@ -27,7 +27,7 @@ pub struct DelaySample {
     /// The round trip above the connection's minimum, an upper bound of any one queue's delay.
     pub max_delay: Duration,
     /// `max_delay` is what the peer's acknowledgement timer alone would cause.
-    is_ambiguous: bool,
+    pub is_ambiguous: bool,
 }
 
 impl DelaySample {

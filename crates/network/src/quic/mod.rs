@@ -115,6 +115,8 @@ pub struct Transport {
     /// The connections with `has_events`.
     touched: Vec<ConnectionId>,
     events: Events,
+    /// A packet has left a record incomplete.
+    pub expects_packets: bool,
     /// Packets without a connection: retries, resets and closes.
     unpaced_packets: VecDeque<(Transmit, Vec<u8>)>,
     scheduler: Scheduler,
@@ -140,6 +142,7 @@ impl Transport {
             connection_count: 0,
             touched: Vec::new(),
             events: VecDeque::new(),
+            expects_packets: false,
             unpaced_packets: VecDeque::new(),
             scheduler: Scheduler::new(),
             uplink: Uplink::new(now),
@@ -268,7 +271,7 @@ impl Transport {
                 let Some(connection) = connection.filter(|it| it.is_valid_source(source)) else {
                     return;
                 };
-                connection.reply_deadline = None;
+                (connection.reply_deadline, connection.has_new_packets) = (None, true);
                 connection.local_ip = connection.local_ip.or(local_ip);
                 connection.quic.handle_event(event);
                 connection.path.process_feedback(&connection.quic, &mut self.uplink, self.now);
@@ -346,7 +349,10 @@ impl Transport {
             self.read_capped_responses();
             let Some(id) = self.touched.pop() else { break };
             self.process_connection(id);
-            self.connections.entry(id).and_modify(|connection| connection.has_events = false);
+            if let Some(connection) = self.connections.get_mut(&id) {
+                connection.has_events = false;
+                self.expects_packets |= connection.finish_receiving(self.now);
+            }
             self.enforce_buffer_limits(id);
             self.refresh_connection(id);
         }

@@ -1,6 +1,6 @@
 //! The packets that the uplink sent in one interval, and what their acknowledgements show.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use super::ConnectionId;
@@ -10,6 +10,8 @@ use crate::limits::{MAX_ACKNOWLEDGEMENT_DELAY, PACKET_BYTES, WIRE_PACKET_BYTES};
 /// A round is evaluated after this time even if acknowledgements are missing.
 const MAX_FEEDBACK_DELAY: Duration = Duration::from_secs(1);
 const MIN_UNWITNESSED_CONNECTIONS: usize = 6;
+/// The factor by which the highest of every 12 peers' bounds may exceed the next one.
+const MAX_UNCONFIRMED_GAIN: f64 = 1.3;
 const MAX_BATCHES: usize = 4096;
 /// The resolution of a bound's start.
 const START_INTERVAL: Duration = Duration::from_millis(1);
@@ -120,15 +122,16 @@ impl Round {
         })
     }
 
-    /// Returns the highest lower bound of the link's rate, in bytes a second.
+    /// Returns a lower bound of the link's rate, in bytes a second.
     ///
     /// A packet has left the link by its send time plus its queueing delay, and so has every
-    /// acknowledged packet before it. Slow peers and busy hosts can only lower such a bound.
-    pub fn compute_rate_bound(&self) -> Option<f64> {
+    /// acknowledged packet before it. Slow peers and busy hosts can only lower such a bound. A peer
+    /// whose minimum round trip is too high raises it, so other peers must confirm the highest bound.
+    pub fn compute_rate_bound(&self, connection_count: usize) -> Option<f64> {
         if self.acknowledged_bytes < MIN_BOUND_BYTES {
             return None;
         }
-        let (mut starts, mut bound) = (Vec::<(Instant, u64)>::new(), None::<f64>);
+        let (mut starts, mut bounds) = (Vec::<(Instant, u64)>::new(), BTreeMap::new());
         for (position, batch) in self.iter_positions() {
             if starts.last().is_none_or(|(time, _)| batch.sent_at >= *time + START_INTERVAL) {
                 starts.extend((batch.acknowledged_bytes > 0).then_some((batch.sent_at, position)));
@@ -141,11 +144,16 @@ impl Round {
                     // The minimum round trip may include the transmission of a full packet.
                     let rate = (byte_count - PACKET_BYTES as u64) as f64
                         / (left_at - *started_at).as_secs_f64();
-                    bound = Some(rate.max(bound.unwrap_or(0.0)));
+                    let bound: &mut f64 = bounds.entry(batch.connection).or_default();
+                    *bound = bound.max(rate);
                 }
             }
         }
-        Some(bound? * WIRE_PACKET_BYTES as f64 / PACKET_BYTES as f64)
+        let mut bounds: Vec<_> = bounds.into_values().collect();
+        bounds.sort_by(|first, second| second.total_cmp(first));
+        let index = bounds.len().div_ceil(12).min(connection_count.saturating_sub(1));
+        let bound = bounds.first()?.min(bounds.get(index)? * MAX_UNCONFIRMED_GAIN);
+        Some(bound * WIRE_PACKET_BYTES as f64 / PACKET_BYTES as f64)
     }
 
     pub fn get_min_delay(&self) -> Option<Duration> {
@@ -179,5 +187,27 @@ impl Round {
             true => self.lost_bytes as f64 / (self.acknowledged_bytes + self.lost_bytes) as f64,
             false => 0.0,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_peer_that_reports_no_delay_cannot_multiply_the_bound() {
+        let started_at = Instant::now();
+        let mut round = Round::new(started_at, Duration::from_millis(100));
+        // Each batch takes 10 ms on a link of 2 MB/s.
+        for (index, delay_ms) in (0..).zip([10, 20, 30, 0]) {
+            let sent_at = started_at + Duration::from_nanos(index);
+            round.record_sent(ConnectionId(index), Duration::ZERO, 20_000, sent_at);
+            round.record_outcome(Outcome { sent_at, byte_count: 20_000, is_lost: false });
+            let max_delay = Duration::from_millis(delay_ms);
+            round.record_sample(DelaySample { sent_at, max_delay, is_ambiguous: false });
+        }
+        assert!(
+            (1.9e6..2e6 * MAX_UNCONFIRMED_GAIN).contains(&round.compute_rate_bound(4).unwrap())
+        );
     }
 }

@@ -201,7 +201,7 @@ impl Transport {
             buffer.extend(bytes);
             return Some(transmit);
         }
-        self.uplink.update_rate(self.now);
+        self.uplink.update_rate(self.connections.len(), self.now);
         loop {
             if let Some(turn) = self.scheduler.turn.take()
                 && let Some(transmit) = self.continue_turn(turn, buffer)

@@ -30,6 +30,8 @@ const BUSY_ROUND_BYTES: u64 = MIN_ROUND_BYTES as u64 * 3 / 4;
 const MIN_CAPACITY_SHARE: f64 = 0.5;
 /// One overflow multiplies the capacity by no less than this.
 const MAX_CAPACITY_DECREASE: f64 = 0.2;
+/// The same for a queue that the round itself has built. A busy host can look like one.
+const DELAY_CAPACITY_DECREASE: f64 = 0.9;
 /// More is not lost in a queue that another flow has filled, even in its slow start.
 const MAX_SHARED_QUEUE_LOSS: f64 = 0.7;
 /// A round that uses this share of the rate had enough data.
@@ -99,9 +101,9 @@ impl Uplink {
     }
 
     /// Evaluates the rounds whose acknowledgements have arrived.
-    pub fn update_rate(&mut self, now: Instant) {
+    pub fn update_rate(&mut self, connection_count: usize, now: Instant) {
         while let Some(round) = self.rounds.pop_front_if(|round| round.is_settled(now)) {
-            if let Some(bound) = round.compute_rate_bound() {
+            if let Some(bound) = round.compute_rate_bound(connection_count) {
                 self.evaluate_round(&round, bound, now);
             }
         }
@@ -127,6 +129,8 @@ impl Uplink {
         if is_busy && self.is_capacity_known && (has_queue || has_loss) {
             if has_queue && has_loss && (has_built_queue || loss > MAX_SHARED_QUEUE_LOSS) {
                 self.capacity = bound.max(self.capacity * MAX_CAPACITY_DECREASE);
+            } else if has_queue && has_built_queue {
+                self.capacity = bound.max(self.capacity * DELAY_CAPACITY_DECREASE);
             }
             let share = if is_saturated && has_queue { MIN_CAPACITY_SHARE } else { 1.0 };
             let rate = MIN_RATE.max(UTILIZATION * bound.max(self.capacity * share));
