@@ -116,6 +116,8 @@ pub struct NetworkCore {
     name_queries: VecDeque<String>,
     peers_to_store: Option<Vec<StoredPeer>>,
     next_tick_at: Timestamp,
+    /// Until then, only the transport has work. Most packets complete no frame.
+    idle_until: Timestamp,
     rate_interval_ends_at: Timestamp,
 }
 
@@ -159,11 +161,14 @@ impl NetworkCore {
             name_queries: VecDeque::new(),
             peers_to_store: None,
             next_tick_at: now,
+            idle_until: now,
             rate_interval_ends_at: now,
         }
     }
 
+    /// Precedes each input for the relay or the peer manager.
     fn set_time(&mut self, now: Timestamp) {
+        self.idle_until = self.idle_until.min(now);
         self.now = self.now.max(now);
         self.transport.set_time(now);
     }
@@ -176,7 +181,7 @@ impl NetworkCore {
         bytes: BytesMut,
         now: Timestamp,
     ) {
-        self.set_time(now);
+        self.transport.set_time(now);
         self.transport.handle_datagram(source, local_ip, bytes);
     }
 
@@ -203,10 +208,13 @@ impl NetworkCore {
 
     /// Acts on the inputs since the last call, and on the timers that are due.
     pub fn run_timers(&mut self, now: Timestamp) {
-        self.set_time(now);
+        self.now = self.now.max(now);
+        self.transport.set_time(now);
         self.transport.run_timers();
         // Frames come first, so that a message is not forwarded to a peer that has sent it.
-        self.run_transport();
+        if !self.run_transport() && self.now < self.idle_until {
+            return;
+        }
         if self.now >= self.next_tick_at {
             self.handle_tick();
         }
@@ -217,6 +225,7 @@ impl NetworkCore {
                 break;
             }
         }
+        self.idle_until = self.next_tick_at.min(self.relay.get_next_deadline());
     }
 
     /// Returns whether the transport had any event.
@@ -295,11 +304,11 @@ impl NetworkCore {
     }
 
     pub fn get_next_deadline(&self) -> Timestamp {
-        let deadline = self.next_tick_at.min(self.relay.get_next_deadline());
+        let deadline = self.idle_until;
         self.transport.get_next_deadline().map_or(deadline, |time| time.min(deadline))
     }
 
-    /// Returns whether a datagram since the last call has left a frame or a response incomplete.
+    /// Returns whether a datagram since the last call has left a response incomplete.
     pub fn take_expects_datagrams(&mut self) -> bool {
         std::mem::take(&mut self.transport.expects_packets)
     }

@@ -28,9 +28,8 @@ const MAX_TRANSMITS_PER_ROUND: usize = 32;
 /// The resolution of the timers while a socket's send buffer is full.
 const BLOCKED_TIMER_INTERVAL: Duration = Duration::from_millis(5);
 
-static COAL: std::sync::LazyLock<Duration> = std::sync::LazyLock::new(|| {
-    Duration::from_micros(std::env::var("COAL").map_or(700, |it| it.parse().unwrap_or(0)))
-});
+/// The wait for the rest of an incomplete response, so that its packets share a wake-up.
+const COALESCING_DELAY: Duration = Duration::from_micros(700);
 /// More datagrams at once already share their wake-up.
 const MAX_COALESCED_DATAGRAMS: usize = 24;
 
@@ -148,9 +147,8 @@ impl Driver {
         if !has_more {
             deadline = deadline.max(self.get_next_deadline(core));
             let deadline = self.clock.origin + (deadline - self.clock.origin_time);
-            if expects_datagrams && self.received_count < MAX_COALESCED_DATAGRAMS && !COAL.is_zero()
-            {
-                self.coalescing_delay = Some((*COAL).min(deadline - Instant::now()));
+            if expects_datagrams && self.received_count < MAX_COALESCED_DATAGRAMS {
+                self.coalescing_delay = Some(COALESCING_DELAY.min(deadline - Instant::now()));
             } else if let Err(cause) = ready!(self.timer.poll_deadline(context, deadline)) {
                 return Poll::Ready(cause);
             }

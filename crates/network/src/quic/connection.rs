@@ -19,8 +19,6 @@ use super::sender::{Queue, Sender};
 use super::{CloseCause, ConnectionId, TransportEvent, tls};
 use crate::limits::*;
 
-static EARLY: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| std::env::var_os("NOEARLY").is_none());
 pub type Events = VecDeque<(ConnectionId, TransportEvent)>;
 
 pub struct Connection {
@@ -46,8 +44,6 @@ pub struct Connection {
     /// Indexed by `Queue`: whether the scheduler holds this connection.
     pub is_scheduled: [bool; Queue::ALL.len()],
     pub has_events: bool,
-    /// The time of the last `acknowledge_early` that followed a packet.
-    pub received_at: Instant,
     pub has_new_packets: bool,
     /// The streams that the peer has opened and not finished.
     readers: BTreeMap<StreamId, RecordReader>,
@@ -109,7 +105,6 @@ impl Connection {
             flush_queue: None,
             is_scheduled: Default::default(),
             has_events: false,
-            received_at: now,
             has_new_packets: false,
             readers: BTreeMap::new(),
             has_accepted_stream: false,
@@ -146,27 +141,9 @@ impl Connection {
         self.path.expect_acknowledgement(1, now);
     }
 
-    /// Returns whether the last packets have left a record incomplete, so that more are on their way.
-    ///
-    /// Otherwise, a frame after a pause is acknowledged at once, which saves the timer's wake-up.
-    pub fn finish_receiving(&mut self, now: Instant) -> bool {
-        if !std::mem::take(&mut self.has_new_packets) {
-            return false;
-        }
-        if self.count_incomplete_bytes() + self.requests.count_received_bytes() > 0 {
-            return true;
-        }
-        // With nothing in flight, quinn's next timer is the one of the acknowledgement.
-        if now >= std::mem::replace(&mut self.received_at, now) + MAX_ACKNOWLEDGEMENT_DELAY
-            && self.is_admitted
-            && *EARLY
-            && self.path.unacknowledged_since.is_none()
-            && let Some(deadline) = self.quic.poll_timeout()
-            && deadline <= now + MAX_ACKNOWLEDGEMENT_DELAY
-        {
-            self.quic.handle_timeout(deadline);
-        }
-        false
+    /// Returns whether new packets have left a response incomplete, so that more are on their way.
+    pub fn take_expects_packets(&mut self) -> bool {
+        std::mem::take(&mut self.has_new_packets) && self.requests.count_received_bytes() > 0
     }
 
     /// Handles what quinn has to report.

@@ -115,7 +115,7 @@ pub struct Transport {
     /// The connections with `has_events`.
     touched: Vec<ConnectionId>,
     events: Events,
-    /// A packet has left a record incomplete.
+    /// A packet has left a response incomplete.
     pub expects_packets: bool,
     /// Packets without a connection: retries, resets and closes.
     unpaced_packets: VecDeque<(Transmit, Vec<u8>)>,
@@ -351,7 +351,7 @@ impl Transport {
             self.process_connection(id);
             if let Some(connection) = self.connections.get_mut(&id) {
                 connection.has_events = false;
-                self.expects_packets |= connection.finish_receiving(self.now);
+                self.expects_packets |= connection.take_expects_packets();
             }
             self.enforce_buffer_limits(id);
             self.refresh_connection(id);

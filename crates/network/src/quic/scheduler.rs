@@ -3,7 +3,7 @@
 //! Data waits here and not in quinn or in the link's queue, so that an urgent frame passes it. A turn
 //! hands quinn a quantum of one connection's queue and collects the resulting packets.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::net::{IpAddr, SocketAddr};
 use std::time::{Duration, Instant};
 
@@ -50,6 +50,8 @@ struct Turn {
     id: ConnectionId,
     queue: Queue,
     packet_count: usize,
+    /// False for acknowledgements, which must not count against a peer's share.
+    is_charged: bool,
 }
 
 /// The connections that wait for a turn of one queue.
@@ -60,8 +62,21 @@ enum Waiting {
     OldestFirst(BTreeSet<(u64, ConnectionId)>),
 }
 
+impl Waiting {
+    fn is_empty(&self) -> bool {
+        match self {
+            Self::EqualShares(budget) => budget.count_items() == 0,
+            Self::OldestFirst(order) => order.is_empty(),
+        }
+    }
+}
+
 pub struct Scheduler {
     queues: [Waiting; Queue::ALL.len()],
+    /// Connections of `Queue::Urgent` that have no frame, and at most acknowledgements to send. Each
+    /// received packet adds one, so they bypass the costlier `Waiting`.
+    acknowledging: VecDeque<ConnectionId>,
+    is_acknowledging_turn: bool,
     pub frame_count: u64,
     /// Bytes that higher queues have sent while each queue was waiting.
     skipped_bytes: [usize; Queue::ALL.len()],
@@ -77,6 +92,8 @@ impl Scheduler {
                 Queue::Shard => Waiting::OldestFirst(BTreeSet::new()),
                 _ => Waiting::EqualShares(FairBudget::new(usize::MAX, usize::MAX)),
             }),
+            acknowledging: VecDeque::new(),
+            is_acknowledging_turn: false,
             frame_count: 0,
             skipped_bytes: Default::default(),
             turn: None,
@@ -97,7 +114,11 @@ impl Scheduler {
                 continue;
             }
             let ready_at = connection.get_ready_time(queue, now);
-            if ready_at.is_some_and(|time| time <= now) {
+            if queue == Queue::Urgent && ready_at.is_some() && !connection.sender.has_data(queue) {
+                if !self.acknowledging.contains(&connection.id) {
+                    self.acknowledging.push_back(connection.id);
+                }
+            } else if ready_at.is_some_and(|time| time <= now) {
                 connection.is_scheduled[queue as usize] = true;
                 match &mut self.queues[queue as usize] {
                     Waiting::EqualShares(budget) => _ = budget.push(connection.id, ()),
@@ -123,6 +144,13 @@ impl Scheduler {
     }
 
     fn pop_connection(&mut self, queue: Queue) -> Option<ConnectionId> {
+        if queue == Queue::Urgent && !self.acknowledging.is_empty() {
+            self.is_acknowledging_turn =
+                !self.is_acknowledging_turn || self.queues[queue as usize].is_empty();
+            if self.is_acknowledging_turn {
+                return self.acknowledging.pop_front();
+            }
+        }
         match &mut self.queues[queue as usize] {
             Waiting::EqualShares(budget) => Some(budget.pop()?.0),
             Waiting::OldestFirst(order) => Some(order.pop_first()?.1),
@@ -130,10 +158,8 @@ impl Scheduler {
     }
 
     fn is_waiting(&self, queue: Queue) -> bool {
-        match &self.queues[queue as usize] {
-            Waiting::EqualShares(budget) => budget.count_items() > 0,
-            Waiting::OldestFirst(order) => !order.is_empty(),
-        }
+        !self.queues[queue as usize].is_empty()
+            || (queue == Queue::Urgent && !self.acknowledging.is_empty())
     }
 }
 
@@ -232,7 +258,7 @@ impl Transport {
             quantum = quantum.min(paced_count.max(batch_count));
         }
         if connection.flush_queue == Some(queue) && queue != Queue::Urgent {
-            return Some(Turn { id, queue, packet_count: quantum });
+            return Some(Turn { id, queue, packet_count: quantum, is_charged: true });
         }
         if queue.is_bulk() {
             quantum = quantum.min(connection.count_window_packets(queue));
@@ -249,11 +275,16 @@ impl Transport {
             cap.charge_bytes(byte_count, now);
         }
         let packet_count = (byte_count + record_count * STREAM_HEADER_BYTES) / PACKET_DATA_BYTES;
-        Some(Turn { id, queue, packet_count: packet_count + SPARE_PACKET_COUNT })
+        Some(Turn {
+            id,
+            queue,
+            packet_count: packet_count + SPARE_PACKET_COUNT,
+            is_charged: byte_count > 0,
+        })
     }
 
     fn continue_turn(&mut self, turn: Turn, buffer: &mut Vec<u8>) -> Option<Transmit> {
-        let Turn { id, queue, packet_count } = turn;
+        let Turn { id, queue, packet_count, is_charged } = turn;
         let connection = self.connections.get_mut(&id)?;
         let batch_size = packet_count.min(MAX_BATCH_PACKETS);
         let Some(transmit) = connection.quic.poll_transmit(self.now, batch_size, buffer) else {
@@ -276,7 +307,9 @@ impl Transport {
         // quinn's acknowledgements name a packet only by its send time, which must identify the batch.
         self.now += Duration::from_nanos(1);
 
-        if let Waiting::EqualShares(budget) = &mut self.scheduler.queues[queue as usize] {
+        if let (Waiting::EqualShares(budget), true) =
+            (&mut self.scheduler.queues[queue as usize], is_charged)
+        {
             budget.charge(id, buffer.len());
         }
         self.scheduler.sent_bytes[queue as usize] += buffer.len() as u64;
@@ -295,7 +328,7 @@ impl Transport {
             };
         }
         if sent_count < packet_count {
-            self.scheduler.turn = Some(Turn { id, queue, packet_count: packet_count - sent_count });
+            self.scheduler.turn = Some(Turn { packet_count: packet_count - sent_count, ..turn });
         } else {
             // Retransmissions must not take the uplink at the priority of acknowledgements.
             let connection = self.connections.get_mut(&id)?;
