@@ -16,7 +16,7 @@ use cassowary_protocol::chain::limits::{MAX_STALLED_RUN_BLOCKS, STORED_STATE_INT
 use cassowary_protocol::chain::{Chain, ImportOutcome};
 use cassowary_state::{BlockOptions, ChainBuilder, GenesisOptions};
 use cassowary_storage::{ChainStore, OsDisk};
-use cassowary_types::{NetworkConfig, PayloadStatus};
+use cassowary_types::{NetworkConfig, PayloadStatus, Root};
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
@@ -51,7 +51,11 @@ fn generate_stall(
         let options =
             BlockOptions { participation, payload_bytes: 100, parent_status, ..Default::default() };
         if index % orphan_interval == 0 {
-            let options = BlockOptions { participation: 0.0, ..options.clone() };
+            let options = BlockOptions {
+                participation: 0.0,
+                graffiti: Root::repeat_byte(1),
+                ..options.clone()
+            };
             let orphan = builder.clone().build_block(&options)?;
             store.add_block(&orphan.block, &orphan.state)?;
         }
