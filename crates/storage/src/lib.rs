@@ -1,5 +1,6 @@
 //! Durable chain data, history files and signing records.
 
+mod block_list;
 mod chain;
 mod disk;
 mod error;
@@ -9,6 +10,7 @@ mod paged;
 mod scratch;
 mod snapshots;
 
+pub use block_list::{BlockList, BlockListEntry};
 pub use chain::{
     CHAIN_FORMAT_VERSION, ChainStore, InitializeError, SUMMARY_FORMAT_VERSION, SummaryReader,
     SummaryWriter,
@@ -19,7 +21,6 @@ pub use disk::{Disk, DiskFile, OsDisk, create_directory_durably, sync_parent_dir
 pub use error::StorageError;
 pub use history::*;
 pub use keys::{KeyStore, KeysError, LastCurrent, ValidatorKey, VoteBounds, json_file};
-pub use paged::PagedList;
 pub use scratch::{ScratchFile, ScratchRecord};
 pub use snapshots::*;
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use cassowary_state::{BeaconState, Shuffling, StateError};
-use cassowary_storage::StorageError;
+use cassowary_storage::{BlockListEntry, StorageError};
 use cassowary_types::{
     BeaconBlockHeader, Checkpoint, Epoch, ExecutionPayloadBid, PayloadStatus, Root, Slot, get_epoch,
 };
@@ -44,6 +44,12 @@ pub struct BlockEntry {
     /// Ancestors since the oldest block.
     pub depth: u32,
     pub flags: u32,
+}
+
+impl BlockListEntry for BlockEntry {
+    fn get_key(&self) -> (Slot, Root) {
+        (self.slot, self.root.into())
+    }
 }
 
 impl BlockEntry {

@@ -13,8 +13,6 @@ pub const MAX_CACHED_SHUFFLINGS: usize = 64;
 pub const MAX_CACHED_PTCS: usize = 96;
 /// The newest held blocks keep their header and bid in memory, and the others are read from the store.
 pub const MAX_RESIDENT_HEADERS: usize = 512;
-/// Entries of the block tree in memory. The others are in the scratch file.
-pub const MAX_RESIDENT_BLOCK_ENTRIES: usize = 65_536;
 /// Epochs whose shufflings each keep their own version of the exit queue, of about 6 KB.
 pub const MAX_UNSHARED_EXIT_QUEUES: usize = 512;
 /// From this many blocks on, fork choice folds the old ones and the chain writes summaries. It repeats

@@ -1,28 +1,21 @@
 //! The held blocks: the finalized one and its valid descendants, connected or not.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::hash::{BuildHasher, RandomState};
 use std::sync::{Arc, OnceLock};
 
 use cassowary_fork_choice as fork_choice;
 use cassowary_state::{BeaconState, ShufflingTable, StalledBlock};
-use cassowary_storage::{ChainStore, PagedList, ScratchFile, StorageError};
+use cassowary_storage::{BlockList, ChainStore, ScratchFile, StorageError};
 use cassowary_types::{BeaconBlockHeader, ExecutionPayloadBid, PayloadStatus, Root, Slot};
-use hashbrown::HashTable;
 
 use super::LookupError;
 use super::held_block::{BlockDetails, BlockEntry, BranchContext, HeldBlock};
-use super::limits::{MAX_RESIDENT_BLOCK_ENTRIES, MAX_RESIDENT_HEADERS, MAX_UNSHARED_EXIT_QUEUES};
+use super::limits::{MAX_RESIDENT_HEADERS, MAX_UNSHARED_EXIT_QUEUES};
 
 pub struct BlockTree {
     /// Parents precede their children, and the oldest block is the first.
-    entries: PagedList<BlockEntry>,
+    entries: BlockList<BlockEntry>,
     pub contexts: Vec<BranchContext>,
-    /// Indices of `entries`, hashed by root.
-    by_root: HashTable<u32>,
-    hasher: RandomState,
-    /// Indices of `entries`, sorted by slot and root.
-    slot_order: Vec<u32>,
     /// By index. The others are read from `store`.
     recent_details: BTreeMap<u32, BlockDetails>,
     pub leaves: BTreeSet<(Slot, Root)>,
@@ -36,11 +29,8 @@ pub struct BlockTree {
 impl BlockTree {
     pub fn new(store: ChainStore, scratch: ScratchFile) -> Self {
         Self {
-            entries: PagedList::new(scratch.clone(), MAX_RESIDENT_BLOCK_ENTRIES),
+            entries: BlockList::new(scratch.clone()),
             contexts: Vec::new(),
-            by_root: HashTable::new(),
-            hasher: RandomState::new(),
-            slot_order: Vec::new(),
             recent_details: BTreeMap::new(),
             leaves: BTreeSet::new(),
             missing_payloads: BTreeMap::new(),
@@ -122,12 +112,12 @@ impl BlockTree {
         (entry.skip_index, entry.depth) = (entry.parent_index, 0);
         entry.flags &= !BlockEntry::HAS_FULL_CHILD;
         if index > 0 {
-            let parent = self.entries.get(entry.parent_index as usize);
+            let parent = self.entries.get(entry.parent_index);
             let mut skip_entry = parent;
             entry.depth = parent.depth + 1;
             while skip_entry.depth > entry.depth & parent.depth {
                 entry.skip_index = skip_entry.skip_index;
-                skip_entry = self.entries.get(entry.skip_index as usize);
+                skip_entry = self.entries.get(entry.skip_index);
             }
             self.leaves.remove(&(parent.slot, parent.root.into()));
             if entry.has_flag(BlockEntry::HAS_FULL_PARENT) {
@@ -141,32 +131,13 @@ impl BlockTree {
         if entry.slot > 0 && !self.store.has_payload(key.1) {
             self.missing_payloads.insert((entry.slot as u32, index), false);
         }
-        let is_earlier = |index: &u32| {
-            let other = self.get_at(*index);
-            (other.slot, other.root) < key
-        };
-        let position = match self.slot_order.last() {
-            Some(last) if !is_earlier(last) => self.slot_order.partition_point(is_earlier),
-            _ => self.slot_order.len(),
-        };
-        self.slot_order.insert(position, index);
-        self.entries.push(entry);
-
-        // The table's own growth would read the pages in random order.
-        if self.by_root.len() == self.by_root.capacity() {
-            self.by_root = HashTable::with_capacity(self.get_block_count());
-        }
-        let hash_root = |index: &u32| self.hasher.hash_one(self.entries.get(*index as usize).root);
-        for index in self.by_root.len() as u32..=index {
-            self.by_root.insert_unique(hash_root(&index), index, hash_root);
-        }
-        index
+        self.entries.push(entry)
     }
 
     pub fn set_flag(&mut self, index: u32, flag: u32, value: bool) {
-        let entry = self.entries.get(index as usize);
-        let flags = if value { entry.flags | flag } else { entry.flags & !flag };
-        self.entries.set(index as usize, BlockEntry { flags, ..entry });
+        self.entries.update_entry(index, |it| {
+            it.flags = if value { it.flags | flag } else { it.flags & !flag }
+        });
     }
 
     /// Call it when the store has gained or lost the payload of `root`.
@@ -187,16 +158,15 @@ impl BlockTree {
     }
 
     pub fn get_block_count(&self) -> usize {
-        self.entries.count_items()
+        self.entries.count_entries()
     }
 
     pub fn get(&self, root: Root) -> Option<HeldBlock<'_>> {
-        let indices = self.by_root.iter_hash(self.hasher.hash_one(root.0));
-        indices.map(|index| self.get_at(*index)).find(|block| block.root == root)
+        self.entries.find_index(root).map(|index| self.get_at(index))
     }
 
     pub fn get_at(&self, index: u32) -> HeldBlock<'_> {
-        let entry = self.entries.get(index as usize);
+        let entry = self.entries.get(index);
         let has_full_parent = entry.has_flag(BlockEntry::HAS_FULL_PARENT);
         HeldBlock {
             root: entry.root.into(),
@@ -249,8 +219,7 @@ impl BlockTree {
 
     /// Yields the held blocks from `start_slot` on, parents before their children.
     pub fn iter_from(&self, start_slot: Slot) -> impl DoubleEndedIterator<Item = HeldBlock<'_>> {
-        let start = self.slot_order.partition_point(|&index| self.get_at(index).slot < start_slot);
-        self.slot_order[start..].iter().map(|&index| self.get_at(index))
+        self.entries.get_slot_range(start_slot..Slot::MAX).iter().map(|&index| self.get_at(index))
     }
 
     /// Yields the block `root` and its held ancestors, newest first.

@@ -7,6 +7,7 @@ use cassowary_types::{Checkpoint, Root, Slot, get_start_slot};
 
 use super::block_table::{BlockId, BlockTable};
 use super::log::Location;
+use crate::ScratchFile;
 
 /// A removal rebuilds the table, so archived blocks leave a larger one only an eighth at a time.
 const MAX_EAGERLY_PRUNED_BLOCK_COUNT: usize = 16_384;
@@ -20,7 +21,7 @@ pub struct Finality {
     pub _location: Location,
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct Index {
     pub blocks: BlockTable,
     /// Consecutive blocks that end with the finalized one.
@@ -36,6 +37,18 @@ pub struct Index {
 }
 
 impl Index {
+    pub fn new(scratch: ScratchFile) -> Self {
+        Self {
+            blocks: BlockTable::new(scratch),
+            finalized_ids: Vec::new(),
+            states: BTreeMap::new(),
+            finality: None,
+            withdrawn_payloads: BTreeSet::new(),
+            first_valid_summary: 0,
+            next_summary: 0,
+        }
+    }
+
     pub fn insert_block(&mut self, root: Root, slot: Slot, parent_root: Root, block: Location) {
         self.blocks.insert_block(root, slot, parent_root, block);
     }
@@ -121,28 +134,27 @@ impl Index {
         self.invalidate_summaries();
         let blocks = &mut self.blocks;
         let mut are_kept = vec![false; blocks.count_blocks()];
-        blocks.find_id(checkpoint.root).inspect(|id| are_kept[id.get_index()] = true);
+        blocks.find_id(checkpoint.root).inspect(|id| are_kept[*id as usize] = true);
         for &id in
             blocks.get_slot_range(get_start_slot(checkpoint.epoch).saturating_add(1)..Slot::MAX)
         {
-            are_kept[id.get_index()] = Some(blocks.get_key(id).1) != removed_root
-                && blocks.get_parent(id).is_some_and(|parent| are_kept[parent.get_index()]);
+            are_kept[id as usize] = Some(blocks.get_key(id).1) != removed_root
+                && blocks.get_parent(id).is_some_and(|parent| are_kept[parent as usize]);
         }
         self.states.retain(|root, _| {
-            *root == base_root || blocks.find_id(*root).is_some_and(|id| are_kept[id.get_index()])
+            *root == base_root || blocks.find_id(*root).is_some_and(|id| are_kept[id as usize])
         });
-        self.finalized_ids = blocks.iter_ancestors(checkpoint.root).collect();
-        self.finalized_ids.reverse();
-        self.finalized_ids.iter().for_each(|id| are_kept[id.get_index()] = true);
+        blocks.iter_ancestors(checkpoint.root).for_each(|id| are_kept[id as usize] = true);
         self.retain_blocks(&are_kept);
     }
 
     fn retain_blocks(&mut self, are_kept: &[bool]) {
         if are_kept.contains(&false) {
-            let new_ids = self.blocks.retain(are_kept);
-            self.finalized_ids =
-                self.finalized_ids.iter().filter_map(|id| new_ids[id.get_index()]).collect();
+            self.blocks.retain(are_kept);
         }
+        let finalized_root = self.finality.as_ref().map_or(Root::ZERO, |it| it.checkpoint.root);
+        self.finalized_ids = self.blocks.iter_ancestors(finalized_root).collect();
+        self.finalized_ids.reverse();
     }
 
     /// Drops finalized blocks before `before_slot`, except the last of them and the blocks from the
@@ -154,9 +166,7 @@ impl Index {
             (self.count_finalized(end_slot).saturating_sub(1), self.blocks.count_blocks());
         if block_count <= MAX_EAGERLY_PRUNED_BLOCK_COUNT.max(8 * pruned_count) {
             let mut are_kept = vec![true; block_count];
-            self.finalized_ids[..pruned_count]
-                .iter()
-                .for_each(|id| are_kept[id.get_index()] = false);
+            self.finalized_ids[..pruned_count].iter().for_each(|id| are_kept[*id as usize] = false);
             self.retain_blocks(&are_kept);
         }
     }

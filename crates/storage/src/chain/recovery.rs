@@ -12,7 +12,7 @@ use super::log::{Log, SEGMENT_PREFIX};
 use super::record_file::{RecordDirectory, RecordKind};
 use super::summary::{Summary, parse_summary_number};
 use super::{ChainStore, Shared};
-use crate::{Disk, StorageError};
+use crate::{Disk, ScratchFile, StorageError};
 
 impl ChainStore {
     /// Opens the store in `disk`, which may be empty. The files of another network or format
@@ -26,7 +26,8 @@ impl ChainStore {
         });
         let directory = RecordDirectory::open(disk, config.genesis_block_root, &names)?;
 
-        let mut index = Index::default();
+        let scratch = ScratchFile::create(&*directory.disk)?;
+        let mut index = Index::new(scratch.clone());
         let last_summary = all_names.iter().filter_map(|name| parse_summary_number(name)).max();
         index.next_summary = last_summary.map_or(0, |number| number.saturating_add(1));
         let summary =
@@ -83,7 +84,7 @@ impl ChainStore {
         finalities.truncate(complete_index.map_or(usize::MAX, |index| index + 1));
         match finalities.pop() {
             Some(finality) => index.apply_finality(finality),
-            None => index = Index::default(),
+            None => index = Index::new(scratch),
         }
         let finalized = index.finality.as_ref().map(|finality| finality.checkpoint);
         let summary =
