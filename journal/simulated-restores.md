@@ -52,6 +52,7 @@ Seeds are those of the commit before each fix.
 | `clock-restore` 3, 238 | With disks and clock restored together, fetched old votes won the race against the proof of the slow clock. Finality went from epoch 22 to 21. |
 | `clock` 21720 | After a pause, votes from the socket buffer ended the wait. |
 | `stale-peers` 21805 | The only reachable chain descended from the floor but had not justified it. The node reported the floor's block as its head, 74 slots old. |
+| `blackout` 3006716 | After 900 slots of outage, nodes dropped the first votes, even their own, for the regeneration budget. One that had waited longer counted them, and heads differed. |
 | `long-outage`, 7 of 12 | A node without keys needed 140 slots of its regeneration budget to import the first block after 4,500 epochs, and reported the old head meanwhile. |
 
 The first fix for the last one advanced a current node's head state without a budget. It changed nothing (8 of 12 failed):
@@ -67,4 +68,6 @@ skip its whole distance to the clock in every slot.
 - With three peers each, two correct nodes were connected only through nodes with slow clocks, which forward a block a
   slot late. That is a partition, so the families with clocks and pauses have no sparse networks.
 - It required votes of two validators that the leak had ejected during a long outage.
+- It failed a duplicate-key stop of a restored node that was cut off with a slow clock. That node cannot tell its old
+  signatures from new ones, and it resumes once the clock is corrected.
 - It failed a wiped node whose clock was before genesis. Nothing distinguishes that from a new network.

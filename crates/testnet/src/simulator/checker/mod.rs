@@ -237,13 +237,6 @@ impl Checker {
                 network.counters.increment("honest_broken_claims");
             }
         }
-        ensure!(
-            !matches!(
-                node.get_signing_status().reason,
-                Some(NotSigningReason::DuplicateKeys { .. })
-            ),
-            "P6: stopped signing for duplicate keys, which no other host has"
-        );
         bounds::check_usage(node, driver, &mut network.counters)?;
 
         let snapshot = node.get_snapshot();
@@ -254,6 +247,13 @@ impl Checker {
             return Ok(());
         };
         let known = self.finish_wait(host, &snapshot, clock, network)?;
+        // On a slow clock, a host can take signatures that it has lost for another node's.
+        let reason = node.get_signing_status().reason;
+        ensure!(
+            !matches!(reason, Some(NotSigningReason::DuplicateKeys { .. }))
+                || self.signatures.activities[host].is_unprotected,
+            "P6: stopped signing for duplicate keys, which no other host has"
+        );
         self.finality.check_report(host, &snapshot, &self.ledger)?;
         self.finality.check_light_client_updates(host, events, &snapshot)?;
         if let Some(known) = known {
