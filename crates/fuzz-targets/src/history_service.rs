@@ -77,6 +77,9 @@ impl Participant {
         now: Timestamp,
     ) -> Result<Bytes, Refusal> {
         let (id, body) = (InboundId(0), body.into());
+        // The first availability request of a connection does not wait for a change.
+        self.service.handle_network_event(NetworkEvent::PeerDisconnected(JOINER), now);
+        self.service.handle_network_event(NetworkEvent::PeerConnected(JOINER), now);
         self.service
             .handle_network_event(NetworkEvent::Request { id, peer: JOINER, service, body }, now);
         let result = self.run_jobs(now).into_iter().find_map(|command| match command {

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use cassowary_types::{Checkpoint, Slot};
 use ssz_derive::{Decode, Encode};
 
-use crate::backfill::{Inventory, Item, ItemKind, ItemSet};
+use crate::backfill::{Item, ItemKind, ItemSet};
 use crate::{ChunkRequest, PayloadRequest, PeriodRequest};
 
 pub const MAX_AVAILABILITY_BYTES: usize = 64 * 1024;
@@ -21,8 +21,8 @@ pub struct HistoryRequest {
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 #[ssz(enum_behaviour = "union")]
 pub enum HistoryQuery {
-    /// Answered with `Availability`. The value is reserved and zero.
-    Availability(u8),
+    /// Answered with `Availability`. With `true`, the server waits until it has a change to announce.
+    Availability(bool),
     Chunk(ChunkRequest),
     Period(PeriodRequest),
     Payloads(PayloadRequest),
@@ -87,16 +87,6 @@ impl Bitmap {
         Self { skipped_word_count: skipped_word_count as u32, words: words.to_vec() }
     }
 
-    fn remove_indices(&mut self, set: &ItemSet) {
-        let (skipped_word_count, words) = set.to_words();
-        for (index, word) in (skipped_word_count..).zip(words) {
-            let index = index.checked_sub(self.skipped_word_count as usize);
-            if let Some(own_word) = index.and_then(|index| self.words.get_mut(index)) {
-                *own_word &= !word;
-            }
-        }
-    }
-
     /// Returns the indices below `end`.
     pub fn to_set(&self, end: u64) -> ItemSet {
         ItemSet::from_words(self.skipped_word_count as usize, &self.words, end)
@@ -117,29 +107,8 @@ pub struct Availability {
     pub recent_periods: Vec<PeriodRequest>,
     /// The first and last slot of each range whose included payloads are all stored, ascending.
     pub payload_ranges: Vec<(Slot, Slot)>,
-}
-
-impl Availability {
-    pub fn remove_items(&mut self, items: &Inventory) {
-        self.chunks.remove_indices(&items[ItemKind::Chunk]);
-        self.periods.remove_indices(&items[ItemKind::Period]);
-        self.recent_periods.retain(|request| !items[ItemKind::Period].contains(request.period));
-        let no_items = ItemSet::default();
-        let mut gaps = (items[ItemKind::Payloads].iter_difference(&no_items))
-            .map(|index| Item { kind: ItemKind::Payloads, index }.get_slots())
-            .peekable();
-        let mut ranges = Vec::new();
-        for (mut first_slot, last_slot) in self.payload_ranges.iter().copied() {
-            while let Some(gap) = gaps.next_if(|gap| gap.start <= last_slot) {
-                ranges.extend((first_slot < gap.start).then(|| (first_slot, gap.start - 1)));
-                first_slot = first_slot.max(gap.end);
-            }
-            ranges.extend((first_slot <= last_slot).then_some((first_slot, last_slot)));
-        }
-        if ranges.len() <= MAX_ANNOUNCED_PAYLOAD_RANGES {
-            self.payload_ranges = ranges;
-        }
-    }
+    /// The items that the peer has just uploaded, for each of `ItemKind::HISTORY`.
+    pub recent_uploads: Vec<Bitmap>,
 }
 
 /// Returns the answer that replaces a response of `byte_count` bytes: that number in 4 bytes. No
@@ -150,24 +119,4 @@ pub fn encode_size_notice(byte_count: usize) -> Bytes {
 
 pub fn decode_size_notice(response: &[u8]) -> Option<usize> {
     Some(u32::from_le_bytes(response.try_into().ok()?) as usize)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn removed_items_leave_the_bitmaps_and_split_the_payload_ranges() {
-        let mut availability = Availability {
-            chunks: Bitmap::new(&(70..200).collect()),
-            payload_ranges: vec![(10, 100), (200, 300)],
-            ..Availability::default()
-        };
-        let mut items = Inventory::default();
-        items[ItemKind::Chunk] = [3, 70, 199, 500].into_iter().collect();
-        items[ItemKind::Payloads] = [0, 2, 4, 9].into_iter().collect();
-        availability.remove_items(&items);
-        assert_eq!(availability.chunks.to_set(1000), (71..199).collect());
-        assert_eq!(availability.payload_ranges, [(32, 63), (96, 100), (200, 287)]);
-    }
 }

@@ -31,7 +31,7 @@ pub struct Lane {
 pub struct Lanes {
     /// Receives gossip and `Service::Chain` requests.
     pub live: Lane,
-    /// Receives `Service::FinalizedBlocks` and `Service::History` requests.
+    /// Receives the requests of every service but `Service::Chain`.
     pub history: Lane,
 }
 

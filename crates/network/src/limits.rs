@@ -88,6 +88,7 @@ pub const SMALL_RESPONSE_BYTES: usize = 64 * KIB;
 pub const MAX_RECEIVING_BYTES: usize = 96 * MIB;
 pub const MAX_SERVING_BYTES_PER_PEER: usize = 16 * MIB;
 pub const MAX_SERVING_BYTES: usize = 64 * MIB;
+pub const LINK_LOAD_INTERVAL: Duration = Duration::from_millis(100);
 pub const ANSWER_TIMEOUT: Duration = Duration::from_secs(60);
 /// Unused bandwidth that a rate limit saves up.
 pub const RATE_BURST_DURATION: Duration = Duration::from_millis(50);

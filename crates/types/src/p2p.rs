@@ -82,8 +82,10 @@ pub enum Service {
     Chain,
     /// `FinalizedBlocksRequest`, served by the history service.
     FinalizedBlocks,
-    /// Chunks, period records, old payloads and checkpoint states, served by the history service.
+    /// Chunks, period records and old payloads, served by the history service.
     History,
+    /// The history service's requests for checkpoint states, whose responses pass those of `History`.
+    Checkpoint,
 }
 
 pub const MAX_REQUEST_BYTES: usize = 64 * 1024;
@@ -220,6 +222,17 @@ pub enum NetworkCommand {
     },
 }
 
+/// The state of this node's own link, by which the history service paces its transfers.
+#[derive(Clone, Copy, Debug)]
+pub struct LinkLoad {
+    /// The bytes a second of the uplink or of the upload limit. `None` until either is known.
+    pub upload_rate: Option<f64>,
+    /// Bytes of the history lane's responses that wait for the uplink, and not for their receiver.
+    pub queued_upload_bytes: usize,
+    /// The queueing delay that most connections had in common. `None` without a new sample.
+    pub queueing_delay: Option<Duration>,
+}
+
 #[derive(Clone, Debug)]
 pub enum NetworkEvent {
     PeerConnected(PeerId),
@@ -244,4 +257,6 @@ pub enum NetworkEvent {
     /// The transport has sent or discarded the body of a successful `NetworkCommand::Respond`.
     /// The lane gets it exactly once per body, to bound the bytes being served.
     ResponseFinished(InboundId),
+    /// The history lane gets ten a second while it has large transfers, and one after the last.
+    LinkLoad(LinkLoad),
 }

@@ -14,12 +14,17 @@ pub const DEFAULT_RESPONSE_BYTES: usize = MIB;
 pub const MAX_RESPONSE_BYTES: usize = crate::MAX_CHUNK_BYTES;
 /// Responses above this size share `MAX_RESPONSE_BYTES`, so false size claims block little.
 pub const LARGE_RESPONSE_BYTES: usize = 4 * MIB;
-/// Requests in flight.
+/// The bounds and the first value of the window, in requests in flight.
 pub const MAX_REQUESTS: usize = 56;
+pub const MIN_WINDOW: usize = 2;
+pub const INITIAL_WINDOW: usize = 8;
+/// The window shrinks while round trips exceed their minimum by more than this. The bursts of two
+/// busy uplinks account for up to 16 ms.
+pub const TARGET_QUEUEING_DELAY: Duration = Duration::from_millis(20);
 /// Requests that are in flight, being verified or being written.
 pub const MAX_OPEN_REQUESTS: usize = 192;
 pub const MAX_REQUESTS_PER_PEER: usize = 12;
-/// A peer's window is the number of responses that it delivers in this time.
+/// A peer's share of the window is at most the responses that it delivers in this time, plus one.
 pub const TARGET_LATENCY: Duration = Duration::from_millis(750);
 
 /// A request times out after this time plus its response limit at `MIN_BYTES_PER_SECOND`.
@@ -41,11 +46,13 @@ pub const MAX_TRIAL_CREDIT: f64 = 12.0;
 pub const TRIAL_CREDIT_PER_RESPONSE: f64 = 0.02;
 /// The charge for a trial without a response. Honest peers disconnect too.
 pub const UNANSWERED_TRIAL_COST: f64 = 0.5;
-/// Time that earns one more such request: normally; while nothing arrives or fewer than
-/// `MIN_SOURCE_COUNT` peers are proven; and while nothing arrives and none is.
+/// Time that earns one more such request: normally, for each `TARGET_SOURCE_COUNT` proven peers;
+/// while nothing arrives or fewer than `MIN_SOURCE_COUNT` peers are proven; and while nothing
+/// arrives and none is.
 pub const TRIAL_INTERVAL: Duration = Duration::from_secs(8);
 pub const SCARCE_SOURCE_TRIAL_INTERVAL: Duration = Duration::from_secs(1);
-pub const STALLED_TRIAL_INTERVAL: Duration = Duration::from_millis(125);
+/// A search adds four peers a second.
+pub const STALLED_TRIAL_INTERVAL: Duration = Duration::from_millis(250);
 pub const MIN_SOURCE_COUNT: usize = 4;
 pub const DOWNLOAD_STALL_TIME: Duration = Duration::from_secs(2);
 
@@ -64,11 +71,14 @@ pub const MAX_SEARCH_INTERVAL: Duration = Duration::from_secs(30);
 /// followed the chain through an old checkpoint serve it.
 pub const MAX_CHECKPOINT_SEARCH_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Interval of availability requests to a peer that is downloading too.
-pub const MIN_POLL_INTERVAL: Duration = Duration::from_millis(400);
-/// The interval doubles up to this value while a peer's inventory does not change.
-pub const MAX_POLL_INTERVAL: Duration = Duration::from_secs(12);
-pub const MAX_CONCURRENT_POLLS: usize = 32;
+/// A peer's next announcement is requested this long after its last, so that changes share one.
+pub const MIN_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(200);
+/// A node answers an availability request after this time even without a change.
+pub const MAX_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(12);
+/// The delay after an availability or checkpoint status request that brought no usable answer.
+pub const POLL_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// Above the default peer table with all its trials. Further peers take turns.
+pub const MAX_CONCURRENT_POLLS: usize = 128;
 
 /// Items that clients asked for. A further one displaces the oldest.
 pub const MAX_PRIORITIZED_ITEMS: usize = 64;
@@ -78,35 +88,25 @@ pub const MAX_SCANNED_CANDIDATES: usize = 4096;
 pub const RECENT_ITEM_COUNT: u64 = 4;
 
 pub const MAX_QUEUED_UPLOADS: usize = 256;
-pub const MAX_QUEUED_UPLOADS_PER_PEER: usize = 16;
 /// A request that has waited this long is refused as busy, so that its sender asks elsewhere.
 pub const MAX_UPLOAD_QUEUE_TIME: Duration = Duration::from_millis(750);
 /// Bytes of responses that are being read or sent.
 pub const MAX_UPLOAD_BYTES: usize = 64 * MIB;
-/// Bounds of the responses being sent at once, stalled ones aside.
-pub const UPLOAD_WINDOW_RANGE: std::ops::RangeInclusive<usize> = 4..=32;
-/// The upload window shrinks when a response takes longer than this to send.
-pub const TARGET_UPLOAD_TIME: Duration = Duration::from_millis(900);
-/// A shorter response counts only in proportion towards the window's growth and the mean time.
-pub const FULL_UPLOAD_BYTES: usize = MIB / 4;
-/// A response that is unsent after twice the mean time, within these bounds, leaves the window, and
-/// its peer gets no other. With a fixed time, a slow link would start ever more responses.
-pub const MIN_UPLOAD_STALL_TIME: Duration = Duration::from_secs(2);
-pub const MAX_UPLOAD_STALL_TIME: Duration = Duration::from_secs(8);
-/// A peer that has not read a response after this time is served only when no other peer waits,
-/// until it reads one sooner. The last `MAX_UNREAD_PEERS` are remembered across reconnections.
-pub const UNREAD_RESPONSE_TIME: Duration = Duration::from_secs(10);
-pub const MAX_UNREAD_PEERS: usize = 256;
-
-/// The upload is congested for this time after a request has timed out in its queue.
-pub const CONGESTION_TIME: Duration = Duration::from_secs(3);
-/// How long, and how many, uploaded items a congested holder leaves out of its announcements.
+/// No response starts while the uplink needs this long for those that have started.
+pub const UPLOAD_BACKLOG_TIME: Duration = Duration::from_millis(500);
+/// The same limit until the uplink's rate is known.
+pub const INITIAL_UPLOAD_BACKLOG_BYTES: usize = MIB;
+/// What a response counts towards that limit while it is being read.
+pub const TYPICAL_RESPONSE_BYTES: usize = 400_000;
+/// A peer's first `JOINING_BYTES` of checkpoint states and finalized blocks get `JOINING_WEIGHT`
+/// times the share of a backfill. They cover a state and 64 epochs at 300,000 validators.
+pub const JOINING_BYTES: usize = 16 * MIB;
+pub const JOINING_WEIGHT: usize = 32;
+/// Such responses that a peer may hold beyond what it has recently read.
+pub const JOINING_UNREAD_BYTES: usize = 2 * MIB;
+/// How long, and how many, uploaded items a holder names in its announcements.
 pub const RECENT_UPLOAD_TIME: Duration = Duration::from_secs(30);
 pub const MAX_RECENT_UPLOADS: usize = 1024;
-/// It announces them to a peer that has requested no other item in this time.
-pub const MAX_HIDING_TIME: Duration = Duration::from_secs(5);
-/// How long it answers busy to a peer that asks for a checkpoint which other joiners serve.
-pub const CHECKPOINT_DEFERRAL_TIME: Duration = Duration::from_secs(2);
 
 /// A holder protects this many peers with checkpoint or finalized block requests from eviction: each until it has sent
 /// none for `JOINER_IDLE_TIMEOUT`, and for at most `MAX_JOINER_PROTECTION_TIME` of a connection.

@@ -3,21 +3,25 @@
 //! Nothing here reads the items: they are numbers, and the caller reports what became of each
 //! request. The same scheduler therefore downloads history and the pieces of a checkpoint state.
 
+mod action;
+mod announcer;
 mod inventory;
 mod joiners;
 pub mod limits;
 mod peer;
 mod scheduler;
-mod seeding;
 mod selection;
 #[cfg(test)]
 mod tests;
 mod trials;
 mod uploads;
+mod window;
 
+pub use action::{Action, Failure, Ticket};
+pub use announcer::Announcer;
 pub use inventory::{Inventory, Item, ItemKind, ItemSet, PAYLOAD_ITEM_SLOTS};
 pub use joiners::JoinerProtection;
-pub use scheduler::{Action, Failure, Scheduler, SchedulerOptions, Ticket};
-pub use seeding::RecentUploads;
+pub use peer::Claims;
+pub use scheduler::{Scheduler, SchedulerOptions};
 pub use selection::DownloadOrder;
 pub use uploads::{UploadClass, UploadQueue};

@@ -1,26 +1,39 @@
 //! What the scheduler knows about one peer: its inventory, throughput and recent failures.
 
-use std::sync::LazyLock;
 use std::time::Duration;
 
 use cassowary_types::{Backoff, Timestamp};
 
 use super::inventory::Inventory;
 use super::limits::{
-    DEFAULT_RESPONSE_BYTES, MAX_POLL_INTERVAL, MAX_REQUESTS_PER_PEER, MAX_RESPONSE_BYTES,
-    MIN_POLL_INTERVAL, TARGET_LATENCY,
+    BASE_REQUEST_TIMEOUT, DEFAULT_RESPONSE_BYTES, MAX_REQUESTS_PER_PEER, MAX_RESPONSE_BYTES,
+    TARGET_LATENCY,
 };
 use super::trials::ClaimClass;
 
+/// What a peer says about itself.
+#[derive(Clone, Debug, Default)]
+pub struct Claims {
+    pub items: Inventory,
+    /// The items that it has just uploaded. Only those of a peer that is not downloading count.
+    pub recent_uploads: Inventory,
+    /// It will have more items.
+    pub is_downloading: bool,
+}
+
+impl Claims {
+    /// Returns the items that count towards rarity: those of which a joiner is known to have a copy.
+    pub(super) fn get_counted_items(&self) -> &Inventory {
+        if self.is_downloading { &self.items } else { &self.recent_uploads }
+    }
+}
+
 #[derive(Debug)]
 pub(super) struct Peer {
-    pub inventory: Inventory,
+    pub claims: Claims,
     pub claim_class: ClaimClass,
-    /// Whether the peer said that it is downloading, so that it will have more items.
-    pub is_downloading: bool,
     /// `None` while an availability request is in flight.
     pub next_poll_time: Option<Timestamp>,
-    poll_interval: Duration,
     /// Responses verified since the peer connected or last timed out.
     pub verified_count: usize,
     /// Moving average of the responses delivered per second.
@@ -28,32 +41,28 @@ pub(super) struct Peer {
     pub response_limit: usize,
     pub failure_backoff: Backoff,
     pub busy_backoff: Backoff,
-    /// No request is sent before this time. Peers on trial take turns in its order.
-    pub ready_time: Timestamp,
+    /// The connection or the end of the last failure's pause. Peers on trial take turns in its order.
+    pub turn_time: Timestamp,
 }
 
 impl Peer {
     pub fn new(now: Timestamp) -> Self {
         Self {
-            inventory: Inventory::default(),
+            claims: Claims::default(),
             claim_class: ClaimClass::default(),
-            is_downloading: false,
             next_poll_time: Some(now),
-            poll_interval: MIN_POLL_INTERVAL,
             verified_count: 0,
             response_rate: 0.0,
             response_limit: DEFAULT_RESPONSE_BYTES,
             failure_backoff: Backoff::default(),
             busy_backoff: Backoff::default(),
-            ready_time: now,
+            turn_time: now,
         }
     }
 
-    /// Returns the items that count towards rarity. A peer that has finished has all of them, but
-    /// leaves out those that it has just uploaded, which are not the rarest.
-    pub fn get_counted_items(&self) -> &Inventory {
-        static NO_ITEMS: LazyLock<Inventory> = LazyLock::new(Inventory::default);
-        if self.is_downloading { &self.inventory } else { &NO_ITEMS }
+    /// Returns the time before which no request is sent.
+    pub fn get_ready_time(&self) -> Timestamp {
+        self.turn_time.max(self.busy_backoff.get_retry_time())
     }
 
     pub fn is_on_trial(&self) -> bool {
@@ -67,9 +76,15 @@ impl Peer {
     }
 
     /// Returns the number of requests that may be in flight.
-    pub fn get_window(&self) -> usize {
+    pub fn get_window_share(&self) -> usize {
         let measured_window = (self.response_rate * TARGET_LATENCY.as_secs_f64()) as usize + 1;
         measured_window.min(MAX_REQUESTS_PER_PEER)
+    }
+
+    /// Returns the time between two responses while the peer has requests. It is zero on trial.
+    pub fn get_response_interval(&self) -> Duration {
+        let interval = Duration::try_from_secs_f64(self.response_rate.recip()).ok();
+        interval.filter(|_| !self.is_on_trial()).unwrap_or_default().min(BASE_REQUEST_TIMEOUT)
     }
 
     /// Records a response that took `latency` while `concurrency` requests were in flight.
@@ -85,20 +100,5 @@ impl Peer {
     pub fn set_response_limit(&mut self, byte_count: usize) {
         let limit = byte_count.clamp(DEFAULT_RESPONSE_BYTES, MAX_RESPONSE_BYTES);
         self.response_limit = limit.next_power_of_two().min(MAX_RESPONSE_BYTES);
-    }
-
-    pub fn schedule_poll(&mut self, is_changing: bool, now: Timestamp) {
-        self.poll_interval = if is_changing {
-            MIN_POLL_INTERVAL
-        } else {
-            (self.poll_interval * 2).min(MAX_POLL_INTERVAL)
-        };
-        self.next_poll_time = Some(now + self.poll_interval);
-    }
-
-    /// Restarts the backoff of availability requests.
-    pub fn poll_soon(&mut self, now: Timestamp) {
-        self.poll_interval = MIN_POLL_INTERVAL;
-        self.next_poll_time = self.next_poll_time.map(|time| time.min(now + MIN_POLL_INTERVAL));
     }
 }

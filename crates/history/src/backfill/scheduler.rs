@@ -7,70 +7,22 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use cassowary_types::Timestamp;
-use cassowary_types::p2p::PeerId;
+use cassowary_types::p2p::{LinkLoad, PeerId};
 use rand::SeedableRng;
 
+use super::action::{Action, Failure, Ticket};
 use super::inventory::{Inventory, Item, ItemKind};
 use super::limits::*;
-use super::peer::Peer;
+use super::peer::{Claims, Peer};
 use super::selection::{DownloadOrder, Selector};
 use super::trials::{ClaimClass, TrialCredit};
+use super::window::RequestWindow;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct SchedulerOptions {
     pub order: DownloadOrder,
     /// Must differ between nodes, or they all request the same items.
     pub seed: u64,
-}
-
-/// Identifies a request from its `Action` until `handle_failure`, `handle_invalid` or
-/// `handle_stored` ends it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Ticket(u64);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Action {
-    /// Ask what `peer` has, and report the result to `handle_availability`.
-    Poll {
-        peer: PeerId,
-    },
-    Request {
-        ticket: Ticket,
-        peer: PeerId,
-        item: Item,
-        max_bytes: usize,
-        timeout: Duration,
-    },
-    /// `peer` repeatedly failed to deliver what it announced.
-    ReportBrokenClaim {
-        peer: PeerId,
-    },
-    /// The first response of `peer` was verified.
-    ReportSource {
-        peer: PeerId,
-    },
-    /// Too few peers deliver.
-    FindPeers,
-    /// Whether to keep `peer` connected when the peer table is full.
-    Protect {
-        peer: PeerId,
-        is_protected: bool,
-    },
-}
-
-/// An outcome that does not prove the peer hostile.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Failure {
-    Busy,
-    Unavailable,
-    /// The item has `byte_count` bytes, more than the request allowed.
-    TooLarge {
-        byte_count: usize,
-    },
-    /// A timeout or a broken stream.
-    NoResponse,
-    /// The node has no use for the response any more.
-    Obsolete,
 }
 
 #[derive(Debug)]
@@ -94,11 +46,15 @@ struct Request {
 struct Load {
     open_count: usize,
     in_flight_count: usize,
+    /// Those in flight that are not stragglers. Silent peers must not occupy a small window.
+    window_count: usize,
     reserved_bytes: usize,
 }
 
 impl Load {
-    fn add_request(&mut self, request: &Request) {
+    fn add_request(&mut self, request: &Request, now: Timestamp) {
+        let is_timely = request.straggler_time.is_some_and(|time| now < time);
+        self.window_count += usize::from(request.is_in_flight && is_timely);
         self.open_count += 1;
         self.in_flight_count += usize::from(request.is_in_flight);
         self.reserved_bytes += request.reserved_bytes;
@@ -111,6 +67,7 @@ pub struct Scheduler {
     peers: BTreeMap<PeerId, Peer>,
     requests: BTreeMap<Ticket, Request>,
     next_ticket: u64,
+    window: RequestWindow,
     mean_latency: Duration,
     trial_credit: TrialCredit,
     /// When a response was last stored or items began to be missing. `None` while none is.
@@ -130,6 +87,7 @@ impl Scheduler {
             peers: BTreeMap::new(),
             requests: BTreeMap::new(),
             next_ticket: 0,
+            window: RequestWindow::default(),
             mean_latency: TARGET_LATENCY,
             trial_credit: TrialCredit::default(),
             last_progress_time: None,
@@ -145,11 +103,7 @@ impl Scheduler {
         &self.selector.missing
     }
 
-    /// Replaces the missing items. If there are new ones, every peer is polled again soon.
-    pub fn set_missing(&mut self, missing: Inventory, now: Timestamp) {
-        if missing.iter_difference(&self.selector.missing).next().is_some() {
-            self.peers.values_mut().for_each(|peer| peer.poll_soon(now));
-        }
+    pub fn set_missing(&mut self, missing: Inventory) {
         self.selector.set_missing(missing);
     }
 
@@ -160,9 +114,14 @@ impl Scheduler {
 
     /// Returns the number of requests in flight and the bytes reserved for all open requests.
     pub fn get_load(&self) -> (usize, usize) {
-        let mut load = Load::default();
-        self.requests.values().for_each(|request| load.add_request(request));
+        let load = self.sum_requests(Timestamp::ZERO);
         (load.in_flight_count, load.reserved_bytes)
+    }
+
+    fn sum_requests(&self, now: Timestamp) -> Load {
+        let mut load = Load::default();
+        self.requests.values().for_each(|request| load.add_request(request, now));
+        load
     }
 
     /// Returns the time at which `poll_actions` must be called again at the latest.
@@ -176,7 +135,7 @@ impl Scheduler {
 
     /// Returns whether a peer announces any of the missing items.
     pub fn has_source(&self) -> bool {
-        self.peers.values().any(|peer| peer.inventory.intersects(&self.selector.missing))
+        self.peers.values().any(|peer| peer.claims.items.intersects(&self.selector.missing))
     }
 
     pub fn iter_proven_peers(&self) -> impl Iterator<Item = PeerId> {
@@ -196,39 +155,32 @@ impl Scheduler {
     pub fn remove_peer(&mut self, peer: PeerId) {
         self.protected_peers.remove(&peer);
         if let Some(removed) = self.peers.remove(&peer) {
-            self.selector.update_holders(removed.get_counted_items(), &Inventory::default());
+            self.selector.update_holders(removed.claims.get_counted_items(), &Inventory::default());
             self.source_change_time.take_if(|_| !removed.is_on_trial());
         }
     }
 
-    /// Ends an `Action::Poll`. `inventory` is `None` if the peer did not answer. A peer that
-    /// `is_downloading` is polled often, also while its inventory does not change.
-    pub fn handle_availability(
-        &mut self,
-        peer: PeerId,
-        inventory: Option<Inventory>,
-        is_downloading: bool,
-        now: Timestamp,
-    ) {
+    pub fn set_claims(&mut self, peer: PeerId, claims: Claims) {
         let Some(peer) = self.peers.get_mut(&peer) else { return };
-        let is_ignored = is_downloading && self.selector.order == DownloadOrder::HoldersOnly;
-        let inventory = if is_ignored { Some(Inventory::default()) } else { inventory };
-        let inventory = inventory.filter(|inventory| *inventory != peer.inventory);
-        peer.schedule_poll(is_downloading || inventory.is_some(), now);
-        let old_items = peer.get_counted_items().clone();
-        peer.is_downloading = is_downloading;
-        if let Some(inventory) = inventory {
-            peer.claim_class = ClaimClass::classify_inventory(&inventory);
-            peer.inventory = inventory;
-        }
-        self.selector.update_holders(&old_items, peer.get_counted_items());
+        self.selector.update_holders(peer.claims.get_counted_items(), claims.get_counted_items());
+        peer.claim_class = ClaimClass::classify_inventory(&claims.items);
+        peer.claims = claims;
     }
 
-    /// Moves the next `Action::Poll` of `peer` to `time` if it is later.
-    pub fn schedule_poll_by(&mut self, peer: PeerId, time: Timestamp) {
-        if let Some(peer) = self.peers.get_mut(&peer) {
-            peer.next_poll_time = peer.next_poll_time.map(|next_time| next_time.min(time));
+    /// Ends an `Action::Poll`. The next one for `peer` is due at `next_poll_time`.
+    pub fn finish_poll(&mut self, peer: PeerId, next_poll_time: Timestamp) {
+        self.peers.entry(peer).and_modify(|peer| peer.next_poll_time = Some(next_poll_time));
+    }
+
+    pub fn handle_link_load(&mut self, load: LinkLoad, now: Timestamp) {
+        if let Some(delay) = load.queueing_delay.filter(|_| !self.requests.is_empty()) {
+            self.window.record_delay(delay, self.sum_requests(now).window_count);
         }
+    }
+
+    /// Returns the number of requests that may be in flight.
+    pub fn get_window_size(&self) -> usize {
+        self.window.get_size()
     }
 
     /// Records that the response has arrived. Its bytes stay reserved until the ticket ends.
@@ -285,18 +237,18 @@ impl Scheduler {
             Failure::TooLarge { .. } => {}
             Failure::Busy => {
                 peer.response_rate /= 2.0;
-                peer.ready_time = now
-                    + peer.busy_backoff.record_failure(
-                        MIN_BACKOFF..=MAX_BUSY_BACKOFF,
-                        now,
-                        &mut self.selector.random,
-                    );
+                // It keeps its turn, or each refusal would cost a round of trials of forgers.
+                peer.busy_backoff.record_failure(
+                    MIN_BACKOFF..=MAX_BUSY_BACKOFF,
+                    now,
+                    &mut self.selector.random,
+                );
                 return;
             }
             Failure::Unavailable => {
-                let old_items = peer.get_counted_items().clone();
-                peer.inventory.remove(request.item);
-                self.selector.update_holders(&old_items, peer.get_counted_items());
+                let old_items = peer.claims.get_counted_items().clone();
+                peer.claims.items.remove(request.item);
+                self.selector.update_holders(&old_items, peer.claims.get_counted_items());
             }
             Failure::NoResponse => (peer.verified_count, peer.response_rate) = (0, 0.0),
         }
@@ -304,7 +256,7 @@ impl Scheduler {
             self.actions.push(Action::Protect { peer: request.peer, is_protected: false });
         }
         peer.set_response_limit(0);
-        peer.ready_time = now
+        peer.turn_time = now
             + peer.failure_backoff.record_failure(
                 MIN_BACKOFF..=MAX_FAILURE_BACKOFF,
                 now,
@@ -367,12 +319,12 @@ impl Scheduler {
         }
         let (mut source_count, mut candidate_count) = (0, 0);
         for peer in self.peers.values() {
-            let has_items = peer.inventory.intersects(missing);
+            let has_items = peer.claims.items.intersects(missing);
             source_count += usize::from(has_items && !peer.is_on_trial());
             let is_usable = peer.failure_backoff.get_failure_count() == 0
                 && (!peer.is_on_trial() || self.trial_credit.has_credit(peer.claim_class));
             // Anyone can say that it is downloading, and without items it never gets a trial.
-            let is_growing = peer.is_downloading && !peer.inventory.is_empty();
+            let is_growing = peer.claims.is_downloading && !peer.claims.items.is_empty();
             candidate_count += usize::from((has_items || is_growing) && is_usable);
         }
         candidate_count < MAX_CANDIDATE_COUNT
@@ -407,26 +359,28 @@ impl Scheduler {
     fn assign_items(&mut self, stall_time: Duration, now: Timestamp, actions: &mut Vec<Action>) {
         self.trial_credit.refill(self.iter_proven_peers().count(), stall_time, now);
 
-        // Proven peers by throughput, then peers on trial by their waiting time. Failures count only
-        // through the backoff: new identities have none, and would always take the credit first.
-        let mut ready_peers: Vec<_> = (self.peers.iter())
-            .filter(|(_, peer)| peer.ready_time <= now && !peer.inventory.is_empty())
-            .map(|(id, peer)| {
-                let rate = if peer.is_on_trial() { 0.0 } else { peer.response_rate };
-                (std::cmp::Reverse((rate * 1000.0) as u64), peer.ready_time, *id)
-            })
+        // The next request goes to the peer that will soonest be idle. Of idle ones, peers on trial go
+        // first, by their waiting time, and then the fastest. Failures count only through the
+        // backoff: new identities have none, and would always take the credit first.
+        let get_rank = |scheduler: &Self, id: PeerId| {
+            let peer = &scheduler.peers[&id];
+            let requests = scheduler.requests.values();
+            let in_flight_count = requests.filter(|it| it.is_in_flight && it.peer == id).count();
+            let response_time = peer.get_response_interval();
+            (response_time * in_flight_count as u32, response_time, peer.turn_time, id)
+        };
+        let mut ready_peers: BTreeSet<_> = (self.peers.iter())
+            .filter(|(_, peer)| peer.get_ready_time() <= now && !peer.claims.items.is_empty())
+            .map(|(id, _)| get_rank(self, *id))
             .collect();
-        ready_peers.sort_unstable();
-        // One request per peer and round, so that the first peers do not use up the totals.
-        while !ready_peers.is_empty() {
-            ready_peers.retain(|(.., id)| {
-                let action = self.assign_item(*id, now);
-                actions.extend(action);
-                action.is_some()
-            });
+        while let Some((.., id)) = ready_peers.pop_first() {
+            if let Some(action) = self.assign_item(id, now) {
+                actions.push(action);
+                ready_peers.insert(get_rank(self, id));
+            }
         }
 
-        let ready_times = self.peers.values().map(|peer| peer.ready_time);
+        let ready_times = self.peers.values().map(Peer::get_ready_time);
         let straggler_times = self.requests.values().filter_map(|request| request.straggler_time);
         let credit_time =
             self.trial_credit.is_any_exhausted().then_some(now + STALLED_TRIAL_INTERVAL);
@@ -437,32 +391,35 @@ impl Scheduler {
     }
 
     /// Returns the load of peer `id` if the limits allow it another request.
-    fn check_limits(&self, id: PeerId, peer: &Peer) -> Option<Load> {
+    fn check_limits(&self, id: PeerId, peer: &Peer, now: Timestamp) -> Option<Load> {
         let [mut own, mut trials, mut large, mut total] = [Load::default(); 4];
         for request in self.requests.values() {
-            total.add_request(request);
+            total.add_request(request, now);
             if request.is_trial {
-                trials.add_request(request);
+                trials.add_request(request, now);
             }
             if request.reserved_bytes > LARGE_RESPONSE_BYTES {
-                large.add_request(request);
+                large.add_request(request, now);
             }
             if request.peer == id {
-                own.add_request(request);
+                own.add_request(request, now);
             }
         }
         let free_count = MAX_REQUESTS.saturating_sub(total.in_flight_count);
         let free_bytes = MAX_RESERVED_BYTES.saturating_sub(total.reserved_bytes);
         let is_allowed = if peer.is_on_trial() {
             self.trial_credit.has_credit(peer.claim_class)
+                && (2 * trials.window_count < self.window.get_size()
+                    || self.iter_proven_peers().next().is_none())
                 && trials.in_flight_count < MAX_REQUESTS / 2
                 && trials.reserved_bytes + peer.response_limit <= MAX_TRIAL_RESERVED_BYTES
         } else {
             // A peer holds no more than remains free, so stalling peers never hold everything.
-            own.in_flight_count < peer.get_window().min(free_count)
+            own.in_flight_count < peer.get_window_share().min(free_count)
                 && own.reserved_bytes <= free_bytes.saturating_sub(peer.response_limit)
         };
         let has_capacity = free_count > 0
+            && total.window_count < self.window.get_size()
             && own.open_count < peer.get_allowance()
             && total.open_count < MAX_OPEN_REQUESTS
             && peer.response_limit <= free_bytes
@@ -476,7 +433,7 @@ impl Scheduler {
         let is_replaceable = |request: &Request| {
             request.straggler_time.is_some_and(|time| time <= now)
                 && self.selector.missing.contains(request.item)
-                && peer.inventory.contains(request.item)
+                && peer.claims.items.contains(request.item)
                 && (self.requests.values().filter(|other| other.item == request.item))
                     .all(|other| other.is_in_flight && other.peer != id)
         };
@@ -487,12 +444,12 @@ impl Scheduler {
 
     fn assign_item(&mut self, id: PeerId, now: Timestamp) -> Option<Action> {
         let peer = self.peers.get(&id)?;
-        let own_load = self.check_limits(id, peer)?;
+        let own_load = self.check_limits(id, peer, now)?;
         let straggler = self.find_straggler(id, peer, now);
         let straggler_item = straggler.map(|ticket| self.requests[&ticket].item);
         // A second copy costs bytes, so it is only for an idle peer or an item that a client needs.
         let item = (straggler_item.filter(|item| self.selector.prioritized.contains(item)))
-            .or_else(|| self.selector.select_item(&peer.inventory))
+            .or_else(|| self.selector.select_item(&peer.claims.items))
             .or(straggler_item.filter(|_| own_load.in_flight_count == 0))?;
         if let Some(ticket) = straggler.filter(|_| straggler_item == Some(item)) {
             self.requests.entry(ticket).and_modify(|request| request.straggler_time = None);

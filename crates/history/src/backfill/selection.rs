@@ -103,7 +103,10 @@ impl Selector {
             Some((self.ranks[kind as usize][index as usize] / ONE_HOLDER, Item { kind, index }))
         });
         let best = match order {
-            DownloadOrder::RarestFirst => candidates.min(),
+            // Payloads that the swarm has follow all blocks and records, which clients need first.
+            DownloadOrder::RarestFirst => candidates.min_by_key(|&(holder_count, item)| {
+                (holder_count > 0 && item.kind == ItemKind::Payloads, holder_count, item)
+            }),
             DownloadOrder::NewestFirst | DownloadOrder::HoldersOnly => candidates.next(),
         };
         best.map(|(_, item)| item)

@@ -11,7 +11,7 @@ use super::*;
 fn peer_that_timed_out_once_gets_a_turn_among_renewed_forgers() {
     let (mut scheduler, mut inventory) = (Scheduler::new(Default::default()), Inventory::default());
     inventory.insert(Item { kind: ItemKind::Chunk, index: 0 });
-    scheduler.set_missing(inventory.clone(), Duration::ZERO);
+    scheduler.set_missing(inventory.clone());
     let honest_peer = PeerId(Root::ZERO);
     let mut honest_request_count = 0;
     for step in 0..=u8::MAX {
@@ -19,7 +19,7 @@ fn peer_that_timed_out_once_gets_a_turn_among_renewed_forgers() {
         let (peer, now) =
             (PeerId(Root::repeat_byte(step)), Duration::from_millis(125) * step.into());
         scheduler.add_peer(peer, now);
-        scheduler.handle_availability(peer, Some(inventory.clone()), false, now);
+        scheduler.set_claims(peer, Claims { items: inventory.clone(), ..Claims::default() });
         for action in scheduler.poll_actions(now) {
             match action {
                 Action::Request { ticket, peer, .. } if peer == honest_peer => {

@@ -72,7 +72,7 @@ impl TrialCredit {
         let interval = match proven_peer_count {
             0 if is_stalled => STALLED_TRIAL_INTERVAL,
             count if is_stalled || count < MIN_SOURCE_COUNT => SCARCE_SOURCE_TRIAL_INTERVAL,
-            _ => TRIAL_INTERVAL,
+            count => TRIAL_INTERVAL * count.div_ceil(TARGET_SOURCE_COUNT) as u32,
         };
         let elapsed = now.saturating_sub(std::mem::replace(&mut self.last_refill_time, now));
         self.add_to_each_class(elapsed.div_duration_f64(interval));

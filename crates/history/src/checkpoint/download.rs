@@ -9,8 +9,9 @@ use cassowary_types::p2p::{PeerId, Refusal, RequestError};
 use cassowary_types::{Checkpoint, NetworkConfig, Timestamp};
 
 use super::assembly::Assembly;
+use crate::backfill::limits::{MIN_ANNOUNCEMENT_INTERVAL, POLL_RETRY_INTERVAL};
 use crate::backfill::{
-    Action, Inventory, Item, ItemKind, ItemSet, Scheduler, SchedulerOptions, Ticket,
+    Action, Claims, Inventory, Item, ItemKind, ItemSet, Scheduler, SchedulerOptions, Ticket,
 };
 use crate::messages::{
     CheckpointPieceRequest, CheckpointStatus, CheckpointStatusRequest, HistoryQuery,
@@ -22,8 +23,6 @@ pub const REFUSAL_TIMEOUT: Duration = Duration::from_secs(30);
 const REPLAY_REQUEST_INTERVAL: Duration = Duration::from_millis(1500);
 /// While a peer offers the state, the node looks for others only after this time without a piece.
 const SEARCH_DELAY: Duration = Duration::from_secs(3);
-/// The interval of status requests to a peer whose answer does not change doubles up to this value.
-const MAX_STATUS_INTERVAL: Duration = Duration::from_secs(2);
 /// Above the piece count of the largest state.
 const MAX_PIECE_COUNT: u64 = 4096;
 
@@ -81,7 +80,7 @@ impl CheckpointDownload {
     ) -> Self {
         let assembly = Assembly::new(checkpoint, config, registry);
         let mut scheduler = Scheduler::new(options);
-        scheduler.set_missing(to_inventory(assembly.get_missing_pieces()), now);
+        scheduler.set_missing(to_inventory(assembly.get_missing_pieces()));
         Self {
             scheduler,
             checkpoint,
@@ -153,14 +152,15 @@ impl CheckpointDownload {
         let answer = match result {
             Ok(status) => Ok(status),
             Err(RequestError::Refused(refusal)) => Err(refusal),
-            Err(_) => return self.scheduler.handle_availability(peer, None, false, now),
+            Err(_) => return self.scheduler.finish_poll(peer, now + POLL_RETRY_INTERVAL),
         };
         let piece_count = if answer == Ok(CheckpointStatus::Ready) { MAX_PIECE_COUNT } else { 0 };
-        let inventory = to_inventory((0..piece_count).collect());
-        let is_changing = answer == Ok(CheckpointStatus::NeedsReplay);
-        self.scheduler.handle_availability(peer, Some(inventory), is_changing, now);
+        let items = to_inventory((0..piece_count).collect());
+        self.scheduler.set_claims(peer, Claims { items, ..Claims::default() });
         // A peer that refuses may be joining from an earlier checkpoint, and then soon serves it.
-        self.scheduler.schedule_poll_by(peer, now + MAX_STATUS_INTERVAL);
+        let is_changing = answer == Ok(CheckpointStatus::NeedsReplay);
+        let interval = if is_changing { MIN_ANNOUNCEMENT_INTERVAL } else { POLL_RETRY_INTERVAL };
+        self.scheduler.finish_poll(peer, now + interval);
         self.answers.insert(peer, answer);
 
         let is_refusal = |answer: &Result<_, Refusal>| answer.is_err_and(|r| r != Refusal::Busy);
@@ -199,7 +199,7 @@ impl CheckpointDownload {
         self.scheduler.handle_stored(ticket, now);
         self.last_progress_time = now;
         let outcome = self.assembly.try_finish();
-        self.scheduler.set_missing(to_inventory(self.assembly.get_missing_pieces()), now);
+        self.scheduler.set_missing(to_inventory(self.assembly.get_missing_pieces()));
         self.result = outcome?;
         Ok(())
     }

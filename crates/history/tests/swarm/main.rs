@@ -6,7 +6,7 @@ mod model;
 
 use std::time::Duration;
 
-use cassowary_history::backfill::{Action, DownloadOrder, Inventory, ItemKind, Scheduler};
+use cassowary_history::backfill::{Action, Claims, DownloadOrder, Inventory, ItemKind, Scheduler};
 use cassowary_types::p2p::PeerId;
 use cassowary_types::{Root, Timestamp};
 use model::{REFERENCE, Scenario, get_p99_ratio, run_swarm};
@@ -60,10 +60,10 @@ fn downloading_peers_that_announce_nothing_do_not_end_the_search() {
     let (mut scheduler, now) = (Scheduler::new(Default::default()), Timestamp::ZERO);
     let mut missing = Inventory::default();
     missing[ItemKind::Chunk] = (0..100).collect();
-    scheduler.set_missing(missing, now);
+    scheduler.set_missing(missing);
     for peer in (0..40).map(|byte| PeerId(Root::repeat_byte(byte))) {
         scheduler.add_peer(peer, now);
-        scheduler.handle_availability(peer, Some(Inventory::default()), true, now);
+        scheduler.set_claims(peer, Claims { is_downloading: true, ..Claims::default() });
     }
     assert!(scheduler.poll_actions(now).contains(&Action::FindPeers));
 }

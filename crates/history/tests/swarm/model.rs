@@ -6,17 +6,20 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cassowary_history::backfill::limits::{MAX_REQUESTS, MAX_RESERVED_BYTES, MAX_UPLOAD_BYTES};
+use cassowary_history::backfill::limits::{
+    MAX_REQUESTS, MAX_RESERVED_BYTES, MAX_UPLOAD_BYTES, MIN_ANNOUNCEMENT_INTERVAL,
+};
 use cassowary_history::backfill::{
-    Action, DownloadOrder, Failure, Inventory, Item, ItemKind, RecentUploads, Scheduler,
+    Action, Announcer, Claims, DownloadOrder, Failure, Inventory, Item, ItemKind, Scheduler,
     SchedulerOptions, Ticket, UploadClass, UploadQueue,
 };
-use cassowary_types::p2p::{InboundId, PeerId};
+use cassowary_types::p2p::{InboundId, LinkLoad, PeerId};
 use cassowary_types::{Root, Timestamp};
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
 const TICK: Duration = Duration::from_millis(10);
+const TICKS_PER_LINK_LOAD: u128 = 10;
 const CHUNK_BYTES: usize = 400_000;
 const MBIT_S: f64 = 1e6 / 8.0;
 const JOINER_DOWNLOAD: f64 = 200.0 * MBIT_S;
@@ -74,7 +77,7 @@ struct Request {
 enum Event {
     Connect(usize, PeerId),
     Poll(usize, PeerId),
-    Availability(usize, PeerId, Inventory, bool),
+    Availability(usize, PeerId, Claims),
     Request(Request),
     Response(Request),
     Checked(Request),
@@ -90,7 +93,7 @@ struct Node {
     held: Inventory,
     scheduler: Scheduler,
     uploads: UploadQueue<Request>,
-    recent_uploads: RecentUploads,
+    announcer: Announcer,
     peers: Vec<usize>,
     received_bytes: usize,
     has_input: bool,
@@ -103,6 +106,8 @@ struct Swarm {
     events: BTreeMap<(Timestamp, u64), Event>,
     /// With the bytes that remain.
     transfers: Vec<(Request, f64)>,
+    /// The identity that each unanswered availability request went to.
+    polled_peers: BTreeMap<InboundId, PeerId>,
     next_id: u64,
     random: Xoshiro256PlusPlus,
     /// What any joiner holds.
@@ -170,14 +175,14 @@ impl Swarm {
                 held: everything.clone(),
                 scheduler: Scheduler::new(options),
                 uploads: UploadQueue::default(),
-                recent_uploads: RecentUploads::default(),
+                announcer: Announcer::default(),
                 peers: Vec::new(),
                 received_bytes: 0,
                 has_input: true,
             };
             if role == Role::Joiner {
                 node.arrival_time = scenario.arrival_window.mul_f64(random.random());
-                node.scheduler.set_missing(std::mem::take(&mut node.held), Timestamp::ZERO);
+                node.scheduler.set_missing(std::mem::take(&mut node.held));
             }
             node
         };
@@ -189,6 +194,7 @@ impl Swarm {
             nodes,
             events,
             transfers,
+            polled_peers: BTreeMap::new(),
             next_id,
             random,
             spread,
@@ -214,13 +220,35 @@ impl Swarm {
         }
         for index in 0..self.nodes.len() {
             let node = &mut self.nodes[index];
-            let deadlines = [node.scheduler.get_deadline(), node.uploads.get_deadline(now - TICK)];
+            let deadlines = [
+                node.scheduler.get_deadline(),
+                node.uploads.get_deadline(),
+                node.announcer.get_deadline(),
+            ];
             let is_due = deadlines.into_iter().flatten().any(|time| time <= now);
             if node.arrival_time <= now && (std::mem::take(&mut node.has_input) || is_due) {
                 self.poll_node(index);
             }
         }
         self.advance_transfers();
+        if (now.as_millis() / TICK.as_millis()).is_multiple_of(TICKS_PER_LINK_LOAD) {
+            self.report_link_loads();
+        }
+    }
+
+    /// The model's links have no queues.
+    fn report_link_loads(&mut self) {
+        let (mut queued_bytes, now) = (vec![0; self.nodes.len()], self.now);
+        for (request, remaining) in &self.transfers {
+            queued_bytes[get_index(request.server)] += *remaining as usize;
+        }
+        for (index, queued_upload_bytes) in queued_bytes.into_iter().enumerate() {
+            let node = self.get_node_for_input(index);
+            let (upload_rate, queueing_delay) = (Some(node.upload_rate), Some(Duration::ZERO));
+            let load = LinkLoad { upload_rate, queued_upload_bytes, queueing_delay };
+            node.uploads.handle_link_load(load);
+            node.scheduler.handle_link_load(load, now);
+        }
     }
 
     /// Connects to random honest nodes that have arrived and have room.
@@ -283,8 +311,10 @@ impl Swarm {
         }
         let node = &mut self.nodes[index];
         while let Some((id, request)) = node.uploads.pop(now) {
-            node.uploads.start_sending(id, CHUNK_BYTES, now);
-            node.recent_uploads.record_upload(request.item, now);
+            node.uploads.start_sending(id, CHUNK_BYTES);
+            if node.scheduler.get_missing().is_empty() {
+                node.announcer.record_upload(request.item, now);
+            }
             self.transfers.push((request, CHUNK_BYTES as f64));
         }
         let (request_count, reserved_bytes) = node.scheduler.get_load();
@@ -292,6 +322,20 @@ impl Swarm {
         assert!(node.uploads.get_load().1 <= MAX_UPLOAD_BYTES);
         for (_, request) in node.uploads.take_refused(now) {
             self.schedule(get_delay(index, request.client), Event::Failure(request, Failure::Busy));
+        }
+        let node = &mut self.nodes[index];
+        let (requests, recent_uploads) = node.announcer.take_due_requests(now);
+        let claims = Claims {
+            items: node.held.clone(),
+            recent_uploads: recent_uploads.clone(),
+            is_downloading: node.role != Role::Holder && node.completion_time.is_none(),
+        };
+        for (client, id) in requests {
+            let (client, server) = (get_index(client), self.polled_peers.remove(&id).unwrap());
+            self.schedule(
+                get_delay(index, client),
+                Event::Availability(client, server, claims.clone()),
+            );
         }
     }
 
@@ -307,28 +351,22 @@ impl Swarm {
                 self.get_node_for_input(index).scheduler.add_peer(peer, now)
             }
             Event::Poll(index, peer) => {
-                let server = &mut self.nodes[get_index(peer)];
-                let is_downloading =
-                    server.role != Role::Holder && server.completion_time.is_none();
-                let mut held = server.held.clone();
-                let hidden = server.recent_uploads.get_hidden_items(create_peer_id(index, 0), now);
-                if let Some(items) =
-                    hidden.filter(|_| !is_downloading && server.uploads.is_congested(now))
-                {
-                    items.iter_difference(&Inventory::default()).for_each(|it| held.remove(it));
-                }
-                let event = Event::Availability(index, peer, held, is_downloading);
-                self.schedule(get_delay(index, get_index(peer)), event);
+                self.next_id += 1;
+                let id = InboundId(self.next_id);
+                self.polled_peers.insert(id, peer);
+                let server = self.get_node_for_input(get_index(peer));
+                let is_honest = matches!(server.role, Role::Holder | Role::Joiner);
+                server.announcer.push(id, create_peer_id(index, 0), is_honest, now);
             }
-            Event::Availability(index, peer, inventory, is_downloading) => {
+            Event::Availability(index, peer, claims) => {
                 let scheduler = &mut self.get_node_for_input(index).scheduler;
-                scheduler.handle_availability(peer, Some(inventory), is_downloading, now);
+                scheduler.set_claims(peer, claims);
+                scheduler.finish_poll(peer, now + MIN_ANNOUNCEMENT_INTERVAL);
             }
             Event::Request(request) => {
                 let (server, client) =
                     (get_index(request.server), create_peer_id(request.client, 0));
-                let Node { uploads, recent_uploads, .. } = self.get_node_for_input(server);
-                recent_uploads.record_request(client, request.item, now);
+                let Node { uploads, .. } = self.get_node_for_input(server);
                 uploads.push(request.id, client, UploadClass::Backfill, 1 << 20, request, now);
             }
             Event::Response(request) => {

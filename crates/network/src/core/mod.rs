@@ -218,6 +218,7 @@ impl NetworkCore {
         if self.now >= self.next_tick_at {
             self.handle_tick();
         }
+        self.report_link_load();
         loop {
             self.run_peer_actions();
             self.run_relay();
@@ -225,7 +226,8 @@ impl NetworkCore {
                 break;
             }
         }
-        self.idle_until = self.next_tick_at.min(self.relay.get_next_deadline());
+        let deadline = self.next_tick_at.min(self.relay.get_next_deadline());
+        self.idle_until = self.requests.next_report_at.map_or(deadline, |time| time.min(deadline));
     }
 
     /// Returns whether the transport had any event.

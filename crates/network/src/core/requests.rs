@@ -15,10 +15,11 @@ use crate::peers::Observation;
 use crate::quic::{ConnectionId, Queue, Record, Request};
 
 /// Indexed by the `Record::kind` of a request: its service, which lane answers, and in which queue.
-const SERVICES: [(Service, LaneId, Queue); 3] = [
+const SERVICES: [(Service, LaneId, Queue); 4] = [
     (Service::Chain, LaneId::Live, Queue::Repair),
     (Service::FinalizedBlocks, LaneId::History, Queue::FinalizedBlocks),
     (Service::History, LaneId::History, Queue::History),
+    (Service::Checkpoint, LaneId::History, Queue::FinalizedBlocks),
 ];
 /// Indexed by the `Record::kind` of a response.
 const STATUSES: [Result<(), Refusal>; 5] = [
@@ -68,9 +69,20 @@ pub(super) struct Requests {
     last_inbound_id: u64,
     /// Indexed by `LaneId`.
     outbound_counts: [usize; 2],
+    /// The history lane's outbound requests that allow more than `SMALL_RESPONSE_BYTES`.
+    downloads: BTreeSet<RequestId>,
+    /// The time of the next `NetworkEvent::LinkLoad`.
+    pub next_report_at: Option<Timestamp>,
 }
 
 impl Requests {
+    fn remove_outbound_request(&mut self, lane: LaneId, id: RequestId) {
+        self.outbound_counts[lane as usize] -= 1;
+        if lane == LaneId::History {
+            self.downloads.remove(&id);
+        }
+    }
+
     /// Returns the requests and the response bytes of a lane, for one peer or for all.
     fn get_usage(&self, lane: LaneId, peer: Option<PeerId>) -> (usize, usize) {
         let requests = self.inbound.values();
@@ -108,7 +120,12 @@ impl NetworkCore {
                 let request =
                     Request { lane, id, record, max_response_bytes, timeout, has_priority };
                 if self.transport.send_request(state.connection, request) {
-                    return *count += 1;
+                    *count += 1;
+                    if lane == LaneId::History && max_response_bytes > SMALL_RESPONSE_BYTES {
+                        self.requests.downloads.insert(id);
+                        self.schedule_link_load();
+                    }
+                    return;
                 }
                 RequestError::Disconnected
             }
@@ -116,9 +133,29 @@ impl NetworkCore {
         self.deliver_response(lane, id, peer, Err(error));
     }
 
+    fn schedule_link_load(&mut self) {
+        self.requests.next_report_at.get_or_insert(self.now + LINK_LOAD_INTERVAL);
+    }
+
+    pub(super) fn report_link_load(&mut self) {
+        if self.requests.next_report_at.take_if(|time| *time <= self.now).is_none() {
+            return;
+        }
+        let is_downloading = !self.requests.downloads.is_empty();
+        let load = self.transport.measure_load(is_downloading);
+        // Reports would otherwise pile up in a stopped lane.
+        if self.count_events(LaneId::History) < MAX_INBOUND_REQUESTS {
+            self.push_event(LaneId::History, NetworkEvent::LinkLoad(load));
+        }
+        if is_downloading || self.requests.get_usage(LaneId::History, None).1 > 0 {
+            self.schedule_link_load();
+        }
+    }
+
     pub(super) fn cancel_request(&mut self, lane: LaneId, id: RequestId) {
-        self.requests.outbound_counts[lane as usize] -=
-            usize::from(self.transport.cancel_request(lane, id));
+        if self.transport.cancel_request(lane, id) {
+            self.requests.remove_outbound_request(lane, id);
+        }
     }
 
     pub(super) fn handle_response(
@@ -128,7 +165,7 @@ impl NetworkCore {
         peer: PeerId,
         result: Result<Record, RequestError>,
     ) {
-        self.requests.outbound_counts[lane as usize] -= 1;
+        self.requests.remove_outbound_request(lane, id);
         self.deliver_response(lane, id, peer, result.and_then(decode_response));
     }
 
@@ -240,6 +277,9 @@ impl NetworkCore {
                 request.transfer =
                     Some(Transfer { byte_count, started_at: self.now, unsent_bytes: byte_count });
                 request.deadline = self.now + RESPONSE_STALL_TIMEOUT;
+                if lane == LaneId::History && byte_count > SHORT_RESPONSE_BYTES {
+                    self.schedule_link_load();
+                }
                 return;
             }
             self.requests.inbound.remove(&id);

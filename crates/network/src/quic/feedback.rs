@@ -115,6 +115,8 @@ pub struct Path {
     pub in_flight_bytes: u64,
     /// The time since which packets have been in flight and none has been acknowledged.
     pub unacknowledged_since: Option<Instant>,
+    /// The latest queueing delay, until `Transport::measure_load` takes it.
+    pub unreported_delay: Option<Duration>,
 }
 
 impl Path {
@@ -126,6 +128,7 @@ impl Path {
             window: Window::new(now),
             in_flight_bytes: 0,
             unacknowledged_since: None,
+            unreported_delay: None,
         }
     }
 
@@ -192,6 +195,7 @@ impl Path {
         let is_ambiguous =
             !is_adjusted && self.in_flight_bytes == 0 && timer_delays.contains(&max_delay);
         let sample = DelaySample { sent_at: batch.sent_at, max_delay, is_ambiguous };
+        self.unreported_delay = Some(sample.get_likely_delay());
         self.window.record_sample(&sample, quic.min_rtt(), now);
         uplink.find_round(batch.sent_at).into_iter().for_each(|round| round.record_sample(sample));
     }

@@ -3,6 +3,7 @@
 mod config;
 mod connection;
 mod feedback;
+mod load;
 #[cfg(feature = "testing")]
 mod null_crypto;
 mod pacer;

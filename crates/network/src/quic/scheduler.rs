@@ -345,7 +345,7 @@ impl Transport {
     }
 
     /// Pings the next peer in rotation other than `busy_id`, an idle one if there is any.
-    fn ping_witness(&mut self, busy_id: ConnectionId) {
+    pub(super) fn ping_witness(&mut self, busy_id: ConnectionId) {
         let last = self.scheduler.last_witness;
         let candidates = self.connections.values().filter(|it| it.is_admitted && it.id != busy_id);
         if let Some((.., id)) =

@@ -146,6 +146,11 @@ impl Sender {
         messages.find(|message| message.stream == Some(stream)).map_or(0, Outgoing::count_bytes)
     }
 
+    /// Returns the bytes of the messages in `queue`, except those that wait for flow-control credit.
+    pub fn count_message_bytes(&self, queue: Queue) -> usize {
+        self.queues[queue as usize].messages.iter().map(Outgoing::count_bytes).sum()
+    }
+
     pub fn cancel_message(&mut self, quic: &mut Connection, stream: StreamId) {
         quic.send_stream(stream).reset(0u32.into()).ok();
         self.blocked_messages.retain(|(_, message)| message.stream != Some(stream));

@@ -280,6 +280,7 @@ impl TestNode {
                 let request = create_request(id.0, 0, Service::History, body.len());
                 return Some(NetworkCommand::Request(OutboundRequest { peer: *peer, ..request }));
             }
+            NetworkEvent::LinkLoad(_) => return None,
             _ => None,
         };
         self.events.push((now, event));

@@ -2,10 +2,14 @@
 //!
 //! One write job runs at a time. What is verified meanwhile shares the next one's fsync.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use cassowary_history::backfill::limits::{
+    MAX_ANNOUNCEMENT_INTERVAL, MIN_ANNOUNCEMENT_INTERVAL, POLL_RETRY_INTERVAL,
+};
 use cassowary_history::backfill::{
     Action, Failure, Item, ItemKind, Scheduler, SchedulerOptions, Ticket,
 };
@@ -21,7 +25,7 @@ use cassowary_types::{Decode, DecodeError, Slot, Timestamp};
 
 use super::coverage::{MissingPayloads, build_availability, list_claims, list_missing};
 use super::jobs::{ItemRequest, Task, VerifiedItem, Written};
-use super::outbox::{Outbox, POLL_TIMEOUT, Purpose, classify_failure};
+use super::outbox::{Outbox, POLL_TIMEOUT, Purpose};
 
 /// The coverage is read again at most this often, plus `REFRESH_TIME_PER_ITEM` for each missing
 /// item, which keeps that work a constant share of a download's time.
@@ -59,6 +63,8 @@ pub(super) struct Backfill {
     coverage_version: Option<u64>,
     next_refresh_time: Timestamp,
     availability: Availability,
+    /// The last announcement of each connected peer.
+    peer_availabilities: BTreeMap<PeerId, Availability>,
     advertised: HistoryCoverage,
     progress: HistoryProgress,
     /// When the current download began, and the items that it has stored.
@@ -78,6 +84,7 @@ impl Backfill {
             coverage_version: None,
             next_refresh_time: Timestamp::ZERO,
             availability: Availability::default(),
+            peer_availabilities: BTreeMap::new(),
             advertised: HistoryCoverage::default(),
             progress: HistoryProgress::default(),
             download: None,
@@ -112,14 +119,30 @@ impl Backfill {
         response: Option<Bytes>,
         now: Timestamp,
     ) -> Result<(), DecodeError> {
-        let availability =
-            response.map(|bytes| Availability::from_ssz_bytes(&bytes)).transpose()?;
-        let is_downloading = availability.as_ref().is_some_and(|it| it.is_downloading);
-        let claims = (availability.zip(self.anchor.as_ref())).map(|(availability, anchor)| {
-            list_claims(&availability, anchor, &self.missing_payloads)
-        });
-        self.scheduler.handle_availability(peer, claims, is_downloading, now);
+        let interval =
+            if response.is_some() { MIN_ANNOUNCEMENT_INTERVAL } else { POLL_RETRY_INTERVAL };
+        self.scheduler.finish_poll(peer, now + interval);
+        // After a lost announcement, the next request must not wait for a further change.
+        self.peer_availabilities.remove(&peer);
+        if let Some(bytes) = response {
+            self.peer_availabilities.insert(peer, Availability::from_ssz_bytes(&bytes)?);
+            self.update_claims(peer..=peer);
+        }
         Ok(())
+    }
+
+    /// What an announcement offers depends on the anchor and on the missing payloads.
+    fn update_claims(&mut self, peers: impl std::ops::RangeBounds<PeerId>) {
+        let Some(anchor) = &self.anchor else { return };
+        for (peer, availability) in self.peer_availabilities.range(peers) {
+            self.scheduler
+                .set_claims(*peer, list_claims(availability, anchor, &self.missing_payloads));
+        }
+    }
+
+    pub fn remove_peer(&mut self, peer: PeerId) {
+        self.scheduler.remove_peer(peer);
+        self.peer_availabilities.remove(&peer);
     }
 
     pub fn handle_item(
@@ -130,7 +153,7 @@ impl Backfill {
         now: Timestamp,
     ) {
         let failure = match result {
-            Err(error) => classify_failure(error),
+            Err(error) => error.into(),
             Ok(response) => match decode_size_notice(&response) {
                 Some(byte_count) => Failure::TooLarge { byte_count },
                 None => {
@@ -187,8 +210,11 @@ impl Backfill {
         for action in self.scheduler.poll_actions(now) {
             match action {
                 Action::Poll { peer } => {
-                    let (query, purpose) = (HistoryQuery::Availability(0), Purpose::Availability);
-                    outbox.send_query(peer, query, MAX_AVAILABILITY_BYTES, POLL_TIMEOUT, purpose);
+                    let query =
+                        HistoryQuery::Availability(self.peer_availabilities.contains_key(&peer));
+                    let (timeout, purpose) =
+                        (MAX_ANNOUNCEMENT_INTERVAL + POLL_TIMEOUT, Purpose::Availability);
+                    outbox.send_query(peer, query, MAX_AVAILABILITY_BYTES, timeout, purpose);
                 }
                 Action::Request { ticket, peer, item, max_bytes, timeout } => {
                     let Some(request) = self.build_request(ticket, peer, item) else {
@@ -203,6 +229,8 @@ impl Backfill {
         }
         let (request_count, reserved_bytes) = self.scheduler.get_load();
         metrics::gauge!("cassowary_history_requests_in_flight").set(request_count as f64);
+        metrics::gauge!("cassowary_history_request_window")
+            .set(self.scheduler.get_window_size() as f64);
         metrics::gauge!("cassowary_history_reserved_bytes").set(reserved_bytes as f64);
     }
 
@@ -267,7 +295,7 @@ impl Backfill {
         };
         metrics::gauge!("cassowary_history_missing_items").set(missing_count as f64);
         self.missing_payloads = missing_payloads;
-        self.scheduler
-            .set_missing(if is_anchor_current { missing } else { Default::default() }, now);
+        self.scheduler.set_missing(if is_anchor_current { missing } else { Default::default() });
+        self.update_claims(..);
     }
 }

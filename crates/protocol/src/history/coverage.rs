@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use cassowary_history::HistoryAnchor;
-use cassowary_history::backfill::{Inventory, Item, ItemKind, ItemSet, PAYLOAD_ITEM_SLOTS};
+use cassowary_history::backfill::{Claims, Inventory, Item, ItemKind, ItemSet, PAYLOAD_ITEM_SLOTS};
 use cassowary_history::messages::{Availability, Bitmap, MAX_ANNOUNCED_PAYLOAD_RANGES};
 use cassowary_storage::HistoryCoverage;
 use cassowary_types::constants::{SLOTS_PER_CHUNK, SLOTS_PER_PERIOD};
@@ -54,6 +54,7 @@ pub fn build_availability(coverage: &HistoryCoverage, missing: &Inventory) -> Av
         payload_ranges: (payload_ranges.into_iter().skip(skipped_range_count))
             .map(|range| range.into_inner())
             .collect(),
+        recent_uploads: Vec::new(),
     }
 }
 
@@ -62,7 +63,7 @@ pub(super) fn list_claims(
     availability: &Availability,
     anchor: &HistoryAnchor,
     missing_payloads: &MissingPayloads,
-) -> Inventory {
+) -> Claims {
     let (own_slot, peer_slot) = (anchor.get_slot(), availability.anchor_slot);
     let (own_period, peer_period) = (get_period(own_slot), get_period(peer_slot));
     let chunk_end = if peer_slot >= own_slot {
@@ -85,7 +86,11 @@ pub(super) fn list_claims(
     }
     claims[ItemKind::Payloads] =
         list_payload_claims(&availability.payload_ranges, own_slot, missing_payloads);
-    claims
+    let mut recent_uploads = Inventory::default();
+    for (kind, bitmap) in ItemKind::HISTORY.into_iter().zip(&availability.recent_uploads) {
+        recent_uploads[kind] = bitmap.to_set(kind.get_item_at(own_slot).index + 1);
+    }
+    Claims { items: claims, recent_uploads, is_downloading: availability.is_downloading }
 }
 
 /// Returns the items before `end_slot` that one of the ascending `ranges` contains, as a whole or

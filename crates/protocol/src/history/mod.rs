@@ -26,7 +26,7 @@ use cassowary_history::messages::CheckpointStatus;
 use cassowary_state::{Anchor, MAX_MANIFEST_BYTES, MAX_PIECE_BYTES, Registry};
 use cassowary_storage::StorageError;
 use cassowary_types::constants::MAX_BLOCK_BYTES;
-use cassowary_types::p2p::{NetworkCommand, NetworkEvent, PeerId, RequestError};
+use cassowary_types::p2p::{NetworkCommand, NetworkEvent, PeerId, Refusal, RequestError};
 use cassowary_types::{Checkpoint, Decode, Slot, Timestamp};
 
 use self::backfill::Backfill;
@@ -37,7 +37,7 @@ pub use self::jobs::{HistoryStores, Job, JobContext, JobResult};
 use self::jobs::{Outcome, ReplayBase, Task};
 use self::older_states::find_missing_snapshot;
 pub use self::outbox::Output;
-use self::outbox::{Outbox, POLL_TIMEOUT, Purpose, classify_failure};
+use self::outbox::{Outbox, POLL_TIMEOUT, Purpose};
 use self::server::Server;
 
 // Checkpoint pieces have no size notice, so each must fit the scheduler's default response limit.
@@ -152,13 +152,13 @@ impl HistoryService {
                     .for_each(|download| download.scheduler.add_peer(peer, now));
             }
             NetworkEvent::PeerDisconnected(peer) => self.remove_peer(peer),
+            // The last requests of a banned peer must leave no record.
+            NetworkEvent::Request { id, peer, .. } if !self.peers.contains(&peer) => {
+                self.outbox.respond(id, Err(Refusal::Busy));
+            }
             NetworkEvent::Request { id, peer, service, body } => {
                 let request = server::InboundRequest { id, peer, service, body };
-                let availability = self.backfill.get_availability();
-                self.server.handle_request(request, availability, &mut self.outbox, now);
-                if !self.peers.contains(&peer) {
-                    self.server.remove_peer_records(peer);
-                }
+                self.server.handle_request(request, &mut self.outbox, now);
             }
             NetworkEvent::ResponseFinished(id) => self.server.uploads.finish(id, now),
             NetworkEvent::Response { id, peer, result } => {
@@ -170,6 +170,11 @@ impl HistoryService {
                 if let Err((peer, reason)) = self.handle_response(purpose, peer, result, now) {
                     self.ban_peer(peer, reason);
                 }
+            }
+            NetworkEvent::LinkLoad(load) => {
+                self.server.uploads.handle_link_load(load);
+                self.backfill.scheduler.handle_link_load(load, now);
+                self.download.iter_mut().for_each(|it| it.scheduler.handle_link_load(load, now));
             }
             NetworkEvent::Gossip { .. } => {}
         }
@@ -189,7 +194,7 @@ impl HistoryService {
         }
         let describe = |error| (peer, format!("the response does not decode: {error:?}"));
         match (purpose, &mut self.download) {
-            (Purpose::Availability, _) => {
+            (Purpose::Availability, _) if self.peers.contains(&peer) => {
                 self.backfill.handle_availability(peer, result.ok(), now).map_err(describe)?;
             }
             (Purpose::Item(request), _) => {
@@ -205,11 +210,12 @@ impl HistoryService {
             }
             (Purpose::CheckpointPiece(ticket, item), Some(download)) => match result {
                 Ok(bytes) => download.handle_piece(ticket, peer, item, &bytes, now)?,
-                Err(error) => {
-                    download.scheduler.handle_failure(ticket, classify_failure(error), now)
-                }
+                Err(error) => download.scheduler.handle_failure(ticket, error.into(), now),
             },
-            (Purpose::CheckpointStatus | Purpose::CheckpointPiece(..), _) => {}
+            (
+                Purpose::Availability | Purpose::CheckpointStatus | Purpose::CheckpointPiece(..),
+                _,
+            ) => {}
         }
         Ok(())
     }
@@ -230,7 +236,7 @@ impl HistoryService {
                 self.backfill.scheduler.handle_failure(ticket, Failure::Obsolete, now);
             }
             Outcome::Written(result) => self.backfill.handle_written(result?, now),
-            Outcome::Read { id, result } => self.server.send(id, result, &mut self.outbox, now),
+            Outcome::Read { id, result } => self.server.send(id, result, &mut self.outbox),
             Outcome::Replayed(anchor) => self.server.states.handle_replayed(anchor, now),
             Outcome::SnapshotWritten(result) => {
                 self.is_writing_snapshot = false;
@@ -250,10 +256,10 @@ impl HistoryService {
         self.add_older_snapshot(now);
         self.poll_checkpoint_download(now);
         self.backfill.poll(&mut self.outbox, now);
-        self.server.poll(self.backfill.get_availability().anchor_slot, &mut self.outbox, now);
+        self.server.poll(self.backfill.get_availability(), &mut self.outbox, now);
         let download_deadline = self.download.as_ref().and_then(|it| it.scheduler.get_deadline());
         let deadlines =
-            [download_deadline, self.backfill.get_deadline(), self.server.get_deadline(now)];
+            [download_deadline, self.backfill.get_deadline(), self.server.get_deadline()];
         let outputs = self.outbox.take_outputs();
         for output in &outputs {
             if let Output::Command(NetworkCommand::Request(request)) = output {
@@ -310,7 +316,7 @@ impl HistoryService {
     fn remove_peer(&mut self, peer: PeerId) {
         self.peers.remove(&peer);
         self.request_deadlines.remove_peer(peer);
-        self.backfill.scheduler.remove_peer(peer);
+        self.backfill.remove_peer(peer);
         self.server.remove_peer(peer);
         self.download.iter_mut().for_each(|download| download.remove_peer(peer));
     }

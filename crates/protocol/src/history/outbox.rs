@@ -4,19 +4,18 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cassowary_history::backfill::{Action, Failure, Item, Ticket};
+use cassowary_history::backfill::{Action, Item, Ticket};
 use cassowary_history::checkpoint::CheckpointError;
 use cassowary_history::messages::{HistoryQuery, HistoryRequest};
 use cassowary_state::Anchor;
 use cassowary_types::Encode;
 use cassowary_types::p2p::{
-    InboundId, NetworkCommand, Offense, OutboundRequest, PeerId, Refusal, RequestError, RequestId,
-    Service,
+    InboundId, NetworkCommand, Offense, OutboundRequest, PeerId, Refusal, RequestId, Service,
 };
 
 use super::jobs::{ItemRequest, Job, Task};
 
-/// Timeout of availability and checkpoint status requests.
+/// Timeout of checkpoint status requests, and of availability requests once they are due.
 pub(super) const POLL_TIMEOUT: Duration = Duration::from_secs(4);
 
 pub enum Output {
@@ -41,16 +40,6 @@ pub(super) struct Outbox {
     /// Bounded by the schedulers' limits on requests and polls.
     purposes: BTreeMap<RequestId, Purpose>,
     next_request_id: u64,
-}
-
-pub(super) fn classify_failure(error: RequestError) -> Failure {
-    match error {
-        RequestError::Refused(Refusal::Busy) => Failure::Busy,
-        RequestError::Refused(_) => Failure::Unavailable,
-        RequestError::Timeout | RequestError::Disconnected | RequestError::Malformed => {
-            Failure::NoResponse
-        }
-    }
 }
 
 impl Outbox {
@@ -80,9 +69,13 @@ impl Outbox {
     ) {
         let id = RequestId(self.next_request_id);
         self.next_request_id += 1;
+        let service = match purpose {
+            Purpose::Availability | Purpose::Item(_) => Service::History,
+            Purpose::CheckpointStatus | Purpose::CheckpointPiece(..) => Service::Checkpoint,
+        };
         self.purposes.insert(id, purpose);
         let request = HistoryRequest { max_response_bytes: max_response_bytes as u32, query };
-        let (service, body) = (Service::History, request.as_ssz_bytes().into());
+        let body = request.as_ssz_bytes().into();
         let request = OutboundRequest { id, peer, service, body, max_response_bytes, timeout };
         self.send_command(NetworkCommand::Request(request));
     }
@@ -103,18 +96,7 @@ impl Outbox {
 
     /// Sends a scheduler action that is not a request.
     pub fn send_peer_action(&mut self, action: Action) {
-        self.send_command(match action {
-            Action::FindPeers => NetworkCommand::FindHistoryPeers,
-            Action::ReportSource { peer } => NetworkCommand::ReportHistorySource(peer),
-            Action::Protect { peer, is_protected } => {
-                NetworkCommand::ProtectPeer { peer, is_protected }
-            }
-            Action::ReportBrokenClaim { peer } => {
-                let reason = "repeatedly did not deliver the history that it announced".into();
-                NetworkCommand::ReportPeer { peer, offense: Offense::BrokenClaim, reason }
-            }
-            Action::Poll { .. } | Action::Request { .. } => return,
-        });
+        self.outputs.extend(action.to_peer_command().map(Output::Command));
     }
 
     pub fn report_invalid_data(&mut self, peer: PeerId, reason: String) {

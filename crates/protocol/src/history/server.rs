@@ -1,20 +1,18 @@
-//! Answers the requests of `Service::History` and `Service::FinalizedBlocks`.
-
-use std::collections::BTreeMap;
+//! Answers the requests of `Service::History`, `Service::Checkpoint` and `Service::FinalizedBlocks`.
 
 use bytes::Bytes;
 use cassowary_history::backfill::limits::MAX_RESPONSE_BYTES;
 use cassowary_history::backfill::{
-    Item, JoinerProtection, RecentUploads, UploadClass, UploadQueue,
+    Announcer, ItemKind, JoinerProtection, UploadClass, UploadQueue,
 };
-use cassowary_history::messages::{Availability, HistoryQuery, HistoryRequest};
+use cassowary_history::messages::{Availability, Bitmap, HistoryQuery, HistoryRequest};
 use cassowary_state::MAX_PIECE_BYTES;
 use cassowary_storage::SnapshotStore;
 use cassowary_types::p2p::{
     FinalizedBlocksRequest, InboundId, MAX_FINALIZED_BLOCKS_RESPONSE_BYTES, PeerId, Refusal,
     Service,
 };
-use cassowary_types::{Decode, Encode, Slot, Timestamp};
+use cassowary_types::{Decode, Encode, Timestamp};
 
 use super::jobs::{Read, Task};
 use super::outbox::Outbox;
@@ -30,46 +28,39 @@ pub(super) struct InboundRequest {
 pub(super) struct Server {
     pub uploads: UploadQueue<Read>,
     pub states: ServedStates,
-    recent_uploads: RecentUploads,
+    announcer: Announcer,
     joiners: JoinerProtection,
-    /// The items of the running read jobs.
-    read_items: BTreeMap<InboundId, Item>,
+    /// As of the last `poll`.
+    availability: Availability,
 }
 
-/// How a request is answered: from memory, or by a job that reads at most the given bytes.
+/// How a request is answered: from memory, by the `Announcer`, or by a job that reads at most the
+/// given bytes.
 enum Answer {
     Immediate(Bytes),
+    Announcement { waits_for_change: bool },
     Queued(UploadClass, usize, Read),
 }
 
 impl Server {
     pub fn new(snapshots: SnapshotStore) -> Self {
-        let (uploads, recent_uploads, joiners, read_items) = Default::default();
-        Self { uploads, states: ServedStates::new(snapshots), recent_uploads, joiners, read_items }
+        let (uploads, announcer, joiners, availability) = Default::default();
+        Self { uploads, states: ServedStates::new(snapshots), announcer, joiners, availability }
     }
 
     pub fn remove_peer(&mut self, peer: PeerId) {
         self.uploads.remove_peer(peer);
-        self.remove_peer_records(peer);
-    }
-
-    /// Forgets what the requests of `peer` have recorded, and keeps the requests.
-    pub fn remove_peer_records(&mut self, peer: PeerId) {
-        self.recent_uploads.remove_peer(peer);
+        self.announcer.remove_peer(peer);
         self.joiners.remove_peer(peer);
-        self.uploads.remove_join_start_time(peer);
     }
 
-    pub fn handle_request(
-        &mut self,
-        request: InboundRequest,
-        availability: &Availability,
-        outbox: &mut Outbox,
-        now: Timestamp,
-    ) {
+    pub fn handle_request(&mut self, request: InboundRequest, outbox: &mut Outbox, now: Timestamp) {
         let InboundRequest { id, peer, .. } = request;
-        match self.choose_answer(&request, availability, now) {
+        match self.choose_answer(&request, now) {
             Ok(Answer::Immediate(response)) => outbox.respond(id, Ok(response)),
+            Ok(Answer::Announcement { waits_for_change }) => {
+                self.announcer.push(id, peer, waits_for_change, now);
+            }
             Ok(Answer::Queued(class, max_bytes, read)) => {
                 self.uploads.push(id, peer, class, max_bytes, read, now);
             }
@@ -80,14 +71,13 @@ impl Server {
     fn choose_answer(
         &mut self,
         request: &InboundRequest,
-        availability: &Availability,
         now: Timestamp,
     ) -> Result<Answer, Refusal> {
         if request.service == Service::FinalizedBlocks {
             let FinalizedBlocksRequest { start_slot, max_count } =
                 Decode::from_ssz_bytes(&request.body).map_err(|_| Refusal::InvalidRequest)?;
             let read = Read::FinalizedBlocks { start_slot, max_count };
-            self.protect_joiner(request.peer, availability, now);
+            self.protect_joiner(request.peer, now);
             return Ok(Answer::Queued(
                 UploadClass::Joining,
                 MAX_FINALIZED_BLOCKS_RESPONSE_BYTES,
@@ -97,63 +87,41 @@ impl Server {
         let HistoryRequest { max_response_bytes, query } =
             Decode::from_ssz_bytes(&request.body).map_err(|_| Refusal::InvalidRequest)?;
         let max_bytes = MAX_RESPONSE_BYTES.min(max_response_bytes as usize);
-        let is_seeding = !availability.is_downloading && self.uploads.is_congested(now);
-        let (peer, recent_uploads) = (request.peer, &mut self.recent_uploads);
         Ok(match query {
-            HistoryQuery::Availability(_) => {
-                let mut availability = availability.clone();
-                if let Some(items) =
-                    recent_uploads.get_hidden_items(peer, now).filter(|_| is_seeding)
-                {
-                    availability.remove_items(items);
-                }
-                Answer::Immediate(availability.as_ssz_bytes().into())
-            }
-            HistoryQuery::CheckpointStatus(request) => {
-                let status = self.states.get_status(request, now)?;
-                if recent_uploads.should_defer_checkpoint(peer, request.checkpoint.epoch, now)
-                    && is_seeding
-                {
-                    return Err(Refusal::Busy);
-                }
+            HistoryQuery::CheckpointStatus(status_request) => {
+                let status = self.states.get_status(status_request, now)?;
                 // A joiner repeats this request until it has every piece.
-                self.protect_joiner(peer, availability, now);
+                self.protect_joiner(request.peer, now);
                 Answer::Immediate(status.as_ssz_bytes().into())
             }
             HistoryQuery::CheckpointPiece(request) => {
                 let anchor = self.states.get_anchor(request.checkpoint, now);
                 let anchor = anchor.ok_or(Refusal::Unavailable)?;
-                recent_uploads.record_checkpoint_upload(request.checkpoint.epoch, now);
                 let read = Read::CheckpointPiece { anchor, index: request.index };
                 Answer::Queued(UploadClass::Joining, MAX_PIECE_BYTES, read)
             }
+            _ if request.service == Service::Checkpoint => return Err(Refusal::InvalidRequest),
+            HistoryQuery::Availability(waits_for_change) => {
+                Answer::Announcement { waits_for_change }
+            }
             query => {
-                query.get_item().inspect(|item| recent_uploads.record_request(peer, *item, now));
                 Answer::Queued(UploadClass::Backfill, max_bytes, Read::Item { query, max_bytes })
             }
         })
     }
 
     /// A node that is downloading needs the protection for its own sources.
-    fn protect_joiner(&mut self, peer: PeerId, availability: &Availability, now: Timestamp) {
-        if !availability.is_downloading {
+    fn protect_joiner(&mut self, peer: PeerId, now: Timestamp) {
+        if !self.availability.is_downloading {
             self.joiners.record_request(peer, now);
         }
     }
 
     /// Sends the result of a read job.
-    pub fn send(
-        &mut self,
-        id: InboundId,
-        result: Result<Bytes, Refusal>,
-        outbox: &mut Outbox,
-        now: Timestamp,
-    ) {
-        let item = self.read_items.remove(&id);
+    pub fn send(&mut self, id: InboundId, result: Result<Bytes, Refusal>, outbox: &mut Outbox) {
         match &result {
             Ok(response) => {
-                item.inspect(|item| self.recent_uploads.record_upload(*item, now));
-                self.uploads.start_sending(id, response.len(), now);
+                self.uploads.start_sending(id, response.len());
                 metrics::counter!("cassowary_history_served_bytes_total")
                     .increment(response.len() as u64);
             }
@@ -162,15 +130,33 @@ impl Server {
         outbox.respond(id, result);
     }
 
-    pub fn poll(&mut self, anchor_slot: Slot, outbox: &mut Outbox, now: Timestamp) {
+    fn send_announcements(&mut self, outbox: &mut Outbox, now: Timestamp) {
+        let (requests, recent_uploads) = self.announcer.take_due_requests(now);
+        if !requests.is_empty() {
+            let recent_uploads =
+                ItemKind::HISTORY.map(|kind| Bitmap::new(&recent_uploads[kind])).into();
+            let availability = Availability { recent_uploads, ..self.availability.clone() };
+            let response = Bytes::from(availability.as_ssz_bytes());
+            requests.into_iter().for_each(|(_, id)| outbox.respond(id, Ok(response.clone())));
+        }
+    }
+
+    pub fn poll(&mut self, availability: &Availability, outbox: &mut Outbox, now: Timestamp) {
+        if self.availability != *availability {
+            self.availability = availability.clone();
+            self.announcer.record_change();
+        }
         while let Some((id, read)) = self.uploads.pop(now) {
-            if let Read::Item { query, .. } = &read {
-                // An empty response succeeds for any slot, so success does not bound the index.
-                let item = query.get_item().filter(|item| item.get_slots().start <= anchor_slot);
-                self.read_items.extend(item.map(|item| (id, item)));
+            if let Read::Item { query, .. } = &read
+                && let Some(item) = query.get_item()
+                && item.get_slots().start <= availability.anchor_slot
+                && !availability.is_downloading
+            {
+                self.announcer.record_upload(item, now);
             }
             outbox.start_job(Task::Read { id, read });
         }
+        self.send_announcements(outbox, now);
         for (id, _) in self.uploads.take_refused(now) {
             metrics::counter!("cassowary_history_busy_refusals_total").increment(1);
             outbox.respond(id, Err(Refusal::Busy));
@@ -184,9 +170,10 @@ impl Server {
         metrics::gauge!("cassowary_history_upload_bytes").set(byte_count as f64);
     }
 
-    pub fn get_deadline(&self, now: Timestamp) -> Option<Timestamp> {
+    pub fn get_deadline(&self) -> Option<Timestamp> {
         let deadlines = [
-            self.uploads.get_deadline(now),
+            self.uploads.get_deadline(),
+            self.announcer.get_deadline(),
             self.states.get_deadline(),
             self.joiners.get_deadline(),
         ];

@@ -245,6 +245,7 @@ impl Node {
             NetworkEvent::Response { id, peer, result } => {
                 self.sync.handle_response((id, peer), result, &mut self.importer, context)?;
             }
+            NetworkEvent::LinkLoad(_) => {}
             NetworkEvent::ResponseFinished(id) => self.sync.handle_response_finished(id),
         }
         self.import_ready_unless_staged(now)

@@ -82,7 +82,7 @@ impl CoreDriver {
                     network.counters.increment("request_timeouts");
                 }
             }
-            NetworkEvent::ResponseFinished(_) => {}
+            NetworkEvent::ResponseFinished(_) | NetworkEvent::LinkLoad(_) => {}
         }
         Some(event)
     }

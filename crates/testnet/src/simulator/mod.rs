@@ -12,6 +12,7 @@ mod fixture;
 mod forger;
 mod generator;
 mod host;
+mod join;
 mod ledger;
 mod network;
 mod process;
@@ -25,6 +26,7 @@ mod tests;
 use std::time::Duration;
 
 pub use family::Family;
+pub use join::{JoinOptions, JoinReport, measure_join};
 pub use propagation::{PropagationOptions, PropagationReport, measure_propagation};
 pub use report::{Counters, RunReport};
 

@@ -179,7 +179,12 @@ impl Network {
         service: Service,
         body: Vec<u8>,
     ) -> Result<Bytes, RequestError> {
-        self.links.insert((CLIENT, peer));
+        if self.links.insert((CLIENT, peer)) {
+            self.schedule(
+                Duration::ZERO,
+                Event::Network(peer, NetworkEvent::PeerConnected(CLIENT)),
+            );
+        }
         let (id, body, timeout) = (RequestId(0), body.into(), Duration::from_secs(10));
         let max_response_bytes = usize::MAX;
         self.send_request(

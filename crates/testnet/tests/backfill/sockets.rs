@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use cassowary_history::ChunkRequest;
-use cassowary_history::backfill::limits::MIN_UPLOAD_STALL_TIME;
 use cassowary_history::messages::{HistoryQuery, HistoryRequest};
 use cassowary_network::{Lane, Network, NetworkOptions};
 use cassowary_testnet::hostile::history::{
@@ -40,6 +39,16 @@ async fn run_attack(behaviour: Behaviour, test: impl AsyncFnOnce(Lane)) {
     }
 }
 
+/// Returns the next event other than `NetworkEvent::LinkLoad`.
+async fn receive_event(lane: &mut Lane) -> NetworkEvent {
+    loop {
+        match lane.events.recv().await.unwrap() {
+            NetworkEvent::LinkLoad(_) => {}
+            event => return event,
+        }
+    }
+}
+
 fn build_request(peer: PeerId, query: HistoryQuery) -> NetworkCommand {
     NetworkCommand::Request(OutboundRequest {
         id: RequestId(0),
@@ -57,8 +66,8 @@ async fn trickled_response_outlasts_its_timeout_and_arrives() {
         let Some(NetworkEvent::PeerConnected(peer)) = lane.events.recv().await else { panic!() };
         let chunk = ChunkRequest { index: 1, slot_count: 256, has_branch: true };
         lane.commands.send(build_request(peer, HistoryQuery::Chunk(chunk))).await.unwrap();
-        assert!(tokio::time::timeout(REQUEST_TIMEOUT, lane.events.recv()).await.is_err());
-        let Some(NetworkEvent::Response { result, .. }) = lane.events.recv().await else {
+        assert!(tokio::time::timeout(REQUEST_TIMEOUT, receive_event(&mut lane)).await.is_err());
+        let NetworkEvent::Response { result, .. } = receive_event(&mut lane).await else {
             panic!()
         };
         let expected = HOLDER.reader.read_chunk_response(chunk).unwrap();
@@ -72,7 +81,7 @@ async fn flood_starts_after_a_request_and_its_unread_response_stays_in_transit()
     run_attack(Behaviour::UnreadRequests, async |mut lane| {
         let Some(NetworkEvent::PeerConnected(peer)) = lane.events.recv().await else { panic!() };
         assert!(tokio::time::timeout(Duration::from_secs(1), lane.events.recv()).await.is_err());
-        lane.commands.send(build_request(peer, HistoryQuery::Availability(0))).await.unwrap();
+        lane.commands.send(build_request(peer, HistoryQuery::Availability(false))).await.unwrap();
         let id = loop {
             if let NetworkEvent::Request { id, .. } = lane.events.recv().await.unwrap() {
                 break id;
@@ -82,10 +91,10 @@ async fn flood_starts_after_a_request_and_its_unread_response_stays_in_transit()
         lane.commands.send(NetworkCommand::Respond { id, result }).await.unwrap();
         let wait_for_end = async {
             while let NetworkEvent::Request { .. } | NetworkEvent::Response { .. } =
-                lane.events.recv().await.unwrap()
+                receive_event(&mut lane).await
             {}
         };
-        assert!(tokio::time::timeout(2 * MIN_UPLOAD_STALL_TIME, wait_for_end).await.is_err());
+        assert!(tokio::time::timeout(Duration::from_secs(4), wait_for_end).await.is_err());
     })
     .await;
 }

@@ -9,6 +9,10 @@ mod hostile_peer;
 mod simulate;
 mod simulate_network;
 
+use cassowary_testnet::simulator::{
+    JoinOptions, PropagationOptions, measure_join, measure_propagation,
+};
+
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Runs a test network of separate processes and checks its promises.
@@ -24,7 +28,9 @@ pub enum Command {
     /// Simulates networks with faults on virtual time and checks their promises.
     Simulate(simulate::Arguments),
     /// Measures how fast messages spread among thousands of network cores on virtual links.
-    SimulateNetwork(simulate_network::Arguments),
+    SimulateNetwork(simulate_network::Arguments<PropagationOptions>),
+    /// Measures a mass join on network cores and virtual links.
+    SimulateJoin(simulate_network::Arguments<JoinOptions>),
     /// Generates a test history with the real state transition, or finds it in the cache.
     Generate(generate::Arguments),
     /// Measures one part of the node on this machine and checks its answers.
@@ -45,7 +51,10 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         Command::DevnetPlot(arguments) => devnet_plot::run(arguments),
         Command::DevnetBuilder(arguments) => devnet::run_builder(arguments),
         Command::Simulate(arguments) => simulate::run(arguments),
-        Command::SimulateNetwork(arguments) => simulate_network::run(arguments),
+        Command::SimulateNetwork(arguments) => {
+            simulate_network::run(arguments, measure_propagation)
+        }
+        Command::SimulateJoin(arguments) => simulate_network::run(arguments, measure_join),
         Command::DevnetNode(arguments) => devnet::run_node(*arguments),
         Command::Generate(arguments) => generate::run(arguments),
         Command::Bench(command) => bench::run(command),

@@ -1,13 +1,11 @@
-//! `cassowary simulate-network`.
+//! `cassowary simulate-network` and `cassowary simulate-join`.
 
 use std::num::NonZeroUsize;
 
-use cassowary_testnet::simulator::{PropagationOptions, measure_propagation};
-
 #[derive(clap::Args)]
-pub struct Arguments {
+pub struct Arguments<Options: clap::Args> {
     #[command(flatten)]
-    options: PropagationOptions,
+    options: Options,
     /// Default: one per core. The result does not depend on it.
     #[arg(long)]
     threads: Option<NonZeroUsize>,
@@ -16,10 +14,13 @@ pub struct Arguments {
     json: bool,
 }
 
-pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+pub fn run<Options: clap::Args + Sync, Report: std::fmt::Display + serde::Serialize + Send>(
+    arguments: Arguments<Options>,
+    measure: fn(&Options) -> anyhow::Result<Report>,
+) -> anyhow::Result<()> {
     let thread_count = arguments.threads.map_or_else(std::thread::available_parallelism, Ok)?;
     let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count.get()).build()?;
-    let report = pool.install(|| measure_propagation(&arguments.options))?;
+    let report = pool.install(|| measure(&arguments.options))?;
     match arguments.json {
         true => println!("{}", serde_json::to_string_pretty(&report)?),
         false => println!("{report}"),

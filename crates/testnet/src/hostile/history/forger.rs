@@ -110,7 +110,9 @@ impl Forger {
 
     pub fn handle_request(&mut self, peer: PeerId, service: Service, body: &[u8]) -> Reply {
         let request = HistoryRequest::from_ssz_bytes(body).ok();
-        let Some(request) = request.filter(|_| service == Service::History) else {
+        let Some(request) =
+            request.filter(|_| matches!(service, Service::History | Service::Checkpoint))
+        else {
             return Reply::Refused(Refusal::Unavailable);
         };
         let Some(correct) = self.read_correct_response(&request.query) else {

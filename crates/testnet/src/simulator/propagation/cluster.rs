@@ -31,8 +31,26 @@ const START_DURATION: Duration = SLOT_DURATION.saturating_mul(2);
 /// By arrival time, sender, and the sender's count of datagrams.
 type Inbox = BTreeMap<(Timestamp, HostIndex, u64), BytesMut>;
 
-pub struct RelayNode {
-    pub application: Application,
+/// What a node runs on top of its core.
+pub trait Workload: Default + Send {
+    /// Handles the events of `core` and sends what is due. Returns whether it sent a command.
+    fn run_step(&mut self, core: &mut NetworkCore, now: Timestamp) -> Result<bool>;
+    fn get_deadline(&self) -> Timestamp;
+}
+
+impl Workload for Application {
+    fn run_step(&mut self, core: &mut NetworkCore, now: Timestamp) -> Result<bool> {
+        Application::run_step(self, core, now)
+    }
+
+    fn get_deadline(&self) -> Timestamp {
+        Application::get_deadline(self)
+    }
+}
+
+pub struct RelayNode<App = Application> {
+    pub application: App,
+    pub is_listening: bool,
     pub access: AccessState,
     pub core: Option<Box<NetworkCore>>,
     /// The received bytes and datagrams before the current slot.
@@ -44,17 +62,18 @@ pub struct RelayNode {
     deadline: Timestamp,
 }
 
-pub struct Cluster<'a> {
+pub struct Cluster<'a, App = Application> {
     pub now: Timestamp,
-    pub nodes: Vec<RelayNode>,
+    pub nodes: Vec<RelayNode<App>>,
     inboxes: Vec<Mutex<Inbox>>,
     topology: &'a Topology,
 }
 
-impl<'a> Cluster<'a> {
+impl<'a, App: Workload> Cluster<'a, App> {
     pub fn new(topology: &'a Topology) -> Self {
         let create_node = |host| RelayNode {
-            application: Application::default(),
+            application: App::default(),
+            is_listening: true,
             access: AccessState::new(topology.get_loss_seed(host)),
             core: None,
             earlier_counts: (0, 0),
@@ -85,6 +104,7 @@ impl<'a> Cluster<'a> {
         let (node, seed) = (&mut self.nodes[host], self.topology.get_loss_seed(host));
         let start_seed = seed ^ self.now.as_nanos() as u64;
         let mut config = create_core_config(host, BOOT_NODE_COUNT, seed, start_seed);
+        config.advertised_address.take_if(|_| !node.is_listening);
         if let Some(behaviour) = node.behaviour {
             config.frame_filter = Some(Arc::new(move |frame| behaviour.filter_frame(frame)));
         }
@@ -93,19 +113,6 @@ impl<'a> Cluster<'a> {
             core.handle_command(LaneId::Live, NetworkCommand::Subscribe(topic), self.now);
         }
         node.deadline = self.now;
-    }
-
-    pub fn kill_nodes(&mut self, hosts: &[HostIndex]) {
-        hosts.iter().for_each(|host| self.nodes[*host].core = None);
-    }
-
-    pub fn start_slot(&mut self, plan: &Arc<SlotPlan>, has_bls_delays: bool) {
-        for node in &mut self.nodes {
-            let counters = node.access.counters;
-            node.earlier_counts = (counters.received_bytes, counters.received_count);
-            node.application.start_slot(node.host, plan, has_bls_delays);
-            node.deadline = self.now;
-        }
     }
 
     pub fn run_for(&mut self, duration: Duration) -> Result<()> {
@@ -120,9 +127,24 @@ impl<'a> Cluster<'a> {
         }
         Ok(())
     }
+
+    pub fn kill_nodes(&mut self, hosts: &[HostIndex]) {
+        hosts.iter().for_each(|host| self.nodes[*host].core = None);
+    }
 }
 
-impl RelayNode {
+impl Cluster<'_> {
+    pub fn start_slot(&mut self, plan: &Arc<SlotPlan>, has_bls_delays: bool) {
+        for node in &mut self.nodes {
+            let counters = node.access.counters;
+            node.earlier_counts = (counters.received_bytes, counters.received_count);
+            node.application.start_slot(node.host, plan, has_bls_delays);
+            node.deadline = self.now;
+        }
+    }
+}
+
+impl<App: Workload> RelayNode<App> {
     fn run_until(
         &mut self,
         end_time: Timestamp,

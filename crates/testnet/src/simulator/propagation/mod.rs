@@ -1,7 +1,7 @@
 //! The network-only mode: thousands of network cores on virtual links, under a slot's messages and
 //! without a chain. It measures how fast blocks, payloads and PTC votes spread.
 
-mod cluster;
+pub(super) mod cluster;
 mod report;
 #[cfg(test)]
 mod tests;
