@@ -250,7 +250,7 @@ components:
               type: object
               required:
                 [missing_chunk_count, missing_period_count, missing_payload_count, downloaded_bytes, has_source,
-                 remaining_seconds]
+                 bytes_per_second, remaining_seconds]
               properties:
                 missing_chunk_count: { $ref: "#/components/schemas/Uint64" }
                 missing_period_count: { $ref: "#/components/schemas/Uint64" }
@@ -258,6 +258,9 @@ components:
                   description: Counts only the payloads of verified slots.
                   $ref: "#/components/schemas/Uint64"
                 downloaded_bytes: { description: Since the process started., $ref: "#/components/schemas/Uint64" }
+                bytes_per_second:
+                  description: The rate of the last 20 s. It is 0 while nothing arrives.
+                  $ref: "#/components/schemas/Uint64"
                 has_source: { description: Whether a connected peer offers any missing item., type: boolean }
                 remaining_seconds: { $ref: "#/components/schemas/OptionalUint64" }
         validators:

@@ -38,6 +38,7 @@ const backfill = {
   missing_payload_count: "7",
   downloaded_bytes: "2500000",
   has_source: true,
+  bytes_per_second: "1000000",
   remaining_seconds: "300",
 };
 

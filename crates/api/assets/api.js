@@ -6,7 +6,7 @@
  * @typedef {{ slot: string, root: string, payload_status: PayloadStatus }} Head
  * @typedef {{ missing_chunk_count: string, missing_period_count: string,
  *   missing_payload_count: string, downloaded_bytes: string, has_source: boolean,
- *   remaining_seconds: string | null }} Backfill
+ *   bytes_per_second: string, remaining_seconds: string | null }} Backfill
  * @typedef {{ complete: boolean, blocks_complete: boolean,
  *   verified_ranges: [string, string][], verified_slot_count: string,
  *   anchor_slot: string | null, backfill: Backfill }} HistoryStatus

@@ -7,10 +7,6 @@ import { createHtml, createId, formatInteger, setChildren } from "./dom.js";
 
 /** A healthy chain finalizes two epochs behind the clock, and three at an epoch's start. */
 const MAX_FINALITY_LAG_EPOCHS = 4;
-const RATE_SAMPLE_COUNT = 6;
-
-/** @type {{ timeMs: number, byteCount: number }[]} The newest download totals. */
-let samples = [];
 
 /** @type {(count: string | number, noun: string) => string} */
 const formatCount = (count, noun) =>
@@ -22,18 +18,6 @@ function formatDuration(seconds) {
   return seconds < 7200 ? `${Math.round(seconds / 60)} min` : `${Math.round(seconds / 3600)} h`;
 }
 
-/** @type {(byteCount: number) => string} */
-function measureRate(byteCount) {
-  const newest = { timeMs: performance.now(), byteCount };
-  // The total starts again when the node restarts.
-  samples = [...samples.filter((sample) => sample.byteCount <= byteCount), newest].slice(
-    -RATE_SAMPLE_COUNT,
-  );
-  const oldest = samples[0] ?? newest;
-  const mbitPerSecond = (8e-3 * (byteCount - oldest.byteCount)) / (newest.timeMs - oldest.timeMs);
-  return oldest === newest ? "" : ` at ${mbitPerSecond.toFixed(1)} Mbit/s`;
-}
-
 /** @type {(history: HistoryStatus) => string} */
 function describeBackfill({ backfill }) {
   const missing = [
@@ -42,11 +26,14 @@ function describeBackfill({ backfill }) {
     formatCount(backfill.missing_payload_count, "payload"),
   ];
   const byteCount = Number(backfill.downloaded_bytes);
+  const mbitPerSecond = 8e-6 * Number(backfill.bytes_per_second);
+  const rate = mbitPerSecond > 0 ? ` at ${mbitPerSecond.toFixed(1)} Mbit/s` : "";
   const parts = [
     `Backfill: ${missing.join(", ")} missing`,
-    `${(byteCount / 1e6).toFixed(1)} MB downloaded${measureRate(byteCount)}`,
+    `${(byteCount / 1e6).toFixed(1)} MB downloaded${rate}`,
   ];
   if (!backfill.has_source) parts.push("waiting for peers that have them");
+  else if (!rate) parts.push("nothing arrives from the peers that announce them");
   if (backfill.remaining_seconds)
     parts.push(`about ${formatDuration(Number(backfill.remaining_seconds))} left`);
   return parts.join(" · ");

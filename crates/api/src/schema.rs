@@ -119,6 +119,9 @@ pub struct BackfillStatus {
     /// Since the process started.
     #[serde(with = "quoted_u64")]
     pub downloaded_bytes: u64,
+    /// The rate of the last 20 s. It is 0 while nothing arrives.
+    #[serde(with = "quoted_u64", default)]
+    pub bytes_per_second: u64,
     /// Whether a connected peer offers any of the missing items.
     pub has_source: bool,
     #[serde(with = "quoted_option")]

@@ -85,6 +85,7 @@ impl StatusReader {
                 missing_period_count: progress.missing_period_count,
                 missing_payload_count: progress.missing_payload_count,
                 downloaded_bytes: progress.downloaded_bytes,
+                bytes_per_second: progress.bytes_per_second,
                 has_source: progress.has_source,
                 remaining_seconds: remaining_time.map(|time| time.as_secs() + 1),
             },

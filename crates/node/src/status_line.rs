@@ -1,7 +1,6 @@
 //! One log line per slot, for the operator.
 
 use std::convert::Infallible;
-use std::time::Instant;
 
 use cassowary_api::StatusReader;
 use cassowary_api::schema::{BackfillStatus, HistoryStatus, NodeState, Status};
@@ -11,7 +10,7 @@ use tracing::Level;
 /// The line is written when the slot's payload and votes have normally arrived.
 const STATUS_LINE_TWELFTHS: u32 = 9;
 
-fn describe_backfill(history: &HistoryStatus, bytes_per_second: f64) -> String {
+fn describe_backfill(history: &HistoryStatus) -> String {
     if history.complete {
         return "complete".into();
     }
@@ -21,10 +20,10 @@ fn describe_backfill(history: &HistoryStatus, bytes_per_second: f64) -> String {
         missing_payload_count,
         ..
     } = history.backfill;
-    let rate = format!("{:.1} Mbit/s", bytes_per_second * 8e-6);
+    let rate = format!("{:.1} Mbit/s", backfill.bytes_per_second as f64 * 8e-6);
     let outlook = match backfill.remaining_seconds {
         Some(seconds) => format!("{rate}, about {seconds} s left"),
-        None if backfill.has_source => rate,
+        None if backfill.has_source => "nothing arrives from the peers that announce them".into(),
         None => "waiting for peers that have them".into(),
     };
     format!(
@@ -33,7 +32,7 @@ fn describe_backfill(history: &HistoryStatus, bytes_per_second: f64) -> String {
     )
 }
 
-fn log_status(status: &Status, backfill_bytes_per_second: f64) {
+fn log_status(status: &Status) {
     let Status { readiness, validators, history, head, .. } = status;
     // Without a head, `cause` already says why nothing is signed.
     let signing_cause = validators.description.as_ref().filter(|_| head.is_some());
@@ -51,8 +50,7 @@ fn log_status(status: &Status, backfill_bytes_per_second: f64) {
                 stored_finalized_epoch =
                     status.stored_finalized.filter(|_| head.is_none()).map(|stored| stored.epoch),
                 peers = status.peer_count,
-                backfill = (history.anchor_slot)
-                    .map(|_| describe_backfill(history, backfill_bytes_per_second)),
+                backfill = (history.anchor_slot).map(|_| describe_backfill(history)),
                 not_signing = signing_cause.map(|cause| {
                     let count = validators.not_signing_count;
                     format!("{count} of {} validators: {cause}", validators.count)
@@ -79,7 +77,6 @@ fn log_status(status: &Status, backfill_bytes_per_second: f64) {
 
 /// Run it off the head thread, whose stall it reports.
 pub async fn log_status_lines(config: NetworkConfig, reader: StatusReader) -> Infallible {
-    let (mut previous_time, mut previous_bytes) = (Instant::now(), 0);
     loop {
         let now = read_system_time();
         let line_time = config.get_slot_time(config.get_slot_at(now), STATUS_LINE_TWELFTHS);
@@ -88,11 +85,7 @@ pub async fn log_status_lines(config: NetworkConfig, reader: StatusReader) -> In
             .unwrap_or_else(|| line_time + config.get_slot_duration() - now);
         tokio::time::sleep(delay.min(config.get_slot_duration())).await;
 
-        let status = reader.read_status();
-        let downloaded_bytes = status.history.backfill.downloaded_bytes;
-        let new_bytes = downloaded_bytes.saturating_sub(previous_bytes);
-        log_status(&status, new_bytes as f64 / previous_time.elapsed().as_secs_f64());
-        (previous_time, previous_bytes) = (Instant::now(), downloaded_bytes);
+        log_status(&reader.read_status());
     }
 }
 
@@ -105,13 +98,13 @@ mod tests {
         let mut history = HistoryStatus::default();
         history.backfill.missing_payload_count = 7;
         assert_eq!(
-            describe_backfill(&history, 0.0),
+            describe_backfill(&history),
             "missing 0 chunks, 0 periods, 7 payloads; waiting for peers that have them"
         );
         history.backfill.has_source = true;
+        assert!(describe_backfill(&history).contains("7 payloads; nothing arrives"));
+        history.backfill.bytes_per_second = 1_000_000;
         history.backfill.remaining_seconds = Some(3);
-        assert!(
-            describe_backfill(&history, 1e6).ends_with("7 payloads; 8.0 Mbit/s, about 3 s left")
-        );
+        assert!(describe_backfill(&history).ends_with("7 payloads; 8.0 Mbit/s, about 3 s left"));
     }
 }

@@ -26,29 +26,12 @@ use cassowary_types::{Decode, DecodeError, Slot, Timestamp};
 use super::coverage::{MissingPayloads, build_availability, list_claims, list_missing};
 use super::jobs::{ItemRequest, Task, VerifiedItem, Written};
 use super::outbox::{Outbox, POLL_TIMEOUT, Purpose};
+use super::progress::{DownloadMeter, HistoryProgress};
 
 /// The coverage is read again at most this often, plus `REFRESH_TIME_PER_ITEM` for each missing
 /// item, which keeps that work a constant share of a download's time.
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(50);
 const REFRESH_TIME_PER_ITEM: Duration = Duration::from_micros(10);
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct HistoryProgress {
-    /// Whether the newest finalized anchor is archived and nothing is missing.
-    pub is_complete: bool,
-    /// The same for chunks and period records alone.
-    pub are_blocks_complete: bool,
-    /// Whether a connected peer announces any of the missing items.
-    pub has_source: bool,
-    pub missing_chunk_count: u64,
-    pub missing_period_count: u64,
-    /// Counts only the payloads of verified slots.
-    pub missing_payload_count: u64,
-    /// Bytes of chunks, period records and payloads received since the start, forged ones too.
-    pub downloaded_bytes: u64,
-    /// From the mean rate since the download began. `None` while nothing arrives.
-    pub estimated_remaining_time: Option<Duration>,
-}
 
 pub(super) struct Backfill {
     pub scheduler: Scheduler,
@@ -67,6 +50,7 @@ pub(super) struct Backfill {
     peer_availabilities: BTreeMap<PeerId, Availability>,
     advertised: HistoryCoverage,
     progress: HistoryProgress,
+    meter: DownloadMeter,
     /// When the current download began, and the items that it has stored.
     download: Option<(Timestamp, u32)>,
 }
@@ -87,6 +71,7 @@ impl Backfill {
             peer_availabilities: BTreeMap::new(),
             advertised: HistoryCoverage::default(),
             progress: HistoryProgress::default(),
+            meter: DownloadMeter::default(),
             download: None,
         }
     }
@@ -157,7 +142,7 @@ impl Backfill {
             Ok(response) => match decode_size_notice(&response) {
                 Some(byte_count) => Failure::TooLarge { byte_count },
                 None => {
-                    self.progress.downloaded_bytes += response.len() as u64;
+                    self.meter.record_response(request.item.kind, &response, now);
                     metrics::counter!("cassowary_history_downloaded_bytes_total")
                         .increment(response.len() as u64);
                     self.scheduler.handle_response(request.ticket, response.len(), now);
@@ -195,7 +180,11 @@ impl Backfill {
 
     pub fn get_deadline(&self) -> Option<Timestamp> {
         let refresh_time = self.is_refresh_needed().then_some(self.next_refresh_time);
-        refresh_time.into_iter().chain(self.scheduler.get_deadline()).min()
+        refresh_time
+            .into_iter()
+            .chain(self.scheduler.get_deadline())
+            .chain(self.meter.get_deadline())
+            .min()
     }
 
     pub fn poll(&mut self, outbox: &mut Outbox, now: Timestamp) {
@@ -227,6 +216,7 @@ impl Backfill {
                 action => outbox.send_peer_action(action),
             }
         }
+        self.meter.update_progress(&mut self.progress, now);
         let (request_count, reserved_bytes) = self.scheduler.get_load();
         metrics::gauge!("cassowary_history_requests_in_flight").set(request_count as f64);
         metrics::gauge!("cassowary_history_request_window")
@@ -283,15 +273,10 @@ impl Backfill {
         self.progress = HistoryProgress {
             is_complete: is_anchor_current && missing_count == 0 && self.unarchived.is_none(),
             are_blocks_complete: is_anchor_current && coverage.are_blocks_complete(),
-            has_source: false,
             missing_chunk_count: missing[ItemKind::Chunk].count_items(),
             missing_period_count: missing[ItemKind::Period].count_items(),
             missing_payload_count: missing_payloads.values().map(Vec::len).sum::<usize>() as u64,
-            downloaded_bytes: self.progress.downloaded_bytes,
-            estimated_remaining_time: self.download.and_then(|(start_time, stored_count)| {
-                let item_time = now.saturating_sub(start_time).checked_div(stored_count)?;
-                Some(item_time.mul_f64(missing_count as f64))
-            }),
+            ..self.progress
         };
         metrics::gauge!("cassowary_history_missing_items").set(missing_count as f64);
         self.missing_payloads = missing_payloads;

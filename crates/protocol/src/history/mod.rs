@@ -10,6 +10,7 @@ mod deadlines;
 mod jobs;
 mod older_states;
 mod outbox;
+mod progress;
 mod server;
 mod states;
 
@@ -30,7 +31,6 @@ use cassowary_types::p2p::{NetworkCommand, NetworkEvent, PeerId, Refusal, Reques
 use cassowary_types::{Checkpoint, Decode, Slot, Timestamp};
 
 use self::backfill::Backfill;
-pub use self::backfill::HistoryProgress;
 pub use self::coverage::build_availability;
 use self::deadlines::RequestDeadlines;
 pub use self::jobs::{HistoryStores, Job, JobContext, JobResult};
@@ -38,6 +38,7 @@ use self::jobs::{Outcome, ReplayBase, Task};
 use self::older_states::find_missing_snapshot;
 pub use self::outbox::Output;
 use self::outbox::{Outbox, POLL_TIMEOUT, Purpose};
+pub use self::progress::HistoryProgress;
 use self::server::Server;
 
 // Checkpoint pieces have no size notice, so each must fit the scheduler's default response limit.

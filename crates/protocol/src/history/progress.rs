@@ -1,0 +1,111 @@
+//! What an operator is told about backfill: what is missing, the rate and the remaining time.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use cassowary_history::backfill::ItemKind;
+use cassowary_types::Timestamp;
+
+/// The rate covers the responses of this time. Without any, nothing arrives.
+const RATE_DURATION: Duration = Duration::from_secs(20);
+/// Responses within this time share a sample, which bounds the number of samples.
+const SAMPLE_DURATION: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct HistoryProgress {
+    /// Whether the newest finalized anchor is archived and nothing is missing.
+    pub is_complete: bool,
+    /// The same for chunks and period records alone.
+    pub are_blocks_complete: bool,
+    /// Whether a connected peer announces any of the missing items.
+    pub has_source: bool,
+    pub missing_chunk_count: u64,
+    pub missing_period_count: u64,
+    /// Counts only the payloads of verified slots.
+    pub missing_payload_count: u64,
+    /// Bytes of chunks, period records and payloads received since the start, forged ones too.
+    pub downloaded_bytes: u64,
+    /// Their recent rate. It is 0 while nothing arrives.
+    pub bytes_per_second: u64,
+    /// From that rate and the mean size of each kind of item. `None` while nothing arrives.
+    pub estimated_remaining_time: Option<Duration>,
+}
+
+#[derive(Default)]
+pub(super) struct DownloadMeter {
+    /// Each sample's first response and its bytes, oldest first.
+    samples: VecDeque<(Timestamp, u64)>,
+    /// By `ItemKind`: the received bytes, and their chunks, period records or single payloads.
+    totals: [(u64, u64); ItemKind::ALL.len()],
+}
+
+impl DownloadMeter {
+    pub fn record_response(&mut self, kind: ItemKind, response: &[u8], now: Timestamp) {
+        let byte_count = response.len() as u64;
+        match self.samples.back_mut() {
+            Some((time, sum)) if now < *time + SAMPLE_DURATION => *sum += byte_count,
+            _ => self.samples.push_back((now, byte_count)),
+        }
+        // The first offset of an SSZ list is four times its length.
+        let first_offset = response.first_chunk().filter(|_| kind == ItemKind::Payloads);
+        let element_count =
+            first_offset.map_or(1, |it| byte_count.min(u32::from_le_bytes(*it).into()) / 4);
+        let total = &mut self.totals[kind as usize];
+        *total = (total.0 + byte_count, total.1 + element_count);
+    }
+
+    /// Sets the bytes, the rate and the remaining time of `progress` from its missing counts.
+    pub fn update_progress(&mut self, progress: &mut HistoryProgress, now: Timestamp) {
+        let is_expired =
+            |(time, _): &mut (Timestamp, u64)| progress.is_complete || *time + RATE_DURATION <= now;
+        while self.samples.pop_front_if(is_expired).is_some() {}
+        let duration =
+            self.samples.front().map_or(Duration::ZERO, |(time, _)| now.saturating_sub(*time));
+        let recent_bytes: u64 = self.samples.iter().map(|(_, byte_count)| byte_count).sum();
+        let rate = recent_bytes as f64 / duration.max(SAMPLE_DURATION).as_secs_f64();
+        let estimate_bytes = |kind: ItemKind, missing_count: u64| {
+            let (byte_count, element_count) = self.totals[kind as usize];
+            missing_count as f64 * byte_count as f64 / element_count.max(1) as f64
+        };
+        let missing_bytes = estimate_bytes(ItemKind::Chunk, progress.missing_chunk_count)
+            + estimate_bytes(ItemKind::Period, progress.missing_period_count)
+            + estimate_bytes(ItemKind::Payloads, progress.missing_payload_count);
+        progress.downloaded_bytes = self.totals.iter().map(|(byte_count, _)| byte_count).sum();
+        progress.bytes_per_second = rate.ceil() as u64;
+        progress.estimated_remaining_time = Duration::try_from_secs_f64(missing_bytes / rate).ok();
+    }
+
+    /// Returns when the rate becomes 0 without a further response.
+    pub fn get_deadline(&self) -> Option<Timestamp> {
+        self.samples.back().map(|(time, _)| *time + RATE_DURATION)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cassowary_types::Encode;
+
+    use super::*;
+
+    #[test]
+    fn estimate_weighs_each_kind_by_its_size_and_ends_when_nothing_arrives() {
+        let mut meter = DownloadMeter::default();
+        let mut progress = HistoryProgress {
+            missing_chunk_count: 10,
+            missing_payload_count: 100,
+            ..Default::default()
+        };
+        meter.record_response(ItemKind::Chunk, &[1; 2000], Timestamp::ZERO);
+        meter.record_response(
+            ItemKind::Payloads,
+            &vec![vec![0u8; 996]; 4].as_ssz_bytes(),
+            SAMPLE_DURATION,
+        );
+        meter.update_progress(&mut progress, SAMPLE_DURATION * 2);
+        assert_eq!((progress.downloaded_bytes, progress.bytes_per_second), (6000, 3000));
+        assert_eq!(progress.estimated_remaining_time, Some(Duration::from_secs(40)));
+        meter.update_progress(&mut progress, meter.get_deadline().unwrap());
+        assert_eq!((progress.bytes_per_second, progress.estimated_remaining_time), (0, None));
+        assert_eq!(meter.get_deadline(), None);
+    }
+}
