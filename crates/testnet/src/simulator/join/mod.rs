@@ -15,7 +15,9 @@ pub use self::report::JoinReport;
 use super::SLOT_DURATION;
 use super::propagation::cluster::Cluster;
 
-const BLOCK_INTERVAL: Duration = Duration::from_secs(1);
+/// Blocks within the bound of the join, unless that is over one a second or under one a slot.
+const BLOCK_COUNT: u32 = 32;
+const MIN_BLOCK_INTERVAL: Duration = Duration::from_secs(1);
 /// The time after the join in which blocks show the latency without it.
 const STEADY_DURATION: Duration = SLOT_DURATION.saturating_mul(4);
 /// A run fails after this multiple of its bound, plus `STEADY_DURATION`.
@@ -29,7 +31,7 @@ pub struct JoinOptions {
     /// Nodes on home links that have the history.
     #[arg(long = "holders", value_name = "COUNT", default_value_t = 4, value_parser = value_parser!(u16).range(1..=2000))]
     pub holder_count: u16,
-    /// Nodes in data centres without history. They publish a block each second.
+    /// Nodes in data centres without history. They publish the blocks.
     #[arg(long = "followers", value_name = "COUNT", default_value_t = 8, value_parser = value_parser!(u16).range(4..=10_000))]
     pub follower_count: u16,
     /// The length of the history in chunks of 400 KB. 1,080,000 slots have 4,219.
@@ -96,7 +98,8 @@ pub fn measure_join(options: &JoinOptions) -> Result<JoinReport> {
     let (bound, arrival_time) =
         (options.compute_bound(), Duration::from_secs(options.arrival_seconds.into()));
     let timeout_time = cluster.now + arrival_time + bound.mul_f64(TIMEOUT_FACTOR) + STEADY_DURATION;
-    let block_times = std::iter::successors(Some(cluster.now), |time| Some(*time + BLOCK_INTERVAL));
+    let block_interval = (bound / BLOCK_COUNT).clamp(MIN_BLOCK_INTERVAL, SLOT_DURATION);
+    let block_times = std::iter::successors(Some(cluster.now), |time| Some(*time + block_interval));
     for (time, host) in block_times
         .take_while(|time| *time < timeout_time + STEADY_DURATION)
         .zip((0..first_holder).cycle())
@@ -120,7 +123,7 @@ pub fn measure_join(options: &JoinOptions) -> Result<JoinReport> {
             cluster.now < timeout_time,
             "the join is incomplete after {TIMEOUT_FACTOR} times its bound of {bound:.0?}"
         );
-        cluster.run_for(BLOCK_INTERVAL)?;
+        cluster.run_for(MIN_BLOCK_INTERVAL)?;
     }
     let end_time = cluster.now;
     cluster.run_for(STEADY_DURATION)?;

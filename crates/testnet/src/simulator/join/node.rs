@@ -19,7 +19,8 @@ use cassowary_types::{Decode, Encode, Timestamp};
 use crate::simulator::propagation::cluster::Workload;
 
 pub const CHUNK_BYTES: usize = 400_000;
-const BLOCK_BYTES: usize = 4096;
+/// A typical block on the wire.
+const BLOCK_BYTES: usize = 1800;
 /// From a chunk's arrival until it is verified, durable and listed.
 const STORE_TIME: Duration = Duration::from_millis(60);
 static CHUNK: [u8; CHUNK_BYTES] = [0; CHUNK_BYTES];
