@@ -77,6 +77,21 @@ needless queries a node. That case stays slow because a repaired stripe crosses 
 Answering each query only once, instead of once for each stripe, looked like a saving of packets. It took the
 ciphertext among liars to 2,648 ms, and the packets had been route updates all along. It was reverted.
 
+## On the real core
+
+`simulate-network --nodes 500 --links uniform --unsealed` gave 174, 239, 327 and 498 ms for 91, 364, 727 and 1,454 KiB, about 12 ms more
+than the model. The first four large payloads of a network took 609 ms instead of 327: until an uplink has carried a burst, its rate is a guess.
+
+On processes, settled trees were not free: a node received over 100 route frames a slot. In the model, with four builders and a fifth of the
+rate estimates off by up to 30% in each slot, it received 90 to 130.
+
+| Change | Route frames a slot | Cost |
+| --- | --- | --- |
+| Rounds of older trees up to 1 s apart | 70 to 100 | Payloads stayed slow for three slots after a heal instead of one. Reverted. |
+| Capacity follows the estimate only beyond a factor of 1.5, not 1.2 | 0 to 10 | 727 KiB on home links rose from 263 to 272 ms. Kept. The model's noise lies mostly within that factor, so real estimates may gain less. |
+
+Building four builders' trees costs a node 1,000 frames on home links and 2,300 on uniform ones, once. A heal costs about 250 for each builder.
+
 ## Known weakness
 
 Delays and capacities are claims. A peer that claims no delay attracts its region's trees and delays one

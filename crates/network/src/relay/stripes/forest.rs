@@ -106,7 +106,7 @@ impl Relay {
     pub fn set_uplink_rate(&mut self, bytes_per_s: f64) {
         let capacity = compute_capacity(bytes_per_s);
         // Each change moves children, so the noise of an estimate is ignored.
-        if capacity.abs_diff(self.forest.capacity) * 5 > self.forest.capacity {
+        if capacity.abs_diff(self.forest.capacity) * 3 > self.forest.capacity.max(capacity) {
             self.forest.capacity = capacity;
         }
     }
