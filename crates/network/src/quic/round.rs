@@ -10,8 +10,10 @@ use crate::limits::{MAX_ACKNOWLEDGEMENT_DELAY, PACKET_BYTES, WIRE_PACKET_BYTES};
 /// A round is evaluated after this time even if acknowledgements are missing.
 const MAX_FEEDBACK_DELAY: Duration = Duration::from_secs(1);
 const MIN_UNWITNESSED_CONNECTIONS: usize = 6;
-/// The factor by which the highest of every 12 peers' bounds may exceed the next one.
-const MAX_UNCONFIRMED_GAIN: f64 = 1.3;
+/// Of every `.0` peers' bounds, the highest counts up to `.1` times the next one.
+const BURST_CONFIRMATION: (usize, f64) = (12, 1.3);
+/// Bulk transfers have many rounds in which to find a higher rate, and too high a one fills the queue.
+const BULK_CONFIRMATION: (usize, f64) = (3, 1.1);
 const MAX_BATCHES: usize = 4096;
 /// The resolution of a bound's start.
 const START_INTERVAL: Duration = Duration::from_millis(1);
@@ -40,6 +42,7 @@ pub struct Round {
     /// The connections that were pinged to measure this round's queue.
     pub witnesses: Vec<ConnectionId>,
     pub data_bytes: u64,
+    pub bulk_bytes: u64,
     acknowledged_bytes: u64,
     lost_bytes: u64,
 }
@@ -53,6 +56,7 @@ impl Round {
             batches: Vec::new(),
             witnesses: Vec::new(),
             data_bytes: 0,
+            bulk_bytes: 0,
             acknowledged_bytes: 0,
             lost_bytes: 0,
         }
@@ -151,8 +155,10 @@ impl Round {
         }
         let mut bounds: Vec<_> = bounds.into_values().collect();
         bounds.sort_by(|first, second| second.total_cmp(first));
-        let index = bounds.len().div_ceil(12).min(connection_count.saturating_sub(1));
-        let bound = bounds.first()?.min(bounds.get(index)? * MAX_UNCONFIRMED_GAIN);
+        let is_bulk = self.bulk_bytes * 2 > self.data_bytes;
+        let (group_size, max_gain) = if is_bulk { BULK_CONFIRMATION } else { BURST_CONFIRMATION };
+        let index = bounds.len().div_ceil(group_size).min(connection_count.saturating_sub(1));
+        let bound = bounds.first()?.min(bounds.get(index)? * max_gain);
         Some(bound * WIRE_PACKET_BYTES as f64 / PACKET_BYTES as f64)
     }
 
@@ -177,16 +183,24 @@ impl Round {
         delays.map(|(delay, _)| delay).min().filter(|_| connections.len() >= min_count)
     }
 
+    fn count_connections(&self, filter: fn(&&Batch) -> bool) -> usize {
+        let connections = self.batches.iter().filter(filter).map(|batch| batch.connection);
+        connections.collect::<BTreeSet<_>>().len()
+    }
+
     /// Returns the share of bytes lost, or 0 if under a third of the connections lost any.
     pub fn get_common_loss(&self) -> f64 {
-        let count_connections = |filter: fn(&&Batch) -> bool| {
-            let connections = self.batches.iter().filter(filter).map(|batch| batch.connection);
-            connections.collect::<BTreeSet<_>>().len()
-        };
-        match count_connections(|batch| batch.has_loss) >= 2.max(count_connections(|_| true) / 3) {
+        match self.count_connections(|it| it.has_loss)
+            >= 2.max(self.count_connections(|_| true) / 3)
+        {
             true => self.lost_bytes as f64 / (self.acknowledged_bytes + self.lost_bytes) as f64,
             false => 0.0,
         }
+    }
+
+    /// Returns whether more connections have lost packets than are likely to be all slow.
+    pub fn is_loss_widespread(&self) -> bool {
+        self.count_connections(|batch| batch.has_loss) >= MIN_UNWITNESSED_CONNECTIONS
     }
 }
 
@@ -207,7 +221,7 @@ mod tests {
             round.record_sample(DelaySample { sent_at, max_delay, is_ambiguous: false });
         }
         assert!(
-            (1.9e6..2e6 * MAX_UNCONFIRMED_GAIN).contains(&round.compute_rate_bound(4).unwrap())
+            (1.9e6..2e6 * BURST_CONFIRMATION.1).contains(&round.compute_rate_bound(4).unwrap())
         );
     }
 }

@@ -164,14 +164,20 @@ impl Scheduler {
 }
 
 impl Connection {
+    /// Shards cannot wait for a window to grow, so it applies to them only once they overrun the path.
+    fn is_windowed(&self, queue: Queue, now: Instant) -> bool {
+        queue.is_bulk() || (queue == Queue::Shard && self.path.window.is_overrun(now))
+    }
+
     /// Returns when `queue` may send, or `None` if it has no data or waits for acknowledgements.
     fn get_ready_time(&self, queue: Queue, now: Instant) -> Option<Instant> {
-        let has_window = !queue.is_bulk() || self.count_window_packets(queue) > 0;
+        let is_windowed = self.is_windowed(queue, now);
+        let has_window = !is_windowed || self.count_window_packets(queue) > 0;
         let has_packets =
             self.flush_queue == Some(queue) || (self.sender.has_data(queue) && has_window);
         // Repair passes the history that has used up the pacer or the window.
         let burst = BULK_QUANTUM_DURATION * if queue == Queue::History { 1 } else { 3 };
-        has_packets.then(|| if queue.is_bulk() { self.pacer.get_ready_time(burst) } else { now })
+        has_packets.then(|| if is_windowed { self.pacer.get_ready_time(burst) } else { now })
     }
 
     fn count_window_packets(&self, queue: Queue) -> usize {
@@ -248,7 +254,7 @@ impl Transport {
             self.refresh_connection(id);
             return None;
         }
-        if queue.is_bulk() {
+        if connection.is_windowed(queue, now) {
             let window = &connection.path.window;
             connection.pacer.rate = window.get_pacing_rate(connection.quic.min_rtt());
             let paced_count = connection.pacer.count_bytes(BULK_QUANTUM_DURATION) / PACKET_BYTES;
@@ -260,7 +266,7 @@ impl Transport {
         if connection.flush_queue == Some(queue) && queue != Queue::Urgent {
             return Some(Turn { id, queue, packet_count: quantum, is_charged: true });
         }
-        if queue.is_bulk() {
+        if connection.is_windowed(queue, now) {
             quantum = quantum.min(connection.count_window_packets(queue));
         }
         let (byte_count, record_count) = connection.sender.write_records(
@@ -296,9 +302,10 @@ impl Transport {
         let sent_count = buffer.len().div_ceil(transmit.segment_size);
         let round = self.uplink.get_open_round(self.now);
         round.record_sent(id, connection.quic.rtt(), buffer.len(), self.now);
+        round.bulk_bytes += if queue.is_bulk() { buffer.len() as u64 } else { 0 };
         let header_bytes = sent_count * (WIRE_PACKET_BYTES - PACKET_BYTES);
         self.uplink.pacer.charge_bytes(buffer.len() + header_bytes, self.now);
-        if queue.is_bulk() {
+        if connection.is_windowed(queue, self.now) {
             connection.pacer.charge_bytes(buffer.len(), self.now);
         }
         if connection.is_admitted && connection.path.unacknowledged_since.is_some() {

@@ -28,8 +28,7 @@ impl Queue {
     pub const ALL: [Self; 6] =
         [Self::Urgent, Self::Vote, Self::Shard, Self::Repair, Self::FinalizedBlocks, Self::History];
 
-    /// Returns whether the congestion window applies. The other queues hold one slot's messages,
-    /// which the peer has subscribed to and which are worthless if they wait for a window.
+    /// The other queues hold one slot's messages, which the peer has subscribed to.
     pub fn is_bulk(self) -> bool {
         self >= Self::Repair
     }

@@ -127,7 +127,9 @@ impl Uplink {
             self.pacer.rate = self.pacer.rate.max(UTILIZATION * bound);
         }
         if is_busy && self.is_capacity_known && (has_queue || has_loss) {
-            if has_queue && has_loss && (has_built_queue || loss > MAX_SHARED_QUEUE_LOSS) {
+            if loss > MAX_SHARED_QUEUE_LOSS && round.is_loss_widespread() {
+                self.capacity = bound;
+            } else if has_queue && has_loss && (has_built_queue || loss > MAX_SHARED_QUEUE_LOSS) {
                 self.capacity = bound.max(self.capacity * MAX_CAPACITY_DECREASE);
             } else if has_queue && has_built_queue {
                 self.capacity = bound.max(self.capacity * DELAY_CAPACITY_DECREASE);

@@ -15,6 +15,8 @@ const INITIAL_TCP_BYTES: f64 = 16.0 * PACKET_BYTES as f64;
 const TARGET_DELAY: Duration = Duration::from_millis(12);
 /// A round that loses more than this share, and more than `MIN_BYTES`, has overflowed a queue.
 pub const MAX_RANDOM_LOSS: f64 = 0.1;
+const MIN_OVERRUN_BYTES: f64 = 32.0 * 1024.0;
+const OVERRUN_DURATION: Duration = Duration::from_secs(3);
 /// Half of Cubic's step, because batches of packets meet a full queue more often than single ones.
 const TCP_DECREASE: f64 = 0.85;
 /// The queueing delay that the first increase after a decrease can cause. Further ones double it.
@@ -36,6 +38,11 @@ struct Round {
 }
 
 impl Round {
+    fn has_overflowed(&self) -> bool {
+        self.lost_bytes
+            > MIN_BYTES.max((self.acknowledged_bytes + self.lost_bytes) * MAX_RANDOM_LOSS)
+    }
+
     fn new(started_at: Instant) -> Self {
         Self { started_at, acknowledged_bytes: 0.0, lost_bytes: 0.0, min_delay: Duration::MAX }
     }
@@ -47,6 +54,7 @@ pub struct Window {
     /// The next increase as a share of `bytes`. 1 is slow start.
     growth: f64,
     decreased_at: Instant,
+    overrun_until: Instant,
     round: Round,
 }
 
@@ -57,6 +65,7 @@ impl Window {
             tcp_bytes: INITIAL_TCP_BYTES,
             growth: 1.0,
             decreased_at: now,
+            overrun_until: now,
             round: Round::new(now),
         }
     }
@@ -77,6 +86,17 @@ impl Window {
             true => self.round.lost_bytes += outcome.byte_count as f64,
             false => self.round.acknowledged_bytes += outcome.byte_count as f64,
         }
+        if outcome.is_lost
+            && self.round.lost_bytes > MIN_OVERRUN_BYTES
+            && self.round.has_overflowed()
+        {
+            self.overrun_until = outcome.sent_at + OVERRUN_DURATION;
+        }
+    }
+
+    /// Returns whether the path has just dropped much of a burst.
+    pub fn is_overrun(&self, now: Instant) -> bool {
+        now < self.overrun_until
     }
 
     pub fn record_sample(&mut self, sample: &DelaySample, min_round_trip: Duration, now: Instant) {
@@ -95,7 +115,7 @@ impl Window {
     fn finish_round(&mut self, round: &Round, round_trip: Duration, now: Instant) {
         let sent_bytes = round.acknowledged_bytes + round.lost_bytes;
         let is_used = sent_bytes >= self.bytes * MIN_USED_SHARE;
-        let has_overflowed = round.lost_bytes > MIN_BYTES.max(sent_bytes * MAX_RANDOM_LOSS);
+        let has_overflowed = round.has_overflowed();
         if round.lost_bytes > 0.0 {
             self.tcp_bytes = MIN_BYTES.max(self.tcp_bytes * TCP_DECREASE);
         } else if is_used {
