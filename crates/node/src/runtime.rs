@@ -1,7 +1,6 @@
 //! Opens the stores, starts the network, history and API threads, and runs the head loop.
 
 use std::collections::BTreeSet;
-use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -17,7 +16,7 @@ use cassowary_storage::{
     SnapshotStore,
 };
 use cassowary_types::p2p::{NetworkCommand, NetworkEvent, PeerId, Refusal};
-use cassowary_types::{NetworkConfig, SignatureScheme, Slot, Timestamp};
+use cassowary_types::{NetworkConfig, SignatureScheme, Timestamp};
 use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
 use tokio::sync::mpsc;
 
@@ -30,7 +29,6 @@ use crate::status_line::log_status_lines;
 use crate::vote_metrics::record_vote_metrics;
 use crate::{Environment, NodeError, NodeOptions};
 
-const MAX_QUEUED_REQUESTED_SLOTS: usize = 256;
 const MAX_API_THREAD_COUNT: usize = 4;
 const METRICS_UPKEEP_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -92,7 +90,6 @@ struct ApiChannels {
     chain_status: Arc<ArcSwap<ChainStatus>>,
     event_sender: mpsc::Sender<(NodeEvent, Timestamp)>,
     query_receiver: mpsc::Receiver<Query>,
-    slot_receiver: mpsc::Receiver<Slot>,
 }
 
 fn create_api_context(
@@ -108,21 +105,20 @@ fn create_api_context(
         Arc::new(ArcSwap::from_pointee(ChainStatus { stored_finalized, ..Default::default() }));
     let (event_sender, events) = mpsc::channel(MAX_PENDING_EVENT_COUNT);
     let (queries, query_receiver) = mpsc::channel(MAX_PENDING_QUERY_COUNT);
-    let (requested_slots, slot_receiver) = mpsc::channel(MAX_QUEUED_REQUESTED_SLOTS);
     let context = ApiContext {
         config: options.config.clone(),
         allowed_origins: options.api_allowed_origins.clone(),
         chain_status: chain_status.clone(),
         events,
         queries,
-        requested_slots,
+        requested_slots: history.get_priority_sender(),
         chain_store: chain_store.clone(),
         history: history_reader.clone(),
         history_progress: history.watch_progress(),
         network: network.clone(),
         metrics,
     };
-    (context, ApiChannels { chain_status, event_sender, query_receiver, slot_receiver })
+    (context, ApiChannels { chain_status, event_sender, query_receiver })
 }
 
 /// Serves the API, the status line and the metrics on their own threads until the process ends.
@@ -186,16 +182,6 @@ async fn wait_for_anchor(join: Join<'_>, lane: &mut Lane) -> Result<BTreeSet<Pee
     Ok(peers)
 }
 
-async fn forward_requested_slots(
-    mut slot_receiver: mpsc::Receiver<Slot>,
-    history: &HistoryHandle,
-) -> Infallible {
-    while let Some(slot) = slot_receiver.recv().await {
-        history.prioritize_slot(slot);
-    }
-    std::future::pending().await
-}
-
 /// Runs a node, one per process, until an error or until the future is dropped. Every write that
 /// matters is durable before it is reported, so dropping the future is a clean shutdown. The head
 /// loop blocks its thread during imports: give it a runtime of its own.
@@ -231,7 +217,7 @@ pub async fn run_node(options: NodeOptions, environment: Environment) -> Result<
     let (context, api) =
         create_api_context(&options, &chain_store, &history_reader, &history, &network, metrics);
     start_api(listener, context, &keys)?;
-    let ApiChannels { chain_status, event_sender, query_receiver, slot_receiver } = api;
+    let ApiChannels { chain_status, event_sender, query_receiver } = api;
 
     let follow_chain = async {
         let join = Join {
@@ -267,6 +253,5 @@ pub async fn run_node(options: NodeOptions, environment: Environment) -> Result<
     tokio::select! {
         result = follow_chain => result,
         error = history.wait_for_failure() => Err(NodeError::History(error)),
-        never = forward_requested_slots(slot_receiver, &history) => match never {},
     }
 }

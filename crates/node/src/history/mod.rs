@@ -97,11 +97,9 @@ impl HistoryHandle {
         self.finalized.send_replace(Some(anchor));
     }
 
-    /// Fetches what is missing of `slot` first. Call it for each "not yet verified" answer.
-    pub fn prioritize_slot(&self, slot: Slot) {
-        if self.prioritized_slots.try_send(slot).is_err() {
-            metrics::counter!("cassowary_history_dropped_priorities_total").increment(1);
-        }
+    /// The service fetches first what is missing of each slot that is sent to the result.
+    pub fn get_priority_sender(&self) -> mpsc::Sender<Slot> {
+        self.prioritized_slots.clone()
     }
 
     pub fn watch_progress(&self) -> watch::Receiver<HistoryProgress> {
