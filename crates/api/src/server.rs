@@ -19,7 +19,7 @@ use crate::error::{ApiError, ApiResult};
 use crate::events::EventHub;
 use crate::heap::trim_heap_after_floods;
 use crate::limits::{
-    MAX_BID_QUERY_INTERVAL, MAX_BLOCKING_TASK_COUNT, MAX_CONNECTION_COUNT,
+    MAX_BID_QUERY_INTERVAL, MAX_BID_SLOT_DISTANCE, MAX_BLOCKING_TASK_COUNT, MAX_CONNECTION_COUNT,
     MAX_FORK_CHOICE_QUERY_INTERVAL, MAX_LARGE_READ_TASK_COUNT, MAX_REQUEST_MEMORY_BYTES,
     MAX_SUBSCRIBER_COUNT, READ_TASK_BYTES, RESERVED_DESCRIPTOR_COUNT,
 };
@@ -46,7 +46,8 @@ pub(crate) struct Server {
     pub optimistic_update: EncodingCache<LightClientOptimisticUpdate>,
     pub record_cache: RecordCache,
     pub fork_choice_query: PacedQuery<(), ForkChoiceDump>,
-    pub bid_parents_query: PacedQuery<Slot, Vec<BidParent>>,
+    /// One for each slot that may be asked about, so that clients of different slots share answers too.
+    pub bid_parents_queries: [PacedQuery<Slot, Vec<BidParent>>; MAX_BID_SLOT_DISTANCE as usize + 1],
     pub memory: Arc<MemoryBudget>,
     read_tasks: TaskQueue,
     /// Separate, so that readers of payloads cannot delay light clients.
@@ -76,7 +77,7 @@ pub async fn serve(listener: TcpListener, context: ApiContext) {
         optimistic_update: EncodingCache::default(),
         record_cache: create_record_cache(),
         fork_choice_query: PacedQuery::new(MAX_FORK_CHOICE_QUERY_INTERVAL),
-        bid_parents_query: PacedQuery::new(MAX_BID_QUERY_INTERVAL),
+        bid_parents_queries: std::array::from_fn(|_| PacedQuery::new(MAX_BID_QUERY_INTERVAL)),
         memory: MemoryBudget::new(MAX_REQUEST_MEMORY_BYTES),
         read_tasks: TaskQueue::new("read tasks", MAX_BLOCKING_TASK_COUNT),
         large_read_tasks: TaskQueue::new("large read tasks", MAX_LARGE_READ_TASK_COUNT),

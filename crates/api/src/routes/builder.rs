@@ -42,9 +42,8 @@ pub async fn get_parents(
         return Err(ApiError::BadRequest(format!("slot is {slot}, expected a value in {slots:?}")));
     }
     let build_query = |reply| Query::BidParents { slot, reply };
-    Ok(encode_data(
-        server.bid_parents_query.fetch_answer(&server.queries, slot, build_query).await?,
-    ))
+    let query = &server.bid_parents_queries[slot as usize % server.bid_parents_queries.len()];
+    Ok(encode_data(query.fetch_answer(&server.queries, slot, build_query).await?))
 }
 
 pub async fn submit_bid(
