@@ -11,9 +11,7 @@ use cassowary_protocol::history::HistoryProgress;
 use cassowary_protocol::{Chain, ChainEvent, ChainSnapshot, Readiness};
 use cassowary_storage::{ChainStore, HistoryReader, StorageError};
 use cassowary_types::p2p::Topic;
-use cassowary_types::{
-    Checkpoint, ExecutionPayloadBid, NetworkConfig, Slot, Timestamp, read_system_time,
-};
+use cassowary_types::{Checkpoint, NetworkConfig, Slot, Timestamp, read_system_time};
 use metrics_exporter_prometheus::PrometheusHandle;
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -45,8 +43,8 @@ impl ChainStatus {
 pub struct ForkChoiceDump {
     pub justified: Checkpoint,
     pub finalized: Checkpoint,
-    /// The newest `MAX_FORK_CHOICE_BLOCK_COUNT` live blocks in slot order, each with its bid.
-    pub blocks: Vec<(BlockWeights, ExecutionPayloadBid)>,
+    /// The newest `MAX_FORK_CHOICE_BLOCK_COUNT` live blocks in slot order.
+    pub blocks: Vec<BlockWeights>,
     pub omitted_block_count: usize,
 }
 
@@ -54,11 +52,8 @@ impl ForkChoiceDump {
     /// Runs on the head thread, in a time that does not grow with the unfinalized chain.
     pub fn from_chain(chain: &mut Chain) -> Result<Self, StorageError> {
         let (justified, finalized) = (chain.get_snapshot().justified, chain.get_finalized());
-        let (omitted_block_count, weights) =
+        let (omitted_block_count, blocks) =
             chain.dump_newest_blocks(MAX_FORK_CHOICE_BLOCK_COUNT)?;
-        let blocks = (weights.into_iter())
-            .filter_map(|weights| Some((weights, chain.get_block(weights.block.root)?.bid)))
-            .collect();
         Ok(Self { justified, finalized, blocks, omitted_block_count })
     }
 }

@@ -20,13 +20,13 @@ use crate::events::EventHub;
 use crate::heap::trim_heap_after_floods;
 use crate::limits::{
     MAX_BID_QUERY_INTERVAL, MAX_BID_SLOT_DISTANCE, MAX_BLOCKING_TASK_COUNT, MAX_CONNECTION_COUNT,
-    MAX_FORK_CHOICE_QUERY_INTERVAL, MAX_LARGE_READ_TASK_COUNT, MAX_REQUEST_MEMORY_BYTES,
-    MAX_SUBSCRIBER_COUNT, READ_TASK_BYTES, RESERVED_DESCRIPTOR_COUNT,
+    MAX_FORK_CHOICE_BLOCK_COUNT, MAX_FORK_CHOICE_QUERY_INTERVAL, MAX_LARGE_READ_TASK_COUNT,
+    MAX_REQUEST_MEMORY_BYTES, MAX_SUBSCRIBER_COUNT, READ_TASK_BYTES, RESERVED_DESCRIPTOR_COUNT,
 };
 use crate::listener::accept_connections;
 use crate::memory::{Account, MemoryBudget};
 use crate::query::PacedQuery;
-use crate::routes::{RecordCache, build_router, create_record_cache};
+use crate::routes::{BidCache, RecordCache, build_router, create_record_cache};
 use crate::schema::BidParent;
 use crate::tasks::{TaskQueue, run_blocking};
 use crate::{ApiContext, ChainStatus, ForkChoiceDump, Query, StatusReader};
@@ -44,6 +44,7 @@ pub(crate) struct Server {
     pub events: EventHub,
     pub finality_update: EncodingCache<LightClientFinalityUpdate>,
     pub optimistic_update: EncodingCache<LightClientOptimisticUpdate>,
+    pub bid_cache: BidCache,
     pub record_cache: RecordCache,
     pub fork_choice_query: PacedQuery<(), ForkChoiceDump>,
     /// One for each slot that may be asked about, so that clients of different slots share answers too.
@@ -75,6 +76,7 @@ pub async fn serve(listener: TcpListener, context: ApiContext) {
         events: EventHub::new(max_connection_count * MAX_SUBSCRIBER_COUNT / MAX_CONNECTION_COUNT),
         finality_update: EncodingCache::default(),
         optimistic_update: EncodingCache::default(),
+        bid_cache: BidCache::new(MAX_FORK_CHOICE_BLOCK_COUNT),
         record_cache: create_record_cache(),
         fork_choice_query: PacedQuery::new(MAX_FORK_CHOICE_QUERY_INTERVAL),
         bid_parents_queries: std::array::from_fn(|_| PacedQuery::new(MAX_BID_QUERY_INTERVAL)),

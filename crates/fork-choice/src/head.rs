@@ -89,13 +89,22 @@ impl ForkChoice {
                 weight: get_weight(NodeKind::Pending),
                 empty_weight: get_weight(NodeKind::Empty),
                 full_weight: get_weight(NodeKind::Full),
-                ptc_present_count: self.get_ptc_seat_count(block.root, true),
-                ptc_missing_count: self.get_ptc_seat_count(block.root, false),
+                ptc_present_count: 0,
+                ptc_missing_count: 0,
             }
         };
         let indices = self.tree.select_newest(max_count, self.folds.horizon_slot);
         let omitted_count = self.get_statistics().live_block_count - indices.len();
-        let blocks = indices.into_iter().map(describe_block).collect();
+        let mut blocks = Vec::from_iter(indices.into_iter().map(describe_block));
+        let get_epoch = |entry: &BlockWeights| self.parameters.get_epoch(entry.block.slot);
+        for entries in blocks.chunk_by_mut(|left, right| get_epoch(left) == get_epoch(right)) {
+            let epoch_seats = self.seats.get_epoch_seats(get_epoch(&entries[0]));
+            for entry in entries {
+                let Some(seats) = epoch_seats.get(&entry.block.root) else { continue };
+                entry.ptc_present_count = seats.count_votes(true);
+                entry.ptc_missing_count = seats.count_votes(false);
+            }
+        }
         self.spill.check_reads()?;
         Ok((omitted_count, blocks))
     }

@@ -66,6 +66,12 @@ impl LiveSeats {
         }
     }
 
+    /// Use it instead of `get` for many blocks: each call of either decodes a spilled epoch.
+    pub fn get_epoch_seats(&self, epoch: Epoch) -> Cow<'_, EpochSeats> {
+        let seats = self.resident_epochs.get(&epoch);
+        seats.map_or_else(|| Cow::Owned(self.read_epoch(epoch)), Cow::Borrowed)
+    }
+
     pub fn get_or_insert(&mut self, epoch: Epoch, root: Root) -> &mut Seats {
         let mut loaded_seats = EpochSeats::new();
         if !self.resident_epochs.contains_key(&epoch) {

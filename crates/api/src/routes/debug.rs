@@ -6,17 +6,18 @@ use std::sync::Arc;
 use axum::Extension;
 use axum::extract::State;
 use cassowary_fork_choice::BlockWeights;
-use cassowary_types::{Checkpoint, ExecutionPayloadBid, Gwei, PayloadStatus, Root, Slot};
+use cassowary_types::{Checkpoint, Gwei, PayloadStatus, Root, Slot};
 use serde::Serialize;
 use serde_json::json;
 use serde_utils::quoted_u64;
 
 use super::{RequestAccount, SharedServer};
+use crate::block_reader::BlockReader;
 use crate::encoding::{Encoded, encode_data};
 use crate::error::ApiResult;
 use crate::limits::MAX_FORK_CHOICE_BLOCK_COUNT;
 use crate::server::Server;
-use crate::{ForkChoiceDump, Query};
+use crate::{BlockId, ForkChoiceDump, Query};
 
 /// A block's three nodes and their JSON.
 const BLOCK_WORKING_BYTES: usize = 4 * 1024;
@@ -66,10 +67,30 @@ struct Tree {
     extra_data: serde_json::Value,
 }
 
+#[derive(Clone, Copy)]
+pub struct BidHashes {
+    parent_payload_hash: Root,
+    payload_hash: Root,
+}
+
+/// By block root. The bids are read on the API's threads, since that can take the disk.
+pub type BidCache = quick_cache::sync::Cache<Root, BidHashes>;
+
+fn read_bid_hashes(server: &Server, root: Root) -> ApiResult<BidHashes> {
+    server.bid_cache.get_or_insert_with(&root, || {
+        let reader = BlockReader::new(server);
+        let bid = *reader.read_block(reader.locate_block(BlockId::Root(root))?)?.message.get_bid();
+        Ok(BidHashes {
+            parent_payload_hash: bid.parent_payload_hash,
+            payload_hash: bid.payload_hash,
+        })
+    })
+}
+
 /// Yields a block's pending node, its empty node, and its full node if the payload is stored.
 fn iter_nodes(
     weights: &BlockWeights,
-    bid: &ExecutionPayloadBid,
+    bid: BidHashes,
     has_parent: bool,
 ) -> impl Iterator<Item = TreeNode> + use<> {
     let block = &weights.block;
@@ -123,16 +144,19 @@ pub async fn get_fork_choice(
     Extension(account): RequestAccount,
 ) -> ApiResult<Encoded> {
     let (dump, working_bytes) = fetch_dump(&server).await?;
-    let encode = move |_: &Server| {
+    let encode = move |server: &Server| {
         let ForkChoiceDump { blocks, omitted_block_count, .. } = &*dump;
-        let roots: HashSet<Root> = blocks.iter().map(|(weights, _)| weights.block.root).collect();
-        let nodes = blocks.iter().flat_map(|(weights, bid)| {
-            iter_nodes(weights, bid, roots.contains(&weights.block.parent_root))
-        });
+        let roots: HashSet<Root> = blocks.iter().map(|weights| weights.block.root).collect();
+        let mut fork_choice_nodes = Vec::with_capacity(3 * blocks.len());
+        for weights in blocks {
+            let bid = read_bid_hashes(server, weights.block.root)?;
+            let has_parent = roots.contains(&weights.block.parent_root);
+            fork_choice_nodes.extend(iter_nodes(weights, bid, has_parent));
+        }
         Ok(encode_data(Tree {
             justified_checkpoint: dump.justified,
             finalized_checkpoint: dump.finalized,
-            fork_choice_nodes: nodes.collect(),
+            fork_choice_nodes,
             extra_data: json!({ "omitted_block_count": omitted_block_count.to_string() }),
         }))
     };
@@ -146,7 +170,7 @@ pub async fn get_heads(
 ) -> ApiResult<Encoded> {
     let (dump, working_bytes) = fetch_dump(&server).await?;
     let encode = move |_: &Server| {
-        let blocks = dump.blocks.iter().map(|(weights, _)| weights);
+        let blocks = dump.blocks.iter();
         let extended_branches: HashSet<_> = blocks
             .clone()
             .map(|weights| (weights.block.parent_root, weights.block.parent_payload))

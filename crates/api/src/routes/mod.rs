@@ -26,6 +26,7 @@ use axum::response::IntoResponse;
 use axum::routing::{get, post};
 use axum::{Extension, Router};
 
+pub(crate) use self::debug::BidCache;
 pub(crate) use self::history::{RecordCache, create_record_cache};
 use self::validators::Detail;
 use crate::error::{ApiError, ApiResult};
