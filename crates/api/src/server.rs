@@ -1,13 +1,14 @@
 //! The server's entry point, and the state that its routes share.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use arc_swap::ArcSwap;
 use cassowary_network::Network;
 use cassowary_protocol::ChainSnapshot;
 use cassowary_storage::{ChainStore, HistoryError, HistoryReader};
 use cassowary_types::{
-    LightClientFinalityUpdate, LightClientOptimisticUpdate, NetworkConfig, Slot, read_system_time,
+    LightClientFinalityUpdate, LightClientOptimisticUpdate, NetworkConfig, Slot, ValidatorIndex,
+    read_system_time,
 };
 use metrics_exporter_prometheus::PrometheusHandle;
 use tokio::net::TcpListener;
@@ -44,6 +45,8 @@ pub(crate) struct Server {
     pub events: EventHub,
     pub finality_update: EncodingCache<LightClientFinalityUpdate>,
     pub optimistic_update: EncodingCache<LightClientOptimisticUpdate>,
+    /// Built by the first request that names a public key. The registry is fixed at genesis.
+    pub indices_in_key_order: OnceLock<Vec<ValidatorIndex>>,
     pub bid_cache: BidCache,
     pub record_cache: RecordCache,
     pub fork_choice_query: PacedQuery<(), ForkChoiceDump>,
@@ -76,6 +79,7 @@ pub async fn serve(listener: TcpListener, context: ApiContext) {
         events: EventHub::new(max_connection_count * MAX_SUBSCRIBER_COUNT / MAX_CONNECTION_COUNT),
         finality_update: EncodingCache::default(),
         optimistic_update: EncodingCache::default(),
+        indices_in_key_order: OnceLock::new(),
         bid_cache: BidCache::new(MAX_FORK_CHOICE_BLOCK_COUNT),
         record_cache: create_record_cache(),
         fork_choice_query: PacedQuery::new(MAX_FORK_CHOICE_QUERY_INTERVAL),

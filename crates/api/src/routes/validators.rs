@@ -1,6 +1,6 @@
 //! The validators of a state.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::ops::Range;
 use std::str::FromStr;
@@ -9,7 +9,7 @@ use std::sync::Arc;
 use axum::Extension;
 use axum::extract::{Request, State};
 use cassowary_state::BeaconState;
-use cassowary_types::{Epoch, PublicKey, Root};
+use cassowary_types::{Epoch, PublicKey, Root, ValidatorIndex};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -58,17 +58,26 @@ impl FromStr for ValidatorId {
     }
 }
 
-fn resolve_indices(state: &BeaconState, ids: Vec<ValidatorId>) -> BTreeSet<u64> {
-    let (mut indices, mut keys) = (BTreeSet::new(), HashSet::new());
+/// Returns the indices of `keys` in key order.
+fn sort_indices(keys: &[PublicKey]) -> Vec<ValidatorIndex> {
+    let mut indices = Vec::from_iter(0..keys.len() as ValidatorIndex);
+    indices.sort_unstable_by_key(|index| &keys[*index as usize].0);
+    indices
+}
+
+fn resolve_indices(server: &Server, state: &BeaconState, ids: Vec<ValidatorId>) -> BTreeSet<u64> {
+    let keys = state.get_registry().get_validator_keys();
+    let mut indices = BTreeSet::new();
     for id in ids {
         match id {
-            ValidatorId::Index(index) => indices.insert(index),
-            ValidatorId::Key(key) => keys.insert(key),
-        };
-    }
-    if !keys.is_empty() {
-        let registry_keys = (0..).zip(state.get_registry().get_validator_keys());
-        indices.extend(registry_keys.filter(|(_, key)| keys.contains(key)).map(|(index, _)| index));
+            ValidatorId::Index(index) => _ = indices.insert(index),
+            ValidatorId::Key(key) => {
+                let sorted = server.indices_in_key_order.get_or_init(|| sort_indices(keys));
+                let start = sorted.partition_point(|index| keys[*index as usize].0 < key.0);
+                let matches = sorted[start..].iter().take_while(|it| keys[**it as usize] == key);
+                indices.extend(matches.map(|index| u64::from(*index)));
+            }
+        }
     }
     indices
 }
@@ -108,8 +117,8 @@ pub async fn get_validator(
 ) -> ApiResult<Encoded> {
     let id = parse_parameter("id", &id)?;
     let SelectedState { state, is_finalized } = require_state(&server, &state_id)?;
-    let encode = move |_: &Server| {
-        let index = resolve_indices(&state, vec![id]).pop_first();
+    let encode = move |server: &Server| {
+        let index = resolve_indices(server, &state, vec![id]).pop_first();
         let (_, data) = index
             .and_then(|index| describe_validator(&state, index))
             .ok_or_else(|| ApiError::NotFound("no such validator".into()))?;
@@ -213,8 +222,8 @@ async fn list_validators(
         }
     };
     let working_bytes = (ids.len() + page.clone().count()) * VALIDATOR_WORKING_BYTES;
-    let encode = move |_: &Server| {
-        let mut indices = resolve_indices(&state, ids);
+    let encode = move |server: &Server| {
+        let mut indices = resolve_indices(server, &state, ids);
         indices.extend(page);
         let data: Vec<Value> = indices
             .into_iter()
