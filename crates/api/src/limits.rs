@@ -77,13 +77,13 @@ pub const MAX_BID_BODY_BYTES: usize = 4 * Topic::Bid.get_max_message_bytes();
 pub const MAX_ENVELOPE_BODY_BYTES: usize = 2 * Topic::Payload.get_max_message_bytes();
 
 /// Requests that decode or encode blocks, updates or ranges at one time.
-pub const MAX_BLOCKING_TASK_COUNT: usize = 2;
+pub const MAX_BLOCKING_TASK_COUNT: usize = 3;
 /// Reads that need more than `READ_TASK_BYTES`, such as those of payloads, at one time.
 pub const MAX_LARGE_READ_TASK_COUNT: usize = 1;
 /// Blocking threads that all of these tasks need. Each further one would only add a heap arena.
 pub const MAX_BLOCKING_THREAD_COUNT: usize =
     2 * MAX_BLOCKING_TASK_COUNT + MAX_LARGE_READ_TASK_COUNT;
-/// Requests that wait for one kind of task. Further ones get 503 at once.
+/// Requests of one route that wait for one kind of task. Further ones get 503 at once.
 pub const MAX_WAITING_REQUEST_COUNT: usize = 256;
 /// For a blocking task to start, or the head thread to answer a query.
 pub const QUEUE_TIMEOUT: Duration = Duration::from_secs(5);

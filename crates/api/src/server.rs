@@ -116,25 +116,30 @@ impl Server {
     }
 
     /// Runs `encode`, which is slow but needs at most `READ_TASK_BYTES`, on a blocking thread.
-    pub async fn run_read_task(
+    pub async fn run_read_task<T: Send + 'static, Encode>(
         self: Arc<Self>,
-        encode: impl FnOnce(&Self) -> ApiResult<Encoded> + Send + 'static,
-    ) -> ApiResult<Encoded> {
-        let task_permit = self.read_tasks.reserve_task().await?;
+        encode: Encode,
+    ) -> ApiResult<T>
+    where
+        Encode: FnOnce(&Self) -> ApiResult<T> + Send + 'static,
+    {
+        let task_permit = self.read_tasks.reserve_task::<Encode>().await?;
         run_blocking(task_permit, move || encode(&self)).await?.0
     }
 
     /// Is `run_read_task` for an `encode` that needs `working_bytes`, with its result.
-    pub async fn run_large_read_task(
+    pub async fn run_large_read_task<
+        Encode: FnOnce(&Self) -> ApiResult<Encoded> + Send + 'static,
+    >(
         self: Arc<Self>,
         account: &Arc<Account>,
         working_bytes: usize,
-        encode: impl FnOnce(&Self) -> ApiResult<Encoded> + Send + 'static,
+        encode: Encode,
     ) -> ApiResult<Encoded> {
         if working_bytes <= READ_TASK_BYTES {
             return self.run_read_task(encode).await;
         }
-        let task_permit = self.large_read_tasks.reserve_task().await?;
+        let task_permit = self.large_read_tasks.reserve_task::<Encode>().await?;
         let charge = account.charge_output(working_bytes).await?;
         run_blocking((task_permit, charge), move || encode(&self)).await?.0
     }

@@ -149,7 +149,7 @@ async fn submit_message<T: Decode + Encode + DeserializeOwned + 'static>(
     let format = parse_content_type(request.headers())?;
     let Upload { body, charges } =
         read_upload(request.into_body(), max_body_bytes, account).await?;
-    let task_permit = server.submission_tasks.reserve_task().await?;
+    let task_permit = server.submission_tasks.reserve_task::<T>().await?;
     // The message, and its hashes or a second encoding.
     let working_bytes = if format == Format::Json { body.len() } else { 2 * body.len() };
     account.renew_deadline();

@@ -52,7 +52,7 @@ pub async fn submit_sealed_payload(
     let topic = Topic::SealedPayload;
     let Upload { body, charges } =
         read_upload(request.into_body(), topic.get_max_message_bytes(), &account).await?;
-    let task_permit = server.submission_tasks.reserve_task().await?;
+    let task_permit = server.submission_tasks.reserve_task::<SignedPayloadSeal>().await?;
     account.renew_deadline();
     let working_charge = account.charge_input(2 * body.len()).await?;
     let task_server = Arc::clone(&server);
@@ -73,7 +73,7 @@ pub async fn submit_key(
     let Upload { body, charges } =
         read_upload(request.into_body(), MAX_BID_BODY_BYTES, &account).await?;
     let (SealKey { seal, .. }, body) = decode_body(body, format)?;
-    let task_permit = server.submission_tasks.reserve_task().await?;
+    let task_permit = server.submission_tasks.reserve_task::<SealKey>().await?;
     let task_server = Arc::clone(&server);
     let (result, _guards) =
         run_blocking((task_permit, charges), move || check_seal(&task_server, &seal)).await?;
