@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use cassowary_protocol::ChainSnapshot;
-use cassowary_storage::HistoryError;
+use cassowary_storage::{ChainStore, HistoryError, HistoryReader, StorageError};
 use cassowary_types::constants::SLOTS_PER_EPOCH;
 use cassowary_types::{
     PayloadStatus, Root, SignedBeaconBlock, SignedBeaconBlockHeader,
@@ -150,11 +150,29 @@ impl<'a> BlockReader<'a> {
         &self,
         location: BlockLocation,
     ) -> ApiResult<SignedExecutionPayloadEnvelope> {
-        let envelope = location.stored_root.map(|root| self.server.chain_store.read_payload(root));
-        match envelope.transpose()?.flatten() {
-            Some(envelope) => Ok(envelope),
+        self.read_payload(location, ChainStore::read_payload, HistoryReader::get_payload)
+    }
+
+    /// Returns the SSZ length of the result of `read_envelope`, without reading the envelope.
+    pub fn read_envelope_length(&self, location: BlockLocation) -> ApiResult<usize> {
+        self.read_payload(
+            location,
+            ChainStore::read_payload_length,
+            HistoryReader::get_payload_length,
+        )
+    }
+
+    fn read_payload<T>(
+        &self,
+        location: BlockLocation,
+        read_stored: fn(&ChainStore, Root) -> Result<Option<T>, StorageError>,
+        read_archived: fn(&HistoryReader, Slot) -> Result<T, HistoryError>,
+    ) -> ApiResult<T> {
+        let stored = location.stored_root.map(|root| read_stored(&self.server.chain_store, root));
+        match stored.transpose()?.flatten() {
+            Some(stored) => Ok(stored),
             None if location.is_finalized && self.server.is_verified(location.slot) => {
-                self.read_history(location, |slot| self.server.history.get_payload(slot))
+                self.read_history(location, |slot| read_archived(&self.server.history, slot))
             }
             None if self.is_payload_excluded(location)? => Err(ApiError::NotFound(format!(
                 "slot {}: the slot has no included payload",

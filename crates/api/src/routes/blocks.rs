@@ -5,7 +5,6 @@ use std::sync::Arc;
 use axum::Extension;
 use axum::extract::State;
 use cassowary_types::SignedExecutionPayloadEnvelope;
-use cassowary_types::constants::MAX_PAYLOAD_BYTES;
 use serde_json::json;
 
 use super::{RequestAccount, SharedServer};
@@ -78,16 +77,20 @@ pub async fn get_envelope(
     accept: Accept,
 ) -> ApiResult<Encoded> {
     let (id, format) = (parse_parameter("block_id", &id)?, accept.get_preferred_format());
-    let encode = move |server: &Server| {
+    let locate_envelope = move |server: &Server| {
         let reader = BlockReader::new(server);
         let location = reader.locate_block(id)?;
-        let envelope = reader.read_envelope(location)?;
+        Ok((location, reader.read_envelope_length(location)?))
+    };
+    let (location, length) = Arc::clone(&server).run_read_task(locate_envelope).await?;
+    let encode = move |server: &Server| {
+        let envelope = BlockReader::new(server).read_envelope(location)?;
         let body = Annotated::new(&envelope).with_version(BLOCK_VERSION);
         Ok(body
             .with_finality(location.is_finalized)
             .encode_with(format, SignedExecutionPayloadEnvelope::encode))
     };
-    // The payload, whose size is not known yet, and its encoding.
-    let working_bytes = MAX_PAYLOAD_BYTES * if format == Format::Json { 3 } else { 2 };
+    // The payload and its encoding.
+    let working_bytes = length * if format == Format::Json { 3 } else { 2 };
     server.run_large_read_task(&account, working_bytes, encode).await
 }

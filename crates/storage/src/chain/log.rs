@@ -60,9 +60,17 @@ impl Location {
     }
 
     pub fn read(&self, kind: RecordKind, root: Root) -> Result<Vec<u8>, StorageError> {
+        self.open_file()?.read(self.offset, kind, root)
+    }
+
+    pub fn read_length(&self) -> Result<usize, StorageError> {
+        self.open_file()?.read_body_length(self.offset)
+    }
+
+    fn open_file(&self) -> Result<RecordFile, StorageError> {
         let Segment { name, directory, open_file } = &*self.segment;
         let file = open_file.read().clone();
-        file.map_or_else(|| directory.open_required_file(name), Ok)?.read(self.offset, kind, root)
+        file.map_or_else(|| directory.open_required_file(name), Ok)
     }
 }
 

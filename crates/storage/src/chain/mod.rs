@@ -231,6 +231,12 @@ impl ChainStore {
         result
     }
 
+    /// Returns the number of bytes that `read_payload_bytes` would read.
+    pub fn read_payload_length(&self, root: Root) -> Result<Option<usize>, StorageError> {
+        let location = self.0.index.read().get_payload_location(root);
+        location.map(|location| location.read_length()).transpose()
+    }
+
     /// Returns the blocks whose payload a read has withdrawn since the last call.
     pub fn take_withdrawn_payloads(&self) -> BTreeSet<Root> {
         std::mem::take(&mut self.0.index.write().withdrawn_payloads)

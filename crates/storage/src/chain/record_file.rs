@@ -172,6 +172,11 @@ impl RecordFile {
         Ok(self.read_header(offset)?.map(|header| header.key))
     }
 
+    /// Returns the length of the body at `offset`, or 0 if its header is damaged.
+    pub fn read_body_length(&self, offset: u64) -> Result<usize, StorageError> {
+        Ok(self.read_header(offset)?.map_or(0, |header| header.body_length as usize))
+    }
+
     pub fn get_length(&self) -> Result<u64, StorageError> {
         Ok(self.file.get_length()?)
     }

@@ -16,8 +16,10 @@ use cassowary_types::{
 };
 use ssz::BYTES_PER_LENGTH_OFFSET;
 
+use super::payload_file::PayloadFile;
 use super::snapshot::{Shared, Snapshot, decode_checked, get_payload_chunk_index};
 use super::{HistoryCoverage, HistoryError, MAX_RECORD_RANGE_SLOTS};
+use crate::StorageError;
 
 /// Thread-safe reads of committed history. A read that finds damaged data withdraws it from the
 /// coverage and returns `NotYetVerified`.
@@ -116,6 +118,18 @@ impl HistoryReader {
     /// `NotFound` for a skipped slot, and for a payload that was not included.
     pub fn get_payload(&self, slot: Slot) -> Result<SignedExecutionPayloadEnvelope, HistoryError> {
         let snapshot = self.0.get_snapshot();
+        let file = Self::open_included_payload(&snapshot, slot)?;
+        decode_checked(&snapshot.read_payload_bytes(&file, slot)?)
+    }
+
+    /// Returns the number of bytes that `get_payload` would read.
+    pub fn get_payload_length(&self, slot: Slot) -> Result<usize, HistoryError> {
+        let file = Self::open_included_payload(&self.0.get_snapshot(), slot)?;
+        let extent = file.read_extent(slot, u64::MAX).map_err(StorageError::from)?;
+        Ok(extent.map_or(0, |extent| extent.length as usize))
+    }
+
+    fn open_included_payload(snapshot: &Snapshot, slot: Slot) -> Result<PayloadFile, HistoryError> {
         let entry = snapshot.get_chunk_at(slot)?;
         if !snapshot.coverage.is_verified(slot) {
             return Err(HistoryError::NotYetVerified);
@@ -123,7 +137,7 @@ impl HistoryReader {
         if !snapshot.coverage.get_included_slots(entry).contains(slot) {
             return Err(HistoryError::NotFound("the slot has no included payload"));
         }
-        decode_checked(&snapshot.read_payload_bytes(&snapshot.open_payload_file(slot)?, slot)?)
+        snapshot.open_payload_file(slot)
     }
 
     pub fn get_bootstrap(
