@@ -83,6 +83,8 @@ pub const MAX_LARGE_READ_TASK_COUNT: usize = 1;
 /// Blocking threads that all of these tasks need. Each further one would only add a heap arena.
 pub const MAX_BLOCKING_THREAD_COUNT: usize =
     2 * MAX_BLOCKING_TASK_COUNT + MAX_LARGE_READ_TASK_COUNT;
+/// Reads of single records that wait for the disk at one time. Each makes four or five disk reads.
+pub const MAX_DISK_TASK_COUNT: usize = 64;
 /// Requests of one route that wait for one kind of task. Further ones get 503 at once.
 pub const MAX_WAITING_REQUEST_COUNT: usize = 256;
 /// For a blocking task to start, or the head thread to answer a query.

@@ -21,8 +21,9 @@ use crate::events::EventHub;
 use crate::heap::trim_heap_after_floods;
 use crate::limits::{
     MAX_BID_QUERY_INTERVAL, MAX_BID_SLOT_DISTANCE, MAX_BLOCKING_TASK_COUNT, MAX_CONNECTION_COUNT,
-    MAX_FORK_CHOICE_BLOCK_COUNT, MAX_FORK_CHOICE_QUERY_INTERVAL, MAX_LARGE_READ_TASK_COUNT,
-    MAX_REQUEST_MEMORY_BYTES, MAX_SUBSCRIBER_COUNT, READ_TASK_BYTES, RESERVED_DESCRIPTOR_COUNT,
+    MAX_DISK_TASK_COUNT, MAX_FORK_CHOICE_BLOCK_COUNT, MAX_FORK_CHOICE_QUERY_INTERVAL,
+    MAX_LARGE_READ_TASK_COUNT, MAX_REQUEST_MEMORY_BYTES, MAX_SUBSCRIBER_COUNT, READ_TASK_BYTES,
+    RESERVED_DESCRIPTOR_COUNT,
 };
 use crate::listener::accept_connections;
 use crate::memory::{Account, MemoryBudget};
@@ -53,6 +54,7 @@ pub(crate) struct Server {
     /// One for each slot that may be asked about, so that clients of different slots share answers too.
     pub bid_parents_queries: [PacedQuery<Slot, Vec<BidParent>>; MAX_BID_SLOT_DISTANCE as usize + 1],
     pub memory: Arc<MemoryBudget>,
+    pub disk_tasks: TaskQueue,
     read_tasks: TaskQueue,
     /// Separate, so that readers of payloads cannot delay light clients.
     large_read_tasks: TaskQueue,
@@ -62,8 +64,8 @@ pub(crate) struct Server {
 
 /// Serves the API on `listener` until the future is dropped.
 ///
-/// Run it on a runtime that does no consensus or network work: handlers read the disk on the
-/// runtime's threads. It raises the process's limit of open files as far as it needs and may.
+/// Run it on a runtime that does no consensus or network work.
+/// It raises the process's limit of open files as far as it needs and may.
 pub async fn serve(listener: TcpListener, context: ApiContext) {
     let max_connection_count = reserve_file_descriptors();
     let server = Arc::new(Server {
@@ -85,6 +87,7 @@ pub async fn serve(listener: TcpListener, context: ApiContext) {
         fork_choice_query: PacedQuery::new(MAX_FORK_CHOICE_QUERY_INTERVAL),
         bid_parents_queries: std::array::from_fn(|_| PacedQuery::new(MAX_BID_QUERY_INTERVAL)),
         memory: MemoryBudget::new(MAX_REQUEST_MEMORY_BYTES),
+        disk_tasks: TaskQueue::new("disk tasks", MAX_DISK_TASK_COUNT),
         read_tasks: TaskQueue::new("read tasks", MAX_BLOCKING_TASK_COUNT),
         large_read_tasks: TaskQueue::new("large read tasks", MAX_LARGE_READ_TASK_COUNT),
         submission_tasks: TaskQueue::new("submission tasks", MAX_BLOCKING_TASK_COUNT),

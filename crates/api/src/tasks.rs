@@ -2,13 +2,14 @@
 
 use std::any::TypeId;
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use parking_lot::Mutex;
+use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::error::{ApiError, ApiResult};
-use crate::limits::{MAX_WAITING_REQUEST_COUNT, QUEUE_TIMEOUT};
+use crate::limits::{MAX_DISK_TASK_COUNT, MAX_WAITING_REQUEST_COUNT, QUEUE_TIMEOUT};
 
 /// Starts a limited number of tasks at a time. Routes take turns, and each has its own limit of
 /// waiting requests, so a flood of one route delays another by at most `max_route_task_count` tasks.
@@ -65,6 +66,26 @@ pub(crate) async fn run_blocking<T: Send + 'static, Guard: Send + 'static>(
 ) -> ApiResult<(T, Guard)> {
     let result = tokio::task::spawn_blocking(move || (task(), guard)).await;
     result.map_err(|error| ApiError::Internal(error.to_string()))
+}
+
+/// Is `run_blocking` for a `task` that allocates little and mostly waits for the disk. These tasks
+/// have threads of their own: large allocations would leave free pages in each thread's heap arena.
+pub(crate) async fn run_on_disk_thread<T: Send + 'static>(
+    guard: impl Send + 'static,
+    task: impl FnOnce() -> T + Send + 'static,
+) -> ApiResult<T> {
+    static THREAD_POOL: LazyLock<std::io::Result<Runtime>> = LazyLock::new(|| {
+        Builder::new_current_thread()
+            .max_blocking_threads(MAX_DISK_TASK_COUNT)
+            .thread_name("api-disk")
+            .build()
+    });
+    let pool = THREAD_POOL.as_ref().map_err(|error| ApiError::Internal(error.to_string()))?;
+    let run_task = move || {
+        let _guard = guard;
+        task()
+    };
+    pool.spawn_blocking(run_task).await.map_err(|error| ApiError::Internal(error.to_string()))
 }
 
 #[cfg(test)]

@@ -17,7 +17,9 @@ pub use chain::{
 };
 #[cfg(feature = "testing")]
 pub use disk::MemoryDisk;
-pub use disk::{Disk, DiskFile, OsDisk, create_directory_durably, sync_parent_directory};
+pub use disk::{
+    Disk, DiskFile, OsDisk, create_directory_durably, read_from_page_cache, sync_parent_directory,
+};
 pub use error::StorageError;
 pub use history::*;
 pub use keys::{KeyStore, KeysError, LastCurrent, ValidatorKey, VoteBounds, json_file};

@@ -1,7 +1,8 @@
 //! History records with their proofs.
 
 use axum::extract::State;
-use cassowary_storage::{HistoryError, MAX_RECORD_RANGE_SLOTS};
+use cassowary_light_client::HistoryRecord;
+use cassowary_storage::{HistoryError, MAX_RECORD_RANGE_SLOTS, read_from_page_cache};
 use cassowary_types::{Root, Slot};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
@@ -13,6 +14,7 @@ use crate::error::{ApiError, ApiResult};
 use crate::limits::MAX_RECORD_CACHE_BYTES;
 use crate::parameters::{PathText, QueryString, parse_parameter};
 use crate::server::Server;
+use crate::tasks::run_on_disk_thread;
 
 /// What the cache spends on an entry beside its body.
 const CACHE_ENTRY_BYTES: u64 = 256;
@@ -41,7 +43,22 @@ pub fn create_record_cache() -> RecordCache {
     Cache::with_weighter(capacity / TYPICAL_BODY_BYTES, capacity as u64, RecordWeighter)
 }
 
-/// Runs on the connection's thread, since a hand-over to another costs as much as the read.
+/// Reads on the connection's thread if the page cache has the data, since a hand-over to another
+/// thread costs as much as that read.
+async fn read_record(
+    server: &Server,
+    slot: Slot,
+    trusted_root: Option<Root>,
+) -> ApiResult<Result<HistoryRecord, HistoryError>> {
+    match read_from_page_cache(|| server.history.get_record(slot, trusted_root)) {
+        Err(HistoryError::Storage(_)) => {}
+        result => return Ok(result),
+    }
+    let task_permit = server.disk_tasks.reserve_task::<HistoryRecord>().await?;
+    let history = server.history.clone();
+    run_on_disk_thread(task_permit, move || history.get_record(slot, trusted_root)).await
+}
+
 pub async fn get_record(
     State(server): SharedServer,
     PathText(slot): PathText,
@@ -55,9 +72,18 @@ pub async fn get_record(
         Some(encoded) => encoded,
         None => {
             metrics::counter!("cassowary_api_record_cache_misses_total").increment(1);
-            let record = server.history.get_record(slot, trusted_root);
-            let record =
-                record.map_err(|error| convert_error(&server, error, slot, trusted_root))?;
+            let record = read_record(&server, slot, trusted_root).await?;
+            let record = match record {
+                Ok(record) => record,
+                // Explaining an unknown `trusted_root` reads blocks.
+                Err(error @ HistoryError::NotFound(_)) => {
+                    let explain_error = move |server: &Server| {
+                        Err(convert_error(server, error, slot, trusted_root))
+                    };
+                    return server.run_read_task(explain_error).await;
+                }
+                Err(error) => return Err(server.convert_slot_error(error, slot)),
+            };
             let encoded = encode_data(record);
             server.record_cache.insert(key, encoded.clone());
             encoded

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 #[cfg(feature = "testing")]
 pub use memory::MemoryDisk;
-pub use os::{OsDisk, create_directory_durably, sync_parent_directory};
+pub use os::{OsDisk, create_directory_durably, read_from_page_cache, sync_parent_directory};
 
 /// The block size of the file system. A write to a part of a block reads the block first, and so
 /// fails if the block is unreadable. A write of the whole block replaces it.

@@ -1,5 +1,6 @@
 //! A directory of the operating system, locked against other processes.
 
+use std::cell::Cell;
 use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
@@ -33,6 +34,31 @@ struct OsFile {
     /// Shared by the files of a directory. Linux reports a failed write-back once and then treats
     /// the pages as clean, so a later sync that succeeds proves nothing.
     has_failed_sync: Arc<AtomicBool>,
+}
+
+thread_local! {
+    static IS_CACHE_ONLY: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Runs `read`, during which each file read of this thread that the page cache cannot answer fails
+/// with `WouldBlock`. That error says nothing about the data.
+pub fn read_from_page_cache<T>(read: impl FnOnce() -> T) -> T {
+    let was_cache_only = IS_CACHE_ONLY.replace(true);
+    let result = read();
+    IS_CACHE_ONLY.set(was_cache_only);
+    result
+}
+
+/// Returns whether it has filled `buffer`.
+#[cfg(target_os = "linux")]
+fn read_cached_bytes(file: &File, offset: u64, buffer: &mut [u8]) -> bool {
+    let (length, flags) = (buffer.len(), rustix::io::ReadWriteFlags::NOWAIT);
+    rustix::io::preadv2(file, &mut [io::IoSliceMut::new(buffer)], offset, flags) == Ok(length)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn read_cached_bytes(_: &File, _: u64, _: &mut [u8]) -> bool {
+    false
 }
 
 /// Adds `path` to the message of an error.
@@ -132,6 +158,10 @@ impl DiskFile for OsFile {
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        if IS_CACHE_ONLY.get() {
+            let is_filled = read_cached_bytes(&self.file, offset, buffer);
+            return is_filled.then_some(()).ok_or(io::ErrorKind::WouldBlock.into());
+        }
         name_path(self.file.read_exact_at(buffer, offset).map_err(classify_read_error), &self.path)
     }
 
@@ -211,5 +241,15 @@ mod tests {
         disk.open_file("fifo").unwrap().sync().unwrap_err();
         let error = file.sync().unwrap_err();
         assert!(error.to_string().contains("an earlier sync"), "{error}");
+    }
+
+    #[test]
+    fn incomplete_cache_only_read_is_not_reported_as_damage() {
+        let directory = tempfile::tempdir().unwrap();
+        let file = OsDisk::open(directory.path()).unwrap().open_file("data").unwrap();
+        file.write_at(0, &[1; 8]).unwrap();
+        let error = read_from_page_cache(|| file.try_read_at(0, &mut [0; 9])).unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::WouldBlock);
+        assert!(!file.try_read_at(0, &mut [0; 9]).unwrap());
     }
 }

@@ -61,9 +61,10 @@ impl HistoryReader {
             let mut views = snapshot.coverage.iter_retained_views(end_slot);
             let prove_slots = |coverage| {
                 let snapshot = Snapshot { shared: &self.0, coverage };
-                snapshot.prove_slots(start_slot..end_slot, trusted_root).ok()
+                let result = snapshot.prove_slots(start_slot..end_slot, trusted_root);
+                matches!(result, Ok(_) | Err(HistoryError::Storage(_))).then_some(result)
             };
-            views.find_map(prove_slots).ok_or(error)
+            views.find_map(prove_slots).unwrap_or(Err(error))
         })
     }
 
