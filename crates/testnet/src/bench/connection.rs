@@ -40,8 +40,30 @@ impl LoadConnection {
 
     /// Returns the body of a response with status 200.
     pub async fn fetch_body(&mut self, path: impl std::fmt::Display) -> anyhow::Result<&[u8]> {
+        let (code, body) = self.send_request(path, None).await?;
+        ensure!(code == 200, "the node answered {code}: {}", String::from_utf8_lossy(body));
+        Ok(body)
+    }
+
+    /// Sends a `POST` if there is a `json_body`, or else a `GET`. Returns the status and the body.
+    pub async fn send_request(
+        &mut self,
+        path: impl std::fmt::Display,
+        json_body: Option<&str>,
+    ) -> anyhow::Result<(u16, &[u8])> {
         self.buffer.clear();
-        write!(&mut self.buffer as &mut dyn Write, "GET {path} HTTP/1.1\r\nhost: node\r\n\r\n")?;
+        let output: &mut (dyn Write + Send) = &mut self.buffer;
+        match json_body {
+            None => write!(output, "GET {path} HTTP/1.1\r\nhost: node\r\n\r\n")?,
+            Some(body) => {
+                write!(
+                    output,
+                    "POST {path} HTTP/1.1\r\nhost: node\r\ncontent-length: {}\r\n",
+                    body.len()
+                )?;
+                write!(output, "content-type: application/json\r\n\r\n{body}")?;
+            }
+        }
         let exchange = async {
             self.stream.write_all(&self.buffer).await?;
             self.buffer.clear();
@@ -54,9 +76,7 @@ impl LoadConnection {
             bail!("the node closed the connection")
         };
         let (code, body) = tokio::time::timeout(DEFAULT_CLIENT_TIMEOUT, exchange).await??;
-        let body = &self.buffer[body];
-        ensure!(code == 200, "the node answered {code}: {}", String::from_utf8_lossy(body));
-        Ok(body)
+        Ok((code, &self.buffer[body]))
     }
 }
 

@@ -28,7 +28,7 @@ use crate::devnet::{find_free_ports, obtain_history};
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const START_TIMEOUT: Duration = Duration::from_secs(60);
 /// For the first processes to load their state, and for the light clients to connect.
-const PREPARATION_TIME: Duration = Duration::from_secs(3);
+pub(super) const PREPARATION_TIME: Duration = Duration::from_secs(3);
 /// For the last block of a phase to reach the head. A later one counts as infinite.
 const HEAD_TIMEOUT: Duration = Duration::from_secs(5);
 /// Load may add the larger of these to the p99 head latency.
@@ -86,9 +86,9 @@ fn compare_with_idle(phases: &mut [PhaseFigures]) {
 }
 
 /// A running node, with the time in microseconds of its first event of each slot.
-struct ObservedNode {
-    process: Process,
-    client: ApiClient,
+pub(super) struct ObservedNode {
+    pub process: Process,
+    pub client: ApiClient,
     event_times_us: Arc<Mutex<BTreeMap<Slot, u64>>>,
 }
 
@@ -100,7 +100,15 @@ impl ObservedNode {
         cores: &CpuSet,
         topic: EventTopic,
     ) -> anyhow::Result<Self> {
-        let process = spawn_on_cores(setup, plan, cores)?;
+        Self::observe_process(spawn_on_cores(setup, plan, cores)?, plan, topic).await
+    }
+
+    /// Is `start` for a `process` that is already running.
+    pub async fn observe_process(
+        process: Process,
+        plan: &ProcessPlan,
+        topic: EventTopic,
+    ) -> anyhow::Result<Self> {
         let client = ApiClient::new(&plan.get_api_url())?;
         let wait_until_synced = async {
             while !client.get_status().await.is_ok_and(|status| status.synced) {
@@ -126,7 +134,7 @@ impl ObservedNode {
     }
 
     /// Returns this node's head latency for each block of `network` in `slots`.
-    async fn measure_head_ms(&self, network: &LiveNetwork, slots: &Range<Slot>) -> Vec<f64> {
+    pub async fn measure_head_ms(&self, network: &LiveNetwork, slots: &Range<Slot>) -> Vec<f64> {
         let find_time_us = |slot| Some(*self.event_times_us.lock().range(slot..).next()?.1);
         let wait_for_last_slot = async {
             while find_time_us(slots.end).is_none() {
@@ -147,14 +155,14 @@ impl ObservedNode {
     }
 }
 
-struct LiveNetwork {
-    config: NetworkConfig,
-    proposer: ObservedNode,
-    holder: ObservedNode,
+pub(super) struct LiveNetwork {
+    pub config: NetworkConfig,
+    pub proposer: ObservedNode,
+    pub holder: ObservedNode,
 }
 
 impl LiveNetwork {
-    fn get_slot_after(&self, delay: Duration) -> Slot {
+    pub fn get_slot_after(&self, delay: Duration) -> Slot {
         self.config.get_slot_at(read_system_time() + delay) + 1
     }
 

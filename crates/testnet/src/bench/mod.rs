@@ -6,5 +6,6 @@ pub mod fork_choice;
 pub mod forward_sync;
 pub mod head;
 mod light_clients;
+pub mod routes;
 pub mod serve;
 mod vote_path;

@@ -20,7 +20,7 @@ pub struct Arguments {
     light_clients: u16,
 }
 
-fn format_percentiles(distribution: &Distribution) -> String {
+pub(super) fn format_percentiles(distribution: &Distribution) -> String {
     match distribution.sample_count {
         0 => "-".into(),
         _ => format!("{:.1}/{:.1}", distribution.p50, distribution.p99),

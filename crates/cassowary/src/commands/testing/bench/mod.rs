@@ -4,6 +4,7 @@ mod backfill;
 mod fork_choice;
 mod forward_sync;
 mod head;
+mod routes;
 mod serve;
 
 #[derive(clap::Subcommand)]
@@ -18,6 +19,8 @@ pub enum Command {
     Serve(serve::Arguments),
     /// Times the head of a live chain beside backfill, history requests and 10,000 light clients.
     Head(head::Arguments),
+    /// Times each route at a fixed arrival rate, with its effect on other routes and on the head.
+    Routes(routes::Arguments),
 }
 
 pub fn run(command: Command) -> anyhow::Result<()> {
@@ -26,6 +29,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         Command::Backfill(arguments) => backfill::run(arguments),
         Command::Sync(arguments) => forward_sync::run(arguments),
         Command::Serve(arguments) => serve::run(arguments),
+        Command::Routes(arguments) => routes::run(arguments),
         Command::Head(arguments) => head::run(arguments),
     }
 }
