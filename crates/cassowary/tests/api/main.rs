@@ -8,6 +8,7 @@ mod duties;
 mod events;
 mod fixture;
 mod light_client;
+mod load;
 mod routes;
 mod specification;
 mod status;
