@@ -135,3 +135,47 @@ faulty code: the short timeout needs a drained peer, and a restored head that is
 
 Left: a clock that is corrected before the node has noticed leaves the early start slot in place. The node then signs only from the
 true current slot on, but may vote in the epoch in which it really started.
+
+## One scheduler in place of the special cases
+
+The sections above describe release 0.3.0 (commit 115c420). Each fix had added a rule: three straggler factors, a quota for slow
+peers, a preferred peer, a far-behind mode, turns among kinds of data, four classes of payloads with their budgets, and three serving
+limits per slot. Four defects were left:
+
+| Defect | Cause |
+| --- | --- |
+| A partition of 5,400 slots healed in up to 6 slots on an idle machine | A peer was served 32 MiB a slot |
+| Behind peers that upload at 1 Mbit/s, a node never got a finalized block | The timeout covered a whole response of 256 blocks |
+| Four identities made a node refuse everyone | The serving budget went to whoever asked first |
+| A restart took up to 243 s beside a peer that signs old forks | The start waited for every fork. Readiness now rests on stake, and forks have their own requests |
+
+The replacement has five lanes and one scheduler. These options were compared by reasoning, unless they have numbers:
+
+| Question | Rejected | Chosen |
+| --- | --- | --- |
+| When to repeat a request elsewhere | A fixed delay repeats everything on a slow link. The asked peer's own response time lets it stretch the delay without end. A mean over all peers can be driven up in the same way. | Twice the response time of the peer that *would take over*. Nobody can lengthen the time that it gets itself. |
+| A peer that sends a byte before each timeout | A deadline for the whole response, which was the defect | Cancel an overdue fetch only when another needs its place. The cancelled peer's time rises, so slow peers stop cancelling each other. |
+| Priority of the head over forks | One request per peer, with turns | A request per lane, so there is no priority to get wrong |
+| Bytes in the server | Holding them in the fair budget. Identities that never read then keep the new peers' half, and a restarted node is a new peer. | A limit per peer only. The transport bounds the total, and drops its slowest reader. |
+
+The tests in `sync/tests` put one node behind a link on virtual time, with a round trip of 100 ms. The first version failed three of them.
+
+| Test | First version | Change | Result |
+| --- | --- | --- | --- |
+| 12 of 13 peers answer with one item, just before it is overdue | 82.5 s: they all counted as proven, and the honest peer got a thirteenth of the time | Only peers with half of the best rate count as proven | 78.5 s. The guess was wrong: each slow peer was the best so far, which delayed the trial of the next |
+| | | A proven peer must also be fast in absolute terms | Under 24 s |
+| A link of 2 KB/s, 16 peers | 1.94 times the needed bytes | First requests of 2 payloads, not 4, and sizes from the measured rate, not by doubling | Less than 4 blocks and payloads wasted for each peer |
+| 600 payloads from one peer at 100 Mbit/s, bound 6.3 s | 8.6 s after those changes | None. Equal payloads made four responses end together, so the link idled for a round trip. The test now has unequal sizes | Under 7.9 s |
+
+On real processes, the partition of 5,400 slots healed in 0.54 slots, with 1,082 MiB served and no refusal. The restart beside old forks took
+0.36 to 0.55 s.
+
+Progress timeouts broke something that was not expected: backfill had relied on the deadline to get its requests back from trickling
+peers. It now cancels them itself, and doubles a peer's time after each expiry.
+
+## Heals without a full exchange
+
+While votes were missing, a node exchanged a status with every peer in every slot, and announced each fetch to all of them, up to six
+times a slot. That is gone. Unanswered requests are repeated, so the links across a partition are already being probed when it heals, and
+announcements to 4 peers spread the chain. Only 4 new peers a slot get a status at once. A test requires the same number of requests for
+12 and for 48 returning peers.
