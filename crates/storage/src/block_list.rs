@@ -71,16 +71,21 @@ impl<Entry: BlockListEntry> BlockList<Entry> {
         let index = self.count_entries() as u32;
         self.slot_order.insert(self.count_before(entry.get_key()), index);
         self.entries.push(entry);
+        self.reserve_entries(self.count_entries());
+        index
+    }
+
+    /// Makes room for `entry_count` entries in all, and hashes the entries that `by_root` lacks.
+    pub fn reserve_entries(&mut self, entry_count: usize) {
         // The table's own growth would read the pages in random order.
-        if self.by_root.len() == self.by_root.capacity() {
-            self.by_root = HashTable::with_capacity(self.count_entries());
+        if self.by_root.capacity() < entry_count {
+            self.by_root = HashTable::with_capacity(entry_count);
         }
         let hash_root =
             |index: &u32| self.hasher.hash_one(self.entries.get(*index as usize).get_key().1);
-        for index in self.by_root.len() as u32..=index {
+        for index in self.by_root.len() as u32..self.entries.count_items() as u32 {
             self.by_root.insert_unique(hash_root(&index), index, hash_root);
         }
-        index
     }
 
     fn count_before(&self, key: (Slot, Root)) -> usize {

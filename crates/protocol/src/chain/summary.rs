@@ -160,6 +160,7 @@ impl Chain {
                 });
             }
         }
+        tree.reserve_blocks(record.block_count as usize);
         while tree.get_block_count() < record.block_count as usize {
             for bytes in reader.read_record()?.chunks_exact(size_of::<BlockEntry>()) {
                 tree.push_entry(bytemuck::pod_read_unaligned(bytes));

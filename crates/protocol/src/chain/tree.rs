@@ -157,6 +157,10 @@ impl BlockTree {
         self.missing_payloads.iter().map(|(key, is_needed)| (key.1, *is_needed))
     }
 
+    pub fn reserve_blocks(&mut self, block_count: usize) {
+        self.entries.reserve_entries(block_count);
+    }
+
     pub fn get_block_count(&self) -> usize {
         self.entries.count_entries()
     }

@@ -64,6 +64,10 @@ impl BlockTable {
         Self { entries: BlockList::new(scratch.clone()), scratch, absent_parents, segments }
     }
 
+    pub fn reserve_blocks(&mut self, block_count: usize) {
+        self.entries.reserve_entries(block_count);
+    }
+
     pub fn count_blocks(&self) -> usize {
         self.entries.count_entries()
     }

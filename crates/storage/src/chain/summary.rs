@@ -29,6 +29,7 @@ struct Contents {
     base_root: Root,
     finality_location: LocationRecord,
     states: Vec<(Root, Slot)>,
+    block_count: u64,
 }
 
 #[derive(ssz_derive::Encode, ssz_derive::Decode)]
@@ -119,6 +120,7 @@ impl Summary {
         segments: &[Location],
         index: &mut Index,
     ) -> Result<(Finality, SummaryReader), StorageError> {
+        index.blocks.reserve_blocks(self.contents.block_count as usize);
         let Self {
             contents: Contents { checkpoint, base_root, finality_location, .. },
             mut reader,
@@ -190,6 +192,7 @@ impl ChainStore {
                 index.finality.as_ref().ok_or_else(|| describe_damage("the store", "no anchor"))?;
             Contents {
                 segment_names: segments.iter().map(|it| it.get_segment_name().into()).collect(),
+                block_count: index.blocks.count_blocks() as u64,
                 checkpoint: finality.checkpoint,
                 base_root: finality.base_root,
                 finality_location: describe(finality._location.clone()),
