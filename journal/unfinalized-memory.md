@@ -86,3 +86,47 @@ Of what remains, about a third counts each block's votes in fork choice, 12% shu
 blocks and stored states. Counting only each validator's last vote would still need every shuffling, since nothing else shows that an
 offline validator has no vote. A fork inside a run regenerates its parent's state, so with an orphan in every 256 slots
 much of the gain is lost. That case was not measured.
+
+## A million blocks
+
+The sections above describe release 0.3.0 (commit 115c420). The next goal was 256 MiB and a restart in 5 s after 1,000,000 blocks.
+
+| Option | Why not |
+| --- | --- |
+| Treat an old block of the head's chain as an anchor, and ignore older forks | The head would depend on when a node moved that anchor, and a partition that outlasts the window could not heal. |
+| Page every structure of fork choice | A dozen structures on the path of each vote, and a restart would still have to count every old vote. |
+| Only shrink the structures | By the sizes of the types, the two block indices alone would keep 140 MiB. |
+| Fold fork choice, page the two indices, and save a summary (chosen) | |
+
+Only the last was built. Three observations made it small enough:
+
+- Old votes matter only as each validator's latest one. The exception is pruning to an old checkpoint, which can uncover an earlier vote.
+  That needs two thirds of the stake and happens about once, so it restarts fork choice from the stored blocks.
+- The digest need not hash votes from before the vote window. They count only inside live blocks, whose roots it already has. Without
+  this, a late fork would need the old vote groups to update the digest.
+- Fork choice needs no unconnected block. The chain has them all, and passes each on when it connects. The spilling of their votes is gone.
+
+The subtle part is a descent without weight: it ends at the first stored payload that the chain did not include. Keeping every such
+block would keep all late payloads, so only the first after each kept block stays, and a message unfolds its whole interval. A property test
+compares heads and digests with an unfolded fork choice after every message, with and without restarts from a summary; 6,000 seeds pass.
+It fails if the rule for exits, siblings or checkpoints is removed. It did not notice the removal of the rule for viability, which has its own test.
+
+`chain_timing stall DIR 1000000 300000 5000` and `chain_timing restart DIR`, on an 8-core AMD EPYC VM that ran other work too, with a warm page cache.
+Payloads have 100 bytes, and a state is stored every 512 blocks. The generator's orphans then equalled their siblings, so this chain has no fork. All
+builds select the same head.
+
+| Build | Restart | Peak RSS | Without a summary |
+| --- | --- | --- | --- |
+| Before | | | 94 s, 1,569 MiB |
+| Folding, paged tree, dense index in memory, summary | 3.4; 3.8; 4.0 s | 231 MiB | 109 s, 266 MiB |
+| Also the index paged | 3.1 s | 168 MiB | 157 s, of which 31 s read files; 206 MiB |
+| The same with 8,192 validators and 10,000 orphans | 3.1; 3.0; 2.7 s | 108 MiB | not measured |
+
+The summary has 213 MiB, and writing it takes the head thread 1.2 to 1.5 s, once in 1,024 blocks.
+
+The first input was useless: at a steady participation of 30% the chain did finalize, presumably once the leak had left a few validators with
+all weight. Its restore also peaked at 1,289 MiB. That was not profiled, but reading found two causes. Blocks with an unrealized justification were never
+folded, and each epoch's shufflings kept their own version of the exit queue. Both are changed; that input was not generated again. The
+generator now includes votes only in every fifth epoch.
+
+Left: a repair, or a start between the return of finality and the end of archiving, reads the whole chain.
