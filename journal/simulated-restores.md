@@ -53,6 +53,7 @@ Seeds are those of the commit before each fix.
 | `clock` 21720 | After a pause, votes from the socket buffer ended the wait. |
 | `stale-peers` 21805 | The only reachable chain descended from the floor but had not justified it. The node reported the floor's block as its head, 74 slots old. |
 | `blackout` 3006716 | After 900 slots of outage, nodes dropped the first votes, even their own, for the regeneration budget. One that had waited longer counted them, and heads differed. |
+| `blackout` 4002196 | That fix covered only votes for the head. After 1,250 slots, view digests differed for over four slots; heads were equal. |
 | `long-outage`, 7 of 12 | A node without keys needed 140 slots of its regeneration budget to import the first block after 4,500 epochs, and reported the old head meanwhile. |
 
 The first fix for the last one advanced a current node's head state without a budget. It changed nothing (8 of 12 failed):

@@ -88,9 +88,10 @@ impl Chain {
             return Ok(shuffling);
         }
         let slot = get_start_slot(epoch.saturating_sub(1));
-        // The first votes after an outage name the head, and have to cross it as a block does.
-        let is_expected = self.states.has_evidence && root == self.states.head_root;
-        let origin = if is_expected { Origin::Requested } else { Origin::Gossip };
+        // The first votes after an outage have to cross it, as a block does.
+        let gap = slot.saturating_sub(block.slot);
+        let is_uncharged = self.states.grant_outage_crossing(&self.tree, slot, gap);
+        let origin = if is_uncharged { Origin::Local } else { Origin::Gossip };
         let shuffling = self.states.load(&self.tree, root, slot, origin)?.get_shuffling(epoch)?;
         self.shufflings.insert((root, epoch), shuffling.clone());
         Ok(shuffling)

@@ -31,7 +31,7 @@ pub struct States {
     pub head_root: Root,
     /// Whether the node has evidence of stake, so that a gap in its chain is an outage of the network.
     pub has_evidence: bool,
-    /// The budget slot in which a requested block last crossed an outage.
+    /// The budget slot in which a requested block or a vote last crossed an outage.
     outage_crossing_slot: Option<Slot>,
     config: NetworkConfig,
     store: ChainStore,
@@ -111,9 +111,10 @@ impl States {
 
     /// Returns whether the `gap` slots before `slot` are uncharged because at least their middle
     /// half is an outage. Once a slot, that costs at most twice what a proposer needs to resume.
-    fn grant_outage_crossing(&mut self, tree: &BlockTree, slot: Slot, gap: Slot) -> bool {
+    pub fn grant_outage_crossing(&mut self, tree: &BlockTree, slot: Slot, gap: Slot) -> bool {
         let next_block = tree.iter_from(slot - gap + gap / 4).next();
         self.has_evidence
+            && gap > MAX_UNCHARGED_GAP_SLOTS
             && next_block.is_none_or(|block| block.slot > slot - gap / 4)
             && self.outage_crossing_slot.replace(self.budget_slot) != Some(self.budget_slot)
     }

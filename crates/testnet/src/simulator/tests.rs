@@ -176,7 +176,11 @@ fn every_validator_resumes_after_signing_records_are_lost() {
 
 #[test]
 fn network_resumes_after_a_blackout() {
-    check_seeds(Family::Blackout, (0..4).chain([3_006_716]), "kills power_losses checked_restores");
+    check_seeds(
+        Family::Blackout,
+        (0..4).chain([3_006_716, 4_002_196]),
+        "kills power_losses checked_restores",
+    );
 }
 
 #[test]
