@@ -71,8 +71,9 @@ impl Peer {
 
     /// Returns the number of requests that may be in flight or not yet stored. It grows by one for
     /// every two verified responses, so a peer that starts to lie wastes less than it delivered.
-    pub fn get_allowance(&self) -> usize {
-        1 + self.verified_count / 2
+    /// A state has so few pieces that the round trips of that growth would dominate its download.
+    pub fn get_allowance(&self, is_state_download: bool) -> usize {
+        1 + if is_state_download { self.verified_count * 2 } else { self.verified_count / 2 }
     }
 
     /// Returns the number of requests that may be in flight.

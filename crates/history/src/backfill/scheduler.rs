@@ -420,7 +420,8 @@ impl Scheduler {
         };
         let has_capacity = free_count > 0
             && total.window_count < self.window.get_size()
-            && own.open_count < peer.get_allowance()
+            && own.open_count
+                < peer.get_allowance(!self.get_missing()[ItemKind::StatePiece].is_empty())
             && total.open_count < MAX_OPEN_REQUESTS
             && peer.response_limit <= free_bytes
             && (peer.response_limit <= LARGE_RESPONSE_BYTES
