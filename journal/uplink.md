@@ -1,0 +1,74 @@
+# Finding the uplink's rate
+
+## Problem
+
+A node's bottleneck is its own access link, which all its connections share. TCP gave each connection its own window, which restarted
+after every idle slot and halved on random loss, and the link's queue decided what went first. Priorities work only if the
+queue is in the node, so the node must know the link's rate, often from one payload burst a slot that ends before its first acknowledgement.
+
+Unless a row says otherwise, figures are from virtual links (`cargo test -p cassowary-network --test virtual_links uplink -- --nocapture`),
+three seeds, with queues of 50 ms.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| quinn's Cubic or BBR for each connection | Not built. Neither sees the shared link, so neither gives priorities, and BBR is not seeded. |
+| Additive increase on the sum of all connections | Not built. One burst a slot would be one step every 12 s. |
+| Timestamps from the receiver, for one-way delays | Not built. It would separate the node's downlink queue from its uplink's, but needs frames that elicit acknowledgements. It is the next thing to try. |
+| Lower bounds from round trips, with a pacer that allows 8 ms of burst | Chosen. Noise can only lower a bound, and every burst is a probe. |
+
+quinn's own controller only records callbacks. The scheduler hands quinn what may leave at once.
+
+## What each change gained
+
+| Change | Before | After |
+| --- | --- | --- |
+| Count acknowledged bytes, and never guess a peer's acknowledgement delay | A 50 Mbit/s link read as 122 to 2,117; median queue 35 ms | 45 to 49; 3 ms |
+| Responses in request order, not in turns | 41 to 44 Mbit/s for one client: its 16 responses ended together | 47 |
+| Urgent frames may add 3 ms to the queue, not 16 | The node took its own queue for congestion: 25 Mbit/s read as 20 | 24.6 |
+| A decrease needs the ping of an idle peer | Three slow receivers pulled a 50 Mbit/s estimate to 9 in the worst of 8 seeds | 48 in all |
+| No decrease while the queue has always been another flow's | 0.2 to 1.3 of 25 Mbit/s beside Cubic in a 300 ms queue | 6 to 8 |
+| A window's increase may add at most 24 ms of queue, and old losses do not count twice | 67 of 100 Mbit/s at a 161 ms round trip: it oscillated between 1 and 9 MB | 95 |
+| Retransmissions obey the connection's pacer, and batches an eighth of its window | 8 of 32 requests finished at 0.5 Mbit/s | 32 |
+| Other peers must confirm the highest bound | Real joiners on 50 Mbit/s read 48 to 149. `simulate-join` p99: 48 to 51 s | 39 to 40 s; 37 to 38 s with the stricter rule for bulk rounds |
+| Shards obey the window after they overflow a path | 10 MiB unsealed on 120 nodes: p99 3,967 ms; queues dropped 12.2% of the run's datagrams | 3,604 ms; 5.7%. 727 KiB and 2 MiB are unchanged. |
+
+Wrong guesses:
+
+- That a lower bound cannot be too high. It is if the minimum round trip is: a connection that opens behind a queue never sees
+  the empty link. Followers estimated within 10% of the truth, with two exceptions in 18, so only a real join showed it.
+- That the second-highest bound alone would do. A link that became eight times faster then read 110 of 200 Mbit/s after two bursts, against 176.
+- That Cubic's decrease of 0.7 makes the fallback window fair. It got 16 to 28% of the link. 0.85 gained about three points.
+
+## Result
+
+| Case | Goodput, Mbit/s | Queue in ms: median; p95 |
+| --- | --- | --- |
+| Upload, 25 Mbit/s, 8 clients | 23.5 | 3; 9 |
+| 50 Mbit/s, 1 or 8 clients, up to 0.5% loss | 46.7 to 47.2 | 3; 9 |
+| 50 Mbit/s, 3% loss | 45 | 3; 9 |
+| 200 Mbit/s | 188 | 2; 8 |
+| 1 Mbit/s, where a packet takes 10 ms | 0.9 to 1.0 | 7 to 34; 23 to 49 |
+| Download, 100 Mbit/s, 1 or 8 servers | 94 to 95 | 11 to 14; 15 to 26 |
+
+One burst of 720 KB measures a 50 Mbit/s link as 48.2 to 48.8. The next takes 121 ms, of which its bytes alone need 115.
+A block to 8 peers takes 5.5 ms on the idle link, and at most 17 ms beside history that fills it.
+
+## Beside TCP
+
+| The other flow | The node's connections | The node's share |
+| --- | --- | --- |
+| A model of Cubic, on the node's uplink | 1; 4 | 26 to 43%; 30 to 79% |
+| The same on its downlink | 1; 4 | 25 to 28%; 72 to 77% |
+| Linux's Cubic, real processes | 2 | Cubic kept 27 to 47 of 94 Mbit/s. A third is 31. |
+| Linux's BBR, real processes | 2 | BBR kept 8 to 19 for the first 9 s, and then 27 to 30. |
+
+The real runs are one each: `bench backfill --history-slots 163840 --validators 8192` beside one TCP flow, on a loopback device with
+`tbf rate 100mbit burst 16k latency 50ms`. The backfill took 14.3 s alone, 23.6 s beside Cubic and 18.4 s beside BBR.
+
+## Left open
+
+- The estimate is too high while most of a node's connections have an inflated minimum round trip.
+- Shards have no window until they overflow a path, so a data centre's first burst of a 10 MiB payload still does.
+- Shapers that allow large bursts, Wi-Fi and cellular links are not tested.
