@@ -1,4 +1,4 @@
-//! Drives the protocol state machine with network events, API queries and timers.
+//! Drives the protocol state machine with network events, API queries, disk jobs and timers.
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
@@ -12,9 +12,10 @@ use cassowary_api::{ChainStatus, ForkChoiceDump, NodeEvent, Query};
 use cassowary_network::{DeadlineTimer, DeferrableWaker, Lane, defer_wakeups};
 use cassowary_protocol::duties::get_bid_parents;
 use cassowary_protocol::{Admission, ChainEvent, Driver, Node, ProtocolError, Readiness};
+use cassowary_storage::DiskJob;
 use cassowary_types::p2p::{NetworkCommand, NetworkEvent, Topic};
 use cassowary_types::{Timestamp, read_system_time};
-use tokio::sync::mpsc;
+use tokio::sync::{Notify, mpsc, oneshot};
 
 use crate::gossip_events::GossipEvents;
 use crate::history::HistoryHandle;
@@ -45,6 +46,10 @@ pub struct HeadChannels {
     received_event: Option<NetworkEvent>,
     /// The commands of one step that did not fit into the lane.
     unsent_commands: VecDeque<NetworkCommand>,
+    disk_job_ended: Arc<Notify>,
+    /// The replies that confirm a stored payload, each with the record number that must be durable.
+    /// The API's limit on concurrent submissions bounds them.
+    payload_replies: Vec<(u64, oneshot::Sender<Result<(), String>>)>,
 }
 
 impl HeadChannels {
@@ -64,6 +69,8 @@ impl HeadChannels {
             expiry_time,
             received_event,
             unsent_commands,
+            disk_job_ended: Arc::default(),
+            payload_replies: Vec::new(),
         }
     }
 
@@ -125,6 +132,7 @@ impl HeadLoop {
                 }) => {
                     self.channels.received_event = Some(event.ok_or(NodeError::NetworkStopped)?);
                 }
+                () = self.channels.disk_job_ended.notified() => {}
                 Some(query) = self.query_receiver.recv() => self.handle_query(query).await?,
                 result = poll_fn(|context| timer.poll_deadline(context, deadline)),
                     if !delay.is_zero() => result?,
@@ -160,9 +168,14 @@ impl HeadLoop {
             }
             Query::SubmitPayload { topic, body, reply } => {
                 let admission = self.node.submit(topic, body, now)?;
-                // The reply confirms that the payload is stored.
                 self.node.flush_outputs(&mut self.channels)?;
-                _ = reply.send(describe_refusal(admission));
+                match describe_refusal(admission) {
+                    Ok(()) => {
+                        let number = self.node.get_chain().get_last_payload_number();
+                        self.channels.payload_replies.push((number, reply));
+                    }
+                    refusal => _ = reply.send(refusal),
+                }
             }
         }
         Ok(())
@@ -194,6 +207,14 @@ impl Driver for HeadChannels {
         Ok(())
     }
 
+    fn start_disk_job(&mut self, job: DiskJob) {
+        let disk_job_ended = self.disk_job_ended.clone();
+        tokio::task::spawn_blocking(move || {
+            job.run();
+            disk_job_ended.notify_one();
+        });
+    }
+
     fn report_head(&mut self, node: &Node, events: Vec<ChainEvent>) -> Result<(), NodeError> {
         let snapshot = node.get_snapshot();
         let is_synced = snapshot.is_some();
@@ -223,6 +244,11 @@ impl Driver for HeadChannels {
             if is_synced {
                 self.send_event(NodeEvent::Chain(event.into()), time);
             }
+        }
+        let durable_number = node.get_chain().get_store().get_durable_number();
+        let replies = &mut self.payload_replies;
+        for (_, reply) in replies.extract_if(.., |it| it.0 <= durable_number || it.1.is_closed()) {
+            _ = reply.send(Ok(()));
         }
         Ok(())
     }

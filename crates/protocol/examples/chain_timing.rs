@@ -66,10 +66,13 @@ fn generate_stall(
         }
         // Half as many states as a node stores, to save disk space.
         if index % MAX_STALLED_RUN_BLOCKS == 0 || index == block_count {
-            store.add_encoded_payloads(payloads.iter().map(|it| (it.0, it.1, &it.2[..])))?;
+            for (slot, root, encoding) in &payloads {
+                store.begin_payload(*slot, *root, encoding)?;
+            }
             payloads.clear();
             store.add_state(built.root, &built.state)?;
-            store.rotate_log()?;
+            store.begin_rotation();
+            store.finish_jobs()?;
         }
     }
     Ok(())
@@ -136,10 +139,9 @@ fn follow(directory: &Path) -> Result<()> {
         evict_caches(&mut eviction_buffer);
         let start = Instant::now();
         chain.import_block(block, slot, false)?;
-        chain.update_head_before_finality()?;
+        chain.update_head()?;
         record(if slot % 32 == 0 { "first block of an epoch" } else { "block to head" }, start);
         assert_eq!(chain.get_head().root, root);
-        chain.update_head()?;
         let start = Instant::now();
         assert_eq!(chain.import_payload(&envelope)?, ImportOutcome::Imported);
         chain.update_head()?;

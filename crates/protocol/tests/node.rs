@@ -125,33 +125,6 @@ fn one_invalid_block_per_relay_and_slot_is_tolerated() {
 }
 
 #[test]
-fn the_head_is_reported_before_its_finality_which_is_durable_first() {
-    let mut harness = Harness::new();
-    let mut deferred_count = 0;
-    for _ in 0..5 * constants::SLOTS_PER_EPOCH {
-        let built = harness.build_block();
-        harness.receive_gossip(1, Topic::Block, &built.block);
-        harness.node.update_head().unwrap();
-        let snapshot = harness.node.get_snapshot().unwrap();
-        assert_eq!(snapshot.head.root, built.root);
-        let finalized = built.state.get_finalized_checkpoint();
-        let is_deferred = snapshot.finalized.checkpoint != finalized;
-        deferred_count += usize::from(is_deferred);
-
-        harness.node.poll(harness.now).unwrap();
-        let durable_before_vote = harness.open_durable_store().get_finalized();
-        assert_eq!(durable_before_vote, Some(snapshot.finalized.checkpoint));
-        harness.node.update_head().unwrap();
-        assert_eq!(harness.node.get_snapshot().unwrap().finalized.checkpoint, finalized);
-        if is_deferred {
-            assert_eq!(harness.open_durable_store().get_finalized(), Some(finalized));
-        }
-        harness.receive_gossip(1, Topic::Payload, &built.envelope);
-    }
-    assert!(deferred_count >= 2, "finality advanced {deferred_count} times");
-}
-
-#[test]
 fn finality_that_a_late_payload_releases_is_in_the_floor_before_it_is_reported() {
     let mut harness = Harness::new();
     let mut late_envelope = None;

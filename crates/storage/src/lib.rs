@@ -18,7 +18,8 @@ pub use chain::{
 #[cfg(feature = "testing")]
 pub use disk::MemoryDisk;
 pub use disk::{
-    Disk, DiskFile, OsDisk, create_directory_durably, read_from_page_cache, sync_parent_directory,
+    Disk, DiskFile, DiskJob, OsDisk, create_directory_durably, read_from_page_cache,
+    sync_parent_directory,
 };
 pub use error::StorageError;
 pub use history::*;

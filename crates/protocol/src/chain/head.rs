@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use cassowary_state::Anchor;
 use cassowary_storage::StorageError;
 use cassowary_types::{
     Checkpoint, Epoch, Head, PayloadStatus, Root, Slot, get_epoch, get_start_slot,
@@ -12,31 +11,19 @@ use super::limits::STORED_STATE_INTERVAL;
 use super::state_cache::Pin;
 use super::states::Origin;
 use super::voting::load_weights;
-use super::{Chain, ChainEvent, ChainSnapshot, HeadEvent, LookupError, ReorgEvent};
+use super::{Chain, ChainEvent, ChainSnapshot, HeadEvent, LookupError, ReorgEvent, SyncMode};
 
 impl Chain {
-    /// Selects the head, makes finality durable, prunes, and replaces the snapshot. Call it once
-    /// per batch of messages. Returns the events since the last call.
-    pub fn update_head(&mut self) -> Result<Vec<ChainEvent>, StorageError> {
-        self.replace_snapshot(false)
-    }
-
-    /// Like `update_head`, but finality that only the head block records is left, with its fsync,
-    /// to the next `update_head`. Until then the snapshot has the previous finalized checkpoint.
-    pub fn update_head_before_finality(&mut self) -> Result<Vec<ChainEvent>, StorageError> {
-        self.replace_snapshot(true)
-    }
-
     /// Makes `checkpoint`, which is known to be finalized and whose block is held, the finalized one
     /// at the next `update_head`. Fork choice loses the votes that no block includes.
     pub fn adopt_finality(&mut self, checkpoint: Checkpoint) -> Result<(), StorageError> {
         Ok(self.restart_fork_choice(checkpoint)?)
     }
 
-    fn replace_snapshot(
-        &mut self,
-        may_defer_finality: bool,
-    ) -> Result<Vec<ChainEvent>, StorageError> {
+    /// Selects the head, advances finality as far as it is durable, prunes, and replaces the snapshot.
+    /// Call it once per batch of messages. Returns the events since the last call.
+    pub fn update_head(&mut self) -> Result<Vec<ChainEvent>, StorageError> {
+        self.apply_job_results()?;
         if self.is_restart_due() {
             self.restart_fork_choice(self.highest_finalized)?;
         }
@@ -57,13 +44,10 @@ impl Chain {
         let mut snapshot = ChainSnapshot::clone(&self.snapshot);
         let mut events = std::mem::take(&mut self.pending_events);
         let finalized = self.fork_choice.get_finalized();
-        // The light-client updates report the finality of the head's parent.
-        let is_finality_deferred = may_defer_finality
-            && (self.tree.iter_ancestors(head.root).nth(1))
-                .is_some_and(|parent| parent.context.finalized.epoch <= self.get_finalized().epoch);
-        let has_finality_advanced = !is_finality_deferred && finalized != self.get_finalized();
-        if has_finality_advanced {
-            snapshot.finalized = self.commit_finality(finalized)?;
+        let anchor = self.advance_finality(finalized)?;
+        let has_finality_advanced = anchor.is_some();
+        if let Some(anchor) = anchor {
+            snapshot.finalized = anchor;
             events.push(ChainEvent::Finalized(snapshot.finalized.clone()));
         }
         if head.root != previous_head.root {
@@ -80,7 +64,13 @@ impl Chain {
         if head != previous_head {
             events.push(ChainEvent::Head(describe_head(&snapshot, previous_head)));
         }
-        if head.root != previous_head.root || has_finality_advanced {
+        // The light-client updates report the finality of the head's parent, so it must be durable.
+        if (head.root != previous_head.root || has_finality_advanced)
+            && (snapshot.finalized.checkpoint == finalized
+                || self.tree.iter_ancestors(head.root).nth(1).is_some_and(|parent| {
+                    parent.context.finalized.epoch <= snapshot.finalized.checkpoint.epoch
+                }))
+        {
             self.refresh_light_client_data(&mut snapshot, &mut events)?;
         }
         self.tree.check_reads()?;
@@ -118,8 +108,10 @@ impl Chain {
 
         let head = self.snapshot.head;
         let base_slot = self.store.find_base_slot(head.root);
-        if base_slot.is_none_or(|base_slot| base_slot + STORED_STATE_INTERVAL <= head.slot) {
-            self.store.add_state(head.root, &self.snapshot.head_state)?;
+        if base_slot.is_none_or(|base_slot| base_slot + STORED_STATE_INTERVAL <= head.slot)
+            && !self.store.is_writing_file()
+        {
+            self.store.begin_state(head.root, self.snapshot.head_state.clone())?;
         }
         for root in self.store.take_withdrawn_payloads() {
             self.tree.refresh_payload(root);
@@ -128,7 +120,10 @@ impl Chain {
         metrics::gauge!("cassowary_chain_held_blocks").set(self.tree.get_block_count() as f64);
         metrics::gauge!("cassowary_chain_scratch_bytes")
             .set(self.tree.scratch.get_used_bytes() as f64);
-        self.store.rotate_log()?;
+        self.store.begin_rotation();
+        if self.sync_mode == SyncMode::Inline {
+            self.store.finish_jobs()?;
+        }
         self.store.reclaim_space()
     }
 
@@ -159,26 +154,6 @@ impl Chain {
             new_header: self.tree.get(new_root)?.read_details().ok()?.header,
             depth: old_header.slot - ancestor.slot,
         })
-    }
-
-    fn commit_finality(&mut self, checkpoint: Checkpoint) -> Result<Anchor, StorageError> {
-        let state = self.states.load(&self.tree, checkpoint.root, 0, Origin::Local)?;
-        let block = self.store.read_required_record(checkpoint.root)?.block;
-        if self.store.find_base_slot(checkpoint.root).is_none() {
-            // Every earlier state file was withdrawn as damaged.
-            self.store.add_state(checkpoint.root, &state)?;
-        }
-        self.store.finalize(checkpoint)?;
-
-        self.states.cache.pin(Pin::Finalized, checkpoint.root, state.clone());
-        let finalized_slot = block.message.slot;
-        self.tree.retain(|held| held.slot >= finalized_slot && self.store.has_block(held.root));
-        self.states.cache.retain(|root| self.tree.get(root).is_some());
-        self.fork_choice.take_pruned_blocks();
-        // A pruned block may have been the one with the highest finalized checkpoint.
-        let held_checkpoints = self.tree.iter_from(0).map(|held| held.context.finalized);
-        self.highest_finalized = held_checkpoints.fold(checkpoint, Checkpoint::max);
-        Ok(Anchor { checkpoint, block, state })
     }
 }
 

@@ -19,6 +19,7 @@ use super::limits::{
 use super::states::Origin;
 use super::{
     BlockImport, Chain, ChainEvent, IgnoreReason, ImportOutcome, InvalidReason, LookupError,
+    SyncMode,
 };
 
 impl Chain {
@@ -173,13 +174,17 @@ impl Chain {
             }
             state
         };
+        let state = Arc::new(state);
         self.store.add_block(block, &state)?;
         // `precompute` stores the states of the live chain; sync outruns it.
         let is_syncing = slot + SLOTS_PER_EPOCH < current_slot;
         if is_syncing && self.is_stored_state_due(parent_root, slot) {
-            self.store.add_state(root, &state)?;
+            match self.sync_mode {
+                SyncMode::Inline => self.store.add_state(root, &state)?,
+                SyncMode::Background { .. } => self.store.begin_state(root, state.clone())?,
+            }
         }
-        self.hold_block(root, block, Arc::new(state))?;
+        self.hold_block(root, block, state)?;
         self.pending_events.push(ChainEvent::Block { root, slot });
         Ok(ImportOutcome::Imported)
     }

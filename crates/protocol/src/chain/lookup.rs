@@ -163,16 +163,19 @@ impl Chain {
         self.tree.iter_missing_payloads().map(|entry| self.describe_missing_payload(entry))
     }
 
-    /// Yields those of `iter_missing_payloads` that a child builds on.
+    /// Yields those of `iter_missing_payloads` that a child builds on, and that have not arrived.
     pub fn iter_needed_payloads(&self) -> impl Iterator<Item = MissingPayload> + '_ {
         let entries = self.tree.iter_missing_payloads().filter(|(_, is_needed)| *is_needed);
-        entries.map(|entry| self.describe_missing_payload(entry))
+        entries
+            .map(|entry| self.describe_missing_payload(entry))
+            .filter(|it| !self.is_payload_unsynced(it.root))
     }
 
-    /// Returns `None` unless the block `root` is held and its payload is not stored.
+    /// Returns `None` unless the block `root` is held and its payload has not arrived.
     pub fn get_missing_payload(&self, root: Root) -> Option<MissingPayload> {
-        let block =
-            self.tree.get(root).filter(|block| block.slot > 0 && !self.has_payload(root))?;
+        let block = self.tree.get(root).filter(|block| {
+            block.slot > 0 && !self.has_payload(root) && !self.is_payload_unsynced(root)
+        })?;
         Some(MissingPayload {
             root,
             slot: block.slot,

@@ -4,6 +4,7 @@
 //! payload that its chain builds on is stored. Fork choice counts only connected blocks.
 
 mod connection;
+mod durability;
 mod event;
 mod head;
 mod held_block;
@@ -36,6 +37,8 @@ use cassowary_types::{
     BeaconBlockHeader, Checkpoint, Epoch, Head, NetworkConfig, Root, Slot, ValidatorIndex,
 };
 
+pub use self::durability::SyncMode;
+use self::durability::UnsyncedPayloads;
 pub use self::event::{ChainEvent, HeadEvent, ReorgEvent};
 pub use self::lookup::{BlockSummary, FinalityRelation, MissingPayload};
 pub use self::outcome::{
@@ -53,6 +56,8 @@ use self::voting::GossipVote;
 pub struct Chain {
     config: NetworkConfig,
     store: ChainStore,
+    sync_mode: SyncMode,
+    unsynced_payloads: UnsyncedPayloads,
     tree: BlockTree,
     states: States,
     fork_choice: ForkChoice,

@@ -7,7 +7,7 @@ use cassowary_types::{
     Root, SignedExecutionPayloadEnvelope, SignedPayloadSeal, Slot, get_start_slot,
 };
 
-use super::{Chain, ChainEvent, IgnoreReason, ImportOutcome, InvalidReason};
+use super::{Chain, IgnoreReason, ImportOutcome, InvalidReason, SyncMode};
 
 /// A payload that matches the bid of its held block.
 #[derive(Debug)]
@@ -24,7 +24,7 @@ fn count_payload(outcome: &ImportOutcome) {
 }
 
 impl Chain {
-    /// Verifies the payload of a held block, stores it durably and then adds it to fork choice.
+    /// Verifies the payload of a held block, and stores it. Fork choice counts it once it is durable.
     pub fn import_payload(
         &mut self,
         envelope: &SignedExecutionPayloadEnvelope,
@@ -92,7 +92,7 @@ impl Chain {
     ) -> Result<ExecutionPayloadBid, ImportOutcome> {
         let root = envelope.message.beacon_block_root;
         let (bid, signer) = self.find_bid_and_signer(root, envelope.message.payload.slot)?;
-        if self.store.has_payload(root) {
+        if self.store.has_payload(root) || self.is_payload_unsynced(root) {
             return Err(ImportOutcome::Known);
         }
         compute_hash()
@@ -130,13 +130,14 @@ impl Chain {
     }
 
     fn store_payloads(&mut self, payloads: &[VerifiedPayload]) -> Result<(), StorageError> {
-        let records = payloads.iter().map(|it| (it.bid.slot, it.block_root, &it.encoding[..]));
-        self.store.add_encoded_payloads(records)?;
-        for &VerifiedPayload { block_root, bid, .. } in payloads {
-            self.hold_payload(block_root)?;
-            self.pending_events.push(ChainEvent::Payload { block_root, bid });
+        for VerifiedPayload { block_root, bid, encoding } in payloads {
+            let number = self.store.begin_payload(bid.slot, *block_root, encoding)?;
+            self.unsynced_payloads.insert(*block_root, (number, *bid));
             count_payload(&ImportOutcome::Imported);
         }
-        Ok(())
+        match self.sync_mode {
+            SyncMode::Inline => self.apply_job_results(),
+            SyncMode::Background { .. } => Ok(()),
+        }
     }
 }

@@ -101,6 +101,8 @@ impl Chain {
             fork_choice: start_fork_choice(&mut tree, checkpoint)?,
             config,
             store,
+            sync_mode: Default::default(),
+            unsynced_payloads: Default::default(),
             tree,
             states,
             highest_finalized: checkpoint,

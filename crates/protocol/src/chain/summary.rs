@@ -76,6 +76,11 @@ impl Chain {
         let is_due = block_count >= LONG_CHAIN_BLOCK_COUNT
             && (self.summary_extent.0 != finalized
                 || block_count >= self.summary_extent.1 + LONG_CHAIN_BLOCK_COUNT / 2);
+        if is_due {
+            // A start does not read the summarized segments, so their payloads must be indexed.
+            self.store.finish_jobs()?;
+            self.apply_job_results()?;
+        }
         // Fork choice and the store agree only if no finality is waiting for the next head update.
         if is_due
             && self.fork_choice.get_finalized() == finalized

@@ -1,6 +1,7 @@
 //! When the local validators propose, vote and aggregate.
 
 mod duplicates;
+mod outbox;
 mod proposal;
 mod signer;
 mod status;
@@ -15,12 +16,13 @@ use cassowary_storage::{KeyStore, KeysError, StorageError};
 use cassowary_types::p2p::{NetworkCommand, Topic};
 use cassowary_types::{Head, NetworkConfig, PayloadStatus, Slot, Timestamp, get_subnet};
 
+use self::outbox::{Outbox, SignedMessage};
 pub use self::proposal::{Proposal, get_bid_parents};
 use self::signer::Signer;
 pub use self::signer::SigningPermit;
 pub use self::status::{NotSigningReason, SigningStatus};
 use self::voting::Voter;
-use crate::chain::{Chain, LookupError};
+use crate::chain::{Chain, LookupError, SyncMode};
 use crate::votes::Pools;
 
 /// Twelfths of a slot after which validators vote without the slot's block.
@@ -77,6 +79,7 @@ pub struct Duties {
     config: NetworkConfig,
     signer: Signer,
     progress: SlotProgress,
+    outbox: Outbox,
     pub(crate) paused_slots: Vec<Range<Slot>>,
 }
 
@@ -97,6 +100,7 @@ impl Duties {
             config,
             signer: Signer::new(keys, chain, start_time),
             progress: SlotProgress::default(),
+            outbox: Outbox::default(),
             paused_slots: Vec::new(),
         };
         duties.register_validators(pools);
@@ -177,17 +181,32 @@ impl Duties {
             chain,
             self.config.get_slot_at(now),
         );
-        let mut signed_commands = Vec::new();
-        let proposal = self.sign_due_messages(chain, pools, now, &mut signed_commands)?;
-        // One sync covers all signatures of this call, and none leaves before it.
-        self.signer.keys.commit_record()?;
-        commands.append(&mut signed_commands);
-        if proposal.is_none() {
-            for (topic, bytes) in pools.take_due_messages(chain, now)? {
-                commands.push(NetworkCommand::Publish { topic, body: bytes.into() });
+        if self.signer.get_active_permit().is_none() {
+            self.discard_signed_messages();
+        }
+        // The votes of a proposer's node are for its block.
+        if !self.outbox.has_proposal() {
+            let messages = self.sign_due_messages(chain, pools, now)?;
+            self.outbox.add_messages(messages, &self.signer.keys, self.config.get_slot_at(now));
+        }
+        if chain.get_sync_mode() == SyncMode::Inline {
+            self.signer.keys.commit_record()?;
+        }
+        while let Some(message) = self.outbox.take_durable(&self.signer.keys) {
+            if let Some(proposal) = skip_failed_duty(message.publish(chain, pools, now, commands))?
+            {
+                return Ok(Some(proposal));
             }
         }
-        Ok(proposal)
+        for (topic, bytes) in pools.take_due_messages(chain, now)? {
+            commands.push(NetworkCommand::Publish { topic, body: bytes.into() });
+        }
+        Ok(None)
+    }
+
+    /// Drops the messages that wait for their signing record.
+    pub fn discard_signed_messages(&mut self) {
+        self.outbox = Outbox::default();
     }
 
     fn sign_due_messages(
@@ -195,20 +214,21 @@ impl Duties {
         chain: &mut Chain,
         pools: &mut Pools,
         now: Timestamp,
-        commands: &mut Vec<NetworkCommand>,
-    ) -> Result<Option<Proposal>, StorageError> {
+    ) -> Result<Vec<SignedMessage>, StorageError> {
+        let mut messages = Vec::new();
         if !self.begin_slot(now) {
-            return Ok(None);
+            return Ok(messages);
         }
         let slot = self.progress.slot;
         if !std::mem::replace(&mut self.progress.has_proposed, true) {
             proposal::score_previous_builder(chain, pools, slot)?;
             let result = proposal::propose_block(chain, pools, &mut self.signer, slot);
             if let Some(proposal) = skip_failed_duty(result)? {
-                return Ok(Some(proposal));
+                return Ok(vec![SignedMessage::Proposal(proposal.into())]);
             }
         }
-        let mut voter = Voter { chain, pools, signer: &mut self.signer, commands, now };
+        let mut voter =
+            Voter { chain, pools, signer: &mut self.signer, messages: &mut messages, now };
         for overdue_slot in std::mem::take(&mut self.progress.overdue_slots) {
             if self.paused_slots.iter().any(|slots| slots.contains(&overdue_slot)) {
                 continue;
@@ -216,7 +236,7 @@ impl Duties {
             skip_failed_duty(sign_overdue_votes(&mut voter, overdue_slot))?;
         }
         skip_failed_duty(sign_slot_votes(&mut voter, &mut self.progress, &self.config))?;
-        Ok(None)
+        Ok(messages)
     }
 
     /// Moves to the slot of `now`, and returns whether the local validators may sign in it.

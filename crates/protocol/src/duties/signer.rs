@@ -124,7 +124,7 @@ impl Signer {
         self.set_status(self.compute_status(chain.get_head_state(), epoch));
     }
 
-    fn get_active_permit(&self) -> Option<SigningPermit> {
+    pub fn get_active_permit(&self) -> Option<SigningPermit> {
         self.permit.filter(|_| self.stop_reason.is_none())
     }
 

@@ -1,13 +1,14 @@
 //! Signing of committee votes, sync votes and PTC votes.
 
 use cassowary_state::BeaconState;
-use cassowary_types::p2p::{NetworkCommand, Topic};
+use cassowary_types::p2p::Topic;
 use cassowary_types::{
     AttestationData, Domain, Encode, Head, PayloadAttestationData, PositionSet, Root, Slot,
     SyncVote, Timestamp, TreeHash, ValidatorIndex, get_subnet,
 };
 
 use super::DutyError;
+use super::outbox::SignedMessage;
 use super::signer::Signer;
 use crate::chain::Chain;
 use crate::votes::{Aggregate, DutyMessage, Pools};
@@ -15,17 +16,17 @@ use crate::votes::{Aggregate, DutyMessage, Pools};
 /// A local validator and its position or seat in a committee.
 type Member = (usize, ValidatorIndex);
 
-/// Signs for the local validators, applies the messages and queues their publication.
+/// Signs for the local validators.
 pub struct Voter<'a> {
     pub chain: &'a mut Chain,
-    pub pools: &'a mut Pools,
+    pub pools: &'a Pools,
     pub signer: &'a mut Signer,
-    pub commands: &'a mut Vec<NetworkCommand>,
+    pub messages: &'a mut Vec<SignedMessage>,
     pub now: Timestamp,
 }
 
 impl Voter<'_> {
-    /// Publishes one pre-aggregated vote per subnet.
+    /// Signs one pre-aggregated vote per subnet.
     pub fn sign_votes(
         &mut self,
         state: &BeaconState,
@@ -45,16 +46,12 @@ impl Voter<'_> {
             let subnet = find_subnet(&members[0]);
             let aggregate = self.sign_aggregate(members, Domain::Attester, data_root, "vote");
             if let Some(attestation) = aggregate.to_attestation(data) {
-                self.pools.add_local_vote(self.chain, subnet, &attestation, self.now)?;
-                let body = attestation.as_ssz_bytes().into();
-                let topic = Topic::SubnetVote(subnet);
-                self.commands.push(NetworkCommand::Publish { topic, body });
+                self.messages.push(SignedMessage::Vote(subnet, attestation.into()));
             }
         }
         Ok(())
     }
 
-    /// Sync votes are not slashable, so they need no record.
     pub fn sign_sync_vote(
         &mut self,
         state: &BeaconState,
@@ -71,7 +68,8 @@ impl Voter<'_> {
             self.sign_aggregate(&members, Domain::SyncCommittee, beacon_block_root, "sync_vote");
         let aggregation_bits = signers.to_seats();
         let vote = SyncVote { slot, beacon_block_root, aggregation_bits, signature };
-        self.publish_message(Topic::SyncVote, &vote)
+        self.messages.push(SignedMessage::SeatVote(Topic::SyncVote, vote.as_ssz_bytes()));
+        Ok(())
     }
 
     /// Returns the local seats of the PTC of `head` that have no vote yet.
@@ -95,7 +93,9 @@ impl Voter<'_> {
         self.signer.detector.add_own_message(head.slot, DutyMessage::PtcVote(data));
         let aggregate =
             self.sign_aggregate(&members, Domain::PtcAttester, data.tree_hash_root(), "ptc_vote");
-        self.publish_message(Topic::PtcVote, &aggregate.to_payload_attestation(data))
+        let bytes = aggregate.to_payload_attestation(data).as_ssz_bytes();
+        self.messages.push(SignedMessage::SeatVote(Topic::PtcVote, bytes));
+        Ok(())
     }
 
     fn find_local_members(&self, seats: &[ValidatorIndex]) -> Vec<Member> {
@@ -121,12 +121,5 @@ impl Voter<'_> {
             signers: PositionSet::from_positions(members.iter().map(|(position, _)| *position)),
             signature: config.signature_scheme.sign_aggregate(secret_keys, signing_root),
         }
-    }
-
-    fn publish_message(&mut self, topic: Topic, message: &impl Encode) -> Result<(), DutyError> {
-        let bytes = message.as_ssz_bytes();
-        self.pools.handle_gossip(self.chain, topic, &bytes, self.now)?;
-        self.commands.push(NetworkCommand::Publish { topic, body: bytes.into() });
-        Ok(())
     }
 }

@@ -13,7 +13,7 @@ use cassowary_types::{Encode, Epoch, NetworkConfig, Slot, Timestamp};
 
 pub use self::step::Driver;
 use crate::ProtocolError;
-use crate::chain::{Chain, ChainEvent, ChainSnapshot};
+use crate::chain::{Chain, ChainEvent, ChainSnapshot, SyncMode};
 use crate::duties::{Duties, SigningStatus};
 use crate::import::{Admission, Context, Importer, Source};
 use crate::readiness::limits::get_max_call_gap;
@@ -74,6 +74,8 @@ pub struct Node {
     /// Events of head updates inside `poll`, which the next `update_head` returns.
     events: Vec<ChainEvent>,
     readiness: ReadinessMachine,
+    /// Whether a `Driver` runs the disk jobs. Otherwise each call waits for its own fsyncs.
+    has_driver: bool,
     precomputed_slot: Slot,
     last_poll_time: Timestamp,
     /// Whether the last `poll` returned early, so that its block is published before its import.
@@ -103,6 +105,7 @@ impl Node {
             duties,
             commands: topics.map(NetworkCommand::Subscribe).collect(),
             events: Vec::new(),
+            has_driver: false,
             precomputed_slot: 0,
             last_poll_time: now,
             is_poll_unfinished: false,
@@ -260,7 +263,7 @@ impl Node {
     }
 
     /// Imports a message of a local client or validator, and publishes it if it is accepted. An
-    /// accepted payload is durable after the next `update_head`.
+    /// accepted payload is written by the next `update_head`; see `Chain::get_last_payload_number`.
     pub fn submit(
         &mut self,
         topic: Topic,
@@ -280,14 +283,11 @@ impl Node {
     /// Selects the head, and returns what happened since the last call. The events may reach
     /// clients only if `get_snapshot` returns a snapshot.
     pub fn update_head(&mut self) -> Result<Vec<ChainEvent>, ProtocolError> {
-        let has_imported = self.importer.import_staged(&mut self.commands)?;
-        self.refresh_head(has_imported)?;
+        self.importer.import_staged(&mut self.commands)?;
+        self.refresh_head()?;
         Ok(std::mem::take(&mut self.events))
     }
 
-    /// With `may_defer_finality`, the syncs for the head block's own finality are left to the next
-    /// `update_head`, after the head has been reported and voted for. Those of an earlier block
-    /// cannot wait.
     fn restore_lost_votes(&mut self) -> Result<(), ProtocolError> {
         let Importer { chain, pools, .. } = &mut self.importer;
         if chain.take_vote_loss() {
@@ -297,16 +297,28 @@ impl Node {
         Ok(())
     }
 
-    fn refresh_head(&mut self, may_defer_finality: bool) -> Result<(), ProtocolError> {
-        self.events.extend(match may_defer_finality && self.readiness.is_current() {
-            true => self.importer.chain.update_head_before_finality()?,
-            false => self.importer.chain.update_head()?,
-        });
+    /// A node that is not current has no head or vote that an fsync could delay, so it waits for each.
+    fn update_sync_mode(&mut self) {
+        let floor = self.duties.get_key_store().get_finality_floor();
+        let floor = floor.filter(|_| self.has_driver && self.readiness.is_current());
+        self.importer.chain.set_sync_mode(
+            floor.map_or(SyncMode::Inline, |it| SyncMode::Background { floor_epoch: it.epoch }),
+        );
+    }
+
+    fn refresh_head(&mut self) -> Result<(), ProtocolError> {
+        self.duties.get_key_store_mut().apply_job_result()?;
+        self.update_sync_mode();
+        self.events.extend(self.importer.chain.update_head()?);
         self.restore_lost_votes()?;
         let was_current = self.readiness.is_current();
         self.update_readiness()?;
         if !was_current {
             self.importer.chain.discard_lower_finality(&mut self.events);
+        }
+        // The floor follows the chain store, so that no power loss leaves a floor without its block.
+        if let Some((checkpoint, true)) = self.get_chain().get_store().get_pending_finality() {
+            self.duties.get_key_store_mut().begin_finality_floor(checkpoint);
         }
         Ok(())
     }
@@ -360,7 +372,7 @@ impl Node {
         self.importer.import_staged(&mut self.commands)?;
         self.importer.import_ready(&mut Context { now, commands: &mut self.commands })?;
         loop {
-            self.refresh_head(true)?;
+            self.refresh_head()?;
             let Importer { chain, pools, .. } = &mut self.importer;
             let Some(proposal) = self.duties.poll(chain, pools, now, &mut self.commands)? else {
                 break;

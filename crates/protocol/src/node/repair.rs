@@ -30,6 +30,7 @@ impl Node {
         drop(self.importer);
         let (chain, mut pools) = (Chain::open(self.config.clone(), store)?, Pools::new());
         self.duties.register_validators(&mut pools);
+        self.duties.discard_signed_messages();
         let keys = self.duties.get_key_store();
         self.readiness.set_time(&chain, keys, now);
         self.readiness.restart_wait(&chain, keys);

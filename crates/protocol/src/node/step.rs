@@ -1,5 +1,6 @@
 //! One pass of the node's loop. The head thread and the simulator both run it.
 
+use cassowary_storage::DiskJob;
 use cassowary_types::Timestamp;
 use cassowary_types::p2p::{NetworkCommand, NetworkEvent};
 
@@ -7,7 +8,7 @@ use super::Node;
 use crate::ProtocolError;
 use crate::chain::ChainEvent;
 
-/// Connects a node to its network and its clients.
+/// Connects a node to its network, its disks and its clients.
 pub trait Driver {
     type Error: From<ProtocolError>;
 
@@ -20,20 +21,26 @@ pub trait Driver {
         commands: Vec<NetworkCommand>,
     ) -> Result<(), Self::Error>;
 
+    /// Runs `job` without blocking the caller or another job, and then causes a `Node::run_step`. A
+    /// node has at most three unfinished jobs: for the signing record, the log and a new file.
+    fn start_disk_job(&mut self, job: DiskJob);
+
     /// Publishes `Node::get_snapshot`. `events` may reach clients only if there is a snapshot.
     fn report_head(&mut self, node: &Node, events: Vec<ChainEvent>) -> Result<(), Self::Error>;
 }
 
 impl Node {
     /// Handles one batch of events, and then the timers and duties that are due. Call it whenever
-    /// `driver` has an event, and at `get_next_deadline`. After an error, call `repair`.
+    /// `driver` has an event or has ended a disk job, and at `get_next_deadline`. After an error, call
+    /// `repair`.
     pub fn run_step<D: Driver>(
         &mut self,
         driver: &mut D,
         read_clock: impl Fn() -> Timestamp,
     ) -> Result<(), D::Error> {
+        self.has_driver = true;
         self.handle_batch(std::iter::from_fn(|| driver.take_event()), &read_clock)?;
-        // The head is reported before duties run, since they wait for the disk.
+        // The head is reported before duties run, since signing takes time.
         self.flush_outputs(driver)?;
         self.poll(read_clock())?;
         self.flush_outputs(driver)
@@ -43,7 +50,17 @@ impl Node {
     pub fn flush_outputs<D: Driver>(&mut self, driver: &mut D) -> Result<(), D::Error> {
         let commands = self.take_commands();
         driver.send_commands(self, commands)?;
+        self.start_disk_jobs(driver);
         let events = self.update_head()?;
-        driver.report_head(self, events)
+        driver.report_head(self, events)?;
+        self.start_disk_jobs(driver);
+        Ok(())
+    }
+
+    fn start_disk_jobs(&mut self, driver: &mut impl Driver) {
+        let record_job = self.duties.get_key_store_mut().take_job();
+        for job in record_job.into_iter().chain(self.get_chain().get_store().take_jobs()) {
+            driver.start_disk_job(job);
+        }
     }
 }

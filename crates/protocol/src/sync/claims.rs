@@ -222,6 +222,7 @@ impl Claims {
             |payload| {
                 (payload.is_needed
                     || (payload.slot <= newest_slot && !self.is_payload_listed(payload)))
+                    && !chain.is_payload_unsynced(payload.root)
                     && self.is_payload_unfinalized(payload)
                     && !self.unavailable_payloads.contains(&payload.root)
                     && (self.failed_lanes.contains(&Lane::HeadPayloads)

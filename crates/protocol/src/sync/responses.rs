@@ -114,7 +114,7 @@ impl Sync {
             new_count += usize::from(outcome == ImportOutcome::Imported);
         }
         let chain = &importer.chain;
-        match roots.iter().all(|root| chain.has_block(*root) && !chain.has_payload(*root)) {
+        match roots.iter().all(|root| chain.get_missing_payload(*root).is_some()) {
             true => Err(Failure::Empty),
             false => Ok(new_count),
         }

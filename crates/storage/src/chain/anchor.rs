@@ -8,7 +8,7 @@ use cassowary_types::{Checkpoint, Root, Slot, get_start_slot};
 
 use super::index::Finality;
 use super::preamble::PREAMBLE_BYTES;
-use super::record_file::{RecordKey, RecordKind};
+use super::record_file::{RecordDirectory, RecordKey, RecordKind};
 use super::summary::parse_summary_number;
 use super::{ChainStore, describe_damage};
 use crate::StorageError;
@@ -31,6 +31,17 @@ fn get_state_file_name(root: Root) -> String {
 
 pub fn parse_state_root(name: &str) -> Option<Root> {
     name.strip_prefix(STATE_PREFIX)?.parse().ok()
+}
+
+pub fn write_state_file(
+    directory: &RecordDirectory,
+    root: Root,
+    state: &BeaconState,
+) -> Result<(), StorageError> {
+    let key = RecordKey::new(RecordKind::State, state.get_slot(), root);
+    let file = directory.create_file(&get_state_file_name(root))?;
+    file.write(PREAMBLE_BYTES, key, &state.encode_without_keys())?;
+    file.sync()
 }
 
 impl ChainStore {
@@ -60,15 +71,9 @@ impl ChainStore {
     /// Makes `checkpoint`, a stored descendant of the finalized block, durable together with every
     /// added block, and drops the blocks that conflict with it.
     pub fn finalize(&self, checkpoint: Checkpoint) -> Result<(), StorageError> {
-        let base_root = self.0.index.read().find_base_root(checkpoint.root).ok_or_else(|| {
-            StorageError::Damaged(format!("no stored state precedes checkpoint {checkpoint}"))
-        })?;
-        let key = RecordKey::new(RecordKind::Finality, checkpoint.epoch, checkpoint.root);
-        let location =
-            self.0.log.lock().append(RecordKey { linked_root: base_root, ..key }, &[])?;
-        self.sync()?;
-        let finality = Finality { checkpoint, base_root, _location: location };
-        self.0.index.write().apply_finality(finality);
+        self.begin_finality(checkpoint)?;
+        self.finish_jobs()?;
+        self.commit_finality();
         Ok(())
     }
 
@@ -100,11 +105,9 @@ impl ChainStore {
     /// Stores the post-state of `root`, the finalized block or a stored descendant, durably. It is
     /// kept while the block is unfinalized, and then until a later stored state is finalized.
     pub fn add_state(&self, root: Root, state: &BeaconState) -> Result<(), StorageError> {
+        self.finish_jobs()?;
         if !self.has_state(root) {
-            let key = RecordKey::new(RecordKind::State, state.get_slot(), root);
-            let file = self.0.directory.create_file(&get_state_file_name(root))?;
-            file.write(PREAMBLE_BYTES, key, &state.encode_without_keys())?;
-            file.sync()?;
+            write_state_file(&self.0.directory, root, state)?;
             self.0.index.write().states.insert(root, state.get_slot());
         }
         Ok(())

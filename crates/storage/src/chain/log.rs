@@ -7,10 +7,10 @@ use parking_lot::RwLock;
 
 use super::preamble::PREAMBLE_BYTES;
 use super::record_file::{RecordDirectory, RecordFile, RecordKey, RecordKind};
-use crate::StorageError;
+use crate::{DiskFile, StorageError};
 
 pub const SEGMENT_PREFIX: &str = "log-";
-/// `Log::rotate` starts a new segment once the current one has this length.
+/// A new segment is due once the current one has this length.
 const SEGMENT_TARGET_BYTES: u64 = 8 * 1024 * 1024;
 /// An append starts a new segment at this length, even though that costs an fsync.
 const SEGMENT_MAX_BYTES: u64 = 128 * 1024 * 1024;
@@ -44,6 +44,8 @@ pub struct Log {
     /// Oldest first. Every segment but the tail is synced.
     segments: Vec<Arc<Segment>>,
     tail: Option<Tail>,
+    /// The records that this process appends are numbered from 1.
+    last_number: u64,
 }
 
 impl Location {
@@ -77,7 +79,7 @@ impl Location {
 impl Log {
     /// Starts with the sealed segments `names`, without reading them.
     pub fn new(directory: RecordDirectory, names: &[&String]) -> Self {
-        let mut log = Self { directory, segments: Vec::new(), tail: None };
+        let mut log = Self { directory, segments: Vec::new(), tail: None, last_number: 0 };
         names.iter().for_each(|name| _ = log.push_segment(name.to_string(), None));
         log
     }
@@ -98,6 +100,8 @@ impl Log {
         names: &[&String],
         mut visit: impl FnMut(RecordKey, Location),
     ) -> Result<(), StorageError> {
+        // An empty file, which was prepared as the next segment, can follow the unsynced one.
+        let mut last_file = None;
         for name in names {
             let file = self.directory.open_file(name)?;
             let segment = self.push_segment(name.to_string(), file.clone());
@@ -105,10 +109,11 @@ impl Log {
             self.tail = None;
             if let Some(file) = file {
                 let end = locate(file.scan(|offset, key| visit(key, locate(offset)))?);
+                last_file = Some(file.clone());
                 self.tail = Some(Tail { file, end });
             }
         }
-        self.sync()?;
+        last_file.as_ref().map_or(Ok(()), RecordFile::sync)?;
         if let Some(Tail { file, end }) = &self.tail
             && file.get_length()? != end.offset
         {
@@ -125,18 +130,40 @@ impl Log {
         };
         let location = tail.end.clone();
         tail.end.offset = tail.file.write(location.offset, key, body)?;
+        self.last_number += 1;
         Ok(location)
+    }
+
+    pub fn get_last_number(&self) -> u64 {
+        self.last_number
+    }
+
+    /// Returns a `sync` of the records so far for another thread. It yields the last one's number.
+    pub fn prepare_sync(&self) -> impl Fn() -> Result<u64, StorageError> + use<> {
+        let (file, number) = (self.tail.as_ref().map(|tail| tail.file.clone()), self.last_number);
+        move || file.as_ref().map_or(Ok(()), RecordFile::sync).map(|()| number)
     }
 
     /// Makes every appended record durable.
     pub fn sync(&self) -> Result<(), StorageError> {
-        self.tail.as_ref().map_or(Ok(()), |tail| tail.file.sync())
+        self.prepare_sync()().map(drop)
     }
 
-    /// Starts a new segment if one is due.
-    pub fn rotate(&mut self) -> Result<(), StorageError> {
-        if self.tail.as_ref().is_some_and(|tail| tail.end.offset >= SEGMENT_TARGET_BYTES) {
-            self.start_segment()?;
+    /// Returns the name of the next segment if one is due.
+    pub fn get_due_segment_name(&self) -> Option<String> {
+        let is_due = self.tail.as_ref().is_some_and(|tail| tail.end.offset >= SEGMENT_TARGET_BYTES);
+        is_due.then(|| self.get_next_segment_name())
+    }
+
+    /// Makes the empty `file` the tail, unless an append has started the segment `name` meanwhile.
+    /// The current tail must be durable.
+    pub fn replace_tail(
+        &mut self,
+        name: String,
+        file: Arc<dyn DiskFile>,
+    ) -> Result<(), StorageError> {
+        if name == self.get_next_segment_name() {
+            self.push_tail(name, file)?;
         }
         Ok(())
     }
@@ -160,10 +187,23 @@ impl Log {
 
     fn start_segment(&mut self) -> Result<&mut Tail, StorageError> {
         self.sync()?;
+        let name = self.get_next_segment_name();
+        let file = self.directory.disk.open_file(&name)?;
+        self.push_tail(name, file)
+    }
+
+    fn get_next_segment_name(&self) -> String {
         let numbers = (self.segments.iter())
             .filter_map(|segment| segment.name.strip_prefix(SEGMENT_PREFIX)?.parse::<u64>().ok());
-        let name = format!("{SEGMENT_PREFIX}{:012}", numbers.max().unwrap_or(0).saturating_add(1));
-        let file = self.directory.create_file(&name)?;
+        format!("{SEGMENT_PREFIX}{:012}", numbers.max().unwrap_or(0).saturating_add(1))
+    }
+
+    fn push_tail(
+        &mut self,
+        name: String,
+        file: Arc<dyn DiskFile>,
+    ) -> Result<&mut Tail, StorageError> {
+        let file = self.directory.initialize_file(&name, file)?;
         let segment = self.push_segment(name, Some(file.clone()));
         Ok(self.tail.insert(Tail { file, end: Location { segment, offset: PREAMBLE_BYTES } }))
     }

@@ -7,6 +7,7 @@
 mod anchor;
 mod block_table;
 mod index;
+mod jobs;
 mod keys;
 mod log;
 mod lookup;
@@ -30,6 +31,7 @@ use parking_lot::{Mutex, RwLock};
 
 pub use self::anchor::InitializeError;
 use self::index::Index;
+use self::jobs::Jobs;
 use self::log::Log;
 pub use self::preamble::CHAIN_FORMAT_VERSION;
 use self::record_file::{RecordDirectory, RecordKey, RecordKind};
@@ -54,6 +56,8 @@ pub struct ChainStore(Arc<Shared>);
 struct Shared {
     directory: RecordDirectory,
     config: NetworkConfig,
+    /// Only the writer locks it, and before `log` or `index`.
+    jobs: Mutex<Jobs>,
     log: Mutex<Log>,
     index: RwLock<Index>,
     summary: Mutex<Option<SummaryReader>>,
@@ -95,27 +99,8 @@ impl ChainStore {
         envelope: &SignedExecutionPayloadEnvelope,
     ) -> Result<(), StorageError> {
         let (slot, root) = (envelope.message.payload.slot, envelope.message.beacon_block_root);
-        self.add_encoded_payloads([(slot, root, &envelope.encode()[..])])
-    }
-
-    /// Like `add_payload` with one fsync, for each slot, block root and SSZ envelope in `payloads`.
-    pub fn add_encoded_payloads<'a>(
-        &self,
-        payloads: impl IntoIterator<Item = (Slot, Root, &'a [u8])>,
-    ) -> Result<(), StorageError> {
-        let mut locations = Vec::new();
-        for (slot, root, encoding) in payloads {
-            let key = RecordKey::new(RecordKind::Payload, slot, root);
-            locations.push((root, self.0.log.lock().append(key, encoding)?));
-        }
-        if !locations.is_empty() {
-            self.sync()?;
-        }
-        let mut index = self.0.index.write();
-        for (root, location) in locations {
-            index.blocks.set_payload_location(root, Some(location));
-        }
-        Ok(())
+        self.begin_payload(slot, root, &envelope.encode())?;
+        self.finish_jobs()
     }
 
     /// Makes every added block durable.
@@ -128,14 +113,11 @@ impl ChainStore {
         ScratchFile::create(&*self.0.directory.disk)
     }
 
-    /// Starts a new log segment if one is due, with an fsync. The writer calls it when it is idle.
-    pub fn rotate_log(&self) -> Result<(), StorageError> {
-        self.0.log.lock().rotate()
-    }
-
-    /// Sends later records to a new log segment. Call it after damage, because a start reads a
-    /// segment only up to a damaged record header.
+    /// Completes all pending writes, and sends later records to a new log segment. Call it after
+    /// damage, because a start reads a segment only up to a damaged record header.
     pub fn seal_log(&self) -> Result<(), StorageError> {
+        self.finish_jobs()?;
+        self.commit_finality();
         self.0.log.lock().seal_tail()
     }
 

@@ -89,7 +89,15 @@ impl RecordDirectory {
 
     /// Creates or truncates the file `name`. The preamble is durable with the first `sync`.
     pub fn create_file(&self, name: &str) -> Result<RecordFile, StorageError> {
-        let file = self.disk.open_file(name)?;
+        self.initialize_file(name, self.disk.open_file(name)?)
+    }
+
+    /// Like `create_file`, for a `file` that is already open.
+    pub fn initialize_file(
+        &self,
+        name: &str,
+        file: Arc<dyn DiskFile>,
+    ) -> Result<RecordFile, StorageError> {
         file.set_length(0)?;
         file.write_at(0, &self.preamble.as_ssz_bytes())?;
         Ok(RecordFile { name: name.into(), file })

@@ -98,6 +98,7 @@ impl ChainStore {
             summary: summary.into(),
             directory,
             config: config.clone(),
+            jobs: Default::default(),
             log: log.into(),
             index: index.into(),
             registry: None.into(),

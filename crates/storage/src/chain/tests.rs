@@ -197,7 +197,8 @@ fn pruning_frees_files_but_keeps_the_blocks_after_the_base_state() {
     let blocks: Vec<_> = (0..96).map(|_| builder.build_block(&options).unwrap()).collect();
     for built in &blocks {
         add_with_payload(&store, built);
-        store.rotate_log().unwrap();
+        store.begin_rotation();
+        store.finish_jobs().unwrap();
     }
     store.add_state(blocks[69].root, &blocks[69].state).unwrap();
     store.finalize(blocks[95].to_anchor().checkpoint).unwrap();
@@ -264,7 +265,8 @@ fn reclaiming_space_neither_syncs_nor_holds_a_lock_during_a_removal() {
     let options = BlockOptions { payload_bytes: 300_000, ..Default::default() };
     let blocks: Vec<_> = (0..64).map(|_| builder.build_block(&options).unwrap()).collect();
     blocks[..30].iter().for_each(|built| add_with_payload(&store, built));
-    store.rotate_log().unwrap();
+    store.begin_rotation();
+    store.finish_jobs().unwrap();
     // The second segment is full too.
     blocks[30..].iter().for_each(|built| add_with_payload(&store, built));
     store.add_state(blocks[63].root, &blocks[63].state).unwrap();
@@ -307,4 +309,33 @@ fn a_store_that_was_closed_before_its_first_anchor_reports_no_damage() {
     assert_eq!([reports_damage(), reports_damage()], [false; 2]);
     disk.open_file("keys").unwrap().write_at(0, b"torn").unwrap();
     assert!(reports_damage());
+}
+
+#[test]
+fn a_kill_during_rotation_and_then_a_power_loss_keep_every_reported_payload() {
+    let (disk, mut builder, store, _) = create_store(0);
+    let options = BlockOptions { payload_bytes: 900_000, ..Default::default() };
+    (0..10).for_each(|_| add_with_payload(&store, &builder.build_block(&options).unwrap()));
+    store.begin_rotation();
+    store.take_jobs().for_each(|job| job.run());
+    assert!(disk.list_files().unwrap().contains(&"log-000000000002".into()));
+    let built = builder.build_block(&options).unwrap();
+    store.add_block(&built.block, &built.state).unwrap();
+    store.apply_job_results().unwrap();
+    store.begin_payload(built.header.slot, built.root, &built.envelope.encode()).unwrap();
+    assert!(!store.has_payload(built.root));
+
+    assert!(open(&disk, &builder).has_payload(built.root));
+    assert!(open(&Arc::new(disk.copy_synced()), &builder).has_payload(built.root));
+}
+
+#[test]
+fn a_summary_includes_a_payload_whose_fsync_was_unfinished() {
+    let (disk, mut builder, store, _) = create_store(2);
+    let built = builder.build_block(&BlockOptions::default()).unwrap();
+    store.add_block(&built.block, &built.state).unwrap();
+    store.begin_payload(built.header.slot, built.root, &built.envelope.encode()).unwrap();
+    assert_eq!(store.take_jobs().count(), 1);
+    store.write_summary(|_| Ok(())).unwrap();
+    assert!(open(&Arc::new(disk.copy_synced()), &builder).has_payload(built.root));
 }

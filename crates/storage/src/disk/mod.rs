@@ -1,5 +1,6 @@
 //! A flat directory of files, on the operating system or in memory.
 
+mod job;
 #[cfg(feature = "testing")]
 mod memory;
 mod os;
@@ -8,6 +9,7 @@ use std::fmt::Debug;
 use std::io;
 use std::sync::Arc;
 
+pub use job::{DiskJob, JobLane};
 #[cfg(feature = "testing")]
 pub use memory::MemoryDisk;
 pub use os::{OsDisk, create_directory_durably, read_from_page_cache, sync_parent_directory};

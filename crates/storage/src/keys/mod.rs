@@ -1,8 +1,10 @@
 //! The keys directory: validator keys, the node's network key, and the signing record with the
-//! finality floor. A signature that a `claim_*` call grants may leave the process after `commit_record`.
+//! finality floor. A signature that a `claim_*` call grants may leave the process once the write
+//! `get_covering_write_number` is durable.
 
 mod files;
 mod frame;
+mod jobs;
 pub mod json_file;
 mod last_current;
 mod migration;
@@ -13,6 +15,7 @@ mod vote_bounds;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use cassowary_types::constants::SLOTS_PER_EPOCH;
 use cassowary_types::{
@@ -25,6 +28,7 @@ pub use self::last_current::LastCurrent;
 use self::last_current::LastCurrentFile;
 use self::record::{RecordFiles, SigningRecord};
 pub use self::vote_bounds::VoteBounds;
+use crate::disk::JobLane;
 use crate::{Disk, OsDisk, StorageError};
 
 /// Keys that `check_registry` checks at once. A mismatch costs this many key derivations.
@@ -69,8 +73,12 @@ pub struct KeyStore {
     keys: Vec<ValidatorKey>,
     node_key: [u8; 32],
     record: SigningRecord,
-    /// Whether `record` has changes that `commit_record` must write.
+    /// Whether `record` has changes that no job writes yet.
     is_dirty: bool,
+    /// Writes a copy of `record`, and yields its finality floor.
+    lane: JobLane<Checkpoint>,
+    durable_write_number: u64,
+    durable_floor: Checkpoint,
     /// The validators in `record` whose keys have been removed.
     removed_indices: Vec<ValidatorIndex>,
     record_files: RecordFiles,
@@ -79,7 +87,7 @@ pub struct KeyStore {
     next_block_slot: Slot,
     next_ptc_slot: Slot,
     /// Holds the directory lock.
-    _directory: Option<OsDisk>,
+    directory: Option<Arc<dyn Disk>>,
 }
 
 impl KeyStore {
@@ -101,11 +109,19 @@ impl KeyStore {
 
     /// Opens and locks a keys directory. An empty or absent one yields a node without validators.
     pub fn open_directory(path: &Path, config: &NetworkConfig) -> Result<Self, KeysError> {
-        let directory = OsDisk::open(path)?;
+        Self::open_locked_directory(Arc::new(OsDisk::open(path)?), path, config)
+    }
+
+    /// Like `open_directory`, for the `directory` that the caller has opened at `path`.
+    pub fn open_locked_directory(
+        directory: Arc<dyn Disk>,
+        path: &Path,
+        config: &NetworkConfig,
+    ) -> Result<Self, KeysError> {
         let keys = files::read_validator_keys(path, config)?;
         json_file::check_permissions(&path.join(files::NODE_KEY_FILE))?;
-        let store = Self::open(&directory, config, keys)?;
-        Ok(Self { _directory: Some(directory), ..store })
+        let store = Self::open(&*directory, config, keys)?;
+        Ok(Self { directory: Some(directory), ..store })
     }
 
     /// Writes a fresh signing record for `keys`, which have signed nothing for
@@ -150,6 +166,9 @@ impl KeyStore {
             .collect();
         Ok(Self {
             is_dirty: !removed_indices.is_empty(),
+            lane: JobLane::default(),
+            durable_write_number: 0,
+            durable_floor: record.finality_floor,
             removed_indices,
             node_key: files::read_or_create_node_key(disk)?,
             last_current: LastCurrentFile::open(disk, record_files.has_record())?,
@@ -158,7 +177,7 @@ impl KeyStore {
             keys,
             record,
             record_files,
-            _directory: None,
+            directory: None,
         })
     }
 
@@ -199,9 +218,17 @@ impl KeyStore {
         self.keys.binary_search_by_key(&index, |key| key.index).ok()
     }
 
-    /// Returns the highest finalized checkpoint that the node has reported.
+    /// Returns the durable floor, which is at least the finality that the node has reported.
     pub fn get_finality_floor(&self) -> Option<Checkpoint> {
-        Some(self.record.finality_floor).filter(|floor| floor.root != Root::ZERO)
+        Some(self.durable_floor).filter(|floor| floor.root != Root::ZERO)
+    }
+
+    /// Makes `checkpoint` the finality floor of the next write if its epoch is higher.
+    pub fn begin_finality_floor(&mut self, checkpoint: Checkpoint) {
+        let floor = self.record.finality_floor;
+        if floor.root == Root::ZERO || floor.epoch < checkpoint.epoch {
+            (self.record.finality_floor, self.is_dirty) = (checkpoint, true);
+        }
     }
 
     /// Makes `checkpoint` the durable finality floor if its epoch is higher than the floor's.
@@ -209,7 +236,7 @@ impl KeyStore {
         if self.get_finality_floor().is_some_and(|floor| floor.epoch >= checkpoint.epoch) {
             return Ok(());
         }
-        (self.record.finality_floor, self.is_dirty) = (checkpoint, true);
+        self.begin_finality_floor(checkpoint);
         self.commit_record()
     }
 
@@ -326,15 +353,6 @@ impl KeyStore {
         for index in validators {
             self.record.vote_bounds.update_bounds(*index, |bounds| bounds.include_vote(data));
         }
-    }
-
-    /// Makes all claims and reservations durable, with one sync or none.
-    pub fn commit_record(&mut self) -> Result<(), StorageError> {
-        if self.is_dirty {
-            self.record_files.write(&self.record)?;
-            self.is_dirty = false;
-        }
-        Ok(())
     }
 }
 

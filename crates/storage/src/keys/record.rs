@@ -92,19 +92,24 @@ impl RecordFiles {
         self.next_sequence_number > 0
     }
 
-    /// Writes the checksum, the length of the rest, the version and the copy, then syncs.
-    pub fn write(&mut self, record: &SigningRecord) -> Result<(), StorageError> {
+    /// Returns the operation that writes `record` and syncs it. It must succeed before the next call.
+    pub fn prepare_write(
+        &mut self,
+        record: &SigningRecord,
+    ) -> impl Fn() -> Result<(), StorageError> + use<> {
         let copy = RecordCopy {
             genesis_block_root: self.genesis_block_root,
             sequence_number: self.next_sequence_number,
             record: record.clone(),
         };
-        let file = &self.files[(self.next_sequence_number % 2) as usize];
-        write_frame(&**file, FORMAT_VERSION, &copy)?;
-        file.sync()?;
+        let file = self.files[(self.next_sequence_number % 2) as usize].clone();
         self.next_sequence_number = self.next_sequence_number.saturating_add(1);
-        metrics::counter!("cassowary_signing_record_writes_total").increment(1);
-        Ok(())
+        move || {
+            write_frame(&*file, FORMAT_VERSION, &copy)?;
+            file.sync()?;
+            metrics::counter!("cassowary_signing_record_writes_total").increment(1);
+            Ok(())
+        }
     }
 }
 

@@ -435,6 +435,10 @@ impl Host {
             }
             (Input::CoreTimer, _) => {}
             (Input::Wake, _) => is_awake = true,
+            (Input::DiskJob(job), _) => {
+                job.run();
+                is_awake = true;
+            }
             (Input::Job(job), Program::Node(process)) => {
                 process.run_job(job, now)?;
                 is_awake = true;

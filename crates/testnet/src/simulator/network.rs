@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use cassowary_links::{AccessLink, Delivery, Topology, VirtualLinks};
 use cassowary_protocol::history::Job;
+use cassowary_storage::DiskJob;
 use cassowary_types::Timestamp;
 use cassowary_types::p2p::{PeerId, Topic};
 use rand::{RngExt, SeedableRng};
@@ -30,6 +31,8 @@ pub enum Input {
     /// The deadline of the node or its history service, or their events.
     Wake,
     Job(Job),
+    /// The end of an fsync. A crash before it leaves the data unsynced.
+    DiskJob(DiskJob),
     /// A builder's API call. Without `is_forwarded`, the node does not publish the message.
     Submit {
         topic: Topic,

@@ -14,7 +14,8 @@ use cassowary_protocol::start::{Fallback, MissingAnchor};
 use cassowary_protocol::{Admission, ChainEvent, Driver, Node, ProtocolError, StartOptions};
 use cassowary_state::{Anchor, derive_secret_key};
 use cassowary_storage::{
-    ChainStore, HistoryOptions, HistoryReader, HistoryStore, KeyStore, SnapshotStore, ValidatorKey,
+    ChainStore, DiskJob, HistoryOptions, HistoryReader, HistoryStore, KeyStore, SnapshotStore,
+    ValidatorKey,
 };
 use cassowary_types::constants::SLOTS_PER_PERIOD;
 use cassowary_types::p2p::{NetworkCommand, NetworkEvent, PeerId, Refusal, Topic};
@@ -30,6 +31,9 @@ use super::report::Counters;
 
 /// Jobs finish in a random order.
 const MAX_JOB_DURATION: Duration = Duration::from_millis(200);
+const MAX_SYNC_DURATION: Duration = Duration::from_millis(20);
+const MAX_SLOW_SYNC_DURATION: Duration = Duration::from_millis(600);
+const SLOW_SYNC_PERCENT: u32 = 10;
 /// Passes of the event loop at one instant, above which it counts as a busy loop.
 const MAX_PASS_COUNT: usize = 10_000;
 
@@ -344,6 +348,13 @@ impl Driver for LiveLane<'_, '_> {
         // A signature leaves the host before the write at which the process may fail.
         driver.run_core(network);
         Ok(())
+    }
+
+    fn start_disk_job(&mut self, job: DiskJob) {
+        let Environment { driver, network, .. } = self.environment;
+        let is_slow = network.draw_percent(SLOW_SYNC_PERCENT);
+        let max_duration = if is_slow { MAX_SLOW_SYNC_DURATION } else { MAX_SYNC_DURATION };
+        driver.schedule_input(network.draw_delay(max_duration), Input::DiskJob(job), network);
     }
 
     fn report_head(&mut self, node: &Node, events: Vec<ChainEvent>) -> Result<()> {

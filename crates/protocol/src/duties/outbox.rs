@@ -1,0 +1,85 @@
+//! Signed messages that wait for their signing record. Until it is durable they are in no pool and
+//! no chain, from which an aggregate, a block or a response could carry them to a peer.
+
+use std::collections::VecDeque;
+
+use cassowary_storage::KeyStore;
+use cassowary_types::p2p::{NetworkCommand, Topic};
+use cassowary_types::{Attestation, Encode, Slot, Timestamp};
+
+use super::{DutyError, MAX_OVERDUE_SLOT_COUNT, Proposal};
+use crate::chain::Chain;
+use crate::votes::Pools;
+
+#[derive(Debug)]
+pub enum SignedMessage {
+    Proposal(Box<Proposal>),
+    /// A committee vote, with its subnet.
+    Vote(u8, Box<Attestation>),
+    /// A PTC vote or a sync vote, in SSZ.
+    SeatVote(Topic, Vec<u8>),
+}
+
+impl SignedMessage {
+    /// Applies a vote and queues its publication, or returns a proposal.
+    pub fn publish(
+        self,
+        chain: &mut Chain,
+        pools: &mut Pools,
+        now: Timestamp,
+        commands: &mut Vec<NetworkCommand>,
+    ) -> Result<Option<Proposal>, DutyError> {
+        let (topic, bytes) = match self {
+            Self::Proposal(proposal) => return Ok(Some(*proposal)),
+            Self::Vote(subnet, attestation) => {
+                pools.add_local_vote(chain, subnet, &attestation, now)?;
+                (Topic::SubnetVote(subnet), attestation.as_ssz_bytes())
+            }
+            Self::SeatVote(topic, bytes) => {
+                pools.handle_gossip(chain, topic, &bytes, now)?;
+                (topic, bytes)
+            }
+        };
+        commands.push(NetworkCommand::Publish { topic, body: bytes.into() });
+        Ok(None)
+    }
+}
+
+#[derive(Debug)]
+struct Entry {
+    /// The slot in which the message was signed.
+    slot: Slot,
+    /// The first write of the signing record that covers the message.
+    write_number: u64,
+    message: SignedMessage,
+}
+
+/// Holds the messages of at most `MAX_OVERDUE_SLOT_COUNT` earlier slots, oldest first.
+#[derive(Debug, Default)]
+pub struct Outbox(VecDeque<Entry>);
+
+impl Outbox {
+    /// Adds `messages`, whose claims `keys` has granted in the clock's `slot`.
+    pub fn add_messages(&mut self, messages: Vec<SignedMessage>, keys: &KeyStore, slot: Slot) {
+        self.0.retain(|entry| entry.slot.abs_diff(slot) <= MAX_OVERDUE_SLOT_COUNT);
+        self.0.extend(messages.into_iter().map(|message| {
+            let write_number = match message {
+                // Sync votes are not slashable, so they need no record.
+                SignedMessage::SeatVote(Topic::SyncVote, _) => 0,
+                _ => keys.get_covering_write_number(),
+            };
+            Entry { slot, write_number, message }
+        }));
+    }
+
+    pub fn has_proposal(&self) -> bool {
+        self.0.iter().any(|entry| matches!(entry.message, SignedMessage::Proposal(_)))
+    }
+
+    /// Takes the oldest message whose record is durable.
+    pub fn take_durable(&mut self, keys: &KeyStore) -> Option<SignedMessage> {
+        let durable_number = keys.get_durable_write_number();
+        let index = self.0.iter().position(|entry| entry.write_number <= durable_number)?;
+        self.0.remove(index).map(|entry| entry.message)
+    }
+}

@@ -1,0 +1,209 @@
+//! What a node reports and publishes while its fsyncs are unfinished, and after one has failed.
+
+#![allow(clippy::unwrap_used, reason = "test helpers")]
+
+use std::sync::Arc;
+
+use cassowary_protocol::{ChainEvent, ChainSnapshot, Driver, Node, ProtocolError};
+use cassowary_state::{BlockOptions, BuiltBlock, ChainBuilder};
+use cassowary_storage::{ChainStore, DiskJob, KeyStore, MemoryDisk, ValidatorKey};
+use cassowary_types::constants::SLOTS_PER_EPOCH;
+use cassowary_types::p2p::*;
+use cassowary_types::*;
+
+const VALIDATOR_COUNT: usize = 128;
+
+/// Collects a node's outputs, and runs no job by itself.
+#[derive(Default)]
+struct Recorder {
+    event: Option<NetworkEvent>,
+    published: Vec<Topic>,
+    jobs: Vec<DiskJob>,
+}
+
+impl Driver for Recorder {
+    type Error = ProtocolError;
+
+    fn take_event(&mut self) -> Option<NetworkEvent> {
+        self.event.take()
+    }
+
+    fn send_commands(
+        &mut self,
+        _: &Node,
+        commands: Vec<NetworkCommand>,
+    ) -> Result<(), ProtocolError> {
+        for command in commands {
+            if let NetworkCommand::Publish { topic, .. } = command {
+                self.published.push(topic);
+            }
+        }
+        Ok(())
+    }
+
+    fn start_disk_job(&mut self, job: DiskJob) {
+        self.jobs.push(job);
+        assert!(self.jobs.len() <= 3);
+    }
+
+    fn report_head(&mut self, _: &Node, _: Vec<ChainEvent>) -> Result<(), ProtocolError> {
+        Ok(())
+    }
+}
+
+struct Harness {
+    builder: ChainBuilder,
+    config: NetworkConfig,
+    node: Node,
+    recorder: Recorder,
+    chain_disk: Arc<MemoryDisk>,
+    keys_disk: MemoryDisk,
+    now: Timestamp,
+}
+
+impl Harness {
+    fn new(key_count: usize) -> Self {
+        let builder = ChainBuilder::new(7, VALIDATOR_COUNT);
+        let config = NetworkConfig { genesis_time: 1000, ..builder.get_config().clone() };
+        let (chain_disk, keys_disk) = (Arc::new(MemoryDisk::default()), MemoryDisk::default());
+        let store = ChainStore::open(chain_disk.clone(), &config).unwrap();
+        store.initialize(builder.get_anchor()).unwrap();
+        let keys = (0..).zip(builder.get_secret_keys()[..key_count].to_vec());
+        let keys = keys.map(|(index, secret_key)| ValidatorKey { index, secret_key }).collect();
+        let keys = KeyStore::create(&keys_disk, &config, keys, 0).unwrap();
+        let (recorder, now) = (Recorder::default(), Timestamp::ZERO);
+        let node = Node::open(config.clone(), store, keys, Default::default(), now).unwrap();
+        let mut harness = Self { builder, config, node, recorder, chain_disk, keys_disk, now };
+        harness.run_steps().unwrap();
+        harness
+    }
+
+    /// The second step imports the node's own block, if the first has published one.
+    fn run_steps(&mut self) -> Result<(), ProtocolError> {
+        (0..2).try_for_each(|_| self.node.run_step(&mut self.recorder, || self.now))
+    }
+
+    /// Ends the started jobs, but not those that follow from them.
+    fn run_jobs(&mut self) -> Result<(), ProtocolError> {
+        self.recorder.jobs.drain(..).for_each(|job| job.run());
+        self.run_steps()
+    }
+
+    fn receive_gossip(&mut self, topic: Topic, message: &impl Encode) {
+        let (id, peer, body) = (MessageId(0), PeerId(Root::ZERO), message.as_ssz_bytes().into());
+        self.recorder.event = Some(NetworkEvent::Gossip { id, peer, topic, body });
+        self.run_steps().unwrap();
+    }
+
+    fn receive_block(&mut self, options: &BlockOptions) -> BuiltBlock {
+        let built = self.builder.build_block(options).unwrap();
+        self.now = self.config.get_slot_start(built.header.slot);
+        self.receive_gossip(Topic::Block, &built.block);
+        built
+    }
+
+    /// Returns what the node reports, after checking that a power loss would keep it.
+    fn check_snapshot(&self) -> Arc<ChainSnapshot> {
+        let snapshot = self.node.get_snapshot().unwrap();
+        let store =
+            ChainStore::open(Arc::new(self.chain_disk.copy_synced()), &self.config).unwrap();
+        let keys = KeyStore::open(&self.keys_disk.copy_synced(), &self.config, Vec::new()).unwrap();
+        let (epoch, floor) =
+            (snapshot.finalized.checkpoint.epoch, keys.get_finality_floor().unwrap());
+        assert!(epoch <= floor.epoch && floor.epoch <= store.get_finalized().unwrap().epoch);
+        assert!(snapshot.finality_update.iter().all(|it| it.get_finalized_epoch() <= epoch));
+        let head = snapshot.head;
+        assert!(head.payload_status == PayloadStatus::Empty || store.has_payload(head.root));
+        snapshot
+    }
+}
+
+#[test]
+fn a_payload_is_reported_only_after_an_fsync_that_began_after_its_write() {
+    let mut harness = Harness::new(0);
+    let [_, second] = [(); 2].map(|()| {
+        let built = harness.receive_block(&BlockOptions::default());
+        harness.receive_gossip(Topic::Payload, &built.envelope);
+        let ptc_vote = harness.builder.build_payload_attestation(true, 0..500);
+        harness.receive_gossip(Topic::PtcVote, &ptc_vote);
+        let head = harness.check_snapshot().head;
+        assert_eq!((head.slot, head.payload_status), (1, PayloadStatus::Empty));
+        built
+    });
+    for expected in [PayloadStatus::Empty, PayloadStatus::Full] {
+        harness.run_jobs().unwrap();
+        let head = harness.check_snapshot().head;
+        assert_eq!((head.root, head.payload_status), (second.root, expected));
+    }
+}
+
+#[test]
+fn the_head_is_reported_before_its_finality_which_is_durable_first() {
+    let mut harness = Harness::new(0);
+    let options = BlockOptions { parent_status: PayloadStatus::Empty, ..Default::default() };
+    let mut deferred_count = 0;
+    for _ in 0..6 * SLOTS_PER_EPOCH {
+        let built = harness.receive_block(&options);
+        let snapshot = harness.check_snapshot();
+        assert_eq!(snapshot.head.root, built.root);
+        let finalized = built.state.get_finalized_checkpoint();
+        // The disk is four slots behind.
+        if built.header.slot % SLOTS_PER_EPOCH == 4 && finalized.epoch > 0 {
+            for _ in ["log", "floor"] {
+                assert!(harness.check_snapshot().finalized.checkpoint.epoch < finalized.epoch);
+                harness.run_jobs().unwrap();
+            }
+            let snapshot = harness.check_snapshot();
+            assert_eq!(snapshot.finalized.checkpoint, finalized);
+            let update = snapshot.finality_update.as_ref().unwrap();
+            assert_eq!(update.get_finalized_epoch(), finalized.epoch);
+            deferred_count += 1;
+        }
+    }
+    assert!(deferred_count >= 2, "finality advanced {deferred_count} times");
+}
+
+#[test]
+fn a_signature_waits_for_its_record_and_not_for_a_payload() {
+    let mut harness = Harness::new(VALIDATOR_COUNT);
+    harness.now = harness.config.get_slot_start(1);
+    harness.run_steps().unwrap();
+    assert_eq!(harness.recorder.published, []);
+    assert_eq!(harness.check_snapshot().head.slot, 0);
+    harness.run_jobs().unwrap();
+
+    // Every turn of the aggregators passes, and none finds the votes in a pool.
+    harness.now = harness.config.get_slot_time(1, 7);
+    harness.run_steps().unwrap();
+    let published = std::mem::take(&mut harness.recorder.published);
+    assert_eq!(published, [Topic::Block, Topic::Payload, Topic::SyncVote]);
+
+    let _payload_job = harness.recorder.jobs.remove(0);
+    assert_eq!(harness.recorder.jobs.len(), 1);
+    harness.run_jobs().unwrap();
+    assert!(matches!(harness.recorder.published[0], Topic::SubnetVote(_)));
+    assert!(harness.recorder.published.contains(&Topic::PtcVote));
+    assert_eq!(harness.check_snapshot().head.payload_status, PayloadStatus::Empty);
+}
+
+#[test]
+fn a_failed_record_write_stops_the_node_before_its_signature_leaves() {
+    let mut harness = Harness::new(VALIDATOR_COUNT);
+    harness.now = harness.config.get_slot_start(1);
+    harness.run_steps().unwrap();
+    harness.keys_disk.fail_after(1);
+    let error = harness.run_jobs().unwrap_err();
+    assert_eq!(harness.recorder.published, []);
+    assert!(harness.node.repair(error, harness.now).is_err());
+}
+
+#[test]
+fn a_failed_log_sync_stops_the_node_before_it_reports_the_payload() {
+    let mut harness = Harness::new(0);
+    let built = harness.receive_block(&BlockOptions::default());
+    harness.receive_gossip(Topic::Payload, &built.envelope);
+    harness.chain_disk.fail_after(0);
+    let error = harness.run_jobs().unwrap_err();
+    assert!(!harness.node.get_chain().has_payload(built.root));
+    assert!(harness.node.repair(error, harness.now).is_err());
+}
