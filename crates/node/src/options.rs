@@ -8,7 +8,7 @@ use cassowary_api::AllowedOrigin;
 #[cfg(feature = "testing")]
 use cassowary_network::Lane;
 use cassowary_network::PeerAddress;
-use cassowary_storage::HistoryOptions;
+use cassowary_storage::{Disk, HistoryOptions, OsDisk};
 use cassowary_types::{Checkpoint, NetworkConfig, Timestamp, read_system_time};
 
 use crate::NodeError;
@@ -79,6 +79,20 @@ pub struct Environment {
     /// thread.
     #[cfg(feature = "testing")]
     pub wrap_live_lane: Box<dyn FnOnce(Lane) -> Lane>,
+    /// Sits between each store and its directory.
+    #[cfg(feature = "testing")]
+    pub wrap_disk: Box<dyn Fn(SharedDisk) -> SharedDisk>,
+}
+
+type SharedDisk = Arc<dyn Disk>;
+
+impl Environment {
+    pub(crate) fn open_disk(&self, path: &Path) -> std::io::Result<SharedDisk> {
+        let disk = Arc::new(OsDisk::open(path)?);
+        #[cfg(feature = "testing")]
+        let disk = (self.wrap_disk)(disk);
+        Ok(disk)
+    }
 }
 
 impl Default for Environment {
@@ -93,6 +107,8 @@ impl Default for Environment {
             allows_duplicate_keys: false,
             #[cfg(feature = "testing")]
             wrap_live_lane: Box::new(|lane| lane),
+            #[cfg(feature = "testing")]
+            wrap_disk: Box::new(|disk| disk),
         }
     }
 }

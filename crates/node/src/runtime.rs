@@ -12,8 +12,8 @@ use cassowary_network::limits::MAX_PEER_COUNT_FACTOR;
 use cassowary_network::{Lane, Network, NetworkOptions, PeerAddress};
 use cassowary_protocol::{Node, StartOptions};
 use cassowary_storage::{
-    CHAIN_DIRECTORY, ChainStore, HISTORY_DIRECTORY, HistoryReader, HistoryStore, KeyStore, OsDisk,
-    SnapshotStore,
+    CHAIN_DIRECTORY, ChainStore, HISTORY_DIRECTORY, HistoryReader, HistoryStore, KeyStore,
+    KeysError, SnapshotStore,
 };
 use cassowary_types::p2p::{NetworkCommand, NetworkEvent, PeerId, Refusal};
 use cassowary_types::{NetworkConfig, SignatureScheme, Timestamp};
@@ -32,9 +32,12 @@ use crate::{Environment, NodeError, NodeOptions};
 const MAX_API_THREAD_COUNT: usize = 4;
 const METRICS_UPKEEP_INTERVAL: Duration = Duration::from_secs(10);
 
-fn open_stores(options: &NodeOptions) -> Result<HistoryStores, NodeError> {
+fn open_stores(
+    options: &NodeOptions,
+    environment: &Environment,
+) -> Result<HistoryStores, NodeError> {
     let genesis_root = options.config.genesis_block_root;
-    let open_disk = |name| OsDisk::open(&options.data_directory.join(name)).map(Arc::new);
+    let open_disk = |name| environment.open_disk(&options.data_directory.join(name));
     let chain = ChainStore::open(open_disk(CHAIN_DIRECTORY)?, &options.config)?;
     let history_disk = open_disk(HISTORY_DIRECTORY)?;
     let history = HistoryStore::open(history_disk.clone(), genesis_root, options.history)?;
@@ -189,9 +192,10 @@ pub async fn run_node(options: NodeOptions, environment: Environment) -> Result<
     let config = options.config.clone();
     options.check_directories()?;
     let metrics = PrometheusBuilder::new().install_recorder()?;
-    let stores = open_stores(&options)?;
+    let stores = open_stores(&options, &environment)?;
     let (chain_store, history_reader) = (stores.chain.clone(), stores.history.get_reader());
-    let keys = KeyStore::open_directory(&options.keys_directory, &config)?;
+    let keys_disk = environment.open_disk(&options.keys_directory).map_err(KeysError::from)?;
+    let keys = KeyStore::open_locked_directory(keys_disk, &options.keys_directory, &config)?;
     // No earlier process is running once the directories are locked.
     let start_time = Instant::now();
     let address = options.api_address;

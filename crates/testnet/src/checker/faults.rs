@@ -57,9 +57,9 @@ fn has_taken_effect(analysis: &Analysis, fault: &ScheduledFault, evidence: &[&Re
         Observation::Exited(ExitCause::Outside | ExitCause::LauncherLost) => {
             find_external_fault(run, FaultKind::Kill, record) == Some(index)
         }
-        // A full disk has an effect only once it stops the node.
+        // A full or failing disk has an effect only once it stops the node.
         Observation::FaultApplied { fault_index } => {
-            *fault_index == index && kind != FaultKind::FullDisk
+            *fault_index == index && !matches!(kind, FaultKind::FullDisk | FaultKind::FailingDisk)
         }
         _ => false,
     });

@@ -1,4 +1,4 @@
-//! The clock, links and live lane of a `devnet-node`. They follow the schedule by the system
+//! The clock, disks, links and live lane of a `devnet-node`. They follow the schedule by the system
 //! clock, so they need no coordinator and hold across restarts.
 
 use std::ops::Range;
@@ -10,6 +10,7 @@ use cassowary_node::{Clock, Environment};
 use cassowary_types::{NetworkConfig, Timestamp, read_system_time};
 use parking_lot::Mutex;
 
+use super::faulty_disk::{Faulty, SyncFaults};
 use super::lane::FaultyLane;
 use super::layout::{Layout, read_json};
 use super::links::EmulatedLinks;
@@ -24,6 +25,7 @@ pub(super) struct FaultWindow {
     pub times: Range<Timestamp>,
     fault_index: usize,
     offset_ms: i64,
+    pub delay: Duration,
     log: Arc<ObservationLog>,
     first_use: Once,
 }
@@ -66,6 +68,7 @@ impl Member<'_> {
             times,
             fault_index: fault.index,
             offset_ms: fault.settings.offset_ms,
+            delay: Duration::from_millis(fault.settings.delay_ms),
             log: self.log.clone(),
             first_use: Once::new(),
         };
@@ -97,6 +100,12 @@ pub fn build_environment(directory: &Path, name: &str) -> anyhow::Result<Environ
     let mut environment = Environment { clock: member.build_clock(), ..Environment::default() };
     environment.paused_slots = plan.list_paused_slots();
     environment.allows_duplicate_keys = process.is_byzantine;
+    let faults = Arc::new(SyncFaults {
+        delays: member.list_windows(FaultKind::SlowDisk),
+        failures: member.list_windows(FaultKind::FailingDisk),
+    });
+    environment.wrap_disk =
+        Box::new(move |inner| Arc::new(Faulty { inner, faults: faults.clone() }));
     if plan.needs_emulated_links(process) {
         let partitions = member.iter_faults(FaultKind::Partition);
         let partitions = partitions.map(|(times, fault)| (times, fault.clone())).collect();

@@ -5,6 +5,7 @@ pub mod builder;
 mod clients;
 mod disk;
 pub mod environment;
+mod faulty_disk;
 pub mod html_report;
 mod lane;
 pub(crate) mod layout;

@@ -361,9 +361,15 @@ impl Plan {
         process.role == Role::Relay
             || self.needs_emulated_links(process)
             || self.needs_faulty_lane(process)
-            || [FaultKind::Clock, FaultKind::FullDisk, FaultKind::PauseProposals]
-                .into_iter()
-                .any(|kind| self.iter_own_faults(process, kind).next().is_some())
+            || [
+                FaultKind::Clock,
+                FaultKind::FullDisk,
+                FaultKind::SlowDisk,
+                FaultKind::FailingDisk,
+                FaultKind::PauseProposals,
+            ]
+            .into_iter()
+            .any(|kind| self.iter_own_faults(process, kind).next().is_some())
     }
 }
 

@@ -262,6 +262,7 @@ impl Supervisor {
                 process.set_limit(Resource::Fsize, Some(limit))?;
                 member.limiting_fault = Some(fault_index);
             }
+            FaultKind::FailingDisk => member.limiting_fault = Some(fault_index),
             FaultKind::NoDescriptors => {
                 process.set_limit(Resource::Nofile, Some(NO_DESCRIPTORS_LIMIT))?;
                 member.limiting_fault = Some(fault_index);

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 const MAX_REPEAT_COUNT: usize = 1000;
 /// The two slots of P5, and one in which the nodes are polled.
 pub const MIN_PROPOSAL_PAUSE_SLOTS: f64 = 3.0;
+const MAX_SYNC_DELAY_MS: u64 = 60_000;
 const MAX_CLOCK_OFFSET_MS: u64 = 365 * 24 * 3600 * 1000;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,6 +19,10 @@ pub enum FaultKind {
     Pause,
     /// Files cannot grow. A node that stops is restarted at the end.
     FullDisk,
+    /// Every fsync takes `delay_ms` longer.
+    SlowDisk,
+    /// Every fsync fails. A node that stops is restarted at the end.
+    FailingDisk,
     /// No file or socket can be opened. A node that stops is restarted at the end.
     NoDescriptors,
     Partition,
@@ -78,6 +83,8 @@ pub struct Fault {
     #[serde(default)]
     pub offset_ms: i64,
     #[serde(default)]
+    pub delay_ms: u64,
+    #[serde(default)]
     pub disk: DiskState,
     #[serde(default)]
     pub keys: KeysState,
@@ -107,6 +114,7 @@ impl FaultKind {
             self,
             Self::Partition
                 | Self::Clock
+                | Self::SlowDisk
                 | Self::HoldVotes
                 | Self::DropPayloads
                 | Self::PauseProposals
@@ -163,6 +171,11 @@ impl Fault {
             (kind == FaultKind::Clock) == (self.offset_ms != 0)
                 && self.offset_ms.unsigned_abs() <= MAX_CLOCK_OFFSET_MS,
             "a clock fault, and no other, needs an offset_ms of at most {MAX_CLOCK_OFFSET_MS}"
+        );
+        ensure!(
+            (kind == FaultKind::SlowDisk) == (self.delay_ms != 0)
+                && self.delay_ms <= MAX_SYNC_DELAY_MS,
+            "a slow-disk fault, and no other, needs a delay_ms of at most {MAX_SYNC_DELAY_MS}"
         );
         ensure!(
             kind == FaultKind::Kill
