@@ -178,12 +178,17 @@ fn a_signature_waits_for_its_record_and_not_for_a_payload() {
     let published = std::mem::take(&mut harness.recorder.published);
     assert_eq!(published, [Topic::Block, Topic::Payload, Topic::SyncVote]);
 
-    let _payload_job = harness.recorder.jobs.remove(0);
+    let payload_job = harness.recorder.jobs.remove(0);
     assert_eq!(harness.recorder.jobs.len(), 1);
     harness.run_jobs().unwrap();
     assert!(matches!(harness.recorder.published[0], Topic::SubnetVote(_)));
+    assert!(!harness.recorder.published.contains(&Topic::PtcVote));
+
+    // The payload arrived before the deadline, so the PTC votes present.
+    payload_job.run();
+    harness.run_steps().unwrap();
     assert!(harness.recorder.published.contains(&Topic::PtcVote));
-    assert_eq!(harness.check_snapshot().head.payload_status, PayloadStatus::Empty);
+    assert_eq!(harness.check_snapshot().head.payload_status, PayloadStatus::Full);
 }
 
 #[test]

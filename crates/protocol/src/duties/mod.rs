@@ -293,7 +293,9 @@ fn sign_slot_votes(
             voter.sign_sync_vote(&state, slot, head)?;
         }
     }
-    let is_ptc_due = voter.now >= config.get_slot_time(slot, PTC_DEADLINE_TWELFTHS);
+    // A payload that arrived in time is not missing because this node's disk is slow.
+    let is_ptc_due = voter.now >= config.get_slot_time(slot, PTC_DEADLINE_TWELFTHS)
+        && !voter.chain.is_payload_unsynced(head.root);
     let has_payload = voter.chain.get_block(head.root).is_some_and(|block| block.has_payload);
     // The genesis block has no payload.
     if !has_ptc_voted && head.slot == slot && (has_payload || is_ptc_due) {
