@@ -284,6 +284,27 @@ fn source_that_withholds_or_trickles_shards_is_replaced_by_a_holder() {
 }
 
 #[test]
+fn source_above_the_minimum_rate_causes_no_repair() {
+    let mut fixture = Fixture::new();
+    let envelope = create_envelope(1_000_000, &mut fixture.random);
+    let mut frames = Fixture::split_envelope(&envelope).into_iter();
+    fixture.accept_header(frames.next().unwrap());
+    let mut payloads = Vec::new();
+    for shard in frames {
+        // About 4 KiB after compression in 2 ms are 16 Mbit/s.
+        fixture.now += Duration::from_millis(2);
+        fixture.send_frame(PEERS[0], shard);
+        let (sent, messages) = fixture.run_timers();
+        let is_repair = |frame: &Frame| {
+            matches!(frame, Frame::QueryShards { .. } | Frame::RequestShards { .. })
+        };
+        assert!(!sent.iter().any(|(_, frame)| is_repair(frame)), "repair at {:?}", fixture.now);
+        payloads.extend(messages.into_iter().map(|(.., body)| body));
+    }
+    assert!(payloads == [envelope]);
+}
+
+#[test]
 fn dropped_shards_are_fetched_again_from_the_only_source_while_the_cache_is_full() {
     let mut fixture = Fixture::new();
     for _ in 0..MAX_CACHED_PAYLOAD_BYTES / 2_500_000 {

@@ -40,7 +40,7 @@ pub struct Record {
     /// Received PTC votes and sync votes.
     pub seat_vote_count: usize,
     pub received_bytes: usize,
-    /// Those with gossip messages from other hosts, without acknowledgements.
+    /// From other hosts, without acknowledgements.
     pub received_packets: usize,
 }
 
@@ -68,6 +68,8 @@ pub struct Model {
     envelope: Bytes,
     /// These can still arrive after a heal.
     earlier_envelopes: Vec<Bytes>,
+    /// Pairs of a node's index and the ordinal of an envelope that it has imported.
+    imported_envelopes: HashSet<(usize, usize)>,
     /// The root of the trees. Without one, each payload comes from a random node.
     bidder: Option<usize>,
     /// The aggregates of the current slot. Earlier ones can still arrive.
@@ -119,6 +121,7 @@ impl Model {
             envelope: Bytes::new(),
             bidder: None,
             earlier_envelopes: Vec::new(),
+            imported_envelopes: HashSet::new(),
             aggregates: HashSet::new(),
             now: Timestamp::ZERO,
             random: Xoshiro256PlusPlus::seed_from_u64(config.seed),
@@ -249,11 +252,10 @@ impl Model {
         let now = self.now;
         match input {
             Input::Frame(sender, frame) => {
-                let is_remote_message = !self.is_colocated(index, sender)
-                    && matches!(Frame::decode(frame.clone()), Some(Frame::Messages(_)));
+                let is_remote = !self.is_colocated(index, sender);
                 let node = &mut self.nodes[index];
                 node.record.received_bytes += frame.len();
-                node.record.received_packets += usize::from(is_remote_message);
+                node.record.received_packets += usize::from(is_remote);
                 if node.relay.handle_frame(get_peer_id(sender), frame, now).is_err() {
                     self.violations.insert((index, sender));
                     self.disconnect_nodes(index, sender);
@@ -304,11 +306,17 @@ impl Model {
                 record.block_at = Some(self.now);
                 own_vote = sync_vote.take().map(|body| Input::Publish(Topic::SyncVote, body));
             }
-            Topic::Payload if self.earlier_envelopes.contains(body) => {}
             Topic::Payload => {
-                assert!(*body == self.envelope, "node {index} assembled other bytes");
-                record.payload_at = Some(self.now);
-                own_vote = ptc_vote.take().map(|body| Input::Publish(Topic::PtcVote, body));
+                let mut envelopes = self.earlier_envelopes.iter().chain([&self.envelope]);
+                let Some(ordinal) = envelopes.position(|envelope| envelope == body) else {
+                    panic!("node {index} assembled other bytes")
+                };
+                let is_new = self.imported_envelopes.insert((index, ordinal));
+                assert!(is_new, "node {index} received a payload twice");
+                if *body == self.envelope {
+                    record.payload_at = Some(self.now);
+                    own_vote = ptc_vote.take().map(|body| Input::Publish(Topic::PtcVote, body));
+                }
             }
             Topic::PtcVote | Topic::SyncVote => {
                 record.seat_vote_count += 1;
