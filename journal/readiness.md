@@ -83,6 +83,8 @@ Removing the rule of a row marked * makes a test in `protocol/tests/readiness` f
 | Disks and clock are restored together. Old votes arrive before the blocks that prove the clock wrong, also through a peer that is itself waiting; finality reverted. | `clock-restore` | Votes skip the search only at the head of a current peer, and of each peer that delivered data. A claim can delay, never conclude. |
 | The data directory is current, but the keys and the clock are old, so the stored votes looked new. | `clock-restore` | The stored chain's sync aggregates prove slots too. The head alone does not: a fast clock would import one hostile block and then wait for hours. |
 | The floor was an ancestor of a stale branch. Adopting it made that branch unviable, and the head fell back 74 slots. | `stale-peers` | The head's chain must also justify the floor. |
+| A backup from a partition is restored two slots after the heal, cut off again. The restart is quick; finality reverts and 7 validators are slashed. * | [Real processes](independent-check.md) | While its checkpoints lag, a quick restart needs a third of the stake. Half would silence every node that restarts in an even partition. |
+| Five of eight nodes are restored from their key files, and take each other's presence for evidence. They report the genesis block; 38 validators are slashed. * | Real processes | Keys without a record are no evidence until their node has imported a block. |
 
 ## Wrong guesses
 

@@ -20,6 +20,12 @@ pub fn is_evidence(chain: &Chain, start_slot: Slot, slot: Slot, root: Root) -> b
             || chain.get_block(root).is_some_and(|block| block.header.slot >= start_slot))
 }
 
+/// Returns whether the node's keys can be evidence. Without signing records and without a block
+/// after its anchor, a node knows that it holds nothing of what those keys have signed.
+pub fn are_own_keys_evidence(chain: &Chain, keys: &KeyStore) -> bool {
+    chain.get_head().root != chain.get_finalized().root || keys.has_complete_records()
+}
+
 fn sum_stake(chain: &Chain, validators: impl Iterator<Item = usize>) -> Gwei {
     let state = &chain.get_finalized_anchor().state;
     validators.map(|index| state.get_vote_weight(index)).sum()
@@ -42,15 +48,17 @@ pub struct Evidence {
     /// The validators that have signed, and their stake.
     signers: PositionSet,
     signer_stake: Gwei,
+    has_own_keys: bool,
     slots: BTreeMap<Slot, SlotTally>,
 }
 
 impl Evidence {
-    pub fn from_own_keys(chain: &Chain, keys: &KeyStore) -> Self {
-        let validators = keys.get_keys().iter().map(|key| key.index as usize);
-        let mut evidence = Self::default();
-        evidence.add_signers(chain, &PositionSet::from_positions(validators));
-        evidence
+    pub fn count_own_keys(&mut self, chain: &Chain, keys: &KeyStore) {
+        if !self.has_own_keys && are_own_keys_evidence(chain, keys) {
+            self.has_own_keys = true;
+            let validators = keys.get_keys().iter().map(|key| key.index as usize);
+            self.add_signers(chain, &PositionSet::from_positions(validators));
+        }
     }
 
     fn update_weights(&mut self, chain: &Chain) {

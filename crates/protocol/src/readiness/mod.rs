@@ -16,7 +16,7 @@ use cassowary_storage::KeyStore;
 use cassowary_types::p2p::{NetworkCommand, Topic};
 use cassowary_types::{Slot, Timestamp, get_start_slot};
 
-use self::evidence::Evidence;
+use self::evidence::{Evidence, are_own_keys_evidence};
 pub(crate) use self::future_chain::FutureChain;
 use self::future_chain::find_stored_majority_slot;
 use self::limits::*;
@@ -186,10 +186,9 @@ impl ReadinessMachine {
         }
 
         if let Phase::Waiting(wait) = &mut self.phase {
-            wait.assume_clock_lag(chain, keys, future_chain.unproven_lag_slots);
+            wait.assume_clock_lag(future_chain.unproven_lag_slots);
             wait.record_claims(sync);
-            let floor = keys.get_finality_floor();
-            let reason = wait.find_reason(chain, pools, floor, self.is_evidence_waived, now);
+            let reason = wait.find_reason(chain, pools, keys, self.is_evidence_waived, now);
             let clock_reason = WaitReason::ClockBehind { slot: self.proven_slot };
             if let Some(reason) = is_clock_behind.then_some(clock_reason).or(reason) {
                 let stake = wait.get_stake();
@@ -262,7 +261,7 @@ impl ReadinessMachine {
         if !self.is_current() && pool.add_request(slot) {
             messages.push((Topic::Aggregate, PresenceMessage::Request(slot).to_gossip_bytes()));
         }
-        if pool.is_signature_due() {
+        if pool.is_signature_due() && are_own_keys_evidence(chain, keys) {
             let head = chain.get_head();
             let finalized =
                 chain.get_finalized().max(keys.get_finality_floor().unwrap_or_default());

@@ -16,6 +16,13 @@ fn has_reached(chain: &Chain, checkpoint: Checkpoint) -> bool {
         || chain.get_checkpoint(chain.get_head().root, checkpoint.epoch) == Some(checkpoint)
 }
 
+/// Returns whether no chain can have justified or finalized a later epoch by `slot`. Epoch 2 is the
+/// first that a chain justifies or finalizes without a delay.
+fn has_latest_checkpoints(chain: &Chain, slot: Slot) -> bool {
+    chain.get_snapshot().justified.epoch.max(1) + 1 >= get_epoch(slot)
+        && chain.get_finalized().epoch.max(1) + 2 >= get_epoch(slot)
+}
+
 /// Returns the head and the newest held block, which may still lack payloads, with their slots.
 fn get_tips(chain: &Chain) -> [(Slot, Root); 2] {
     let head = (chain.get_head().slot, chain.get_head().root);
@@ -68,7 +75,7 @@ impl Wait {
             source_head_slot: 0,
             lowest_peer_head_slot: None,
             lag_slots: 0,
-            evidence: Evidence::from_own_keys(chain, keys),
+            evidence: Evidence::default(),
             progress: measure_progress(chain, start_slot),
             progress_time: now,
             evidence_time: None,
@@ -77,10 +84,10 @@ impl Wait {
     }
 
     /// Moves the start to where it is if the clock is at least `lag_slots` behind.
-    pub fn assume_clock_lag(&mut self, chain: &Chain, keys: &KeyStore, lag_slots: Slot) {
+    pub fn assume_clock_lag(&mut self, lag_slots: Slot) {
         if lag_slots > self.lag_slots {
             self.start_slot += lag_slots - std::mem::replace(&mut self.lag_slots, lag_slots);
-            self.evidence = Evidence::from_own_keys(chain, keys);
+            self.evidence = Evidence::default();
         }
     }
 
@@ -99,17 +106,22 @@ impl Wait {
         &mut self,
         chain: &mut Chain,
         pools: &mut Pools,
-        floor: Option<Checkpoint>,
+        keys: &KeyStore,
         is_evidence_waived: bool,
         now: Timestamp,
     ) -> Option<WaitReason> {
         let is_intact = self.has_lost_nothing(chain);
+        self.evidence.count_own_keys(chain, keys);
         self.count_signatures(chain, pools, is_intact, now);
         self.record_progress(chain, now);
         let majority_slot = self.evidence.find_majority_slot();
         if !majority_slot.is_some_and(|slot| self.is_at_tip(chain, slot)) {
             let StakeShare { seen, total } = self.get_stake();
-            if !(majority_slot.is_some() || seen > total / 2 || is_intact || is_evidence_waived) {
+            // While finality lags, the slots of a quick restart can hide the import of another chain.
+            // Over a third of the stake includes a voter of each checkpoint that this chain justifies.
+            let is_quick =
+                is_intact && (seen > total / 3 || has_latest_checkpoints(chain, self.start_slot));
+            if !(majority_slot.is_some() || seen > total / 2 || is_quick || is_evidence_waived) {
                 self.evidence_time = None;
                 return Some(WaitReason::Evidence);
             }
@@ -123,7 +135,7 @@ impl Wait {
         let justified_epoch = justified.epoch.max(chain.get_finalized().epoch);
         let is_reached =
             |floor: &Checkpoint| has_reached(chain, *floor) && floor.epoch <= justified_epoch;
-        floor.filter(|floor| !is_reached(floor)).map(WaitReason::FinalityFloor)
+        keys.get_finality_floor().filter(|floor| !is_reached(floor)).map(WaitReason::FinalityFloor)
     }
 
     /// Returns whether the import that brought the votes of `majority_slot` has reached its end. Until

@@ -223,6 +223,58 @@ fn backup_of_the_slots_before_a_finalizing_block_is_no_quick_restart() {
 }
 
 #[test]
+fn recent_backup_that_hides_a_heal_is_silent_without_a_third_of_the_stake() {
+    let mut network = Network::new(&EQUAL_STAKES);
+    network.run_slots(100);
+    network.hosts[0].side = 1;
+    network.run_slots(40);
+    let backup = network.create_backup(0);
+    network.hosts[0].side = 0;
+    network.run_slots(2);
+    assert_eq!(get_finalized_epoch(&network, 0), 2);
+    network.hosts[0].side = 1;
+    network.restore_node(0, backup);
+    network.run_slots(10);
+    assert_silent(&network, 0, "evidence");
+    network.hosts[0].side = 0;
+    network.run_slots(2);
+    assert_eq!(get_first_report(&network, 0).1, 2);
+}
+
+#[test]
+fn quick_restart_in_a_partition_needs_the_latest_checkpoints_or_a_third_of_the_stake() {
+    for (side_size, partition_slots, expected) in
+        [(1, 2, "current"), (1, 40, "evidence"), (2, 40, "current")]
+    {
+        let mut network = Network::new(&EQUAL_STAKES);
+        network.run_slots(130);
+        network.hosts[..side_size].iter_mut().for_each(|host| host.side = 1);
+        network.run_slots(partition_slots);
+        network.start_node(0);
+        network.run_slots(3);
+        assert_eq!(network.get_node(0).get_snapshot().is_some(), expected == "current");
+        assert_eq!(network.get_state_name(0), expected);
+    }
+}
+
+#[test]
+fn majority_with_nothing_but_its_keys_is_silent_until_it_has_the_chain() {
+    for (stake_percentages, wiped_count) in [(&EQUAL_STAKES[..], 3), (&[60, 40], 1)] {
+        let (mut network, _) = create_network_with_backups(stake_percentages);
+        (0..wiped_count).for_each(|index| network.stop_node(index));
+        for index in 0..wiped_count {
+            network.hosts[index].side = 1;
+            network.restore_node(index, Directories::default());
+        }
+        network.run_slots(20);
+        (0..wiped_count).for_each(|index| assert_silent(&network, index, "evidence"));
+        network.hosts.iter_mut().for_each(|host| host.side = 0);
+        network.run_slots(4);
+        (0..wiped_count).for_each(|index| assert_eq!(get_first_report(&network, index).1, 2));
+    }
+}
+
+#[test]
 fn restored_node_with_a_slow_clock_is_silent_until_the_clock_is_corrected() {
     // The clock is before genesis, before the backup, at the backup, and after the backup.
     for lag_slots in [200, 60, 40, 20] {
