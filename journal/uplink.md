@@ -37,7 +37,7 @@ quinn's own controller only records callbacks. The scheduler hands quinn what ma
 Wrong guesses:
 
 - That a lower bound cannot be too high. It is if the minimum round trip is: a connection that opens behind a queue never sees
-  the empty link. Followers estimated within 10% of the truth, with two exceptions in 18, so only a real join showed it.
+  the empty link. Of 18 real followers on home links, 16 were within 10%, so only a join showed it. Those on 1 Gbit/s read 317 to 880.
 - That the second-highest bound alone would do. A link that became eight times faster then read 110 of 200 Mbit/s after two bursts, against 176.
 - That Cubic's decrease of 0.7 makes the fallback window fair. It got 16 to 28% of the link. 0.85 gained about three points.
 
