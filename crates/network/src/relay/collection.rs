@@ -29,6 +29,8 @@ const HOP_DELAY_MS: u16 = 3;
 /// A collector waits for one window after the first vote of an aggregate.
 const PTC_WINDOWS_PER_SLOT: u32 = 400;
 const SYNC_WINDOWS_PER_SLOT: u32 = 40;
+/// A timeout allows this long for a node on the path that is still storing the payload.
+const TIMEOUT_MARGINS_PER_SLOT: u32 = 120;
 /// A collector does not wait for more PTC votes once it holds this many seats.
 const FULL_AGGREGATE_SEAT_COUNT: usize = PTC_SIZE / 4;
 
@@ -236,7 +238,7 @@ impl Relay {
             / if topic == Topic::PtcVote { PTC_WINDOWS_PER_SLOT } else { SYNC_WINDOWS_PER_SLOT };
         // A third of the route's delay is slack, so that the node next to a fault times out first.
         let timeout = Duration::from_millis(3 * u64::from(self.collection.route.delay_ms))
-            + slot_duration / PTC_WINDOWS_PER_SLOT;
+            + slot_duration / TIMEOUT_MARGINS_PER_SLOT;
         let due_at = now + window + timeout * u32::from(receiver.is_some());
         let Some(round) = self.collection.open_round(subject, now).filter(|it| !it.has_overlap)
         else {
