@@ -32,6 +32,8 @@ const MIN_CAPACITY_SHARE: f64 = 0.5;
 const MAX_CAPACITY_DECREASE: f64 = 0.2;
 /// The same for a queue that the round itself has built. A busy host can look like one.
 const DELAY_CAPACITY_DECREASE: f64 = 0.9;
+/// All such queues together lower it to no less than this share of its peak.
+const MIN_PEAK_SHARE: f64 = 0.4;
 /// More is not lost in a queue that another flow has filled, even in its slow start.
 const MAX_SHARED_QUEUE_LOSS: f64 = 0.7;
 /// A round that uses this share of the rate had enough data.
@@ -42,6 +44,8 @@ const IDLE_DURATION: Duration = Duration::from_secs(3);
 pub struct Uplink {
     pub pacer: Pacer,
     /// The highest rate that the link has delivered since it last overflowed.
+    peak_capacity: f64,
+    /// `peak_capacity`, lowered by the queues that rounds have built.
     capacity: f64,
     /// False while every busy round has found another flow's queue, which hides the capacity. The
     /// connections' windows then compete with that flow by themselves.
@@ -59,6 +63,7 @@ impl Uplink {
     pub fn new(now: Instant) -> Self {
         Self {
             pacer: Pacer::new(INITIAL_RATE, now),
+            peak_capacity: 0.0,
             capacity: 0.0,
             is_capacity_known: false,
             rounds: VecDeque::new(),
@@ -114,6 +119,7 @@ impl Uplink {
 
     fn evaluate_round(&mut self, round: &Round, bound: f64, now: Instant) {
         self.capacity = self.capacity.max(bound);
+        self.peak_capacity = self.peak_capacity.max(bound);
         let (common_delay, loss) = (round.get_common_delay(), round.get_common_loss());
         let (delay, burst) = (common_delay.unwrap_or_default(), self.get_burst());
         let (has_queue, has_loss) = (delay > burst * 3 / 2, loss > MAX_RANDOM_LOSS);
@@ -128,11 +134,13 @@ impl Uplink {
         }
         if is_busy && self.is_capacity_known && (has_queue || has_loss) {
             if loss > MAX_SHARED_QUEUE_LOSS && round.is_loss_widespread() {
-                self.capacity = bound;
+                (self.capacity, self.peak_capacity) = (bound, bound);
             } else if has_queue && has_loss && (has_built_queue || loss > MAX_SHARED_QUEUE_LOSS) {
                 self.capacity = bound.max(self.capacity * MAX_CAPACITY_DECREASE);
+                self.peak_capacity = self.capacity;
             } else if has_queue && has_built_queue {
-                self.capacity = bound.max(self.capacity * DELAY_CAPACITY_DECREASE);
+                let floor = bound.max(self.peak_capacity * MIN_PEAK_SHARE);
+                self.capacity = floor.max(self.capacity * DELAY_CAPACITY_DECREASE);
             }
             let share = if is_saturated && has_queue { MIN_CAPACITY_SHARE } else { 1.0 };
             let rate = MIN_RATE.max(UTILIZATION * bound.max(self.capacity * share));
@@ -147,5 +155,28 @@ impl Uplink {
             self.pacer.forgive_debt(burst);
             self.probed_at = now;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::quic::ConnectionId;
+    use crate::quic::feedback::{DelaySample, Outcome};
+
+    #[test]
+    fn delays_of_a_busy_host_do_not_lower_the_rate_without_end() {
+        let now = Instant::now();
+        let (mut uplink, mut round) = (Uplink::new(now), Round::new(now, ROUND_DURATION));
+        for index in 0..20 {
+            let sent_at = now + Duration::from_millis(index);
+            round.record_sent(ConnectionId(index), Duration::ZERO, 5000, sent_at);
+            round.record_outcome(Outcome { sent_at, byte_count: 5000, is_lost: false });
+            let max_delay = Duration::from_millis(index * 10);
+            round.record_sample(DelaySample { sent_at, max_delay, is_ambiguous: false });
+        }
+        uplink.evaluate_round(&round, 10e6, now);
+        (0..100).for_each(|_| uplink.evaluate_round(&round, 1e5, now));
+        assert!((3e6..5e6).contains(&uplink.get_measured_rate().unwrap()));
     }
 }
