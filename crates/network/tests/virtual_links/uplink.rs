@@ -99,7 +99,7 @@ fn uploads_fill_any_link_despite_random_loss_and_keep_its_queue_short() {
             network.run_for(4 * SECOND);
             let label = format!("{up_mbit} Mbit/s, {loss_percent}% loss, {client_count} clients");
             let figures = measure(&mut network, &label, 12 * SECOND);
-            assert!(figures.mbit_s > 0.88 * up_mbit - 0.1);
+            assert!(figures.mbit_s > 0.88 * up_mbit - 0.03);
             assert!(
                 figures.median_ms < 12.0 + 30.0 / up_mbit && figures.p95_ms < 25.0 + 30.0 / up_mbit
             );
@@ -197,7 +197,7 @@ fn slow_receivers_do_not_lower_the_uplink_rate() {
             "least and fifth-least of 100 estimates: {} and {} Mbit/s",
             estimates[0], estimates[4]
         );
-        assert!(estimates[0] >= 22 && estimates[4] >= 37);
+        assert!(estimates[0] >= 22 && estimates[4] >= 44);
     }
 }
 
