@@ -47,15 +47,29 @@ routes only decide the cost. Full head at the p99 in ms, at 120 nodes:
 
 | Fault | Before | Collectors | Votes verified |
 | --- | --- | --- | --- |
-| A fifth silent | 395 | 252 | 20 |
-| A fifth lying | 387 | 222 | 17 |
-| A tenth killed 100 ms before the reveal (5 slots) | 407, maximum 2,093 | 253, maximum 313 | 26 |
+| A fifth silent | 395 | 249 | 21 |
+| A fifth lying | 387 | 234 | 20 |
+| A tenth killed 100 ms before the reveal (5 slots) | 407, maximum 2,093 | 252, maximum 271 | 26 |
 
 The simulator's voters are the same in every slot, so their paths learn to avoid silent and lying relays sooner than those of a real
 PTC would. The row with killed nodes has no such advantage.
 
+At 6,000 nodes, with one run of 1 to 4 slots for each row, p99 in ms:
+
+| Fault | Block | Stored | Full head | Votes verified |
+| --- | --- | --- | --- | --- |
+| None, with a timeout margin of 30 ms | 135 | 120 | 298 | 20 |
+| A fifth lying, with the same margin | 142 | 119 | 274 | 21 |
+| A fifth silent | 140 | 126 | 299 | 22 |
+| A tenth killed | 134 | 110 | 301 | 118 |
+
+The slowest node of the last row took 1,976 ms, which fits an announcement: probably all four of its providers were dead.
+
 ## Mistakes
 
+- The timeout first had a margin of 30 ms. With 124 processes on 8 cores and no fault, two sampled nodes each timed out every second slot,
+  probably behind relays that were still storing the payload. It is now 100 ms, which changes the rows above by 12 ms at most.
+  That run was not repeated.
 - With a handful of aggregates, one node of the test with half of the nodes hostile missed the majority for a whole slot. Hundreds of
   single votes had given many chances of an announcement. PTC votes now have four providers of their own, and are announced to 8 peers.
 - A sync vote that timed out waited in the 600 ms batch, so every node below it timed out too and blamed an honest parent.
