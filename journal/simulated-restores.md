@@ -62,8 +62,23 @@ chain. That left 6 of 24, whose search for a newer chain ran out before the budg
 that search, 48 of 48 pass. A node without evidence keeps the budget, since one key could otherwise make a syncing node
 skip its whole distance to the clock in every slot.
 
+## Long runs
+
+All are on the real network core, in the dev profile, which has overflow checks.
+
+| Node code | `cassowary simulate` | Violations |
+| --- | --- | --- |
+| c8bf550 | `--seed 3000000 --count 10000` | 2: `blackout` 3006716, and the duplicate-key stop below (`clock-restore` 3006533) |
+| 7049044 with that fix | `--seed 4000000 --count 10000` | 1: `blackout` 4002196. Heads differed for at most 11.3 s of the 24 allowed |
+| The same | 8 seeds each of `long-outage`, `long-absence`, `isolation` and `stall` | 0 |
+| 0a7cd72 | `--seed 5000000 --count 3000`, and 250 each of five crash and restore families | 0 |
+
+4,400 runs take 1,015 s on eight AMD EPYC cores.
+
 ## Mistakes in the checker
 
+- It took the stated assumptions as the limit of what is possible. Runs of real processes then found two avoidable
+  failures inside what it excuses: a backup of under four slots that hides a whole catch-up, and a wiped majority.
 - It required evidence from after the start. The machine also accepts signatures for the start slot's block, so signers
   now count from the beginning of that slot.
 - With three peers each, two correct nodes were connected only through nodes with slow clocks, which forward a block a
