@@ -104,7 +104,11 @@ impl Load {
             let route = self.routes[index as usize % self.routes.len()];
             let rank = Xoshiro256PlusPlus::seed_from_u64(index).sample(self.ranks) as u64 - 1;
             let (path, body) = self.source.build_request(route, rank);
-            let (code, body) = connection.send_request(&path, body.as_deref()).await?;
+            let Ok((code, body)) = connection.send_request(&path, body.as_deref()).await else {
+                latencies_ms.push(f64::INFINITY);
+                connection = LoadConnection::connect(&self.source.url).await?;
+                continue;
+            };
             let latency_ms = due_time.elapsed().as_secs_f64() * 1e3;
             match code {
                 200 | 206 => self.source.check_answer(route, rank, body).context(path)?,
