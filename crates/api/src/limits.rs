@@ -51,6 +51,8 @@ pub const MAX_REQUEST_MEMORY_BYTES: usize = MAX_API_BYTES
     - MAX_RECORD_CACHE_BYTES
     - MAX_EVENT_BYTES
     - MAX_BLOCKING_TASK_COUNT * READ_TASK_BYTES;
+/// What requests other than the largest may hold when the process exceeds its memory budget.
+pub const GUARANTEED_REQUEST_MEMORY_BYTES: usize = 12 * MIB;
 /// The charge for any request: hyper's buffers, its headers, its handler and a small body.
 pub const REQUEST_BYTES: usize = 48 * 1024;
 /// The part of `MAX_REQUEST_MEMORY_BYTES` that responses above `MEDIUM_BODY_BYTES` leave free.

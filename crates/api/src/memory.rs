@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use bytes::Bytes;
+use cassowary_types::memory::PoolLimit;
 use futures::future::{AbortHandle, AbortRegistration};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
@@ -18,8 +19,9 @@ use tokio::time::Instant;
 
 use crate::error::{ApiError, ApiResult};
 use crate::limits::{
-    MAX_PENDING_ADMISSION_COUNT, MEDIUM_BODY_BYTES, MIN_TRANSFER_BYTES_PER_S,
-    MIN_TRIMMED_REQUEST_COUNT, REQUEST_BYTES, RESERVED_REQUEST_BYTES, TRANSFER_GRACE_PERIOD,
+    GUARANTEED_REQUEST_MEMORY_BYTES, MAX_PENDING_ADMISSION_COUNT, MEDIUM_BODY_BYTES,
+    MIN_TRANSFER_BYTES_PER_S, MIN_TRIMMED_REQUEST_COUNT, REQUEST_BYTES, RESERVED_REQUEST_BYTES,
+    TRANSFER_GRACE_PERIOD,
 };
 
 const EXHAUSTED: ApiError = ApiError::Busy("request memory");
@@ -140,6 +142,22 @@ impl MemoryBudget {
 }
 
 impl Ledger {
+    /// Returns what the process's budget lets the ledger hold before `account` adds `byte_count`. The
+    /// largest balance is exempt, so that a builder can always reveal the largest payload.
+    fn compute_shared_limit(&self, account: &Account, byte_count: usize) -> usize {
+        let pool = PoolLimit {
+            guaranteed_bytes: GUARANTEED_REQUEST_MEMORY_BYTES,
+            max_bytes: account.budget.capacity,
+        };
+        let mut limit = pool.get_limit(self.charged_bytes, byte_count);
+        if self.charged_bytes + byte_count > limit {
+            let own_bytes = self.balances.get(&account.id).map_or(0, |balance| balance.byte_count);
+            let balances = self.balances.values().map(|balance| balance.byte_count);
+            limit += balances.fold(own_bytes + byte_count, usize::max);
+        }
+        limit - byte_count
+    }
+
     /// Evicts the accounts that pass `is_evictable`, earliest deadline first, until at most
     /// `max_bytes` are charged. Evicts none if that is impossible.
     fn evict_accounts(
@@ -198,6 +216,7 @@ impl Account {
         if self.connection.is_aborted() {
             return Err(EXHAUSTED);
         }
+        let max_bytes = max_bytes.min(ledger.compute_shared_limit(self, byte_count));
         if ledger.charged_bytes > max_bytes {
             let time_us = self.budget.get_time_us();
             ledger.evict_accounts(max_bytes, |account| {

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use cassowary_types::memory::PoolLimit;
+
 pub use crate::peers::limits::*;
 
 const KIB: usize = 1024;
@@ -88,6 +90,9 @@ pub const SMALL_RESPONSE_BYTES: usize = 64 * KIB;
 pub const MAX_RECEIVING_BYTES: usize = 96 * MIB;
 pub const MAX_SERVING_BYTES_PER_PEER: usize = 16 * MIB;
 pub const MAX_SERVING_BYTES: usize = 64 * MIB;
+/// The largest payload always fits.
+pub const SERVING_POOL: PoolLimit =
+    PoolLimit { guaranteed_bytes: 12 * MIB, max_bytes: MAX_SERVING_BYTES };
 pub const LINK_LOAD_INTERVAL: Duration = Duration::from_millis(100);
 pub const ANSWER_TIMEOUT: Duration = Duration::from_secs(60);
 /// Unused bandwidth that a rate limit saves up.

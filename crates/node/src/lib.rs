@@ -8,6 +8,7 @@ mod head_loop;
 pub mod history;
 mod join;
 mod key_cache;
+mod memory;
 mod options;
 mod priority;
 mod runtime;

@@ -24,6 +24,7 @@ use crate::head_loop::{HeadChannels, HeadLoop};
 use crate::history::{HistoryDriverOptions, HistoryHandle, HistoryStores};
 use crate::join::Join;
 use crate::key_cache::start_caching_keys;
+use crate::memory::start_memory_budget;
 use crate::priority::{API_NICENESS, create_priority_hook};
 use crate::status_line::log_status_lines;
 use crate::vote_metrics::record_vote_metrics;
@@ -246,6 +247,7 @@ pub async fn run_node(options: NodeOptions, environment: Environment) -> Result<
             node.allow_duplicate_keys();
         }
         let head_state = &node.get_chain().get_snapshot().head_state;
+        start_memory_budget(head_state.get_validator_count());
         start_caching_keys(head_state, config.get_slot_at(clock()), config.signature_scheme)?;
         for peer in peers {
             node.handle_event(NetworkEvent::PeerConnected(peer), clock())?;

@@ -20,6 +20,7 @@ mod domain;
 mod fair_budget;
 pub mod hash;
 mod light_client;
+pub mod memory;
 pub mod merkle;
 pub mod p2p;
 mod payload;

@@ -244,7 +244,8 @@ impl NetworkCore {
         if is_over(&self.requests, Some(peer), MAX_SERVING_BYTES_PER_PEER) {
             return false;
         }
-        while is_over(&self.requests, None, MAX_SERVING_BYTES) {
+        let limit = SERVING_POOL.get_limit(self.requests.get_usage(lane, None).1, byte_count);
+        while is_over(&self.requests, None, limit) {
             let Some(id) = self.requests.find_slowest_transfer(lane, self.now) else {
                 return false;
             };

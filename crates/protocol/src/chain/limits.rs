@@ -1,9 +1,13 @@
 //! Bounds of the chain's caches and of the work that peers can cause.
 
 use cassowary_types::Slot;
+use cassowary_types::memory::PoolLimit;
 
 /// Bytes of the cached states, counting shared data once and the keys not at all.
 pub const MAX_STATE_CACHE_BYTES: usize = 48 * 1024 * 1024;
+/// The pinned states stay in any case.
+pub const STATE_CACHE_POOL: PoolLimit =
+    PoolLimit { guaranteed_bytes: 24 * 1024 * 1024, max_bytes: MAX_STATE_CACHE_BYTES };
 /// Cached states of epoch checkpoints, which justification and finality need later.
 pub const MAX_CHECKPOINT_STATES: usize = 4;
 /// Other cached states, besides the finalized, head and precomputed ones.

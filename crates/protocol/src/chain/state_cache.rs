@@ -5,7 +5,7 @@ use std::sync::Arc;
 use cassowary_state::BeaconState;
 use cassowary_types::{Root, Slot};
 
-use super::limits::{MAX_CHECKPOINT_STATES, MAX_RECENT_STATES, MAX_STATE_CACHE_BYTES};
+use super::limits::{MAX_CHECKPOINT_STATES, MAX_RECENT_STATES, STATE_CACHE_POOL};
 
 /// A reason for which one state is never evicted.
 #[derive(Clone, Copy, Debug)]
@@ -57,7 +57,8 @@ impl StateCache {
         let entry = Entry { key, state, is_checkpoint: false, last_use, unshared_bytes: None };
         self.entries.insert(index, entry);
         self.evict_beyond(MAX_RECENT_STATES, false);
-        while self.compute_bytes() > MAX_STATE_CACHE_BYTES {
+        let limit = STATE_CACHE_POOL.get_limit(self.compute_bytes(), 0);
+        while self.compute_bytes() > limit {
             if !self.evict_oldest(|entry| entry.key != key) {
                 break;
             }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use cassowary_types::memory::PoolLimit;
 use cassowary_types::p2p::Topic;
 use cassowary_types::{Root, Slot};
 
@@ -10,6 +11,9 @@ use super::{Dependency, Source};
 
 /// Bytes of the messages that wait for a block or for their slot.
 pub const MAX_PENDING_BYTES: usize = 24 * 1024 * 1024;
+/// The largest payload always fits.
+const PENDING_POOL: PoolLimit =
+    PoolLimit { guaranteed_bytes: 12 * 1024 * 1024, max_bytes: MAX_PENDING_BYTES };
 /// Charged for each message beside its body, which also bounds the message count.
 const MESSAGE_OVERHEAD_BYTES: usize = 1024;
 /// A message waits this many slots at most. Status exchange fetches it again if it matters.
@@ -49,10 +53,11 @@ impl PendingQueue {
         let sender = self.senders.entry(message.source).or_default();
         sender.keys.insert(sequence_number, (dependency, current_slot));
         sender.byte_count += byte_count;
+        let limit = PENDING_POOL.get_limit(self.byte_count, byte_count);
         self.byte_count += byte_count;
         self.messages.insert((dependency, sequence_number), message);
 
-        while self.byte_count > MAX_PENDING_BYTES {
+        while self.byte_count > limit {
             let largest = self.senders.values().max_by_key(|sender| sender.byte_count);
             let Some((number, (dependency, _))) =
                 largest.and_then(|sender| sender.keys.first_key_value())

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use cassowary_types::constants::MAX_PAYLOAD_BYTES;
+use cassowary_types::memory::PoolLimit;
 
 /// A node learns an older leaf only from a vote or a child that names it.
 pub const MAX_STATUS_LEAF_COUNT: usize = 64;
@@ -32,6 +33,11 @@ pub const MAX_UNAVAILABLE_PAYLOADS_PER_PEER: usize = 4096;
 pub const MAX_SEARCHED_PAYLOAD_COUNT: usize = 16_384;
 /// Fetches in flight, overdue ones included. Each may buffer `MAX_RESPONSE_BYTES`.
 pub const MAX_FETCH_COUNT: usize = 8;
+/// Fewer fetches run when memory is short.
+pub const FETCH_POOL: PoolLimit = PoolLimit {
+    guaranteed_bytes: 2 * MAX_RESPONSE_BYTES,
+    max_bytes: MAX_FETCH_COUNT * MAX_RESPONSE_BYTES,
+};
 /// A request fails after a slot without progress, and no sooner than this.
 pub const MIN_REQUEST_TIMEOUT: Duration = Duration::from_secs(4);
 

@@ -4,7 +4,7 @@
 //! the lane's time. The size of a request follows its peer's measured rate. A fetch
 //! reserves its subject in its lane and the later ones. For another peer it is *overdue* once it has run for twice that peer's own
 //! response time; that peer may then ask for the same data, and cancels an overdue fetch if
-//! `MAX_FETCH_COUNT` are in flight. A slow peer thus delays no fast one, and when every peer is slow,
+//! `max_fetch_count` are in flight. A slow peer thus delays no fast one, and when every peer is slow,
 //! none repeats the work of another. See `journal/sync.md`.
 
 use std::cmp::Reverse;
@@ -15,7 +15,7 @@ use cassowary_types::p2p::{NetworkCommand, PeerId, RequestId};
 use cassowary_types::{Backoff, FairBudget, Standing, Timestamp};
 
 use super::lane::{Lane, Subject};
-use super::limits::MAX_FETCH_COUNT;
+use super::limits::{FETCH_POOL, MAX_FETCH_COUNT, MAX_RESPONSE_BYTES};
 use super::requester::Requester;
 use crate::import::Context;
 
@@ -85,6 +85,8 @@ pub struct Scheduler {
     turns: [FairBudget<PeerId, ()>; Lane::ALL.len()],
     sources: BTreeMap<(PeerId, Lane), Source>,
     fetches: BTreeMap<RequestId, Fetch>,
+    /// The responses that the memory budget could hold at the last `send_fetches`.
+    max_fetch_count: usize,
     /// Until this time, `send_fetches` has nothing to do.
     deadline: Option<Timestamp>,
 }
@@ -93,7 +95,14 @@ impl Scheduler {
     pub fn new(min_delay: Duration) -> Self {
         let turns = Lane::ALL.map(|_| FairBudget::new(usize::MAX, usize::MAX));
         let (sources, fetches) = Default::default();
-        Self { min_delay, turns, sources, fetches, deadline: None }
+        Self {
+            min_delay,
+            turns,
+            sources,
+            fetches,
+            max_fetch_count: MAX_FETCH_COUNT,
+            deadline: None,
+        }
     }
 
     pub fn remove_peer(&mut self, peer: PeerId) {
@@ -139,6 +148,7 @@ impl Scheduler {
         if self.deadline.take_if(|deadline| *deadline <= context.now).is_none() {
             return;
         }
+        self.max_fetch_count = FETCH_POOL.get_limit(0, FETCH_POOL.max_bytes) / MAX_RESPONSE_BYTES;
         for lane in Lane::ALL {
             while let Some((peer, offer)) = self.take_turn(lane, &mut find_offer, context.now) {
                 if let Offer::Available(subject) = offer {
@@ -162,7 +172,8 @@ impl Scheduler {
             let Some(source) = self.sources.get(&(peer, lane)) else { return false };
             let get_overdue_time = |fetch| source.get_overdue_time(fetch, self.min_delay);
             let times = self.fetches.values().map(get_overdue_time);
-            let has_capacity = times.clone().filter(|time| *time > now).count() < MAX_FETCH_COUNT;
+            let has_capacity =
+                times.clone().filter(|time| *time > now).count() < self.max_fetch_count;
             let times = times.chain([source.backoff.get_retry_time()]).filter(|time| *time > now);
             self.deadline = times.chain(self.deadline).min();
 
@@ -199,7 +210,7 @@ impl Scheduler {
         context: &mut Context,
     ) {
         let (source, now) = (self.sources[&(peer, lane)], context.now);
-        if self.fetches.len() >= MAX_FETCH_COUNT {
+        if self.fetches.len() >= self.max_fetch_count {
             self.cancel_overdue_fetch(&source, requester, context);
         }
         let turns = &mut self.turns[lane as usize];

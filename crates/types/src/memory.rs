@@ -1,0 +1,51 @@
+//! The memory budget that peers and clients share. See `journal/bounds.md`.
+//!
+//! A pool that others can fill always gets its guaranteed size. It grows beyond that only while the
+//! whole process is within the budget, and returns the excess at its next insertion otherwise. The
+//! process is measured instead of summed, so the allocator's free pages and transients count too.
+
+use std::sync::OnceLock;
+
+type ReadFreeBytes = Box<dyn Fn() -> isize + Send + Sync>;
+
+static READ_FREE_BYTES: OnceLock<ReadFreeBytes> = OnceLock::new();
+
+/// `read_free_bytes` returns the budget less the process's memory. Only the first call has an effect.
+/// Without one, as in a simulation of many nodes, every pool may reach its maximum.
+pub fn install_memory_budget(read_free_bytes: impl Fn() -> isize + Send + Sync + 'static) {
+    _ = READ_FREE_BYTES.set(Box::new(read_free_bytes));
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct PoolLimit {
+    pub guaranteed_bytes: usize,
+    pub max_bytes: usize,
+}
+
+impl PoolLimit {
+    /// Returns the limit of a pool that holds `used_bytes` and is about to take `added_bytes`.
+    pub fn get_limit(self, used_bytes: usize, added_bytes: usize) -> usize {
+        match READ_FREE_BYTES.get() {
+            Some(read_free_bytes) if used_bytes + added_bytes > self.guaranteed_bytes => {
+                self.compute_limit(used_bytes, read_free_bytes())
+            }
+            _ => self.max_bytes,
+        }
+    }
+
+    fn compute_limit(self, used_bytes: usize, free_bytes: isize) -> usize {
+        used_bytes.saturating_add_signed(free_bytes).max(self.guaranteed_bytes).min(self.max_bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pool_follows_free_memory_between_its_guarantee_and_its_maximum() {
+        let pool = PoolLimit { guaranteed_bytes: 10, max_bytes: 40 };
+        let limits = [-100, -5, 0, 5, 100].map(|free_bytes| pool.compute_limit(20, free_bytes));
+        assert_eq!(limits, [10, 15, 20, 25, 40]);
+    }
+}
