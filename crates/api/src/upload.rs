@@ -85,6 +85,15 @@ pub(crate) fn parse_json<T: DeserializeOwned>(body: &[u8]) -> ApiResult<T> {
         let cause = format!("byte {index} is an escape or is not printable ASCII");
         return Err(report_invalid_body(cause));
     }
+    // The parser would copy a long string in any other field into its error.
+    let mut previous_string = &body[..0];
+    for string in body.split(|byte| *byte == b'"').skip(1).step_by(2) {
+        if string.len() > MAX_QUOTED_BODY_BYTES && previous_string != b"transactions" {
+            let cause = format!("a string other than transactions has {} bytes", string.len());
+            return Err(report_invalid_body(cause));
+        }
+        previous_string = string;
+    }
     serde_json::from_slice(body).map_err(|error| {
         report_invalid_body(format!("error at line {} column {}", error.line(), error.column()))
     })
@@ -142,6 +151,15 @@ mod tests {
         let admission = MemoryBudget::new(100 * BODY_BYTES).admit_request().await.unwrap();
         let result = read_upload(create_stalled_body(), BODY_BYTES - 1, &admission.account).await;
         assert!(matches!(result, Err(ApiError::BodyTooLarge(_))));
+    }
+
+    #[test]
+    fn only_transactions_may_be_a_long_string() {
+        let value = "a".repeat(MAX_QUOTED_BODY_BYTES + 1);
+        for (name, is_valid) in [("transactions", true), ("slot", false)] {
+            let body = serde_json::json!({ name: value }).to_string();
+            assert_eq!(parse_json::<serde_json::Value>(body.as_bytes()).is_ok(), is_valid);
+        }
     }
 
     #[test]
