@@ -1,6 +1,5 @@
 //! The `cassowary` command line.
 
-mod allocator;
 mod commands;
 mod config_file;
 mod key_files;
@@ -58,7 +57,7 @@ fn format_error(error: &anyhow::Error) -> String {
 }
 
 fn main() -> ExitCode {
-    allocator::configure_allocator();
+    cassowary_node::configure_allocator();
     let (last_text, exit_code) = match run_command_line() {
         Ok(()) => (String::new(), ExitCode::SUCCESS),
         Err(error) => (format!("error: {}\n", format_error(&error)), ExitCode::FAILURE),

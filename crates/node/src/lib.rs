@@ -17,5 +17,6 @@ mod vote_metrics;
 
 pub use checkpoint_source::CheckpointSource;
 pub use error::NodeError;
+pub use memory::configure_allocator;
 pub use options::{Clock, Environment, NodeOptions};
 pub use runtime::run_node;
