@@ -37,7 +37,7 @@ slots.
 
 ## Floods of peers and clients together
 
-`floods/combined` misses the 256 MiB limit. Each row is one run at a load average of 60 to 330, and peaks
+`floods/combined` missed the 256 MiB limit. Each row is one run at a load average of 60 to 330, and peaks
 depend on which transients coincide. Both nodes met the check of timely votes in every run.
 
 | | Node with peers' floods, MiB | Node with clients too, MiB |
@@ -59,7 +59,33 @@ What remains is a sum of budgets that are each in use: about 60 MiB for the API,
 up to 37 of states, 20 of payloads in the relay and 15 of votes, beside 21 of code and the arenas' free pages.
 Fewer arenas do not suffice, and would make the head thread share a lock with the API's. The API's request
 budget cannot shrink much, because one JSON envelope is charged 40 MiB. One budget for peers and clients
-is the likely fix, and was not built.
+was the likely fix, and is described next.
+
+## One budget
+
+On QUIC the scenario still failed. At the heap's peak, `heaptrack` showed 41 MiB of fetched responses, 22 of
+pending messages, 21 of one upload and 17 of frames. Each row is one run of the optimized dev profile.
+
+| | Node with peers' floods, MiB | Node with clients too, MiB |
+| --- | --- | --- |
+| Separate limits (8 idle vCPUs) | 228 | 292 |
+| Five pools shrink to a guarantee above a resident size of 160 MiB (32 loaded vCPUs) | 192 | 280 |
+| The same on 8 idle vCPUs | 190 | 273 |
+
+The guess that the pools alone would suffice was wrong. `smaps` at the peak showed two mappings of 20 MiB and
+4 to 5 MiB in the arena of each of seven blocking threads. By reading, one mapping was `serde_json`'s error,
+which quotes a string of the wrong type in full. Such a string is now refused before parsing, and above the budget
+glibc's mmap threshold falls from 1 MiB to 64 KiB. These two were measured only together. The arenas shrank by
+only about 1 MiB each, so most of the gain is probably the first.
+
+| Option | Why not |
+| --- | --- |
+| A ledger to which every pool charges its bytes | It misses the arenas' free pages and every transient, about a third of the peak. |
+| Smaller fixed limits | Catch-up would always run with 2 fetches, to pay for an attack that is rare. |
+| A thread that samples memory | Another timer. A pool reads `/proc/self/statm` only when it would pass its guarantee. |
+
+The bound is measured and not proven: gossip that awaits a verdict, queued frames and backfill do not shrink, and
+a valid JSON envelope of 20 MiB still takes 30 to 40 MiB to decode.
 
 ## Fork blocks
 
