@@ -1,6 +1,5 @@
 //! A server over a real chain and history store, which the test drives in place of a node.
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -56,7 +55,8 @@ pub struct TestNode {
 }
 
 struct RunningServer {
-    address: SocketAddr,
+    /// Keeps the port across a restart, during which another test's client could take it.
+    listener: std::net::TcpListener,
     task: JoinHandle<()>,
     events: mpsc::Sender<(NodeEvent, Timestamp)>,
     queries: mpsc::Receiver<Query>,
@@ -104,10 +104,13 @@ impl TestNode {
             network: self.network.0.clone(),
             metrics: PrometheusBuilder::new().build_recorder().handle(),
         };
-        let address = listener.local_addr().unwrap();
-        let task = tokio::spawn(serve(listener, context));
+        let listener = listener.into_std().unwrap();
+        let task = tokio::spawn(serve(
+            TcpListener::from_std(listener.try_clone().unwrap()).unwrap(),
+            context,
+        ));
         self.requested_slots = requested_slots;
-        self.server = Some(RunningServer { address, task, events: event_sender, queries });
+        self.server = Some(RunningServer { listener, task, events: event_sender, queries });
     }
 
     /// Closes every connection and listens again on the same address.
@@ -115,7 +118,7 @@ impl TestNode {
         let server = self.server.take().unwrap();
         server.task.abort();
         server.task.await.unwrap_err();
-        self.start_server(TcpListener::bind(server.address).await.unwrap());
+        self.start_server(TcpListener::from_std(server.listener).unwrap());
     }
 
     /// Leaves the status as a pause of the whole process does.
