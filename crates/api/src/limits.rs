@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use cassowary_types::memory::PoolLimit;
 use cassowary_types::p2p::Topic;
 
 const MIB: usize = 1024 * 1024;
@@ -77,6 +78,10 @@ pub const SMALL_BODY_BYTES: usize = 8 * 1024;
 /// JSON is hexadecimal, and so twice as long as SSZ.
 pub const MAX_BID_BODY_BYTES: usize = 4 * Topic::Bid.get_max_message_bytes();
 pub const MAX_ENVELOPE_BODY_BYTES: usize = 2 * Topic::Payload.get_max_message_bytes();
+/// One request's body. The largest payload always fits in SSZ, and in JSON only while memory is free.
+pub const BODY_POOL: PoolLimit =
+    PoolLimit { guaranteed_bytes: 11 * MIB, max_bytes: MAX_ENVELOPE_BODY_BYTES };
+const _: () = assert!(BODY_POOL.guaranteed_bytes >= Topic::SealedPayload.get_max_message_bytes());
 
 /// Requests that decode or encode blocks, updates or ranges at one time.
 pub const MAX_BLOCKING_TASK_COUNT: usize = 3;

@@ -9,7 +9,9 @@ use futures::StreamExt;
 use serde::de::DeserializeOwned;
 
 use crate::error::{ApiError, ApiResult};
-use crate::limits::{MAX_VALIDATOR_FILTER_BYTES, REQUEST_BODY_TIMEOUT, SMALL_BODY_BYTES};
+use crate::limits::{
+    BODY_POOL, MAX_VALIDATOR_FILTER_BYTES, REQUEST_BODY_TIMEOUT, SMALL_BODY_BYTES,
+};
 use crate::memory::{Account, Charge};
 use crate::negotiation::{Format, parse_content_type};
 use crate::schema::JSON_MEDIA_TYPE;
@@ -33,6 +35,7 @@ pub(crate) async fn read_upload(
     if declared_bytes > max_bytes {
         return Err(ApiError::BodyTooLarge(max_bytes));
     }
+    let min_bytes = body.size_hint().lower() as usize;
     let read_chunks = async {
         let mut bytes = Vec::with_capacity(declared_bytes.min(SMALL_BODY_BYTES));
         let (mut chunks, mut charges) = (body.into_data_stream(), Vec::new());
@@ -43,6 +46,10 @@ pub(crate) async fn read_upload(
                 return Err(ApiError::BodyTooLarge(max_bytes));
             }
             if length > bytes.capacity() {
+                let required_bytes = length.max(min_bytes);
+                if required_bytes > BODY_POOL.get_limit(bytes.len(), required_bytes - bytes.len()) {
+                    return Err(ApiError::Busy("memory for a JSON body of this size"));
+                }
                 let capacity = length.max(2 * bytes.capacity()).min(declared_bytes);
                 charges.push(account.charge_input(capacity - bytes.capacity()).await?);
                 bytes.reserve_exact(capacity - bytes.len());
