@@ -179,3 +179,15 @@ While votes were missing, a node exchanged a status with every peer in every slo
 times a slot. That is gone. Unanswered requests are repeated, so the links across a partition are already being probed when it heals, and
 announcements to 4 peers spread the chain. Only 4 new peers a slot get a status at once. A test requires the same number of requests for
 12 and for 48 returning peers.
+
+`scenarios/one-machine/heal.toml` on an 8-core AMD EPYC VM, in ms of CPU time for a node and slot. The threads' shares are means from `perf`, and the
+network thread's include the emulation of the links. The transport changed at the same time, so the gain is not this change's alone.
+
+| Build | Follower, median over the run | The heal's slot | Its head thread; network thread |
+| --- | --- | --- | --- |
+| 0.3.0 | 44 | 160 in the busiest slot, from the host's load | not profiled |
+| 161300e: QUIC and this change | 53 | 102 | 19; 81 |
+| 8ea1e70: also payload stripes, vote collection and other network changes | 79 and 73 | 147 | 21; 124 |
+
+The last row misses the limits of 60 and 120 ms. The head thread takes 8 to 11 ms in an ordinary slot in both builds, so the increase is the network
+thread's. Its cause was not isolated.

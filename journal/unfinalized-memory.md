@@ -130,3 +130,6 @@ folded, and each epoch's shufflings kept their own version of the exit queue. Bo
 generator now includes votes only in every fifth epoch.
 
 Left: a repair, or a start between the return of finality and the end of archiving, reads the whole chain.
+
+A node process without peers loaded the same chain in 4.3, 4.6 and 4.1 s. Sizing the two hash tables before the load made that 3.3 s in three runs, on a
+quieter machine, with a peak of 180 MiB. Its first start, without a summary, took 158 s and 197 MiB.
