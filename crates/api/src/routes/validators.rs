@@ -61,11 +61,7 @@ impl FromStr for ValidatorId {
 /// Returns the indices of `keys` in key order.
 fn sort_indices(keys: &[PublicKey]) -> Vec<ValidatorIndex> {
     let mut indices = Vec::from_iter(0..keys.len() as ValidatorIndex);
-    // The first sort reads each key once, and leaves the second only ties to order.
-    indices.sort_by_cached_key(|index| {
-        keys[*index as usize].0.first_chunk().map_or(0, |prefix| u32::from_be_bytes(*prefix))
-    });
-    indices.sort_by_key(|index| &keys[*index as usize].0);
+    indices.sort_unstable_by_key(|index| &keys[*index as usize].0);
     indices
 }
 
