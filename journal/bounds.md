@@ -70,7 +70,9 @@ pending messages, 21 of one upload and 17 of frames. Each row is one run of the 
 | --- | --- | --- |
 | Separate limits (8 idle vCPUs) | 228 | 292 |
 | Five pools shrink to a guarantee above a resident size of 160 MiB (32 loaded vCPUs) | 192 | 280 |
-| The same on 8 idle vCPUs | 190 | 273 |
+| The same, idle | 190 | 273 |
+| Also no quoted strings and a lower mmap threshold: idle; loaded | 181; 182 | 246; 266 |
+| Also bodies above 11 MiB only within the budget (kept): two runs, loaded | 191; 180 | 251; 252 |
 
 The guess that the pools alone would suffice was wrong. `smaps` at the peak showed two mappings of 20 MiB and
 4 to 5 MiB in the arena of each of seven blocking threads. By reading, one mapping was `serde_json`'s error,
@@ -84,8 +86,9 @@ only about 1 MiB each, so most of the gain is probably the first.
 | Smaller fixed limits | Catch-up would always run with 2 fetches, to pay for an attack that is rare. |
 | A thread that samples memory | Another timer. A pool reads `/proc/self/statm` only when it would pass its guarantee. |
 
-The bound is measured and not proven: gossip that awaits a verdict, queued frames and backfill do not shrink, and
-a valid JSON envelope of 20 MiB still takes 30 to 40 MiB to decode.
+The bound is measured and not proven: gossip that awaits a verdict, queued frames and backfill do not shrink.
+The margin is about 4 MiB. The flood's uploads declare 20 MiB and are now refused early; a flood of 11 MiB uploads
+was not tried, and would probably use up that margin.
 
 ## Fork blocks
 
