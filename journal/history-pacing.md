@@ -121,3 +121,4 @@ The last one first reached 61% in 172 s, at a falling rate. Scheduling delay loo
 to 255 KB/s on loopback. Delay alone now lowers it to no less than 40% of its peak.
 
 `simulate-join` with 300 joiners of the full history was stopped unfinished after 22 minutes and 110 CPU minutes, and gave no figure.
+With `--joiners 300 --chunks 300 --followers 40` (120 MB), the p99 was 24.1 s, 1.27 times the bound, and holders uploaded 1.59 copies.
