@@ -172,10 +172,10 @@ async fn peer_that_stops_reading_is_disconnected_and_delays_no_other() {
 
 #[tokio::test]
 async fn flooding_peer_is_disconnected_while_the_consumer_is_stopped() {
-    let [first, mut middle, last] = start_line_with(Topic::PtcVote, LONG_SLOT_DURATION).await;
+    let [first, mut middle, last] = start_line_with(Topic::Bid, LONG_SLOT_DURATION).await;
     let flood = async {
         for index in 0u64.. {
-            publish_message(&first, Topic::PtcVote, &index.to_string().into()).await;
+            publish_message(&first, Topic::Bid, &index.to_string().into()).await;
             tokio::task::consume_budget().await;
         }
     };
@@ -183,7 +183,7 @@ async fn flooding_peer_is_disconnected_while_the_consumer_is_stopped() {
         () = flood => {}
         () = wait_until(|| !middle.is_connected(first.peer)) => {}
     }
-    publish_message(&last, Topic::PtcVote, &"honest".into()).await;
+    publish_message(&last, Topic::Bid, &"honest".into()).await;
     let mut flood_count = 0;
     while receive_gossip(&mut middle, Verdict::Ignore).await.0 != last.peer {
         flood_count += 1;
