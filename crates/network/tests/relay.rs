@@ -52,6 +52,9 @@ fn each_message_arrives_once_and_the_payload_about_once_with_and_without_trees()
         }
         check_slot(&mut model);
         check_all_votes_arrived(&model);
+        for record in model.iter_honest_records() {
+            assert_eq!(record.duplicate_topics, [], "has_trees: {has_trees}");
+        }
         // The payload compresses to half, and the other messages with their copies are 80 KB.
         let byte_count: usize = model.iter_honest_records().map(|it| it.received_bytes).sum();
         assert!(byte_count / NETWORK_SIZE < PAYLOAD_BYTES, "{byte_count} bytes, {has_trees}");

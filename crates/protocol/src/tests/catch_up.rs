@@ -1,7 +1,7 @@
 //! Catching up over long chains, and beside peers that are slow or lack much.
 
 use super::*;
-use crate::sync::messages::VoteSummary;
+use crate::sync::messages::{SlotVotes, VoteSummary};
 
 impl Harness {
     /// Returns a node that starts in the slot after `blocks`, and holds none of them.
@@ -150,14 +150,19 @@ fn peer_that_trickles_a_long_chain_is_replaced() {
 
 #[test]
 fn timeout_of_a_lost_fetch_does_not_wait_for_the_regular_status() {
-    let mut harness = Harness::new(0, 1);
-    let built = harness.build_block();
-    let status = harness.build_status(&[&built]);
-    harness.answer_statuses(&status);
-    assert_eq!(harness.answer_requests(false, Err(RequestError::Timeout)), 1);
-    harness.advance_time(SLOT_DURATION / 12);
-    harness.answer_statuses(&status);
-    assert_eq!(harness.count_fetches(), 1);
+    for has_later_status in [false, true] {
+        let mut harness = Harness::new(0, 1);
+        let built = harness.build_block();
+        let status = harness.build_status(&[&built]);
+        harness.answer_statuses(&status);
+        if has_later_status {
+            harness.send_status(0, status.clone());
+        }
+        assert_eq!(harness.answer_requests(false, Err(RequestError::Timeout)), 1);
+        harness.advance_time(SLOT_DURATION / 12);
+        harness.answer_statuses(&status);
+        assert_eq!(harness.count_fetches(), 1);
+    }
 }
 
 #[test]
@@ -264,11 +269,31 @@ fn endless_other_leaves_delay_neither_the_head_chain_nor_the_votes() {
         harness.builder.fork_at(genesis_state.clone()).build_block(&options).unwrap()
     }));
     let votes = vec![VoteSummary { slot: 2, signer_count: 1000, digest: 1 }];
-    let leaves = Vec::from_iter([&second].into_iter().chain(&siblings));
-    harness.answer_statuses(&Status { votes, ..harness.build_status(&leaves) });
-    harness.answer_fetch(&[&first.block, &second.block]);
-    let requests = Vec::from_iter(std::iter::from_fn(|| Some(harness.take_fetch()?.1)));
+    harness.answer_statuses(&Status { votes: votes.clone(), ..harness.build_status(&[&second]) });
+    let mut requests = Vec::new();
+    for sibling in &siblings {
+        let status = Status { votes: votes.clone(), ..harness.build_status(&[&second, sibling]) };
+        harness.send_status(0, status);
+        let (request, body) =
+            harness.take_fetch().unwrap_or_else(|| panic!("no fetch after {requests:?}"));
+        let mut blocks = siblings.iter().chain([&first, &second]);
+        let response = match &body {
+            ChainRequest::Blocks(range) if range.target == second.root => {
+                vec![first.block.as_ssz_bytes(), second.block.as_ssz_bytes()]
+            }
+            ChainRequest::Blocks(range) => {
+                vec![blocks.find(|it| it.root == range.target).unwrap().block.as_ssz_bytes()]
+            }
+            ChainRequest::Payloads(roots) => {
+                let requested = blocks.filter(|it| roots.contains(&it.root));
+                requested.map(|it| it.envelope.as_ssz_bytes()).collect()
+            }
+            _ => vec![SlotVotes::default().as_ssz_bytes()],
+        };
+        harness.send_response(&request, response);
+        requests.push(body);
+    }
     let payloads = ChainRequest::Payloads(vec![first.root, second.root]);
-    assert_eq!(requests[..2], [payloads, ChainRequest::Votes(vec![2])]);
-    assert!(matches!(requests[2..], [ChainRequest::Blocks(_)]), "{requests:?}");
+    assert_eq!(requests[1..3], [payloads, ChainRequest::Votes(vec![2])]);
+    assert!(matches!(requests[3], ChainRequest::Blocks(_)), "{requests:?}");
 }

@@ -207,6 +207,8 @@ pub struct Scenario {
     pub payload_retention: Option<u64>,
     /// Without a builder, proposers build their own payloads.
     pub has_builder: bool,
+    /// Whether a restore may lose what no reachable signer holds. If not, none is excused.
+    pub may_leave_assumptions: bool,
     /// Whether every proposer follows the protocol and reaches every node in time.
     pub has_timely_blocks: bool,
     /// The hosts that stop and never return.

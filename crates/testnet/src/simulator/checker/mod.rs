@@ -44,6 +44,7 @@ pub struct Checker {
     pub restarts: RestartChecker,
     pub evidence: EvidenceModel,
     honest_hosts: HostSet,
+    may_leave_assumptions: bool,
     /// Each honest host with the peers that it has banned.
     bans: BTreeSet<(HostIndex, PeerId)>,
     /// By host: what its running process reports.
@@ -64,6 +65,7 @@ impl Checker {
             honest_hosts: (0..host_count)
                 .filter(|host| scenario.roles[*host].is_honest())
                 .collect(),
+            may_leave_assumptions: scenario.may_leave_assumptions,
             bans: BTreeSet::new(),
             snapshots: vec![None; host_count],
             ledger,
@@ -187,7 +189,7 @@ impl Checker {
                 || self.finality.get_highest().epoch > 0);
         let looks_new = clock < config.get_slot_start(0) && snapshot.head.slot == 0 && !has_record;
         let known = if looks_new { Progress::default() } else { known };
-        if self.restarts.take_are_keys_replaced(host) {
+        if self.restarts.take_are_keys_replaced(host) && self.may_leave_assumptions {
             let activity = &mut self.signatures.activities[host];
             let is_finality_lost = self.finality.limit_reports(host, known);
             let is_signature_lost = known.justified_epoch < activity.max_source_epoch

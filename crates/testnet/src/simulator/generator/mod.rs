@@ -107,6 +107,7 @@ impl Generator {
                     8192
                 },
             ),
+            may_leave_assumptions: false,
             has_builder: matches!(
                 family,
                 Family::Flapping | Family::Byzantine | Family::HostileSeals

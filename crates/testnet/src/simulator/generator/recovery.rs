@@ -77,6 +77,7 @@ impl Generator {
             boot_node_count: random.random_range(1..=2),
             target_peer_count: if is_sparse { 3 } else { 12 },
             payload_retention: Some(if random.random_ratio(1, 4) { 32 } else { 8192 }),
+            may_leave_assumptions: true,
             has_builder: random.random_ratio(1, 4),
             has_timely_blocks: false,
             lost_hosts: HostSet::default(),
