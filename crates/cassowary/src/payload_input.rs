@@ -38,8 +38,13 @@ impl Framing {
             Self::LengthPrefixed => {
                 let mut prefix = [0; 4];
                 input.read_exact(&mut prefix)?;
-                content.resize(check_length(u32::from_le_bytes(prefix) as usize)?, 0);
-                input.read_exact(&mut content)?;
+                let expected = check_length(u32::from_le_bytes(prefix) as usize)?;
+                let length = input.take(expected as u64).read_to_end(&mut content)?;
+                if length < expected {
+                    return Err(io::Error::other(format!(
+                        "it ends after {length} of {expected} bytes"
+                    )));
+                }
             }
         }
         check_length(content.len()).map(|_| Some(content))

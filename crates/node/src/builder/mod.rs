@@ -19,8 +19,8 @@ use cassowary_api::client::{ApiClient, ClientError, Event};
 use cassowary_api::schema::{BidParent, EventTopic};
 use cassowary_types::constants::MAX_PAYLOAD_BYTES;
 use cassowary_types::{
-    ExecutionPayloadBid, NetworkConfig, Root, SignedExecutionPayloadBid, Slot, Timestamp, TreeHash,
-    read_system_time,
+    ENVELOPE_PREFIX_BYTES, ExecutionPayloadBid, NetworkConfig, Root, SignedExecutionPayloadBid,
+    Slot, Timestamp, TreeHash, read_system_time,
 };
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
@@ -281,6 +281,7 @@ impl Builder {
             tracing::warn!(slot, %block_root, "the bid commits to a payload that this process does not have");
             return;
         };
+        let bytes = envelope.len() - ENVELOPE_PREFIX_BYTES;
         let decision = async {
             sleep_until(reveal_time).await;
             let time = read_system_time();
@@ -312,7 +313,7 @@ impl Builder {
                 tracing::warn!(slot, %block_root, %error, "no node took the payload")
             }
             Some(Ok(())) => {
-                tracing::info!(slot, %block_root, bytes = plan.byte_count, "revealed the payload")
+                tracing::info!(slot, %block_root, bytes, "revealed the payload")
             }
         }
     }

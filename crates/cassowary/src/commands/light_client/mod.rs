@@ -25,8 +25,8 @@ pub struct Arguments {
     /// The API of a node, which need not be honest. Repeat the option for servers to fail over to.
     #[arg(long = "api", value_name = "URL", required = true, value_parser = ApiClient::new)]
     nodes: Vec<ApiClient>,
-    /// The block root of a finalized checkpoint.
-    #[arg(long, value_name = "ROOT", required_unless_present = "state")]
+    /// The block root of a finalized checkpoint, alone or as ROOT:EPOCH.
+    #[arg(long, value_name = "ROOT", value_parser = parse_root, required_unless_present = "state")]
     trusted_root: Option<Root>,
     /// Keeps the newest finalized root in this file, and resumes from it.
     #[arg(long, value_name = "FILE")]
@@ -62,6 +62,11 @@ pub struct Arguments {
     /// command that does not exit by itself has started].
     #[arg(long, value_name = "SECONDS")]
     timeout: Option<u32>,
+}
+
+fn parse_root(text: &str) -> anyhow::Result<Root> {
+    let root = text.split_once(':').map_or(text, |(root, _)| root);
+    root.parse().context("expected 0x and 64 hexadecimal digits")
 }
 
 #[tokio::main(flavor = "current_thread")]

@@ -14,7 +14,7 @@ const RETRY_DELAYS: RangeInclusive<Duration> = Duration::from_millis(250)..=Dura
 /// gets what it needs, and a server that trickles does not hold up the others.
 const RESPONSE_TIMEOUTS: RangeInclusive<Duration> =
     Duration::from_secs(10)..=Duration::from_secs(1280);
-const WARNING_INTERVAL: Duration = Duration::from_secs(30);
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 pub enum Failure {
     Request(ClientError),
