@@ -72,7 +72,7 @@ pending messages, 21 of one upload and 17 of frames. Each row is one run of the 
 | Five pools shrink to a guarantee above a resident size of 160 MiB (32 loaded vCPUs) | 192 | 280 |
 | The same, idle | 190 | 273 |
 | Also no quoted strings and a lower mmap threshold: idle; loaded | 181; 182 | 246; 266 |
-| Also bodies above 11 MiB only within the budget (kept): two runs, loaded | 191; 180 | 251; 252 |
+| Also bodies above 11 MiB only within the budget (kept): idle; loaded, twice | 182; 191, 180 | 238; 251, 252 |
 
 The guess that the pools alone would suffice was wrong. `smaps` at the peak showed two mappings of 20 MiB and
 4 to 5 MiB in the arena of each of seven blocking threads. By reading, one mapping was `serde_json`'s error,

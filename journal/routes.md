@@ -22,12 +22,15 @@ was the same in that and in release. Each figure is the worse of two runs, excep
 | `debug/fork_choice`, 2/s, after 2,400 slots without finality | Each spilled epoch is decoded once; the API reads the bids | Head p99 98 (idle 11) | 11 (idle 15) |
 | Unverified slots | They go straight to the history thread | | Not measured; the head thread has no part in it |
 
+Later repetitions agreed, with worse tails in the slow-disk row (others 61 ms; the head's worst sample 12.2 ms
+against 5.8 idle) and the blocks row (others 55 ms).
+
 The fork-choice row is one run with 1,024 validators on a loaded machine, too noisy to resolve 5 ms. The slow
 disk was a preloaded library that delayed each `pread` of the API and failed each cached read. A record takes
 about five reads, so 63 threads allow about 12,000 a second; they cost about 15 MiB.
 
 Sending every record to a thread would be simpler, but a hand-over costs as much as a cached read. With the
-inline attempt, `bench serve` gave 83,781 and 85,954 records a second, alternating with 71,467 and 81,100 for
+inline attempt, `bench serve` gave 83,781, 85,954 and 82,749 records a second, alternating with 71,467, 81,100 and 84,870 for
 release 0.3.0. `bench routes --rate 80000` reached only 60,202, with the node's cores 77% busy; its clients and
 the proposer shared the other four.
 
