@@ -15,6 +15,10 @@ Its figures are those of the code at the time. [performance.md](../docs/performa
 - [vote-aggregation](vote-aggregation.md): Vote aggregation and the pools
 - [signing-record](signing-record.md): Slashing protection with one small record
 - [sync](sync.md): One mechanism for repair and catching up; the start-up gate
+- [readiness](readiness.md): Readiness from evidence of stake
+- [forward-sync](forward-sync.md): Forward sync on all cores
+- [network-outage](network-outage.md): Surviving a long outage
+- [builder-exclusion](builder-exclusion.md): Builders that never reveal
 
 ## Storage and history
 
@@ -26,6 +30,8 @@ Its figures are those of the code at the time. [performance.md](../docs/performa
 - [checkpoint-serving](checkpoint-serving.md): Serving old checkpoint states
 - [swarm](swarm.md): Backfill as a swarm, among hostile peers
 - [backfill-speed](backfill-speed.md): One joiner's CPU time
+- [history-pacing](history-pacing.md): Pacing history on real links
+- [disk-jobs](disk-jobs.md): Fsyncs off the head thread
 
 ## Network and node
 
@@ -36,6 +42,15 @@ Its figures are those of the code at the time. [performance.md](../docs/performa
 - [small-node](small-node.md): A following node's memory and CPU time
 - [api](api.md): Serving clients without delaying the head
 - [bounds](bounds.md): Bounds under floods; the fuzzing runs
+- [quic](quic.md): QUIC in place of TCP
+- [uplink](uplink.md): Finding the uplink's rate
+- [peers](peers.md): One record for each peer
+- [block-relay](block-relay.md): Blocks and keys on home links
+- [stripes](stripes.md): Striped and sealed payloads
+- [vote-collection](vote-collection.md): Collecting PTC votes and sync votes
+- [client-answers](client-answers.md): What a node may tell clients and operators
+- [routes](routes.md): Routes that delayed the head or each other
+- [public-clients](public-clients.md): Light clients and builders outside loopback
 
 ## Tests and reviews
 
@@ -46,3 +61,8 @@ Its figures are those of the code at the time. [performance.md](../docs/performa
 - [outside-clients](outside-clients.md): Testing with Lodestar and other outside clients
 - [independent-check](independent-check.md): A check of the promises with a separate client
 - [review](review.md): Assumptions about libraries and the file system; the code's structure
+- [checker-outcomes](checker-outcomes.md): A checker that cannot pass by accident
+- [link-emulation](link-emulation.md): Links in scenarios
+- [simulated-links](simulated-links.md): The real network core in the simulator
+- [simulated-restores](simulated-restores.md): Simulating restores of several nodes
+- [figures-0.3.0](figures-0.3.0.md): The figures of release 0.3.0

@@ -234,7 +234,7 @@ but the median at 130 KB rises from 126 to 179.
 
 ## The variants on real processes
 
-[performance.md](../docs/performance.md#dissemination-variants) has the 36 runs. A first attempt put six networks on one disk,
+[The figures of 0.3.0](figures-0.3.0.md#dissemination-variants) has the 36 runs. A first attempt put six networks on one disk,
 and measured only which of them reached the disk first: the same variant had a p99 of 479 or 1,677 ms. It was discarded. One of
 the 36 failed to bind a port and was repeated later, beside a different neighbour.
 

@@ -75,3 +75,13 @@ the upload window) went with them, and most of those were reviewed by name only.
 | A timed-out fetch keeps a later status | The old assertion fails, since the node asks for a new status | Left: it costs one round trip |
 | Trickled requests time out | No test trickles an inbound request | Left: only the limit on incomplete frames is tested |
 | The simulator's checks of restores | They excuse what the assumptions exclude, which hid both defects above | Left: only the three new tests cover them |
+
+## A second reading of the changed tests
+
+Another model compared the replaced tests with those of 0.3.0. The simulator's exemption for restores outside the assumptions also applied to the old
+families. Without it, 100 seeds each of `rollback` and `mixed` passed, so it is now limited to the new ones. Two sync tests and one relay test were tightened.
+Three differences remain:
+
+- After a fetch times out, the node asks for a new status even if a newer one has arrived. That costs a round trip, which 0.3.0 saved.
+- The history server counts a discarded response as read, and a peer that reconnects gets a joiner's weight again. This was read, not reproduced.
+- A PTC vote can be delivered twice, as a contribution and as an aggregate of one.

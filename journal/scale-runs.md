@@ -2,7 +2,7 @@
 
 All runs have three sites with 100 ms and 20 ms round trips. The machines are virtual, and their traffic
 passes through a tunnel that uses their own cores. Current figures are in
-[performance.md](../docs/performance.md#6000-nodes).
+[the figures of 0.3.0](figures-0.3.0.md#6000-nodes).
 
 ## Packets, not bytes
 

@@ -90,6 +90,9 @@ rate estimates off by up to 30% in each slot, it received 90 to 130.
 | Rounds of older trees up to 1 s apart | 70 to 100 | Payloads stayed slow for three slots after a heal instead of one. Reverted. |
 | Capacity follows the estimate only beyond a factor of 1.5, not 1.2 | 0 to 10 | 727 KiB on home links rose from 263 to 272 ms. Kept. The model's noise lies mostly within that factor, so real estimates may gain less. |
 
+A later run, with another seed and only four large payloads before the measured ones, gave 176, 363, 426 and 499 ms. I did not find out whether the wider factor,
+which also keeps a wrong first guess for longer, or the shorter warm-up caused that.
+
 Building four builders' trees costs a node 1,000 frames on home links and 2,300 on uniform ones, once. A heal costs about 250 for each builder.
 
 ## Known weakness
