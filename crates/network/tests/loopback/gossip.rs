@@ -53,6 +53,7 @@ async fn start_line_with(topic: Topic, slot_duration: Duration) -> [TestNode; 3]
     // A message from the last node proves that the middle one knows its subscription.
     publish_message(&nodes[2], Topic::SyncVote, &"ready".into()).await;
     receive_gossip(&mut nodes[1], Verdict::Ignore).await;
+    wait_until(|| nodes[1].is_connected(nodes[0].peer)).await;
     nodes
 }
 

@@ -19,8 +19,8 @@ async fn request_reaches_its_service_and_returns_to_the_lane_that_asked() {
     send_command(&server.history, NetworkCommand::Respond { id, result: Ok(response.clone()) })
         .await;
     assert!(receive_response(&mut client.live).await == (1, Ok(response)));
-    let event = server.history.events.recv().await;
-    assert!(matches!(event, Some(NetworkEvent::ResponseFinished(finished)) if finished == id));
+    let event = wait_for_event(&mut server.history, skip_link_load).await;
+    assert!(matches!(event, NetworkEvent::ResponseFinished(finished) if finished == id));
 }
 
 #[tokio::test]
@@ -124,7 +124,7 @@ async fn abandoned_requests_count_against_the_peer_until_they_are_answered() {
             NetworkCommand::Respond { id, result: Ok(create_body(1 << 20)) },
         )
         .await;
-        let event = server.history.events.recv().await;
+        let event = Some(wait_for_event(&mut server.history, skip_link_load).await);
         assert!(matches!(event, Some(NetworkEvent::ResponseFinished(finished)) if finished == id));
     }
     assert!(server.network.get_peer_table().bans.is_empty());
@@ -150,4 +150,9 @@ async fn slow_response_outlasts_its_timeout_and_a_cancelled_one_ends() {
     }
     send_command(&client.history, NetworkCommand::CancelRequest(RequestId(1))).await;
     assert!(receive_response(&mut client.history).await == (2, Ok(body)));
+}
+
+/// A load report can precede any other event.
+fn skip_link_load(event: NetworkEvent) -> Option<NetworkEvent> {
+    (!matches!(event, NetworkEvent::LinkLoad(_))).then_some(event)
 }
