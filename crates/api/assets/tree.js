@@ -6,7 +6,7 @@ import { createSvg, formatInteger } from "./dom.js";
 
 /**
  * `chosenBranch` is set on the head's chain. A block without a stored payload has no full weight.
- * @typedef {{ node: TreeNode, slot: number, lane: number, chosenBranch?: PayloadStatus,
+ * @typedef {{ node: TreeNode, slot: number, row: number, chosenBranch?: PayloadStatus,
  *   weights: Partial<Record<PayloadStatus, string>> }} Block
  */
 
@@ -14,7 +14,7 @@ const MAX_SLOT_COUNT = 64;
 const COLUMN_WIDTH = 120;
 const CARD_WIDTH = 100;
 const CARD_HEIGHT = 88;
-const LANE_HEIGHT = 100;
+const ROW_HEIGHT = 100;
 const AXIS_HEIGHT = 26;
 const PADDING = 5;
 const BAR_WIDTH = CARD_WIDTH - 2 * PADDING;
@@ -38,7 +38,7 @@ function collectBlocks(tree, head) {
     const block = blocks.get(node.block_root) ?? {
       node,
       slot: Number(node.slot),
-      lane: 0,
+      row: 0,
       weights: {},
     };
     if (node.payload_status !== "pending") block.weights[node.payload_status] = node.weight;
@@ -56,25 +56,25 @@ function collectBlocks(tree, head) {
 const getParentBranch = (block) => (block.node.parent_payload_status === "full" ? "full" : "empty");
 
 /**
- * Gives each block off the head's chain its parent's lane, or one that is free since the parent.
+ * Gives each block off the head's chain its parent's row, or one that is free since the parent.
  * @param {Block[]} visibleBlocks
  * @param {Map<string, Block>} blocks
- * @returns {number} The lane count.
+ * @returns {number} The row count.
  */
-function assignLanes(visibleBlocks, blocks) {
+function assignRows(visibleBlocks, blocks) {
   /** @type {Block[]} */
-  const laneTips = [];
+  const rowTips = [];
   for (const block of visibleBlocks.filter((block) => !block.chosenBranch)) {
     const parent = blocks.get(block.node.parent_root);
     const candidates = [
-      laneTips.findIndex((tip) => tip === parent),
-      laneTips.findIndex((tip) => tip.slot < (parent?.slot ?? 0)),
+      rowTips.findIndex((tip) => tip === parent),
+      rowTips.findIndex((tip) => tip.slot < (parent?.slot ?? 0)),
     ];
-    const index = candidates.find((index) => index >= 0) ?? laneTips.length;
-    laneTips[index] = block;
-    block.lane = index + 1;
+    const index = candidates.find((index) => index >= 0) ?? rowTips.length;
+    rowTips[index] = block;
+    block.row = index + 1;
   }
-  return laneTips.length + 1;
+  return rowTips.length + 1;
 }
 
 /** @type {(block: Block, branch: PayloadStatus) => SVGElement} */
@@ -139,11 +139,11 @@ export function drawTree(tree, head) {
   const lastSlot = Math.max(...slots);
   const firstSlot = Math.max(Math.min(...slots), lastSlot + 1 - MAX_SLOT_COUNT);
   const visibleBlocks = [...blocks.values()].filter((block) => block.slot >= firstSlot);
-  const height = AXIS_HEIGHT + assignLanes(visibleBlocks, blocks) * LANE_HEIGHT;
+  const height = AXIS_HEIGHT + assignRows(visibleBlocks, blocks) * ROW_HEIGHT;
   /** @type {(slot: number) => number} */
   const getLeft = (slot) => (slot - firstSlot + 0.5) * COLUMN_WIDTH - CARD_WIDTH / 2;
   /** @type {(block: Block) => number} */
-  const getTop = (block) => AXIS_HEIGHT + block.lane * LANE_HEIGHT;
+  const getTop = (block) => AXIS_HEIGHT + block.row * ROW_HEIGHT;
   const svg = createSvg("svg", { width: (lastSlot + 1 - firstSlot) * COLUMN_WIDTH, height });
 
   for (let slot = firstSlot; slot <= lastSlot; slot++) {

@@ -62,7 +62,7 @@ static SERVER: LazyLock<(Runtime, reqwest::Client, String)> = LazyLock::new(|| {
         signing: Default::default(),
         readiness: cassowary_protocol::Readiness::Current,
     };
-    let ((event_sender, events), (network, lanes)) =
+    let ((event_sender, events), (network, channels)) =
         (mpsc::channel(1), Network::start(options).unwrap());
     let context = ApiContext {
         allowed_origins: Vec::new(),
@@ -78,7 +78,7 @@ static SERVER: LazyLock<(Runtime, reqwest::Client, String)> = LazyLock::new(|| {
         metrics: PrometheusBuilder::new().build_recorder().handle(),
     };
     runtime.spawn(async move {
-        let _open_channels = (event_sender, lanes);
+        let _open_channels = (event_sender, channels);
         serve(listener, context).await
     });
     (runtime, reqwest::Client::builder().no_proxy().build().unwrap(), url)

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use cassowary_network::{CoreConfig, Crypto, LaneId, NetworkCore, derive_peer_id};
+use cassowary_network::{ChannelId, CoreConfig, Crypto, NetworkCore, derive_peer_id};
 use cassowary_types::p2p::*;
 use cassowary_types::{Root, Timestamp};
 
@@ -68,20 +68,20 @@ pub fn check_datagrams(input: &mut Input) {
             };
             requests.insert(request.id, request_bytes);
             cores[client].handle_command(
-                *input.choose(&LaneId::ALL),
+                *input.choose(&ChannelId::ALL),
                 NetworkCommand::Request(request),
                 now,
             );
         }
         for (index, core) in cores.iter_mut().enumerate() {
             core.run_timers(now);
-            while let Some((lane, event)) =
-                LaneId::ALL.into_iter().find_map(|it| Some((it, core.poll_event(it)?)))
+            while let Some((channel, event)) =
+                ChannelId::ALL.into_iter().find_map(|it| Some((it, core.poll_event(it)?)))
             {
                 match event {
                     NetworkEvent::Request { id, body, .. } => {
                         let result = Ok(create_response(body.len()).into());
-                        core.handle_command(lane, NetworkCommand::Respond { id, result }, now);
+                        core.handle_command(channel, NetworkCommand::Respond { id, result }, now);
                     }
                     NetworkEvent::Response { id, result, .. } => {
                         let request_bytes = requests.remove(&id).expect("a second response");

@@ -22,17 +22,17 @@ const MIN_RATE_MBIT_S: f64 = 0.01;
 /// The network never waits for `events` to drain, so a blocking send to `commands` cannot
 /// deadlock. Behind a full `events`, gossip is dropped and inbound requests are refused once they
 /// reach their limits; responses and peer events are always kept.
-pub struct Lane {
+pub struct Channel {
     pub commands: mpsc::Sender<NetworkCommand>,
     pub events: mpsc::Receiver<NetworkEvent>,
 }
 
-/// Both lanes receive every peer event. A response returns to the lane that sent the request.
-pub struct Lanes {
+/// Both channels receive every peer event. A response returns to the channel that sent the request.
+pub struct NetworkChannels {
     /// Receives gossip and `Service::Chain` requests.
-    pub live: Lane,
+    pub live: Channel,
     /// Receives the requests of every service but `Service::Chain`.
-    pub history: Lane,
+    pub history: Channel,
 }
 
 #[derive(Clone, Debug)]
@@ -57,7 +57,7 @@ pub enum StartError {
 }
 
 /// The running network, which has one thread. Dropping its last clone closes every socket and
-/// both lanes.
+/// both channels.
 #[derive(Clone)]
 pub struct Network {
     identity: LocalIdentity,
@@ -81,7 +81,7 @@ impl Drop for NetworkThread {
 impl Network {
     /// Binds the listen address and starts the network's thread. It needs no tokio runtime and
     /// may be called inside one. Install the metrics recorder first.
-    pub fn start(options: NetworkOptions) -> Result<(Self, Lanes), StartError> {
+    pub fn start(options: NetworkOptions) -> Result<(Self, NetworkChannels), StartError> {
         validate_options(&options)?;
         let (shutdown, shutdown_receiver) = watch::channel(());
         let (sender, receiver) = std::sync::mpsc::sync_channel(1);
@@ -96,9 +96,9 @@ impl Network {
             };
             runtime.block_on(async {
                 match create_driver(&options) {
-                    Ok((identity, driver, lanes)) => {
+                    Ok((identity, driver, channels)) => {
                         sender
-                            .send(Ok((identity, lanes, driver.get_core(), Handle::current())))
+                            .send(Ok((identity, channels, driver.get_core(), Handle::current())))
                             .ok();
                         driver.run(shutdown_receiver).await;
                     }
@@ -111,9 +111,9 @@ impl Network {
         let builder = std::thread::Builder::new().name("network".into());
         let handle = Some(builder.spawn(run_thread).map_err(StartError::Thread)?);
         let _thread = Arc::new(NetworkThread { shutdown, handle });
-        let (identity, lanes, core, runtime) =
+        let (identity, channels, core, runtime) =
             receiver.recv().map_err(|cause| StartError::Thread(io::Error::other(cause)))??;
-        Ok((Self { identity, core, runtime, _thread }, lanes))
+        Ok((Self { identity, core, runtime, _thread }, channels))
     }
 
     pub fn get_identity(&self) -> &LocalIdentity {
@@ -148,7 +148,9 @@ fn validate_options(options: &NetworkOptions) -> Result<(), StartError> {
     Ok(())
 }
 
-fn create_driver(options: &NetworkOptions) -> Result<(LocalIdentity, Driver, Lanes), StartError> {
+fn create_driver(
+    options: &NetworkOptions,
+) -> Result<(LocalIdentity, Driver, NetworkChannels), StartError> {
     let (peer, mut sockets) = (derive_peer_id(options.identity_seed), Sockets::new());
     let listen = |address: &PeerAddress| {
         let bound = resolve_address(address).and_then(|address| sockets.listen(address));
@@ -181,8 +183,8 @@ fn create_driver(options: &NetworkOptions) -> Result<(LocalIdentity, Driver, Lan
             rand::random(),
         )
     };
-    let (driver, lanes) = Driver::new(config, options, sockets).map_err(StartError::Thread)?;
-    Ok((identity, driver, lanes))
+    let (driver, channels) = Driver::new(config, options, sockets).map_err(StartError::Thread)?;
+    Ok((identity, driver, channels))
 }
 
 /// Returns the first IPv4 address of the host, or else its first address.

@@ -1,13 +1,13 @@
 //! The QUIC implementation of `cassowary_types::p2p`. See `docs/network.md`.
 
 mod address;
+mod channel;
 mod core;
 mod driver;
 mod handle;
 #[cfg(feature = "testing")]
 mod hooks;
 mod identity;
-mod lane;
 pub mod limits;
 mod options;
 mod peer_file;
@@ -22,11 +22,11 @@ mod wakeups;
 
 pub use self::core::{CoreConfig, NetworkCore};
 pub use address::{AddressError, PeerAddress};
-pub use handle::{Lane, Lanes, LocalIdentity, Network, StartError};
+pub use channel::ChannelId;
+pub use handle::{Channel, LocalIdentity, Network, NetworkChannels, StartError};
 #[cfg(feature = "testing")]
 pub use hooks::{Datagram, DatagramHook, FrameFilter, SharedDatagramHook, TestHooks};
 pub use identity::derive_peer_id;
-pub use lane::LaneId;
 pub use options::NetworkOptions;
 pub use peer_table::{BanEntry, Direction, PeerEntry, PeerTable};
 pub use quic::{CloseCause, Crypto, Transmit};

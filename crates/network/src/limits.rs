@@ -9,7 +9,7 @@ pub use crate::peers::limits::*;
 const KIB: usize = 1024;
 const MIB: usize = 1024 * KIB;
 
-// Lanes
+// NetworkChannels
 
 pub const COMMAND_CHANNEL_CAPACITY: usize = 1024;
 pub const EVENT_CHANNEL_CAPACITY: usize = 256;
@@ -55,7 +55,7 @@ pub const CONNECTION_WINDOW_BYTES: u32 = 16 * MIB as u32;
 pub const CAPPED_STREAM_WINDOW_BYTES: u32 = 256 * KIB as u32;
 pub const MAX_CONGESTION_WINDOW_BYTES: usize = 12 * MIB;
 pub const MAX_FRAME_STREAMS: u32 = 64;
-/// Both lanes' requests, and slack for the streams whose end the peer has not announced yet.
+/// Both channels' requests, and slack for the streams whose end the peer has not announced yet.
 pub const MAX_REQUEST_STREAMS: u32 = 3 * MAX_OUTBOUND_REQUESTS_PER_PEER as u32;
 /// Received parts of frames and requests. Beyond the total, the peer with the most is disconnected.
 pub const MAX_INCOMPLETE_BYTES_PER_PEER: usize = 16 * MIB;
@@ -77,7 +77,7 @@ pub const RESPONSE_STALL_TIMEOUT: Duration = Duration::from_secs(30);
 /// A younger response is not dropped in favour of a new one, at `MAX_SERVING_BYTES`.
 pub const RESPONSE_GRACE_PERIOD: Duration = Duration::from_secs(5);
 
-// Requests. Each lane has these limits by itself.
+// Requests. Each channel has these limits by itself.
 
 pub const MAX_OUTBOUND_REQUESTS_PER_PEER: usize = 16;
 /// Requests in flight or waiting for their peer. Further ones fail with `Refusal::Busy`.

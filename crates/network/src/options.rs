@@ -30,9 +30,9 @@ pub struct NetworkOptions {
     pub target_peer_count: usize,
     /// Peers beyond this count are evicted.
     pub max_peer_count: usize,
-    /// Limit of the responses that the history lane sends, in Mbit/s.
+    /// Limit of the responses that the history channel sends, in Mbit/s.
     pub upload_mbit_s: Option<f64>,
-    /// Limit of the responses that the history lane receives, in Mbit/s.
+    /// Limit of the responses that the history channel receives, in Mbit/s.
     pub download_mbit_s: Option<f64>,
     #[cfg(feature = "testing")]
     pub hooks: crate::TestHooks,

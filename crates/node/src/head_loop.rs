@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use arc_swap::ArcSwap;
 use cassowary_api::schema::BidParent;
 use cassowary_api::{ChainStatus, ForkChoiceDump, NodeEvent, Query};
-use cassowary_network::{DeadlineTimer, DeferrableWaker, Lane, defer_wakeups};
+use cassowary_network::{Channel, DeadlineTimer, DeferrableWaker, defer_wakeups};
 use cassowary_protocol::duties::get_bid_parents;
 use cassowary_protocol::{Admission, ChainEvent, Driver, Node, ProtocolError, Readiness};
 use cassowary_storage::DiskJob;
@@ -35,7 +35,7 @@ pub struct HeadLoop {
 
 /// Connects the node to the network, history and API threads.
 pub struct HeadChannels {
-    lane: Lane,
+    network: Channel,
     history: HistoryHandle,
     chain_status: Arc<ArcSwap<ChainStatus>>,
     event_sender: mpsc::Sender<(NodeEvent, Timestamp)>,
@@ -44,7 +44,7 @@ pub struct HeadChannels {
     expiry_time: Timestamp,
     /// The event that ended the last wait.
     received_event: Option<NetworkEvent>,
-    /// The commands of one step that did not fit into the lane.
+    /// The commands of one step that did not fit into the channel.
     unsent_commands: VecDeque<NetworkCommand>,
     disk_job_ended: Arc<Notify>,
     /// The replies that confirm a stored payload, each with the record number that must be durable.
@@ -54,14 +54,14 @@ pub struct HeadChannels {
 
 impl HeadChannels {
     pub fn new(
-        lane: Lane,
+        network: Channel,
         history: HistoryHandle,
         chain_status: Arc<ArcSwap<ChainStatus>>,
         event_sender: mpsc::Sender<(NodeEvent, Timestamp)>,
     ) -> Self {
         let (expiry_time, received_event, unsent_commands) = Default::default();
         Self {
-            lane,
+            network,
             history,
             chain_status,
             event_sender,
@@ -82,7 +82,7 @@ impl HeadChannels {
 
     async fn send_remaining_commands(&mut self) -> Result<(), NodeError> {
         for command in self.unsent_commands.drain(..) {
-            self.lane.commands.send(command).await.map_err(|_| NodeError::NetworkStopped)?;
+            self.network.commands.send(command).await.map_err(|_| NodeError::NetworkStopped)?;
         }
         Ok(())
     }
@@ -128,7 +128,7 @@ impl HeadLoop {
             }
             tokio::select! {
                 event = poll_fn(|context| {
-                    self.channels.lane.events.poll_recv(&mut event_waker.wrap_context(context))
+                    self.channels.network.events.poll_recv(&mut event_waker.wrap_context(context))
                 }) => {
                     self.channels.received_event = Some(event.ok_or(NodeError::NetworkStopped)?);
                 }
@@ -186,7 +186,7 @@ impl Driver for HeadChannels {
     type Error = NodeError;
 
     fn take_event(&mut self) -> Option<NetworkEvent> {
-        let event = self.received_event.take().or_else(|| self.lane.events.try_recv().ok());
+        let event = self.received_event.take().or_else(|| self.network.events.try_recv().ok());
         event.inspect(|event| self.gossip_events.observe_event(event))
     }
 
@@ -198,7 +198,7 @@ impl Driver for HeadChannels {
             self.unsent_commands.push_back(command);
         }
         defer_wakeups(|| {
-            while let Ok(permit) = self.lane.commands.try_reserve()
+            while let Ok(permit) = self.network.commands.try_reserve()
                 && let Some(command) = self.unsent_commands.pop_front()
             {
                 permit.send(command);

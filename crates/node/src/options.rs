@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use cassowary_api::AllowedOrigin;
 #[cfg(feature = "testing")]
-use cassowary_network::Lane;
+use cassowary_network::Channel;
 use cassowary_network::PeerAddress;
 use cassowary_storage::{Disk, HistoryOptions, OsDisk};
 use cassowary_types::{Checkpoint, NetworkConfig, Timestamp, read_system_time};
@@ -78,7 +78,7 @@ pub struct Environment {
     /// Sits between the protocol and the network. The tasks that it spawns run on the network's
     /// thread.
     #[cfg(feature = "testing")]
-    pub wrap_live_lane: Box<dyn FnOnce(Lane) -> Lane>,
+    pub wrap_live_channel: Box<dyn FnOnce(Channel) -> Channel>,
     /// Sits between each store and its directory.
     #[cfg(feature = "testing")]
     pub wrap_disk: Box<dyn Fn(SharedDisk) -> SharedDisk>,
@@ -106,7 +106,7 @@ impl Default for Environment {
             #[cfg(feature = "testing")]
             allows_duplicate_keys: false,
             #[cfg(feature = "testing")]
-            wrap_live_lane: Box::new(|lane| lane),
+            wrap_live_channel: Box::new(|channel| channel),
             #[cfg(feature = "testing")]
             wrap_disk: Box::new(|disk| disk),
         }

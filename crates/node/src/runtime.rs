@@ -9,7 +9,7 @@ use arc_swap::ArcSwap;
 use cassowary_api::limits::{MAX_PENDING_EVENT_COUNT, MAX_PENDING_QUERY_COUNT};
 use cassowary_api::{ApiContext, ChainStatus, NodeEvent, Query, StatusReader};
 use cassowary_network::limits::MAX_PEER_COUNT_FACTOR;
-use cassowary_network::{Lane, Network, NetworkOptions, PeerAddress};
+use cassowary_network::{Channel, Network, NetworkOptions, PeerAddress};
 use cassowary_protocol::{Node, StartOptions};
 use cassowary_storage::{
     CHAIN_DIRECTORY, ChainStore, HISTORY_DIRECTORY, HistoryReader, HistoryStore, KeyStore,
@@ -162,14 +162,14 @@ fn start_api(
 }
 
 /// Tracks `peers` and refuses requests while the node has no anchor. Returns if the network stops.
-async fn idle_lane(lane: &mut Lane, peers: &mut BTreeSet<PeerId>) {
-    while let Some(event) = lane.events.recv().await {
+async fn idle_channel(channel: &mut Channel, peers: &mut BTreeSet<PeerId>) {
+    while let Some(event) = channel.events.recv().await {
         match event {
             NetworkEvent::PeerConnected(peer) => drop(peers.insert(peer)),
             NetworkEvent::PeerDisconnected(peer) => drop(peers.remove(&peer)),
             NetworkEvent::Request { id, .. } => {
                 let result = Err(Refusal::Unavailable);
-                _ = lane.commands.send(NetworkCommand::Respond { id, result }).await;
+                _ = channel.commands.send(NetworkCommand::Respond { id, result }).await;
             }
             _ => {}
         }
@@ -177,11 +177,14 @@ async fn idle_lane(lane: &mut Lane, peers: &mut BTreeSet<PeerId>) {
 }
 
 /// Initializes the chain store, and returns the peers that are connected by then.
-async fn wait_for_anchor(join: Join<'_>, lane: &mut Lane) -> Result<BTreeSet<PeerId>, NodeError> {
+async fn wait_for_anchor(
+    join: Join<'_>,
+    channel: &mut Channel,
+) -> Result<BTreeSet<PeerId>, NodeError> {
     let mut peers = BTreeSet::new();
     tokio::select! {
         result = join.initialize_store() => result?,
-        () = idle_lane(lane, &mut peers) => return Err(NodeError::NetworkStopped),
+        () = idle_channel(channel, &mut peers) => return Err(NodeError::NetworkStopped),
     }
     Ok(peers)
 }
@@ -206,17 +209,17 @@ pub async fn run_node(options: NodeOptions, environment: Environment) -> Result<
     let network_options = build_network_options(&options, &keys)?;
     #[cfg(feature = "testing")]
     let network_options = NetworkOptions { hooks: environment.network_hooks, ..network_options };
-    let (network, lanes) = Network::start(network_options)?;
-    let mut lane = lanes.live;
+    let (network, channels) = Network::start(network_options)?;
+    let mut channel = channels.live;
     #[cfg(feature = "testing")]
     {
-        lane = network.call_in_runtime(|| (environment.wrap_live_lane)(lane));
+        channel = network.call_in_runtime(|| (environment.wrap_live_channel)(channel));
     }
     let history = HistoryHandle::start(
         config.clone(),
         HistoryDriverOptions { order: options.download_order, ..HistoryDriverOptions::default() },
         stores,
-        lanes.history,
+        channels.history,
     )?;
     log_start(&config, &network, listener.local_addr()?, &keys);
     let (context, api) =
@@ -232,7 +235,7 @@ pub async fn run_node(options: NodeOptions, environment: Environment) -> Result<
             history_reader: &history_reader,
             finality_floor: keys.get_finality_floor(),
         };
-        let peers = wait_for_anchor(join, &mut lane).await?;
+        let peers = wait_for_anchor(join, &mut channel).await?;
         let clock = environment.clock;
         let start_options = StartOptions {
             uptime: start_time.elapsed(),
@@ -253,7 +256,7 @@ pub async fn run_node(options: NodeOptions, environment: Environment) -> Result<
             node.handle_event(NetworkEvent::PeerConnected(peer), clock())?;
         }
         history.set_finalized(node.get_chain().get_finalized_anchor().clone());
-        let channels = HeadChannels::new(lane, history.clone(), chain_status, event_sender);
+        let channels = HeadChannels::new(channel, history.clone(), chain_status, event_sender);
         HeadLoop { node, clock, channels, query_receiver }.run().await
     };
     tokio::select! {

@@ -227,7 +227,7 @@ pub enum NetworkCommand {
 pub struct LinkLoad {
     /// The bytes a second of the uplink or of the upload limit. `None` until either is known.
     pub upload_rate: Option<f64>,
-    /// Bytes of the history lane's responses that wait for the uplink, and not for their receiver.
+    /// Bytes of the history channel's responses that wait for the uplink, and not for their receiver.
     pub queued_upload_bytes: usize,
     /// The queueing delay that most connections had in common. `None` without a new sample.
     pub queueing_delay: Option<Duration>,
@@ -255,8 +255,8 @@ pub enum NetworkEvent {
         result: Result<Bytes, RequestError>,
     },
     /// The transport has sent or discarded the body of a successful `NetworkCommand::Respond`.
-    /// The lane gets it exactly once per body, to bound the bytes being served.
+    /// The channel gets it exactly once per body, to bound the bytes being served.
     ResponseFinished(InboundId),
-    /// The history lane gets ten a second while it has large transfers, and one after the last.
+    /// The history channel gets ten a second while it has large transfers, and one after the last.
     LinkLoad(LinkLoad),
 }

@@ -8,7 +8,7 @@ use cassowary_api::client::{ApiClient, ClientError};
 use cassowary_api::schema::BidParent;
 use cassowary_api::{ApiContext, ChainStatus, ForkChoiceDump, NodeEvent, Query, serve};
 use cassowary_history::HistoryAnchor;
-use cassowary_network::{Lanes, Network, NetworkOptions};
+use cassowary_network::{Network, NetworkChannels, NetworkOptions};
 use cassowary_protocol::Chain;
 use cassowary_protocol::chain::ImportOutcome;
 use cassowary_state::{Anchor, BlockOptions, BuiltBlock, ChainBuilder, GenesisOptions};
@@ -50,7 +50,7 @@ pub struct TestNode {
     pub is_synced: bool,
     history: HistoryStore,
     status: Arc<ArcSwap<ChainStatus>>,
-    network: (Network, Lanes),
+    network: (Network, NetworkChannels),
     server: Option<RunningServer>,
 }
 

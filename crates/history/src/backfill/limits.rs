@@ -7,7 +7,7 @@ const MIB: usize = 1024 * 1024;
 /// Bytes reserved for responses that are in flight, being verified or being written.
 pub const MAX_RESERVED_BYTES: usize = 96 * MIB;
 /// The part of `MAX_RESERVED_BYTES` that peers without a verified response may hold together.
-pub const MAX_TRIAL_RESERVED_BYTES: usize = MAX_RESERVED_BYTES / 2;
+pub const MAX_PROBE_RESERVED_BYTES: usize = MAX_RESERVED_BYTES / 2;
 /// The response limit of a request, unless the peer has announced a larger item.
 pub const DEFAULT_RESPONSE_BYTES: usize = MIB;
 /// The largest item.
@@ -30,7 +30,7 @@ pub const TARGET_LATENCY: Duration = Duration::from_millis(750);
 /// A request times out after this time plus its response limit at `MIN_BYTES_PER_SECOND`.
 pub const BASE_REQUEST_TIMEOUT: Duration = Duration::from_secs(12);
 pub const MIN_BYTES_PER_SECOND: usize = 256 * 1024;
-/// A request is a straggler after this multiple of the mean latency, or half of it on trial.
+/// A request is a straggler after this multiple of the mean latency, or half of it for an unproven peer.
 pub const STRAGGLER_LATENCY_FACTOR: u32 = 4;
 pub const MIN_STRAGGLER_AGE: Duration = Duration::from_secs(1);
 
@@ -41,18 +41,18 @@ pub const MAX_FAILURE_BACKOFF: Duration = Duration::from_secs(16);
 pub const BROKEN_CLAIM_FAILURE_COUNT: u32 = 3;
 
 /// Requests that the new identities of one claim class may waste in a burst.
-pub const MAX_TRIAL_CREDIT: f64 = 12.0;
+pub const MAX_PROBE_CREDIT: f64 = 12.0;
 /// Such requests that a verified response earns for each class.
-pub const TRIAL_CREDIT_PER_RESPONSE: f64 = 0.02;
-/// The charge for a trial without a response. Honest peers disconnect too.
-pub const UNANSWERED_TRIAL_COST: f64 = 0.5;
+pub const PROBE_CREDIT_PER_RESPONSE: f64 = 0.02;
+/// The charge for a probe without a response. Honest peers disconnect too.
+pub const UNANSWERED_PROBE_COST: f64 = 0.5;
 /// Time that earns one more such request: normally, for each `TARGET_SOURCE_COUNT` proven peers;
 /// while nothing arrives or fewer than `MIN_SOURCE_COUNT` peers are proven; and while nothing
 /// arrives and none is.
-pub const TRIAL_INTERVAL: Duration = Duration::from_secs(8);
-pub const SCARCE_SOURCE_TRIAL_INTERVAL: Duration = Duration::from_secs(1);
+pub const PROBE_INTERVAL: Duration = Duration::from_secs(8);
+pub const SCARCE_SOURCE_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// A search adds four peers a second.
-pub const STALLED_TRIAL_INTERVAL: Duration = Duration::from_millis(250);
+pub const STALLED_PROBE_INTERVAL: Duration = Duration::from_millis(250);
 pub const MIN_SOURCE_COUNT: usize = 4;
 pub const DOWNLOAD_STALL_TIME: Duration = Duration::from_secs(2);
 
@@ -77,7 +77,7 @@ pub const MIN_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(200);
 pub const MAX_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(12);
 /// The delay after an availability or checkpoint status request that brought no usable answer.
 pub const POLL_RETRY_INTERVAL: Duration = Duration::from_secs(1);
-/// Above the default peer table with all its trials. Further peers take turns.
+/// Above the default peer table with all its probes. Further peers take turns.
 pub const MAX_CONCURRENT_POLLS: usize = 128;
 
 /// Items that clients asked for. A further one displaces the oldest.

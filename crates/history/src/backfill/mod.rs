@@ -9,11 +9,11 @@ mod inventory;
 mod joiners;
 pub mod limits;
 mod peer;
+mod probes;
 mod scheduler;
 mod selection;
 #[cfg(test)]
 mod tests;
-mod trials;
 mod uploads;
 mod window;
 

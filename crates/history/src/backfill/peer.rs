@@ -9,7 +9,7 @@ use super::limits::{
     BASE_REQUEST_TIMEOUT, DEFAULT_RESPONSE_BYTES, MAX_REQUESTS_PER_PEER, MAX_RESPONSE_BYTES,
     TARGET_LATENCY,
 };
-use super::trials::ClaimClass;
+use super::probes::ClaimClass;
 
 /// What a peer says about itself.
 #[derive(Clone, Debug, Default)]
@@ -41,7 +41,7 @@ pub(super) struct Peer {
     pub response_limit: usize,
     pub failure_backoff: Backoff,
     pub busy_backoff: Backoff,
-    /// The connection or the end of the last failure's pause. Peers on trial take turns in its order.
+    /// The connection or the end of the last failure's pause. Unproven peers take turns in its order.
     pub turn_time: Timestamp,
 }
 
@@ -65,7 +65,7 @@ impl Peer {
         self.turn_time.max(self.busy_backoff.get_retry_time())
     }
 
-    pub fn is_on_trial(&self) -> bool {
+    pub fn is_unproven(&self) -> bool {
         self.verified_count == 0
     }
 
@@ -82,10 +82,10 @@ impl Peer {
         measured_window.min(MAX_REQUESTS_PER_PEER)
     }
 
-    /// Returns the time between two responses while the peer has requests. It is zero on trial.
+    /// Returns the time between two responses while the peer has requests. It is zero for an unproven peer.
     pub fn get_response_interval(&self) -> Duration {
         let interval = Duration::try_from_secs_f64(self.response_rate.recip()).ok();
-        interval.filter(|_| !self.is_on_trial()).unwrap_or_default().min(BASE_REQUEST_TIMEOUT)
+        interval.filter(|_| !self.is_unproven()).unwrap_or_default().min(BASE_REQUEST_TIMEOUT)
     }
 
     /// Records a response that took `latency` while `concurrency` requests were in flight.

@@ -14,8 +14,8 @@ use super::action::{Action, Failure, Ticket};
 use super::inventory::{Inventory, Item, ItemKind};
 use super::limits::*;
 use super::peer::{Claims, Peer};
+use super::probes::{ClaimClass, ProbeCredit};
 use super::selection::{DownloadOrder, Selector};
-use super::trials::{ClaimClass, TrialCredit};
 use super::window::RequestWindow;
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -34,7 +34,7 @@ struct Request {
     concurrency: usize,
     /// The response limit while in flight, then the response's length.
     reserved_bytes: usize,
-    is_trial: bool,
+    is_probe: bool,
     claim_class: ClaimClass,
     is_in_flight: bool,
     /// From this time on the item may be requested again. `None` once it has been.
@@ -69,7 +69,7 @@ pub struct Scheduler {
     next_ticket: u64,
     window: RequestWindow,
     mean_latency: Duration,
-    trial_credit: TrialCredit,
+    probe_credit: ProbeCredit,
     /// When a response was last stored or items began to be missing. `None` while none is.
     last_progress_time: Option<Timestamp>,
     next_search_time: Timestamp,
@@ -89,7 +89,7 @@ impl Scheduler {
             next_ticket: 0,
             window: RequestWindow::default(),
             mean_latency: TARGET_LATENCY,
-            trial_credit: TrialCredit::default(),
+            probe_credit: ProbeCredit::default(),
             last_progress_time: None,
             next_search_time: Timestamp::ZERO,
             source_change_time: None,
@@ -139,12 +139,12 @@ impl Scheduler {
     }
 
     pub fn iter_proven_peers(&self) -> impl Iterator<Item = PeerId> {
-        self.peers.iter().filter(|(_, peer)| !peer.is_on_trial()).map(|(id, _)| *id)
+        self.peers.iter().filter(|(_, peer)| !peer.is_unproven()).map(|(id, _)| *id)
     }
 
-    /// Ends the trial of `peer`, which has delivered a verified response.
+    /// Marks `peer` as proven, since it has delivered a verified response.
     pub fn mark_proven(&mut self, peer: PeerId) {
-        if let Some(state) = self.peers.get_mut(&peer).filter(|state| state.is_on_trial()) {
+        if let Some(state) = self.peers.get_mut(&peer).filter(|state| state.is_unproven()) {
             state.verified_count = 1;
             self.source_change_time = None;
             self.actions.push(Action::ReportSource { peer });
@@ -156,7 +156,7 @@ impl Scheduler {
         self.protected_peers.remove(&peer);
         if let Some(removed) = self.peers.remove(&peer) {
             self.selector.update_holders(removed.claims.get_counted_items(), &Inventory::default());
-            self.source_change_time.take_if(|_| !removed.is_on_trial());
+            self.source_change_time.take_if(|_| !removed.is_unproven());
         }
     }
 
@@ -188,7 +188,7 @@ impl Scheduler {
         let Some(request) = self.requests.get_mut(&ticket) else { return };
         (request.is_in_flight, request.reserved_bytes) = (false, byte_count);
         let latency = now.saturating_sub(request.send_time);
-        if !request.is_trial {
+        if !request.is_probe {
             self.mean_latency = (self.mean_latency * 15 + latency) / 16;
         }
         if let Some(peer) = self.peers.get_mut(&request.peer) {
@@ -202,9 +202,9 @@ impl Scheduler {
         let Some(request) = self.end_request(ticket, 0.0) else { return };
         self.selector.mark_stored(request.item);
         self.last_progress_time = Some(now);
-        self.trial_credit.record_verified_response();
+        self.probe_credit.record_verified_response();
         if let Some(peer) = self.peers.get_mut(&request.peer) {
-            peer.verified_count += usize::from(!peer.is_on_trial());
+            peer.verified_count += usize::from(!peer.is_unproven());
             peer.failure_backoff.reset();
             self.mark_proven(request.peer);
             let has_room = self.protected_peers.len() < TARGET_SOURCE_COUNT;
@@ -222,9 +222,9 @@ impl Scheduler {
     }
 
     pub fn handle_failure(&mut self, ticket: Ticket, failure: Failure, now: Timestamp) {
-        let is_trial = self.requests.get(&ticket).is_some_and(|request| request.is_trial);
-        let is_wasted = is_trial && failure == Failure::NoResponse;
-        let cost = if is_wasted { UNANSWERED_TRIAL_COST } else { 0.0 };
+        let is_probe = self.requests.get(&ticket).is_some_and(|request| request.is_probe);
+        let is_wasted = is_probe && failure == Failure::NoResponse;
+        let cost = if is_wasted { UNANSWERED_PROBE_COST } else { 0.0 };
         let Some(request) = self.end_request(ticket, cost) else { return };
         let Some(peer) = self.peers.get_mut(&request.peer) else { return };
         match failure {
@@ -237,7 +237,7 @@ impl Scheduler {
             Failure::TooLarge { .. } => {}
             Failure::Busy => {
                 peer.response_rate /= 2.0;
-                // It keeps its turn, or each refusal would cost a round of trials of forgers.
+                // It keeps its turn, or each refusal would cost a round of probes of forgers.
                 peer.busy_backoff.record_failure(
                     MIN_BACKOFF..=MAX_BUSY_BACKOFF,
                     now,
@@ -269,8 +269,8 @@ impl Scheduler {
 
     fn end_request(&mut self, ticket: Ticket, cost: f64) -> Option<Request> {
         let request = self.requests.remove(&ticket)?;
-        // A trial was charged when it was sent.
-        self.trial_credit.add_credit(request.claim_class, f64::from(request.is_trial) - cost);
+        // A probe was charged when it was sent.
+        self.probe_credit.add_credit(request.claim_class, f64::from(request.is_probe) - cost);
         match self.requests.values_mut().rfind(|other| other.item == request.item) {
             Some(other) => _ = other.straggler_time.get_or_insert(other.send_time),
             None => self.selector.requested.remove(request.item),
@@ -320,10 +320,10 @@ impl Scheduler {
         let (mut source_count, mut candidate_count) = (0, 0);
         for peer in self.peers.values() {
             let has_items = peer.claims.items.intersects(missing);
-            source_count += usize::from(has_items && !peer.is_on_trial());
+            source_count += usize::from(has_items && !peer.is_unproven());
             let is_usable = peer.failure_backoff.get_failure_count() == 0
-                && (!peer.is_on_trial() || self.trial_credit.has_credit(peer.claim_class));
-            // Anyone can say that it is downloading, and without items it never gets a trial.
+                && (!peer.is_unproven() || self.probe_credit.has_credit(peer.claim_class));
+            // Anyone can say that it is downloading, and without items it never gets a probe.
             let is_growing = peer.claims.is_downloading && !peer.claims.items.is_empty();
             candidate_count += usize::from((has_items || is_growing) && is_usable);
         }
@@ -357,9 +357,9 @@ impl Scheduler {
     }
 
     fn assign_items(&mut self, stall_time: Duration, now: Timestamp, actions: &mut Vec<Action>) {
-        self.trial_credit.refill(self.iter_proven_peers().count(), stall_time, now);
+        self.probe_credit.refill(self.iter_proven_peers().count(), stall_time, now);
 
-        // The next request goes to the peer that will soonest be idle. Of idle ones, peers on trial go
+        // The next request goes to the peer that will soonest be idle. Of idle ones, unproven peers go
         // first, by their waiting time, and then the fastest. Failures count only through the
         // backoff: new identities have none, and would always take the credit first.
         let get_rank = |scheduler: &Self, id: PeerId| {
@@ -383,7 +383,7 @@ impl Scheduler {
         let ready_times = self.peers.values().map(Peer::get_ready_time);
         let straggler_times = self.requests.values().filter_map(|request| request.straggler_time);
         let credit_time =
-            self.trial_credit.is_any_exhausted().then_some(now + STALLED_TRIAL_INTERVAL);
+            self.probe_credit.is_any_exhausted().then_some(now + STALLED_PROBE_INTERVAL);
         let times = ready_times.chain(straggler_times).chain(credit_time);
         if let Some(time) = times.filter(|time| *time > now).min() {
             self.set_deadline(time);
@@ -392,11 +392,11 @@ impl Scheduler {
 
     /// Returns the load of peer `id` if the limits allow it another request.
     fn check_limits(&self, id: PeerId, peer: &Peer, now: Timestamp) -> Option<Load> {
-        let [mut own, mut trials, mut large, mut total] = [Load::default(); 4];
+        let [mut own, mut probes, mut large, mut total] = [Load::default(); 4];
         for request in self.requests.values() {
             total.add_request(request, now);
-            if request.is_trial {
-                trials.add_request(request, now);
+            if request.is_probe {
+                probes.add_request(request, now);
             }
             if request.reserved_bytes > LARGE_RESPONSE_BYTES {
                 large.add_request(request, now);
@@ -407,12 +407,12 @@ impl Scheduler {
         }
         let free_count = MAX_REQUESTS.saturating_sub(total.in_flight_count);
         let free_bytes = MAX_RESERVED_BYTES.saturating_sub(total.reserved_bytes);
-        let is_allowed = if peer.is_on_trial() {
-            self.trial_credit.has_credit(peer.claim_class)
-                && (2 * trials.window_count < self.window.get_size()
+        let is_allowed = if peer.is_unproven() {
+            self.probe_credit.has_credit(peer.claim_class)
+                && (2 * probes.window_count < self.window.get_size()
                     || self.iter_proven_peers().next().is_none())
-                && trials.in_flight_count < MAX_REQUESTS / 2
-                && trials.reserved_bytes + peer.response_limit <= MAX_TRIAL_RESERVED_BYTES
+                && probes.in_flight_count < MAX_REQUESTS / 2
+                && probes.reserved_bytes + peer.response_limit <= MAX_PROBE_RESERVED_BYTES
         } else {
             // A peer holds no more than remains free, so stalling peers never hold everything.
             own.in_flight_count < peer.get_window_share().min(free_count)
@@ -456,12 +456,12 @@ impl Scheduler {
             self.requests.entry(ticket).and_modify(|request| request.straggler_time = None);
         }
 
-        let (max_bytes, is_trial) = (peer.response_limit, peer.is_on_trial());
-        let latency_factor = STRAGGLER_LATENCY_FACTOR / if is_trial { 2 } else { 1 };
+        let (max_bytes, is_probe) = (peer.response_limit, peer.is_unproven());
+        let latency_factor = STRAGGLER_LATENCY_FACTOR / if is_probe { 2 } else { 1 };
         let straggler_age = (self.mean_latency * latency_factor).max(MIN_STRAGGLER_AGE);
         let ticket = Ticket(self.next_ticket);
         self.next_ticket += 1;
-        self.trial_credit.add_credit(peer.claim_class, -f64::from(is_trial));
+        self.probe_credit.add_credit(peer.claim_class, -f64::from(is_probe));
         self.selector.requested.insert(item);
         let request = Request {
             peer: id,
@@ -469,7 +469,7 @@ impl Scheduler {
             send_time: now,
             concurrency: own_load.in_flight_count + 1,
             reserved_bytes: max_bytes,
-            is_trial,
+            is_probe,
             claim_class: peer.claim_class,
             is_in_flight: true,
             straggler_time: Some(now + straggler_age),

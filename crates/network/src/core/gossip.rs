@@ -1,11 +1,11 @@
-//! Connects the relay to the transport and the live lane.
+//! Connects the relay to the transport and the live channel.
 
 use bytes::Bytes;
 use cassowary_types::p2p::{MessageId, Offense, PeerId, Topic, TrafficClass, Verdict};
 use metrics::counter;
 
 use super::{NetworkCore, RELAY_FRAME};
-use crate::lane::LaneId;
+use crate::channel::ChannelId;
 use crate::peers::Observation;
 use crate::quic::Record;
 use crate::relay::RelayAction;
@@ -74,7 +74,7 @@ impl NetworkCore {
         self.relay.run_timers(self.now);
         while let Some(action) = self.relay.poll_action() {
             match action {
-                RelayAction::Deliver(event) => self.push_event(LaneId::Live, event),
+                RelayAction::Deliver(event) => self.push_event(ChannelId::Live, event),
                 RelayAction::Send { peer, class, frame } => {
                     self.send_relay_frame(peer, class, frame)
                 }

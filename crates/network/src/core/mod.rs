@@ -20,7 +20,7 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 
 use self::peering::Phase;
 use self::requests::Requests;
-use crate::lane::{Backlog, LaneId};
+use crate::channel::{Backlog, ChannelId};
 use crate::limits::*;
 use crate::peers::{PeerManager, PeerManagerConfig, StoredPeer};
 use crate::quic::{self, ConnectionId, Crypto, Record, Transmit, Transport, TransportEvent};
@@ -46,9 +46,9 @@ pub struct CoreConfig {
     pub stored_peers: Vec<StoredPeer>,
     pub target_peer_count: usize,
     pub max_peer_count: usize,
-    /// Limit of the responses that the history lane sends, in Mbit/s.
+    /// Limit of the responses that the history channel sends, in Mbit/s.
     pub upload_mbit_s: Option<f64>,
-    /// Limit of the responses that the history lane receives, in Mbit/s.
+    /// Limit of the responses that the history channel receives, in Mbit/s.
     pub download_mbit_s: Option<f64>,
     /// The scheme of the votes that the relay aggregates.
     pub signature_scheme: SignatureScheme,
@@ -111,7 +111,7 @@ pub struct NetworkCore {
     requests: Requests,
     phases: BTreeMap<ConnectionId, Phase>,
     peers: BTreeMap<PeerId, Peer>,
-    /// Indexed by `LaneId`.
+    /// Indexed by `ChannelId`.
     backlogs: [Backlog; 2],
     name_queries: VecDeque<String>,
     peers_to_store: Option<Vec<StoredPeer>>,
@@ -185,15 +185,15 @@ impl NetworkCore {
         self.transport.handle_datagram(source, local_ip, bytes);
     }
 
-    pub fn handle_command(&mut self, lane: LaneId, command: NetworkCommand, now: Timestamp) {
+    pub fn handle_command(&mut self, channel: ChannelId, command: NetworkCommand, now: Timestamp) {
         self.set_time(now);
         match command {
             NetworkCommand::Subscribe(topic) => self.subscribe_topic(topic),
             NetworkCommand::Publish { topic, body } => self.publish_message(topic, body),
             NetworkCommand::ReportVerdict { id, verdict } => self.apply_verdict(id, verdict),
-            NetworkCommand::Request(request) => self.send_request(lane, request),
-            NetworkCommand::CancelRequest(id) => self.cancel_request(lane, id),
-            NetworkCommand::Respond { id, result } => self.send_response(lane, id, result),
+            NetworkCommand::Request(request) => self.send_request(channel, request),
+            NetworkCommand::CancelRequest(id) => self.cancel_request(channel, id),
+            NetworkCommand::Respond { id, result } => self.send_response(channel, id, result),
             NetworkCommand::ReportPeer { peer, offense, reason } => {
                 self.manager.report_peer(peer, offense, &reason, now);
             }
@@ -244,8 +244,8 @@ impl NetworkCore {
                 TransportEvent::ResponseEnded { stream, is_delivered } => {
                     self.handle_response_end((connection, stream), is_delivered);
                 }
-                TransportEvent::Response { peer, lane, id, result } => {
-                    self.handle_response(lane, id, peer, result);
+                TransportEvent::Response { peer, channel, id, result } => {
+                    self.handle_response(channel, id, peer, result);
                 }
                 TransportEvent::Closed(cause) => self.handle_close(connection, cause),
             }
@@ -270,8 +270,8 @@ impl NetworkCore {
         self.next_tick_at = self.now + interval;
         self.update_peers(interval);
         self.manager.handle_tick(self.now);
-        let is_lane_drained = self.backlogs[LaneId::Live as usize].count_events() == 0;
-        self.relay.expire_verdicts(is_lane_drained, self.now);
+        let is_channel_drained = self.backlogs[ChannelId::Live as usize].count_events() == 0;
+        self.relay.expire_verdicts(is_channel_drained, self.now);
         self.expire_inbound_requests();
         self.record_request_metrics();
         self.transport.record_metrics();
@@ -283,16 +283,16 @@ impl NetworkCore {
     }
 
     /// Events may be left unread. Gossip is then dropped and requests are refused at their limits.
-    pub fn poll_event(&mut self, lane: LaneId) -> Option<NetworkEvent> {
-        self.backlogs[lane as usize].pop_front()
+    pub fn poll_event(&mut self, channel: ChannelId) -> Option<NetworkEvent> {
+        self.backlogs[channel as usize].pop_front()
     }
 
-    pub fn count_events(&self, lane: LaneId) -> usize {
-        self.backlogs[lane as usize].count_events()
+    pub fn count_events(&self, channel: ChannelId) -> usize {
+        self.backlogs[channel as usize].count_events()
     }
 
-    fn push_event(&mut self, lane: LaneId, event: NetworkEvent) {
-        self.backlogs[lane as usize].push_back(event);
+    fn push_event(&mut self, channel: ChannelId, event: NetworkEvent) {
+        self.backlogs[channel as usize].push_back(event);
     }
 
     /// Returns a host name for the resolver, whose result goes to `handle_resolved_name`.

@@ -9,7 +9,7 @@ use metrics::counter;
 
 use super::{HELLO_FRAME, HELLO_REPLY_FRAME, NetworkCore, Peer};
 use crate::Direction;
-use crate::lane::LaneId;
+use crate::channel::ChannelId;
 use crate::limits::*;
 use crate::peers::{
     DialFailure, DialTarget, Handshake, Hello, HelloReply, Observation, PeerAction,
@@ -137,7 +137,7 @@ impl NetworkCore {
         }
     }
 
-    /// Returns false if a lane has stopped reading, so that more peer events must not be queued.
+    /// Returns false if a channel has stopped reading, so that more peer events must not be queued.
     fn can_queue_peer_events(&self) -> bool {
         self.backlogs.iter().all(|backlog| backlog.count_events() < MAX_BACKLOG_EVENTS)
     }
@@ -242,7 +242,7 @@ impl NetworkCore {
     }
 
     fn broadcast_event(&mut self, event: &NetworkEvent) {
-        LaneId::ALL.into_iter().for_each(|lane| self.push_event(lane, event.clone()));
+        ChannelId::ALL.into_iter().for_each(|channel| self.push_event(channel, event.clone()));
     }
 
     /// Counts messages against the peer's rate limit.

@@ -1,4 +1,4 @@
-//! Routes requests and responses between the lanes and the transport, within each lane's limits.
+//! Routes requests and responses between the channels and the transport, within each channel's limits.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,17 +9,17 @@ use metrics::{counter, gauge};
 use quinn_proto::StreamId;
 
 use super::NetworkCore;
-use crate::lane::LaneId;
+use crate::channel::ChannelId;
 use crate::limits::*;
 use crate::peers::Observation;
 use crate::quic::{ConnectionId, Queue, Record, Request};
 
-/// Indexed by the `Record::kind` of a request: its service, which lane answers, and in which queue.
-const SERVICES: [(Service, LaneId, Queue); 4] = [
-    (Service::Chain, LaneId::Live, Queue::Repair),
-    (Service::FinalizedBlocks, LaneId::History, Queue::FinalizedBlocks),
-    (Service::History, LaneId::History, Queue::History),
-    (Service::Checkpoint, LaneId::History, Queue::FinalizedBlocks),
+/// Indexed by the `Record::kind` of a request: its service, which channel answers, and in which queue.
+const SERVICES: [(Service, ChannelId, Queue); 4] = [
+    (Service::Chain, ChannelId::Live, Queue::Repair),
+    (Service::FinalizedBlocks, ChannelId::History, Queue::FinalizedBlocks),
+    (Service::History, ChannelId::History, Queue::History),
+    (Service::Checkpoint, ChannelId::History, Queue::FinalizedBlocks),
 ];
 /// Indexed by the `Record::kind` of a response.
 const STATUSES: [Result<(), Refusal>; 5] = [
@@ -52,10 +52,10 @@ struct Transfer {
     unsent_bytes: usize,
 }
 
-/// It counts against the limits until its lane has answered, also if the peer cancels or reconnects.
+/// It counts against the limits until its channel has answered, also if the peer cancels or reconnects.
 struct InboundRequest {
     peer: PeerId,
-    lane: LaneId,
+    channel: ChannelId,
     queue: Queue,
     /// `None` once the stream has ended.
     stream: Option<Stream>,
@@ -67,35 +67,35 @@ struct InboundRequest {
 pub(super) struct Requests {
     inbound: BTreeMap<InboundId, InboundRequest>,
     last_inbound_id: u64,
-    /// Indexed by `LaneId`.
+    /// Indexed by `ChannelId`.
     outbound_counts: [usize; 2],
-    /// The history lane's outbound requests that allow more than `SMALL_RESPONSE_BYTES`.
+    /// The history channel's outbound requests that allow more than `SMALL_RESPONSE_BYTES`.
     downloads: BTreeSet<RequestId>,
     /// The time of the next `NetworkEvent::LinkLoad`.
     pub next_report_at: Option<Timestamp>,
 }
 
 impl Requests {
-    fn remove_outbound_request(&mut self, lane: LaneId, id: RequestId) {
-        self.outbound_counts[lane as usize] -= 1;
-        if lane == LaneId::History {
+    fn remove_outbound_request(&mut self, channel: ChannelId, id: RequestId) {
+        self.outbound_counts[channel as usize] -= 1;
+        if channel == ChannelId::History {
             self.downloads.remove(&id);
         }
     }
 
-    /// Returns the requests and the response bytes of a lane, for one peer or for all.
-    fn get_usage(&self, lane: LaneId, peer: Option<PeerId>) -> (usize, usize) {
+    /// Returns the requests and the response bytes of a channel, for one peer or for all.
+    fn get_usage(&self, channel: ChannelId, peer: Option<PeerId>) -> (usize, usize) {
         let requests = self.inbound.values();
         let requests =
-            requests.filter(|it| it.lane == lane && peer.is_none_or(|peer| it.peer == peer));
+            requests.filter(|it| it.channel == channel && peer.is_none_or(|peer| it.peer == peer));
         let transfers = requests.clone().filter_map(|request| request.transfer.as_ref());
         (requests.count(), transfers.map(|transfer| transfer.byte_count).sum())
     }
 
     /// Returns the large response with the lowest rate, of those that have had time to show one.
-    fn find_slowest_transfer(&self, lane: LaneId, now: Timestamp) -> Option<InboundId> {
+    fn find_slowest_transfer(&self, channel: ChannelId, now: Timestamp) -> Option<InboundId> {
         let rates = self.inbound.iter().filter_map(|(id, request)| {
-            let transfer = request.transfer.as_ref().filter(|_| request.lane == lane)?;
+            let transfer = request.transfer.as_ref().filter(|_| request.channel == channel)?;
             let sent_bytes = transfer.byte_count.saturating_sub(transfer.unsent_bytes);
             let age = now - transfer.started_at;
             (transfer.byte_count > SMALL_RESPONSE_BYTES && age >= RESPONSE_GRACE_PERIOD)
@@ -106,9 +106,9 @@ impl Requests {
 }
 
 impl NetworkCore {
-    pub(super) fn send_request(&mut self, lane: LaneId, request: OutboundRequest) {
+    pub(super) fn send_request(&mut self, channel: ChannelId, request: OutboundRequest) {
         let OutboundRequest { id, peer, service, body, max_response_bytes, timeout } = request;
-        let count = &mut self.requests.outbound_counts[lane as usize];
+        let count = &mut self.requests.outbound_counts[channel as usize];
         let error = match self.peers.get(&peer) {
             _ if body.len() > MAX_REQUEST_BYTES => Refusal::InvalidRequest.into(),
             None => RequestError::Disconnected,
@@ -118,10 +118,10 @@ impl NetworkCore {
                     SERVICES.iter().take_while(|(other, ..)| *other != service).count() as u8;
                 let (record, has_priority) = (Record { kind, body }, service != Service::History);
                 let request =
-                    Request { lane, id, record, max_response_bytes, timeout, has_priority };
+                    Request { channel, id, record, max_response_bytes, timeout, has_priority };
                 if self.transport.send_request(state.connection, request) {
                     *count += 1;
-                    if lane == LaneId::History && max_response_bytes > SMALL_RESPONSE_BYTES {
+                    if channel == ChannelId::History && max_response_bytes > SMALL_RESPONSE_BYTES {
                         self.requests.downloads.insert(id);
                         self.schedule_link_load();
                     }
@@ -130,7 +130,7 @@ impl NetworkCore {
                 RequestError::Disconnected
             }
         };
-        self.deliver_response(lane, id, peer, Err(error));
+        self.deliver_response(channel, id, peer, Err(error));
     }
 
     fn schedule_link_load(&mut self) {
@@ -143,35 +143,35 @@ impl NetworkCore {
         }
         let is_downloading = !self.requests.downloads.is_empty();
         let load = self.transport.measure_load(is_downloading);
-        // Reports would otherwise pile up in a stopped lane.
-        if self.count_events(LaneId::History) < MAX_INBOUND_REQUESTS {
-            self.push_event(LaneId::History, NetworkEvent::LinkLoad(load));
+        // Reports would otherwise pile up in a stopped channel.
+        if self.count_events(ChannelId::History) < MAX_INBOUND_REQUESTS {
+            self.push_event(ChannelId::History, NetworkEvent::LinkLoad(load));
         }
-        if is_downloading || self.requests.get_usage(LaneId::History, None).1 > 0 {
+        if is_downloading || self.requests.get_usage(ChannelId::History, None).1 > 0 {
             self.schedule_link_load();
         }
     }
 
-    pub(super) fn cancel_request(&mut self, lane: LaneId, id: RequestId) {
-        if self.transport.cancel_request(lane, id) {
-            self.requests.remove_outbound_request(lane, id);
+    pub(super) fn cancel_request(&mut self, channel: ChannelId, id: RequestId) {
+        if self.transport.cancel_request(channel, id) {
+            self.requests.remove_outbound_request(channel, id);
         }
     }
 
     pub(super) fn handle_response(
         &mut self,
-        lane: LaneId,
+        channel: ChannelId,
         id: RequestId,
         peer: PeerId,
         result: Result<Record, RequestError>,
     ) {
-        self.requests.remove_outbound_request(lane, id);
-        self.deliver_response(lane, id, peer, result.and_then(decode_response));
+        self.requests.remove_outbound_request(channel, id);
+        self.deliver_response(channel, id, peer, result.and_then(decode_response));
     }
 
     fn deliver_response(
         &mut self,
-        lane: LaneId,
+        channel: ChannelId,
         id: RequestId,
         peer: PeerId,
         result: Result<Bytes, RequestError>,
@@ -183,16 +183,21 @@ impl NetworkCore {
             Err(RequestError::Timeout) => ("timeout", Some(Observation::Timeout)),
             Err(RequestError::Malformed) => ("malformed", Some(Observation::BrokenClaim)),
         };
-        counter!("cassowary_requests_total", "lane" => lane.get_name(), "outcome" => outcome)
+        counter!("cassowary_requests_total", "lane" => channel.get_name(), "outcome" => outcome)
             .increment(1);
-        self.record_request_outcome(lane, peer, observation);
-        self.push_event(lane, NetworkEvent::Response { id, peer, result });
+        self.record_request_outcome(channel, peer, observation);
+        self.push_event(channel, NetworkEvent::Response { id, peer, result });
     }
 
-    fn record_request_outcome(&mut self, lane: LaneId, peer: PeerId, outcome: Option<Observation>) {
-        match (outcome, lane) {
-            (Some(it), LaneId::Live) => self.manager.record_observation(peer, it, self.now),
-            (Some(it), LaneId::History) => {
+    fn record_request_outcome(
+        &mut self,
+        channel: ChannelId,
+        peer: PeerId,
+        outcome: Option<Observation>,
+    ) {
+        match (outcome, channel) {
+            (Some(it), ChannelId::Live) => self.manager.record_observation(peer, it, self.now),
+            (Some(it), ChannelId::History) => {
                 self.manager.record_observation(peer, it.adjust_for_history(), self.now)
             }
             (None, _) => {}
@@ -211,18 +216,18 @@ impl NetworkCore {
     pub(super) fn handle_request(&mut self, stream: Stream, Record { kind, body }: Record) {
         let Some(peer) = self.get_admitted_peer(stream.0) else { return };
         self.charge_messages(peer, 1);
-        let Some(&(service, lane, queue)) = SERVICES.get(usize::from(kind)) else {
+        let Some(&(service, channel, queue)) = SERVICES.get(usize::from(kind)) else {
             return self.refuse_request(stream, Refusal::InvalidRequest);
         };
         // A peer sends its next requests before it acknowledges the last responses.
         let unanswered = self.requests.inbound.values().filter(|it| it.transfer.is_none());
-        let peer_count = unanswered.filter(|it| (it.peer, it.lane) == (peer, lane)).count();
+        let peer_count = unanswered.filter(|it| (it.peer, it.channel) == (peer, channel)).count();
         // The last quarter is kept for peers that have no unanswered request.
         let total_limit = MAX_INBOUND_REQUESTS * if peer_count == 0 { 4 } else { 3 } / 4;
         if peer_count >= MAX_INBOUND_REQUESTS_PER_PEER
-            || self.requests.get_usage(lane, None).0 >= total_limit
-            // Requests that expire unanswered would otherwise pile up in a stopped lane.
-            || self.backlogs[lane as usize].count_control_events() >= MAX_INBOUND_REQUESTS
+            || self.requests.get_usage(channel, None).0 >= total_limit
+            // Requests that expire unanswered would otherwise pile up in a stopped channel.
+            || self.backlogs[channel as usize].count_control_events() >= MAX_INBOUND_REQUESTS
         {
             counter!("cassowary_inbound_requests_refused_total", "limit" => "count").increment(1);
             return self.refuse_request(stream, Refusal::Busy);
@@ -230,23 +235,28 @@ impl NetworkCore {
         self.requests.last_inbound_id += 1;
         let (id, deadline) = (InboundId(self.requests.last_inbound_id), self.now + ANSWER_TIMEOUT);
         let request =
-            InboundRequest { peer, lane, queue, stream: Some(stream), transfer: None, deadline };
+            InboundRequest { peer, channel, queue, stream: Some(stream), transfer: None, deadline };
         self.requests.inbound.insert(id, request);
-        self.push_event(lane, NetworkEvent::Request { id, peer, service, body });
+        self.push_event(channel, NetworkEvent::Request { id, peer, service, body });
     }
 
     /// Returns whether a body of `byte_count` fits the limits, at the expense of the slowest readers.
-    fn reserve_serving_bytes(&mut self, lane: LaneId, peer: PeerId, byte_count: usize) -> bool {
+    fn reserve_serving_bytes(
+        &mut self,
+        channel: ChannelId,
+        peer: PeerId,
+        byte_count: usize,
+    ) -> bool {
         let is_over = |requests: &Requests, peer, limit| {
-            let (_, used) = requests.get_usage(lane, peer);
+            let (_, used) = requests.get_usage(channel, peer);
             byte_count.min(used) > SMALL_RESPONSE_BYTES && used + byte_count > limit
         };
         if is_over(&self.requests, Some(peer), MAX_SERVING_BYTES_PER_PEER) {
             return false;
         }
-        let limit = SERVING_POOL.get_limit(self.requests.get_usage(lane, None).1, byte_count);
+        let limit = SERVING_POOL.get_limit(self.requests.get_usage(channel, None).1, byte_count);
         while is_over(&self.requests, None, limit) {
-            let Some(id) = self.requests.find_slowest_transfer(lane, self.now) else {
+            let Some(id) = self.requests.find_slowest_transfer(channel, self.now) else {
                 return false;
             };
             self.abort_inbound_request(id, None);
@@ -256,7 +266,7 @@ impl NetworkCore {
 
     pub(super) fn send_response(
         &mut self,
-        lane: LaneId,
+        channel: ChannelId,
         id: InboundId,
         mut result: Result<Bytes, Refusal>,
     ) {
@@ -264,7 +274,7 @@ impl NetworkCore {
         let request = self.requests.inbound.get(&id).filter(|request| request.transfer.is_none());
         if let Some(&InboundRequest { peer, queue, stream, .. }) = request {
             let byte_count = result.as_ref().map_or(0, Bytes::len);
-            if stream.is_some() && !self.reserve_serving_bytes(lane, peer, byte_count) {
+            if stream.is_some() && !self.reserve_serving_bytes(channel, peer, byte_count) {
                 counter!("cassowary_inbound_requests_refused_total", "limit" => "bytes")
                     .increment(1);
                 result = Err(Refusal::Busy);
@@ -278,7 +288,7 @@ impl NetworkCore {
                 request.transfer =
                     Some(Transfer { byte_count, started_at: self.now, unsent_bytes: byte_count });
                 request.deadline = self.now + RESPONSE_STALL_TIMEOUT;
-                if lane == LaneId::History && byte_count > SHORT_RESPONSE_BYTES {
+                if channel == ChannelId::History && byte_count > SHORT_RESPONSE_BYTES {
                     self.schedule_link_load();
                 }
                 return;
@@ -286,16 +296,16 @@ impl NetworkCore {
             self.requests.inbound.remove(&id);
         }
         if has_body {
-            self.push_event(lane, NetworkEvent::ResponseFinished(id));
+            self.push_event(channel, NetworkEvent::ResponseFinished(id));
         }
     }
 
     fn finish_inbound_request(&mut self, id: InboundId, observation: Option<Observation>) {
-        if let Some(InboundRequest { peer, lane, transfer: Some(_), .. }) =
+        if let Some(InboundRequest { peer, channel, transfer: Some(_), .. }) =
             self.requests.inbound.remove(&id)
         {
-            self.record_request_outcome(lane, peer, observation);
-            self.push_event(lane, NetworkEvent::ResponseFinished(id));
+            self.record_request_outcome(channel, peer, observation);
+            self.push_event(channel, NetworkEvent::ResponseFinished(id));
         }
     }
 
@@ -357,15 +367,15 @@ impl NetworkCore {
     }
 
     pub(super) fn record_request_metrics(&self) {
-        for lane in LaneId::ALL {
-            let (request_count, byte_count) = self.requests.get_usage(lane, None);
+        for channel in ChannelId::ALL {
+            let (request_count, byte_count) = self.requests.get_usage(channel, None);
             for (name, value) in [
-                ("cassowary_outbound_requests", self.requests.outbound_counts[lane as usize]),
+                ("cassowary_outbound_requests", self.requests.outbound_counts[channel as usize]),
                 ("cassowary_inbound_requests", request_count),
                 ("cassowary_serving_bytes", byte_count),
-                ("cassowary_network_queued_events", self.count_events(lane)),
+                ("cassowary_network_queued_events", self.count_events(channel)),
             ] {
-                gauge!(name, "lane" => lane.get_name()).set(value as f64);
+                gauge!(name, "lane" => channel.get_name()).set(value as f64);
             }
         }
     }

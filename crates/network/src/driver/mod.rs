@@ -1,4 +1,4 @@
-//! Gives a `NetworkCore` its sockets, its clock and the lanes' channels.
+//! Gives a `NetworkCore` its sockets, its clock and its channels.
 
 mod sockets;
 
@@ -19,8 +19,8 @@ use crate::hooks::HookedLink;
 use crate::limits::{COMMAND_CHANNEL_CAPACITY, EVENT_CHANNEL_CAPACITY};
 use crate::peer_io::PeerIo;
 use crate::{
-    CoreConfig, DeadlineTimer, DeferrableWaker, Lane, LaneId, Lanes, NetworkCore, NetworkOptions,
-    Transmit, defer_wakeups,
+    Channel, ChannelId, CoreConfig, DeadlineTimer, DeferrableWaker, NetworkChannels, NetworkCore,
+    NetworkOptions, Transmit, defer_wakeups,
 };
 
 /// Batches of packets after which the driver looks for new input, which may be more urgent.
@@ -46,7 +46,7 @@ impl Clock {
     }
 }
 
-struct LaneChannels {
+struct ChannelEnd {
     commands: mpsc::Receiver<NetworkCommand>,
     events: PollSender<NetworkEvent>,
 }
@@ -58,8 +58,8 @@ pub(crate) struct Driver {
     send_buffer: Vec<u8>,
     /// The transmission in `send_buffer`, and the bytes of it that the socket has taken.
     unsent: Option<(Transmit, usize)>,
-    /// Indexed by `LaneId`.
-    lanes: [LaneChannels; 2],
+    /// Indexed by `ChannelId`.
+    channels: [ChannelEnd; 2],
     command_waker: DeferrableWaker,
     peer_io: PeerIo,
     timer: DeadlineTimer,
@@ -77,12 +77,12 @@ impl Driver {
         config: CoreConfig,
         options: &NetworkOptions,
         sockets: Sockets,
-    ) -> io::Result<(Self, Lanes)> {
-        let [(live_channels, live), (history_channels, history)] = LaneId::ALL.map(|_| {
+    ) -> io::Result<(Self, NetworkChannels)> {
+        let [(live_end, live), (history_end, history)] = ChannelId::ALL.map(|_| {
             let (command_sender, commands) = mpsc::channel(COMMAND_CHANNEL_CAPACITY);
             let (event_sender, events) = mpsc::channel(EVENT_CHANNEL_CAPACITY);
-            let channels = LaneChannels { commands, events: PollSender::new(event_sender) };
-            (channels, Lane { commands: command_sender, events })
+            let end = ChannelEnd { commands, events: PollSender::new(event_sender) };
+            (end, Channel { commands: command_sender, events })
         });
         let clock = Clock { origin: Instant::now(), origin_time: read_system_time() };
         let core = Arc::new(Mutex::new(NetworkCore::new(config, clock.origin_time)));
@@ -91,7 +91,7 @@ impl Driver {
             sockets,
             send_buffer: Vec::new(),
             unsent: None,
-            lanes: [live_channels, history_channels],
+            channels: [live_end, history_end],
             command_waker: DeferrableWaker::default(),
             peer_io: PeerIo::new(options.peer_file.clone()),
             timer: DeadlineTimer::new()?,
@@ -101,7 +101,7 @@ impl Driver {
             #[cfg(feature = "testing")]
             link: options.hooks.datagram_hook.clone().map(HookedLink::new),
         };
-        Ok((driver, Lanes { live, history }))
+        Ok((driver, NetworkChannels { live, history }))
     }
 
     pub fn get_core(&self) -> Arc<Mutex<NetworkCore>> {
@@ -190,12 +190,12 @@ impl Driver {
         let (now, context) =
             (self.clock.read_time(), &mut self.command_waker.wrap_context(context));
         let mut has_more = false;
-        for (lane, channels) in LaneId::ALL.into_iter().zip(&mut self.lanes) {
+        for (channel, end) in ChannelId::ALL.into_iter().zip(&mut self.channels) {
             let mut remaining_count = EVENT_CHANNEL_CAPACITY;
             while remaining_count > 0
-                && let Poll::Ready(Some(command)) = channels.commands.poll_recv(context)
+                && let Poll::Ready(Some(command)) = end.commands.poll_recv(context)
             {
-                core.handle_command(lane, command, now);
+                core.handle_command(channel, command, now);
                 remaining_count -= 1;
             }
             has_more |= remaining_count == 0;
@@ -205,12 +205,12 @@ impl Driver {
 
     /// Moves events into the channels while they have capacity, and discards those of a closed one.
     fn deliver_events(&mut self, core: &mut NetworkCore, context: &mut Context<'_>) {
-        for (lane, channels) in LaneId::ALL.into_iter().zip(&mut self.lanes) {
-            while core.count_events(lane) > 0
-                && let Poll::Ready(result) = channels.events.poll_reserve(context)
+        for (channel, end) in ChannelId::ALL.into_iter().zip(&mut self.channels) {
+            while core.count_events(channel) > 0
+                && let Poll::Ready(result) = end.events.poll_reserve(context)
             {
-                if let (Some(event), Ok(())) = (core.poll_event(lane), result) {
-                    channels.events.send_item(event).ok();
+                if let (Some(event), Ok(())) = (core.poll_event(channel), result) {
+                    end.events.send_item(event).ok();
                 }
             }
         }

@@ -1,7 +1,7 @@
 //! Admits connections and evicts peers.
 //!
-//! What a peer claims can get it a *trial*: a short time in one of a few slots beyond
-//! `max_peer_count`. A trial evicts nobody. Afterwards the peer stays only if what it has done
+//! What a peer claims can get it a *lease*: a short time in one of a few slots beyond
+//! `max_peer_count`. A lease evicts nobody. Afterwards the peer stays only if what it has done
 //! ranks it above another peer.
 
 use std::cmp::Reverse;
@@ -35,7 +35,7 @@ pub(super) enum Purpose {
 }
 
 #[derive(Clone, Copy)]
-pub(super) struct Trial {
+pub(super) struct Lease {
     purpose: Purpose,
     ends_at: Timestamp,
 }
@@ -47,7 +47,7 @@ pub(super) struct Admission {
     pub direction: Direction,
     pub need: Option<Need>,
     pub is_repair: bool,
-    pub trial: Option<Trial>,
+    pub lease: Option<Lease>,
     pub sent_record: PeerRecord,
 }
 
@@ -76,12 +76,12 @@ impl PeerManager {
             (Purpose::Checkpoint, hello.needs_checkpoint() && is_complete),
             (Purpose::History, hello.needs_history && self.record.has_history()),
         ];
-        let trial = self.select_trial(&purposes, Direction::Inbound, &record, now);
+        let lease = self.select_lease(&purposes, Direction::Inbound, &record, now);
         let occupied_count = self.connections.len() + self.count_reserved_slots(now);
-        // Other identities can hold all trials. A lost peer then competes with its old rank.
+        // Other identities can hold all leases. A lost peer then competes with its old rank.
         let has_capacity = self.is_connected(peer)
             || is_repair
-            || trial.is_some()
+            || lease.is_some()
             || occupied_count < self.config.max_peer_count;
         let admission = Admission {
             record,
@@ -89,7 +89,7 @@ impl PeerManager {
             direction: Direction::Inbound,
             need: None,
             is_repair,
-            trial,
+            lease,
             sent_record: self.create_record(remote_address),
         };
         let is_accepted = !hello.is_query && has_capacity && self.admit_peer(admission, now);
@@ -100,14 +100,14 @@ impl PeerManager {
         self.create_reply(peer, remote_address, hello, is_accepted)
     }
 
-    /// Returns a trial for the first of `purposes` that applies and has a free slot.
-    pub(super) fn select_trial(
+    /// Returns a lease for the first of `purposes` that applies and has a free slot.
+    pub(super) fn select_lease(
         &self,
         purposes: &[(Purpose, bool)],
         direction: Direction,
         record: &PeerRecord,
         now: Timestamp,
-    ) -> Option<Trial> {
+    ) -> Option<Lease> {
         let has_free_slot = |purpose| {
             let slot_count = match purpose {
                 Purpose::Checkpoint => self.config.max_peer_count / 2,
@@ -115,30 +115,30 @@ impl PeerManager {
                     if direction == Direction::Inbound
                         && record.get_history() == HistoryCoverage::Complete =>
                 {
-                    MAX_COMPLETE_HISTORY_TRIALS
+                    MAX_COMPLETE_HISTORY_LEASES
                 }
-                _ => MAX_TRIALS_PER_PURPOSE,
+                _ => MAX_LEASES_PER_PURPOSE,
             };
             // This node's own search for history must not close it to the searches of others.
             let connections = (self.connections.values())
                 .filter(|it| purpose != Purpose::History || it.direction == direction);
-            let trials = connections.filter_map(|connection| connection.trial);
-            trials.filter(|trial| trial.purpose == purpose).count() < slot_count
+            let leases = connections.filter_map(|connection| connection.lease);
+            leases.filter(|lease| lease.purpose == purpose).count() < slot_count
         };
         let &(purpose, _) = purposes.iter().find(|(it, applies)| *applies && has_free_slot(*it))?;
         let duration = match purpose {
-            Purpose::Checkpoint => CHECKPOINT_TRIAL_DURATION,
+            Purpose::Checkpoint => CHECKPOINT_LEASE_DURATION,
             Purpose::History if self.record.get_history() != HistoryCoverage::Complete => {
-                BACKFILL_TRIAL_DURATION
+                BACKFILL_LEASE_DURATION
             }
-            _ => self.config.slot_duration * TRIAL_SLOTS,
+            _ => self.config.slot_duration * LEASE_SLOTS,
         };
-        Some(Trial { purpose, ends_at: now + duration })
+        Some(Lease { purpose, ends_at: now + duration })
     }
 
     /// Adds the connection unless its peer is refused or an existing connection takes precedence.
     pub(super) fn admit_peer(&mut self, admission: Admission, now: Timestamp) -> bool {
-        let Admission { record, remote_address, direction, need, is_repair, trial, sent_record } =
+        let Admission { record, remote_address, direction, need, is_repair, lease, sent_record } =
             admission;
         let peer = record.get_peer();
         let existing = self.connections.get_mut(&peer);
@@ -149,8 +149,8 @@ impl PeerManager {
         // Of two simultaneous dials, both sides keep the lower identity's. In any other case the
         // dialer believes that the existing connection is dead, so the new one replaces it.
         let is_dialer_lower = (direction == Direction::Outbound) == (self.config.local_peer < peer);
-        // A new connection does not renew a trial.
-        let trial = existing.as_ref().map_or(trial, |existing| existing.trial);
+        // A new connection does not renew a lease.
+        let lease = existing.as_ref().map_or(lease, |existing| existing.lease);
         if let Some(existing) = existing
             && now < existing.connected_at + SIMULTANEOUS_DIAL_WINDOW
             && existing.direction != direction
@@ -169,7 +169,7 @@ impl PeerManager {
             remote_address,
             direction,
             need,
-            trial,
+            lease,
             is_repair,
             connected_at: now,
             first_connected_at,
@@ -186,12 +186,12 @@ impl PeerManager {
     }
 
     fn count_regular_peers(&self) -> usize {
-        self.connections.values().filter(|connection| connection.trial.is_none()).count()
+        self.connections.values().filter(|connection| connection.lease.is_none()).count()
     }
 
-    pub(super) fn end_trials(&mut self, now: Timestamp) {
+    pub(super) fn end_leases(&mut self, now: Timestamp) {
         for connection in self.connections.values_mut() {
-            connection.trial.take_if(|trial| now >= trial.ends_at);
+            connection.lease.take_if(|lease| now >= lease.ends_at);
         }
         self.evict_excess_peers(now);
     }
@@ -208,7 +208,7 @@ impl PeerManager {
     fn find_lowest_ranking_peer(&self) -> Option<PeerId> {
         let scarce_subnets = self.get_subnets_below(SUBNET_PEER_COUNT + 1);
         let are_random_peers_scarce = self.count_random_peers() <= self.get_random_target();
-        let regular_peers = self.connections.iter().filter(|(_, it)| it.trial.is_none());
+        let regular_peers = self.connections.iter().filter(|(_, it)| it.lease.is_none());
         let lowest = regular_peers.min_by_key(|(peer, it)| {
             let score = self.known_peers.get(**peer).map_or(0, |state| state.score);
             (

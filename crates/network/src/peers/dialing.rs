@@ -134,7 +134,7 @@ impl PeerManager {
             direction: Direction::Outbound,
             need,
             is_repair: hello.is_reconnecting,
-            trial: self.select_trial(&purposes, Direction::Outbound, &record, now),
+            lease: self.select_lease(&purposes, Direction::Outbound, &record, now),
             sent_record: hello.record,
         };
         let is_admitted = reply.is_accepted && !hello.is_query && self.admit_peer(admission, now);

@@ -7,16 +7,16 @@ use std::time::Duration;
 pub const DEFAULT_TARGET_PEER_COUNT: u16 = 16;
 /// A node's `max_peer_count` as a multiple of its `target_peer_count`.
 pub const MAX_PEER_COUNT_FACTOR: usize = 3;
-/// Connections on trial beyond `max_peer_count`, for each purpose. Trials for a
+/// Connections with a lease beyond `max_peer_count`, for each purpose. Leases for a
 /// checkpoint are limited to half of `max_peer_count` instead.
-pub const MAX_TRIALS_PER_PURPOSE: usize = 8;
-pub const TRIAL_SLOTS: u32 = 4;
+pub const MAX_LEASES_PER_PURPOSE: usize = 8;
+pub const LEASE_SLOTS: u32 = 4;
 /// Covers the download of one state.
-pub const CHECKPOINT_TRIAL_DURATION: Duration = Duration::from_secs(8);
-/// The trial for history at a node that is backfilling. It covers a first transfer.
-pub const BACKFILL_TRIAL_DURATION: Duration = Duration::from_secs(4);
-/// A peer that advertises every chunk gets a trial for history only while fewer are running.
-pub const MAX_COMPLETE_HISTORY_TRIALS: usize = 2;
+pub const CHECKPOINT_LEASE_DURATION: Duration = Duration::from_secs(8);
+/// The lease for history at a node that is backfilling. It covers a first transfer.
+pub const BACKFILL_LEASE_DURATION: Duration = Duration::from_secs(4);
+/// A peer that advertises every chunk gets a lease for history only while fewer are running.
+pub const MAX_COMPLETE_HISTORY_LEASES: usize = 2;
 pub const MAX_PROTECTED_PEERS: usize = 16;
 /// Below the 30 s after which many NATs drop an idle UDP mapping.
 pub const MAX_PING_INTERVAL: Duration = Duration::from_secs(24);

@@ -110,7 +110,7 @@ pub struct Hello {
     pub record: PeerRecord,
     /// The dialer asks only for the reply, and closes the connection after it.
     pub is_query: bool,
-    /// The sender had lost this peer, or could not reach it, and asks for a trial.
+    /// The sender had lost this peer, or could not reach it, and asks for a lease.
     pub is_reconnecting: bool,
     /// False if the sender only announces a changed record.
     pub needs_hints: bool,

@@ -34,7 +34,7 @@ use metrics::{counter, gauge};
 use rand::SeedableRng;
 use rand_xoshiro::Xoshiro256PlusPlus;
 
-use self::admission::Trial;
+use self::admission::Lease;
 use self::boot_nodes::BootNode;
 use self::dialing::Dial;
 pub use self::dialing::{DialFailure, DialTarget};
@@ -102,7 +102,7 @@ struct Connection {
     /// Why this node picked the peer, or `None` if it did not. A redial keeps the value, since a
     /// peer that dialled this node can cause one by closing its connection.
     need: Option<Need>,
-    trial: Option<Trial>,
+    lease: Option<Lease>,
     /// By this node's own memory, the connection repairs a lost link.
     is_repair: bool,
     connected_at: Timestamp,
@@ -172,7 +172,7 @@ impl PeerManager {
 
     pub fn handle_tick(&mut self, now: Timestamp) {
         self.lift_bans(now);
-        self.end_trials(now);
+        self.end_leases(now);
         if now >= self.next_slot_at {
             self.next_slot_at = now + self.config.slot_duration;
             self.decay_scores();
@@ -281,9 +281,9 @@ impl PeerManager {
         self.connections.contains_key(&peer)
     }
 
-    /// Returns true if `peer` has repaired a lost link within the last `TRIAL_SLOTS`.
+    /// Returns true if `peer` has repaired a lost link within the last `LEASE_SLOTS`.
     pub fn is_reconnected(&self, peer: PeerId, now: Timestamp) -> bool {
-        let duration = self.config.slot_duration * TRIAL_SLOTS;
+        let duration = self.config.slot_duration * LEASE_SLOTS;
         self.connections
             .get(&peer)
             .is_some_and(|it| it.is_repair && now < it.connected_at + duration)

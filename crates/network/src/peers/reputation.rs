@@ -35,7 +35,7 @@ pub enum Observation {
 }
 
 impl Observation {
-    /// Returns what this observation counts as if its request was one of the history lane.
+    /// Returns what this observation counts as if its request was one of the history channel.
     pub fn adjust_for_history(self) -> Self {
         match self {
             Self::Transfer { byte_count: ..MIN_HISTORY_TRANSFER_BYTES } => Self::Announcement,

@@ -118,7 +118,7 @@ impl PeerManager {
         }
         if !self.search.needs_history(now) {
             self.reset_boot_queries();
-            // A node that was full may grant a trial for this need.
+            // A node that was full may grant a lease for this need.
             self.known_peers.forget_refusals();
         }
         let search = &mut self.search;
@@ -242,7 +242,7 @@ impl PeerManager {
         }
         let scarce_subnets = self.get_subnets_below(SUBNET_PEER_COUNT + 1);
         let surplus_connections = self.connections.iter().filter(|(peer, it)| {
-            let is_in_use = it.is_protected || it.is_provider || it.is_child || it.trial.is_some();
+            let is_in_use = it.is_protected || it.is_provider || it.is_child || it.lease.is_some();
             let is_needed = match it.need {
                 None => it.direction == Direction::Inbound,
                 Some(Need::BootNode) => true,

@@ -1,4 +1,4 @@
-//! Measures what bulk transfers do to this node's own link, for the lane that starts them.
+//! Measures what bulk transfers do to this node's own link, for the channel that starts them.
 
 use std::time::Duration;
 

@@ -43,7 +43,7 @@ use self::scheduler::Scheduler;
 pub use self::scheduler::Transmit;
 pub use self::sender::Queue;
 use self::uplink::Uplink;
-use crate::lane::LaneId;
+use crate::channel::ChannelId;
 use crate::limits::*;
 
 /// Never reused.
@@ -87,7 +87,7 @@ pub enum TransportEvent {
     },
     Response {
         peer: PeerId,
-        lane: LaneId,
+        channel: ChannelId,
         id: RequestId,
         result: Result<Record, RequestError>,
     },

@@ -10,7 +10,7 @@ use super::connection::{Connection, Events, ReadEnd, read_stream};
 use super::record::{Record, RecordReader};
 use super::sender::Queue;
 use super::{ConnectionId, Transport, TransportEvent};
-use crate::lane::LaneId;
+use crate::channel::ChannelId;
 use crate::limits::*;
 
 /// Longer timeouts are shortened to it, so that adding one to the clock cannot overflow.
@@ -20,7 +20,7 @@ const CAPPED_READ_DURATION: Duration = Duration::from_millis(5);
 const PRIORITY_WEIGHT: usize = 16;
 
 pub struct Request {
-    pub lane: LaneId,
+    pub channel: ChannelId,
     pub id: RequestId,
     pub record: Record,
     pub max_response_bytes: usize,
@@ -41,7 +41,7 @@ struct OpenRequest {
 #[derive(Default)]
 pub struct Requests {
     open: BTreeMap<StreamId, OpenRequest>,
-    /// Indexed by `LaneId`. A request waits for a stream, and times out if no earlier one progresses.
+    /// Indexed by `ChannelId`. A request waits for a stream, and times out if no earlier one progresses.
     waiting: [VecDeque<(Request, Instant)>; 2],
     progressed_at: [Option<Instant>; 2],
     readable: Vec<StreamId>,
@@ -59,7 +59,7 @@ impl Requests {
     }
 
     fn get_waiting_deadline(&self, (request, queued_at): &(Request, Instant)) -> Instant {
-        let progressed_at = self.progressed_at[request.lane as usize];
+        let progressed_at = self.progressed_at[request.channel as usize];
         progressed_at.map_or(*queued_at, |time| time.max(*queued_at)) + request.timeout
     }
 
@@ -73,9 +73,9 @@ impl Connection {
     /// Opens streams for the waiting requests, as far as the limits allow.
     pub fn start_requests(&mut self, now: Instant) {
         let Requests { open, waiting, .. } = &mut self.requests;
-        for (lane, waiting) in LaneId::ALL.into_iter().zip(waiting) {
+        for (channel, waiting) in ChannelId::ALL.into_iter().zip(waiting) {
             while !waiting.is_empty()
-                && open.values().filter(|it| it.request.lane == lane).count()
+                && open.values().filter(|it| it.request.channel == channel).count()
                     < MAX_OUTBOUND_REQUESTS_PER_PEER
                 && let Some(stream) = self.quic.streams().open(Dir::Bi)
                 && let Some((request, _)) = waiting.pop_front()
@@ -93,9 +93,9 @@ impl Connection {
         result: Result<Record, RequestError>,
         events: &mut Events,
     ) {
-        let Request { lane, id, .. } = *request;
+        let Request { channel, id, .. } = *request;
         events.extend(
-            self.peer.map(|peer| (self.id, TransportEvent::Response { peer, lane, id, result })),
+            self.peer.map(|peer| (self.id, TransportEvent::Response { peer, channel, id, result })),
         );
     }
 
@@ -133,7 +133,7 @@ impl Connection {
         open.received_bytes += byte_count;
         if has_progress || open.deadline.is_none() || end == ReadEnd::Finished {
             open.deadline = Some(now + open.request.timeout);
-            self.requests.progressed_at[open.request.lane as usize] = Some(now);
+            self.requests.progressed_at[open.request.channel as usize] = Some(now);
         }
         if has_progress {
             // The peer sends later responses after this one.
@@ -171,11 +171,11 @@ impl Connection {
     }
 
     pub fn expire_requests(&mut self, events: &mut Events, now: Instant) {
-        for lane in LaneId::ALL {
-            for entry in std::mem::take(&mut self.requests.waiting[lane as usize]) {
+        for channel in ChannelId::ALL {
+            for entry in std::mem::take(&mut self.requests.waiting[channel as usize]) {
                 match self.requests.get_waiting_deadline(&entry) <= now {
                     true => self.report_result(&entry.0, Err(RequestError::Timeout), events),
-                    false => self.requests.waiting[lane as usize].push_back(entry),
+                    false => self.requests.waiting[channel as usize].push_back(entry),
                 }
             }
         }
@@ -210,17 +210,17 @@ impl Transport {
         let now = self.now;
         let Some(connection) = self.touch_connection(id) else { return false };
         request.timeout = request.timeout.min(MAX_TIMEOUT);
-        connection.requests.waiting[request.lane as usize].push_back((request, now));
+        connection.requests.waiting[request.channel as usize].push_back((request, now));
         connection.start_requests(now);
         true
     }
 
     /// Returns whether the request was in progress. It then yields no event.
-    pub fn cancel_request(&mut self, lane: LaneId, request_id: RequestId) -> bool {
-        let is_match = |request: &Request| (request.lane, request.id) == (lane, request_id);
+    pub fn cancel_request(&mut self, channel: ChannelId, request_id: RequestId) -> bool {
+        let is_match = |request: &Request| (request.channel, request.id) == (channel, request_id);
         let id = self.connections.values_mut().find_map(|connection| {
             let Requests { open, waiting, .. } = &mut connection.requests;
-            let waiting = &mut waiting[lane as usize];
+            let waiting = &mut waiting[channel as usize];
             match open.iter().find(|(_, open)| is_match(&open.request)) {
                 Some((&stream, _)) => drop(connection.remove_request(stream)),
                 None => drop(waiting.remove(waiting.iter().position(|(it, _)| is_match(it))?)),
@@ -231,13 +231,14 @@ impl Transport {
         id.and_then(|id| self.touch_connection(id)).is_some()
     }
 
-    /// Reads the responses that have new bytes. Under the download limit, the history lane's
+    /// Reads the responses that have new bytes. Under the download limit, the history channel's
     /// responses read only their start, and then wait for `read_capped_responses`.
     pub(super) fn read_responses(&mut self, id: ConnectionId) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         for stream in std::mem::take(&mut connection.requests.readable) {
             let Some(open) = connection.requests.open.get(&stream) else { continue };
-            match self.download_cap.as_mut().filter(|_| open.request.lane == LaneId::History) {
+            match self.download_cap.as_mut().filter(|_| open.request.channel == ChannelId::History)
+            {
                 None => {
                     connection.read_response(stream, usize::MAX, &mut self.events, self.now);
                 }

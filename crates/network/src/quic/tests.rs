@@ -172,7 +172,7 @@ fn largest_response_fails_at_the_limit_of_received_bytes() {
     let mut star = Star::new();
     let [client_id, server_id] = star.connect_client();
     let request = Request {
-        lane: LaneId::Live,
+        channel: ChannelId::Live,
         id: RequestId(1),
         record: create_record(1),
         max_response_bytes: usize::MAX,

@@ -206,10 +206,10 @@ impl Relay {
         gauge!("cassowary_relay_pulls").set(self.repair.count_pulls() as f64);
     }
 
-    /// `is_lane_drained` says that the consumer has taken every event, so that a message without a
-    /// verdict no longer occupies the lane and may stop counting.
-    pub fn expire_verdicts(&mut self, is_lane_drained: bool, now: Timestamp) {
-        while is_lane_drained && let Some(id) = self.unvalidated.find_expired(now) {
+    /// `is_channel_drained` says that the consumer has taken every event, so that a message without a
+    /// verdict no longer occupies the channel and may stop counting.
+    pub fn expire_verdicts(&mut self, is_channel_drained: bool, now: Timestamp) {
+        while is_channel_drained && let Some(id) = self.unvalidated.find_expired(now) {
             self.apply_verdict(id, Verdict::Ignore, now);
         }
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cassowary_network::{
-    Datagram, DatagramHook, Direction, Lane, Network, NetworkOptions, PeerAddress,
+    Channel, Datagram, DatagramHook, Direction, Network, NetworkOptions, PeerAddress,
 };
 use cassowary_types::p2p::*;
 use cassowary_types::{
@@ -44,8 +44,8 @@ impl DatagramHook for Firewall {
 pub struct TestNode {
     pub network: Network,
     pub peer: PeerId,
-    pub live: Lane,
-    pub history: Lane,
+    pub live: Channel,
+    pub history: Channel,
     firewall: Arc<Mutex<Firewall>>,
 }
 
@@ -61,9 +61,9 @@ impl TestNode {
     pub fn start(mut options: NetworkOptions) -> Self {
         let firewall = Arc::<Mutex<Firewall>>::default();
         options.hooks.datagram_hook = Some(firewall.clone());
-        let (network, lanes) = Network::start(options).unwrap();
+        let (network, channels) = Network::start(options).unwrap();
         let peer = network.get_identity().peer;
-        Self { network, peer, live: lanes.live, history: lanes.history, firewall }
+        Self { network, peer, live: channels.live, history: channels.history, firewall }
     }
 
     pub fn get_address(&self) -> PeerAddress {
@@ -85,8 +85,8 @@ impl TestNode {
     }
 
     pub async fn wait_for_connection(&mut self, peer: PeerId) {
-        for lane in [&mut self.live, &mut self.history] {
-            wait_for_event(lane, |event| {
+        for channel in [&mut self.live, &mut self.history] {
+            wait_for_event(channel, |event| {
                 matches!(event, NetworkEvent::PeerConnected(other) if other == peer).then_some(())
             })
             .await;
@@ -94,8 +94,8 @@ impl TestNode {
     }
 
     pub async fn wait_for_disconnection(&mut self, peer: PeerId) {
-        for lane in [&mut self.live, &mut self.history] {
-            wait_for_event(lane, |event| {
+        for channel in [&mut self.live, &mut self.history] {
+            wait_for_event(channel, |event| {
                 matches!(event, NetworkEvent::PeerDisconnected(other) if other == peer)
                     .then_some(())
             })
@@ -113,18 +113,18 @@ pub async fn start_pair() -> (TestNode, TestNode) {
     (first, second)
 }
 
-pub async fn send_command(lane: &Lane, command: NetworkCommand) {
-    lane.commands.send(command).await.unwrap();
+pub async fn send_command(channel: &Channel, command: NetworkCommand) {
+    channel.commands.send(command).await.unwrap();
 }
 
 /// Discards events until `select` returns a value.
 pub async fn wait_for_event<Value>(
-    lane: &mut Lane,
+    channel: &mut Channel,
     select: impl Fn(NetworkEvent) -> Option<Value>,
 ) -> Value {
     let wait = async {
         loop {
-            if let Some(value) = select(lane.events.recv().await.unwrap()) {
+            if let Some(value) = select(channel.events.recv().await.unwrap()) {
                 return value;
             }
         }
@@ -167,23 +167,23 @@ pub fn create_request(id: u64, peer: PeerId, service: Service) -> OutboundReques
     }
 }
 
-pub async fn receive_request(lane: &mut Lane) -> (InboundId, Service, Bytes) {
-    wait_for_event(lane, |event| match event {
+pub async fn receive_request(channel: &mut Channel) -> (InboundId, Service, Bytes) {
+    wait_for_event(channel, |event| match event {
         NetworkEvent::Request { id, service, body, .. } => Some((id, service, body)),
         _ => None,
     })
     .await
 }
 
-pub async fn receive_response(lane: &mut Lane) -> (u64, Result<Bytes, RequestError>) {
-    wait_for_event(lane, |event| match event {
+pub async fn receive_response(channel: &mut Channel) -> (u64, Result<Bytes, RequestError>) {
+    wait_for_event(channel, |event| match event {
         NetworkEvent::Response { id, result, .. } => Some((id.0, result)),
         _ => None,
     })
     .await
 }
 
-/// Checks that `client` gets an answer from `server` on the live lane.
+/// Checks that `client` gets an answer from `server` on the live channel.
 pub async fn check_round_trip(client: &mut TestNode, server: &mut TestNode) {
     send_command(
         &client.live,

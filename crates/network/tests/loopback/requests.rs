@@ -8,7 +8,7 @@ use cassowary_types::p2p::*;
 use crate::harness::*;
 
 #[tokio::test]
-async fn request_reaches_its_service_and_returns_to_the_lane_that_asked() {
+async fn request_reaches_its_service_and_returns_to_the_channel_that_asked() {
     let (mut server, mut client) = start_pair().await;
     let request = create_request(1, server.peer, Service::FinalizedBlocks);
     let request = OutboundRequest { body: create_body(MAX_REQUEST_BYTES), ..request };
@@ -77,7 +77,7 @@ async fn disconnection_ends_every_request_once() {
 }
 
 #[tokio::test]
-async fn unread_lane_keeps_its_responses_and_does_not_block_the_other() {
+async fn unread_channel_keeps_its_responses_and_does_not_block_the_other() {
     let (mut server, mut client) = start_pair().await;
     let request_count = 3 * EVENT_CHANNEL_CAPACITY as u64;
     for id in 0..request_count {

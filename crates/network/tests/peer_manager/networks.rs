@@ -28,7 +28,7 @@ fn thousand_nodes_bootstrap_from_two_boot_nodes() {
     for index in 0..node_count {
         let peer_count = simulation.list_peers(index).count();
         assert!(
-            (12..=40 + MAX_TRIALS_PER_PURPOSE).contains(&peer_count),
+            (12..=40 + MAX_LEASES_PER_PURPOSE).contains(&peer_count),
             "node {index}: {peer_count}"
         );
     }
@@ -207,7 +207,7 @@ fn flood_of_new_identities_evicts_neither_protected_nor_most_other_peers() {
         };
         node.handle_inbound_hello(create_handshake(index, get_address(index)), &hello, now);
     }
-    assert!(node.get_peer_table().peers.len() <= 16 + MAX_TRIALS_PER_PURPOSE);
+    assert!(node.get_peer_table().peers.len() <= 16 + MAX_LEASES_PER_PURPOSE);
     assert!(node.is_connected(honest_peers[0]));
     assert!(honest_peers.iter().filter(|peer| node.is_connected(**peer)).count() >= 8);
 }

@@ -1,6 +1,6 @@
 use bytes::Bytes;
 use cassowary_links::{AccessLink, Topology};
-use cassowary_network::{CoreConfig, Crypto, LaneId, PeerAddress};
+use cassowary_network::{ChannelId, CoreConfig, Crypto, PeerAddress};
 use cassowary_types::Root;
 use cassowary_types::p2p::*;
 use sha2::Digest;
@@ -28,10 +28,10 @@ fn nodes_exchange_gossip_and_requests() {
         assert_eq!(network.nodes[0].core.get_peer_table().peers[0].peer, get_peer(1));
         let (topic, body) =
             (Topic::Block, (0..600_000u32).map(|it| (it % 251) as u8).collect::<Bytes>());
-        network.send_command(0, LaneId::Live, NetworkCommand::Subscribe(topic));
+        network.send_command(0, ChannelId::Live, NetworkCommand::Subscribe(topic));
         network.send_command(
             1,
-            LaneId::Live,
+            ChannelId::Live,
             NetworkCommand::Publish { topic, body: body.clone() },
         );
         network.run_for(3 * SECOND);
@@ -39,7 +39,7 @@ fn nodes_exchange_gossip_and_requests() {
         assert!(network.nodes[0].events.iter().any(is_block));
         for (client, byte_count) in [(0, 0), (1, 100), (0, 11 << 20)] {
             let request = create_request(1, 1 - client, Service::Chain, byte_count);
-            assert_eq!(network.run_request(client, LaneId::Live, request).0, Ok(byte_count));
+            assert_eq!(network.run_request(client, ChannelId::Live, request).0, Ok(byte_count));
         }
     }
 }
@@ -73,7 +73,7 @@ fn one_seed_gives_the_same_packets() {
         network.trace = Some(Default::default());
         network.run_for(5 * SECOND);
         let request = create_request(1, 0, Service::History, 1 << 20);
-        assert!(network.run_request(1, LaneId::History, request).0.is_ok());
+        assert!(network.run_request(1, ChannelId::History, request).0.is_ok());
         network.trace.unwrap().finalize()
     };
     assert_eq!(run(1), run(1));
@@ -87,7 +87,7 @@ fn transfer_resumes_soon_after_a_partition_heals() {
         network.links.set_partition(|_, _| true);
         let request =
             OutboundRequest { timeout: 60 * SECOND, ..create_request(1, 0, Service::Chain, 100) };
-        network.send_command(1, LaneId::Live, NetworkCommand::Request(request));
+        network.send_command(1, ChannelId::Live, NetworkCommand::Request(request));
         network.run_for(partition_duration);
         network.links.heal_partition();
         network.run_for(2 * SECOND);
@@ -105,7 +105,7 @@ fn restarted_node_resets_its_old_connections() {
         let mut network = create_pair(crypto, |config| config).wait_for_connections();
         network.restart_node(0, CoreConfig { crypto, seed: 99, ..create_config(0) });
         let (result, duration) =
-            network.run_request(1, LaneId::Live, create_request(1, 0, Service::Chain, 1));
+            network.run_request(1, ChannelId::Live, create_request(1, 0, Service::Chain, 1));
         assert_eq!(result, Err(RequestError::Disconnected));
         assert!(duration < SECOND, "{duration:?}");
     }
@@ -116,6 +116,6 @@ fn connection_survives_a_nat_rebinding() {
     let mut network = create_pair(Crypto::Tls, |config| config).wait_for_connections();
     network.nodes[1].port += 1;
     let request = create_request(1, 0, Service::Chain, 1 << 20);
-    assert_eq!(network.run_request(1, LaneId::Live, request).0, Ok(1 << 20));
+    assert_eq!(network.run_request(1, ChannelId::Live, request).0, Ok(1 << 20));
     assert_eq!(count_disconnections(&network.nodes[0]), 0);
 }

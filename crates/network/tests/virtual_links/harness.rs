@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use cassowary_links::{AccessLink, Delivery, Topology, VirtualLinks};
-use cassowary_network::{CoreConfig, Crypto, LaneId, NetworkCore, derive_peer_id};
+use cassowary_network::{ChannelId, CoreConfig, Crypto, NetworkCore, derive_peer_id};
 use cassowary_types::p2p::*;
 use cassowary_types::{Root, Timestamp};
 use sha2::{Digest, Sha256};
@@ -57,7 +57,7 @@ pub struct TestNode {
     pub events: Vec<(Timestamp, NetworkEvent)>,
     /// The source port that its NAT gives it.
     pub port: u16,
-    /// It repeats each request of the history lane that succeeds.
+    /// It repeats each request of the history channel that succeeds.
     pub is_downloading: bool,
     pub downloaded_bytes: usize,
     deadline: Timestamp,
@@ -128,8 +128,8 @@ impl TestNetwork {
         self.nodes[index].deadline = self.now;
     }
 
-    pub fn send_command(&mut self, index: usize, lane: LaneId, command: NetworkCommand) {
-        self.nodes[index].core.handle_command(lane, command, self.now);
+    pub fn send_command(&mut self, index: usize, channel: ChannelId, command: NetworkCommand) {
+        self.nodes[index].core.handle_command(channel, command, self.now);
         self.nodes[index].deadline = self.now;
     }
 
@@ -137,11 +137,11 @@ impl TestNetwork {
     pub fn run_request(
         &mut self,
         client: usize,
-        lane: LaneId,
+        channel: ChannelId,
         request: OutboundRequest,
     ) -> (Result<usize, RequestError>, Duration) {
         let (started_at, request_id) = (self.now, request.id);
-        self.send_command(client, lane, NetworkCommand::Request(request));
+        self.send_command(client, channel, NetworkCommand::Request(request));
         loop {
             self.run_for(SECOND / 10);
             for (time, event) in self.nodes[client].events.drain(..) {
@@ -221,11 +221,12 @@ impl TestNetwork {
     fn run_node(&mut self, index: usize, buffer: &mut Vec<u8>) {
         let (node, now) = (&mut self.nodes[index], self.now);
         node.core.run_timers(now);
-        while let Some((lane, event)) =
-            LaneId::ALL.into_iter().find_map(|lane| Some((lane, node.core.poll_event(lane)?)))
+        while let Some((channel, event)) = ChannelId::ALL
+            .into_iter()
+            .find_map(|channel| Some((channel, node.core.poll_event(channel)?)))
         {
-            if let Some(command) = node.handle_event(lane, event, now) {
-                node.core.handle_command(lane, command, now);
+            if let Some(command) = node.handle_event(channel, event, now) {
+                node.core.handle_command(channel, command, now);
                 node.core.run_timers(now);
             }
         }
@@ -258,7 +259,7 @@ impl TestNetwork {
 impl TestNode {
     fn handle_event(
         &mut self,
-        lane: LaneId,
+        channel: ChannelId,
         event: NetworkEvent,
         now: Timestamp,
     ) -> Option<NetworkCommand> {
@@ -274,7 +275,7 @@ impl TestNode {
                 })
             }
             NetworkEvent::Response { id, peer, result: Ok(body) }
-                if self.is_downloading && lane == LaneId::History =>
+                if self.is_downloading && channel == ChannelId::History =>
             {
                 self.downloaded_bytes += body.len();
                 let request = create_request(id.0, 0, Service::History, body.len());

@@ -1,6 +1,6 @@
 use cassowary_links::{AccessLink, Region, Topology};
 use cassowary_network::limits::*;
-use cassowary_network::{CoreConfig, LaneId};
+use cassowary_network::{ChannelId, CoreConfig};
 use cassowary_types::p2p::*;
 
 use crate::harness::*;
@@ -30,7 +30,7 @@ fn queued_transfers_outlast_their_timeout_on_a_slow_link() {
             timeout: 3 * SECOND,
             ..create_request(id, 0, Service::History, 200_000)
         };
-        network.send_command(1, LaneId::History, NetworkCommand::Request(request));
+        network.send_command(1, ChannelId::History, NetworkCommand::Request(request));
     }
     network.run_for(180 * SECOND);
     let events = network.nodes[1].events.iter();
@@ -44,7 +44,7 @@ fn queued_transfers_outlast_their_timeout_on_a_slow_link() {
 fn request_times_out_once_its_response_stops() {
     let mut network = TestNetwork::connect([AccessLink::SLOW_HOME; 2], 1);
     let request = create_request(1, 0, Service::History, 16 << 20);
-    network.send_command(1, LaneId::History, NetworkCommand::Request(request.clone()));
+    network.send_command(1, ChannelId::History, NetworkCommand::Request(request.clone()));
     network.run_for(3 * SECOND);
     network.links.set_partition(|_, _| true);
     let expected_at = network.now + request.timeout;
@@ -59,12 +59,12 @@ fn unread_responses_use_up_the_peer_allowance_and_expire() {
     let mut network = connect_slow_readers(1);
     let create = |id| create_request(id, 0, Service::History, MAX_SERVING_BYTES_PER_PEER / 15);
     for id in 0..15 {
-        network.send_command(1, LaneId::History, NetworkCommand::Request(create(id)));
+        network.send_command(1, ChannelId::History, NetworkCommand::Request(create(id)));
     }
     network.run_for(SECOND);
-    assert_eq!(network.run_request(1, LaneId::Live, create(15)).0, Err(Refusal::Busy.into()));
+    assert_eq!(network.run_request(1, ChannelId::Live, create(15)).0, Err(Refusal::Busy.into()));
     let request = create_request(16, 0, Service::Chain, 1 << 20);
-    assert_eq!(network.run_request(1, LaneId::Live, request).0, Ok(1 << 20));
+    assert_eq!(network.run_request(1, ChannelId::Live, request).0, Ok(1 << 20));
     network.run_for(RESPONSE_STALL_TIMEOUT + 2 * SECOND);
     assert_eq!(count_finished_responses(&network), 17);
     let table = network.nodes[0].core.get_peer_table();
@@ -78,10 +78,13 @@ fn slowest_reader_gives_way_at_the_total_limit() {
     let mut network = connect_slow_readers(reader_count);
     let request = create_request(1, 0, Service::History, byte_count);
     for reader in 1..=reader_count {
-        network.send_command(reader, LaneId::History, NetworkCommand::Request(request.clone()));
+        network.send_command(reader, ChannelId::History, NetworkCommand::Request(request.clone()));
     }
     network.run_for(RESPONSE_GRACE_PERIOD + SECOND);
-    assert_eq!(network.run_request(reader_count + 1, LaneId::History, request).0, Ok(byte_count));
+    assert_eq!(
+        network.run_request(reader_count + 1, ChannelId::History, request).0,
+        Ok(byte_count)
+    );
     network.run_for(SECOND);
     assert_eq!(count_finished_responses(&network), 2);
 }

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use cassowary_links::{AccessLink, Region, Topology};
-use cassowary_network::{CoreConfig, LaneId};
+use cassowary_network::{ChannelId, CoreConfig};
 use cassowary_types::p2p::*;
 
 use crate::cubic::CubicFlow;
@@ -22,7 +22,7 @@ fn start_download(network: &mut TestNetwork, client: usize, server: usize, chunk
     for index in 0..16 {
         let request =
             create_request((server * 16 + index) as u64, server, Service::History, chunk_bytes);
-        network.send_command(client, LaneId::History, NetworkCommand::Request(request));
+        network.send_command(client, ChannelId::History, NetworkCommand::Request(request));
     }
 }
 
@@ -58,7 +58,7 @@ fn publish_block(network: &mut TestNetwork, byte_count: usize) -> Duration {
     let (topic, published_at) = (Topic::Block, network.now);
     let mut body = published_at.as_nanos().to_le_bytes().to_vec();
     body.resize(byte_count, 0);
-    network.send_command(0, LaneId::Live, NetworkCommand::Publish { topic, body: body.into() });
+    network.send_command(0, ChannelId::Live, NetworkCommand::Publish { topic, body: body.into() });
     network.run_for(4 * SECOND);
     let get_excess = |index: usize| {
         let mut events = network.nodes[index].events.iter();
@@ -70,7 +70,7 @@ fn publish_block(network: &mut TestNetwork, byte_count: usize) -> Duration {
 
 fn subscribe_blocks(network: &mut TestNetwork) {
     for index in 0..network.nodes.len() {
-        network.send_command(index, LaneId::Live, NetworkCommand::Subscribe(Topic::Block));
+        network.send_command(index, ChannelId::Live, NetworkCommand::Subscribe(Topic::Block));
     }
     network.run_for(SECOND);
 }
@@ -167,7 +167,7 @@ fn history_keeps_its_share_beside_a_higher_class_and_peers_get_equal_parts() {
     (1..=3).for_each(|client| start_download(&mut network, client, 0, 10_000));
     for (client, id) in (4..=6).flat_map(|client| (0..100).map(move |id| (client, id))) {
         let request = create_request(id, 0, Service::Chain, 500_000);
-        network.send_command(client, LaneId::Live, NetworkCommand::Request(request));
+        network.send_command(client, ChannelId::Live, NetworkCommand::Request(request));
     }
     network.run_for(3 * SECOND);
     assert!(
@@ -243,7 +243,7 @@ fn link_is_shared_with_a_tcp_flow() {
 }
 
 #[test]
-fn limits_cap_the_history_lane_only() {
+fn limits_cap_the_history_channel_only() {
     for (upload_mbit_s, download_mbit_s) in [(Some(8.0), None), (None, Some(8.0))] {
         let topology = Topology::new_regional([AccessLink::HOME; 2], Region::Europe, 1);
         let create = |index| CoreConfig { upload_mbit_s, download_mbit_s, ..create_config(index) };
@@ -254,7 +254,7 @@ fn limits_cap_the_history_lane_only() {
             (7.6..8.3).contains(&measure(&mut network, "limit of 8 Mbit/s", 30 * SECOND).mbit_s)
         );
         let request = create_request(99, 0, Service::Chain, 4_000_000);
-        let (result, duration) = network.run_request(1, LaneId::Live, request);
+        let (result, duration) = network.run_request(1, ChannelId::Live, request);
         assert!(result.is_ok() && duration < 2 * SECOND);
     }
 }

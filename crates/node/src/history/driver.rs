@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use cassowary_network::Lane;
+use cassowary_network::Channel;
 use cassowary_protocol::history::{
     HistoryProgress, HistoryService, HistoryStores, JobContext, Output, SchedulerOptions,
 };
@@ -21,7 +21,7 @@ const WORKER_IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_EVENT_BATCH: usize = 64;
 
 pub(super) struct Channels {
-    pub lane: Lane,
+    pub network: Channel,
     pub finalized: watch::Receiver<Option<Anchor>>,
     pub prioritized_slots: mpsc::Receiver<Slot>,
     pub checkpoint_requests: mpsc::Receiver<CheckpointRequest>,
@@ -66,8 +66,8 @@ async fn run_service(
     loop {
         for output in service.poll_outputs(start_time.elapsed()) {
             match output {
-                // A closed lane also closes `events`, which ends the loop.
-                Output::Command(command) => _ = channels.lane.commands.send(command).await,
+                // A closed channel also closes `events`, which ends the loop.
+                Output::Command(command) => _ = channels.network.commands.send(command).await,
                 Output::Job(job) => {
                     let context = context.clone();
                     jobs.spawn_blocking(move || job.run(&context));
@@ -83,7 +83,7 @@ async fn run_service(
 
         let deadline = service.get_deadline().map(|time| start_time + time);
         tokio::select! {
-            event_count = channels.lane.events.recv_many(&mut events, MAX_EVENT_BATCH) => {
+            event_count = channels.network.events.recv_many(&mut events, MAX_EVENT_BATCH) => {
                 if event_count == 0 {
                     return Ok(());
                 }

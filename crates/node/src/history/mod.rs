@@ -7,7 +7,7 @@ mod driver;
 
 use std::sync::Arc;
 
-use cassowary_network::Lane;
+use cassowary_network::Channel;
 pub use cassowary_protocol::history::{
     CheckpointError, DownloadOrder, HistoryProgress, HistoryStores,
 };
@@ -56,7 +56,7 @@ impl HistoryHandle {
         config: NetworkConfig,
         options: HistoryDriverOptions,
         stores: HistoryStores,
-        lane: Lane,
+        network: Channel,
     ) -> std::io::Result<Self> {
         let (finalized, finalized_receiver) = watch::channel(None);
         let (prioritized_slots, slot_receiver) = mpsc::channel(MAX_QUEUED_PRIORITIZED_SLOTS);
@@ -64,7 +64,7 @@ impl HistoryHandle {
         let (progress_sender, progress) = watch::channel(HistoryProgress::default());
         let (failure_sender, failure) = watch::channel(None);
         let channels = driver::Channels {
-            lane,
+            network,
             finalized: finalized_receiver,
             prioritized_slots: slot_receiver,
             checkpoint_requests: request_receiver,

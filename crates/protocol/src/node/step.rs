@@ -12,7 +12,7 @@ use crate::chain::ChainEvent;
 pub trait Driver {
     type Error: From<ProtocolError>;
 
-    /// Returns the next event of the live lane, without waiting.
+    /// Returns the next event of the live channel, without waiting.
     fn take_event(&mut self) -> Option<NetworkEvent>;
 
     fn send_commands(

@@ -6,7 +6,7 @@ use cassowary_types::constants::SLOTS_PER_EPOCH;
 use cassowary_types::p2p::FinalizedBlocksRequest;
 use cassowary_types::{Root, Slot, get_start_slot};
 
-use super::lane::{Lane, Subject};
+use super::fetch_class::{FetchClass, Subject};
 use super::limits::*;
 use super::messages::{BlocksRequest, Leaf, Status, get_short_id, summarize_votes};
 use super::scheduler::Offer;
@@ -16,15 +16,15 @@ use crate::import::Importer;
 /// One in this many votes of the current slot may be late or in transit when a status is sent.
 const IN_TRANSIT_VOTE_DIVISOR: u32 = 16;
 
-/// What the next request of a lane has to take into account.
+/// What the next request of a class has to take into account.
 pub struct Query<'a> {
-    pub lane: Lane,
+    pub class: FetchClass,
     pub max_count: usize,
     /// What other requests are fetching.
     pub reserved: &'a [&'a Subject],
-    /// The last block that any peer has delivered in the lane. It may still wait for its import.
+    /// The last block that any peer has delivered in the class. It may still wait for its import.
     pub last_block: Option<Leaf>,
-    /// The lane's responses that wait for their import.
+    /// The class's responses that wait for their import.
     pub queued_count: usize,
 }
 
@@ -41,12 +41,12 @@ impl Query<'_> {
 #[derive(Debug, Default)]
 pub struct Claims {
     status: Status,
-    /// The lanes in which the peer has failed to deliver what `status` claims.
-    failed_lanes: BTreeSet<Lane>,
+    /// The classes in which the peer has failed to deliver what `status` claims.
+    failed_classes: BTreeSet<FetchClass>,
     /// Blocks other than the head, newest claim first. The slot is `Slot::MAX` if it is unknown.
     block_targets: Vec<Leaf>,
-    /// The last held block that the peer has delivered, by `Lane`.
-    last_blocks: [Option<Leaf>; Lane::ALL.len()],
+    /// The last held block that the peer has delivered, by `FetchClass`.
+    last_blocks: [Option<Leaf>; FetchClass::ALL.len()],
     /// Whether its last finalized blocks did not continue those of another peer.
     is_on_other_chain: bool,
     /// Payloads that the peer did not have. They are skipped until all others have been requested.
@@ -58,7 +58,7 @@ impl Claims {
     pub fn set_status(&mut self, status: Status, chain: &Chain) {
         status.leaves.iter().skip(1).rev().for_each(|leaf| self.add_block_target(*leaf, chain));
         self.status = status;
-        self.failed_lanes.clear();
+        self.failed_classes.clear();
         if !self.is_payload_search_unfinished
             || self.unavailable_payloads.len() >= MAX_UNAVAILABLE_PAYLOADS_PER_PEER
         {
@@ -75,13 +75,13 @@ impl Claims {
 
     /// Lets the peer be asked again for payloads that it may have received since its status.
     pub fn resume_payload_search(&mut self) {
-        self.failed_lanes.remove(&Lane::OtherPayloads);
+        self.failed_classes.remove(&FetchClass::OtherPayloads);
     }
 
     /// Records the last held block of a response. Returns whether it is later than the one before.
-    pub fn record_last_block(&mut self, lane: Lane, block: Leaf) -> bool {
-        self.is_on_other_chain &= lane != Lane::HeadBlocks;
-        self.last_blocks[lane as usize].replace(block).is_none_or(|it| it.slot < block.slot)
+    pub fn record_last_block(&mut self, class: FetchClass, block: Leaf) -> bool {
+        self.is_on_other_chain &= class != FetchClass::HeadBlocks;
+        self.last_blocks[class as usize].replace(block).is_none_or(|it| it.slot < block.slot)
     }
 
     pub fn is_current_in(&self, first_slot: Slot) -> bool {
@@ -101,12 +101,12 @@ impl Claims {
     }
 
     /// Drops the claim that led to a failed request for `subject`.
-    pub fn record_failure(&mut self, lane: Lane, subject: &Subject) {
+    pub fn record_failure(&mut self, class: FetchClass, subject: &Subject) {
         match subject {
-            Subject::Blocks(request) if lane == Lane::OtherBlocks => {
+            Subject::Blocks(request) if class == FetchClass::OtherBlocks => {
                 self.block_targets.retain(|target| target.root != request.target);
             }
-            _ => _ = self.failed_lanes.insert(lane),
+            _ => _ = self.failed_classes.insert(class),
         }
     }
 
@@ -114,7 +114,7 @@ impl Claims {
     /// not extend a held one.
     pub fn rewind_finalized_blocks(&mut self, start_slot: Slot) {
         self.is_on_other_chain = true;
-        self.last_blocks[Lane::HeadBlocks as usize].take_if(|it| it.slot + 1 >= start_slot);
+        self.last_blocks[FetchClass::HeadBlocks as usize].take_if(|it| it.slot + 1 >= start_slot);
     }
 
     pub fn find_offer(&mut self, query: &Query, importer: &mut Importer) -> Offer {
@@ -123,18 +123,20 @@ impl Claims {
             finalized.epoch > chain.get_finalized().epoch && !chain.has_block(finalized.root);
         let missing_head = (self.status.leaves.first().copied())
             .filter(|head| is_missing(*head, chain))
-            .filter(|_| !self.failed_lanes.contains(&Lane::HeadBlocks));
-        match (query.lane, missing_head) {
-            _ if self.failed_lanes.contains(&query.lane) => Offer::Exhausted,
-            (Lane::HeadBlocks, _) if is_far_ahead => self.offer_finalized_blocks(query, chain),
-            (Lane::HeadBlocks, Some(head)) if query.needs_blocks(head.slot) => {
+            .filter(|_| !self.failed_classes.contains(&FetchClass::HeadBlocks));
+        match (query.class, missing_head) {
+            _ if self.failed_classes.contains(&query.class) => Offer::Exhausted,
+            (FetchClass::HeadBlocks, _) if is_far_ahead => {
+                self.offer_finalized_blocks(query, chain)
+            }
+            (FetchClass::HeadBlocks, Some(head)) if query.needs_blocks(head.slot) => {
                 Offer::Available(self.build_blocks_request(head, query, chain))
             }
-            (Lane::HeadBlocks, None) => Offer::Exhausted,
+            (FetchClass::HeadBlocks, None) => Offer::Exhausted,
             // All else that a status names depends on the chain of its head.
             (_, Some(_)) => Offer::Blocked,
             _ if is_far_ahead => Offer::Blocked,
-            (Lane::OtherBlocks, None) => {
+            (FetchClass::OtherBlocks, None) => {
                 self.block_targets.retain(|target| is_missing(*target, chain));
                 let is_reserved = |target: &&Leaf| {
                     let mut reserved = query.reserved.iter();
@@ -146,14 +148,14 @@ impl Claims {
                     |targets: Vec<&Leaf>| self.build_blocks_request(*targets[0], query, chain);
                 offer_items(self.block_targets.iter(), is_reserved, 1, build_request)
             }
-            (Lane::HeadPayloads, None) => {
+            (FetchClass::HeadPayloads, None) => {
                 let head =
                     self.status.leaves.first().and_then(|it| chain.get_missing_payload(it.root));
                 let payloads = chain.iter_needed_payloads().chain(head.filter(|it| !it.is_needed));
                 offer_payloads(payloads.filter(|it| self.is_payload_implied(it, chain)), query)
             }
-            (Lane::OtherPayloads, None) => self.offer_other_payloads(query, chain),
-            (Lane::Votes, None) => self.offer_votes(query, importer),
+            (FetchClass::OtherPayloads, None) => self.offer_other_payloads(query, chain),
+            (FetchClass::Votes, None) => self.offer_votes(query, importer),
         }
     }
 
@@ -163,7 +165,7 @@ impl Claims {
             return Offer::Blocked;
         }
         let shared_block = query.last_block.filter(|_| !self.is_on_other_chain);
-        let last_slot = [self.last_blocks[query.lane as usize], shared_block]
+        let last_slot = [self.last_blocks[query.class as usize], shared_block]
             .into_iter()
             .filter_map(|block| Some(block?.slot).filter(|slot| *slot < end_slot))
             .fold(chain.get_finalized_anchor().block.message.slot, Slot::max);
@@ -176,7 +178,8 @@ impl Claims {
     fn build_blocks_request(&self, target: Leaf, query: &Query, chain: &Chain) -> Subject {
         let (head, leaves) = (chain.get_head(), chain.get_leaves(MAX_KNOWN_LEAF_COUNT));
         let mut known_roots = BTreeSet::from([chain.get_finalized().root]);
-        let own_block = self.last_blocks[query.lane as usize].filter(|it| chain.has_block(it.root));
+        let own_block =
+            self.last_blocks[query.class as usize].filter(|it| chain.has_block(it.root));
         let shared_block =
             query.last_block.filter(|it| query.queued_count > 0 || chain.has_block(it.root));
         known_roots.extend([own_block, shared_block].into_iter().flatten().map(|it| it.root));
@@ -225,7 +228,7 @@ impl Claims {
                     && !chain.is_payload_unsynced(payload.root)
                     && self.is_payload_unfinalized(payload)
                     && !self.unavailable_payloads.contains(&payload.root)
-                    && (self.failed_lanes.contains(&Lane::HeadPayloads)
+                    && (self.failed_classes.contains(&FetchClass::HeadPayloads)
                         || !self.is_payload_implied(payload, chain))
             },
         );

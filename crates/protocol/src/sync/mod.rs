@@ -1,12 +1,12 @@
 //! How a node gets what gossip has not delivered, after a lost message as after a week offline.
 //!
 //! `exchange` trades statuses with peers. `claims` compares a peer's status with the chain, and
-//! yields requests by `lane`. `scheduler` decides which peer's request is sent, `responses` imports
+//! yields requests by `class`. `scheduler` decides which peer's request is sent, `responses` imports
 //! the result, and `server` answers the same requests from others.
 
 mod claims;
 mod exchange;
-mod lane;
+mod fetch_class;
 pub mod limits;
 pub mod messages;
 mod requester;
@@ -26,7 +26,7 @@ use cassowary_types::{Decode, Encode, NetworkConfig, Root, Slot, Timestamp};
 
 use self::claims::{Claims, Query};
 use self::exchange::Exchange;
-use self::lane::{Lane, Subject};
+use self::fetch_class::{FetchClass, Subject};
 use self::messages::{ChainRequest, Leaf, Status};
 use self::requester::Requester;
 use self::responses::BlockResponse;
@@ -45,8 +45,8 @@ pub(crate) struct Sync {
     block_responses: VecDeque<BlockResponse>,
     step_size: StepSize,
     source_head_slot: Slot,
-    /// See `Query::last_block`. By `Lane`.
-    last_blocks: [Option<Leaf>; Lane::ALL.len()],
+    /// See `Query::last_block`. By `FetchClass`.
+    last_blocks: [Option<Leaf>; FetchClass::ALL.len()],
     /// The head at the last `poll`.
     head_root: Root,
     /// Whether the last `poll` left work, or imported blocks that messages may wait for.
@@ -182,7 +182,7 @@ impl Sync {
         if let Some(claims) = self.claims.get_mut(&peer) {
             claims.set_status(status, &importer.chain);
             self.exchange.record_status(peer, context.now);
-            Lane::ALL.into_iter().for_each(|lane| self.scheduler.add_offer(peer, lane));
+            FetchClass::ALL.into_iter().for_each(|class| self.scheduler.add_offer(peer, class));
         }
     }
 
@@ -215,13 +215,13 @@ impl Sync {
                 Missing::Block { root, holder } => {
                     if let Some(claims) = self.claims.get_mut(&holder) {
                         claims.add_block_target(Leaf { slot: Slot::MAX, root }, &importer.chain);
-                        self.scheduler.add_offer(holder, Lane::OtherBlocks);
+                        self.scheduler.add_offer(holder, FetchClass::OtherBlocks);
                     }
                 }
                 Missing::Payload => {
                     for (peer, claims) in &mut self.claims {
                         claims.resume_payload_search();
-                        self.scheduler.add_offer(*peer, Lane::OtherPayloads);
+                        self.scheduler.add_offer(*peer, FetchClass::OtherPayloads);
                     }
                 }
             }
@@ -246,11 +246,11 @@ impl Sync {
         if std::mem::replace(&mut self.head_root, head_root) != head_root {
             self.scheduler.invalidate_offers();
         }
-        let find_offer = |peer, lane, max_count, reserved: &[&Subject]| {
+        let find_offer = |peer, class, max_count, reserved: &[&Subject]| {
             let queued_count =
-                self.block_responses.iter().filter(|it| it.fetch.lane == lane).count();
-            let last_block = self.last_blocks[lane as usize];
-            let query = Query { lane, max_count, reserved, last_block, queued_count };
+                self.block_responses.iter().filter(|it| it.fetch.class == class).count();
+            let last_block = self.last_blocks[class as usize];
+            let query = Query { class, max_count, reserved, last_block, queued_count };
             self.claims
                 .get_mut(&peer)
                 .map_or(Offer::Exhausted, |it| it.find_offer(&query, importer))

@@ -11,7 +11,7 @@ use cassowary_types::{
 };
 
 use super::Sync;
-use super::lane::{Lane, Subject};
+use super::fetch_class::{FetchClass, Subject};
 use super::messages::{Body, Leaf, SlotVotes};
 use super::scheduler::{Fetch, Outcome};
 use crate::chain::ImportOutcome;
@@ -82,7 +82,7 @@ impl Sync {
             (Ok(body), Subject::Blocks(_) | Subject::FinalizedBlocks(_)) => {
                 match decode_blocks(&body, &fetch) {
                     Ok((bodies, last_block)) => {
-                        self.last_blocks[fetch.lane as usize] = Some(last_block);
+                        self.last_blocks[fetch.class as usize] = Some(last_block);
                         let response = BlockResponse { fetch, bodies: bodies.into(), new_count: 0 };
                         self.block_responses.push_back(response);
                         return Ok(());
@@ -145,7 +145,7 @@ impl Sync {
         Ok(new_count)
     }
 
-    /// Imports the next blocks of the oldest response in the first lane that has one.
+    /// Imports the next blocks of the oldest response in the first class that has one.
     pub(super) fn import_queued_blocks(
         &mut self,
         importer: &mut Importer,
@@ -153,7 +153,9 @@ impl Sync {
     ) -> Result<(), StorageError> {
         let max_count = self.step_size.update_block_count(context.now);
         let responses = self.block_responses.iter().enumerate();
-        let Some((index, _)) = responses.min_by_key(|(_, it)| it.fetch.lane) else { return Ok(()) };
+        let Some((index, _)) = responses.min_by_key(|(_, it)| it.fetch.class) else {
+            return Ok(());
+        };
         let response = &mut self.block_responses[index];
         let previous_count = response.new_count;
         let result = response.import_next_blocks(max_count, importer, context);
@@ -164,7 +166,7 @@ impl Sync {
             let result = result.and_then(|last_block| {
                 let claims = self.claims.get_mut(&fetch.peer);
                 let has_advanced =
-                    claims.is_some_and(|it| it.record_last_block(fetch.lane, last_block));
+                    claims.is_some_and(|it| it.record_last_block(fetch.class, last_block));
                 let is_complete =
                     matches!(&fetch.subject, Subject::Blocks(it) if it.target == last_block.root);
                 let is_progress = new_count > 0
@@ -172,7 +174,7 @@ impl Sync {
                     || (is_complete && importer.chain.has_block(last_block.root));
                 is_progress.then_some(new_count).ok_or(Failure::BlockNotHeld)
             });
-            self.last_blocks[fetch.lane as usize].take_if(|_| result.is_err());
+            self.last_blocks[fetch.class as usize].take_if(|_| result.is_err());
             self.conclude_fetch(&fetch, result, context)?;
         }
         Ok(())
@@ -185,8 +187,8 @@ impl Sync {
         result: Result<usize, Failure>,
         context: &mut Context,
     ) -> Result<(), StorageError> {
-        let Fetch { peer, lane, ref subject, .. } = *fetch;
-        tracing::trace!(%peer, ?lane, ?result, "a fetch ended");
+        let Fetch { peer, class, ref subject, .. } = *fetch;
+        tracing::trace!(%peer, ?class, ?result, "a fetch ended");
         let outcome = match result {
             Ok(0) => Outcome::NoNewData,
             Ok(item_count) => Outcome::NewData { item_count },
@@ -202,10 +204,10 @@ impl Sync {
         }
         let Err(failure) = result else { return Ok(()) };
         if let Some(claims) = self.claims.get_mut(&peer) {
-            claims.record_failure(lane, subject);
-            if lane == Lane::HeadPayloads {
+            claims.record_failure(class, subject);
+            if class == FetchClass::HeadPayloads {
                 // The peer may still have the rest.
-                self.scheduler.add_offer(peer, Lane::OtherPayloads);
+                self.scheduler.add_offer(peer, FetchClass::OtherPayloads);
             }
             match (subject, &failure) {
                 (_, Failure::Request(RequestError::Refused(Refusal::Busy))) => {}
@@ -218,13 +220,13 @@ impl Sync {
                 _ => {}
             }
         }
-        if lane.is_claim_reliable() {
+        if class.is_claim_reliable() {
             self.exchange.request_status(peer, retry_time);
         }
         match failure {
             Failure::Storage(error) => return Err(error),
             Failure::Invalid(reason) => context.report_peer(peer, Offense::InvalidData, reason),
-            Failure::Empty if lane.is_claim_reliable() => {
+            Failure::Empty if class.is_claim_reliable() => {
                 let reason = format!("did not deliver the {} of its status", subject.get_name());
                 context.report_peer(peer, Offense::BrokenClaim, reason);
             }

@@ -1,8 +1,8 @@
 //! Decides which peer is asked next, for how much, and when the same data may be asked elsewhere.
 //!
-//! The peers that offer data in a lane take turns, and the fastest of them get at least half of
-//! the lane's time. The size of a request follows its peer's measured rate. A fetch
-//! reserves its subject in its lane and the later ones. For another peer it is *overdue* once it has run for twice that peer's own
+//! The peers that offer data in a class take turns, and the fastest of them get at least half of
+//! the class's time. The size of a request follows its peer's measured rate. A fetch
+//! reserves its subject in its class and the later ones. For another peer it is *overdue* once it has run for twice that peer's own
 //! response time; that peer may then ask for the same data, and cancels an overdue fetch if
 //! `max_fetch_count` are in flight. A slow peer thus delays no fast one, and when every peer is slow,
 //! none repeats the work of another. See `journal/sync.md`.
@@ -14,7 +14,7 @@ use std::time::Duration;
 use cassowary_types::p2p::{NetworkCommand, PeerId, RequestId};
 use cassowary_types::{Backoff, FairBudget, Standing, Timestamp};
 
-use super::lane::{Lane, Subject};
+use super::fetch_class::{FetchClass, Subject};
 use super::limits::{FETCH_POOL, MAX_FETCH_COUNT, MAX_RESPONSE_BYTES};
 use super::requester::Requester;
 use crate::import::Context;
@@ -24,7 +24,7 @@ const TARGET_RESPONSE_TIME: Duration = Duration::from_millis(600);
 /// A faster response counts as taking this long.
 const MIN_RESPONSE_TIME: Duration = Duration::from_millis(10);
 
-/// What a peer can be asked for in one lane.
+/// What a peer can be asked for in one class.
 #[derive(Debug)]
 pub enum Offer {
     Available(Subject),
@@ -47,16 +47,16 @@ pub enum Outcome {
 #[derive(Debug)]
 pub struct Fetch {
     pub peer: PeerId,
-    pub lane: Lane,
+    pub class: FetchClass,
     pub subject: Subject,
     sent_at: Timestamp,
     /// Zero until it ends.
     duration: Duration,
-    /// Of the peer's previous fetch in the lane.
+    /// Of the peer's previous fetch in the class.
     previous_outcome: Outcome,
 }
 
-/// The record of one peer in one lane.
+/// The record of one peer in one class.
 #[derive(Clone, Copy, Debug, Default)]
 struct Source {
     response_time: Duration,
@@ -69,7 +69,7 @@ struct Source {
 
 impl Source {
     /// Returns when `fetch` is overdue for this source. A peer that failed last time reserves
-    /// nothing against those that did not, so false claims delay a lane only once.
+    /// nothing against those that did not, so false claims delay a class only once.
     fn get_overdue_time(&self, fetch: &Fetch, min_delay: Duration) -> Timestamp {
         if fetch.previous_outcome == Outcome::Failure && self.last_outcome != Outcome::Failure {
             return fetch.sent_at;
@@ -81,9 +81,9 @@ impl Source {
 pub struct Scheduler {
     /// No fetch is overdue sooner.
     min_delay: Duration,
-    /// The peers with an offer, by `Lane`. They are charged microseconds.
-    turns: [FairBudget<PeerId, ()>; Lane::ALL.len()],
-    sources: BTreeMap<(PeerId, Lane), Source>,
+    /// The peers with an offer, by `FetchClass`. They are charged microseconds.
+    turns: [FairBudget<PeerId, ()>; FetchClass::ALL.len()],
+    sources: BTreeMap<(PeerId, FetchClass), Source>,
     fetches: BTreeMap<RequestId, Fetch>,
     /// The responses that the memory budget could hold at the last `send_fetches`.
     max_fetch_count: usize,
@@ -93,7 +93,7 @@ pub struct Scheduler {
 
 impl Scheduler {
     pub fn new(min_delay: Duration) -> Self {
-        let turns = Lane::ALL.map(|_| FairBudget::new(usize::MAX, usize::MAX));
+        let turns = FetchClass::ALL.map(|_| FairBudget::new(usize::MAX, usize::MAX));
         let (sources, fetches) = Default::default();
         Self {
             min_delay,
@@ -106,19 +106,19 @@ impl Scheduler {
     }
 
     pub fn remove_peer(&mut self, peer: PeerId) {
-        for lane in Lane::ALL {
-            self.sources.remove(&(peer, lane));
-            self.turns[lane as usize].remove(peer);
+        for class in FetchClass::ALL {
+            self.sources.remove(&(peer, class));
+            self.turns[class as usize].remove(peer);
         }
         self.fetches.retain(|_, fetch| fetch.peer != peer);
         self.invalidate_offers();
     }
 
-    /// Gives the connected `peer` turns in `lane` until its offer is `Offer::Exhausted`.
-    pub fn add_offer(&mut self, peer: PeerId, lane: Lane) {
-        self.sources.entry((peer, lane)).or_default();
-        if self.turns[lane as usize].count_items_of(peer) == 0 {
-            _ = self.turns[lane as usize].push(peer, ());
+    /// Gives the connected `peer` turns in `class` until its offer is `Offer::Exhausted`.
+    pub fn add_offer(&mut self, peer: PeerId, class: FetchClass) {
+        self.sources.entry((peer, class)).or_default();
+        if self.turns[class as usize].count_items_of(peer) == 0 {
+            _ = self.turns[class as usize].push(peer, ());
         }
         self.invalidate_offers();
     }
@@ -141,7 +141,7 @@ impl Scheduler {
     /// `find_offer` gets the most items to ask for, and the subjects that are reserved.
     pub fn send_fetches(
         &mut self,
-        mut find_offer: impl FnMut(PeerId, Lane, usize, &[&Subject]) -> Offer,
+        mut find_offer: impl FnMut(PeerId, FetchClass, usize, &[&Subject]) -> Offer,
         requester: &mut Requester,
         context: &mut Context,
     ) {
@@ -149,10 +149,10 @@ impl Scheduler {
             return;
         }
         self.max_fetch_count = FETCH_POOL.get_limit(0, FETCH_POOL.max_bytes) / MAX_RESPONSE_BYTES;
-        for lane in Lane::ALL {
-            while let Some((peer, offer)) = self.take_turn(lane, &mut find_offer, context.now) {
+        for class in FetchClass::ALL {
+            while let Some((peer, offer)) = self.take_turn(class, &mut find_offer, context.now) {
                 if let Offer::Available(subject) = offer {
-                    self.send_fetch(peer, lane, subject, requester, context);
+                    self.send_fetch(peer, class, subject, requester, context);
                 }
             }
         }
@@ -163,13 +163,13 @@ impl Scheduler {
     /// `deadline` to the time at which that can change.
     fn take_turn(
         &mut self,
-        lane: Lane,
-        mut find_offer: impl FnMut(PeerId, Lane, usize, &[&Subject]) -> Offer,
+        class: FetchClass,
+        mut find_offer: impl FnMut(PeerId, FetchClass, usize, &[&Subject]) -> Offer,
         now: Timestamp,
     ) -> Option<(PeerId, Offer)> {
         let mut offer = Offer::Blocked;
-        let (peer, ()) = self.turns[lane as usize].pop_if(|peer, _| {
-            let Some(source) = self.sources.get(&(peer, lane)) else { return false };
+        let (peer, ()) = self.turns[class as usize].pop_if(|peer, _| {
+            let Some(source) = self.sources.get(&(peer, class)) else { return false };
             let get_overdue_time = |fetch| source.get_overdue_time(fetch, self.min_delay);
             let times = self.fetches.values().map(get_overdue_time);
             let has_capacity =
@@ -177,24 +177,29 @@ impl Scheduler {
             let times = times.chain([source.backoff.get_retry_time()]).filter(|time| *time > now);
             self.deadline = times.chain(self.deadline).min();
 
-            let lane_fetches = self.fetches.values().filter(|fetch| fetch.lane == lane);
+            let class_fetches = self.fetches.values().filter(|fetch| fetch.class == class);
             // Only one of the fastest peers gets several requests at once.
-            let is_ready = (lane_fetches.clone().filter(|fetch| fetch.peer == peer)).all(|fetch| {
-                source.standing == Standing::Established && get_overdue_time(fetch) > now
-            });
-            let active_count = lane_fetches.filter(|fetch| get_overdue_time(fetch) > now).count();
+            let is_ready =
+                (class_fetches.clone().filter(|fetch| fetch.peer == peer)).all(|fetch| {
+                    source.standing == Standing::Established && get_overdue_time(fetch) > now
+                });
+            let active_count = class_fetches.filter(|fetch| get_overdue_time(fetch) > now).count();
             if has_capacity
                 && is_ready
                 && source.backoff.is_due(now)
-                && active_count < lane.get_max_fetch_count()
+                && active_count < class.get_max_fetch_count()
             {
                 let reserved: Vec<&Subject> = (self.fetches.values())
-                    .filter(|fetch| fetch.lane <= lane && get_overdue_time(fetch) > now)
+                    .filter(|fetch| fetch.class <= class && get_overdue_time(fetch) > now)
                     .map(|fetch| &fetch.subject)
                     .collect();
-                let (min_count, max_count) = lane.get_item_counts().into_inner();
-                offer =
-                    find_offer(peer, lane, source.item_rate.clamp(min_count, max_count), &reserved);
+                let (min_count, max_count) = class.get_item_counts().into_inner();
+                offer = find_offer(
+                    peer,
+                    class,
+                    source.item_rate.clamp(min_count, max_count),
+                    &reserved,
+                );
             }
             !matches!(offer, Offer::Blocked)
         })?;
@@ -204,28 +209,35 @@ impl Scheduler {
     fn send_fetch(
         &mut self,
         peer: PeerId,
-        lane: Lane,
+        class: FetchClass,
         subject: Subject,
         requester: &mut Requester,
         context: &mut Context,
     ) {
-        let (source, now) = (self.sources[&(peer, lane)], context.now);
+        let (source, now) = (self.sources[&(peer, class)], context.now);
         if self.fetches.len() >= self.max_fetch_count {
             self.cancel_overdue_fetch(&source, requester, context);
         }
-        let turns = &mut self.turns[lane as usize];
+        let turns = &mut self.turns[class as usize];
         if source.standing == Standing::New {
             // Paid in advance, or each of many silent identities would go before a proven peer.
             turns.charge(peer, self.min_delay.as_micros() as usize);
         }
         _ = turns.push(peer, ());
-        tracing::trace!(%peer, ?lane, ?subject, "sending a fetch");
+        tracing::trace!(%peer, ?class, ?subject, "sending a fetch");
         let id =
             requester.send_request(peer, subject.get_name(), subject.encode_request(), context);
         let previous_outcome = source.last_outcome;
         self.fetches.insert(
             id,
-            Fetch { peer, lane, subject, sent_at: now, duration: Duration::ZERO, previous_outcome },
+            Fetch {
+                peer,
+                class,
+                subject,
+                sent_at: now,
+                duration: Duration::ZERO,
+                previous_outcome,
+            },
         );
     }
 
@@ -261,15 +273,15 @@ impl Scheduler {
         self.invalidate_offers();
         fetch.duration = now.saturating_sub(fetch.sent_at).max(MIN_RESPONSE_TIME);
         let charged_duration = fetch.duration.min(self.min_delay);
-        self.turns[fetch.lane as usize].charge(fetch.peer, charged_duration.as_micros() as usize);
-        let source = self.sources.get_mut(&(fetch.peer, fetch.lane))?;
+        self.turns[fetch.class as usize].charge(fetch.peer, charged_duration.as_micros() as usize);
+        let source = self.sources.get_mut(&(fetch.peer, fetch.class))?;
         if is_transfer {
             source.response_time = fetch.duration.max((source.response_time + fetch.duration) / 2);
         }
         Some(fetch)
     }
 
-    /// Returns the time from which the peer may be asked again in that lane.
+    /// Returns the time from which the peer may be asked again in that class.
     pub fn record_outcome(
         &mut self,
         fetch: &Fetch,
@@ -278,12 +290,12 @@ impl Scheduler {
         now: Timestamp,
     ) -> Timestamp {
         self.invalidate_offers();
-        let turns = &mut self.turns[fetch.lane as usize];
-        let competitors = self.sources.iter().filter(|((peer, lane), _)| {
-            *lane == fetch.lane && *peer != fetch.peer && turns.count_items_of(*peer) > 0
+        let turns = &mut self.turns[fetch.class as usize];
+        let competitors = self.sources.iter().filter(|((peer, class), _)| {
+            *class == fetch.class && *peer != fetch.peer && turns.count_items_of(*peer) > 0
         });
         let best_rate = competitors.map(|(_, source)| source.item_rate).max().unwrap_or(0);
-        let Some(source) = self.sources.get_mut(&(fetch.peer, fetch.lane)) else { return now };
+        let Some(source) = self.sources.get_mut(&(fetch.peer, fetch.class)) else { return now };
         (source.last_outcome, source.standing) = (outcome, Standing::New);
         match outcome {
             Outcome::Failure => {
@@ -295,9 +307,9 @@ impl Scheduler {
                 source.backoff.reset();
                 let factor = TARGET_RESPONSE_TIME.div_duration_f64(fetch.duration);
                 source.item_rate = (item_count as f64 * factor) as usize;
-                // Being the best so far is not enough, or slow peers would delay the trial of others.
+                // Being the best so far is not enough, or slow peers would delay the first request to others.
                 let is_fast =
-                    factor >= 2.0 || source.item_rate >= 2 * fetch.lane.get_item_counts().start();
+                    factor >= 2.0 || source.item_rate >= 2 * fetch.class.get_item_counts().start();
                 if is_fast && 2 * source.item_rate >= best_rate {
                     source.standing = Standing::Established;
                 }

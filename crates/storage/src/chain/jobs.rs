@@ -11,7 +11,7 @@ use super::anchor::write_state_file;
 use super::index::Finality;
 use super::log::Location;
 use super::record_file::{RecordKey, RecordKind};
-use crate::disk::JobLane;
+use crate::disk::JobQueue;
 use crate::{DiskFile, DiskJob, StorageError};
 
 enum NewFile {
@@ -23,8 +23,8 @@ enum NewFile {
 #[derive(Debug, Default)]
 pub struct Jobs {
     /// Syncs the log, and yields the number of the last record that the sync covers.
-    log_lane: JobLane<u64>,
-    file_lane: JobLane<NewFile>,
+    log_queue: JobQueue<u64>,
+    file_queue: JobQueue<NewFile>,
     /// Every log record up to this number is durable, and indexed if it is a payload.
     durable_number: u64,
     /// The last log record whose durability something waits for.
@@ -92,7 +92,7 @@ impl ChainStore {
     }
 
     pub fn is_writing_file(&self) -> bool {
-        !self.0.jobs.lock().file_lane.is_idle()
+        !self.0.jobs.lock().file_queue.is_idle()
     }
 
     /// Like `add_state`, as a job. If `is_writing_file`, it first waits for all jobs.
@@ -102,7 +102,7 @@ impl ChainStore {
         }
         if !self.has_state(root) {
             let directory = self.0.directory.clone();
-            self.0.jobs.lock().file_lane.add_job(move || {
+            self.0.jobs.lock().file_queue.add_job(move || {
                 write_state_file(&directory, root, &state)?;
                 Ok(NewFile::State(root, state.get_slot()))
             });
@@ -113,13 +113,13 @@ impl ChainStore {
     /// Prepares a new log segment if one is due and no other file is being written.
     pub fn begin_rotation(&self) {
         let mut jobs = self.0.jobs.lock();
-        if jobs.file_lane.is_idle()
+        if jobs.file_queue.is_idle()
             && jobs.next_segment.is_none()
             && let Some(name) = self.0.log.lock().get_due_segment_name()
         {
             let disk = self.0.directory.disk.clone();
             let create = move || Ok(NewFile::Segment(name.clone(), disk.open_file(&name)?));
-            jobs.file_lane.add_job(create);
+            jobs.file_queue.add_job(create);
         }
     }
 
@@ -127,27 +127,27 @@ impl ChainStore {
     pub fn take_jobs(&self) -> impl Iterator<Item = DiskJob> + use<> {
         let mut jobs = self.0.jobs.lock();
         self.add_log_job(&mut jobs);
-        [jobs.log_lane.take_job(), jobs.file_lane.take_job()].into_iter().flatten()
+        [jobs.log_queue.take_job(), jobs.file_queue.take_job()].into_iter().flatten()
     }
 
     fn add_log_job(&self, jobs: &mut Jobs) {
         let is_awaited = jobs.awaited_number > jobs.durable_number || jobs.next_segment.is_some();
-        if is_awaited && jobs.log_lane.is_idle() {
-            jobs.log_lane.add_job(self.0.log.lock().prepare_sync());
+        if is_awaited && jobs.log_queue.is_idle() {
+            jobs.log_queue.add_job(self.0.log.lock().prepare_sync());
         }
     }
 
     /// Indexes what the ended jobs have made durable, without waiting for the others.
     pub fn apply_job_results(&self) -> Result<(), StorageError> {
         let jobs = &mut *self.0.jobs.lock();
-        if let Some(number) = jobs.log_lane.take_result()? {
+        if let Some(number) = jobs.log_queue.take_result()? {
             jobs.durable_number = number;
             let mut index = self.0.index.write();
             for (_, root, location) in jobs.unsynced_payloads.extract_if(.., |it| it.0 <= number) {
                 index.blocks.set_payload_location(root, Some(location));
             }
         }
-        match jobs.file_lane.take_result()? {
+        match jobs.file_queue.take_result()? {
             Some(NewFile::State(root, slot)) => {
                 let mut index = self.0.index.write();
                 // Otherwise finality has passed the block, and its file may have been removed.
@@ -172,7 +172,7 @@ impl ChainStore {
             let job = {
                 let mut jobs = self.0.jobs.lock();
                 self.add_log_job(&mut jobs);
-                jobs.log_lane.get_job().or_else(|| jobs.file_lane.get_job())
+                jobs.log_queue.get_job().or_else(|| jobs.file_queue.get_job())
             };
             let Some(job) = job else { return Ok(()) };
             job.run();

@@ -19,36 +19,36 @@ impl DiskJob {
 
 type SharedResult<T> = Arc<OnceLock<Mutex<Option<Result<T, StorageError>>>>>;
 
-/// Holds at most one job, from its creation until its result is taken. The jobs of one lane therefore
+/// Holds at most one job, from its creation until its result is taken. The jobs of one queue therefore
 /// run in order, and none follows a failed one.
-pub struct JobLane<T> {
+pub struct JobQueue<T> {
     current: Option<(DiskJob, SharedResult<T>)>,
     is_job_taken: bool,
 }
 
-impl<T> Default for JobLane<T> {
+impl<T> Default for JobQueue<T> {
     fn default() -> Self {
         Self { current: None, is_job_taken: false }
     }
 }
 
-impl<T> std::fmt::Debug for JobLane<T> {
+impl<T> std::fmt::Debug for JobQueue<T> {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter.debug_struct("JobLane").field("is_idle", &self.current.is_none()).finish()
+        formatter.debug_struct("JobQueue").field("is_idle", &self.current.is_none()).finish()
     }
 }
 
-impl<T: Send + 'static> JobLane<T> {
+impl<T: Send + 'static> JobQueue<T> {
     pub fn is_idle(&self) -> bool {
         self.current.is_none()
     }
 
-    /// The lane must be idle.
+    /// The queue must be idle.
     pub fn add_job(
         &mut self,
         operation: impl Fn() -> Result<T, StorageError> + Send + Sync + 'static,
     ) {
-        assert!(self.is_idle(), "the lane already has a job");
+        assert!(self.is_idle(), "the queue already has a job");
         let result = SharedResult::default();
         let job_result = result.clone();
         let run = move || _ = job_result.get_or_init(|| Mutex::new(Some(operation())));
@@ -85,17 +85,17 @@ mod tests {
 
     #[test]
     fn a_job_runs_once_and_a_failure_is_permanent() {
-        let (mut lane, run_count) = (JobLane::default(), AtomicUsize::new(0));
-        lane.add_job(move || Ok(run_count.fetch_add(1, Ordering::SeqCst)));
-        let job = lane.take_job().unwrap();
-        assert!(lane.take_job().is_none());
-        assert_eq!(lane.take_result().unwrap(), None);
+        let (mut queue, run_count) = (JobQueue::default(), AtomicUsize::new(0));
+        queue.add_job(move || Ok(run_count.fetch_add(1, Ordering::SeqCst)));
+        let job = queue.take_job().unwrap();
+        assert!(queue.take_job().is_none());
+        assert_eq!(queue.take_result().unwrap(), None);
         std::thread::scope(|scope| (0..4).for_each(|_| _ = scope.spawn(|| job.run())));
-        assert_eq!(lane.take_result().unwrap(), Some(0));
+        assert_eq!(queue.take_result().unwrap(), Some(0));
 
-        lane.add_job(|| Err(std::io::Error::other("injected").into()));
-        lane.take_job().unwrap().run();
-        assert!(lane.take_result().unwrap_err().to_string().contains("injected"));
-        assert!(lane.take_result().is_err() && !lane.is_idle());
+        queue.add_job(|| Err(std::io::Error::other("injected").into()));
+        queue.take_job().unwrap().run();
+        assert!(queue.take_result().unwrap_err().to_string().contains("injected"));
+        assert!(queue.take_result().is_err() && !queue.is_idle());
     }
 }

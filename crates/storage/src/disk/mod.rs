@@ -9,7 +9,7 @@ use std::fmt::Debug;
 use std::io;
 use std::sync::Arc;
 
-pub use job::{DiskJob, JobLane};
+pub use job::{DiskJob, JobQueue};
 #[cfg(feature = "testing")]
 pub use memory::MemoryDisk;
 pub use os::{OsDisk, create_directory_durably, read_from_page_cache, sync_parent_directory};

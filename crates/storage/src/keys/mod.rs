@@ -28,7 +28,7 @@ pub use self::last_current::LastCurrent;
 use self::last_current::LastCurrentFile;
 use self::record::{RecordFiles, SigningRecord};
 pub use self::vote_bounds::VoteBounds;
-use crate::disk::JobLane;
+use crate::disk::JobQueue;
 use crate::{Disk, OsDisk, StorageError};
 
 /// Keys that `check_registry` checks at once. A mismatch costs this many key derivations.
@@ -76,7 +76,7 @@ pub struct KeyStore {
     /// Whether `record` has changes that no job writes yet.
     is_dirty: bool,
     /// Writes a copy of `record`, and yields its finality floor.
-    lane: JobLane<Checkpoint>,
+    job_queue: JobQueue<Checkpoint>,
     durable_write_number: u64,
     durable_floor: Checkpoint,
     /// The validators in `record` whose keys have been removed.
@@ -166,7 +166,7 @@ impl KeyStore {
             .collect();
         Ok(Self {
             is_dirty: !removed_indices.is_empty(),
-            lane: JobLane::default(),
+            job_queue: JobQueue::default(),
             durable_write_number: 0,
             durable_floor: record.finality_floor,
             removed_indices,

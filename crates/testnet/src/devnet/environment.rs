@@ -1,4 +1,4 @@
-//! The clock, disks, links and live lane of a `devnet-node`. They follow the schedule by the system
+//! The clock, disks, links and live channel of a `devnet-node`. They follow the schedule by the system
 //! clock, so they need no coordinator and hold across restarts.
 
 use std::ops::Range;
@@ -10,8 +10,8 @@ use cassowary_node::{Clock, Environment};
 use cassowary_types::{NetworkConfig, Timestamp, read_system_time};
 use parking_lot::Mutex;
 
+use super::channel::FaultyChannel;
 use super::faulty_disk::{Faulty, SyncFaults};
-use super::lane::FaultyLane;
 use super::layout::{Layout, read_json};
 use super::links::EmulatedLinks;
 use super::observations::ObservationLog;
@@ -119,8 +119,8 @@ pub fn build_environment(directory: &Path, name: &str) -> anyhow::Result<Environ
             log.append(Observation::Attack { peer_id: peer_id.clone(), target_peer_id: None })
         };
         behaviour.apply(&mut environment, report_attack);
-    } else if plan.needs_faulty_lane(process) {
-        let lane = FaultyLane {
+    } else if plan.needs_faulty_channel(process) {
+        let channel = FaultyChannel {
             load: plan.scenario.votes.clone(),
             slot_duration: config.get_slot_duration(),
             seed: plan.scenario.seed.rotate_left(32) ^ process.index as u64,
@@ -131,7 +131,7 @@ pub fn build_environment(directory: &Path, name: &str) -> anyhow::Result<Environ
             log,
             received_votes: Default::default(),
         };
-        environment.wrap_live_lane = lane.into_wrapper();
+        environment.wrap_live_channel = channel.into_wrapper();
     }
     Ok(environment)
 }

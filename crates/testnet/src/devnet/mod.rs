@@ -2,12 +2,12 @@
 
 mod actions;
 pub mod builder;
+mod channel;
 mod clients;
 mod disk;
 pub mod environment;
 mod faulty_disk;
 pub mod html_report;
-mod lane;
 pub(crate) mod layout;
 mod links;
 mod merge;

@@ -344,13 +344,13 @@ impl Plan {
             || self.iter_own_faults(process, FaultKind::Partition).next().is_some()
     }
 
-    /// Returns whether the messages that `process` receives pass through a `FaultyLane`.
+    /// Returns whether the messages that `process` receives pass through a `FaultyChannel`.
     pub fn needs_event_filter(&self, process: &ProcessPlan) -> bool {
         (self.scenario.recording.votes && !process.validators.is_empty())
             || self.iter_own_faults(process, FaultKind::DropPayloads).next().is_some()
     }
 
-    pub fn needs_faulty_lane(&self, process: &ProcessPlan) -> bool {
+    pub fn needs_faulty_channel(&self, process: &ProcessPlan) -> bool {
         let delays_votes = self.scenario.votes.late_share > 0.0
             || self.iter_own_faults(process, FaultKind::HoldVotes).next().is_some();
         self.needs_event_filter(process) || (delays_votes && !process.validators.is_empty())
@@ -360,7 +360,7 @@ impl Plan {
     pub fn needs_environment(&self, process: &ProcessPlan) -> bool {
         process.role == Role::Relay
             || self.needs_emulated_links(process)
-            || self.needs_faulty_lane(process)
+            || self.needs_faulty_channel(process)
             || [
                 FaultKind::Clock,
                 FaultKind::FullDisk,

@@ -3,7 +3,7 @@
 use std::sync::{Arc, Once};
 
 use bytes::Bytes;
-use cassowary_network::Lane;
+use cassowary_network::Channel;
 use cassowary_network::relay::Frame;
 use cassowary_node::Environment;
 use cassowary_protocol::sync::messages::ChainRequest;
@@ -67,10 +67,10 @@ impl RelayBehaviour {
             }
             filtered
         }));
-        environment.wrap_live_lane = Box::new(move |Lane { commands, events }| {
+        environment.wrap_live_channel = Box::new(move |Channel { commands, events }| {
             let (event_sender, filtered_events) = mpsc::channel(CHANNEL_CAPACITY);
             tokio::spawn(filter_events(events, event_sender));
-            Lane { commands, events: filtered_events }
+            Channel { commands, events: filtered_events }
         });
     }
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use cassowary_network::{CoreConfig, LaneId, NetworkCore, derive_peer_id};
+use cassowary_network::{ChannelId, CoreConfig, NetworkCore, derive_peer_id};
 use cassowary_types::Timestamp;
 use cassowary_types::p2p::*;
 
@@ -16,11 +16,11 @@ pub struct CoreDriver {
     pub host: HostIndex,
     pub process_id: u64,
     pub core: NetworkCore,
-    /// The peers of the live lane, as of the last event that it has taken.
+    /// The peers of the live channel, as of the last event that it has taken.
     peers: BTreeMap<HostIndex, PeerId>,
-    /// The offenses that the lanes have reported since the checker last took them.
+    /// The offenses that the channels have reported since the checker last took them.
     pub reports: Vec<(PeerId, Offense, String)>,
-    /// By lane.
+    /// By channel.
     sent_requests: [BTreeSet<RequestId>; 2],
     received_requests: BTreeSet<InboundId>,
     unvalidated_messages: BTreeSet<MessageId>,
@@ -58,7 +58,7 @@ impl CoreDriver {
     }
 
     pub fn has_events(&self) -> bool {
-        LaneId::ALL.into_iter().any(|lane| self.core.count_events(lane) > 0)
+        ChannelId::ALL.into_iter().any(|channel| self.core.count_events(channel) > 0)
     }
 
     /// Returns the requests that wait for a response, and the taken events that wait for an answer.
@@ -67,8 +67,12 @@ impl CoreDriver {
         (self.sent_requests.iter().map(BTreeSet::len).sum(), unanswered_count)
     }
 
-    pub fn poll_event(&mut self, lane: LaneId, network: &mut Network) -> Option<NetworkEvent> {
-        let event = self.core.poll_event(lane)?;
+    pub fn poll_event(
+        &mut self,
+        channel: ChannelId,
+        network: &mut Network,
+    ) -> Option<NetworkEvent> {
+        let event = self.core.poll_event(channel)?;
         match &event {
             NetworkEvent::PeerConnected(peer) => {
                 self.peers.insert(network.hosts_by_peer[peer], *peer);
@@ -77,7 +81,7 @@ impl CoreDriver {
             NetworkEvent::Gossip { id, .. } => _ = self.unvalidated_messages.insert(*id),
             NetworkEvent::Request { id, .. } => _ = self.received_requests.insert(*id),
             NetworkEvent::Response { id, result, .. } => {
-                self.sent_requests[lane as usize].remove(id);
+                self.sent_requests[channel as usize].remove(id);
                 if *result == Err(RequestError::Timeout) {
                     network.counters.increment("request_timeouts");
                 }
@@ -92,7 +96,12 @@ impl CoreDriver {
         self.has_input = true;
     }
 
-    pub fn run_command(&mut self, lane: LaneId, command: NetworkCommand, network: &mut Network) {
+    pub fn run_command(
+        &mut self,
+        channel: ChannelId,
+        command: NetworkCommand,
+        network: &mut Network,
+    ) {
         match &command {
             NetworkCommand::Publish { topic, body } => {
                 if let Some(delay) = draw_vote_delay(*topic, network) {
@@ -104,16 +113,18 @@ impl CoreDriver {
             }
             NetworkCommand::ReportVerdict { id, .. } => _ = self.unvalidated_messages.remove(id),
             NetworkCommand::Request(request) => {
-                self.sent_requests[lane as usize].insert(request.id);
+                self.sent_requests[channel as usize].insert(request.id);
             }
-            NetworkCommand::CancelRequest(id) => _ = self.sent_requests[lane as usize].remove(id),
+            NetworkCommand::CancelRequest(id) => {
+                _ = self.sent_requests[channel as usize].remove(id)
+            }
             NetworkCommand::Respond { id, .. } => _ = self.received_requests.remove(id),
             NetworkCommand::ReportPeer { peer, offense, reason } => {
                 self.reports.push((*peer, *offense, reason.clone()));
             }
             _ => {}
         }
-        self.core.handle_command(lane, command, network.now);
+        self.core.handle_command(channel, command, network.now);
         self.has_input = true;
     }
 
@@ -126,9 +137,11 @@ impl CoreDriver {
         now: Timestamp,
     ) {
         match receiver.map(|host| self.peers.get(&host)) {
-            None => {
-                self.core.handle_command(LaneId::Live, NetworkCommand::Publish { topic, body }, now)
-            }
+            None => self.core.handle_command(
+                ChannelId::Live,
+                NetworkCommand::Publish { topic, body },
+                now,
+            ),
             Some(Some(peer)) => self.core.push_message(*peer, topic, body, now),
             Some(None) => {}
         }

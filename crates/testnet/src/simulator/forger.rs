@@ -1,6 +1,6 @@
 //! Puts a hostile history peer on the simulated network.
 
-use cassowary_network::LaneId;
+use cassowary_network::ChannelId;
 use cassowary_types::p2p::{NetworkCommand, NetworkEvent, PeerId};
 
 use super::core_driver::CoreDriver;
@@ -14,8 +14,9 @@ pub fn serve_forgeries(
     driver: &mut CoreDriver,
     network: &mut Network,
 ) -> bool {
-    while let Some((lane, event)) =
-        LaneId::ALL.into_iter().find_map(|lane| Some((lane, driver.poll_event(lane, network)?)))
+    while let Some((channel, event)) = ChannelId::ALL
+        .into_iter()
+        .find_map(|channel| Some((channel, driver.poll_event(channel, network)?)))
     {
         match event {
             NetworkEvent::PeerDisconnected(peer) if deceived_peers.contains(&peer) => return true,
@@ -30,7 +31,7 @@ pub fn serve_forgeries(
                     Reply::Refused(refusal) => Err(refusal),
                     Reply::Trickled(_) | Reply::Withheld => continue,
                 };
-                driver.run_command(lane, NetworkCommand::Respond { id, result }, network);
+                driver.run_command(channel, NetworkCommand::Respond { id, result }, network);
             }
             _ => {}
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::Result;
 use cassowary_network::limits::MAX_PEER_COUNT_FACTOR;
 use cassowary_network::peers::StoredPeer;
-use cassowary_network::{CoreConfig, LaneId};
+use cassowary_network::{ChannelId, CoreConfig};
 use cassowary_protocol::Node;
 use cassowary_storage::{Disk, HistoryOptions, HistoryStore, KeyStore, MemoryDisk};
 use cassowary_types::p2p::{HistoryCoverage, NetworkCommand, PeerId};
@@ -299,7 +299,7 @@ impl Host {
                 options,
             );
             driver.run_command(
-                LaneId::History,
+                ChannelId::History,
                 NetworkCommand::AdvertiseHistory(HistoryCoverage::Complete),
                 network,
             );

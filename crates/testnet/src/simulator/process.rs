@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
-use cassowary_network::LaneId;
+use cassowary_network::ChannelId;
 use cassowary_protocol::history::{
     HistoryService, HistoryStores, Job, JobContext, Output, SchedulerOptions,
 };
@@ -191,7 +191,7 @@ impl NodeProcess {
             if is_forwarded
                 || !matches!(command, NetworkCommand::Publish { topic: published, .. } if published == topic)
             {
-                environment.driver.run_command(LaneId::Live, command, environment.network);
+                environment.driver.run_command(ChannelId::Live, command, environment.network);
             }
         }
         Ok(())
@@ -237,19 +237,22 @@ impl NodeProcess {
 
     fn run_history_pass(&mut self, environment: &mut Environment) -> Result<()> {
         let now = environment.network.now;
-        let has_events = environment.driver.core.count_events(LaneId::History) > 0;
+        let has_events = environment.driver.core.count_events(ChannelId::History) > 0;
         let is_due = self.history.get_deadline().is_some_and(|deadline| deadline <= now);
         if !(std::mem::take(&mut self.has_history_input) || is_due || has_events) {
             return Ok(());
         }
-        while let Some(event) = environment.driver.poll_event(LaneId::History, environment.network)
+        while let Some(event) =
+            environment.driver.poll_event(ChannelId::History, environment.network)
         {
             self.history.handle_network_event(event, now);
         }
         for output in self.history.poll_outputs(now) {
             let Environment { driver, network, .. } = environment;
             match output {
-                Output::Command(command) => driver.run_command(LaneId::History, command, network),
+                Output::Command(command) => {
+                    driver.run_command(ChannelId::History, command, network)
+                }
                 Output::Job(job) => driver.schedule_input(
                     network.draw_delay(MAX_JOB_DURATION),
                     Input::Job(job),
@@ -289,17 +292,18 @@ impl NodeProcess {
         let Self { node, join, false_status, history, has_history_input, .. } = self;
         if let Some(node) = node {
             let (clock, false_status) = (environment.clock, false_status.as_ref());
-            let lane = &mut LiveLane { environment, false_status, history, has_history_input };
-            return node.run_step(lane, || clock);
+            let channel =
+                &mut LiveChannel { environment, false_status, history, has_history_input };
+            return node.run_step(channel, || clock);
         }
         let Environment { driver, network, .. } = environment;
-        while let Some(event) = driver.poll_event(LaneId::Live, network) {
+        while let Some(event) = driver.poll_event(ChannelId::Live, network) {
             match (event, &mut *join) {
                 (NetworkEvent::PeerConnected(peer), Some(join)) => _ = join.peers.insert(peer),
                 (NetworkEvent::PeerDisconnected(peer), Some(join)) => _ = join.peers.remove(&peer),
                 (NetworkEvent::Request { id, .. }, _) => {
                     let command = NetworkCommand::Respond { id, result: Err(Refusal::Unavailable) };
-                    driver.run_command(LaneId::Live, command, network);
+                    driver.run_command(ChannelId::Live, command, network);
                 }
                 _ => {}
             }
@@ -309,25 +313,25 @@ impl NodeProcess {
 }
 
 /// Gives a node its network core, and the checker as its client.
-struct LiveLane<'a, 'b> {
+struct LiveChannel<'a, 'b> {
     environment: &'a mut Environment<'b>,
     false_status: Option<&'a FalseStatus>,
     history: &'a mut HistoryService,
     has_history_input: &'a mut bool,
 }
 
-impl Driver for LiveLane<'_, '_> {
+impl Driver for LiveChannel<'_, '_> {
     type Error = anyhow::Error;
 
     fn take_event(&mut self) -> Option<NetworkEvent> {
         let Environment { driver, network, .. } = self.environment;
         loop {
-            match (driver.poll_event(LaneId::Live, network)?, self.false_status) {
+            match (driver.poll_event(ChannelId::Live, network)?, self.false_status) {
                 (NetworkEvent::Request { id, body, .. }, Some(false_status)) => {
                     if let Some(result) = false_status.answer_request(&body, &mut network.counters)
                     {
                         let command = NetworkCommand::Respond { id, result };
-                        driver.run_command(LaneId::Live, command, network);
+                        driver.run_command(ChannelId::Live, command, network);
                     }
                 }
                 (event, _) => return Some(event),
@@ -343,7 +347,7 @@ impl Driver for LiveLane<'_, '_> {
             } else if let Some(false_status) = self.false_status {
                 false_status.rewrite_command(&mut command);
             }
-            driver.run_command(LaneId::Live, command, network);
+            driver.run_command(ChannelId::Live, command, network);
         }
         // A signature leaves the host before the write at which the process may fail.
         driver.run_core(network);

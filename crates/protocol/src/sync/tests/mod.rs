@@ -49,7 +49,7 @@ fn link_that_is_slower_than_every_timeout_carries_few_duplicates() {
         network.client.sync.set_current(true);
         network.add_peers(peer_count, Behaviour::Honest);
         network.run_until_synced();
-        // Each peer may repeat one smallest request of each lane before its time is known.
+        // Each peer may repeat one smallest request of each class before its time is known.
         let max_wasted_bytes = peer_count as f64 * count_bytes(&blocks[..4]);
         let wasted_bytes = network.received_bytes - count_bytes(&blocks);
         assert!(wasted_bytes < max_wasted_bytes, "{peer_count}: {wasted_bytes}");

@@ -8,7 +8,9 @@ use anyhow::Context;
 use cassowary_history::ChunkRequest;
 use cassowary_history::backfill::limits::DEFAULT_RESPONSE_BYTES;
 use cassowary_history::messages::{HistoryQuery, HistoryRequest};
-use cassowary_network::{CoreConfig, Lanes, Network, NetworkCore, NetworkOptions, PeerAddress};
+use cassowary_network::{
+    CoreConfig, Network, NetworkChannels, NetworkCore, NetworkOptions, PeerAddress,
+};
 use cassowary_types::constants::SLOTS_PER_CHUNK;
 use cassowary_types::p2p::{
     HistoryCoverage, NetworkCommand, NetworkEvent, OutboundRequest, PeerId, Refusal, RequestId,
@@ -86,7 +88,7 @@ pub async fn run_hostile_peer(
     }
     let mut listen_address = options.listen_address.clone();
     loop {
-        let (network, lanes) = start_network(NetworkOptions {
+        let (network, channels) = start_network(NetworkOptions {
             listen_address,
             upload_mbit_s: (behaviour == Behaviour::Trickle).then_some(TRICKLE_MBIT_S),
             download_mbit_s: (behaviour == Behaviour::UnreadRequests).then_some(UNREAD_MBIT_S),
@@ -97,11 +99,11 @@ pub async fn run_hostile_peer(
         listen_address =
             identity.listen_address.clone().map(|address| PeerAddress { peer: None, ..address });
         tracing::info!(peer = %identity.peer, ?behaviour, "started a hostile identity");
-        serve_requests(&mut forger, lanes, identity.peer, options).await?;
+        serve_requests(&mut forger, channels, identity.peer, options).await?;
     }
 }
 
-async fn start_network(options: NetworkOptions) -> anyhow::Result<(Network, Lanes)> {
+async fn start_network(options: NetworkOptions) -> anyhow::Result<(Network, NetworkChannels)> {
     for _ in 1..MAX_START_ATTEMPTS {
         match Network::start(options.clone()) {
             Ok(started) => return Ok(started),
@@ -114,7 +116,7 @@ async fn start_network(options: NetworkOptions) -> anyhow::Result<(Network, Lane
 /// Returns when the identity is to be renewed.
 async fn serve_requests(
     forger: &mut Forger,
-    Lanes { mut live, mut history }: Lanes,
+    NetworkChannels { mut live, mut history }: NetworkChannels,
     identity: PeerId,
     options: &HostilePeerOptions,
 ) -> anyhow::Result<()> {

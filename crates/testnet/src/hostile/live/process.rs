@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
-use cassowary_network::{Lanes, Network, NetworkOptions, PeerAddress};
+use cassowary_network::{Network, NetworkChannels, NetworkOptions, PeerAddress};
 use cassowary_protocol::Node;
 use cassowary_protocol::sync::limits::MAX_RESPONSE_BYTES;
 use cassowary_protocol::sync::messages::ChainRequest;
@@ -78,7 +78,7 @@ pub async fn run_flood_peer(
     };
     let subscriptions = peer.node.take_commands();
     loop {
-        let (network, lanes) = Network::start(NetworkOptions {
+        let (network, channels) = Network::start(NetworkOptions {
             listen_address: options.listen_address.clone(),
             boot_nodes: options.peers.clone(),
             download_mbit_s: Some(TRICKLE_MBIT_S),
@@ -90,9 +90,10 @@ pub async fn run_flood_peer(
         })?;
         tracing::info!(peer = %network.get_identity().peer, "started a hostile identity");
         for command in &subscriptions {
-            lanes.live.commands.send(command.clone()).await?;
+            channels.live.commands.send(command.clone()).await?;
         }
-        peer.run_identity(lanes, || report_attack(network.get_identity().peer.to_string())).await?;
+        peer.run_identity(channels, || report_attack(network.get_identity().peer.to_string()))
+            .await?;
     }
 }
 
@@ -100,7 +101,7 @@ impl FloodPeer {
     /// Returns when the identity is to be renewed.
     async fn run_identity(
         &mut self,
-        Lanes { mut live, mut history }: Lanes,
+        NetworkChannels { mut live, mut history }: NetworkChannels,
         report_attack: impl FnOnce(),
     ) -> anyhow::Result<()> {
         let [mut batch_ticks, mut report_ticks] =
@@ -119,7 +120,7 @@ impl FloodPeer {
                     Vec::new()
                 }
                 _ = batch_ticks.tick() => {
-                    // Only the history lane has a download limit.
+                    // Only the history channel has a download limit.
                     for request in self.build_requests() {
                         history.commands.send(request).await?;
                     }

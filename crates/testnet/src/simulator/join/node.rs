@@ -12,7 +12,7 @@ use cassowary_history::backfill::{
     Ticket, UploadClass, UploadQueue,
 };
 use cassowary_history::messages::{Availability, Bitmap, HistoryQuery, MAX_AVAILABILITY_BYTES};
-use cassowary_network::{LaneId, NetworkCore};
+use cassowary_network::{ChannelId, NetworkCore};
 use cassowary_types::p2p::*;
 use cassowary_types::{Decode, Encode, Timestamp};
 
@@ -223,7 +223,7 @@ impl SwarmNode {
     /// A block consists of its publication time. Returns whether a command was sent.
     fn relay_blocks(&mut self, core: &mut NetworkCore, now: Timestamp) -> bool {
         let mut commands = Vec::new();
-        while let Some(event) = core.poll_event(LaneId::Live) {
+        while let Some(event) = core.poll_event(ChannelId::Live) {
             if let NetworkEvent::Gossip { id, body, .. } = event
                 && let Some(bytes) = body.first_chunk()
             {
@@ -239,14 +239,14 @@ impl SwarmNode {
             commands.push(NetworkCommand::Publish { topic: Topic::Block, body });
         }
         let has_sent = !commands.is_empty();
-        commands.into_iter().for_each(|command| core.handle_command(LaneId::Live, command, now));
+        commands.into_iter().for_each(|command| core.handle_command(ChannelId::Live, command, now));
         has_sent
     }
 }
 
 impl Workload for SwarmNode {
     fn run_step(&mut self, core: &mut NetworkCore, now: Timestamp) -> Result<bool> {
-        while let Some(event) = core.poll_event(LaneId::History) {
+        while let Some(event) = core.poll_event(ChannelId::History) {
             self.handle_event(event, now)?;
             self.deadline = now;
         }
@@ -262,7 +262,7 @@ impl Workload for SwarmNode {
             self.deadline = deadlines.into_iter().flatten().min().unwrap_or(Timestamp::MAX);
         }
         let has_sent = self.relay_blocks(core, now) || !self.commands.is_empty();
-        self.commands.drain(..).for_each(|it| core.handle_command(LaneId::History, it, now));
+        self.commands.drain(..).for_each(|it| core.handle_command(ChannelId::History, it, now));
         Ok(has_sent)
     }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use bytes::BytesMut;
 use cassowary_links::{AccessState, MIN_DELAY, Topology};
-use cassowary_network::{LaneId, NetworkCore};
+use cassowary_network::{ChannelId, NetworkCore};
 use cassowary_types::Timestamp;
 use cassowary_types::p2p::NetworkCommand;
 use parking_lot::Mutex;
@@ -110,7 +110,7 @@ impl<'a, App: Workload> Cluster<'a, App> {
         }
         let core = node.core.insert(NetworkCore::new(config, self.now).into());
         for topic in TOPICS {
-            core.handle_command(LaneId::Live, NetworkCommand::Subscribe(topic), self.now);
+            core.handle_command(ChannelId::Live, NetworkCommand::Subscribe(topic), self.now);
         }
         node.deadline = self.now;
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
 use bytes::Bytes;
-use cassowary_network::{LaneId, NetworkCore};
+use cassowary_network::{ChannelId, NetworkCore};
 use cassowary_node::builder::RevealMode;
 use cassowary_shards::{compute_shard_root, encrypt_envelope};
 use cassowary_types::constants::PTC_SIZE;
@@ -232,14 +232,18 @@ impl Application {
     /// Handles the events of `core` and publishes what is due. Returns whether it sent a command.
     pub fn run_step(&mut self, core: &mut NetworkCore, now: Timestamp) -> Result<bool> {
         let mut has_sent = false;
-        while core.poll_event(LaneId::History).is_some() {}
+        while core.poll_event(ChannelId::History).is_some() {}
         if self.batch.is_empty() {
             self.start_batch(core, now);
         }
         let verified_count = if now >= self.verified_at { self.batch.len() } else { 0 };
         for (id, topic, body) in Vec::from_iter(self.batch.drain(..verified_count)) {
             let verdict = self.import_message(topic, &body, now)?;
-            core.handle_command(LaneId::Live, NetworkCommand::ReportVerdict { id, verdict }, now);
+            core.handle_command(
+                ChannelId::Live,
+                NetworkCommand::ReportVerdict { id, verdict },
+                now,
+            );
             has_sent = true;
         }
         while let Some(index) = self
@@ -249,14 +253,14 @@ impl Application {
         {
             let (_, topic, body) = self.publications.remove(index);
             self.import_message(topic, &body, now)?;
-            core.handle_command(LaneId::Live, NetworkCommand::Publish { topic, body }, now);
+            core.handle_command(ChannelId::Live, NetworkCommand::Publish { topic, body }, now);
             has_sent = true;
         }
         Ok(has_sent)
     }
 
     fn start_batch(&mut self, core: &mut NetworkCore, now: Timestamp) {
-        while let Some(event) = core.poll_event(LaneId::Live) {
+        while let Some(event) = core.poll_event(ChannelId::Live) {
             if let NetworkEvent::Gossip { id, topic, body, .. } = event {
                 self.batch.push((id, topic, body));
             }

@@ -8,10 +8,10 @@ use cassowary_types::{Encode, Root, Slot};
 use super::limits::*;
 use super::messages::{BlocksRequest, ChainRequest};
 
-/// Each lane has its own requests and its own record of each peer. Equivocators can add forks
-/// without end, and so delay only the last two lanes.
+/// Each class has its own requests and its own record of each peer. Equivocators can add forks
+/// without end, and so delay only the last two classes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Lane {
+pub enum FetchClass {
     /// The chain of a peer's head.
     HeadBlocks,
     /// The payloads that this chain builds on, and that of the head.
@@ -23,11 +23,11 @@ pub enum Lane {
     OtherPayloads,
 }
 
-impl Lane {
+impl FetchClass {
     pub const ALL: [Self; 5] =
         [Self::HeadBlocks, Self::HeadPayloads, Self::Votes, Self::OtherBlocks, Self::OtherPayloads];
 
-    /// Returns the limit of the lane's fetches in flight that are not overdue.
+    /// Returns the limit of the class's fetches in flight that are not overdue.
     pub fn get_max_fetch_count(self) -> usize {
         if self == Self::HeadPayloads { 4 } else { 1 }
     }
@@ -42,7 +42,7 @@ impl Lane {
         }
     }
 
-    /// Returns whether a failure suggests that the peer's status is outdated. In the other lanes,
+    /// Returns whether a failure suggests that the peer's status is outdated. In the other classes,
     /// failures are normal.
     pub fn is_claim_reliable(self) -> bool {
         matches!(self, Self::HeadBlocks | Self::HeadPayloads | Self::Votes)

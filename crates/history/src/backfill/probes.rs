@@ -1,4 +1,4 @@
-//! Bounds the requests that peers without a verified response can waste.
+//! Bounds *probes*: requests to peers without a verified response, which those can waste.
 //!
 //! Identities are free, so these peers share a credit. Those that claim history without gaps have
 //! another credit than those that are part way through a download: false claims of one kind then
@@ -29,19 +29,19 @@ impl ClaimClass {
 }
 
 #[derive(Debug)]
-pub(super) struct TrialCredit {
+pub(super) struct ProbeCredit {
     /// In requests, by `ClaimClass`.
     balances: [f64; 2],
     last_refill_time: Timestamp,
 }
 
-impl Default for TrialCredit {
+impl Default for ProbeCredit {
     fn default() -> Self {
-        Self { balances: [MAX_TRIAL_CREDIT; 2], last_refill_time: Timestamp::ZERO }
+        Self { balances: [MAX_PROBE_CREDIT; 2], last_refill_time: Timestamp::ZERO }
     }
 }
 
-impl TrialCredit {
+impl ProbeCredit {
     pub fn has_credit(&self, class: ClaimClass) -> bool {
         self.balances[class as usize] >= 1.0
     }
@@ -53,7 +53,7 @@ impl TrialCredit {
     /// Adds `request_count`, which is negative for a charge.
     pub fn add_credit(&mut self, class: ClaimClass, request_count: f64) {
         let balance = &mut self.balances[class as usize];
-        *balance = (*balance + request_count).clamp(-MAX_TRIAL_CREDIT, MAX_TRIAL_CREDIT);
+        *balance = (*balance + request_count).clamp(-MAX_PROBE_CREDIT, MAX_PROBE_CREDIT);
     }
 
     fn add_to_each_class(&mut self, request_count: f64) {
@@ -62,7 +62,7 @@ impl TrialCredit {
     }
 
     pub fn record_verified_response(&mut self) {
-        self.add_to_each_class(TRIAL_CREDIT_PER_RESPONSE);
+        self.add_to_each_class(PROBE_CREDIT_PER_RESPONSE);
     }
 
     /// Adds the credit of the time since the last call. The fewer peers deliver, the more a new
@@ -70,9 +70,9 @@ impl TrialCredit {
     pub fn refill(&mut self, proven_peer_count: usize, stall_time: Duration, now: Timestamp) {
         let is_stalled = stall_time > DOWNLOAD_STALL_TIME;
         let interval = match proven_peer_count {
-            0 if is_stalled => STALLED_TRIAL_INTERVAL,
-            count if is_stalled || count < MIN_SOURCE_COUNT => SCARCE_SOURCE_TRIAL_INTERVAL,
-            count => TRIAL_INTERVAL * count.div_ceil(TARGET_SOURCE_COUNT) as u32,
+            0 if is_stalled => STALLED_PROBE_INTERVAL,
+            count if is_stalled || count < MIN_SOURCE_COUNT => SCARCE_SOURCE_PROBE_INTERVAL,
+            count => PROBE_INTERVAL * count.div_ceil(TARGET_SOURCE_COUNT) as u32,
         };
         let elapsed = now.saturating_sub(std::mem::replace(&mut self.last_refill_time, now));
         self.add_to_each_class(elapsed.div_duration_f64(interval));

@@ -1,16 +1,16 @@
-//! The events that wait for a lane's consumer. Each kind is limited where it originates.
+//! The events that wait for a channel's consumer. Each kind is limited where it originates.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use cassowary_types::p2p::{NetworkEvent, PeerId, Topic};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum LaneId {
+pub enum ChannelId {
     Live,
     History,
 }
 
-impl LaneId {
+impl ChannelId {
     pub const ALL: [Self; 2] = [Self::Live, Self::History];
 
     pub fn get_name(self) -> &'static str {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cassowary_network::{Lane, forward_in_batches};
+use cassowary_network::{Channel, forward_in_batches};
 use cassowary_types::p2p::{NetworkCommand, NetworkEvent, Topic, Verdict};
 use cassowary_types::{Attestation, Decode, Timestamp, TreeHash, read_system_time};
 use parking_lot::Mutex;
@@ -24,14 +24,14 @@ const CHANNEL_CAPACITY: usize = 1024;
 const MAX_DELAYED_VOTE_COUNT: usize = 65_536;
 const MAX_RECEIVED_VOTE_COUNT: usize = 4096;
 
-pub(super) struct FaultyLane {
+pub(super) struct FaultyChannel {
     pub load: VoteLoad,
     pub slot_duration: Duration,
     pub seed: u64,
     /// A vote that is published within one of these is sent twice at its end.
     pub vote_holds: Vec<FaultWindow>,
     pub payload_drops: Vec<FaultWindow>,
-    /// Without it, events take no detour through the lane's task.
+    /// Without it, events take no detour through the channel's task.
     pub filters_events: bool,
     pub records_votes: bool,
     pub log: Arc<ObservationLog>,
@@ -39,21 +39,21 @@ pub(super) struct FaultyLane {
     pub received_votes: Mutex<VecDeque<Bytes>>,
 }
 
-impl FaultyLane {
-    /// The lane runs on the network's thread. A thread of its own would add wake-ups that a real
+impl FaultyChannel {
+    /// The channel runs on the network's thread. A thread of its own would add wake-ups that a real
     /// node does not have.
-    pub fn into_wrapper(self) -> Box<dyn FnOnce(Lane) -> Lane> {
-        Box::new(move |Lane { commands: network, mut events }| {
-            let lane = Arc::new(self);
-            if lane.filters_events {
+    pub fn into_wrapper(self) -> Box<dyn FnOnce(Channel) -> Channel> {
+        Box::new(move |Channel { commands: network, mut events }| {
+            let channel = Arc::new(self);
+            if channel.filters_events {
                 let (sender, receiver) = mpsc::channel(CHANNEL_CAPACITY);
                 let source = std::mem::replace(&mut events, receiver);
-                let forward = lane.clone().forward_events(source, sender, network.clone());
+                let forward = channel.clone().forward_events(source, sender, network.clone());
                 tokio::spawn(forward_in_batches(forward));
             }
             let (commands, receiver) = mpsc::channel(CHANNEL_CAPACITY);
-            tokio::spawn(forward_in_batches(lane.forward_commands(receiver, network)));
-            Lane { commands, events }
+            tokio::spawn(forward_in_batches(channel.forward_commands(receiver, network)));
+            Channel { commands, events }
         })
     }
 
