@@ -80,13 +80,16 @@ impl Participant {
         // The first availability request of a connection does not wait for a change.
         self.service.handle_network_event(NetworkEvent::PeerDisconnected(JOINER), now);
         self.service.handle_network_event(NetworkEvent::PeerConnected(JOINER), now);
-        self.service
-            .handle_network_event(NetworkEvent::Request { id, peer: JOINER, service, body }, now);
+        self.service.handle_network_event(
+            NetworkEvent::Request { id, peer: JOINER, service, body, account: Default::default() },
+            now,
+        );
         let result = self.run_jobs(now).into_iter().find_map(|command| match command {
             NetworkCommand::Respond { result, .. } => Some(result),
             _ => None,
         });
-        self.service.handle_network_event(NetworkEvent::ResponseFinished(id), now);
+        self.service
+            .handle_network_event(NetworkEvent::ResponseFinished { id, is_delivered: true }, now);
         result.expect("every request is answered")
     }
 }

@@ -31,6 +31,7 @@ mod primitives;
 mod record;
 mod seal;
 mod signature;
+mod transfer_account;
 mod vote;
 
 pub use backoff::Backoff;

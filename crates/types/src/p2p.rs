@@ -8,6 +8,7 @@ use bytes::Bytes;
 use crate::Slot;
 use crate::constants::{MAX_BLOCK_BYTES, MAX_PAYLOAD_BYTES};
 pub use crate::peer_id::{ParsePeerIdError, PeerId};
+pub use crate::transfer_account::TransferAccount;
 
 /// A gossip topic. Each message is the SSZ encoding of one container.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
@@ -248,6 +249,7 @@ pub enum NetworkEvent {
         peer: PeerId,
         service: Service,
         body: Bytes,
+        account: TransferAccount,
     },
     Response {
         id: RequestId,
@@ -256,7 +258,10 @@ pub enum NetworkEvent {
     },
     /// The transport has sent or discarded the body of a successful `NetworkCommand::Respond`.
     /// The channel gets it exactly once per body, to bound the bytes being served.
-    ResponseFinished(InboundId),
+    ResponseFinished {
+        id: InboundId,
+        is_delivered: bool,
+    },
     /// The history channel gets ten a second while it has large transfers, and one after the last.
     LinkLoad(LinkLoad),
 }

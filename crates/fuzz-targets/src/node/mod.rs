@@ -95,7 +95,13 @@ impl Harness {
                 let request = self.draw_request(input).as_ssz_bytes();
                 let (id, service, body) =
                     (InboundId(0), Service::Chain, input.edit_rarely(&request).into());
-                self.handle_event(NetworkEvent::Request { id, peer, service, body });
+                self.handle_event(NetworkEvent::Request {
+                    id,
+                    peer,
+                    service,
+                    body,
+                    account: Default::default(),
+                });
             }
             6..=8 if !self.requests.is_empty() => {
                 let request = self.requests.swap_remove(input.draw_index(self.requests.len()));

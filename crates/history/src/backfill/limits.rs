@@ -104,6 +104,8 @@ pub const JOINING_BYTES: usize = 16 * MIB;
 pub const JOINING_WEIGHT: usize = 32;
 /// Such responses that a peer may hold beyond what it has recently read.
 pub const JOINING_UNREAD_BYTES: usize = 2 * MIB;
+/// A discarded response delays its peer by this multiple of its length, also after a reconnection.
+pub const UNREAD_COST_FACTOR: usize = 2;
 /// How long, and how many, uploaded items a holder names in its announcements.
 pub const RECENT_UPLOAD_TIME: Duration = Duration::from_secs(30);
 pub const MAX_RECENT_UPLOADS: usize = 1024;

@@ -24,4 +24,4 @@ pub use joiners::JoinerProtection;
 pub use peer::Claims;
 pub use scheduler::{Scheduler, SchedulerOptions};
 pub use selection::DownloadOrder;
-pub use uploads::{UploadClass, UploadQueue};
+pub use uploads::{UploadClass, UploadQueue, UploadRequest};

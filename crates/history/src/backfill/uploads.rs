@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use cassowary_types::p2p::{InboundId, LinkLoad, PeerId};
+use cassowary_types::p2p::{InboundId, LinkLoad, PeerId, TransferAccount};
 use cassowary_types::{FairBudget, Timestamp};
 
 use super::limits::*;
@@ -18,20 +18,30 @@ pub enum UploadClass {
     Backfill,
 }
 
+pub struct UploadRequest {
+    pub id: InboundId,
+    pub peer: PeerId,
+    pub class: UploadClass,
+    /// The limit of the response's length.
+    pub max_bytes: usize,
+    pub account: TransferAccount,
+}
+
 type FlowKey = (PeerId, UploadClass);
 
 /// The responses of one class to one peer.
 #[derive(Default)]
 struct Flow {
-    started_bytes: usize,
-    /// The finished responses at `finish_time`, each weighted down by its age.
+    /// That of the peer's `TransferAccount` at its last request, plus the responses since.
+    joining_bytes: usize,
+    /// The delivered responses at `finish_time`, each weighted down by its age.
     recent_bytes: f64,
     finish_time: Timestamp,
 }
 
 impl Flow {
     fn is_joining(&self, class: UploadClass) -> bool {
-        class == UploadClass::Joining && self.started_bytes <= JOINING_BYTES
+        class == UploadClass::Joining && self.joining_bytes <= JOINING_BYTES
     }
 
     /// Returns about the bytes that the peer has read in the last `UPLOAD_BACKLOG_TIME`.
@@ -82,20 +92,17 @@ impl<Request> Default for UploadQueue<Request> {
 }
 
 impl<Request> UploadQueue<Request> {
-    /// Queues a request whose response has at most `max_bytes`.
-    pub fn push(
-        &mut self,
-        id: InboundId,
-        peer: PeerId,
-        class: UploadClass,
-        max_bytes: usize,
-        request: Request,
-        now: Timestamp,
-    ) {
-        self.flows.entry((peer, class)).or_default();
+    /// Queues `request`, which `pop` or `take_refused` returns.
+    pub fn push(&mut self, upload: UploadRequest, request: Request, now: Timestamp) {
+        let UploadRequest { id, peer, class, max_bytes, account } = upload;
+        let is_new_flow = !self.flows.contains_key(&(peer, class));
+        self.flows.entry((peer, class)).or_default().joining_bytes = account.joining_bytes;
         let waiting = Waiting { id, max_bytes, deadline: now + MAX_UPLOAD_QUEUE_TIME, request };
         let displaced = self.waiting.push((peer, class), waiting);
         self.refuse_requests(displaced.map(|(_, waiting)| waiting));
+        if is_new_flow {
+            self.waiting.penalize((peer, class), account.unread_bytes * UNREAD_COST_FACTOR);
+        }
     }
 
     fn refuse_requests(&mut self, requests: impl IntoIterator<Item = Waiting<Request>>) {
@@ -144,18 +151,21 @@ impl<Request> UploadQueue<Request> {
         (upload.held_bytes, upload.is_sending) = (byte_count, true);
         self.free_backlog_bytes = self.free_backlog_bytes.saturating_sub(byte_count);
         let Some(flow) = self.flows.get_mut(&upload.key) else { return };
-        flow.started_bytes += byte_count;
+        flow.joining_bytes += byte_count;
         let is_joining = flow.is_joining(upload.key.1);
         self.waiting.charge(upload.key, byte_count / if is_joining { JOINING_WEIGHT } else { 1 });
     }
 
     /// Records that the transport has sent or discarded the response to `id`.
-    pub fn finish(&mut self, id: InboundId, now: Timestamp) {
-        if let Some(upload) = self.uploads.remove(&id)
-            && let Some(flow) = self.flows.get_mut(&upload.key)
-        {
-            flow.recent_bytes = flow.get_recent_bytes(now) + upload.held_bytes as f64;
+    pub fn finish(&mut self, id: InboundId, is_delivered: bool, now: Timestamp) {
+        let Some(Upload { key, held_bytes, .. }) = self.uploads.remove(&id) else { return };
+        let Some(flow) = self.flows.get_mut(&key) else { return };
+        if is_delivered {
+            flow.recent_bytes = flow.get_recent_bytes(now) + held_bytes as f64;
             flow.finish_time = now;
+        } else {
+            flow.recent_bytes = 0.0;
+            self.waiting.penalize(key, held_bytes * UNREAD_COST_FACTOR);
         }
     }
 
@@ -203,27 +213,61 @@ mod tests {
     const RESPONSE_BYTES: usize = 400_000;
     const STEP: Duration = Duration::from_millis(50);
 
+    fn get_peer(index: usize) -> PeerId {
+        PeerId(Root::repeat_byte(index as u8))
+    }
+
+    fn create_request(
+        id: InboundId,
+        index: usize,
+        class: UploadClass,
+        account: TransferAccount,
+    ) -> UploadRequest {
+        UploadRequest {
+            id,
+            peer: get_peer(index),
+            class,
+            max_bytes: DEFAULT_RESPONSE_BYTES,
+            account,
+        }
+    }
+
+    /// Queues two requests for each account, and returns the accounts' indices in the order of service.
+    fn list_served_peers(class: UploadClass, accounts: [TransferAccount; 2]) -> Vec<usize> {
+        let (mut queue, now) = (UploadQueue::default(), Timestamp::ZERO);
+        for (id, index) in (0..).map(InboundId).zip([0, 0, 1, 1]) {
+            queue.push(create_request(id, index, class, accounts[index]), index, now);
+        }
+        Vec::from_iter(std::iter::from_fn(|| {
+            let (id, index) = queue.pop(now)?;
+            queue.start_sending(id, RESPONSE_BYTES);
+            queue.finish(id, true, now);
+            Some(index)
+        }))
+    }
+
     /// Sends one response a step. Each peer sends its number of requests a step, and never reads a
     /// response if its flag is false. Returns the responses that each peer read.
     fn count_responses(peers: &[(usize, UploadClass, bool)], step_count: u32) -> Vec<usize> {
         let mut queue = UploadQueue::default();
         let (mut counts, mut sending) = (vec![0; peers.len()], VecDeque::new());
         let mut ids = (0..).map(InboundId);
+        let mut accounts = vec![TransferAccount::default(); peers.len()];
         let unread_count = peers.iter().filter(|(.., is_reading)| !is_reading).count();
         let max_count = UPLOAD_BACKLOG_TIME.div_duration_f64(STEP) as usize + 1 + unread_count;
         for now in (0..step_count).map(|step| STEP * step) {
             for (index, (request_count, class, _)) in peers.iter().enumerate() {
-                let peer = PeerId(Root::repeat_byte(index as u8));
                 for id in ids.by_ref().take(*request_count) {
-                    queue.push(id, peer, *class, DEFAULT_RESPONSE_BYTES, index, now);
+                    queue.push(create_request(id, index, *class, accounts[index]), index, now);
                 }
             }
             while let Some((id, index)) = queue.pop(now) {
                 queue.start_sending(id, RESPONSE_BYTES);
+                accounts[index].joining_bytes += RESPONSE_BYTES;
                 sending.extend(peers[index].2.then_some((id, index)));
             }
             if let Some((id, index)) = sending.pop_front() {
-                queue.finish(id, now);
+                queue.finish(id, true, now);
                 counts[index] += 1;
             }
             queue.handle_link_load(LinkLoad {
@@ -252,6 +296,41 @@ mod tests {
         peers.push((2, Backfill, true));
         let counts = count_responses(&peers, 1200);
         assert!(counts[12] > 1190, "{counts:?}");
+    }
+
+    #[test]
+    fn peer_whose_response_was_discarded_gets_one_at_a_time() {
+        for (is_delivered, expected_count) in [(true, 3), (false, 1)] {
+            let (mut queue, now) = (UploadQueue::default(), Timestamp::ZERO);
+            queue.free_backlog_bytes = usize::MAX;
+            for id in (0..12).map(InboundId) {
+                queue.push(create_request(id, 0, Backfill, Default::default()), (), now);
+            }
+            let start_response = |queue: &mut UploadQueue<()>| {
+                queue
+                    .pop(now)
+                    .map(|(id, ())| id)
+                    .inspect(|id| queue.start_sending(*id, RESPONSE_BYTES))
+            };
+            for is_delivered in [true, is_delivered] {
+                let id = start_response(&mut queue).unwrap();
+                queue.finish(id, is_delivered, now);
+            }
+            assert_eq!(std::iter::from_fn(|| start_response(&mut queue)).count(), expected_count);
+        }
+    }
+
+    #[test]
+    fn peer_that_left_a_response_unread_is_served_last_after_reconnecting() {
+        let unread = TransferAccount { unread_bytes: RESPONSE_BYTES, ..Default::default() };
+        assert_eq!(list_served_peers(Backfill, [unread, Default::default()]), [1, 1, 0, 0]);
+    }
+
+    #[test]
+    fn reconnection_does_not_renew_the_weight_of_a_joiner() {
+        let joined = TransferAccount { joining_bytes: JOINING_BYTES, ..Default::default() };
+        assert_eq!(list_served_peers(Joining, [Default::default(); 2]), [0, 1, 0, 1]);
+        assert_eq!(list_served_peers(Joining, [joined, Default::default()]), [0, 1, 1, 0]);
     }
 
     #[test]

@@ -11,7 +11,7 @@ use cassowary_history::backfill::limits::{
 };
 use cassowary_history::backfill::{
     Action, Announcer, Claims, DownloadOrder, Failure, Inventory, Item, ItemKind, Scheduler,
-    SchedulerOptions, Ticket, UploadClass, UploadQueue,
+    SchedulerOptions, Ticket, UploadClass, UploadQueue, UploadRequest,
 };
 use cassowary_types::p2p::{InboundId, LinkLoad, PeerId};
 use cassowary_types::{Root, Timestamp};
@@ -367,7 +367,9 @@ impl Swarm {
                 let (server, client) =
                     (get_index(request.server), create_peer_id(request.client, 0));
                 let Node { uploads, .. } = self.get_node_for_input(server);
-                uploads.push(request.id, client, UploadClass::Backfill, 1 << 20, request, now);
+                let (id, class, account) = (request.id, UploadClass::Backfill, Default::default());
+                let upload = UploadRequest { id, peer: client, class, max_bytes: 1 << 20, account };
+                uploads.push(upload, request, now);
             }
             Event::Response(request) => {
                 let client = self.get_node_for_input(request.client);
@@ -384,7 +386,9 @@ impl Swarm {
                 );
             }
             Event::Finished(request) => {
-                self.get_node_for_input(get_index(request.server)).uploads.finish(request.id, now);
+                self.get_node_for_input(get_index(request.server))
+                    .uploads
+                    .finish(request.id, true, now);
             }
         }
     }

@@ -237,7 +237,22 @@ impl NetworkCore {
         let request =
             InboundRequest { peer, channel, queue, stream: Some(stream), transfer: None, deadline };
         self.requests.inbound.insert(id, request);
-        self.push_event(channel, NetworkEvent::Request { id, peer, service, body });
+        let now = self.now;
+        let account = self.update_account(peer, queue, |it| it.expire_joining_bytes(now));
+        self.push_event(channel, NetworkEvent::Request { id, peer, service, body, account });
+    }
+
+    /// Returns the account of `peer` after `update`. Only the history channel's queues have one.
+    fn update_account(
+        &mut self,
+        peer: PeerId,
+        queue: Queue,
+        update: impl FnOnce(&mut TransferAccount),
+    ) -> TransferAccount {
+        let account = queue.is_capped().then(|| self.manager.get_transfer_account(peer));
+        let Some(account) = account.flatten() else { return TransferAccount::default() };
+        update(account);
+        *account
     }
 
     /// Returns whether a body of `byte_count` fits the limits, at the expense of the slowest readers.
@@ -291,21 +306,35 @@ impl NetworkCore {
                 if channel == ChannelId::History && byte_count > SHORT_RESPONSE_BYTES {
                     self.schedule_link_load();
                 }
+                if queue == Queue::FinalizedBlocks {
+                    let now = self.now;
+                    self.update_account(peer, queue, |account| {
+                        account.joining_bytes += byte_count;
+                        account.last_joining_time = now;
+                    });
+                }
                 return;
             }
             self.requests.inbound.remove(&id);
         }
         if has_body {
-            self.push_event(channel, NetworkEvent::ResponseFinished(id));
+            self.push_event(channel, NetworkEvent::ResponseFinished { id, is_delivered: false });
         }
     }
 
     fn finish_inbound_request(&mut self, id: InboundId, observation: Option<Observation>) {
-        if let Some(InboundRequest { peer, channel, transfer: Some(_), .. }) =
+        if let Some(InboundRequest { peer, channel, queue, transfer: Some(transfer), .. }) =
             self.requests.inbound.remove(&id)
         {
             self.record_request_outcome(channel, peer, observation);
-            self.push_event(channel, NetworkEvent::ResponseFinished(id));
+            let is_delivered = matches!(observation, Some(Observation::Transfer { .. }));
+            // A short response is delivered whether or not the peer reads it.
+            if transfer.byte_count > SMALL_RESPONSE_BYTES {
+                self.update_account(peer, queue, |account| {
+                    account.unread_bytes = if is_delivered { 0 } else { transfer.byte_count };
+                });
+            }
+            self.push_event(channel, NetworkEvent::ResponseFinished { id, is_delivered });
         }
     }
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
-use cassowary_types::p2p::{HistoryCoverage, PeerId};
+use cassowary_types::p2p::{HistoryCoverage, PeerId, TransferAccount};
 use cassowary_types::{Backoff, Timestamp};
 use indexmap::IndexMap;
 use rand::{Rng, RngExt};
@@ -49,6 +49,8 @@ pub(super) struct Peer {
     /// The last dial got no reply.
     pub has_failed: bool,
     pub score: i32,
+    /// Allocated with the first history transfer, which most known peers never have.
+    pub account: Option<Box<TransferAccount>>,
     pub disconnected_at: Timestamp,
     /// The end of a ban or of a shorter refusal.
     pub refused_until: Timestamp,

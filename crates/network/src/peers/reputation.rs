@@ -1,7 +1,7 @@
 //! Scores and bans. Both belong to an identity, and outlive its connections.
 
 use cassowary_types::Timestamp;
-use cassowary_types::p2p::{Offense, PeerId};
+use cassowary_types::p2p::{Offense, PeerId, TransferAccount};
 use metrics::counter;
 
 use super::PeerManager;
@@ -125,6 +125,10 @@ impl PeerManager {
             state.disconnected_at += self.config.slot_duration;
             state.score = decay_score(state.score);
         }
+    }
+
+    pub fn get_transfer_account(&mut self, peer: PeerId) -> Option<&mut TransferAccount> {
+        Some(self.known_peers.get_mut(peer)?.account.get_or_insert_default())
     }
 
     pub fn is_banned(&self, peer: PeerId) -> bool {

@@ -20,7 +20,7 @@ async fn request_reaches_its_service_and_returns_to_the_channel_that_asked() {
         .await;
     assert!(receive_response(&mut client.live).await == (1, Ok(response)));
     let event = wait_for_event(&mut server.history, skip_link_load).await;
-    assert!(matches!(event, NetworkEvent::ResponseFinished(finished) if finished == id));
+    assert!(matches!(event, NetworkEvent::ResponseFinished { id: finished, .. } if finished == id));
 }
 
 #[tokio::test]
@@ -125,7 +125,9 @@ async fn abandoned_requests_count_against_the_peer_until_they_are_answered() {
         )
         .await;
         let event = Some(wait_for_event(&mut server.history, skip_link_load).await);
-        assert!(matches!(event, Some(NetworkEvent::ResponseFinished(finished)) if finished == id));
+        assert!(
+            matches!(event, Some(NetworkEvent::ResponseFinished { id: finished, .. }) if finished == id)
+        );
     }
     assert!(server.network.get_peer_table().bans.is_empty());
 }

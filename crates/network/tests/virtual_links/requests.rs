@@ -18,7 +18,7 @@ fn connect_slow_readers(count: usize) -> TestNetwork {
 
 fn count_finished_responses(network: &TestNetwork) -> usize {
     let events = network.nodes[0].events.iter();
-    events.filter(|(_, event)| matches!(event, NetworkEvent::ResponseFinished(_))).count()
+    events.filter(|(_, event)| matches!(event, NetworkEvent::ResponseFinished { .. })).count()
 }
 
 #[test]
@@ -69,6 +69,29 @@ fn unread_responses_use_up_the_peer_allowance_and_expire() {
     assert_eq!(count_finished_responses(&network), 17);
     let table = network.nodes[0].core.get_peer_table();
     assert!(table.peers.iter().any(|entry| entry.score < 0) && table.bans.is_empty());
+}
+
+#[test]
+fn transfer_account_survives_a_reconnection() {
+    let mut network = TestNetwork::connect([AccessLink::SLOW_HOME; 2], 1);
+    let request = create_request(1, 0, Service::Checkpoint, 8 << 20);
+    network.send_command(1, ChannelId::History, NetworkCommand::Request(request));
+    network.run_for(SECOND);
+    network.restart_node(1, CoreConfig { seed: 99, ..create_config(1) });
+    network.run_for(5 * SECOND);
+    let request = create_request(2, 0, Service::Checkpoint, 100);
+    assert_eq!(network.run_request(1, ChannelId::History, request).0, Ok(100));
+    let events = || network.nodes[0].events.iter().map(|(_, event)| event);
+    assert!(
+        events().any(|it| matches!(it, NetworkEvent::ResponseFinished { is_delivered: false, .. }))
+    );
+    let accounts = events().filter_map(|event| match event {
+        NetworkEvent::Request { account, .. } => {
+            Some((account.joining_bytes, account.unread_bytes))
+        }
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(accounts), [(0, 0), (8 << 20, 8 << 20)]);
 }
 
 #[test]

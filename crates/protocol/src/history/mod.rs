@@ -157,11 +157,13 @@ impl HistoryService {
             NetworkEvent::Request { id, peer, .. } if !self.peers.contains(&peer) => {
                 self.outbox.respond(id, Err(Refusal::Busy));
             }
-            NetworkEvent::Request { id, peer, service, body } => {
-                let request = server::InboundRequest { id, peer, service, body };
+            NetworkEvent::Request { id, peer, service, body, account } => {
+                let request = server::InboundRequest { id, peer, service, body, account };
                 self.server.handle_request(request, &mut self.outbox, now);
             }
-            NetworkEvent::ResponseFinished(id) => self.server.uploads.finish(id, now),
+            NetworkEvent::ResponseFinished { id, is_delivered } => {
+                self.server.uploads.finish(id, is_delivered, now)
+            }
             NetworkEvent::Response { id, peer, result } => {
                 self.request_deadlines.remove_request(id);
                 let Some(purpose) = self.outbox.take_purpose(id) else { return };

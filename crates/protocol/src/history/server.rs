@@ -3,14 +3,14 @@
 use bytes::Bytes;
 use cassowary_history::backfill::limits::MAX_RESPONSE_BYTES;
 use cassowary_history::backfill::{
-    Announcer, ItemKind, JoinerProtection, UploadClass, UploadQueue,
+    Announcer, ItemKind, JoinerProtection, UploadClass, UploadQueue, UploadRequest,
 };
 use cassowary_history::messages::{Availability, Bitmap, HistoryQuery, HistoryRequest};
 use cassowary_state::MAX_PIECE_BYTES;
 use cassowary_storage::SnapshotStore;
 use cassowary_types::p2p::{
     FinalizedBlocksRequest, InboundId, MAX_FINALIZED_BLOCKS_RESPONSE_BYTES, PeerId, Refusal,
-    Service,
+    Service, TransferAccount,
 };
 use cassowary_types::{Decode, Encode, Timestamp};
 
@@ -23,6 +23,7 @@ pub(super) struct InboundRequest {
     pub peer: PeerId,
     pub service: Service,
     pub body: Bytes,
+    pub account: TransferAccount,
 }
 
 pub(super) struct Server {
@@ -55,14 +56,14 @@ impl Server {
     }
 
     pub fn handle_request(&mut self, request: InboundRequest, outbox: &mut Outbox, now: Timestamp) {
-        let InboundRequest { id, peer, .. } = request;
+        let InboundRequest { id, peer, account, .. } = request;
         match self.choose_answer(&request, now) {
             Ok(Answer::Immediate(response)) => outbox.respond(id, Ok(response)),
             Ok(Answer::Announcement { waits_for_change }) => {
                 self.announcer.push(id, peer, waits_for_change, now);
             }
             Ok(Answer::Queued(class, max_bytes, read)) => {
-                self.uploads.push(id, peer, class, max_bytes, read, now);
+                self.uploads.push(UploadRequest { id, peer, class, max_bytes, account }, read, now);
             }
             Err(refusal) => outbox.respond(id, Err(refusal)),
         }

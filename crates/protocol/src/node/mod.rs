@@ -238,7 +238,7 @@ impl Node {
                 }
                 context.commands.push(NetworkCommand::ReportVerdict { id, verdict });
             }
-            NetworkEvent::Request { id, peer, service: Service::Chain, body } => {
+            NetworkEvent::Request { id, peer, service: Service::Chain, body, .. } => {
                 self.sync.handle_request(id, peer, &body, context);
             }
             NetworkEvent::Request { id, .. } => {
@@ -249,7 +249,7 @@ impl Node {
                 self.sync.handle_response((id, peer), result, &mut self.importer, context)?;
             }
             NetworkEvent::LinkLoad(_) => {}
-            NetworkEvent::ResponseFinished(id) => self.sync.handle_response_finished(id),
+            NetworkEvent::ResponseFinished { id, .. } => self.sync.handle_response_finished(id),
         }
         self.import_ready_unless_staged(now)
     }

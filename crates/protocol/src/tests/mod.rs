@@ -163,6 +163,7 @@ impl Harness {
             peer,
             service: Service::Chain,
             body,
+            account: Default::default(),
         });
     }
 

@@ -239,7 +239,10 @@ impl Network {
                 self.requests.insert(id, (sender, request.id));
                 let is_delayed = self.delays_block_requests
                     && matches!(ChainRequest::from_ssz_bytes(&body), Ok(ChainRequest::Blocks(_)));
-                let event = (receiver, NetworkEvent::Request { id, peer, service, body });
+                let event = (
+                    receiver,
+                    NetworkEvent::Request { id, peer, service, body, account: Default::default() },
+                );
                 match is_delayed {
                     true => self.delayed_events.push(event),
                     false => self.events.push_back(event),
@@ -247,7 +250,10 @@ impl Network {
             }
             NetworkCommand::Respond { id, result } => {
                 if result.is_ok() {
-                    self.events.push_back((sender, NetworkEvent::ResponseFinished(id)));
+                    self.events.push_back((
+                        sender,
+                        NetworkEvent::ResponseFinished { id, is_delivered: true },
+                    ));
                 }
                 let (receiver, id) = self.requests.remove(&id).unwrap();
                 let result = result.map_err(Into::into);

@@ -86,7 +86,7 @@ impl CoreDriver {
                     network.counters.increment("request_timeouts");
                 }
             }
-            NetworkEvent::ResponseFinished(_) | NetworkEvent::LinkLoad(_) => {}
+            NetworkEvent::ResponseFinished { .. } | NetworkEvent::LinkLoad(_) => {}
         }
         Some(event)
     }

@@ -20,7 +20,7 @@ pub fn serve_forgeries(
     {
         match event {
             NetworkEvent::PeerDisconnected(peer) if deceived_peers.contains(&peer) => return true,
-            NetworkEvent::Request { id, peer, service, body } => {
+            NetworkEvent::Request { id, peer, service, body, .. } => {
                 let result = match forger.handle_request(peer, service, &body) {
                     Reply::Correct(response) => Ok(response),
                     Reply::Forged(response) => {

@@ -259,7 +259,13 @@ impl Network {
             Output::Command(NetworkCommand::Respond { id, result }) => {
                 let delay = self.draw_delay();
                 if result.is_ok() {
-                    self.schedule(delay, Event::Network(node, NetworkEvent::ResponseFinished(id)));
+                    self.schedule(
+                        delay,
+                        Event::Network(
+                            node,
+                            NetworkEvent::ResponseFinished { id, is_delivered: true },
+                        ),
+                    );
                 }
                 self.schedule(delay, Event::Response(id, result.map_err(RequestError::from)));
             }
@@ -298,8 +304,16 @@ impl Network {
         }
         self.schedule(timeout, Event::Response(id, Err(RequestError::Timeout)));
         let Some(forger) = self.forgers.get_mut(&peer) else {
-            let (event, delay) =
-                (NetworkEvent::Request { id, peer: sender, service, body }, self.draw_delay());
+            let (event, delay) = (
+                NetworkEvent::Request {
+                    id,
+                    peer: sender,
+                    service,
+                    body,
+                    account: Default::default(),
+                },
+                self.draw_delay(),
+            );
             return self.schedule(delay, Event::Network(peer, event));
         };
         let reply = forger.handle_request(sender, service, &body);

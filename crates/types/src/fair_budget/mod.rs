@@ -168,6 +168,11 @@ impl<Key: Ord + Copy, Item> FairBudget<Key, Item> {
         group.group_time += cost / group_weight as VirtualTime;
     }
 
+    /// Delays `key` as a charge of `amount` would. Nothing was consumed, so idle keys keep their start.
+    pub fn penalize(&mut self, key: Key, amount: usize) {
+        self.update_account(key, |it| it.position.0 += (amount as VirtualTime) << FRACTION_BITS);
+    }
+
     /// Charges `amount` and counts it against the capacity until `release`.
     pub fn hold(&mut self, key: Key, amount: usize) {
         self.update_account(key, |account| account.held_amount += amount);

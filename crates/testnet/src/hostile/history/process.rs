@@ -144,7 +144,7 @@ async fn serve_requests(
                 _ => {}
             },
             Some(event) = history.events.recv() => match event {
-                NetworkEvent::Request { id, peer, service, body } => {
+                NetworkEvent::Request { id, peer, service, body, .. } => {
                     flood_targets.insert(peer);
                     let reply = forger.handle_request(peer, service, &body);
                     let is_denial = forger.get_behaviour() == Behaviour::DenyPayloads;

@@ -9,7 +9,7 @@ use cassowary_history::ChunkRequest;
 use cassowary_history::backfill::limits::{MAX_ANNOUNCEMENT_INTERVAL, MIN_ANNOUNCEMENT_INTERVAL};
 use cassowary_history::backfill::{
     Action, Announcer, Claims, Failure, Inventory, Item, ItemKind, Scheduler, SchedulerOptions,
-    Ticket, UploadClass, UploadQueue,
+    Ticket, UploadClass, UploadQueue, UploadRequest,
 };
 use cassowary_history::messages::{Availability, Bitmap, HistoryQuery, MAX_AVAILABILITY_BYTES};
 use cassowary_network::{ChannelId, NetworkCore};
@@ -104,17 +104,14 @@ impl SwarmNode {
                 self.upload_queue.remove_peer(peer);
                 self.announcer.remove_peer(peer);
             }
-            NetworkEvent::Request { id, peer, body, .. } => {
+            NetworkEvent::Request { id, peer, body, account, .. } => {
                 let query: HistoryQuery = decode_message(&body)?;
                 match query.get_item() {
-                    Some(item) => self.upload_queue.push(
-                        id,
-                        peer,
-                        UploadClass::Backfill,
-                        CHUNK_BYTES,
-                        item,
-                        now,
-                    ),
+                    Some(item) => {
+                        let (class, max_bytes) = (UploadClass::Backfill, CHUNK_BYTES);
+                        let request = UploadRequest { id, peer, class, max_bytes, account };
+                        self.upload_queue.push(request, item, now);
+                    }
                     None => self.announcer.push(id, peer, true, now),
                 }
             }
@@ -138,7 +135,9 @@ impl SwarmNode {
                     (None, _) => {}
                 }
             }
-            NetworkEvent::ResponseFinished(id) => self.upload_queue.finish(id, now),
+            NetworkEvent::ResponseFinished { id, is_delivered } => {
+                self.upload_queue.finish(id, is_delivered, now)
+            }
             NetworkEvent::LinkLoad(load) => {
                 self.upload_queue.handle_link_load(load);
                 self.scheduler.handle_link_load(load, now);
