@@ -1,4 +1,5 @@
 //! The requests of `Service::History`, and the responses that are not history itself.
+#![cfg_attr(not(test), deny(clippy::arithmetic_side_effects, clippy::indexing_slicing))]
 
 use bytes::Bytes;
 use cassowary_types::{Checkpoint, Slot};

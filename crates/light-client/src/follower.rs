@@ -145,7 +145,7 @@ impl Follower {
         let store_period = get_period(self.finalized_header.slot);
         match self.next_committee {
             None => Some(store_period),
-            Some(_) => (store_period < signature_period).then_some(store_period + 1),
+            Some(_) => (store_period < signature_period).then_some(store_period.saturating_add(1)),
         }
     }
 
@@ -170,7 +170,7 @@ impl Follower {
             && has_next_committee(&update)
             && has_finality(&update)
             && get_period(finalized_slot) == get_period(attested_header.slot);
-        if signer_count * 3 >= SYNC_COMMITTEE_SIZE * 2
+        if signer_count.saturating_mul(3) >= SYNC_COMMITTEE_SIZE * 2
             && (finalized_slot > self.finalized_header.slot || finalizes_next_committee)
         {
             self.apply_finality(update);
@@ -236,14 +236,15 @@ impl Follower {
 
         let committee = match (get_period(signature_slot), &self.next_committee) {
             (period, _) if period == store_period => &self.current_committee,
-            (period, Some(committee)) if period == store_period + 1 => committee,
+            (period, Some(committee)) if Some(period) == store_period.checked_add(1) => committee,
             (period, _) => return Err(UpdateError::UnknownCommittee(period)),
         };
         if let Some(next_committee) = self.next_committee.as_ref().filter(|_| names_next_committee)
         {
             require(*next_committee == update.next_sync_committee, UpdateError::CommitteeConflict)?;
         }
-        let keys = iter_set_bits(signer_bits.as_slice()).map(|seat| &committee.pubkeys[seat]);
+        let keys =
+            iter_set_bits(signer_bits.as_slice()).filter_map(|seat| committee.pubkeys.get(seat));
         let message =
             self.config.get_signing_root(Domain::SyncCommittee, attested_header.tree_hash_root());
         let signature = &update.sync_aggregate.sync_committee_signature;

@@ -67,14 +67,15 @@ impl SlotPosition {
         if slot >= state_slot || get_period(slot) >= MAX_PERIOD_COUNT as u64 {
             return None;
         }
-        let vector_index = if state_slot - slot <= SLOTS_PER_PERIOD {
+        let vector_index = if state_slot.checked_sub(slot)? <= SLOTS_PER_PERIOD {
             (STATE_FIELD_COUNT + BLOCK_ROOTS_FIELD) as u64
         } else {
-            let list_contents_index = (STATE_FIELD_COUNT + HISTORICAL_SUMMARIES_FIELD) as u64 * 2;
+            const FIRST_SUMMARY_INDEX: usize =
+                (STATE_FIELD_COUNT + HISTORICAL_SUMMARIES_FIELD) * 2 * MAX_PERIOD_COUNT;
             // `block_summary_root` is the first of a summary's four leaves.
-            (list_contents_index * MAX_PERIOD_COUNT as u64 + get_period(slot)) * 4
+            get_period(slot).checked_add(FIRST_SUMMARY_INDEX as u64)?.checked_mul(4)?
         };
-        Some(Self(vector_index * SLOTS_PER_PERIOD + slot % SLOTS_PER_PERIOD))
+        vector_index.checked_mul(SLOTS_PER_PERIOD)?.checked_add(slot % SLOTS_PER_PERIOD).map(Self)
     }
 
     /// Returns the length of the branch to the state root.

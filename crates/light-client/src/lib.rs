@@ -27,6 +27,7 @@
 //! ```
 //!
 //! `examples/verify_record.rs` is a complete program.
+#![cfg_attr(not(test), deny(clippy::arithmetic_side_effects, clippy::indexing_slicing))]
 
 mod follower;
 mod history_record;

@@ -1,4 +1,5 @@
 //! The addresses that operators give in `--listen`, `--peer` and `boot_nodes`.
+#![cfg_attr(not(test), deny(clippy::arithmetic_side_effects, clippy::indexing_slicing))]
 
 use std::fmt;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};

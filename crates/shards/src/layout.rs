@@ -36,7 +36,7 @@ impl Layout {
             && parity_stripe_count <= MAX_PARITY_STRIPE_COUNT as u64;
         let byte_count = is_valid.then_some(byte_count as usize)?;
         let row_count = byte_count.div_ceil(DATA_STRIPE_COUNT * MAX_SEALED_SHARD_BYTES);
-        let shard_bytes = (byte_count.div_ceil(DATA_STRIPE_COUNT * row_count))
+        let shard_bytes = (byte_count.div_ceil(row_count.checked_mul(DATA_STRIPE_COUNT)?))
             .next_multiple_of(SHARD_ALIGNMENT_BYTES)
             .max(MIN_SEALED_SHARD_BYTES);
         let parity_stripe_count = parity_stripe_count as usize;
@@ -53,30 +53,36 @@ impl Layout {
     }
 
     pub(crate) fn get_parity_count(&self) -> usize {
-        self.get_row_count() * self.parity_stripe_count
+        self.get_row_count().saturating_mul(self.parity_stripe_count)
     }
 
     pub fn get_shard_count(&self) -> usize {
-        self.data_count + self.get_parity_count()
+        self.data_count.saturating_add(self.get_parity_count())
     }
 
     /// Returns the size of all shards' data without compression.
     pub fn get_byte_count(&self) -> usize {
-        self.get_shard_count() * self.shard_bytes
+        self.get_shard_count().saturating_mul(self.shard_bytes)
     }
 
     pub fn get_stripe(&self, index: usize) -> usize {
         match index.checked_sub(self.data_count) {
             None => index % DATA_STRIPE_COUNT,
-            Some(offset) => DATA_STRIPE_COUNT + offset % self.parity_stripe_count.max(1),
+            Some(offset) => DATA_STRIPE_COUNT
+                .saturating_add(offset.checked_rem(self.parity_stripe_count).unwrap_or(0)),
         }
     }
 
     fn find_shard(&self, stripe: usize, row: usize) -> Option<usize> {
         match stripe.checked_sub(DATA_STRIPE_COUNT) {
-            None => Some(row * DATA_STRIPE_COUNT + stripe).filter(|index| *index < self.data_count),
-            Some(offset) => (offset < self.parity_stripe_count)
-                .then(|| self.data_count + row * self.parity_stripe_count + offset),
+            None => (row.checked_mul(DATA_STRIPE_COUNT)?.checked_add(stripe))
+                .filter(|index| *index < self.data_count),
+            Some(offset) if offset >= self.parity_stripe_count => None,
+            Some(offset) => {
+                let parity_index =
+                    row.checked_mul(self.parity_stripe_count)?.checked_add(offset)?;
+                self.data_count.checked_add(parity_index)
+            }
         }
     }
 
@@ -87,7 +93,7 @@ impl Layout {
 
     /// Yields every index, in the order that keeps all stripes equally far.
     pub fn iter_by_row(self) -> impl Iterator<Item = usize> {
-        (0..self.get_row_count() * STRIPE_COUNT)
+        (0..self.get_row_count().saturating_mul(STRIPE_COUNT))
             .filter_map(move |cell| self.find_shard(cell % STRIPE_COUNT, cell / STRIPE_COUNT))
     }
 }

@@ -4,7 +4,7 @@
 //! A shard is a Merkle branch followed by its data. The shards of a plain envelope are subtrees of
 //! the payload hash. Those of a sealed one are leaves of a root that the builder signs, so they can
 //! include Reed-Solomon parity.
-#![cfg_attr(not(test), deny(clippy::indexing_slicing))]
+#![cfg_attr(not(test), deny(clippy::arithmetic_side_effects, clippy::indexing_slicing))]
 
 mod cipher;
 mod layout;
@@ -133,7 +133,7 @@ struct Shard<'a> {
 
 impl<'a> Shard<'a> {
     fn decode(bytes: &'a [u8], depth: usize) -> Option<Self> {
-        let (branch, data) = bytes.split_at_checked(depth * size_of::<Root>())?;
+        let (branch, data) = bytes.split_at_checked(depth.checked_mul(size_of::<Root>())?)?;
         Some(Self { branch, data })
     }
 

@@ -24,7 +24,7 @@ pub fn split_envelope(envelope: &[u8]) -> Option<(PayloadHeader, Vec<Vec<u8>>)> 
         for (index, transactions) in piece.chunks(PLAIN_SHARD_BYTES).enumerate() {
             let compressed = compressor.compress(transactions).ok()?;
             // A small gain does not pay for every node's decompression.
-            let is_compressed = compressed.len() < transactions.len() * 7 / 8;
+            let is_compressed = compressed.len() < transactions.len().checked_mul(7)? / 8;
             let data = if is_compressed { &compressed } else { transactions };
             shards.push(encode_shard(&tree, index, data));
         }
@@ -43,7 +43,8 @@ fn expand_data(data: &[u8], transactions: &mut [u8]) -> Option<()> {
 
 pub fn verify_shard(header: &PayloadHeader, index: usize, shard: &[u8]) -> bool {
     let depth = header.get_branch_depth();
-    let length = (header.transaction_bytes as usize).saturating_sub(index * PLAIN_SHARD_BYTES);
+    let offset = index.saturating_mul(PLAIN_SHARD_BYTES);
+    let length = (header.transaction_bytes as usize).saturating_sub(offset);
     let mut transactions = vec![0; length.min(PLAIN_SHARD_BYTES)];
     Shard::decode(shard, depth).is_some_and(|shard| {
         expand_data(shard.data, &mut transactions).is_some()
@@ -54,7 +55,7 @@ pub fn verify_shard(header: &PayloadHeader, index: usize, shard: &[u8]) -> bool 
 
 pub fn join_shards(header: &PayloadHeader, shards: &[Option<&[u8]>]) -> Option<Vec<u8>> {
     let mut envelope = header.envelope.encode();
-    envelope.resize(ENVELOPE_PREFIX_BYTES + header.transaction_bytes as usize, 0);
+    envelope.resize(ENVELOPE_PREFIX_BYTES.checked_add(header.transaction_bytes as usize)?, 0);
     let chunks = envelope.get_mut(ENVELOPE_PREFIX_BYTES..)?.chunks_mut(PLAIN_SHARD_BYTES);
     for (index, transactions) in chunks.enumerate() {
         let shard = Shard::decode((*shards.get(index)?)?, header.get_branch_depth())?;

@@ -14,9 +14,9 @@ fn get_depth(layout: Layout) -> usize {
 /// Returns the padded `ciphertext` followed by its parity, and the tree of those shards.
 fn add_parity(layout: Layout, ciphertext: &[u8]) -> Option<(Vec<u8>, MerkleTree)> {
     let Layout { data_count, shard_bytes, .. } = layout;
-    let mut bytes = Vec::with_capacity(layout.get_shard_count() * shard_bytes);
+    let mut bytes = Vec::with_capacity(layout.get_byte_count());
     bytes.extend_from_slice(ciphertext);
-    bytes.resize(data_count * shard_bytes, 0);
+    bytes.resize(data_count.checked_mul(shard_bytes)?, 0);
     if let parity_count @ 1.. = layout.get_parity_count() {
         let parity = reed_solomon_simd::encode(data_count, parity_count, bytes.chunks(shard_bytes));
         parity.ok()?.iter().for_each(|shard| bytes.extend_from_slice(shard));
@@ -54,7 +54,8 @@ pub fn join_shards(
     let get_data =
         |index| Some(Shard::decode((*shards.get::<usize>(index)?)?, get_depth(layout))?.data);
     let iter_held = |first_index: usize, count: usize| {
-        (0..count).filter_map(move |offset| Some((offset, get_data(first_index + offset)?)))
+        (0..count)
+            .filter_map(move |offset| Some((offset, get_data(first_index.checked_add(offset)?)?)))
     };
     let (data_count, parity_count) = (layout.data_count, layout.get_parity_count());
     let mut restored = Default::default();
@@ -63,12 +64,12 @@ pub fn join_shards(
         restored = reed_solomon_simd::decode(data_count, parity_count, data, parity).ok()?;
     }
     let mut body = seal.as_ssz_bytes();
-    body.reserve_exact(data_count * layout.shard_bytes);
+    body.reserve_exact(data_count.checked_mul(layout.shard_bytes)?);
     for index in 0..data_count {
         body.extend_from_slice(
             get_data(index).or_else(|| restored.get(&index).map(Vec::as_slice))?,
         );
     }
-    body.truncate(SIGNED_SEAL_BYTES + seal.message.ciphertext_bytes as usize);
+    body.truncate(SIGNED_SEAL_BYTES.checked_add(seal.message.ciphertext_bytes as usize)?);
     Some(body)
 }

@@ -1,4 +1,5 @@
 //! Consensus blocks and their headers.
+#![cfg_attr(not(test), deny(clippy::arithmetic_side_effects, clippy::indexing_slicing))]
 
 use ssz_types::VariableList;
 use tree_hash::TreeHash;

@@ -1,4 +1,5 @@
 //! Altair's light-client containers, and the period summaries that commit to them.
+#![cfg_attr(not(test), deny(clippy::arithmetic_side_effects, clippy::indexing_slicing))]
 
 use ssz_types::FixedVector;
 use typenum::{U5, U6, U512};
@@ -79,6 +80,6 @@ ssz_container! {
 impl LightClientFinalityUpdate {
     /// Returns the epoch of the finalized checkpoint, which is the first node of the branch.
     pub fn get_finalized_epoch(&self) -> crate::Epoch {
-        u64::from_le_bytes(std::array::from_fn(|index| self.finality_branch[0][index]))
+        self.finality_branch.first().copied().map_or(0, crate::get_root_prefix)
     }
 }

@@ -1,5 +1,6 @@
 //! The boundary between the state machines and the network.
 //! Messages cross it as bytes; the state machines decode and validate them.
+#![cfg_attr(not(test), deny(clippy::arithmetic_side_effects, clippy::indexing_slicing))]
 
 use std::time::Duration;
 
@@ -50,7 +51,9 @@ impl Topic {
             Self::Payload => MAX_PAYLOAD_BYTES + 1024,
             Self::PayloadHeader => crate::MAX_PIECE_COUNT * 32 + 1024,
             Self::SealedPayload => crate::SIGNED_SEAL_BYTES + crate::MAX_CIPHERTEXT_BYTES,
-            Self::Seal | Self::SealKey => crate::SIGNED_SEAL_BYTES + size_of::<crate::Root>(),
+            Self::Seal | Self::SealKey => {
+                const { crate::SIGNED_SEAL_BYTES + size_of::<crate::Root>() }
+            }
             Self::SubnetVote(_) | Self::Aggregate => 4608,
             Self::Bid | Self::PtcVote | Self::SyncVote | Self::ProposerSlashing => 512,
         }

@@ -1,4 +1,5 @@
 //! Payloads, the bids that commit to them and the envelopes that reveal them.
+#![cfg_attr(not(test), deny(clippy::arithmetic_side_effects, clippy::indexing_slicing))]
 
 use ssz_types::VariableList;
 

@@ -1,4 +1,5 @@
 //! The header that makes each shard of a payload verifiable by itself.
+#![cfg_attr(not(test), deny(clippy::arithmetic_side_effects, clippy::indexing_slicing))]
 
 use ssz::Decode;
 use ssz_types::VariableList;
@@ -41,7 +42,8 @@ impl PayloadHeader {
         let length = Some(transactions.len()).filter(|length| *length <= MAX_PAYLOAD_BYTES)?;
         let depth = compute_branch_depth(length as u64);
         let pieces = transactions.chunks(PLAIN_SHARD_BYTES << depth);
-        let piece_roots = pieces.map(|it| merkleize_bytes(it, PLAIN_SHARD_DEPTH + depth)).collect();
+        let height = PLAIN_SHARD_DEPTH.checked_add(depth)?;
+        let piece_roots = pieces.map(|it| merkleize_bytes(it, height)).collect();
         Some(Self {
             envelope: Decode::from_ssz_bytes(prefix).ok()?,
             transaction_bytes: transactions.len() as u64,
@@ -64,7 +66,8 @@ impl PayloadHeader {
 
     /// Returns the payload hash, or `None` if the header is not well formed.
     pub fn compute_payload_hash(&self) -> Option<Root> {
-        let height = self.is_well_formed().then(|| PLAIN_SHARD_DEPTH + self.get_branch_depth())?;
+        let depth = self.is_well_formed().then(|| self.get_branch_depth())?;
+        let height = PLAIN_SHARD_DEPTH.checked_add(depth)?;
         let root = merkleize_from_height(&self.piece_roots, height, TRANSACTIONS_DEPTH);
         Some(self.envelope.message.payload.combine_hash(root, self.transaction_bytes as usize))
     }

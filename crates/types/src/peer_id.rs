@@ -1,4 +1,5 @@
 //! The identity of a node, and its only text form.
+#![cfg_attr(not(test), deny(clippy::arithmetic_side_effects, clippy::indexing_slicing))]
 
 use std::fmt;
 use std::str::FromStr;
@@ -34,7 +35,8 @@ impl FromStr for PeerId {
     fn from_str(text: &str) -> Result<Self, ParsePeerIdError> {
         let mut bytes = [0; ENCODING_PREFIX.len() + 32];
         let length = bs58::decode(text).onto(&mut bytes).unwrap_or(0);
-        let key = bytes[..length].strip_prefix(&ENCODING_PREFIX).and_then(|it| it.try_into().ok());
+        let key =
+            bytes.get(..length).and_then(|it| it.strip_prefix(&ENCODING_PREFIX)?.try_into().ok());
         key.map(Self).ok_or_else(|| ParsePeerIdError(text.into()))
     }
 }

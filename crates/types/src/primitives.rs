@@ -39,6 +39,12 @@ pub fn get_subnet(validator_index: ValidatorIndex, validator_count: usize) -> u8
     (u64::from(validator_index) * subnet_count / validator_count.max(1) as u64) as u8
 }
 
+/// Returns the first eight bytes of `root` as a little-endian integer. As a key for finding `root`, a
+/// match must be confirmed with the whole root.
+pub fn get_root_prefix(root: Root) -> u64 {
+    root.first_chunk().copied().map_or(0, u64::from_le_bytes)
+}
+
 ssz_container! {
     /// Ordered by epoch, then by root.
     #[derive(Copy, Default, Hash, PartialOrd, Ord)]

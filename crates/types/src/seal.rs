@@ -1,4 +1,5 @@
 //! Sealed payloads: a builder spreads an encrypted envelope early, and reveals it with a key.
+#![cfg_attr(not(test), deny(clippy::arithmetic_side_effects, clippy::indexing_slicing))]
 
 use crate::constants::MAX_PAYLOAD_BYTES;
 use crate::hash::hash_parts;

@@ -1,4 +1,5 @@
 //! Votes of slot committees, payload timeliness committees and sync committees.
+#![cfg_attr(not(test), deny(clippy::arithmetic_side_effects, clippy::indexing_slicing))]
 
 use ssz_types::{BitList, BitVector, VariableList};
 use typenum::U512;
@@ -92,15 +93,16 @@ impl Iterator for SetBits<'_> {
             if self.bytes.is_empty() {
                 return None;
             }
-            let (first, rest) = self.bytes.split_at(self.bytes.len().min(8));
-            let mut word_bytes = [0; 8];
-            word_bytes[..first.len()].copy_from_slice(first);
-            self.word = u64::from_le_bytes(word_bytes);
-            self.bytes = rest;
-            self.next_index += 64;
+            (self.word, self.bytes) = match self.bytes.split_first_chunk() {
+                Some((first, rest)) => (u64::from_le_bytes(*first), rest),
+                None => {
+                    (self.bytes.iter().rfold(0, |word, it| word << 8 | u64::from(*it)), &[][..])
+                }
+            };
+            self.next_index = self.next_index.wrapping_add(64);
         }
-        let index = self.next_index - 64 + self.word.trailing_zeros() as usize;
-        self.word &= self.word - 1;
+        let index = self.next_index.wrapping_sub(64) | self.word.trailing_zeros() as usize;
+        self.word &= self.word.wrapping_sub(1);
         Some(index)
     }
 }

@@ -1,4 +1,5 @@
 //! Verifies the pieces of a checkpoint one by one and joins them into an anchor.
+#![cfg_attr(not(test), deny(clippy::arithmetic_side_effects, clippy::indexing_slicing))]
 
 use std::sync::Arc;
 
@@ -51,7 +52,7 @@ impl Assembly {
     pub fn get_missing_pieces(&self) -> ItemSet {
         let state_pieces = self.assembler.iter().flat_map(StateAssembler::get_missing_pieces);
         let header_piece = self.block.is_none().then_some(HEADER_PIECE);
-        state_pieces.map(|index| index as u64 + 1).chain(header_piece).collect()
+        state_pieces.map(|index| (index as u64).saturating_add(1)).chain(header_piece).collect()
     }
 
     pub fn add_piece(&mut self, peer: PeerId, index: u64, bytes: &[u8]) -> Result<(), String> {
@@ -59,7 +60,8 @@ impl Assembly {
             return self.add_header(peer, bytes);
         }
         if let Some(assembler) = &mut self.assembler {
-            let piece = assembler.get_manifest().verify_piece(index as usize - 1, bytes);
+            let piece =
+                assembler.get_manifest().verify_piece((index as usize).wrapping_sub(1), bytes);
             assembler.add_piece(piece.map_err(|error| error.to_string())?);
         }
         Ok(())

@@ -1,4 +1,5 @@
 //! The chunk format: a layout, the checkpoints' field roots, one row a block, and a branch.
+#![cfg_attr(not(test), deny(clippy::arithmetic_side_effects, clippy::indexing_slicing))]
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -13,7 +14,7 @@ use cassowary_types::{
 
 use super::codec::Input;
 use super::row::{RowBatch, RowContext};
-use super::{SlotSet, VerifyError, require};
+use super::{SlotSet, VerifyError, get_checked, require};
 
 pub const CHUNK_FORMAT_VERSION: u8 = 2;
 pub const CHUNKS_PER_PERIOD: u64 = SLOTS_PER_PERIOD / SLOTS_PER_CHUNK;
@@ -57,8 +58,8 @@ impl ChunkRequest {
     }
 
     pub fn get_slots(&self) -> Range<Slot> {
-        let start_slot = self.index * SLOTS_PER_CHUNK;
-        start_slot..start_slot + u64::from(self.slot_count)
+        let start_slot = self.index.saturating_mul(SLOTS_PER_CHUNK);
+        start_slot..start_slot.saturating_add(self.slot_count.into())
     }
 
     /// Yields the first slot of each epoch that starts in the requested slots.
@@ -83,8 +84,11 @@ impl ChunkRequest {
 pub(super) fn read_roots<const COUNT: usize>(
     input: &mut Input,
 ) -> Result<[Root; COUNT], VerifyError> {
-    let (roots, _) = input.read_bytes(COUNT * 32)?.as_chunks();
-    Ok(std::array::from_fn(|index| Root::new(roots[index])))
+    let mut roots = [Root::ZERO; COUNT];
+    for root in &mut roots {
+        *root = input.read_root()?;
+    }
+    Ok(roots)
 }
 
 pub fn write_roots(output: &mut Vec<u8>, roots: &[Root]) {
@@ -126,7 +130,8 @@ impl ChunkLayout {
             None => require(slots.first() == Some(&0), "the genesis block is missing")?,
         }
         let mut roots = vec![preceding_header.map_or(Root::ZERO, |header| header.tree_hash_root())];
-        roots.extend(input.read_bytes(slots.len() * 32)?.as_chunks().0.iter().map(Root::from));
+        let root_bytes = input.read_bytes(slots.len().saturating_mul(size_of::<Root>()))?;
+        roots.extend(root_bytes.as_chunks().0.iter().map(Root::from));
         Ok(Self { request, preceding_header, slots, roots })
     }
 
@@ -134,7 +139,7 @@ impl ChunkLayout {
         output.push(CHUNK_FORMAT_VERSION);
         self.slots.iter().copied().collect::<SlotSet>().ssz_append(output);
         self.preceding_header.iter().for_each(|header| header.ssz_append(output));
-        write_roots(output, &self.roots[1..]);
+        write_roots(output, self.roots.get(1..).unwrap_or_default());
     }
 
     /// Returns the position of the last block at or before `slot`.
@@ -149,10 +154,10 @@ impl ChunkLayout {
 
     /// Returns one root a slot, as in a state's `block_roots`.
     pub fn get_slot_roots(&self) -> Vec<Root> {
-        let mut position = 0;
+        let mut position = 0_usize;
         let get_root = |slot| {
-            position += usize::from(self.slots.get(position) == Some(&slot));
-            self.roots[position]
+            position = position.saturating_add((self.slots.get(position) == Some(&slot)).into());
+            self.roots.get(position).copied().unwrap_or_default()
         };
         self.request.get_slots().map(get_root).collect()
     }
@@ -169,12 +174,12 @@ impl ChunkLayout {
         &self,
         row: usize,
         previous_payload_hash: Root,
-    ) -> RowContext<'_> {
-        RowContext {
-            slot: self.slots[row],
-            earlier_roots: &self.roots[..=row],
+    ) -> Result<RowContext<'_>, VerifyError> {
+        Ok(RowContext {
+            slot: *get_checked(&self.slots, row)?,
+            earlier_roots: get_checked(&self.roots, ..=row)?,
             previous_payload_hash,
-        }
+        })
     }
 
     /// Yields the rows of each group.
@@ -182,7 +187,7 @@ impl ChunkLayout {
         let row_count = self.slots.len();
         (0..row_count)
             .step_by(ROWS_PER_GROUP)
-            .map(move |row| row..row_count.min(row + ROWS_PER_GROUP))
+            .map(move |row| row..row_count.min(row.saturating_add(ROWS_PER_GROUP)))
     }
 
     /// Replaces `batch` with `rows`, which start a group, and advances `payload_hash` past them.
@@ -197,8 +202,8 @@ impl ChunkLayout {
     ) -> Result<(), VerifyError> {
         batch.clear();
         for (index, row) in rows.enumerate() {
-            self.get_row_context(row, *payload_hash).read_row(input, batch)?;
-            *payload_hash = batch.blocks[index].message.get_bid().payload_hash;
+            self.get_row_context(row, *payload_hash)?.read_row(input, batch)?;
+            *payload_hash = get_checked(&batch.blocks, index)?.message.get_bid().payload_hash;
             visit(input.0.len());
         }
         Ok(())
@@ -257,8 +262,9 @@ impl ChunkContents {
             } else if self.blocks.last().is_none_or(|last| last.message.slot < block.slot) {
                 self.blocks.push(record.block.clone());
             }
-            let child_slot =
-                records.get(index + 1).map_or(slots.end, |child| child.block.message.slot);
+            let child_slot = records
+                .get(index.saturating_add(1))
+                .map_or(slots.end, |child| child.block.message.slot);
             let is_checkpoint =
                 request.iter_epoch_slots().any(|slot| (block.slot..child_slot).contains(&slot));
             if is_checkpoint && self.checkpoint_field_roots.last() != Some(&record.field_roots) {
@@ -291,9 +297,9 @@ impl ChunkContents {
         for (row, block) in self.blocks.iter().enumerate() {
             let previous_attestations = match row % ROWS_PER_GROUP {
                 0 => [].as_slice(),
-                _ => &self.blocks[row - 1].message.body.attestations,
+                _ => &get_checked(&self.blocks, row.wrapping_sub(1))?.message.body.attestations,
             };
-            layout.get_row_context(row, payload_hash).write_row(
+            layout.get_row_context(row, payload_hash)?.write_row(
                 &mut output,
                 block,
                 previous_attestations,

@@ -1,11 +1,12 @@
 //! Proves every byte of a chunk response against an anchor.
+#![cfg_attr(not(test), deny(clippy::arithmetic_side_effects, clippy::indexing_slicing))]
 
 use bytes::Bytes;
 use cassowary_types::constants::STATE_FIELD_COUNT;
 use cassowary_types::merkle::{fold_branch, merkleize, merkleize_containers};
 use cassowary_types::{
     BeaconBlockHeader, Domain, ExecutionPayloadBid, PayloadStatus, Root, Signature, SignatureSet,
-    SignedBeaconBlock, Slot,
+    SignedBeaconBlock, Slot, get_root_prefix,
 };
 
 use super::block_hash::{hash_bodies, hash_headers, hash_operations};
@@ -13,7 +14,7 @@ use super::codec::Input;
 use super::row::RowBatch;
 use super::{
     CHUNK_DEPTH, CHUNKS_PER_PERIOD, ChunkBranch, ChunkLayout, ChunkRequest, HistoryAnchor,
-    MAX_CHUNK_BYTES, RowTable, SlotSet, VerifyError, require,
+    MAX_CHUNK_BYTES, RowTable, SlotSet, VerifyError, get_checked, require,
 };
 
 /// What is needed to decide, without reading the chunk, which slots are verified and included.
@@ -30,11 +31,6 @@ pub struct ChunkSummary {
     pub last_payload_hash: Root,
     /// `get_root_prefix` of each distinct checkpoint block, in the order of the field roots.
     pub checkpoint_prefixes: Vec<u64>,
-}
-
-/// Returns a short key for finding `root`. A match must be confirmed with the whole root.
-pub fn get_root_prefix(root: Root) -> u64 {
-    u64::from_le_bytes(std::array::from_fn(|index| root[index]))
 }
 
 /// A chunk that passed every check. Only `HistoryAnchor::verify_chunk` constructs one.
@@ -74,18 +70,19 @@ impl VerifiedChunk {
 }
 
 fn summarize_chunk(layout: &ChunkLayout, bids: &[ExecutionPayloadBid]) -> ChunkSummary {
-    let included_pairs =
-        bids.windows(2).filter(|pair| pair[1].get_parent_status(&pair[0]) == PayloadStatus::Full);
+    let included_pairs = bids
+        .array_windows()
+        .filter(|[parent, bid]| bid.get_parent_status(parent) == PayloadStatus::Full);
     let checkpoint_positions = layout.get_checkpoint_positions().into_iter();
     ChunkSummary {
         slot_count: layout.request.slot_count,
         block_slots: layout.slots.iter().copied().collect(),
-        included_slots: included_pairs.map(|pair| pair[0].slot).collect(),
+        included_slots: included_pairs.map(|[parent, _]| parent.slot).collect(),
         preceding_slot: layout.preceding_header.map_or(0, |header| header.slot),
         first_parent_payload_hash: bids.first().map_or(Root::ZERO, |bid| bid.parent_payload_hash),
         last_payload_hash: bids.last().map_or(Root::ZERO, |bid| bid.payload_hash),
         checkpoint_prefixes: checkpoint_positions
-            .map(|position| get_root_prefix(layout.roots[position]))
+            .filter_map(|position| layout.roots.get(position).copied().map(get_root_prefix))
             .collect(),
     }
 }
@@ -108,16 +105,15 @@ impl HistoryAnchor {
         let checkpoint_field_roots = layout.read_field_roots(&mut input)?;
 
         let row_count = layout.slots.len();
-        let mut row_table = RowTable {
-            offsets: vec![(body.len() - input.0.len()) as u32],
-            operations_roots: Vec::new(),
-        };
+        let get_offset = |remaining_length| body.len().saturating_sub(remaining_length) as u32;
+        let mut row_table =
+            RowTable { offsets: vec![get_offset(input.0.len())], operations_roots: Vec::new() };
         let mut bids: Vec<ExecutionPayloadBid> = Vec::with_capacity(row_count);
         let mut state_roots = vec![layout.preceding_header.unwrap_or_default().state_root];
         let (mut payload_hash, mut batch) = (Root::ZERO, RowBatch::default());
         for rows in layout.iter_groups() {
             let record_offset =
-                |remaining_length| row_table.offsets.push((body.len() - remaining_length) as u32);
+                |remaining_length| row_table.offsets.push(get_offset(remaining_length));
             layout.read_group(
                 rows.clone(),
                 &mut input,
@@ -133,7 +129,7 @@ impl HistoryAnchor {
                 .collect();
             let roots = hash_headers(headers.iter());
             require(
-                roots == layout.roots[rows.start + 1..=rows.end],
+                roots == get_checked(&layout.roots, rows.start.saturating_add(1)..=rows.end)?,
                 "a block does not hash to its root",
             )?;
             self.verify_proposer_signatures(&batch.blocks, &roots)?;
@@ -142,8 +138,10 @@ impl HistoryAnchor {
         }
         require(input.0.is_empty(), "the response has trailing bytes")?;
 
-        let expected_roots =
-            layout.get_checkpoint_positions().into_iter().map(|position| state_roots[position]);
+        let expected_roots = layout
+            .get_checkpoint_positions()
+            .into_iter()
+            .filter_map(|position| state_roots.get(position).copied());
         require(
             expected_roots
                 .eq(merkleize_containers::<STATE_FIELD_COUNT>(checkpoint_field_roots.into_iter())),
@@ -168,7 +166,8 @@ impl HistoryAnchor {
             && match request.has_branch {
                 true => data.get_summary(request.get_period()).is_some(),
                 false => {
-                    has_root(request.get_slots().start) && has_root(request.get_slots().end - 1)
+                    has_root(request.get_slots().start)
+                        && has_root(request.get_slots().end.saturating_sub(1))
                 }
             }
     }

@@ -1,4 +1,5 @@
 //! Integers and byte strings with exactly one valid encoding each.
+#![cfg_attr(not(test), deny(clippy::arithmetic_side_effects, clippy::indexing_slicing))]
 
 use cassowary_types::{Root, Signature};
 
@@ -34,7 +35,7 @@ impl<'a> Input<'a> {
 
     /// Reads a minimal LEB128 integer.
     pub fn read_varint(&mut self) -> Result<u64, VerifyError> {
-        let (mut value, mut shift) = (0, 0);
+        let (mut value, mut shift) = (0, 0_u32);
         loop {
             let [byte] = self.read_array()?;
             require(shift < 63 || byte == 1, "an integer exceeds 64 bits")?;
@@ -43,7 +44,7 @@ impl<'a> Input<'a> {
                 require(byte != 0 || shift == 0, "an integer is not minimal")?;
                 return Ok(value);
             }
-            shift += 7;
+            shift = shift.saturating_add(7);
         }
     }
 

@@ -18,11 +18,14 @@ mod slot_set;
 #[cfg(test)]
 mod tests;
 
+use std::slice::SliceIndex;
+
 pub use anchor::{AnchorData, HistoryAnchor};
 pub use block_hash::BodyNodes;
+pub use cassowary_types::get_root_prefix;
 pub use chunk::*;
 pub use chunk_index::{BlockOutline, ChunkIndex, RowTable};
-pub use chunk_verifier::{ChunkSummary, VerifiedChunk, get_root_prefix};
+pub use chunk_verifier::{ChunkSummary, VerifiedChunk};
 pub use limits::*;
 pub use payload::*;
 pub use period::*;
@@ -38,10 +41,21 @@ pub enum VerifyError {
     StaleRequest,
 }
 
+const OUT_OF_RANGE: VerifyError = VerifyError::Invalid("an index is out of range");
+
 impl From<ssz::DecodeError> for VerifyError {
     fn from(_: ssz::DecodeError) -> Self {
         Self::Invalid("the SSZ encoding is invalid")
     }
+}
+
+/// Returns `items[index]`, or an error if `index` is out of range.
+#[inline]
+fn get_checked<T, Index: SliceIndex<[T]>>(
+    items: &[T],
+    index: Index,
+) -> Result<&Index::Output, VerifyError> {
+    items.get(index).ok_or(OUT_OF_RANGE)
 }
 
 #[inline]

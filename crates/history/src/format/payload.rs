@@ -1,4 +1,5 @@
 //! Responses with the bodies of included payloads.
+#![cfg_attr(not(test), deny(clippy::arithmetic_side_effects, clippy::indexing_slicing))]
 
 use bytes::Bytes;
 use cassowary_types::constants::SLOTS_PER_CHUNK;
@@ -27,6 +28,7 @@ impl PayloadRequest {
 pub type PayloadResponse = Vec<SignedExecutionPayloadEnvelope>;
 
 /// Returns the SSZ encoding of a `PayloadResponse`, given that of each envelope.
+#[expect(clippy::arithmetic_side_effects, reason = "it encodes this node's own data")]
 pub fn encode_payload_response(envelopes: &[Vec<u8>]) -> Bytes {
     let mut offset = envelopes.len() * BYTES_PER_LENGTH_OFFSET;
     let mut response = Vec::with_capacity(offset + envelopes.iter().map(Vec::len).sum::<usize>());
@@ -85,7 +87,8 @@ impl HistoryAnchor {
         let envelopes: PayloadResponse =
             ssz::decode_list_of_variable_length_items(&response, Some(commitments.0.len()))?;
         require(!envelopes.is_empty(), "the response has no payload")?;
-        let mut remaining_bytes = response.slice(envelopes.len() * BYTES_PER_LENGTH_OFFSET..);
+        let offset_bytes = envelopes.len().saturating_mul(BYTES_PER_LENGTH_OFFSET);
+        let mut remaining_bytes = response.slice(offset_bytes..);
         let verify_envelope =
             |(envelope, commitment): (&SignedExecutionPayloadEnvelope, &Commitment)| {
                 let Commitment { block_root, proposer_index, bid } = commitment;

@@ -1,4 +1,5 @@
 //! Period records: a period's sync committee and best light-client update.
+#![cfg_attr(not(test), deny(clippy::arithmetic_side_effects, clippy::indexing_slicing))]
 
 use bytes::Bytes;
 use cassowary_types::constants::{
@@ -184,7 +185,7 @@ impl HistoryAnchor {
         )?;
         let (config, aggregate) = (self.get_config(), &update.sync_aggregate);
         let keys = iter_set_bits(aggregate.sync_committee_bits.as_slice())
-            .map(|seat| &committee.pubkeys[seat]);
+            .filter_map(|seat| committee.pubkeys.get(seat));
         let message = config.get_signing_root(Domain::SyncCommittee, sync_data.attested_block_root);
         require(
             config.signature_scheme.fast_aggregate_verify(

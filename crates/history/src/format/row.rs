@@ -2,6 +2,7 @@
 //!
 //! A row omits what the chunk's layout implies, refers to the roots of earlier blocks by distance,
 //! and Rice-codes bitfields. It starts with its payload hash, which the next row may imply.
+#![cfg_attr(not(test), deny(clippy::arithmetic_side_effects, clippy::indexing_slicing))]
 
 use std::ops::Range;
 
@@ -18,7 +19,7 @@ use typenum::Unsigned;
 
 use super::bitfield::{Word, write_bitfield, write_positions, write_relative_bitfield};
 use super::codec::{Input, write_varint};
-use super::{VerifyError, require};
+use super::{VerifyError, get_checked, require};
 
 /// What a row's encoding depends on.
 #[derive(Clone, Copy)]
@@ -56,25 +57,27 @@ impl RowBatch {
 
     /// Returns the complete block at `index`.
     pub fn build_block(&self, index: usize) -> Result<SignedBeaconBlock, VerifyError> {
-        let attestations =
-            self.attestations[self.attestation_ranges[index].clone()].iter().map(|row| {
-                // SSZ ends a bit list with a set bit.
-                let mut bytes = self.bitfields[row.bitfield.clone()].as_flattened().to_vec();
-                bytes.resize(row.bit_count / 8 + 1, 0);
-                bytes[row.bit_count / 8] |= 1 << (row.bit_count % 8);
-                Ok(Attestation {
-                    first_position: row.first_position,
-                    aggregation_bits: BitList::from_ssz_bytes(&bytes)?,
-                    data: row.data,
-                    signature: row.signature,
-                })
-            });
-        let mut block = self.blocks[index].clone();
+        let range = get_checked(&self.attestation_ranges, index)?.clone();
+        let attestations = get_checked(&self.attestations, range)?.iter().map(|row| {
+            // SSZ ends a bit list with a set bit.
+            let mut bytes =
+                get_checked(&self.bitfields, row.bitfield.clone())?.as_flattened().to_vec();
+            let last_bits = bytes.get(row.bit_count / 8).copied().unwrap_or(0);
+            bytes.truncate(row.bit_count / 8);
+            bytes.push(last_bits | 1 << (row.bit_count % 8));
+            Ok(Attestation {
+                first_position: row.first_position,
+                aggregation_bits: BitList::from_ssz_bytes(&bytes)?,
+                data: row.data,
+                signature: row.signature,
+            })
+        });
+        let mut block = get_checked(&self.blocks, index)?.clone();
         let body = &mut block.message.body;
         body.attestations = build_list(attestations.collect::<Result<_, VerifyError>>()?)?;
-        body.payload_attestations = build_list(
-            self.payload_attestations[self.payload_attestation_ranges[index].clone()].to_vec(),
-        )?;
+        let range = get_checked(&self.payload_attestation_ranges, index)?.clone();
+        body.payload_attestations =
+            build_list(get_checked(&self.payload_attestations, range)?.to_vec())?;
         Ok(block)
     }
 }
@@ -105,7 +108,7 @@ fn read_seat_bits(input: &mut Input) -> Result<SeatBits, VerifyError> {
 /// Writes `root` as its distance from the end of `known_roots`, or as zero and a literal.
 fn write_root(output: &mut Vec<u8>, root: Root, known_roots: &[Root]) {
     let distance = known_roots.iter().rev().position(|known_root| *known_root == root);
-    write_varint(output, distance.map_or(0, |distance| distance as u64 + 1));
+    write_varint(output, distance.map_or(0, |distance| (distance as u64).saturating_add(1)));
     if distance.is_none() {
         output.extend_from_slice(&root.0);
     }
@@ -113,7 +116,7 @@ fn write_root(output: &mut Vec<u8>, root: Root, known_roots: &[Root]) {
 
 fn read_root(input: &mut Input, known_roots: &[Root]) -> Result<Root, VerifyError> {
     let distance = input.read_count(known_roots.len())?;
-    if let Some(root) = known_roots.get(known_roots.len() - distance) {
+    if let Some(root) = known_roots.get(known_roots.len().wrapping_sub(distance)) {
         return Ok(*root);
     }
     let root = input.read_root()?;
@@ -260,15 +263,17 @@ impl RowContext<'_> {
         let bit_count = input.read_count(MaxCommitteeSize::USIZE)?;
         let data = self.read_attestation_data(input)?;
         let previous_range = batch.attestation_ranges.last().cloned().unwrap_or_default();
-        let reference = batch.attestations[previous_range].iter().find(|votes| {
+        let reference = get_checked(&batch.attestations, previous_range)?.iter().find(|votes| {
             (votes.data.slot, votes.first_position, votes.bit_count)
                 == (data.slot, first_position, bit_count)
         });
-        let bitfield = batch.bitfields.len()..batch.bitfields.len() + bit_count.div_ceil(64);
+        let first_index = batch.bitfields.len();
+        let bitfield = first_index..first_index.saturating_add(bit_count.div_ceil(64));
         batch.bitfields.resize(bitfield.end, Word::default());
         let (earlier_words, words) = batch.bitfields.split_at_mut(bitfield.start);
-        match reference.map(|votes| earlier_words[votes.bitfield.clone()].as_flattened()) {
-            Some(reference) => {
+        match reference {
+            Some(votes) => {
+                let reference = get_checked(earlier_words, votes.bitfield.clone())?.as_flattened();
                 input.read_relative_bitfield(words, reference, bit_count, &mut batch.scratch)?
             }
             None => input.read_bitfield(words, bit_count)?,

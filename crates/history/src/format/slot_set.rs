@@ -1,4 +1,5 @@
 //! A set of slots within one chunk.
+#![cfg_attr(not(test), deny(clippy::arithmetic_side_effects, clippy::indexing_slicing))]
 
 use cassowary_types::constants::SLOTS_PER_CHUNK;
 use cassowary_types::{Slot, iter_set_bits};
@@ -8,13 +9,19 @@ use cassowary_types::{Slot, iter_set_bits};
 #[ssz(struct_behaviour = "transparent")]
 pub struct SlotSet([u8; 32]);
 
+fn get_slot(chunk_index: u64, offset: usize) -> Slot {
+    chunk_index.saturating_mul(SLOTS_PER_CHUNK).saturating_add(offset as u64)
+}
+
 impl SlotSet {
     pub fn contains(&self, slot: Slot) -> bool {
-        self.0[(slot % SLOTS_PER_CHUNK / 8) as usize] >> (slot % 8) & 1 == 1
+        self.0
+            .get((slot % SLOTS_PER_CHUNK / 8) as usize)
+            .is_some_and(|it| it >> (slot % 8) & 1 == 1)
     }
 
     pub fn set(&mut self, slot: Slot, is_member: bool) {
-        let byte = &mut self.0[(slot % SLOTS_PER_CHUNK / 8) as usize];
+        let Some(byte) = self.0.get_mut((slot % SLOTS_PER_CHUNK / 8) as usize) else { return };
         *byte = *byte & !(1 << (slot % 8)) | u8::from(is_member) << (slot % 8);
     }
 
@@ -24,19 +31,20 @@ impl SlotSet {
 
     #[must_use]
     pub fn subtract(&self, other: &Self) -> Self {
-        Self(std::array::from_fn(|index| self.0[index] & !other.0[index]))
+        let mut bytes = self.0;
+        bytes.iter_mut().zip(other.0).for_each(|(byte, removed_bits)| *byte &= !removed_bits);
+        Self(bytes)
     }
 
     /// Yields the members in increasing order, as slots of chunk `chunk_index`.
     pub fn iter_slots(&self, chunk_index: u64) -> impl Iterator<Item = Slot> + '_ {
-        iter_set_bits(&self.0).map(move |offset| chunk_index * SLOTS_PER_CHUNK + offset as u64)
+        iter_set_bits(&self.0).map(move |offset| get_slot(chunk_index, offset))
     }
 
     /// Returns the highest member, as a slot of chunk `chunk_index`.
     pub fn get_last_slot(&self, chunk_index: u64) -> Option<Slot> {
-        let byte_index = self.0.iter().rposition(|byte| *byte != 0)?;
-        let offset = byte_index as u64 * 8 + u64::from(self.0[byte_index].ilog2());
-        Some(chunk_index * SLOTS_PER_CHUNK + offset)
+        let (byte_index, byte) = self.0.iter().enumerate().rfind(|(_, byte)| **byte != 0)?;
+        Some(get_slot(chunk_index, byte_index << 3 | byte.ilog2() as usize))
     }
 }
 

@@ -99,6 +99,7 @@ impl NetworkCore {
     }
 
     /// Closes the connection if `body` is malformed.
+    #[deny(clippy::arithmetic_side_effects, clippy::indexing_slicing)]
     fn decode_peer_frame<Message: Decode>(
         &mut self,
         connection: ConnectionId,

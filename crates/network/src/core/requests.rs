@@ -39,6 +39,7 @@ fn encode_response(result: Result<Bytes, Refusal>) -> Record {
 }
 
 /// An unknown status is a refusal of a later version.
+#[deny(clippy::arithmetic_side_effects, clippy::indexing_slicing)]
 fn decode_response(Record { kind, body }: Record) -> Result<Bytes, RequestError> {
     STATUSES.get(usize::from(kind)).copied().unwrap_or(Err(Refusal::Unavailable))?;
     Ok(body)

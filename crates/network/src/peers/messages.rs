@@ -1,4 +1,5 @@
 //! The peer exchange. It opens every connection, and later serves as a query for addresses.
+#![cfg_attr(not(test), deny(clippy::arithmetic_side_effects, clippy::indexing_slicing))]
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 

@@ -60,6 +60,7 @@ pub enum ReadEnd {
 }
 
 /// Moves up to `limit` bytes of `stream` to `reader`, and returns their count.
+#[deny(clippy::arithmetic_side_effects, clippy::indexing_slicing)]
 pub fn read_stream(
     quic: &mut quinn_proto::Connection,
     stream: StreamId,
@@ -70,9 +71,9 @@ pub fn read_stream(
     let Ok(mut chunks) = stream.read(false) else { return (0, ReadEnd::Reset) };
     let mut byte_count = 0;
     while byte_count < limit {
-        match chunks.next(limit - byte_count) {
+        match chunks.next(limit.saturating_sub(byte_count)) {
             Ok(Some(chunk)) => {
-                byte_count += chunk.bytes.len();
+                byte_count = byte_count.saturating_add(chunk.bytes.len());
                 reader.push_chunk(chunk.offset, &chunk.bytes);
             }
             Ok(None) => return (byte_count, ReadEnd::Finished),
@@ -224,6 +225,7 @@ impl Connection {
     }
 
     /// Reads a stream that the peer opened. It holds frames, or one request.
+    #[deny(clippy::arithmetic_side_effects, clippy::indexing_slicing)]
     fn read_records(&mut self, stream: StreamId, events: &mut Events) -> Result<(), CloseCause> {
         let Some(reader) = self.readers.get_mut(&stream) else { return Ok(()) };
         let (_, mut end) = read_stream(&mut self.quic, stream, reader, usize::MAX);

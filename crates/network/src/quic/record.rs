@@ -1,4 +1,5 @@
 //! A stream carries records: a kind byte, a 32-bit little-endian length and the body.
+#![cfg_attr(not(test), deny(clippy::arithmetic_side_effects, clippy::indexing_slicing))]
 
 use std::collections::BTreeMap;
 
@@ -36,28 +37,32 @@ pub struct RecordReader {
     early_bytes: usize,
 }
 
+fn count_stored_bytes(early_chunk: &[u8]) -> usize {
+    early_chunk.len().saturating_add(CHUNK_OVERHEAD_BYTES)
+}
+
 impl RecordReader {
     pub fn count_buffered_bytes(&self) -> usize {
-        self.buffer.len() + self.early_bytes
+        self.buffer.len().saturating_add(self.early_bytes)
     }
 
     /// Chunks must not overlap.
     pub fn push_chunk(&mut self, offset: u64, bytes: &[u8]) {
         if offset != self.offset {
-            self.early_bytes += bytes.len() + CHUNK_OVERHEAD_BYTES;
+            self.early_bytes = self.early_bytes.saturating_add(count_stored_bytes(bytes));
             self.early_chunks.insert(offset, bytes.into());
             return;
         }
         self.append_bytes(bytes);
         while let Some(chunk) = self.early_chunks.remove(&self.offset) {
-            self.early_bytes -= chunk.len() + CHUNK_OVERHEAD_BYTES;
+            self.early_bytes = self.early_bytes.saturating_sub(count_stored_bytes(&chunk));
             self.append_bytes(&chunk);
         }
     }
 
     fn append_bytes(&mut self, bytes: &[u8]) {
         self.buffer.extend_from_slice(bytes);
-        self.offset += bytes.len() as u64;
+        self.offset = self.offset.saturating_add(bytes.len() as u64);
     }
 
     pub fn pop_record(&mut self, max_body_bytes: usize) -> Result<Option<Record>, OversizedRecord> {
@@ -68,7 +73,7 @@ impl RecordReader {
         if body_bytes > max_body_bytes {
             return Err(OversizedRecord);
         }
-        let length = HEADER_BYTES + body_bytes;
+        let length = HEADER_BYTES.checked_add(body_bytes).ok_or(OversizedRecord)?;
         if length > self.buffer.capacity() {
             let mut buffer = BytesMut::with_capacity(length);
             buffer.extend_from_slice(&self.buffer);

@@ -119,6 +119,7 @@ impl Connection {
     }
 
     /// Reads up to `limit` bytes of a response. Returns their count, and whether more may be waiting.
+    #[deny(clippy::arithmetic_side_effects, clippy::indexing_slicing)]
     fn read_response(
         &mut self,
         stream: StreamId,
@@ -128,12 +129,14 @@ impl Connection {
     ) -> (usize, bool) {
         let Some(open) = self.requests.open.get_mut(&stream) else { return (0, false) };
         let (byte_count, end) = read_stream(&mut self.quic, stream, &mut open.reader, limit);
-        let has_progress =
-            open.received_bytes % MIN_PROGRESS_BYTES + byte_count >= MIN_PROGRESS_BYTES;
-        open.received_bytes += byte_count;
+        let step_count = open.received_bytes / MIN_PROGRESS_BYTES;
+        open.received_bytes = open.received_bytes.saturating_add(byte_count);
+        let has_progress = open.received_bytes / MIN_PROGRESS_BYTES > step_count;
         if has_progress || open.deadline.is_none() || end == ReadEnd::Finished {
-            open.deadline = Some(now + open.request.timeout);
-            self.requests.progressed_at[open.request.channel as usize] = Some(now);
+            open.deadline = now.checked_add(open.request.timeout);
+            if let Some(time) = self.requests.progressed_at.get_mut(open.request.channel as usize) {
+                *time = Some(now);
+            }
         }
         if has_progress {
             // The peer sends later responses after this one.
@@ -145,7 +148,7 @@ impl Connection {
                 .map(|(_, it)| it)
                 .filter(|it| it.request.record.kind == kind)
             {
-                later.deadline = later.deadline.and(Some(now + later.request.timeout));
+                later.deadline = later.deadline.and(now.checked_add(later.request.timeout));
             }
         }
         let Some(open) = self.requests.open.get_mut(&stream) else { return (0, false) };

@@ -1,4 +1,5 @@
 //! TLS 1.3 in which both sides prove an Ed25519 node key, as a raw public key (RFC 7250).
+#![cfg_attr(not(test), deny(clippy::arithmetic_side_effects, clippy::indexing_slicing))]
 
 use std::sync::Arc;
 

@@ -66,6 +66,7 @@ pub(super) struct SeatVote {
 }
 
 impl SeatVote {
+    #[deny(clippy::arithmetic_side_effects, clippy::indexing_slicing)]
     pub fn decode(topic: Topic, body: &[u8]) -> Option<Self> {
         let (slot, beacon_block_root, payload_present, bits, signature) = match topic {
             Topic::PtcVote => {

@@ -1,4 +1,5 @@
 //! The relay's frames. Each is a kind byte and its fields, with little-endian integers.
+#![cfg_attr(not(test), deny(clippy::arithmetic_side_effects, clippy::indexing_slicing))]
 
 use bytes::{Buf, BufMut, Bytes};
 use cassowary_shards::{MAX_SHARD_BYTES, MAX_SHARD_COUNT};
@@ -55,8 +56,11 @@ pub const SHARD_PREFIX_BYTES: usize = 19;
 
 fn get_topic_index(topic: Topic) -> u8 {
     match topic {
-        Topic::SubnetVote(subnet) => subnet % MAX_SUBNET_COUNT as u8,
-        _ => (MAX_SUBNET_COUNT + GLOBAL_TOPICS.iter().take_while(|it| **it != topic).count()) as u8,
+        Topic::SubnetVote(subnet) => (usize::from(subnet) % MAX_SUBNET_COUNT) as u8,
+        _ => {
+            let global_index = GLOBAL_TOPICS.iter().take_while(|it| **it != topic).count();
+            MAX_SUBNET_COUNT.saturating_add(global_index) as u8
+        }
     }
 }
 
@@ -141,8 +145,8 @@ impl Frame {
                 encode_message(*topic, body, &mut bytes);
             }
             Self::Messages(messages) => {
-                bytes.reserve(messages.iter().map(|(_, body)| body.len() + 5).sum::<usize>() + 1);
                 bytes.put_u8(MESSAGES_KIND);
+                bytes.reserve(messages.iter().map(|(_, body)| body.len().saturating_add(5)).sum());
                 messages.iter().for_each(|(topic, body)| encode_message(*topic, body, &mut bytes));
                 bytes = compress_frame(&bytes).unwrap_or(bytes);
             }
@@ -156,7 +160,7 @@ impl Frame {
             Self::RequestShards { id, shards } => encode_shard_set(6, *id, shards, &mut bytes),
             Self::Shard { id, index, shard } => {
                 put_ids(7, &[*id]);
-                bytes.reserve_exact(size_of::<u16>() + shard.len());
+                bytes.reserve_exact(shard.len().saturating_add(size_of::<u16>()));
                 bytes.put_u16_le(*index);
                 bytes.put_slice(shard);
             }
@@ -231,9 +235,8 @@ fn decode_list<Item>(
 fn encode_shard_set(kind: u8, id: ContentId, shards: &ShardSet, bytes: &mut Vec<u8>) {
     bytes.put_u8(kind);
     bytes.put_u128_le(id);
-    let offset = bytes.len();
-    bytes.resize(offset + shards.maximum().map_or(0, |index| index / 8 + 1), 0);
-    shards.ones().for_each(|index| bytes[offset + index / 8] |= 1 << (index % 8));
+    let byte_count = shards.maximum().map_or(0, |index| (index / 8).saturating_add(1));
+    bytes.extend(shards.as_slice().iter().flat_map(|word| word.to_le_bytes()).take(byte_count));
 }
 
 fn decode_shard_set(bytes: &mut Bytes) -> Option<ShardSet> {
@@ -281,7 +284,7 @@ fn encode_message(topic: Topic, body: &[u8], bytes: &mut Vec<u8>) {
 }
 
 fn get_max_decompressed_bytes(compressed: &[u8]) -> usize {
-    MAX_BATCH_BYTES.min(compressed.len() * MAX_COMPRESSION_RATIO)
+    MAX_BATCH_BYTES.min(compressed.len().saturating_mul(MAX_COMPRESSION_RATIO))
 }
 
 /// Returns `None` unless the compressed form of `frame` is shorter and within the receiver's limit.
@@ -289,10 +292,11 @@ fn compress_frame(frame: &[u8]) -> Option<Vec<u8>> {
     if !(MIN_COMPRESSED_BYTES..=MAX_BATCH_BYTES).contains(&frame.len()) {
         return None;
     }
-    let compressed = zstd::bulk::compress(&frame[2..], COMPRESSION_LEVEL).ok()?;
-    (compressed.len() + 4..=get_max_decompressed_bytes(&compressed))
+    let (prefix, rest) = frame.split_at_checked(2)?;
+    let compressed = zstd::bulk::compress(rest, COMPRESSION_LEVEL).ok()?;
+    (compressed.len().saturating_add(4)..=get_max_decompressed_bytes(&compressed))
         .contains(&frame.len())
-        .then(|| [&[COMPRESSED_KIND, frame[0], frame[1]], &compressed[..]].concat())
+        .then(|| [&[COMPRESSED_KIND], prefix, &compressed].concat())
 }
 
 fn decompress_frame(bytes: &[u8]) -> Option<Bytes> {

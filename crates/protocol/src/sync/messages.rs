@@ -1,4 +1,5 @@
 //! The SSZ messages of `Service::Chain`.
+#![cfg_attr(not(test), deny(clippy::arithmetic_side_effects, clippy::indexing_slicing))]
 
 use cassowary_types::{Checkpoint, Root, Slot, VariableList};
 use ssz_derive::{Decode, Encode};
@@ -69,7 +70,7 @@ pub struct SlotVotes {
 }
 
 pub fn get_short_id(root: Root) -> u64 {
-    u64::from_le_bytes(root.as_chunks().0[0])
+    cassowary_types::get_root_prefix(root)
 }
 
 pub fn summarize_votes(pools: &mut Pools, chain: &Chain) -> Vec<VoteSummary> {

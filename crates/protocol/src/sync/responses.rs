@@ -50,6 +50,7 @@ pub struct BlockResponse {
 }
 
 /// An empty item takes eight times its encoding in memory, so the count is checked first.
+#[deny(clippy::arithmetic_side_effects, clippy::indexing_slicing)]
 fn decode_items<Item: Decode>(response: &[u8], fetch: &Fetch) -> Result<Vec<Item>, Failure> {
     let max_count = fetch.subject.count_items();
     let items: Vec<Item> = ssz::decode_list_of_variable_length_items(response, Some(max_count))?;
@@ -57,6 +58,7 @@ fn decode_items<Item: Decode>(response: &[u8], fetch: &Fetch) -> Result<Vec<Item
 }
 
 /// Returns the blocks of `response`, and the slot and root of the last.
+#[deny(clippy::arithmetic_side_effects, clippy::indexing_slicing)]
 fn decode_blocks(response: &[u8], fetch: &Fetch) -> Result<(Vec<Body>, Leaf), Failure> {
     let bodies: Vec<Body> = decode_items(response, fetch)?;
     let block = SignedBeaconBlock::from_ssz_bytes(bodies.last().ok_or(Failure::Empty)?)?.message;

@@ -85,10 +85,10 @@ fn read_column(reader: &mut SectionReader, layout: ListLayout) -> Result<ChunkTr
         return Err(EncodingError::Malformed("column length"));
     }
     let mut tree = ChunkTree::new(layout, length);
-    let byte_count = length * layout.get_item_bytes();
-    for chunk_index in 0..byte_count.div_ceil(CHUNK_BYTES) {
+    let byte_count = length.saturating_mul(layout.get_item_bytes());
+    for (chunk_index, offset) in (0..byte_count).step_by(CHUNK_BYTES).enumerate() {
         let bytes = reader.read_bytes("column chunk")?;
-        if ![0, CHUNK_BYTES.min(byte_count - chunk_index * CHUNK_BYTES)].contains(&bytes.len()) {
+        if ![0, CHUNK_BYTES.min(byte_count.saturating_sub(offset))].contains(&bytes.len()) {
             return Err(EncodingError::Malformed("column chunk"));
         }
         tree.fill_chunks(chunk_index, bytes);
@@ -98,7 +98,9 @@ fn read_column(reader: &mut SectionReader, layout: ListLayout) -> Result<ChunkTr
 
 fn read_keys(bytes: &[u8], layout: ListLayout) -> Result<Vec<PublicKey>, EncodingError> {
     let key_bytes = layout.get_item_bytes();
-    if !bytes.len().is_multiple_of(key_bytes) || !layout.is_valid_length(bytes.len() / key_bytes) {
+    if !bytes.len().is_multiple_of(key_bytes)
+        || !layout.is_valid_length(bytes.len().div_ceil(key_bytes))
+    {
         return Err(EncodingError::Malformed("key list"));
     }
     Ok(decode_keys(bytes).collect())

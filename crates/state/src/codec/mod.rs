@@ -1,4 +1,5 @@
 //! Encodings of the state: a compact one for disk, and separately verifiable pieces for peers.
+#![cfg_attr(not(test), deny(clippy::arithmetic_side_effects, clippy::indexing_slicing))]
 
 mod compact;
 mod pieces;

@@ -26,6 +26,10 @@ const VALIDATOR_KEYS_LIST: usize = COLUMN_COUNT + 1;
 const BUILDER_KEYS_LIST: usize = COLUMN_COUNT + 2;
 const LIST_COUNT: usize = COLUMN_COUNT + 3;
 
+#[expect(
+    clippy::indexing_slicing,
+    reason = "`list` enumerates the state's lists, and is not decoded"
+)]
 fn get_layout(list: usize) -> ListLayout {
     match list {
         SUMMARIES_LIST => SUMMARIES,
@@ -44,20 +48,21 @@ struct PieceRange {
 
 impl PieceRange {
     fn get_first_chunk(&self) -> usize {
-        self.items.start * get_layout(self.list).get_item_bytes() / CHUNK_BYTES
+        self.items.start.saturating_mul(get_layout(self.list).get_item_bytes()) / CHUNK_BYTES
     }
 
     fn get_byte_count(&self) -> usize {
-        self.items.len() * get_layout(self.list).get_item_bytes()
+        self.items.len().saturating_mul(get_layout(self.list).get_item_bytes())
     }
 }
 
 fn iter_piece_ranges(lengths: [usize; LIST_COUNT]) -> impl Iterator<Item = PieceRange> {
     lengths.into_iter().enumerate().flat_map(|(list, length)| {
         let piece_items = get_layout(list).get_piece_items();
-        (0..length)
-            .step_by(piece_items)
-            .map(move |start| PieceRange { list, items: start..length.min(start + piece_items) })
+        (0..length).step_by(piece_items).map(move |start| PieceRange {
+            list,
+            items: start..length.min(start.saturating_add(piece_items)),
+        })
     })
 }
 
@@ -67,6 +72,7 @@ struct ListEntry {
     piece_roots: Vec<Root>,
 }
 
+#[expect(clippy::indexing_slicing, reason = "it encodes this node's own data")]
 impl BeaconState {
     fn get_list_lengths(&self) -> [usize; LIST_COUNT] {
         std::array::from_fn(|list| match list {
@@ -152,16 +158,16 @@ impl StateManifest {
         let mut lengths = [0; LIST_COUNT];
         let mut list_roots = [Root::ZERO; LIST_COUNT];
         let mut piece_roots = Vec::new();
-        for list in 0..LIST_COUNT {
+        for (list, (list_length, list_root)) in lengths.iter_mut().zip(&mut list_roots).enumerate()
+        {
             let entry: ListEntry = reader.read_ssz("list entry")?;
             let (layout, length) = (get_layout(list), entry.length as usize);
             let piece_count = length.div_ceil(layout.get_piece_items());
             if !layout.is_valid_length(length) || entry.piece_roots.len() != piece_count {
                 return Err(EncodingError::Malformed("list length").into());
             }
-            lengths[list] = length;
-            list_roots[list] =
-                layout.compute_root(length, &entry.piece_roots, layout.get_piece_height());
+            *list_length = length;
+            *list_root = layout.compute_root(length, &entry.piece_roots, layout.get_piece_height());
             piece_roots.extend(entry.piece_roots);
         }
         reader.finish()?;
@@ -220,7 +226,7 @@ impl StateAssembler {
     }
 
     pub fn get_missing_pieces(&self) -> Vec<usize> {
-        (0..self.pieces.len()).filter(|index| self.pieces[*index].is_none()).collect()
+        (0..).zip(&self.pieces).filter_map(|(index, it)| it.is_none().then_some(index)).collect()
     }
 
     /// Ignores a piece that is not missing, or that belongs to another state.
@@ -228,8 +234,8 @@ impl StateAssembler {
         let is_match = self.manifest.pieces.get(piece.index).is_some_and(|(range, root)| {
             *root == piece.root && range.get_byte_count() == piece.bytes.len()
         });
-        if is_match {
-            self.pieces[piece.index].get_or_insert(piece.bytes);
+        if is_match && let Some(bytes) = self.pieces.get_mut(piece.index) {
+            bytes.get_or_insert(piece.bytes);
         }
     }
 
@@ -237,6 +243,10 @@ impl StateAssembler {
         self.pieces.iter().all(Option::is_some)
     }
 
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "`list` enumerates the state's lists, and is not decoded"
+    )]
     pub fn finish(self) -> Result<BeaconState, PieceError> {
         let StateManifest { fields, lengths, pieces: ranges, .. } = self.manifest;
         let mut trees = std::array::from_fn(|list| ChunkTree::new(get_layout(list), lengths[list]));

@@ -29,6 +29,11 @@ impl Format {
 }
 
 /// Appends the bytes that `write_contents` appends, behind their 32-bit length.
+#[expect(
+    clippy::arithmetic_side_effects,
+    clippy::indexing_slicing,
+    reason = "it encodes this node's own data"
+)]
 pub fn write_section(output: &mut Vec<u8>, write_contents: impl FnOnce(&mut Vec<u8>)) {
     let prefix = output.len()..output.len() + size_of::<u32>();
     output.resize(prefix.end, 0);

@@ -4,7 +4,8 @@
 use std::arch::x86_64::*;
 use std::cell::RefCell;
 
-use super::{Input, TRUNCATED, VerifyError, Word, load_word, require};
+use super::{Input, OUT_OF_RANGE, TRUNCATED, VerifyError, Word, load_word, require};
+use crate::format::get_checked;
 
 /// A valid or invalid position is below twice the length, and must fit a 16-bit lane.
 pub(super) const MAX_LENGTH: usize = 1 << 15;
@@ -51,10 +52,10 @@ fn find_quotient_ends(
             _mm512_add_epi16(_mm512_cvtepu8_epi16(low), offset),
             _mm512_add_epi16(_mm512_cvtepu8_epi16(high), offset),
         ]);
-        ends[end_count..][..64].copy_from_slice(&new_ends);
+        ends.get_mut(end_count..end_count + 64).ok_or(OUT_OF_RANGE)?.copy_from_slice(&new_ends);
         end_count += word.count_ones() as usize;
         if end_count >= count {
-            return Ok(ends[count - 1].into());
+            return Ok(usize::from(*get_checked(ends, count - 1)?));
         }
     }
     Err(TRUNCATED)
@@ -89,10 +90,10 @@ fn add_remainders(blocks: &mut [[u16; 32]], remainders: &[u8], width: usize) {
     let mask = _mm512_set1_epi16((1 << width) - 1);
     let mut earlier_sum = _mm512_setzero_si512();
     for (block_index, block) in blocks.iter_mut().enumerate() {
-        let rest = &remainders[block_index * 4 * width..];
+        let rest = remainders.get(block_index * 4 * width..).unwrap_or_default();
         let bytes = rest.first_chunk::<64>().copied().unwrap_or_else(|| {
             let mut bytes = [0; 64];
-            bytes[..rest.len()].copy_from_slice(rest);
+            bytes.iter_mut().zip(rest).for_each(|(byte, value)| *byte = *value);
             bytes
         });
         let pairs = _mm512_permutexvar_epi8(byte_pairs, bytemuck::cast(bytes));
@@ -125,18 +126,21 @@ pub(super) fn read_listed_bits(
         let quotient_end = find_quotient_ends(input.0, count, length, positions)?;
         // The remainders sum to less than `length` too, so no lane overflows.
         let is_bounded = ((quotient_end + 1 - count) << width) + count <= length;
-        add_remainders(&mut positions.as_chunks_mut().0[..count.div_ceil(32)], remainders, width);
+        let blocks = positions.as_chunks_mut().0.get_mut(..count.div_ceil(32));
+        add_remainders(blocks.ok_or(OUT_OF_RANGE)?, remainders, width);
+        let positions = get_checked(positions, ..count)?;
         require(
-            is_bounded && usize::from(positions[count - 1]) < length,
+            is_bounded && positions.last().is_some_and(|last| usize::from(*last) < length),
             "a bit position exceeds the bitfield",
         )?;
         input.finish_positions(remainders, count * width, quotient_end)?;
 
         // Byte stores are independent of each other, unlike updates of the same word.
-        for position in &positions[..count] {
-            flags[usize::from(*position) % MAX_LENGTH] = u8::MAX;
+        for position in positions {
+            *flags.get_mut(usize::from(*position) % MAX_LENGTH).ok_or(OUT_OF_RANGE)? = u8::MAX;
         }
-        for (word, flags) in words[..length.div_ceil(64)].iter_mut().zip(flags.as_chunks_mut().0) {
+        let words = words.get_mut(..length.div_ceil(64)).ok_or(OUT_OF_RANGE)?;
+        for (word, flags) in words.iter_mut().zip(flags.as_chunks_mut().0) {
             let flags = std::mem::replace(flags, [0; 64]);
             *word = _mm512_movepi8_mask(bytemuck::cast(flags)).to_le_bytes();
         }

@@ -1,6 +1,11 @@
 //! Bitfields near their entropy, with exactly one valid encoding each.
 //!
 //! A decoded bitfield is a whole number of little-endian words, with zeros after its last bit.
+#![cfg_attr(not(test), deny(clippy::indexing_slicing))]
+#![expect(
+    clippy::arithmetic_side_effects,
+    reason = "counts and lengths are at most 2^20 and the input has under 2^32 bits, so no result exceeds 2^53"
+)]
 
 #[cfg(target_arch = "x86_64")]
 mod avx512;
@@ -8,7 +13,7 @@ mod avx512;
 use cassowary_types::iter_set_bits;
 
 use super::codec::{Input, TRUNCATED, write_varint};
-use super::{VerifyError, require};
+use super::{OUT_OF_RANGE, VerifyError, require};
 
 pub(super) type Word = [u8; 8];
 
@@ -69,6 +74,7 @@ fn iter_masks(reference: &[u8], length: usize, value: bool) -> impl Iterator<Ite
 /// Writes the Rice code of the gaps between `count` strictly increasing positions below `length`.
 /// All remainders precede all unary quotients, so that the decoder finds each without a dependency
 /// on the previous one.
+#[expect(clippy::indexing_slicing, reason = "it encodes this node's own data")]
 pub(super) fn write_positions(
     output: &mut Vec<u8>,
     positions: impl Iterator<Item = usize>,
@@ -110,6 +116,7 @@ pub(super) fn write_bitfield(output: &mut Vec<u8>, bytes: &[u8], length: usize) 
 
 /// Writes two bitfields: the bits of `bytes` where `reference` has zeros, and where it has ones.
 /// Late votes fill only the zeros of the earlier aggregate, so the second has almost no entropy.
+#[expect(clippy::indexing_slicing, reason = "it encodes this node's own data")]
 pub(super) fn write_relative_bitfield(
     output: &mut Vec<u8>,
     bytes: &[u8],
@@ -187,7 +194,8 @@ impl Input<'_> {
                 return Err(TRUNCATED);
             }
             let mut word = load_word(self.0, word_start / 8);
-            let positions = &mut positions[..(word.count_ones() as usize).min(count - index)];
+            let position_count = (word.count_ones() as usize).min(count - index);
+            let positions = positions.get_mut(..position_count).ok_or(OUT_OF_RANGE)?;
             for position in positions.iter_mut() {
                 quotient_end = word_start + word.trailing_zeros() as usize;
                 word &= word - 1;
@@ -318,8 +326,9 @@ impl Input<'_> {
             let mut bit_index = 0;
             for (word, mask) in words.iter_mut().zip(iter_masks(reference, length, value)) {
                 let width = mask.count_ones() as usize;
-                let pair = &scratch[bit_index / 64..bit_index / 64 + 2];
-                let pair = u128::from_le_bytes(bytemuck::cast([pair[0], pair[1]]));
+                let pair = scratch.get(bit_index / 64..bit_index / 64 + 2);
+                let Some(&[low, high]) = pair else { return Err(OUT_OF_RANGE) };
+                let pair = u128::from_le_bytes(bytemuck::cast([low, high]));
                 let bits = (pair >> (bit_index % 64)) as u64;
                 let listed_bits = deposit_bits(bits, mask);
                 let bits = if lists_zeros { listed_bits ^ mask } else { listed_bits };

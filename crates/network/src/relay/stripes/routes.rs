@@ -1,4 +1,5 @@
 //! What two peers tell each other about the trees of one builder, and the cost of a parent.
+#![cfg_attr(not(test), deny(clippy::arithmetic_side_effects, clippy::indexing_slicing))]
 
 use cassowary_shards::STRIPE_COUNT;
 
