@@ -5,14 +5,16 @@ use std::sync::{Arc, LazyLock};
 use arc_swap::ArcSwap;
 use cassowary_api::{ApiContext, ChainStatus, serve};
 use cassowary_network::{Network, NetworkOptions};
-use cassowary_types::Encode;
+use cassowary_types::{Encode, PayloadSeal, SealKey, SignedPayloadSeal, get_epoch};
 use metrics_exporter_prometheus::PrometheusBuilder;
 use reqwest::header::{ACCEPT, CONTENT_TYPE};
+use serde_json::json;
 use tokio::runtime::Runtime;
 use tokio::sync::mpsc;
 
 use crate::Input;
 use crate::fixture::FIXTURE;
+use crate::shards::{SEAL_KEY, draw_seal};
 
 /// Each `$` is a parameter.
 const PATHS: [&str; 25] = [
@@ -101,20 +103,49 @@ fn draw_parameter(input: &mut Input) -> String {
     input.edit_rarely(text.as_bytes()).into_iter().map(escape).collect()
 }
 
+/// Returns the path, the media type and the body of a `POST`.
+fn draw_upload(input: &mut Input) -> (String, &'static str, Vec<u8>) {
+    const BID_PATH: &str = "eth/v1/beacon/execution_payload_bids";
+    const ENVELOPE_PATH: &str = "eth/v1/beacon/execution_payload_envelopes";
+    const KEY_PATH: &str = "cassowary/v1/builder/seal_keys";
+    let ([json, ssz, _], built) = (MEDIA_TYPES, input.choose(&FIXTURE.blocks));
+    let (bid, envelope) = (&built.block.message.body.signed_execution_payload_bid, &built.envelope);
+    let message = PayloadSeal {
+        beacon_block_root: built.root,
+        ..draw_seal(input, &envelope.encode()).unwrap()
+    };
+    let key = SealKey { seal: SignedPayloadSeal { message, ..Default::default() }, key: SEAL_KEY };
+    let ids = json!([input.vary(1).to_string(), input.vary(2).to_string()]);
+    match input.draw_index(9) {
+        0 => (BID_PATH.into(), json, serde_json::to_vec(bid).unwrap()),
+        1 => (BID_PATH.into(), ssz, bid.as_ssz_bytes()),
+        2 => (ENVELOPE_PATH.into(), json, serde_json::to_vec(envelope).unwrap()),
+        3 => (ENVELOPE_PATH.into(), ssz, envelope.encode()),
+        4 => (KEY_PATH.into(), json, serde_json::to_vec(&key).unwrap()),
+        5 => (KEY_PATH.into(), ssz, key.as_ssz_bytes()),
+        6 => (
+            "cassowary/v1/builder/sealed_payloads".into(),
+            ssz,
+            [key.seal.as_ssz_bytes(), envelope.encode()].concat(),
+        ),
+        7 => (
+            "eth/v1/beacon/states/head/validators".into(),
+            json,
+            json!({ "ids": ids }).to_string().into(),
+        ),
+        _ => {
+            let route = input.choose(&["duties/attester", "duties/sync", "duties/ptc", "liveness"]);
+            let epoch = input.vary(get_epoch(FIXTURE.snapshot.head_state.get_slot()));
+            (format!("eth/v1/validator/{route}/{epoch}"), json, ids.to_string().into())
+        }
+    }
+}
+
 pub fn check_requests(input: &mut Input) {
     let (runtime, client, url) = &*SERVER;
     let request = if input.draw_rare() {
-        let built = input.choose(&FIXTURE.blocks);
-        let (bid, envelope) =
-            (&built.block.message.body.signed_execution_payload_bid, &built.envelope);
-        let (kind, media_type, body) = match input.draw_index(4) {
-            0 => ("bids", MEDIA_TYPES[0], serde_json::to_vec(bid).unwrap()),
-            1 => ("bids", MEDIA_TYPES[1], bid.as_ssz_bytes()),
-            2 => ("envelopes", MEDIA_TYPES[0], serde_json::to_vec(envelope).unwrap()),
-            _ => ("envelopes", MEDIA_TYPES[1], envelope.encode()),
-        };
-        let request = client.post(format!("{url}eth/v1/beacon/execution_payload_{kind}"));
-        request.header(CONTENT_TYPE, media_type).body(input.edit(&body))
+        let (path, media_type, body) = draw_upload(input);
+        client.post(format!("{url}{path}")).header(CONTENT_TYPE, media_type).body(input.edit(&body))
     } else {
         let mut parts = input.choose(&PATHS).split('$');
         let start = format!("{url}{}", parts.next().unwrap());

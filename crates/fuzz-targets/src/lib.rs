@@ -11,7 +11,9 @@ mod history_service;
 mod input;
 mod light_client;
 mod node;
+mod peers;
 mod relay;
+mod shards;
 mod state_pieces;
 mod stored_files;
 mod transport;
@@ -20,7 +22,7 @@ pub use input::Input;
 
 pub type Target = fn(&mut Input);
 
-pub const TARGETS: [(&str, Target); 15] = [
+pub const TARGETS: [(&str, Target); 17] = [
     ("anchor-file", state_pieces::check_anchor_file),
     ("api", api::check_requests),
     ("chunk", history_items::check_chunk),
@@ -29,8 +31,10 @@ pub const TARGETS: [(&str, Target); 15] = [
     ("light-client", light_client::check_updates),
     ("node", node::check_messages),
     ("payloads", history_items::check_payloads),
+    ("peers", peers::check_exchange),
     ("period", history_items::check_period),
     ("relay", relay::check_frames),
+    ("shards", shards::check_shards),
     ("state-pieces", state_pieces::check_download),
     ("stored-chain", stored_files::check_chain_directory),
     ("stored-history", stored_files::check_history_directory),

@@ -4,11 +4,13 @@ use std::time::Duration;
 
 use cassowary_network::Direction;
 use cassowary_network::relay::{Frame, Relay, RelayAction, RelayConfig};
+use cassowary_shards::ShardHeader;
 use cassowary_types::p2p::{NetworkEvent, PeerId, Topic, Verdict};
-use cassowary_types::{Encode, PLAIN_SHARD_BYTES, PayloadHeader, Root, Timestamp};
+use cassowary_types::{Encode, PLAIN_SHARD_BYTES, Root, Timestamp};
 
 use crate::Input;
 use crate::fixture::FIXTURE;
+use crate::shards::draw_payload;
 
 const RELAY_COUNT: usize = 3;
 const ROUND_COUNT: u32 = 40;
@@ -48,7 +50,8 @@ pub fn check_frames(input: &mut Input) {
     let envelope =
         [&built.envelope.encode()[..], &[7; PLAIN_SHARD_BYTES - 64], built.root.as_slice()]
             .concat();
-    let header = PayloadHeader::from_envelope_bytes(&envelope).unwrap().as_ssz_bytes();
+    let payload = draw_payload(input, envelope, built.envelope.message.builder_index);
+    let (_, header) = ShardHeader::split_payload(payload.0, &payload.1).unwrap().0.encode();
     for round in 0..ROUND_COUNT {
         let now = ROUND_DURATION * round;
         if round == 2 && !input.draw_rare() {
@@ -58,15 +61,20 @@ pub fn check_frames(input: &mut Input) {
         }
         if round == 5 || input.draw_rare() {
             let (topic, body) = match *input.choose(&TOPICS) {
-                _ if round == 5 => (Topic::Payload, envelope.clone()),
+                _ if round == 5 => payload.clone(),
                 Topic::PtcVote => (
                     Topic::PtcVote,
                     input.edit_rarely(
                         &built.block.message.body.payload_attestations[0].as_ssz_bytes(),
                     ),
                 ),
-                Topic::Payload => (Topic::Payload, envelope.clone()),
-                topic => (topic, input.draw_bytes(8).to_vec()),
+                Topic::Payload => payload.clone(),
+                // Long enough for a compressed frame.
+                topic => {
+                    let bytes =
+                        input.draw_bytes(8).iter().flat_map(|byte| (0..=*byte).chain(0..=*byte));
+                    (topic, bytes.take(topic.get_max_message_bytes()).collect())
+                }
             };
             relays[input.draw_index(RELAY_COUNT)].publish_message(topic, body.into(), now);
         }
@@ -77,10 +85,12 @@ pub fn check_frames(input: &mut Input) {
                     RelayAction::Send { peer, frame, .. } => (peer, frame),
                     RelayAction::Deliver(NetworkEvent::Gossip { id, topic, body, .. }) => {
                         assert!(
-                            topic != Topic::Payload || body == envelope,
+                            !matches!(topic, Topic::Payload | Topic::SealedPayload)
+                                || body == payload.1,
                             "another payload was delivered"
                         );
-                        let is_valid = topic != Topic::PayloadHeader || body == header;
+                        let is_valid =
+                            !matches!(topic, Topic::PayloadHeader | Topic::Seal) || body == header;
                         let verdict = if is_valid && !input.draw_rare() {
                             Verdict::Accept
                         } else {

@@ -54,6 +54,16 @@ fn relay_delivers_only_the_published_payload() {
 }
 
 #[test]
+fn verified_shards_yield_the_committed_payload() {
+    check_target("shards", 300, 512);
+}
+
+#[test]
+fn peer_exchange_keeps_the_limits() {
+    check_target("peers", 300, 2048);
+}
+
+#[test]
 fn each_request_gets_one_response_whatever_happens_to_the_datagrams() {
     check_target("transport", 500, 4096);
 }

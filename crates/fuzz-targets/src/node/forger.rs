@@ -1,5 +1,7 @@
 //! Signs messages whose fields are valid, slightly off or extreme.
 
+use cassowary_protocol::votes::{PresenceData, PresenceMessage};
+use cassowary_shards::encrypt_envelope;
 use cassowary_state::{
     Anchor, BeaconState, BlockOptions, BuiltBlock, ChainBuilder, complete_block,
     derive_builder_secret_key, process_slots,
@@ -11,6 +13,7 @@ use cassowary_types::*;
 use super::VALIDATOR_COUNT;
 use crate::Input;
 use crate::fixture::KEY_SEED;
+use crate::shards::{SEAL_KEY, draw_seal};
 
 /// A vote further from its block is signed as if it were this far.
 const MAX_SKIPPED_SLOTS: Slot = 4 * SLOTS_PER_EPOCH;
@@ -101,15 +104,19 @@ impl Forger {
         self.sign(iter_set_bits(bits.as_slice()).map(|seat| members[seat].into()), domain, root)
     }
 
-    fn sign_as_builder(&self, builder_index: u64, proposer_index: u64, root: Root) -> Signature {
+    fn sign_as_builder(
+        &self,
+        builder_index: u64,
+        proposer_index: u64,
+        domain: Domain,
+        root: Root,
+    ) -> Signature {
         if builder_index == SELF_BUILD_INDEX {
-            return self.sign([proposer_index], Domain::Builder, root);
+            return self.sign([proposer_index], domain, root);
         }
         let (config, key) =
             (self.branches[0].get_config(), derive_builder_secret_key(KEY_SEED, builder_index));
-        config
-            .signature_scheme
-            .sign_aggregate([&key], config.get_signing_root(Domain::Builder, root))
+        config.signature_scheme.sign_aggregate([&key], config.get_signing_root(domain, root))
     }
 
     /// Extends a branch with valid blocks.
@@ -141,7 +148,7 @@ impl Forger {
     }
 
     pub fn draw_message(&mut self, input: &mut Input, slot: Slot) -> (Topic, Vec<u8>) {
-        match input.draw_index(13) {
+        match input.draw_index(16) {
             0 | 1 => (Topic::Aggregate, self.draw_attestation(input, slot).as_ssz_bytes()),
             2 => (
                 Topic::SubnetVote(input.vary(0) as u8),
@@ -159,6 +166,7 @@ impl Forger {
                 header.transaction_bytes = input.vary(header.transaction_bytes);
                 (Topic::PayloadHeader, header.as_ssz_bytes())
             }
+            10 | 11 => self.draw_presence(input, slot),
             _ => (
                 Topic::Block,
                 self.draw_block(input).map_or_else(Vec::new, |block| block.as_ssz_bytes()),
@@ -237,7 +245,12 @@ impl Forger {
             builder_index: input.vary(0),
             value: input.vary(1),
         };
-        let signature = self.sign_as_builder(message.builder_index, 0, message.tree_hash_root());
+        let signature = self.sign_as_builder(
+            message.builder_index,
+            0,
+            Domain::Builder,
+            message.tree_hash_root(),
+        );
         SignedExecutionPayloadBid { message, signature }
     }
 
@@ -248,9 +261,66 @@ impl Forger {
         message.builder_index = input.vary(message.builder_index);
         message.beacon_block_root = self.vary_root(input, message.beacon_block_root);
         let root = message.compute_root(message.payload.compute_hash());
-        let signature =
-            self.sign_as_builder(message.builder_index, built.header.proposer_index, root);
+        let signature = self.sign_as_builder(
+            message.builder_index,
+            built.header.proposer_index,
+            Domain::Builder,
+            root,
+        );
         SignedExecutionPayloadEnvelope { message, signature }
+    }
+
+    /// Returns a seal, its ciphertext and its key. The ciphertext is edited before it is signed.
+    pub fn draw_sealed_messages(&self, input: &mut Input) -> Option<[(Topic, Vec<u8>); 3]> {
+        let built = self.blocks.last()?;
+        let ciphertext = encrypt_envelope(&input.edit_rarely(&built.envelope.encode()), SEAL_KEY);
+        let ciphertext = input.edit_rarely(&ciphertext.unwrap());
+        let message = PayloadSeal {
+            slot: input.vary(built.header.slot),
+            beacon_block_root: self.vary_root(input, built.root),
+            builder_index: input.vary(built.envelope.message.builder_index),
+            ciphertext_bytes: input.vary(ciphertext.len() as u64),
+            ..draw_seal(input, &ciphertext)?
+        };
+        let signature = self.sign_as_builder(
+            message.builder_index,
+            built.header.proposer_index,
+            Domain::Seal,
+            message.tree_hash_root(),
+        );
+        let seal = SignedPayloadSeal { message, signature };
+        let key = SealKey { seal, key: self.vary_root(input, SEAL_KEY) };
+        Some([
+            (Topic::Seal, seal.as_ssz_bytes()),
+            (Topic::SealedPayload, [seal.as_ssz_bytes(), ciphertext].concat()),
+            (Topic::SealKey, key.as_ssz_bytes()),
+        ])
+    }
+
+    fn draw_presence(&self, input: &mut Input, slot: Slot) -> (Topic, Vec<u8>) {
+        let branch = self.draw_branch(input);
+        let data = PresenceData {
+            slot: input.vary(slot),
+            head_slot: input.vary(branch.get_state().get_slot()),
+            head_root: self.vary_root(input, branch.get_head_root()),
+            finalized: self.vary_checkpoint(input, branch.get_state().get_finalized_checkpoint()),
+        };
+        let first_index = draw_validator(input) as ValidatorIndex as usize;
+        let signers = first_index..first_index + input.draw_index(VALIDATOR_COUNT);
+        let root = hash::hash_parts(&[&data.as_ssz_bytes()]);
+        let signature =
+            self.sign(signers.clone().map(|index| index as u64), Domain::Presence, root);
+        let message =
+            PresenceMessage::new_signed(data, &PositionSet::from_positions(signers), signature);
+        let topic =
+            if input.draw() { Topic::SubnetVote(input.vary(0) as u8) } else { Topic::Aggregate };
+        (
+            topic,
+            message
+                .filter(|_| !input.draw_rare())
+                .unwrap_or(PresenceMessage::Request(data.slot))
+                .to_gossip_bytes(),
+        )
     }
 
     fn draw_proposer_slashing(&self, input: &mut Input, slot: Slot) -> ProposerSlashing {

@@ -118,6 +118,14 @@ impl Harness {
                     result,
                 });
             }
+            9 => {
+                let mut messages =
+                    Vec::from_iter(self.forger.draw_sealed_messages(input).into_iter().flatten());
+                while !messages.is_empty() {
+                    let (topic, body) = messages.swap_remove(input.draw_index(messages.len()));
+                    self.send_gossip(peer, topic, input.edit_rarely(&body));
+                }
+            }
             _ => {
                 let (topic, body) = self.forger.draw_message(input, slot);
                 self.send_gossip(peer, topic, input.edit_rarely(&body));
