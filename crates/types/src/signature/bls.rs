@@ -21,7 +21,7 @@ const GROUP_ORDER: U256 =
 const INFINITY_PREFIX: [u8; 1] = [0xc0];
 const MAX_CACHED_KEY_COUNT: usize = 2 * MAX_VALIDATOR_COUNT;
 
-/// Valid keys and their points, by `get_key_tag`. Its contents affect only the cost of a call.
+/// Keys and their points, by `get_key_tag`. Its contents affect only the cost of a call.
 static POINTS: LazyLock<RwLock<HashTable<CachedKey>>> = LazyLock::new(RwLock::default);
 /// Lookups whose cache misses overlap. Their entries fit the L1 cache.
 const LOOKUP_BATCH_SIZE: usize = 64;
@@ -41,13 +41,15 @@ fn find_point(points: &HashTable<CachedKey>, key: &PublicKey) -> Option<curve::P
     points.find(get_key_tag(key), |entry| entry.key == *key).map(|entry| entry.point)
 }
 
-/// Decompresses and validates `key`, which costs a square root and a subgroup check unless it is
-/// cached.
+/// Returns the point of `key` if it is on the curve and not infinity. That costs a square root unless
+/// it is cached. The subgroup check would cost three more, and is part of `verify_possession`, which
+/// every registered key has passed.
 fn decompress_key(key: &PublicKey, should_cache: bool) -> Option<curve::PublicKey> {
     if let Some(point) = find_point(&POINTS.read(), key) {
         return Some(point);
     }
-    let point = curve::PublicKey::key_validate(key.0.as_slice()).ok()?;
+    let point = curve::PublicKey::uncompress(key.0.as_slice()).ok();
+    let point = point.filter(|point| *point != curve::PublicKey::default())?;
     if should_cache {
         let mut points = POINTS.write();
         if points.len() >= MAX_CACHED_KEY_COUNT {
@@ -169,8 +171,12 @@ pub fn is_linear_combination_equal(pairs: &[(&SecretKey, PublicKey)]) -> bool {
     derive_public_key(&SecretKey(scalar.into())).0 == sum.compress()
 }
 
+fn validate_key(key: &PublicKey) -> Option<curve::PublicKey> {
+    curve::PublicKey::key_validate(key.0.as_slice()).ok()
+}
+
 pub fn is_valid_key(key: &PublicKey) -> bool {
-    decompress_key(key, false).is_some()
+    validate_key(key).is_some()
 }
 
 pub fn prove_possession(secret_key: &SecretKey) -> Signature {
@@ -179,7 +185,7 @@ pub fn prove_possession(secret_key: &SecretKey) -> Signature {
 }
 
 pub fn verify_possession(key: &PublicKey, proof: &Signature) -> bool {
-    verify_bytes(decompress_key(key, false), key.0.as_slice(), POSSESSION_TAG, proof)
+    verify_bytes(validate_key(key), key.0.as_slice(), POSSESSION_TAG, proof)
 }
 
 pub fn sign_aggregate<'a>(

@@ -145,6 +145,14 @@ fn proof_of_possession_binds_one_key() {
 }
 
 #[test]
+fn key_outside_the_subgroup_cannot_be_registered() {
+    let (scheme, mut key) = (SignatureScheme::Bls, PublicKey::default());
+    (key.0[0], key.0[47]) = (0x80, 4);
+    assert!(blst::min_pk::PublicKey::uncompress(key.0.as_slice()).is_ok());
+    assert!(!scheme.is_valid_key(&key));
+}
+
+#[test]
 fn mismatched_key_is_found_and_matching_keys_need_no_derivation() {
     let secret_keys: Vec<_> =
         (1..=40).map(|byte| SecretKey(FixedBytes::repeat_byte(byte * 6))).collect();
