@@ -8,9 +8,13 @@ use cassowary_types::constants::SELF_BUILD_INDEX;
 
 /// The slots for which a builder is excluded after a missed payload, by its new miss count.
 const EXCLUSION_SLOTS: [Slot; 6] = [0, 0, 2, 8, 32, 64];
+/// Timely payloads that are remembered. A builder that stops revealing wins this many further slots.
+const MAX_CREDIT_COUNT: usize = 8;
 
 #[derive(Debug, Default)]
 struct BuilderScore {
+    /// Timely payloads since `miss_count` was last above zero. Each cancels one missed payload.
+    credit_count: usize,
     /// Rises by one with a missed payload, and halves with a timely one.
     miss_count: usize,
     first_eligible_slot: Slot,
@@ -32,7 +36,16 @@ impl BuilderScores {
         }
         let score = self.0.entry(builder_index).or_default();
         if is_timely {
-            *score = BuilderScore { miss_count: score.miss_count / 2, first_eligible_slot: 0 };
+            let credit_count = score.credit_count + usize::from(score.miss_count == 0);
+            *score = BuilderScore {
+                credit_count: credit_count.min(MAX_CREDIT_COUNT),
+                miss_count: score.miss_count / 2,
+                first_eligible_slot: 0,
+            };
+            return;
+        }
+        if score.credit_count > 0 {
+            score.credit_count -= 1;
             return;
         }
         score.miss_count = (score.miss_count + 1).min(EXCLUSION_SLOTS.len() - 1);
@@ -71,6 +84,17 @@ mod tests {
     fn exclusions_grow_to_two_epochs_and_end_with_a_timely_payload() {
         assert_eq!(list_won_slots(200, |_| false), [0, 1, 4, 13, 46, 111, 176]);
         assert_eq!(list_won_slots(16, |slot| slot > 10), [0, 1, 4, 13, 14, 15]);
+    }
+
+    #[test]
+    fn runs_of_late_payloads_between_more_timely_ones_cause_no_exclusion() {
+        assert_eq!(list_won_slots(200, |slot| slot % 15 < 10).len(), 200);
+    }
+
+    #[test]
+    fn builder_that_stops_revealing_has_a_bounded_credit() {
+        let won_slots = list_won_slots(200, |slot| slot < 100);
+        assert_eq!(won_slots[100 + MAX_CREDIT_COUNT..], [108, 109, 112, 121, 154]);
     }
 
     #[test]
