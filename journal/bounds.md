@@ -101,7 +101,7 @@ These options were compared on paper; only the last was built.
 | A rate limit on all but two blocks of a slot | An attacker fills the current slot first, and the honest block is refused. |
 | The same, exempting blocks on the head's proposer schedule (chosen) | An honest branch is slowed only if it forked two epochs ago and an attacker has also used up the allowance. |
 
-That last case can delay convergence after a heal beyond two slots. Memory without finality still grows,
+That last case can delay convergence after a heal beyond two slots; [fork-allowance.md](fork-allowance.md) removes it. Memory without finality still grows,
 at a bounded rate.
 
 ## No finality

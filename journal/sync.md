@@ -191,3 +191,31 @@ network thread's include the emulation of the links. The transport changed at th
 
 The last row misses the limits of 60 and 120 ms. The head thread takes 8 to 11 ms in an ordinary slot in both builds, so the increase is the network
 thread's. Its cause was not isolated.
+
+## Three tests that had been loosened
+
+Two rows of the table of `sync/tests` above ended with a changed test, and a third test lost an assertion of release 0.3.0. All three are strict again. Each change
+below was measured alone, on virtual time.
+
+| Test | Before | Change | After |
+| --- | --- | --- | --- |
+| 600 equal payloads from one peer, limit 1.25 times the link's time | 1.38 | A request beside others is up to half smaller, at random, so that responses end at different times | 1.16; 1.18 with 16 peers; 1.16 and 1.21 with unequal payloads |
+| A link of 2 KB/s and 16 peers, limit 1.5 times the needed bytes | 1.54 | A peer's first request asks for other data than the overdue one | 1.54. A wrong guess: the waste was repeated blocks and cancelled transfers, not repeated payloads. Removed |
+| | | A peer's first response time, in any class, is its estimate in the others | 1.45 |
+| A timeout keeps a later status | The node asked for a new status | A fetch records that its peer has claimed the data again | No round trip |
+
+The remaining waste on the slow link is the price of trying each unknown peer after a second, which the test with a hostile majority requires.
+
+## Votes that a flood left on only some nodes
+
+In `pauses/old-votes`, digests were still different at the end of a pause of 6 slots. Each old block has its own shuffling, and the gossip budget
+pays for two shuffles in a slot of 600 ms. Fetched votes were charged to that budget too, and were imported slot by slot. One slot's votes name more
+shufflings than the five that are cached, so every slot paid for each of them again.
+
+Fetched votes now have their own budget, and a response is imported by target checkpoint. Sharing the budget of requested blocks was rejected, since a
+vote flood would then delay a heal. The two changes were measured only together.
+
+| Build, on an 8-core VM | Slots until the digests are equal, in four pauses | CPU time a slot |
+| --- | --- | --- |
+| Before | One pause ends with three digests on four nodes | 94 ms, release profile |
+| After | 0.2 in each | 103 ms, dev profile |

@@ -67,7 +67,7 @@ impl Chain {
         let outcome = match self.check_header(root, &header, signature, current_slot, is_requested)
         {
             Err(outcome) => outcome,
-            Ok(()) if !self.is_surplus(&header) => {
+            Ok(()) if !self.is_surplus(root, &header) => {
                 self.apply_and_hold(root, &block, post_state, current_slot, is_requested)?
             }
             Ok(()) if self.surplus.has_capacity(current_slot, is_requested) => {

@@ -36,7 +36,7 @@ pub const MAX_STORED_STATES_PER_INTERVAL: usize = 3;
 
 /// Slots that gossip can make the node replay or skip in one slot.
 pub const GOSSIP_REGENERATION_SLOTS: Slot = 128;
-/// Slots that requested blocks can make the node replay or skip in one slot.
+/// Slots that requested blocks can make the node replay or skip in one slot. Requested votes get as many.
 pub const REQUESTED_REGENERATION_SLOTS: Slot = 1024;
 /// Slots times validators that take about an eighth of a millisecond to replay. Where slots are short
 /// and states large, both budgets shrink so that peers cannot fill a slot with regeneration.
@@ -62,6 +62,13 @@ pub const FREE_BLOCKS_PER_SLOT: usize = 2;
 /// limit, draw on an allowance of this size. Gossip may use only the upper half.
 pub const MAX_SURPLUS_BLOCKS: u64 = 8192;
 pub const SURPLUS_BLOCKS_PER_SLOT: u64 = 2;
+/// Blocks that the votes of one slot's stake exempt from the allowance. On an honest branch of any
+/// stake, that many votes follow each block.
+pub const ENDORSED_BLOCKS_PER_SLOT: u64 = 8;
+/// Aggregates that one attempt to endorse blocks verifies.
+pub const MAX_ENDORSING_VOTES: usize = 128;
+/// Endorsed blocks that are remembered until their import: those of all queued responses.
+pub const MAX_ENDORSED_ROOTS: usize = 1024;
 
 /// Restorations of a running node's chain after damage. One more in the same epoch stops the node.
 pub const MAX_REPAIRS_PER_EPOCH: usize = 4;

@@ -79,6 +79,11 @@ impl Chain {
         self.get_ancestor(root, get_start_slot(epoch)).map(|root| Checkpoint { epoch, root })
     }
 
+    /// Selects the budget that the lookups of shufflings, committees and states are charged to.
+    pub(crate) fn set_lookup_origin(&mut self, origin: Origin) {
+        self.states.lookup_origin = origin;
+    }
+
     /// Returns the shuffling of `epoch` on the chain of the held block `root`. It needs a state,
     /// and budget, only on the first call for an epoch two or more after the block's.
     pub fn get_shuffling(&mut self, root: Root, epoch: Epoch) -> Result<Shuffling, LookupError> {
@@ -91,7 +96,7 @@ impl Chain {
         // The first votes after an outage have to cross it, as a block does.
         let gap = slot.saturating_sub(block.slot);
         let is_uncharged = self.states.grant_outage_crossing(&self.tree, slot, gap);
-        let origin = if is_uncharged { Origin::Local } else { Origin::Gossip };
+        let origin = if is_uncharged { Origin::Local } else { self.states.lookup_origin };
         let shuffling = self.states.load(&self.tree, root, slot, origin)?.get_shuffling(epoch)?;
         self.shufflings.insert((root, epoch), shuffling.clone());
         Ok(shuffling)
@@ -113,7 +118,7 @@ impl Chain {
         let cost =
             (self.get_registry().get_validator_keys().len() / SHUFFLED_VALIDATORS_PER_SLOT) as Slot;
         if cost > 0 && !shuffling.is_cached() && !self.is_head_shuffling(shuffling) {
-            self.states.charge(Origin::Gossip, cost)?;
+            self.states.charge(self.states.lookup_origin, cost)?;
         }
         Ok(shuffling.get_committee(slot))
     }
@@ -150,7 +155,7 @@ impl Chain {
         root: Root,
         slot: Slot,
     ) -> Result<Arc<BeaconState>, LookupError> {
-        self.states.load(&self.tree, root, slot, Origin::Gossip)
+        self.states.load(&self.tree, root, slot, self.states.lookup_origin)
     }
 
     /// Returns up to `max_count` held blocks without a held child, unconnected ones too, newest first.

@@ -5,6 +5,7 @@
 
 mod connection;
 mod durability;
+mod endorsement;
 mod event;
 mod head;
 mod held_block;
@@ -47,6 +48,7 @@ pub use self::outcome::{
 pub use self::payload_import::VerifiedPayload;
 use self::recent_map::RecentMap;
 pub use self::snapshot::ChainSnapshot;
+pub(crate) use self::states::Origin;
 use self::states::States;
 use self::surplus::SurplusAllowance;
 use self::tree::BlockTree;

@@ -10,18 +10,28 @@ use super::LookupError;
 use super::limits::{
     GOSSIP_REGENERATION_SLOTS, MAX_UNCHARGED_GAP_SLOTS, MIN_GOSSIP_REGENERATION_SLOTS,
     MIN_REQUESTED_REGENERATION_SLOTS, REPLAYED_VALIDATOR_SLOTS_PER_MS,
-    REQUESTED_REGENERATION_SLOTS, STATE_READ_COST_SLOTS,
+    REQUESTED_REGENERATION_SLOTS, STATE_READ_COST_SLOTS, STORED_STATE_INTERVAL,
 };
 use super::state_cache::StateCache;
 use super::tree::BlockTree;
 
-/// Who needs a state. Separate budgets keep a gossip flood from stopping sync.
+/// Who needs a state. Separate budgets keep a gossip flood from stopping sync, and the repair of
+/// a flood's votes from delaying requested blocks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Origin {
     /// The head, finality or a duty. Never refused.
     Local,
     Requested,
+    RequestedVotes,
     Gossip,
+}
+
+/// In slots, by `Origin`.
+#[derive(Clone, Copy, Debug)]
+struct Budgets {
+    requested: Slot,
+    requested_votes: Slot,
+    gossip: Slot,
 }
 
 #[derive(Debug)]
@@ -35,11 +45,11 @@ pub struct States {
     outage_crossing_slot: Option<Slot>,
     config: NetworkConfig,
     store: ChainStore,
-    /// The requested and the gossip budget at the start of a slot.
-    full_budgets: (Slot, Slot),
+    pub lookup_origin: Origin,
+    /// The budgets at the start of a slot.
+    full_budgets: Budgets,
     budget_slot: Slot,
-    requested_budget: Slot,
-    gossip_budget: Slot,
+    budgets: Budgets,
 }
 
 impl States {
@@ -47,10 +57,11 @@ impl States {
         let affordable_slots =
             config.slot_duration_ms.saturating_mul(REPLAYED_VALIDATOR_SLOTS_PER_MS)
                 / validator_count.max(1) as u64;
-        let requested_budget =
+        let requested =
             affordable_slots.clamp(MIN_REQUESTED_REGENERATION_SLOTS, REQUESTED_REGENERATION_SLOTS);
-        let gossip_budget =
+        let gossip =
             (affordable_slots / 8).clamp(MIN_GOSSIP_REGENERATION_SLOTS, GOSSIP_REGENERATION_SLOTS);
+        let budgets = Budgets { requested, requested_votes: requested, gossip };
         Self {
             cache: StateCache::default(),
             head_root: Root::ZERO,
@@ -59,17 +70,23 @@ impl States {
             config,
             store,
             budget_slot: 0,
-            full_budgets: (requested_budget, gossip_budget),
-            requested_budget,
-            gossip_budget,
+            lookup_origin: Origin::Gossip,
+            full_budgets: budgets,
+            budgets,
         }
     }
 
     /// Refills the budgets if the clock's slot changed, in either direction.
     pub fn set_current_slot(&mut self, current_slot: Slot) {
         if std::mem::replace(&mut self.budget_slot, current_slot) != current_slot {
-            (self.requested_budget, self.gossip_budget) = self.full_budgets;
+            self.budgets = self.full_budgets;
         }
+    }
+
+    /// Refills the requested budget, at least so far that a state can be replayed from a stored one.
+    pub fn grant_regeneration(&mut self) {
+        let slot_count = STATE_READ_COST_SLOTS + STORED_STATE_INTERVAL + MAX_UNCHARGED_GAP_SLOTS;
+        self.budgets.requested = self.full_budgets.requested.max(slot_count);
     }
 
     /// Returns the post-state of the held block `root`, advanced to `slot` if that is later. Work
@@ -178,8 +195,9 @@ impl States {
     pub fn charge(&mut self, origin: Origin, slot_count: Slot) -> Result<Slot, LookupError> {
         let budget = match origin {
             Origin::Local => return Ok(slot_count),
-            Origin::Requested => &mut self.requested_budget,
-            Origin::Gossip => &mut self.gossip_budget,
+            Origin::Requested => &mut self.budgets.requested,
+            Origin::RequestedVotes => &mut self.budgets.requested_votes,
+            Origin::Gossip => &mut self.budgets.gossip,
         };
         if *budget == 0 {
             metrics::counter!("cassowary_chain_refused_regenerations_total").increment(1);

@@ -4,15 +4,17 @@
 //! of valid blocks, and only finality removes them. See `journal/bounds.md`.
 
 use cassowary_fork_choice::MAX_BLOCKS_PER_PROPOSER_SLOT;
-use cassowary_types::{BeaconBlockHeader, Slot, get_epoch};
+use cassowary_types::{BeaconBlockHeader, Root, Slot, get_epoch};
 
 use super::Chain;
+use super::endorsement::Endorsements;
 use super::limits::{FREE_BLOCKS_PER_SLOT, MAX_SURPLUS_BLOCKS, SURPLUS_BLOCKS_PER_SLOT};
 
 #[derive(Debug, Default)]
 pub struct SurplusAllowance {
     used_count: u64,
     slot: Slot,
+    pub endorsements: Endorsements,
 }
 
 impl SurplusAllowance {
@@ -31,10 +33,12 @@ impl SurplusAllowance {
 }
 
 impl Chain {
-    /// Returns whether a block with `header`, whose parent is held, draws on the allowance.
-    pub(super) fn is_surplus(&self, header: &BeaconBlockHeader) -> bool {
+    /// Returns whether the block `root` with `header`, whose parent is held, draws on the allowance.
+    pub(super) fn is_surplus(&self, root: Root, header: &BeaconBlockHeader) -> bool {
         let mut later_blocks = self.tree.iter_from(header.slot);
-        if later_blocks.nth(FREE_BLOCKS_PER_SLOT - 1).is_none_or(|block| block.slot > header.slot) {
+        if later_blocks.nth(FREE_BLOCKS_PER_SLOT - 1).is_none_or(|block| block.slot > header.slot)
+            || self.surplus.endorsements.contains(root)
+        {
             return false;
         }
         let parent = self.tree.get(header.parent_root);

@@ -115,6 +115,15 @@ pub enum Missing {
 pub struct BlockAdmission {
     pub root: Root,
     pub admission: Admission,
+    /// Whether `Importer::endorse_blocks` can lift the limit that refused the block.
+    pub needs_endorsement: bool,
+}
+
+fn is_over_shared_limit(outcome: &ImportOutcome) -> bool {
+    matches!(
+        outcome,
+        ImportOutcome::Ignored(IgnoreReason::RegenerationBudget | IgnoreReason::SurplusLimit)
+    )
 }
 
 pub struct Importer {
@@ -220,15 +229,10 @@ impl Importer {
         let mut import = self.chain.import_block(block.clone(), latest_slot, has_child)?;
         let is_exempt = match import.outcome {
             ImportOutcome::Ignored(IgnoreReason::ProposalLimit) => {
-                self.pending.is_waiting_for(import.root)
+                self.pending.iter_for_block(import.root).next().is_some()
             }
             // The last block of a response is within the proposal limit, and has the sync budget.
-            ImportOutcome::Ignored(
-                IgnoreReason::RegenerationBudget | IgnoreReason::SurplusLimit,
-            ) => {
-                matches!(source, Source::Response(_))
-            }
-            _ => false,
+            _ => is_over_shared_limit(&import.outcome) && matches!(source, Source::Response(_)),
         };
         if is_exempt && !has_child {
             import = self.chain.import_block(block.clone(), latest_slot, true)?;
@@ -244,7 +248,7 @@ impl Importer {
                 self.missing.push(Missing::Payload);
             }
         }
-        let slot = block.message.slot;
+        let (slot, needs_endorsement) = (block.message.slot, is_over_shared_limit(&import.outcome));
         let admission = match (import.outcome, source) {
             (ImportOutcome::Invalid(reason), Source::Gossip(peer))
                 if reason.is_found_after_forwarding()
@@ -255,7 +259,22 @@ impl Importer {
             }
             (outcome, _) => Admission::from_import(outcome, slot),
         };
-        Ok(BlockAdmission { root, admission })
+        Ok(BlockAdmission { root, admission, needs_endorsement })
+    }
+
+    /// Returns whether the votes in `blocks`, and those that `peer` has sent for them, endorse the first.
+    pub fn endorse_blocks(
+        &mut self,
+        blocks: &[Arc<SignedBeaconBlock>],
+        peer: PeerId,
+    ) -> Result<bool, StorageError> {
+        let list_waiting_votes = |root| {
+            (self.pending.iter_for_block(root))
+                .filter(|it| it.topic == Topic::Aggregate && it.source.get_peer() == Some(peer))
+                .filter_map(|it| Decode::from_ssz_bytes(&it.body).ok())
+                .collect()
+        };
+        Ok(self.chain.endorse_blocks(blocks, list_waiting_votes)? > 0)
     }
 
     /// Returns the highest slot whose block is due at `now`.

@@ -97,9 +97,9 @@ impl PendingQueue {
         self.byte_count
     }
 
-    pub fn is_waiting_for(&self, root: Root) -> bool {
+    pub fn iter_for_block(&self, root: Root) -> impl Iterator<Item = &PendingMessage> {
         let dependency = Dependency::Block(root);
-        self.messages.range((dependency, 0)..=(dependency, u64::MAX)).next().is_some()
+        self.messages.range((dependency, 0)..=(dependency, u64::MAX)).map(|(_, message)| message)
     }
 
     pub fn take_for_block(&mut self, root: Root) -> Vec<PendingMessage> {

@@ -148,7 +148,7 @@ impl Sync {
         importer: &mut Importer,
         context: &mut Context,
     ) -> Result<(), StorageError> {
-        if let Some(fetch) = self.scheduler.finish_fetch(id, result.is_ok(), context.now) {
+        if let Some(fetch) = self.scheduler.finish_fetch(id, result.as_ref().err(), context.now) {
             return self.handle_fetch_response(fetch, result, importer, context);
         }
         if self.exchange.finish_request(

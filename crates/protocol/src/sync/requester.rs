@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use cassowary_types::p2p::{NetworkCommand, OutboundRequest, PeerId, RequestId, Service};
 use cassowary_types::{Backoff, Timestamp};
-use rand::SeedableRng;
+use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
 use super::limits::MIN_REQUEST_TIMEOUT;
@@ -32,6 +32,10 @@ impl Requester {
     pub fn record_failure(&mut self, backoff: &mut Backoff, now: Timestamp) {
         let delay = self.get_retry_delay();
         backoff.record_failure(delay..=delay.max(self.slot_duration), now, &mut self.random);
+    }
+
+    pub fn draw_jitter(&mut self, max_value: usize) -> usize {
+        self.random.random_range(0..=max_value)
     }
 
     pub fn send_request(

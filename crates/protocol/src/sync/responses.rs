@@ -1,21 +1,22 @@
 //! Imports the responses to this node's fetches.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use cassowary_storage::StorageError;
 use cassowary_types::p2p::*;
 use cassowary_types::{
-    Decode, DecodeError, Root, SignedBeaconBlock, Slot, TreeHash, get_start_slot,
+    Attestation, Decode, DecodeError, Root, SignedBeaconBlock, Slot, TreeHash, get_start_slot,
 };
 
 use super::Sync;
 use super::fetch_class::{FetchClass, Subject};
 use super::messages::{Body, Leaf, SlotVotes};
 use super::scheduler::{Fetch, Outcome};
-use crate::chain::ImportOutcome;
+use crate::chain::{ImportOutcome, Origin};
 use crate::import::{Admission, Context, Dependency, Importer, Source};
+use crate::votes::MAX_SIGNATURE_BATCH_COUNT;
 
 /// Why a response did not fulfil its request.
 #[derive(Debug)]
@@ -47,6 +48,8 @@ pub struct BlockResponse {
     pub fetch: Fetch,
     bodies: VecDeque<Body>,
     new_count: usize,
+    /// The last block that is imported.
+    last_block: Option<Leaf>,
 }
 
 /// An empty item takes eight times its encoding in memory, so the count is checked first.
@@ -79,13 +82,21 @@ impl Sync {
                 self.import_payloads(&fetch, roots, body, importer)
             }
             (Ok(body), Subject::Votes(slots)) => {
-                self.import_votes(&fetch, slots, &body, importer, context)
+                importer.chain.set_lookup_origin(Origin::RequestedVotes);
+                let result = self.import_votes(&fetch, slots, &body, importer, context);
+                importer.chain.set_lookup_origin(Origin::Gossip);
+                result
             }
             (Ok(body), Subject::Blocks(_) | Subject::FinalizedBlocks(_)) => {
                 match decode_blocks(&body, &fetch) {
                     Ok((bodies, last_block)) => {
                         self.last_blocks[fetch.class as usize] = Some(last_block);
-                        let response = BlockResponse { fetch, bodies: bodies.into(), new_count: 0 };
+                        let response = BlockResponse {
+                            fetch,
+                            bodies: bodies.into(),
+                            new_count: 0,
+                            last_block: None,
+                        };
                         self.block_responses.push_back(response);
                         return Ok(());
                     }
@@ -130,14 +141,26 @@ impl Sync {
         importer: &mut Importer,
         context: &Context,
     ) -> Result<usize, Failure> {
-        let mut new_count = 0;
+        let (mut aggregates, mut ptc_votes) = (BTreeMap::<_, Vec<Body>>::new(), Vec::new());
         for (slot, votes) in slots.iter().zip(decode_items::<SlotVotes>(response, fetch)?) {
             self.claims.entry(fetch.peer).and_modify(|claims| claims.record_fetched_votes(*slot));
-            let aggregates = votes.aggregates.iter().map(|body| (Topic::Aggregate, &body.0));
-            let votes = aggregates.chain(votes.ptc_votes.iter().map(|it| (Topic::PtcVote, &it.0)));
-            let encodings = votes.clone().map(|(topic, body)| (topic, &body[..]));
+            // One slot's votes can name more shufflings than the cache holds. In this order, each
+            // is computed once.
+            for body in votes.aggregates {
+                let data = Attestation::from_ssz_bytes(&body)?.data;
+                aggregates.entry(data.target).or_default().push(body);
+            }
+            ptc_votes.extend(votes.ptc_votes);
+        }
+        let groups = aggregates.values().map(|bodies| (Topic::Aggregate, bodies));
+        let batches = groups.chain([(Topic::PtcVote, &ptc_votes)]).flat_map(|(topic, bodies)| {
+            bodies.chunks(MAX_SIGNATURE_BATCH_COUNT).map(move |batch| (topic, batch))
+        });
+        let mut new_count = 0;
+        for (topic, bodies) in batches {
+            let encodings = bodies.iter().map(|body| (topic, &body[..]));
             importer.pools.verify_ahead(&mut importer.chain, encodings, context.now);
-            for (topic, body) in votes {
+            for body in bodies.iter().map(|body| &body.0) {
                 match importer.import(topic, body.clone(), Source::Response(fetch.peer), context)? {
                     Admission::Invalid(reason) => return Err(Failure::Invalid(reason)),
                     admission => new_count += usize::from(admission == Admission::Accepted),
@@ -163,9 +186,13 @@ impl Sync {
         let result = response.import_next_blocks(max_count, importer, context);
         self.step_size.record_step(context.now, response.new_count - previous_count);
         if (result.is_err() || response.bodies.is_empty())
-            && let Some(BlockResponse { fetch, new_count, .. }) = self.block_responses.remove(index)
+            && let Some(BlockResponse { fetch, new_count, last_block, .. }) =
+                self.block_responses.remove(index)
         {
-            let result = result.and_then(|last_block| {
+            // The votes that endorse a response's last blocks are in the next one.
+            let is_truncated = matches!(result, Err(Failure::BlockNotHeld)) && new_count > 0;
+            let result = if is_truncated { Ok(()) } else { result }.and_then(|()| {
+                let last_block = last_block.ok_or(Failure::Empty)?;
                 let claims = self.claims.get_mut(&fetch.peer);
                 let has_advanced =
                     claims.is_some_and(|it| it.record_last_block(fetch.class, last_block));
@@ -176,7 +203,7 @@ impl Sync {
                     || (is_complete && importer.chain.has_block(last_block.root));
                 is_progress.then_some(new_count).ok_or(Failure::BlockNotHeld)
             });
-            self.last_blocks[fetch.class as usize].take_if(|_| result.is_err());
+            self.last_blocks[fetch.class as usize].take_if(|_| is_truncated || result.is_err());
             self.conclude_fetch(&fetch, result, context)?;
         }
         Ok(())
@@ -205,8 +232,13 @@ impl Sync {
             self.exchange.request_announcement(context.now);
         }
         let Err(failure) = result else { return Ok(()) };
+        let is_timeout = matches!(failure, Failure::Request(RequestError::Timeout));
+        // The request may have been lost in a partition that has healed since.
+        let is_claim_refuted = !(is_timeout && fetch.has_later_offer && class.is_claim_reliable());
         if let Some(claims) = self.claims.get_mut(&peer) {
-            claims.record_failure(class, subject);
+            if is_claim_refuted {
+                claims.record_failure(class, subject);
+            }
             if class == FetchClass::HeadPayloads {
                 // The peer may still have the rest.
                 self.scheduler.add_offer(peer, FetchClass::OtherPayloads);
@@ -222,8 +254,8 @@ impl Sync {
                 _ => {}
             }
         }
-        if class.is_claim_reliable() {
-            self.exchange.request_status(peer, retry_time);
+        if class.is_claim_reliable() && is_claim_refuted {
+            self.exchange.request_status(peer, if is_timeout { context.now } else { retry_time });
         }
         match failure {
             Failure::Storage(error) => return Err(error),
@@ -239,23 +271,34 @@ impl Sync {
 }
 
 impl BlockResponse {
-    /// Returns the last imported block.
+    fn decode_next_blocks(
+        &self,
+        max_count: usize,
+    ) -> Result<Vec<Arc<SignedBeaconBlock>>, DecodeError> {
+        self.bodies.iter().take(max_count).map(|body| Decode::from_ssz_bytes(body)).collect()
+    }
+
     fn import_next_blocks(
         &mut self,
         max_count: usize,
         importer: &mut Importer,
         context: &Context,
-    ) -> Result<Leaf, Failure> {
-        let (mut last_block, mut is_past_finality) = (Err(Failure::Empty), false);
-        let blocks = self.bodies.iter().take(max_count).map(|body| Decode::from_ssz_bytes(body));
-        let blocks: Vec<Arc<SignedBeaconBlock>> = blocks.collect::<Result<_, _>>()?;
+    ) -> Result<(), Failure> {
+        let mut is_past_finality = false;
+        let blocks = self.decode_next_blocks(max_count)?;
         for (index, block) in blocks.iter().enumerate() {
             importer
                 .chain
                 .verify_ahead(&blocks[index..], importer.get_latest_block_slot(context.now));
             let (slot, source) = (block.message.slot, Source::Response(self.fetch.peer));
-            let import =
-                importer.import_block(block.clone(), source, self.bodies.len() > 1, context)?;
+            let has_child = self.bodies.len() > 1;
+            let mut import = importer.import_block(block.clone(), source, has_child, context)?;
+            if import.needs_endorsement
+                && importer
+                    .endorse_blocks(&self.decode_next_blocks(usize::MAX)?, self.fetch.peer)?
+            {
+                import = importer.import_block(block.clone(), source, has_child, context)?;
+            }
             if let Admission::Invalid(reason) = import.admission {
                 return Err(Failure::Invalid(reason));
             }
@@ -277,8 +320,8 @@ impl BlockResponse {
             if is_past_finality && !importer.chain.has_block(import.root) {
                 return Err(Failure::BlockNotHeld);
             }
-            last_block = Ok(Leaf { slot, root: import.root });
+            self.last_block = Some(Leaf { slot, root: import.root });
         }
-        last_block
+        Ok(())
     }
 }

@@ -11,7 +11,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cassowary_types::p2p::{NetworkCommand, PeerId, RequestId};
+use cassowary_types::p2p::{NetworkCommand, PeerId, RequestError, RequestId};
 use cassowary_types::{Backoff, FairBudget, Standing, Timestamp};
 
 use super::fetch_class::{FetchClass, Subject};
@@ -49,6 +49,8 @@ pub struct Fetch {
     pub peer: PeerId,
     pub class: FetchClass,
     pub subject: Subject,
+    /// Whether the peer has claimed data of the class again since the request.
+    pub has_later_offer: bool,
     sent_at: Timestamp,
     /// Zero until it ends.
     duration: Duration,
@@ -75,6 +77,20 @@ impl Source {
             return fetch.sent_at;
         }
         fetch.sent_at + (2 * self.response_time).max(min_delay)
+    }
+
+    /// Returns the size of a request beside `active_count` others. Responses of one size would end
+    /// together, and leave the link idle for a round trip.
+    fn select_item_count(
+        &self,
+        class: FetchClass,
+        active_count: usize,
+        requester: &mut Requester,
+    ) -> usize {
+        let (min_count, max_count) = class.get_item_counts().into_inner();
+        let item_count = self.item_rate.min(max_count);
+        let jitter = if active_count > 0 { requester.draw_jitter(item_count / 2) } else { 0 };
+        (item_count - jitter).max(min_count)
     }
 }
 
@@ -117,6 +133,9 @@ impl Scheduler {
     /// Gives the connected `peer` turns in `class` until its offer is `Offer::Exhausted`.
     pub fn add_offer(&mut self, peer: PeerId, class: FetchClass) {
         self.sources.entry((peer, class)).or_default();
+        for fetch in self.fetches.values_mut() {
+            fetch.has_later_offer |= (fetch.peer, fetch.class) == (peer, class);
+        }
         if self.turns[class as usize].count_items_of(peer) == 0 {
             _ = self.turns[class as usize].push(peer, ());
         }
@@ -150,7 +169,9 @@ impl Scheduler {
         }
         self.max_fetch_count = FETCH_POOL.get_limit(0, FETCH_POOL.max_bytes) / MAX_RESPONSE_BYTES;
         for class in FetchClass::ALL {
-            while let Some((peer, offer)) = self.take_turn(class, &mut find_offer, context.now) {
+            while let Some((peer, offer)) =
+                self.take_turn(class, &mut find_offer, requester, context.now)
+            {
                 if let Offer::Available(subject) = offer {
                     self.send_fetch(peer, class, subject, requester, context);
                 }
@@ -165,6 +186,7 @@ impl Scheduler {
         &mut self,
         class: FetchClass,
         mut find_offer: impl FnMut(PeerId, FetchClass, usize, &[&Subject]) -> Offer,
+        requester: &mut Requester,
         now: Timestamp,
     ) -> Option<(PeerId, Offer)> {
         let mut offer = Offer::Blocked;
@@ -189,17 +211,12 @@ impl Scheduler {
                 && source.backoff.is_due(now)
                 && active_count < class.get_max_fetch_count()
             {
+                let item_count = source.select_item_count(class, active_count, requester);
                 let reserved: Vec<&Subject> = (self.fetches.values())
                     .filter(|fetch| fetch.class <= class && get_overdue_time(fetch) > now)
                     .map(|fetch| &fetch.subject)
                     .collect();
-                let (min_count, max_count) = class.get_item_counts().into_inner();
-                offer = find_offer(
-                    peer,
-                    class,
-                    source.item_rate.clamp(min_count, max_count),
-                    &reserved,
-                );
+                offer = find_offer(peer, class, item_count, &reserved);
             }
             !matches!(offer, Offer::Blocked)
         })?;
@@ -234,6 +251,7 @@ impl Scheduler {
                 peer,
                 class,
                 subject,
+                has_later_offer: false,
                 sent_at: now,
                 duration: Duration::ZERO,
                 previous_outcome,
@@ -253,7 +271,7 @@ impl Scheduler {
             .filter(|(_, fetch)| source.get_overdue_time(fetch, self.min_delay) <= context.now)
             .min_by_key(|(_, fetch)| (fetch.previous_outcome, Reverse(fetch.sent_at)));
         if let Some((&id, _)) = cancelled
-            && let Some(fetch) = self.finish_fetch(id, true, context.now)
+            && let Some(fetch) = self.finish_fetch(id, None, context.now)
         {
             metrics::counter!("cassowary_sync_requests_cancelled_total").increment(1);
             context.commands.push(NetworkCommand::CancelRequest(id));
@@ -261,12 +279,12 @@ impl Scheduler {
         }
     }
 
-    /// Ends the fetch `id`. `record_outcome` must follow. Without `is_transfer`, its duration says
+    /// Ends the fetch `id`. `record_outcome` must follow. After an `error`, its duration says
     /// nothing about the link.
     pub fn finish_fetch(
         &mut self,
         id: RequestId,
-        is_transfer: bool,
+        error: Option<&RequestError>,
         now: Timestamp,
     ) -> Option<Fetch> {
         let mut fetch = self.fetches.remove(&id)?;
@@ -275,8 +293,21 @@ impl Scheduler {
         let charged_duration = fetch.duration.min(self.min_delay);
         self.turns[fetch.class as usize].charge(fetch.peer, charged_duration.as_micros() as usize);
         let source = self.sources.get_mut(&(fetch.peer, fetch.class))?;
-        if is_transfer {
-            source.response_time = fetch.duration.max((source.response_time + fetch.duration) / 2);
+        match error {
+            None => {
+                source.response_time =
+                    fetch.duration.max((source.response_time + fetch.duration) / 2);
+                // Behind a slow link, each class would otherwise try every peer on the same data.
+                for class in FetchClass::ALL {
+                    let source = self.sources.entry((fetch.peer, class)).or_default();
+                    if source.response_time.is_zero() {
+                        source.response_time = fetch.duration;
+                    }
+                }
+            }
+            // A timeout lasts as long as the longest retry delay.
+            Some(RequestError::Timeout) => source.backoff.reset(),
+            Some(_) => {}
         }
         Some(fetch)
     }

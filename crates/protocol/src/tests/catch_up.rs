@@ -149,20 +149,19 @@ fn peer_that_trickles_a_long_chain_is_replaced() {
 }
 
 #[test]
-fn timeout_of_a_lost_fetch_does_not_wait_for_the_regular_status() {
-    for has_later_status in [false, true] {
-        let mut harness = Harness::new(0, 1);
-        let built = harness.build_block();
-        let status = harness.build_status(&[&built]);
-        harness.answer_statuses(&status);
-        if has_later_status {
-            harness.send_status(0, status.clone());
-        }
-        assert_eq!(harness.answer_requests(false, Err(RequestError::Timeout)), 1);
-        harness.advance_time(SLOT_DURATION / 12);
-        harness.answer_statuses(&status);
-        assert_eq!(harness.count_fetches(), 1);
-    }
+fn timeout_of_a_lost_fetch_does_not_discard_a_later_status() {
+    let mut harness = Harness::new(0, 1);
+    let built = harness.build_block();
+    let status = harness.build_status(&[&built]);
+    harness.answer_statuses(&status);
+    harness.send_status(0, status.clone());
+    assert_eq!(harness.answer_requests(false, Err(RequestError::Timeout)), 1);
+    harness.advance_time(SLOT_DURATION / 12);
+    // Without a later status, the node asks for one at once.
+    assert_eq!(harness.answer_requests(false, Err(RequestError::Timeout)), 1);
+    harness.answer_statuses(&status);
+    harness.advance_time(SLOT_DURATION / 12);
+    assert_eq!(harness.count_fetches(), 1);
 }
 
 #[test]

@@ -1,3 +1,4 @@
+mod forks;
 mod network;
 
 use cassowary_state::{BlockOptions, BuiltBlock, ChainBuilder};
@@ -14,14 +15,24 @@ fn create_builder() -> ChainBuilder {
 
 /// Builds a chain that finalizes nothing, as one side of an even partition does.
 fn build_unfinalized_chain(block_count: usize, mean_payload_bytes: usize) -> Vec<BuiltBlock> {
+    let get_size = |index| mean_payload_bytes * (50 + (50 + 37 * index) % 101) / 100;
+    build_chain_with_payloads((0..block_count).map(get_size))
+}
+
+/// Returns a chain with equal payloads, whose responses end together, and one with unequal ones.
+fn build_both_chains(block_count: usize, payload_bytes: usize) -> [Vec<BuiltBlock>; 2] {
+    let equal_sizes = std::iter::repeat_n(payload_bytes, block_count);
+    [build_chain_with_payloads(equal_sizes), build_unfinalized_chain(block_count, payload_bytes)]
+}
+
+fn build_chain_with_payloads(payload_sizes: impl Iterator<Item = usize>) -> Vec<BuiltBlock> {
     let mut builder = create_builder();
-    let build_block = |index: usize| {
-        let payload_bytes = mean_payload_bytes * (50 + (50 + 37 * index) % 101) / 100;
+    let build_block = |payload_bytes| {
         builder
             .build_block(&BlockOptions { participation: 0.5, payload_bytes, ..Default::default() })
             .unwrap()
     };
-    (0..block_count).map(build_block).collect()
+    payload_sizes.map(build_block).collect()
 }
 
 fn count_bytes(blocks: &[BuiltBlock]) -> f64 {
@@ -30,11 +41,11 @@ fn count_bytes(blocks: &[BuiltBlock]) -> f64 {
 
 #[test]
 fn long_chain_arrives_once_and_at_the_rate_of_the_link() {
-    let blocks = build_unfinalized_chain(600, 130_000);
-    for peer_count in [1, 16] {
-        let mut network = Network::new(&blocks, FAST_BYTES_PER_SECOND);
+    let chains = build_both_chains(600, 130_000);
+    for (blocks, peer_count) in chains.iter().flat_map(|blocks| [(blocks, 1), (blocks, 16)]) {
+        let mut network = Network::new(blocks, FAST_BYTES_PER_SECOND);
         network.add_peers(peer_count, Behaviour::Honest);
-        let (seconds, needed_bytes) = (network.run_until_synced(), count_bytes(&blocks));
+        let (seconds, needed_bytes) = (network.run_until_synced(), count_bytes(blocks));
         assert!(seconds < 1.25 * needed_bytes / FAST_BYTES_PER_SECOND, "{peer_count}: {seconds}");
         assert!(network.received_bytes < 1.02 * needed_bytes, "{}", network.received_bytes);
     }
@@ -43,15 +54,16 @@ fn long_chain_arrives_once_and_at_the_rate_of_the_link() {
 #[test]
 fn link_that_is_slower_than_every_timeout_carries_few_duplicates() {
     // One payload takes 16 s.
-    let blocks = build_unfinalized_chain(100, 32_000);
-    for peer_count in [1, 16] {
-        let mut network = Network::new(&blocks, 2000.0);
+    let chains = build_both_chains(100, 32_000);
+    for (blocks, peer_count) in chains.iter().flat_map(|blocks| [(blocks, 1), (blocks, 16)]) {
+        let mut network = Network::new(blocks, 2000.0);
         network.client.sync.set_current(true);
         network.add_peers(peer_count, Behaviour::Honest);
         network.run_until_synced();
         // Each peer may repeat one smallest request of each class before its time is known.
         let max_wasted_bytes = peer_count as f64 * count_bytes(&blocks[..4]);
-        let wasted_bytes = network.received_bytes - count_bytes(&blocks);
+        let wasted_bytes = network.received_bytes - count_bytes(blocks);
+        assert!(wasted_bytes < 0.5 * count_bytes(blocks), "{peer_count}: {wasted_bytes}");
         assert!(wasted_bytes < max_wasted_bytes, "{peer_count}: {wasted_bytes}");
     }
 }
@@ -140,4 +152,22 @@ fn identities_that_flood_requests_and_read_nothing_do_not_starve_a_new_peer() {
         host.sync.handle_response_finished(InboundId(round));
     }
     assert_eq!(served_ids.len(), 4 + 8 * MAX_UNSENT_BYTES_PER_PEER / RESPONSE_TARGET_BYTES);
+}
+
+#[test]
+fn fetched_votes_for_old_blocks_do_not_need_the_gossip_budget() {
+    let blocks = build_unfinalized_chain(100, 10);
+    let mut network = Network::new(&blocks, FAST_BYTES_PER_SECOND);
+    network.client.import_blocks(&blocks);
+    for (slot, built) in (90..).zip(&blocks[..2]) {
+        let builder = create_builder().fork_at(built.state.clone());
+        network.server.import_vote(&builder.build_attestation(slot, false, |_| true).unwrap());
+    }
+    let chain = &mut network.client.importer.chain;
+    assert!(chain.get_state_within_budget(blocks[10].root, 1000).is_err());
+    network.add_peers(1, Behaviour::Honest);
+    (0..100).for_each(|_| network.run_step());
+    let [client_digest, server_digest] =
+        [network.client, network.server].map(|host| host.importer.chain.get_snapshot().view_digest);
+    assert_eq!(client_digest, server_digest);
 }

@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use cassowary_state::BuiltBlock;
 use cassowary_storage::{ChainStore, MemoryDisk};
+use cassowary_types::Attestation;
 
 use super::*;
 use crate::chain::Chain;
-use crate::votes::Pools;
+use crate::votes::{GossipOutcome, Pools};
 
 const STEP: Duration = Duration::from_millis(10);
 const ROUND_TRIP: Duration = Duration::from_millis(100);
@@ -44,6 +45,12 @@ impl Host {
             chain.import_payload(&built.envelope).unwrap();
         }
         chain.update_head().unwrap();
+    }
+
+    pub fn import_vote(&mut self, vote: &Attestation) {
+        let Importer { chain, pools, .. } = &mut self.importer;
+        let outcome = pools.handle_gossip(chain, Topic::Aggregate, &vote.as_ssz_bytes(), self.now);
+        assert_eq!(outcome.unwrap(), GossipOutcome::Accept);
     }
 
     pub fn handle_request(&mut self, id: u64, peer: PeerId, body: &[u8]) {

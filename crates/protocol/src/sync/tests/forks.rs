@@ -1,0 +1,129 @@
+//! Heals after equivocators have used up the allowance for fork blocks.
+
+use std::sync::Arc;
+
+use cassowary_state::BeaconState;
+use cassowary_types::{PayloadStatus, SignedBeaconBlock};
+
+use super::*;
+use crate::chain::limits::ENDORSED_BLOCKS_PER_SLOT;
+use crate::chain::{Chain, IgnoreReason, ImportOutcome};
+
+const HEAL_SLOT: Slot = 400;
+
+/// Builds blocks without votes in `slots`.
+fn build_fork(graffiti_byte: u8, slots: impl Iterator<Item = Slot>) -> Vec<BuiltBlock> {
+    let (mut builder, graffiti) = (create_builder(), Root::repeat_byte(graffiti_byte));
+    let build_block = |slot| {
+        let options =
+            BlockOptions { slot: Some(slot), graffiti, participation: 0.0, ..Default::default() };
+        builder.build_block(&options).unwrap()
+    };
+    slots.map(build_block).collect()
+}
+
+/// Gives `host` two blocks in every slot up to `HEAL_SLOT`, on another proposer schedule than that of
+/// `build_unfinalized_chain`, and then uses up its allowance and its regeneration budget.
+fn flood_with_forks(host: &mut Host) {
+    let forks = [1, 2].map(|graffiti_byte| build_fork(graffiti_byte, 2..=HEAL_SLOT));
+    forks.iter().for_each(|fork| host.import_blocks(fork));
+    let builder = create_builder();
+    let mut import_child = |parent_state: &Arc<BeaconState>, number: u64| {
+        let options = BlockOptions {
+            slot: Some(parent_state.get_slot() + 2),
+            graffiti: Root::left_padding_from(&number.to_be_bytes()),
+            parent_status: PayloadStatus::Empty,
+            participation: 0.0,
+            sync_participation: 0.0,
+            ..Default::default()
+        };
+        let block = builder.fork_at(parent_state.clone()).build_block(&options).unwrap().block;
+        host.importer.chain.import_block(block, HEAL_SLOT + 1, true).unwrap().outcome
+    };
+    let refusal = ImportOutcome::Ignored(IgnoreReason::RegenerationBudget);
+    let mut parents = forks.iter().flat_map(|fork| fork[200..250].iter().rev());
+    assert!(parents.any(|parent| import_child(&parent.state, 0) == refusal));
+    let refusal = ImportOutcome::Ignored(IgnoreReason::SurplusLimit);
+    assert!((0..10_000).any(|number| import_child(&builder.get_anchor().state, number) == refusal));
+}
+
+fn list_blocks(blocks: &[BuiltBlock]) -> Vec<Arc<SignedBeaconBlock>> {
+    blocks.iter().map(|built| built.block.clone()).collect()
+}
+
+fn endorse_blocks(chain: &mut Chain, blocks: &[Arc<SignedBeaconBlock>]) -> usize {
+    chain.endorse_blocks(blocks, |_| Vec::new()).unwrap()
+}
+
+#[test]
+fn used_up_allowance_does_not_delay_a_chain_with_votes() {
+    let blocks = build_unfinalized_chain(HEAL_SLOT as usize, 100);
+    let seconds = [false, true].map(|is_flooded| {
+        let mut network = Network::new(&blocks, FAST_BYTES_PER_SECOND);
+        if is_flooded {
+            flood_with_forks(&mut network.client);
+        }
+        network.add_peers(1, Behaviour::Honest);
+        let seconds = network.run_until_synced();
+        network.run_step();
+        assert_eq!(network.client.importer.chain.get_head().root, blocks[blocks.len() - 1].root);
+        seconds
+    });
+    assert!(seconds[1] < seconds[0] + 0.5, "{seconds:?}");
+}
+
+#[test]
+fn votes_that_no_block_includes_endorse_the_tip() {
+    let blocks = build_unfinalized_chain(HEAL_SLOT as usize, 100);
+    let (tip, ancestors) = blocks.split_last().unwrap();
+    let builder = create_builder().fork_at(tip.state.clone());
+    let vote = builder.build_attestation(HEAL_SLOT, false, |_| true).unwrap();
+    for has_vote in [false, true] {
+        let mut network = Network::new(&blocks, FAST_BYTES_PER_SECOND);
+        network.client.import_blocks(ancestors);
+        // The tip is its proposer's ninth block, so the head's schedule does not exempt it.
+        let parent = builder.fork_at(ancestors[ancestors.len() - 1].state.clone());
+        for graffiti in (1..=8).map(Root::repeat_byte) {
+            let options = BlockOptions { graffiti, participation: 0.0, ..Default::default() };
+            network.client.import_blocks(&[parent.clone().build_block(&options).unwrap()]);
+        }
+        flood_with_forks(&mut network.client);
+        if has_vote {
+            network.server.import_vote(&vote);
+        }
+        network.add_peers(1, Behaviour::Honest);
+        (0..200).for_each(|_| network.run_step());
+        assert_eq!(network.client.importer.chain.has_block(tip.root), has_vote);
+    }
+}
+
+#[test]
+fn validators_that_vote_for_many_forks_endorse_a_bounded_number_of_blocks() {
+    let chain = &mut Host::new(32, &[]).importer.chain;
+    let endorse_fork = |graffiti_byte| {
+        let (mut builder, graffiti) = (create_builder(), Root::repeat_byte(graffiti_byte));
+        let options = BlockOptions { graffiti, ..Default::default() };
+        let fork = Vec::from_iter((1..32).map(|_| builder.build_block(&options).unwrap()));
+        endorse_blocks(chain, &list_blocks(&fork))
+    };
+    let counts = Vec::from_iter((0..40).map(endorse_fork));
+    assert_eq!((counts[0], counts[39]), (31, 0));
+    assert!(counts.iter().sum::<usize>() <= 32 * ENDORSED_BLOCKS_PER_SLOT as usize, "{counts:?}");
+}
+
+#[test]
+fn copied_or_forged_votes_endorse_nothing_and_stay_unused() {
+    let chain = &mut Host::new(32, &[]).importer.chain;
+    let blocks = list_blocks(&create_builder().build_blocks(2).unwrap());
+    let fork = build_fork(1, 1..2).remove(0);
+    assert_eq!(
+        endorse_blocks(chain, &[fork.block.clone(), blocks[0].clone(), blocks[1].clone()]),
+        0
+    );
+    let mut child = (*blocks[1]).clone();
+    child.message.parent_root = fork.root;
+    assert_eq!(endorse_blocks(chain, &[fork.block.clone(), child.clone().into()]), 0);
+    child.message.body.attestations[0].data.beacon_block_root = fork.root;
+    assert_eq!(endorse_blocks(chain, &[fork.block, child.into()]), 0);
+    assert_eq!(endorse_blocks(chain, &blocks), 2);
+}
