@@ -59,17 +59,17 @@ impl<D> LinkEndpoint<D> {
         }
     }
 
-    /// When to call `poll_datagram` next.
-    pub fn get_deadline(&self) -> Option<Duration> {
-        self.held.get_deadline()
+    /// Returns when to call `poll_datagram` next, if only the datagrams with `is_urgent` must be on time.
+    pub fn get_deadline(&self, is_urgent: impl Fn(&D) -> bool) -> Option<Duration> {
+        self.held.find_deadline(|(_, datagram)| is_urgent(datagram))
     }
 
-    /// Returns the next datagram, of either direction, that has passed by `now`.
-    pub fn poll_datagram(&mut self, now: Duration) -> Option<D> {
+    /// Returns the next datagram, of either direction, that has passed by `now`, and when it has.
+    pub fn poll_datagram(&mut self, now: Duration) -> Option<(Duration, D)> {
         loop {
             let (time, (stage, datagram)) = self.held.pop_due(now)?;
             let (Stage::Propagation { length }, Some(link)) = (stage, &self.link) else {
-                return Some(datagram);
+                return Some((time, datagram));
             };
             if let Some(time) = self.state.pass_downlink(time, length, link) {
                 self.held.insert(time, (Stage::Last, datagram));

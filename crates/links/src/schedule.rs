@@ -27,6 +27,11 @@ impl<T> Schedule<T> {
         self.items.first_key_value().map(|((time, _), _)| *time)
     }
 
+    /// Returns the time of the earliest item for which `filter` holds.
+    pub fn find_deadline(&self, filter: impl Fn(&T) -> bool) -> Option<Duration> {
+        self.items.iter().find(|(_, item)| filter(item)).map(|((time, _), _)| *time)
+    }
+
     /// Removes the earliest item, with its time, if that is not after `now`.
     pub fn pop_due(&mut self, now: Duration) -> Option<(Duration, T)> {
         let entry = self.items.first_entry()?;

@@ -115,12 +115,13 @@ fn two_endpoints_deliver_like_the_virtual_links_whichever_applies_the_path() {
         let [mut sender, mut receiver] = access_links.map(|link| LinkEndpoint::new(Some(link), 1));
         (0..2000).for_each(|index| sender.send(Duration::ZERO, sender_path, LENGTH, index));
         let mut deliveries = Vec::new();
-        while let Some(now) = sender.get_deadline().into_iter().chain(receiver.get_deadline()).min()
+        while let Some(now) =
+            sender.get_deadline(|_| true).into_iter().chain(receiver.get_deadline(|_| true)).min()
         {
-            if let Some(index) = sender.poll_datagram(now) {
+            if let Some((_, index)) = sender.poll_datagram(now) {
                 receiver.receive(now, receiver_path, LENGTH, index);
             }
-            deliveries.extend(receiver.poll_datagram(now).map(|index| (now, index)));
+            deliveries.extend(receiver.poll_datagram(now));
         }
         assert_eq!(deliveries, expected);
     }

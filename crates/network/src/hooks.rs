@@ -20,11 +20,13 @@ pub struct Datagram {
     pub address: SocketAddr,
     pub local_ip: Option<IpAddr>,
     pub bytes: BytesMut,
+    /// When it reached the hook, which may change it to when it has passed the hook.
+    pub time: Timestamp,
 }
 
 /// Gets every datagram between the core and the sockets, and returns it later or never.
 pub trait DatagramHook: Send {
-    fn push_datagram(&mut self, datagram: Datagram, now: Timestamp);
+    fn push_datagram(&mut self, datagram: Datagram);
     fn poll_datagram(&mut self, now: Timestamp) -> Option<Datagram>;
     /// Returns when `poll_datagram` must be called next.
     fn get_next_deadline(&self) -> Option<Timestamp>;
@@ -71,18 +73,17 @@ impl HookedLink {
         &self,
         address: SocketAddr,
         local_ip: Option<IpAddr>,
-        bytes: &[u8],
-        now: Timestamp,
+        bytes: BytesMut,
+        time: Timestamp,
     ) {
-        let datagram =
-            Datagram { direction: Direction::Inbound, address, local_ip, bytes: bytes.into() };
-        self.hook.lock().push_datagram(datagram, now);
+        let datagram = Datagram { direction: Direction::Inbound, address, local_ip, bytes, time };
+        self.hook.lock().push_datagram(datagram);
     }
 
     pub fn deliver_inbound(&mut self, core: &mut NetworkCore, now: Timestamp) {
         self.release_datagrams(now);
-        for Datagram { address, local_ip, bytes, .. } in self.inbound.drain(..) {
-            core.handle_datagram(address, local_ip, bytes, now);
+        for Datagram { address, local_ip, bytes, time, .. } in self.inbound.drain(..) {
+            core.handle_datagram(address, local_ip, bytes, time.min(now));
         }
     }
 
@@ -97,9 +98,14 @@ impl HookedLink {
             core.poll_transmit(now, buffer)
         {
             for bytes in buffer.chunks(segment_size).map(BytesMut::from) {
-                let datagram =
-                    Datagram { direction: Direction::Outbound, address, local_ip, bytes };
-                self.hook.lock().push_datagram(datagram, now);
+                let datagram = Datagram {
+                    direction: Direction::Outbound,
+                    address,
+                    local_ip,
+                    bytes,
+                    time: now,
+                };
+                self.hook.lock().push_datagram(datagram);
             }
         }
         self.release_datagrams(now);

@@ -29,6 +29,6 @@ pub use hooks::{Datagram, DatagramHook, FrameFilter, SharedDatagramHook, TestHoo
 pub use identity::derive_peer_id;
 pub use options::NetworkOptions;
 pub use peer_table::{BanEntry, Direction, PeerEntry, PeerTable};
-pub use quic::{CloseCause, Crypto, Transmit};
+pub use quic::{CloseCause, Crypto, Transmit, is_deferrable};
 pub use timer::DeadlineTimer;
 pub use wakeups::{DeferrableWaker, defer_wakeups, forward_in_batches};

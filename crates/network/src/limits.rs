@@ -40,8 +40,11 @@ pub const WIRE_PACKET_BYTES: usize = PACKET_BYTES + 28;
 /// The packets of one `Transmit`. Linux segments at most 64 KiB.
 pub const MAX_BATCH_PACKETS: usize = 52;
 pub const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(100);
-pub const PACKETS_PER_ACKNOWLEDGEMENT: u32 = 10;
-pub const MAX_ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(25);
+/// In a burst, one of this many packets wakes the peer, which then acknowledges all.
+pub const MAX_PACKETS_PER_WAKEUP: usize = 10;
+/// A deferrable packet is read within a slot divided by this, and within `MAX_DEFERRAL`.
+pub const MIN_READS_PER_SLOT: u32 = 40;
+pub const MAX_DEFERRAL: Duration = Duration::from_millis(300);
 /// A packet is lost once this many later ones are acknowledged.
 pub const REORDERING_THRESHOLD: u32 = 3;
 /// Beyond these inbound handshakes, a dialer must first prove its address.

@@ -7,8 +7,8 @@ use metrics::counter;
 use super::{NetworkCore, RELAY_FRAME};
 use crate::channel::ChannelId;
 use crate::peers::Observation;
-use crate::quic::Record;
-use crate::relay::RelayAction;
+use crate::quic::{Record, Urgency};
+use crate::relay::{RelayAction, is_deferrable};
 
 impl NetworkCore {
     pub(super) fn subscribe_topic(&mut self, topic: Topic) {
@@ -89,9 +89,11 @@ impl NetworkCore {
             return;
         };
         if let Some(state) = self.peers.get(&peer) {
+            let urgency = if is_deferrable(&body) { Urgency::Deferrable } else { Urgency::Urgent };
             self.transport.send_frame(
                 state.connection,
                 class.into(),
+                urgency,
                 Record { kind: RELAY_FRAME, body },
             );
         }

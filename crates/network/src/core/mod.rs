@@ -31,6 +31,8 @@ use crate::{PeerAddress, PeerTable, derive_peer_id};
 const HELLO_FRAME: u8 = 0;
 const HELLO_REPLY_FRAME: u8 = 1;
 const RELAY_FRAME: u8 = 2;
+/// Datagrams with shorter gaps are handled together.
+const ARRIVAL_RESOLUTION: Duration = Duration::from_millis(2);
 
 #[derive(Clone)]
 pub struct CoreConfig {
@@ -119,6 +121,7 @@ pub struct NetworkCore {
     /// Until then, only the transport has work. Most packets complete no frame.
     idle_until: Timestamp,
     rate_interval_ends_at: Timestamp,
+    max_deferral: Duration,
 }
 
 impl NetworkCore {
@@ -126,12 +129,14 @@ impl NetworkCore {
         let CoreConfig { identity_seed, genesis_root, slot_duration, signature_scheme, .. } =
             config;
         let mut random = Xoshiro256PlusPlus::seed_from_u64(config.seed);
+        let max_deferral = MAX_DEFERRAL.min(slot_duration / MIN_READS_PER_SLOT);
         let transport_config = quic::Config {
             identity_seed,
             genesis_root,
             crypto: config.crypto,
             is_listening: config.advertised_address.is_some(),
             timeout: (slot_duration * 2).clamp(HANDSHAKE_TIMEOUT, MAX_HANDSHAKE_TIMEOUT),
+            max_deferral,
             upload_mbit_s: config.upload_mbit_s,
             download_mbit_s: config.download_mbit_s,
             seed: random.random(),
@@ -163,26 +168,36 @@ impl NetworkCore {
             next_tick_at: now,
             idle_until: now,
             rate_interval_ends_at: now,
+            max_deferral,
         }
     }
 
     /// Precedes each input for the relay or the peer manager.
     fn set_time(&mut self, now: Timestamp) {
         self.idle_until = self.idle_until.min(now);
-        self.now = self.now.max(now);
-        self.transport.set_time(now);
+        self.advance_time(now);
     }
 
-    /// `local_ip` is the datagram's destination, if it is known.
+    /// `local_ip` is the datagram's destination, if it is known. One for which `is_deferrable` holds
+    /// may be reported as late as `get_next_deadline`, and needs no `run_timers` before that.
     pub fn handle_datagram(
         &mut self,
         source: SocketAddr,
         local_ip: Option<IpAddr>,
         bytes: BytesMut,
-        now: Timestamp,
+        arrival_time: Timestamp,
     ) {
+        self.advance_time(arrival_time);
+        self.transport.handle_datagram(source, local_ip, bytes, arrival_time);
+    }
+
+    /// First handles earlier frames at their own time, so that a deferral counts toward the relay's waits.
+    fn advance_time(&mut self, now: Timestamp) {
+        if now > self.now + ARRIVAL_RESOLUTION && self.run_transport() {
+            self.idle_until = self.idle_until.min(now);
+        }
+        self.now = self.now.max(now);
         self.transport.set_time(now);
-        self.transport.handle_datagram(source, local_ip, bytes);
     }
 
     pub fn handle_command(&mut self, channel: ChannelId, command: NetworkCommand, now: Timestamp) {
@@ -208,8 +223,7 @@ impl NetworkCore {
 
     /// Acts on the inputs since the last call, and on the timers that are due.
     pub fn run_timers(&mut self, now: Timestamp) {
-        self.now = self.now.max(now);
-        self.transport.set_time(now);
+        self.advance_time(now);
         self.transport.run_timers();
         // Frames come first, so that a message is not forwarded to a peer that has sent it.
         if !self.run_transport() && self.now < self.idle_until {
@@ -306,13 +320,8 @@ impl NetworkCore {
     }
 
     pub fn get_next_deadline(&self) -> Timestamp {
-        let deadline = self.idle_until;
+        let deadline = self.idle_until.min(self.now + self.max_deferral);
         self.transport.get_next_deadline().map_or(deadline, |time| time.min(deadline))
-    }
-
-    /// Returns whether a datagram since the last call has left a response incomplete.
-    pub fn take_expects_datagrams(&mut self) -> bool {
-        std::mem::take(&mut self.transport.expects_packets)
     }
 
     /// Closes every connection. `poll_transmit` then has the packets that tell the peers.

@@ -14,7 +14,7 @@ use crate::limits::*;
 use crate::peers::{
     DialFailure, DialTarget, Handshake, Hello, HelloReply, Observation, PeerAction,
 };
-use crate::quic::{CloseCause, ConnectionId, PathState, Queue, Record};
+use crate::quic::{CloseCause, ConnectionId, PathState, Queue, Record, Urgency};
 
 /// The state of a connection. An inbound one has none before it is authenticated, and none once it
 /// is refused; its dialer then closes it.
@@ -95,7 +95,7 @@ impl NetworkCore {
 
     fn send_peer_frame(&mut self, connection: ConnectionId, kind: u8, message: &impl Encode) {
         let record = Record { kind, body: message.as_ssz_bytes().into() };
-        self.transport.send_frame(connection, Queue::Urgent, record);
+        self.transport.send_frame(connection, Queue::Urgent, Urgency::Urgent, record);
     }
 
     /// Closes the connection if `body` is malformed.

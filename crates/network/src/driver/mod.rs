@@ -1,18 +1,23 @@
 //! Gives a `NetworkCore` its sockets, its clock and its channels.
 
+mod clock;
+mod inbox;
 mod sockets;
 
 use std::io;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use cassowary_types::Timestamp;
 use cassowary_types::p2p::{NetworkCommand, NetworkEvent};
-use cassowary_types::{Timestamp, read_system_time};
+use metrics::{Counter, counter};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 use tokio_util::sync::PollSender;
 
+use self::clock::Clock;
+use self::inbox::{Arrival, Inbox};
 pub(crate) use self::sockets::Sockets;
 #[cfg(feature = "testing")]
 use crate::hooks::HookedLink;
@@ -27,24 +32,6 @@ use crate::{
 const MAX_TRANSMITS_PER_ROUND: usize = 32;
 /// The resolution of the timers while a socket's send buffer is full.
 const BLOCKED_TIMER_INTERVAL: Duration = Duration::from_millis(5);
-
-/// The wait for the rest of an incomplete response, so that its packets share a wake-up.
-const COALESCING_DELAY: Duration = Duration::from_micros(700);
-/// More datagrams at once already share their wake-up.
-const MAX_COALESCED_DATAGRAMS: usize = 24;
-
-/// Starts at the system time and is monotonic from there.
-#[derive(Clone, Copy)]
-struct Clock {
-    origin: Instant,
-    origin_time: Timestamp,
-}
-
-impl Clock {
-    fn read_time(self) -> Timestamp {
-        self.origin_time + self.origin.elapsed()
-    }
-}
 
 struct ChannelEnd {
     commands: mpsc::Receiver<NetworkCommand>,
@@ -64,9 +51,8 @@ pub(crate) struct Driver {
     peer_io: PeerIo,
     timer: DeadlineTimer,
     clock: Clock,
-    /// The datagrams of the last `receive_datagrams`.
-    received_count: usize,
-    coalescing_delay: Option<Duration>,
+    inbox: Inbox,
+    round_count: Counter,
     #[cfg(feature = "testing")]
     link: Option<HookedLink>,
 }
@@ -84,8 +70,8 @@ impl Driver {
             let end = ChannelEnd { commands, events: PollSender::new(event_sender) };
             (end, Channel { commands: command_sender, events })
         });
-        let clock = Clock { origin: Instant::now(), origin_time: read_system_time() };
-        let core = Arc::new(Mutex::new(NetworkCore::new(config, clock.origin_time)));
+        let clock = Clock::new();
+        let core = Arc::new(Mutex::new(NetworkCore::new(config, clock.read_time())));
         let driver = Self {
             core,
             sockets,
@@ -96,8 +82,8 @@ impl Driver {
             peer_io: PeerIo::new(options.peer_file.clone()),
             timer: DeadlineTimer::new()?,
             clock,
-            received_count: 0,
-            coalescing_delay: None,
+            inbox: Inbox::new(),
+            round_count: counter!("cassowary_network_polls_total"),
             #[cfg(feature = "testing")]
             link: options.hooks.datagram_hook.clone().map(HookedLink::new),
         };
@@ -111,12 +97,7 @@ impl Driver {
     /// Runs until `shutdown` changes, and then tells the peers.
     pub async fn run(mut self, mut shutdown: watch::Receiver<()>) {
         let core = self.core.clone();
-        let run = std::future::poll_fn(|context| {
-            let result = self.poll_core(&mut core.lock(), context);
-            // The runtime would wake the thread for each datagram, so it must not be the one to wait.
-            self.coalescing_delay.take().into_iter().for_each(std::thread::sleep);
-            result
-        });
+        let run = std::future::poll_fn(|context| self.poll_core(&mut core.lock(), context));
         tokio::select! {
             _ = shutdown.changed() => {}
             cause = run => tracing::error!(%cause, "the network's timer failed"),
@@ -132,6 +113,7 @@ impl Driver {
 
     /// Handles one round of input, so that the runtime's other tasks and its sockets get their turn.
     fn poll_core(&mut self, core: &mut NetworkCore, context: &mut Context<'_>) -> Poll<io::Error> {
+        self.round_count.increment(1);
         let mut has_more =
             self.receive_datagrams(core, context) | self.receive_commands(core, context);
         let now = self.clock.read_time();
@@ -143,13 +125,10 @@ impl Driver {
             Poll::Ready(has_transmits) => has_more |= has_transmits,
             Poll::Pending => deadline += BLOCKED_TIMER_INTERVAL,
         }
-        let expects_datagrams = core.take_expects_datagrams();
         if !has_more {
             deadline = deadline.max(self.get_next_deadline(core));
-            let deadline = self.clock.origin + (deadline - self.clock.origin_time);
-            if expects_datagrams && self.received_count < MAX_COALESCED_DATAGRAMS {
-                self.coalescing_delay = Some(COALESCING_DELAY.min(deadline - Instant::now()));
-            } else if let Err(cause) = ready!(self.timer.poll_deadline(context, deadline)) {
+            let deadline = self.clock.get_instant(deadline);
+            if let Err(cause) = ready!(self.timer.poll_deadline(context, deadline)) {
                 return Poll::Ready(cause);
             }
         }
@@ -168,20 +147,17 @@ impl Driver {
 
     /// Returns whether more datagrams may be waiting.
     fn receive_datagrams(&mut self, core: &mut NetworkCore, context: &mut Context<'_>) -> bool {
-        self.received_count = 0;
-        let (clock, mut received_at) = (self.clock, None);
-        let has_more = self.sockets.receive_datagrams(context, |source, local_ip, bytes| {
-            self.received_count += 1;
-            // A time before the system call would shorten the round trips.
-            let now = *received_at.get_or_insert_with(|| clock.read_time());
+        let has_more = self.inbox.read_sockets(&self.sockets, &mut self.clock, context);
+        while let Some(Arrival { source, local_ip, bytes, time, .. }) = self.inbox.pop_arrival() {
             #[cfg(feature = "testing")]
             if let Some(link) = &self.link {
-                return link.push_inbound(source, local_ip, bytes, now);
+                link.push_inbound(source, local_ip, bytes, time);
+                continue;
             }
-            core.handle_datagram(source, local_ip, bytes.into(), now);
-        });
+            core.handle_datagram(source, local_ip, bytes, time);
+        }
         #[cfg(feature = "testing")]
-        self.link.iter_mut().for_each(|link| link.deliver_inbound(core, clock.read_time()));
+        self.link.iter_mut().for_each(|link| link.deliver_inbound(core, self.clock.read_time()));
         has_more
     }
 

@@ -1,7 +1,10 @@
 //! The node's UDP sockets, with segmentation offload in both directions.
+//!
+//! Each port has two sockets. The kernel queues deferrable datagrams on the second, which wakes no thread.
 
 use std::io::{self, IoSliceMut};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::os::fd::AsRawFd;
 use std::task::{Context, Poll, ready};
 
 use metrics::{Counter, counter};
@@ -10,30 +13,73 @@ use socket2::{Domain, Type};
 use tokio::io::Interest;
 use tokio::net::UdpSocket;
 
-use crate::Transmit;
-use crate::limits::{RECEIVE_BATCH_SIZE, SOCKET_BUFFER_BYTES};
-
-/// Linux joins datagrams up to this size.
-const RECEIVE_BUFFER_BYTES: usize = 1 << 16;
+use crate::limits::SOCKET_BUFFER_BYTES;
+use crate::quic::{MARK_RANGE, Transmit};
 
 struct Socket {
     socket: UdpSocket,
+    /// `None` in a sandbox that lacks `SO_ATTACH_REUSEPORT_CBPF`.
+    deferred: Option<socket2::Socket>,
     state: UdpSocketState,
     address: SocketAddr,
 }
 
+fn create_socket(domain: Domain) -> io::Result<socket2::Socket> {
+    let socket = socket2::Socket::new(domain, Type::DGRAM, None)?;
+    if domain == Domain::IPV6 {
+        socket.set_only_v6(false)?;
+    }
+    socket.set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
+    socket.set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
+    Ok(socket)
+}
+
+/// Makes the kernel select the socket of `member`'s port by `quic::is_deferrable`, in classic BPF.
+fn attach_socket_selector(member: &socket2::Socket) -> io::Result<()> {
+    use libc::*;
+    let mut instructions = [
+        (BPF_LDX | BPF_LEN, 0, 0),
+        (BPF_LD | BPF_H | BPF_ABS, 0, MARK_RANGE.start as u32),
+        (BPF_JMP | BPF_JGE | BPF_X, 1, 0),
+        (BPF_RET, 0, 0),
+        (BPF_RET, 0, 1),
+    ]
+    .map(|(code, jt, k)| sock_filter { code: code as u16, jt, jf: 0, k });
+    let program = sock_fprog { len: instructions.len() as u16, filter: instructions.as_mut_ptr() };
+    let (value, length) = ((&raw const program).cast(), size_of_val(&program) as socklen_t);
+    // SAFETY: the kernel only reads `program` and `instructions`, which outlive the call.
+    #[allow(unsafe_code)]
+    let result = unsafe {
+        setsockopt(member.as_raw_fd(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, value, length)
+    };
+    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
+
+/// Binds a second socket to the address of `first`, and gives it the deferrable datagrams.
+fn bind_deferred_socket(first: &socket2::Socket) -> io::Result<socket2::Socket> {
+    let address = first.local_addr()?;
+    let socket = create_socket(address.domain())?;
+    first.set_reuse_port(true)?;
+    socket.set_reuse_port(true)?;
+    socket.bind(&address)?;
+    UdpSocketState::new((&socket).into())?;
+    attach_socket_selector(&socket)?;
+    Ok(socket)
+}
+
 impl Socket {
     fn bind(address: SocketAddr) -> io::Result<Self> {
-        let socket = socket2::Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
-        if address.is_ipv6() {
-            socket.set_only_v6(false)?;
-        }
-        socket.set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
-        socket.set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
+        let socket = create_socket(Domain::for_address(address))?;
+        // Without `SO_REUSEPORT`, this fails if another process has the port.
         socket.bind(&address.into())?;
         let state = UdpSocketState::new((&socket).into())?;
+        let deferred = bind_deferred_socket(&socket)
+            .inspect_err(
+                |cause| tracing::warn!(%cause, "cannot defer packets, which costs CPU time"),
+            )
+            .ok();
         let socket = UdpSocket::from_std(socket.into())?;
-        Ok(Self { address: socket.local_addr()?, socket, state })
+        Ok(Self { address: socket.local_addr()?, socket, deferred, state })
     }
 
     fn can_reach(&self, destination: IpAddr) -> bool {
@@ -47,19 +93,12 @@ impl Socket {
 pub(crate) struct Sockets {
     /// The listening socket, and one for each address family that it cannot reach.
     sockets: Vec<Socket>,
-    receive_buffer: Vec<u8>,
-    received_bytes: Counter,
     sent_bytes: Counter,
 }
 
 impl Sockets {
     pub fn new() -> Self {
-        Self {
-            sockets: Vec::new(),
-            receive_buffer: vec![0; RECEIVE_BATCH_SIZE * RECEIVE_BUFFER_BYTES],
-            received_bytes: counter!("cassowary_network_received_bytes_total"),
-            sent_bytes: counter!("cassowary_network_sent_bytes_total"),
-        }
+        Self { sockets: Vec::new(), sent_bytes: counter!("cassowary_network_sent_bytes_total") }
     }
 
     /// Returns the bound address. Must be called first, inside the runtime that polls the sockets.
@@ -70,42 +109,35 @@ impl Sockets {
         Ok(address)
     }
 
-    /// Passes one batch of each socket to `handle`, as source, destination and payload. Returns
-    /// whether more datagrams may be waiting.
-    pub fn receive_datagrams(
-        &mut self,
+    /// Returns the number of the kernel's receive queues.
+    pub fn count_queues(&self) -> usize {
+        2 * self.sockets.len()
+    }
+
+    /// Returns the number of `messages` read. With fewer than all, the queue is empty, and the next
+    /// datagram that is not deferrable wakes the task of `context`.
+    pub fn read_queue(
+        &self,
+        index: usize,
         context: &mut Context<'_>,
-        mut handle: impl FnMut(SocketAddr, Option<IpAddr>, &[u8]),
-    ) -> bool {
-        let mut has_more = false;
-        for Socket { socket, state, .. } in &self.sockets {
-            if socket.poll_recv_ready(context).is_pending() {
-                continue;
-            }
-            let mut chunks = self.receive_buffer.chunks_mut(RECEIVE_BUFFER_BYTES);
-            let mut buffers: [_; RECEIVE_BATCH_SIZE] =
-                std::array::from_fn(|_| IoSliceMut::new(chunks.next().unwrap_or_default()));
-            let (mut messages, mut count) = ([RecvMeta::default(); RECEIVE_BATCH_SIZE], 0);
-            _ = socket.try_io(Interest::READABLE, || {
-                count = state.recv(socket.into(), &mut buffers, &mut messages)?;
-                // A partial batch has emptied the socket, which saves the call that would find it empty.
-                if count < RECEIVE_BATCH_SIZE {
-                    Err(io::ErrorKind::WouldBlock.into())
-                } else {
-                    Ok(())
+        buffers: &mut [IoSliceMut<'_>],
+        messages: &mut [RecvMeta],
+    ) -> usize {
+        let Socket { socket, deferred, state, .. } = &self.sockets[index / 2];
+        let socket = match (index % 2, deferred) {
+            (0, Some(deferred)) => deferred.into(),
+            (0, None) => return 0,
+            _ => {
+                // The runtime's readiness may be out of date, so it is cleared, and the socket is read.
+                _ = socket
+                    .try_io(Interest::READABLE, || Err::<(), _>(io::ErrorKind::WouldBlock.into()));
+                if socket.poll_recv_ready(context).is_ready() {
+                    context.waker().wake_by_ref();
                 }
-            });
-            for (message, buffer) in messages[..count].iter().zip(&buffers) {
-                self.received_bytes.increment(message.len as u64);
-                let mut source = message.addr;
-                source.set_ip(source.ip().to_canonical());
-                for datagram in buffer[..message.len].chunks(message.stride.max(1)) {
-                    handle(source, message.dst_ip.map(|ip| ip.to_canonical()), datagram);
-                }
+                socket.into()
             }
-            has_more |= socket.poll_recv_ready(context).is_ready();
-        }
-        has_more
+        };
+        state.recv(socket, buffers, messages).unwrap_or(0)
     }
 
     fn select_socket(&mut self, destination: IpAddr) -> io::Result<&Socket> {
@@ -145,7 +177,7 @@ impl Sockets {
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
         let Transmit { destination, segment_size, source_ip } = transmit;
-        let Socket { socket, state, address } = self.select_socket(destination.ip())?;
+        let Socket { socket, state, address, .. } = self.select_socket(destination.ip())?;
         let convert_ip = |ip| match ip {
             IpAddr::V4(ip) if address.is_ipv6() => ip.to_ipv6_mapped().into(),
             ip => ip,

@@ -15,6 +15,7 @@ use rand::{RngExt, SeedableRng};
 use ring::{hkdf, hmac};
 use sha2::{Digest, Sha256};
 
+use super::deferral::MARK_RANGE;
 use super::feedback::FeedbackController;
 use super::tls;
 use crate::limits::*;
@@ -42,6 +43,8 @@ pub struct Config {
     pub is_listening: bool,
     /// The time for a handshake, and for a peer to acknowledge any packet.
     pub timeout: Duration,
+    /// The longest time for which a peer leaves a deferrable packet unread.
+    pub max_deferral: Duration,
     pub upload_mbit_s: Option<f64>,
     pub download_mbit_s: Option<f64>,
     pub seed: u64,
@@ -62,7 +65,9 @@ struct SeededIds(Arc<Mutex<StdRng>>);
 
 impl ConnectionIdGenerator for SeededIds {
     fn generate_cid(&mut self) -> ConnectionId {
-        ConnectionId::new(&self.0.lock().random::<[u8; CONNECTION_ID_BYTES]>())
+        let mut bytes: [u8; CONNECTION_ID_BYTES] = self.0.lock().random();
+        bytes[..MARK_RANGE.len()].fill(0);
+        ConnectionId::new(&bytes)
     }
 
     fn cid_len(&self) -> usize {
@@ -123,11 +128,9 @@ impl Config {
     }
 
     fn create_transport_config(&self) -> TransportConfig {
+        // A node acknowledges what it has read before it sleeps, since a timer would wake it again.
         let mut acknowledgements = AckFrequencyConfig::default();
-        acknowledgements
-            .ack_eliciting_threshold(VarInt::from_u32(PACKETS_PER_ACKNOWLEDGEMENT - 1))
-            .max_ack_delay(Some(MAX_ACKNOWLEDGEMENT_DELAY))
-            .reordering_threshold(VarInt::from_u32(REORDERING_THRESHOLD));
+        acknowledgements.ack_eliciting_threshold(VarInt::from_u32(0));
         let stream_window = match self.download_mbit_s {
             Some(_) => CAPPED_STREAM_WINDOW_BYTES,
             None => CONNECTION_WINDOW_BYTES,

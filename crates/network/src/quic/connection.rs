@@ -15,8 +15,9 @@ use super::feedback::Path;
 use super::pacer::Pacer;
 use super::record::RecordReader;
 use super::requests::Requests;
-use super::sender::{Queue, Sender};
-use super::{CloseCause, ConnectionId, TransportEvent, tls};
+use super::sender::{Queue, Sender, Urgency};
+use super::uplink::Uplink;
+use super::{CloseCause, ConnectionId, Transmit, TransportEvent, deferral, tls};
 use crate::limits::*;
 
 pub type Events = VecDeque<(ConnectionId, TransportEvent)>;
@@ -44,7 +45,10 @@ pub struct Connection {
     /// Indexed by `Queue`: whether the scheduler holds this connection.
     pub is_scheduled: [bool; Queue::ALL.len()],
     pub has_events: bool,
-    pub has_new_packets: bool,
+    /// Of the packets that quinn has yet to send.
+    pub urgency: Urgency,
+    /// Pings to send, each in a packet of its own.
+    ping_count: u32,
     /// The streams that the peer has opened and not finished.
     readers: BTreeMap<StreamId, RecordReader>,
     has_accepted_stream: bool,
@@ -106,7 +110,8 @@ impl Connection {
             flush_queue: None,
             is_scheduled: Default::default(),
             has_events: false,
-            has_new_packets: false,
+            urgency: Urgency::Deferrable,
+            ping_count: 0,
             readers: BTreeMap::new(),
             has_accepted_stream: false,
             quic,
@@ -137,14 +142,54 @@ impl Connection {
         }
     }
 
-    pub fn send_ping(&mut self, now: Instant) {
-        self.quic.ping();
+    pub fn send_pings(&mut self, count: u32, now: Instant) {
+        self.ping_count = self.ping_count.max(count);
         self.path.expect_acknowledgement(1, now);
+        self.raise_urgency(Urgency::Urgent);
     }
 
-    /// Returns whether new packets have left a response incomplete, so that more are on their way.
-    pub fn take_expects_packets(&mut self) -> bool {
-        std::mem::take(&mut self.has_new_packets) && self.requests.count_received_bytes() > 0
+    pub fn raise_urgency(&mut self, urgency: Urgency) {
+        self.urgency = self.urgency.max(urgency);
+    }
+
+    /// Must follow each call in which quinn handles a packet or a timeout.
+    pub fn process_feedback(&mut self, uplink: &mut Uplink, now: Instant) {
+        if self.path.process_feedback(&self.quic, uplink, now) {
+            self.raise_urgency(Urgency::Urgent);
+        }
+    }
+
+    /// Returns when to look for lost packets. A peer acknowledges deferrable ones up to `max_deferral` late.
+    pub fn get_loss_deadline(&mut self, max_deferral: Duration) -> Option<Instant> {
+        let timeout = self.quic.poll_timeout();
+        match self.path.get_probe_deadline() {
+            None if self.is_admitted => timeout.map(|time| time + max_deferral),
+            deadline => deadline.into_iter().chain(timeout).min(),
+        }
+    }
+
+    /// Writes up to `packet_count` packets to `buffer`. Returns them and their urgency.
+    pub fn write_packets(
+        &mut self,
+        packet_count: usize,
+        buffer: &mut Vec<u8>,
+        now: Instant,
+    ) -> Option<(Transmit, Urgency)> {
+        if self.ping_count > 0 {
+            self.ping_count -= 1;
+            self.quic.ping();
+        }
+        let Some(transmit) = self.quic.poll_transmit(now, packet_count, buffer) else {
+            (self.flush_queue, self.urgency) = (None, Urgency::Deferrable);
+            return None;
+        };
+        let transmit = Transmit::from(transmit);
+        let urgency = if self.is_admitted { self.urgency } else { Urgency::Waking };
+        deferral::mark_packets(buffer, transmit.segment_size, urgency > Urgency::Deferrable);
+        if urgency == Urgency::Urgent && self.path.unacknowledged_since.is_some() {
+            self.path.record_sent(buffer.len().div_ceil(transmit.segment_size), buffer.len(), now);
+        }
+        Some((transmit, urgency))
     }
 
     /// Handles what quinn has to report.

@@ -13,6 +13,13 @@ use super::uplink::Uplink;
 use super::window::Window;
 use crate::limits::*;
 
+/// The resolution of the acknowledgement delay that a peer reports.
+pub const ACKNOWLEDGEMENT_DELAY_UNIT: Duration = Duration::from_micros(8);
+/// The time beyond the round trip after which urgent packets are probed, and after which each probe
+/// is repeated. quinn's own timer allows for deferred packets, so it only follows these.
+const PROBE_DELAYS: [Duration; 3] =
+    [Duration::from_millis(20), Duration::from_millis(10), Duration::from_millis(40)];
+
 /// Bytes that were sent at one instant and have been acknowledged or lost.
 #[derive(Clone, Copy, Debug)]
 pub struct Outcome {
@@ -26,14 +33,6 @@ pub struct DelaySample {
     pub sent_at: Instant,
     /// The round trip above the connection's minimum, an upper bound of any one queue's delay.
     pub max_delay: Duration,
-    /// `max_delay` is what the peer's acknowledgement timer alone would cause.
-    pub is_ambiguous: bool,
-}
-
-impl DelaySample {
-    pub fn get_likely_delay(&self) -> Duration {
-        if self.is_ambiguous { Duration::ZERO } else { self.max_delay }
-    }
 }
 
 #[derive(Default)]
@@ -101,16 +100,25 @@ impl Controller for FeedbackController {
     }
 }
 
+/// Urgent packets of one `Transmit`.
 struct SentBatch {
     last_number: u64,
     packet_count: u64,
     sent_at: Instant,
+    unacknowledged_bytes: u64,
 }
 
 /// What one connection knows about its path.
 pub struct Path {
     controller: FeedbackController,
+    /// The first one is neither acknowledged nor known to be lost.
     batches: VecDeque<SentBatch>,
+    /// A decaying maximum of the time until an urgent packet is acknowledged.
+    pub round_trip: Duration,
+    acknowledged_at: Instant,
+    probed_at: Instant,
+    /// Since `acknowledged_at`.
+    probe_count: usize,
     pub window: Window,
     pub in_flight_bytes: u64,
     /// The time since which packets have been in flight and none has been acknowledged.
@@ -125,6 +133,10 @@ impl Path {
         Self {
             controller: *controller.expect("the transport configuration sets the controller"),
             batches: VecDeque::new(),
+            round_trip: Duration::ZERO,
+            acknowledged_at: now,
+            probed_at: now,
+            probe_count: 0,
             window: Window::new(now),
             in_flight_bytes: 0,
             unacknowledged_since: None,
@@ -138,27 +150,49 @@ impl Path {
         self.unacknowledged_since.get_or_insert(now);
     }
 
-    pub fn record_sent(&mut self, packet_count: usize, sent_at: Instant) {
+    pub fn record_sent(&mut self, packet_count: usize, byte_count: usize, sent_at: Instant) {
         if self.batches.len() == MAX_TRACKED_BATCHES {
             self.batches.pop_front();
         }
         let (last_number, packet_count) =
             (self.controller.0.lock().last_sent_number, packet_count as u64);
-        self.batches.push_back(SentBatch { last_number, packet_count, sent_at });
+        let unacknowledged_bytes = byte_count as u64;
+        self.batches.push_back(SentBatch {
+            last_number,
+            packet_count,
+            sent_at,
+            unacknowledged_bytes,
+        });
     }
 
-    /// Must follow each call in which `quic` handles a packet or a timeout.
+    /// Returns when the acknowledgement of an urgent packet is overdue.
+    pub fn get_probe_deadline(&self) -> Option<Instant> {
+        let sent_at = self.batches.front()?.sent_at.max(self.probed_at);
+        Some(
+            self.acknowledged_at.max(sent_at + self.round_trip)
+                + *PROBE_DELAYS.get(self.probe_count)?,
+        )
+    }
+
+    /// Returns the number of pings after which any acknowledgement shows which packets are lost.
+    pub fn start_probe(&mut self, now: Instant) -> u32 {
+        (self.probed_at, self.probe_count) = (now, self.probe_count + 1);
+        if self.probe_count == 1 { REORDERING_THRESHOLD } else { 1 }
+    }
+
+    /// Evaluates the callbacks since the last call. Returns whether a packet was lost.
     pub fn process_feedback(
         &mut self,
         quic: &quinn_proto::Connection,
         uplink: &mut Uplink,
         now: Instant,
-    ) {
+    ) -> bool {
         let callbacks = &mut *self.controller.0.lock();
         let acknowledgement = callbacks.acknowledgement.take();
         if acknowledgement.is_none() && callbacks.outcomes.is_empty() {
-            return;
+            return false;
         }
+        let has_loss = callbacks.outcomes.iter().any(|outcome| outcome.is_lost);
         let packet_count = std::mem::take(&mut callbacks.acknowledged_count);
         self.in_flight_bytes = acknowledgement.map_or(self.in_flight_bytes, |(_, bytes)| bytes);
         for outcome in callbacks.outcomes.drain(..) {
@@ -166,6 +200,12 @@ impl Path {
                 // quinn retransmits by itself, so an acknowledgement remains due.
                 self.in_flight_bytes =
                     self.in_flight_bytes.saturating_sub(outcome.byte_count).max(1);
+                while self.batches.pop_front_if(|it| it.sent_at <= outcome.sent_at).is_some() {}
+            } else if let Ok(index) =
+                self.batches.binary_search_by_key(&outcome.sent_at, |it| it.sent_at)
+            {
+                let bytes = &mut self.batches[index].unacknowledged_bytes;
+                *bytes = bytes.saturating_sub(outcome.byte_count);
             }
             self.window.record_outcome(outcome);
             uplink
@@ -175,28 +215,34 @@ impl Path {
         }
         if packet_count > 0 || self.in_flight_bytes == 0 {
             self.unacknowledged_since = (self.in_flight_bytes > 0).then_some(now);
+            (self.acknowledged_at, self.probe_count) = (now, 0);
         }
 
-        let Some((number, _)) = acknowledgement else { return };
-        while self.batches.pop_front_if(|batch| batch.last_number < number).is_some() {}
-        let Some(batch) = self.batches.front() else { return };
-        let later_count = batch.last_number - number;
-        if packet_count == 0 || later_count >= batch.packet_count {
-            return;
+        let Some((number, _)) = acknowledgement else { return has_loss };
+        let batch = self.batches.iter().find(|batch| batch.last_number >= number);
+        if let Some(&SentBatch { sent_at, .. }) = batch
+            .filter(|batch| packet_count > 0 && batch.last_number - number < batch.packet_count)
+        {
+            // quinn subtracts the peer's acknowledgement delay and exposes only the moving average of
+            // the result, with a weight of 1/8. It subtracts nothing if that would undercut the minimum.
+            let elapsed = now - sent_at;
+            let adjusted = (quic.rtt() * 8).saturating_sub(callbacks.previous_round_trip * 7);
+            let max_delay = match adjusted + ACKNOWLEDGEMENT_DELAY_UNIT / 2 < elapsed {
+                true => adjusted.saturating_sub(quic.min_rtt()),
+                false => Duration::ZERO,
+            };
+            let sample = DelaySample { sent_at, max_delay };
+            self.round_trip = elapsed.max((self.round_trip * 7 + elapsed) / 8);
+            self.unreported_delay = Some(max_delay);
+            self.window.record_sample(&sample, quic.min_rtt(), now);
+            uplink.find_round(sent_at).into_iter().for_each(|round| round.record_sample(sample));
         }
-        // quinn subtracts the peer's acknowledgement delay and exposes only the moving average of
-        // the result, with a weight of 1/8. It subtracts nothing if that would undercut the minimum.
-        let elapsed = now - batch.sent_at;
-        let least = elapsed.saturating_sub(MAX_ACKNOWLEDGEMENT_DELAY);
-        let adjusted = (quic.rtt() * 8).saturating_sub(callbacks.previous_round_trip * 7);
-        let is_adjusted = adjusted + Duration::from_micros(1) < elapsed;
-        let max_delay = adjusted.clamp(least, elapsed).saturating_sub(quic.min_rtt());
-        let timer_delays = MAX_ACKNOWLEDGEMENT_DELAY * 7 / 8..=MAX_ACKNOWLEDGEMENT_DELAY;
-        let is_ambiguous =
-            !is_adjusted && self.in_flight_bytes == 0 && timer_delays.contains(&max_delay);
-        let sample = DelaySample { sent_at: batch.sent_at, max_delay, is_ambiguous };
-        self.unreported_delay = Some(sample.get_likely_delay());
-        self.window.record_sample(&sample, quic.min_rtt(), now);
-        uplink.find_round(batch.sent_at).into_iter().for_each(|round| round.record_sample(sample));
+        self.round_trip = self.round_trip.max(quic.min_rtt());
+        let is_resolved = |batch: &mut SentBatch| {
+            batch.unacknowledged_bytes.min(self.in_flight_bytes) == 0
+                || batch.last_number + u64::from(REORDERING_THRESHOLD) <= number
+        };
+        while self.batches.pop_front_if(is_resolved).is_some() {}
+        has_loss
     }
 }

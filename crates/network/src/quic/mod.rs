@@ -3,6 +3,7 @@
 mod buffers;
 mod config;
 mod connection;
+mod deferral;
 mod feedback;
 mod load;
 #[cfg(feature = "testing")]
@@ -36,12 +37,14 @@ use quinn_proto::{
 use self::config::TokenClock;
 pub use self::config::{Config, Crypto};
 use self::connection::{Connection, Events};
+pub use self::deferral::{MARK_RANGE, is_deferrable};
+use self::feedback::ACKNOWLEDGEMENT_DELAY_UNIT;
 use self::pacer::Pacer;
 pub use self::record::Record;
 pub use self::requests::Request;
 use self::scheduler::Scheduler;
 pub use self::scheduler::Transmit;
-pub use self::sender::Queue;
+pub use self::sender::{Queue, Urgency};
 use self::uplink::Uplink;
 use crate::channel::ChannelId;
 use crate::limits::*;
@@ -110,6 +113,7 @@ pub struct Transport {
     origin: (Instant, Timestamp),
     now: Instant,
     timeout: Duration,
+    max_deferral: Duration,
     connections: BTreeMap<ConnectionId, Box<Connection>>,
     /// Indexed by `ConnectionHandle`: the connection and its next timer.
     slots: Vec<(ConnectionId, Option<Instant>)>,
@@ -117,8 +121,6 @@ pub struct Transport {
     /// The connections with `has_events`.
     touched: Vec<ConnectionId>,
     events: Events,
-    /// A packet has left a response incomplete.
-    pub expects_packets: bool,
     /// Packets without a connection: retries, resets and closes.
     unpaced_packets: VecDeque<(Transmit, Vec<u8>)>,
     scheduler: Scheduler,
@@ -139,12 +141,12 @@ impl Transport {
             origin: (now, time),
             now,
             timeout: config.timeout,
+            max_deferral: config.max_deferral,
             connections: BTreeMap::new(),
             slots: Vec::new(),
             connection_count: 0,
             touched: Vec::new(),
             events: VecDeque::new(),
-            expects_packets: false,
             unpaced_packets: VecDeque::new(),
             scheduler: Scheduler::new(),
             uplink: Uplink::new(now),
@@ -156,7 +158,11 @@ impl Transport {
 
     /// Sets the time of the calls that follow.
     pub fn set_time(&mut self, now: Timestamp) {
-        self.now = self.now.max(self.origin.0 + now.saturating_sub(self.origin.1));
+        self.now = self.now.max(self.get_instant(now));
+    }
+
+    fn get_instant(&self, time: Timestamp) -> Instant {
+        self.origin.0 + time.saturating_sub(self.origin.1)
     }
 
     pub fn get_next_deadline(&self) -> Option<Timestamp> {
@@ -168,8 +174,14 @@ impl Transport {
 
     /// Returns the connection for a change, which the next `poll_event` acts on.
     fn touch_connection(&mut self, id: ConnectionId) -> Option<&mut Connection> {
-        let connection = self.connections.get_mut(&id)?;
+        let connection = self.queue_events(id)?;
         connection.flush_queue.get_or_insert(Queue::Urgent);
+        Some(connection)
+    }
+
+    /// Makes the next `poll_event` look at the connection.
+    fn queue_events(&mut self, id: ConnectionId) -> Option<&mut Connection> {
+        let connection = self.connections.get_mut(&id)?;
         if !std::mem::replace(&mut connection.has_events, true) {
             self.touched.push(id);
         }
@@ -181,7 +193,7 @@ impl Transport {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         let deadlines = [
             self.scheduler.schedule_connection(connection, self.now),
-            connection.quic.poll_timeout(),
+            connection.get_loss_deadline(self.max_deferral),
             connection.requests.get_deadline(),
             connection.get_expiry(self.timeout).map(|(time, _)| time),
         ];
@@ -262,22 +274,32 @@ impl Transport {
         &mut self,
         source: SocketAddr,
         local_ip: Option<IpAddr>,
-        bytes: BytesMut,
+        mut bytes: BytesMut,
+        arrival_time: Timestamp,
     ) {
+        self.set_time(arrival_time);
+        // No reported delay is then zero, so the peer can tell whether its quinn has subtracted it.
+        let arrived_at = self.get_instant(arrival_time) - ACKNOWLEDGEMENT_DELAY_UNIT;
+        let is_inside_batch = bytes.len() == PACKET_BYTES && is_deferrable(&bytes);
+        deferral::remove_mark(&mut bytes);
         let mut reply = Vec::new();
         self.token_clock.0.store((self.now - self.origin.0).as_secs(), Ordering::Relaxed);
-        match self.endpoint.handle(self.now, source, local_ip, None, bytes, &mut reply) {
+        match self.endpoint.handle(arrived_at, source, local_ip, None, bytes, &mut reply) {
             Some(DatagramEvent::ConnectionEvent(handle, event)) => {
                 let id = self.slots[handle.0].0;
                 let connection = self.connections.get_mut(&id);
                 let Some(connection) = connection.filter(|it| it.is_valid_source(source)) else {
                     return;
                 };
-                (connection.reply_deadline, connection.has_new_packets) = (None, true);
+                connection.reply_deadline = None;
                 connection.local_ip = connection.local_ip.or(local_ip);
                 connection.quic.handle_event(event);
-                connection.path.process_feedback(&connection.quic, &mut self.uplink, self.now);
-                self.touch_connection(id);
+                connection.process_feedback(&mut self.uplink, arrived_at);
+                // One acknowledgement after the batch's last packet is enough.
+                match is_inside_batch && connection.urgency == Urgency::Deferrable {
+                    true => self.queue_events(id),
+                    false => self.touch_connection(id),
+                };
             }
             Some(DatagramEvent::NewConnection(incoming)) => {
                 let transmit = self.handle_incoming(incoming, &mut reply);
@@ -338,8 +360,14 @@ impl Transport {
         {
             return self.close_connection(id, cause);
         }
-        connection.quic.handle_timeout(self.now);
-        connection.path.process_feedback(&connection.quic, &mut self.uplink, self.now);
+        if connection.get_loss_deadline(self.max_deferral).is_some_and(|time| time <= self.now) {
+            connection.quic.handle_timeout(self.now);
+            connection.process_feedback(&mut self.uplink, self.now);
+        }
+        if connection.path.get_probe_deadline().is_some_and(|deadline| deadline <= self.now) {
+            let ping_count = connection.path.start_probe(self.now);
+            connection.send_pings(ping_count, self.now);
+        }
         if connection.requests.get_deadline().is_some_and(|deadline| deadline <= self.now) {
             connection.expire_requests(&mut self.events, self.now);
         }
@@ -353,7 +381,6 @@ impl Transport {
             self.process_connection(id);
             if let Some(connection) = self.connections.get_mut(&id) {
                 connection.has_events = false;
-                self.expects_packets |= connection.take_expects_packets();
             }
             self.enforce_buffer_limits(id);
             self.refresh_connection(id);
@@ -378,11 +405,11 @@ impl Transport {
     }
 
     /// Frames may arrive in another order.
-    pub fn send_frame(&mut self, id: ConnectionId, queue: Queue, record: Record) {
+    pub fn send_frame(&mut self, id: ConnectionId, queue: Queue, urgency: Urgency, record: Record) {
         self.scheduler.frame_count += 1;
         let sequence_number = self.scheduler.frame_count;
         if let Some(connection) = self.touch_connection(id) {
-            connection.sender.push_frame(queue, record, sequence_number);
+            connection.sender.push_frame(queue, record, urgency, sequence_number);
         }
     }
 
@@ -420,13 +447,14 @@ impl Transport {
 
     pub fn cancel_response(&mut self, id: ConnectionId, stream: StreamId) {
         if let Some(connection) = self.touch_connection(id) {
+            connection.raise_urgency(Urgency::Waking);
             connection.sender.cancel_message(&mut connection.quic, stream);
         }
     }
 
     pub fn send_ping(&mut self, id: ConnectionId) {
         let now = self.now;
-        self.touch_connection(id).into_iter().for_each(|connection| connection.send_ping(now));
+        self.touch_connection(id).into_iter().for_each(|connection| connection.send_pings(1, now));
     }
 
     pub fn get_path_state(&self, id: ConnectionId) -> Option<PathState> {

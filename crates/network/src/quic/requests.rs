@@ -8,7 +8,7 @@ use quinn_proto::{Dir, StreamId};
 
 use super::connection::{Connection, Events, ReadEnd, read_stream};
 use super::record::{Record, RecordReader};
-use super::sender::Queue;
+use super::sender::{Queue, Urgency};
 use super::{ConnectionId, Transport, TransportEvent};
 use crate::channel::ChannelId;
 use crate::limits::*;
@@ -100,6 +100,7 @@ impl Connection {
     }
 
     fn remove_request(&mut self, stream: StreamId) -> Option<Request> {
+        self.raise_urgency(Urgency::Waking);
         self.quic.recv_stream(stream).stop(0u32.into()).ok();
         if self.sender.count_unsent_bytes(stream) > 0 {
             self.sender.cancel_message(&mut self.quic, stream);
@@ -127,6 +128,8 @@ impl Connection {
         events: &mut Events,
         now: Instant,
     ) -> (usize, bool) {
+        // The server's congestion window waits for the acknowledgement.
+        self.raise_urgency(Urgency::Waking);
         let Some(open) = self.requests.open.get_mut(&stream) else { return (0, false) };
         let (byte_count, end) = read_stream(&mut self.quic, stream, &mut open.reader, limit);
         let step_count = open.received_bytes / MIN_PROGRESS_BYTES;

@@ -5,10 +5,11 @@ use std::time::{Duration, Instant};
 
 use super::ConnectionId;
 use super::feedback::{DelaySample, Outcome};
-use crate::limits::{MAX_ACKNOWLEDGEMENT_DELAY, PACKET_BYTES, WIRE_PACKET_BYTES};
+use crate::limits::{PACKET_BYTES, WIRE_PACKET_BYTES};
 
 /// A round is evaluated after this time even if acknowledgements are missing.
 const MAX_FEEDBACK_DELAY: Duration = Duration::from_secs(1);
+const SETTLING_DELAY: Duration = Duration::from_millis(50);
 const MIN_UNWITNESSED_CONNECTIONS: usize = 6;
 /// Of every `.0` peers' bounds, the highest counts up to `.1` times the next one.
 const BURST_CONFIRMATION: (usize, f64) = (12, 1.3);
@@ -81,7 +82,7 @@ impl Round {
             has_loss: false,
             sample: None,
         });
-        self.settles_at = self.settles_at.max(sent_at + round_trip + MAX_ACKNOWLEDGEMENT_DELAY * 2);
+        self.settles_at = self.settles_at.max(sent_at + round_trip + SETTLING_DELAY);
         if byte_count >= MIN_DATA_BYTES {
             self.data_bytes += byte_count as u64;
         }
@@ -173,9 +174,7 @@ impl Round {
         let range = self.acknowledged_bytes * 40 / 100..=self.acknowledged_bytes * 95 / 100;
         let delays = self.iter_positions().filter_map(|(position, batch)| {
             let (sample, offset) = batch.sample?;
-            range
-                .contains(&(position + offset))
-                .then_some((sample.get_likely_delay(), batch.connection))
+            range.contains(&(position + offset)).then_some((sample.max_delay, batch.connection))
         });
         let connections: BTreeSet<_> = delays.clone().map(|(_, connection)| connection).collect();
         let has_witness = self.witnesses.iter().any(|witness| connections.contains(witness));
@@ -218,7 +217,7 @@ mod tests {
             round.record_sent(ConnectionId(index), Duration::ZERO, 20_000, sent_at);
             round.record_outcome(Outcome { sent_at, byte_count: 20_000, is_lost: false });
             let max_delay = Duration::from_millis(delay_ms);
-            round.record_sample(DelaySample { sent_at, max_delay, is_ambiguous: false });
+            round.record_sample(DelaySample { sent_at, max_delay });
         }
         assert!(
             (1.9e6..2e6 * BURST_CONFIRMATION.1).contains(&round.compute_rate_bound(4).unwrap())

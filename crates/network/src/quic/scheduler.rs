@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use cassowary_types::{FairBudget, Timestamp};
 
 use super::connection::Connection;
-use super::sender::Queue;
+use super::sender::{Queue, Urgency, Written};
 use super::{ConnectionId, Transport};
 use crate::limits::*;
 
@@ -258,9 +258,9 @@ impl Transport {
             let window = &connection.path.window;
             connection.pacer.rate = window.get_pacing_rate(connection.quic.min_rtt());
             let paced_count = connection.pacer.count_bytes(BULK_QUANTUM_DURATION) / PACKET_BYTES;
-            // A full batch is acknowledged at once, and costs little more than one packet.
+            // A batch wakes the peer once, so it costs little more than one packet.
             let batch_count = (window.get_bytes() as usize / PACKET_BYTES / MIN_BATCHES_PER_WINDOW)
-                .clamp(1, PACKETS_PER_ACKNOWLEDGEMENT as usize);
+                .clamp(1, MAX_PACKETS_PER_WAKEUP);
             quantum = quantum.min(paced_count.max(batch_count));
         }
         if connection.flush_queue == Some(queue) && queue != Queue::Urgent {
@@ -269,13 +269,14 @@ impl Transport {
         if connection.is_windowed(queue, now) {
             quantum = quantum.min(connection.count_window_packets(queue));
         }
-        let (byte_count, record_count) = connection.sender.write_records(
+        let Written { byte_count, record_count, urgency } = connection.sender.write_records(
             &mut connection.quic,
             queue,
             quantum * PACKET_DATA_BYTES,
         );
         if byte_count > 0 {
             connection.path.expect_acknowledgement(byte_count, now);
+            connection.raise_urgency(urgency);
         }
         if let Some(cap) = self.upload_cap.as_mut().filter(|_| queue.is_capped()) {
             cap.charge_bytes(byte_count, now);
@@ -293,23 +294,21 @@ impl Transport {
         let Turn { id, queue, packet_count, is_charged } = turn;
         let connection = self.connections.get_mut(&id)?;
         let batch_size = packet_count.min(MAX_BATCH_PACKETS);
-        let Some(transmit) = connection.quic.poll_transmit(self.now, batch_size, buffer) else {
-            connection.flush_queue = None;
+        let Some((transmit, urgency)) = connection.write_packets(batch_size, buffer, self.now)
+        else {
             self.refresh_connection(id);
             return None;
         };
-        let transmit = Transmit::from(transmit);
         let sent_count = buffer.len().div_ceil(transmit.segment_size);
-        let round = self.uplink.get_open_round(self.now);
-        round.record_sent(id, connection.quic.rtt(), buffer.len(), self.now);
-        round.bulk_bytes += if queue.is_bulk() { buffer.len() as u64 } else { 0 };
+        if urgency == Urgency::Urgent {
+            let round = self.uplink.get_open_round(self.now);
+            round.record_sent(id, connection.path.round_trip, buffer.len(), self.now);
+            round.bulk_bytes += if queue.is_bulk() { buffer.len() as u64 } else { 0 };
+        }
         let header_bytes = sent_count * (WIRE_PACKET_BYTES - PACKET_BYTES);
         self.uplink.pacer.charge_bytes(buffer.len() + header_bytes, self.now);
         if connection.is_windowed(queue, self.now) {
             connection.pacer.charge_bytes(buffer.len(), self.now);
-        }
-        if connection.is_admitted && connection.path.unacknowledged_since.is_some() {
-            connection.path.record_sent(sent_count, self.now);
         }
         // quinn's acknowledgements name a packet only by its send time, which must identify the batch.
         self.now += Duration::from_nanos(1);

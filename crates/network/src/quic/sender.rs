@@ -50,7 +50,25 @@ impl From<TrafficClass> for Queue {
     }
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Urgency {
+    /// The peer reads the packet when it next wakes.
+    Deferrable,
+    /// The packet wakes the peer. It may be a bare acknowledgement.
+    Waking,
+    /// The packet wakes the peer, whose acknowledgement is due after one round trip.
+    Urgent,
+}
+
+/// What `Sender::write_records` has handed to quinn.
+pub struct Written {
+    pub byte_count: usize,
+    pub record_count: usize,
+    pub urgency: Urgency,
+}
+
 struct Outgoing {
+    urgency: Urgency,
     /// A frame gets its stream when its turn comes.
     stream: Option<StreamId>,
     /// The order of a frame among those of all connections, or of a message in its queue.
@@ -125,8 +143,14 @@ impl Sender {
         self.frame_bytes
     }
 
-    pub fn push_frame(&mut self, queue: Queue, record: Record, sequence_number: u64) {
-        let frame = Outgoing { stream: None, sequence_number, chunks: record.encode() };
+    pub fn push_frame(
+        &mut self,
+        queue: Queue,
+        record: Record,
+        urgency: Urgency,
+        sequence_number: u64,
+    ) {
+        let frame = Outgoing { urgency, stream: None, sequence_number, chunks: record.encode() };
         self.frame_bytes += frame.count_bytes() + RECORD_OVERHEAD_BYTES;
         self.queues[queue as usize].frames.push_back(frame);
     }
@@ -134,7 +158,12 @@ impl Sender {
     pub fn push_message(&mut self, queue: Queue, stream: StreamId, record: Record) {
         let sequence_number =
             if record.body.len() > SHORT_MESSAGE_BYTES { stream.index() + 1 } else { 0 };
-        let message = Outgoing { stream: Some(stream), sequence_number, chunks: record.encode() };
+        let message = Outgoing {
+            urgency: Urgency::Urgent,
+            stream: Some(stream),
+            sequence_number,
+            chunks: record.encode(),
+        };
         self.queues[queue as usize].insert_message(message);
     }
 
@@ -195,19 +224,21 @@ impl Sender {
         !records.messages.is_empty() || self.has_frame(records)
     }
 
-    /// Hands `quic` about `quantum` bytes of `queue`. Returns the bytes and the records written.
+    /// Hands `quic` about `quantum` bytes of `queue`.
     pub fn write_records(
         &mut self,
         quic: &mut Connection,
         queue: Queue,
         quantum: usize,
-    ) -> (usize, usize) {
-        let (mut byte_count, mut record_count) = (0, 0);
+    ) -> Written {
+        let (mut byte_count, mut record_count, mut urgency) = (0, 0, Urgency::Deferrable);
         while byte_count < quantum && self.has_data(queue) {
             let has_frame = self.has_frame(&self.queues[queue as usize]);
             let records = &mut self.queues[queue as usize];
             records.is_frame_turn =
                 has_frame && (!records.is_frame_turn || records.messages.is_empty());
+            let next = if records.is_frame_turn { &records.frames } else { &records.messages };
+            urgency = urgency.max(next[0].urgency);
             let limit = quantum - byte_count;
             byte_count += match records.is_frame_turn {
                 true => self.write_frame(quic, queue, limit, quantum),
@@ -216,7 +247,7 @@ impl Sender {
             .unwrap_or(0);
             record_count += 1;
         }
-        (byte_count, record_count)
+        Written { byte_count, record_count, urgency }
     }
 
     /// Exceeds `limit` by up to `slack` if that completes the frame, since a part is of no use.

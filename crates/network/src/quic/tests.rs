@@ -33,6 +33,7 @@ impl Star {
             crypto: Crypto::Null,
             is_listening: true,
             timeout: TIMEOUT,
+            max_deferral: MAX_DEFERRAL,
             upload_mbit_s: None,
             download_mbit_s: None,
             seed: self.transports.len() as u64,
@@ -75,7 +76,7 @@ impl Star {
                     for bytes in buffer.chunks(transmit.segment_size) {
                         let receiver =
                             &mut self.transports[usize::from(transmit.destination.port()) - 1];
-                        receiver.handle_datagram(get_address(index), None, bytes.into());
+                        receiver.handle_datagram(get_address(index), None, bytes.into(), self.now);
                     }
                 }
             }
@@ -120,7 +121,7 @@ fn burst_beyond_the_stream_limit_arrives_whole() {
     let [client_id, _] = star.connect_client();
     let lengths = (0..20 * MAX_FRAME_STREAMS as usize).chain([MAX_RECORD_BYTES]);
     for (length, queue) in lengths.clone().rev().zip(Queue::ALL.into_iter().rev().cycle()) {
-        star.transports[1].send_frame(client_id, queue, create_record(length));
+        star.transports[1].send_frame(client_id, queue, Urgency::Urgent, create_record(length));
     }
     star.exchange_packets(Duration::from_millis(200));
     let mut records: Vec<_> = (star.events[0].drain(..))
@@ -199,7 +200,7 @@ fn handshakes_from_forged_addresses_hold_limited_state() {
         client.poll_transmit(Timestamp::ZERO, &mut packet).unwrap();
         client.close_all_connections();
         client.unpaced_packets.clear();
-        star.transports[0].handle_datagram(get_address(1), None, packet[..].into());
+        star.transports[0].handle_datagram(get_address(1), None, packet[..].into(), star.now);
     }
     assert_eq!(star.count_handshakes(), MAX_UNVALIDATED_HANDSHAKES);
     star.connect_client();

@@ -173,7 +173,7 @@ mod tests {
             round.record_sent(ConnectionId(index), Duration::ZERO, 5000, sent_at);
             round.record_outcome(Outcome { sent_at, byte_count: 5000, is_lost: false });
             let max_delay = Duration::from_millis(index * 10);
-            round.record_sample(DelaySample { sent_at, max_delay, is_ambiguous: false });
+            round.record_sample(DelaySample { sent_at, max_delay });
         }
         uplink.evaluate_round(&round, 10e6, now);
         (0..100).for_each(|_| uplink.evaluate_round(&round, 1e5, now));

@@ -101,7 +101,7 @@ impl Window {
 
     pub fn record_sample(&mut self, sample: &DelaySample, min_round_trip: Duration, now: Instant) {
         if now >= self.round.started_at + min_round_trip / 2 {
-            self.round.min_delay = self.round.min_delay.min(sample.get_likely_delay());
+            self.round.min_delay = self.round.min_delay.min(sample.max_delay);
             if sample.sent_at >= self.round.started_at {
                 let round = std::mem::replace(&mut self.round, Round::new(now));
                 // The round after a decrease still shows the earlier window.

@@ -34,7 +34,7 @@ use self::repair::Repair;
 use self::stripes::{Forest, Transfers};
 pub use self::stripes::{Route, RouteUpdate, ShardSet};
 use self::wire::{ContentId, FRAME_KINDS, TopicMask, get_topic_mask, get_traffic_class};
-pub use self::wire::{Frame, compute_content_id};
+pub use self::wire::{Frame, compute_content_id, is_deferrable};
 use crate::limits::*;
 use crate::waiting::{Unpublished, Unvalidated};
 

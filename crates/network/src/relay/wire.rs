@@ -48,6 +48,7 @@ pub const FRAME_KINDS: [(&str, TrafficClass); 12] = [
 /// Is followed by the first two bytes of another frame, and by the rest in a zstd frame.
 const COMPRESSED_KIND: u8 = 2;
 const MESSAGES_KIND: u8 = 3;
+const ANNOUNCE_KIND: u8 = 4;
 /// A shorter frame fits in one packet.
 const MIN_COMPRESSED_BYTES: usize = 1150;
 const COMPRESSION_LEVEL: i32 = 1;
@@ -84,6 +85,18 @@ pub fn get_traffic_class(frame: &[u8]) -> TrafficClass {
         [MESSAGES_KIND, topic, ..] if urgent_topics.contains(topic) => TrafficClass::Urgent,
         [kind, ..] => FRAME_KINDS.get(usize::from(*kind)).map_or(TrafficClass::Vote, |it| it.1),
         [] => TrafficClass::Vote,
+    }
+}
+
+/// Returns whether an encoded frame need not wake its receiver, which reads it within a 40th of a slot.
+/// The first of several messages is the most urgent.
+pub fn is_deferrable(frame: &[u8]) -> bool {
+    match frame {
+        [COMPRESSED_KIND, inner @ ..] => is_deferrable(inner),
+        [MESSAGES_KIND, topic, ..] => {
+            usize::from(*topic) < MAX_SUBNET_COUNT || *topic == get_topic_index(Topic::Aggregate)
+        }
+        _ => frame.first() == Some(&ANNOUNCE_KIND),
     }
 }
 

@@ -26,7 +26,7 @@ struct Firewall {
 }
 
 impl DatagramHook for Firewall {
-    fn push_datagram(&mut self, datagram: Datagram, _: Duration) {
+    fn push_datagram(&mut self, datagram: Datagram) {
         if self.blocked.get(&datagram.address).is_none_or(|it| !it.contains(&datagram.direction)) {
             self.passed.push_back(datagram);
         }

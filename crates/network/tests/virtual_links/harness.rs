@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use cassowary_links::{AccessLink, Delivery, Topology, VirtualLinks};
-use cassowary_network::{ChannelId, CoreConfig, Crypto, NetworkCore, derive_peer_id};
+use cassowary_network::{
+    ChannelId, CoreConfig, Crypto, NetworkCore, derive_peer_id, is_deferrable,
+};
 use cassowary_types::p2p::*;
 use cassowary_types::{Root, Timestamp};
 use sha2::{Digest, Sha256};
@@ -202,8 +204,8 @@ impl TestNetwork {
             Packet::Udp { port, .. } if port != node.port => {}
             Packet::Udp { source_port, bytes, .. } => {
                 let source = SocketAddr::new(get_address(source).ip(), source_port);
+                node.deadline = if is_deferrable(&bytes) { node.deadline } else { now };
                 node.core.handle_datagram(source, None, bytes, now);
-                node.deadline = now;
             }
             Packet::TcpSegment(number) => {
                 self.links.send(now, destination, source, 24, Packet::TcpAcknowledgement(number));

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use cassowary_links::{LinkEndpoint, Path};
-use cassowary_network::{Datagram, DatagramHook, Direction};
+use cassowary_network::{Datagram, DatagramHook, Direction, is_deferrable};
 use cassowary_types::Timestamp;
 
 use super::plan::{Plan, ProcessPlan};
@@ -33,7 +33,8 @@ pub fn resolve_hosts(hosts: &[String]) -> anyhow::Result<HostIndices> {
 struct Peer {
     index: usize,
     path: Path,
-    /// A sender applies the path, unless it emulates nothing or cannot recognize its receiver.
+    /// The peer emulates its link and recognizes this process. It then applies the path to what it
+    /// receives, where a deferrable datagram needs no timer.
     applies_path: bool,
 }
 
@@ -88,10 +89,10 @@ impl EmulatedLinks {
     fn find_path(&self, datagram: &Datagram, now: Timestamp) -> Option<Path> {
         let Some(peer) = self.find_peer(datagram.address) else { return Some(Path::default()) };
         let (sender, receiver, path) = match datagram.direction {
-            Direction::Outbound => (self.own_index, peer.index, peer.path),
-            Direction::Inbound if peer.applies_path => {
-                (peer.index, self.own_index, Path::default())
+            Direction::Outbound if peer.applies_path => {
+                (self.own_index, peer.index, Path::default())
             }
+            Direction::Outbound => (self.own_index, peer.index, peer.path),
             Direction::Inbound => (peer.index, self.own_index, peer.path),
         };
         let mut partitions = self.partitions.iter().filter(|(times, _)| times.contains(&now));
@@ -100,7 +101,8 @@ impl EmulatedLinks {
 }
 
 impl DatagramHook for EmulatedLinks {
-    fn push_datagram(&mut self, datagram: Datagram, now: Timestamp) {
+    fn push_datagram(&mut self, datagram: Datagram) {
+        let now = datagram.time;
         let Some(path) = self.find_path(&datagram, now) else { return };
         match datagram.direction {
             Direction::Outbound => self.endpoint.send(now, path, datagram.bytes.len(), datagram),
@@ -109,11 +111,14 @@ impl DatagramHook for EmulatedLinks {
     }
 
     fn poll_datagram(&mut self, now: Timestamp) -> Option<Datagram> {
-        self.endpoint.poll_datagram(now + RESOLUTION / 2)
+        let (time, datagram) = self.endpoint.poll_datagram(now + RESOLUTION / 2)?;
+        Some(Datagram { time, ..datagram })
     }
 
     fn get_next_deadline(&self) -> Option<Timestamp> {
-        let time = self.endpoint.get_deadline()? + RESOLUTION / 2;
+        let is_urgent =
+            |it: &Datagram| !is_deferrable(&it.bytes) || it.direction == Direction::Outbound;
+        let time = self.endpoint.get_deadline(is_urgent)? + RESOLUTION / 2;
         Some(time - Duration::from_nanos((time.as_nanos() % RESOLUTION.as_nanos()) as u64))
     }
 }
@@ -154,11 +159,14 @@ mod tests {
                 resolve_hosts(&plan.hosts).unwrap(),
                 partitions.collect(),
             );
-            links.push_datagram(
-                Datagram { direction, address, local_ip: None, bytes: Default::default() },
-                now,
-            );
-            now = links.endpoint.get_deadline()?;
+            links.push_datagram(Datagram {
+                direction,
+                address,
+                local_ip: None,
+                bytes: Default::default(),
+                time: now,
+            });
+            now = links.endpoint.get_deadline(|_| true)?;
             assert!(links.get_next_deadline()?.abs_diff(now) <= RESOLUTION / 2);
             assert!(links.poll_datagram(now).is_some());
         }

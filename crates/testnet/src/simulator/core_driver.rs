@@ -92,8 +92,8 @@ impl CoreDriver {
     }
 
     pub fn handle_datagram(&mut self, sender: HostIndex, bytes: BytesMut, now: Timestamp) {
+        self.has_input |= !cassowary_network::is_deferrable(&bytes);
         self.core.handle_datagram(get_address(sender), None, bytes, now);
-        self.has_input = true;
     }
 
     pub fn run_command(

@@ -169,8 +169,13 @@ impl<App: Workload> RelayNode<App> {
             if now >= end_time {
                 return Ok(());
             }
+            let mut is_awake = now >= *deadline;
             while let Some((_, sender, datagram)) = downlink.pop_front_if(|it| it.0 <= now) {
+                is_awake |= !cassowary_network::is_deferrable(&datagram);
                 core.handle_datagram(get_address(sender), None, datagram, now);
+            }
+            if !is_awake {
+                continue;
             }
             core.run_timers(now);
             while application.run_step(core, now)? {
