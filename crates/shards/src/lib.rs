@@ -7,6 +7,8 @@
 #![cfg_attr(not(test), deny(clippy::arithmetic_side_effects, clippy::indexing_slicing))]
 
 mod cipher;
+#[cfg(feature = "testing")]
+mod inconsistent;
 mod layout;
 mod plain;
 mod sealed;
@@ -18,6 +20,8 @@ use cassowary_types::p2p::Topic;
 use cassowary_types::{Decode, Encode, PayloadHeader, Root, SignedPayloadSeal};
 
 pub use self::cipher::{decrypt_envelope, encrypt_envelope};
+#[cfg(feature = "testing")]
+pub use self::inconsistent::split_with_wrong_parity;
 pub use self::layout::{
     DATA_STRIPE_COUNT, Layout, MAX_PARITY_STRIPE_COUNT, MAX_SHARD_BYTES, MAX_SHARD_COUNT,
     STRIPE_COUNT,

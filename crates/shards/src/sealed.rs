@@ -11,8 +11,8 @@ fn get_depth(layout: Layout) -> usize {
     layout.get_shard_count().next_power_of_two().ilog2() as usize
 }
 
-/// Returns the padded `ciphertext` followed by its parity, and the tree of those shards.
-fn add_parity(layout: Layout, ciphertext: &[u8]) -> Option<(Vec<u8>, MerkleTree)> {
+/// Returns the padded `ciphertext` followed by its parity.
+pub fn add_parity(layout: Layout, ciphertext: &[u8]) -> Option<Vec<u8>> {
     let Layout { data_count, shard_bytes, .. } = layout;
     let mut bytes = Vec::with_capacity(layout.get_byte_count());
     bytes.extend_from_slice(ciphertext);
@@ -21,21 +21,29 @@ fn add_parity(layout: Layout, ciphertext: &[u8]) -> Option<(Vec<u8>, MerkleTree)
         let parity = reed_solomon_simd::encode(data_count, parity_count, bytes.chunks(shard_bytes));
         parity.ok()?.iter().for_each(|shard| bytes.extend_from_slice(shard));
     }
-    let leaves = Vec::from_iter(bytes.chunks(shard_bytes).map(|data| hash_parts(&[data])));
-    Some((bytes, MerkleTree::new(&leaves, get_depth(layout))))
+    Some(bytes)
+}
+
+fn build_tree(layout: Layout, bytes: &[u8]) -> MerkleTree {
+    let leaves = Vec::from_iter(bytes.chunks(layout.shard_bytes).map(|data| hash_parts(&[data])));
+    MerkleTree::new(&leaves, get_depth(layout))
+}
+
+/// Returns the shard root and the shards of a result of `add_parity`.
+pub fn encode_shards(layout: Layout, bytes: &[u8]) -> (Root, Vec<Vec<u8>>) {
+    let (tree, shards) = (build_tree(layout, bytes), bytes.chunks(layout.shard_bytes).enumerate());
+    (tree.get_root(), shards.map(|(index, data)| encode_shard(&tree, index, data)).collect())
 }
 
 /// Returns `PayloadSeal::shard_root`, or `None` if `ciphertext` is empty or a parameter exceeds its
 /// limit.
 pub fn compute_shard_root(ciphertext: &[u8], parity_stripe_count: u64) -> Option<Root> {
     let layout = Layout::for_ciphertext(ciphertext.len() as u64, parity_stripe_count)?;
-    Some(add_parity(layout, ciphertext)?.1.get_root())
+    Some(build_tree(layout, &add_parity(layout, ciphertext)?).get_root())
 }
 
 pub fn split_ciphertext(layout: Layout, ciphertext: &[u8]) -> Option<(Root, Vec<Vec<u8>>)> {
-    let (bytes, tree) = add_parity(layout, ciphertext)?;
-    let shards = bytes.chunks(layout.shard_bytes).enumerate();
-    Some((tree.get_root(), shards.map(|(index, data)| encode_shard(&tree, index, data)).collect()))
+    Some(encode_shards(layout, &add_parity(layout, ciphertext)?))
 }
 
 pub fn verify_shard(seal: &SignedPayloadSeal, layout: Layout, index: usize, shard: &[u8]) -> bool {

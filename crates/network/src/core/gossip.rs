@@ -27,17 +27,15 @@ impl NetworkCore {
         self.relay.publish_message(topic, body, self.now);
     }
 
-    /// Sends a message to `peer` alone, as a validator that equivocates does.
+    /// Sends `frame` to `peer` alone, as a validator or a builder that equivocates does.
     #[cfg(feature = "testing")]
-    pub fn push_message(
+    pub fn push_frame(
         &mut self,
         peer: PeerId,
-        topic: Topic,
-        body: Bytes,
+        frame: &crate::relay::Frame,
         now: cassowary_types::Timestamp,
     ) {
         self.set_time(now);
-        let frame = crate::relay::Frame::Messages(vec![(topic, body)]);
         self.send_relay_frame(peer, TrafficClass::Urgent, frame.encode());
     }
 

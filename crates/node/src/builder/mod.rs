@@ -284,8 +284,8 @@ impl Builder {
         let bytes = envelope.len() - ENVELOPE_PREFIX_BYTES;
         let decision = async {
             sleep_until(reveal_time).await;
-            let time = read_system_time();
-            self.policy.observe_decision(RevealDecision { slot, block_root, plan, time });
+            let (envelope, time) = (envelope.clone(), read_system_time());
+            self.policy.observe_decision(RevealDecision { slot, block_root, plan, envelope, time });
         }
         .shared();
         let submissions = self.nodes.iter().map(async |node| {

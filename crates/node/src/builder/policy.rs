@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use cassowary_types::constants::MAX_PAYLOAD_BYTES;
 use cassowary_types::hash::hash_parts;
 use cassowary_types::{Gwei, Root, Slot, Timestamp};
@@ -50,11 +51,13 @@ pub struct PayloadPlan {
 }
 
 /// What the builder does with the payload of a block that contains its bid.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RevealDecision {
     pub slot: Slot,
     pub block_root: Root,
     pub plan: PayloadPlan,
+    /// The signed envelope in SSZ.
+    pub envelope: Bytes,
     /// When the builder began to send the key or the envelope, or decided to withhold it.
     pub time: Timestamp,
 }

@@ -2,6 +2,7 @@
 //! history is compared with the generated chain.
 
 mod block_tree;
+mod builders;
 mod chain;
 mod convergence;
 mod duties;
@@ -156,6 +157,7 @@ pub fn check_run(run: &Run) -> Report {
         duties::check_vote_times,
         joins::check_joins,
         relays::check_relays,
+        builders::check_builders,
         chain::measure_chain,
         latency::measure_latency,
         series::measure_series,

@@ -3,6 +3,8 @@
 use cassowary_types::{BeaconBlock, Checkpoint, Epoch, Head, Root, Slot, TreeHash, iter_set_bits};
 use serde::{Deserialize, Serialize};
 
+use crate::hostile::builder::BuilderBehaviour;
+
 /// The first eight bytes of a hash. Records are compared by it where the root is not needed.
 pub type Tag = u64;
 
@@ -78,6 +80,10 @@ pub enum Observation {
     Traffic {
         byte_count: u64,
     },
+    /// The ciphertexts that the node has decrypted to something other than the payload.
+    InvalidSeals {
+        count: u64,
+    },
     Ban {
         peer_id: String,
         reason: String,
@@ -102,6 +108,13 @@ pub enum Observation {
         target_peer_id: Option<String>,
     },
     Vote(VoteSample),
+    /// A hostile builder misuses the seal of this block.
+    BuilderAttack {
+        root: Root,
+        behaviour: BuilderBehaviour,
+    },
+    /// A node has relayed a further seal of this block to a hostile builder.
+    SealRelayed(Root),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,4 +1,4 @@
-//! A builder process of a test network, which reveals on time, late or never.
+//! A builder process of a test network, which reveals on time, late or never, or misuses seals.
 
 use std::path::Path;
 use std::time::Duration;
@@ -8,14 +8,20 @@ use cassowary_node::builder::{
     BuilderKey, BuilderPolicy, LogNormalPolicy, PayloadPlan, RevealDecision, RevealMode,
     run_builder,
 };
-use cassowary_types::{NetworkConfig, Slot};
+use cassowary_types::{Decode, NetworkConfig, Slot};
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
+use tokio::sync::mpsc;
 
 use super::layout::Layout;
 use super::observations::ObservationLog;
 use super::scenario::PayloadLoad;
 use crate::checker::record::{Observation, PayloadSample, RevealTiming};
+use crate::hostile::builder::{Attack, BuilderBehaviour, run_builder_peer};
+
+/// Proposers would exclude a builder that missed payloads more often.
+const ATTACK_INTERVAL_SLOTS: u64 = 3;
+const MAX_QUEUED_ATTACKS: usize = 16;
 
 struct ScenarioPolicy {
     sizes: LogNormalPolicy,
@@ -24,11 +30,24 @@ struct ScenarioPolicy {
     seed: u64,
     slot_duration: Duration,
     log: ObservationLog,
+    behaviours: Vec<BuilderBehaviour>,
+    attacks: mpsc::Sender<Attack>,
 }
 
 impl ScenarioPolicy {
-    /// Returns the timing of `slot`, which all builders share, and the offset in twelfths.
+    fn find_behaviour(&self, slot: Slot) -> Option<BuilderBehaviour> {
+        let index = (slot / ATTACK_INTERVAL_SLOTS).checked_rem(self.behaviours.len() as u64)?;
+        slot.is_multiple_of(ATTACK_INTERVAL_SLOTS).then(|| self.behaviours[index as usize])
+    }
+
+    /// Returns the timing of `slot`, which all honest builders share, and the offset in twelfths.
     fn draw_timing(&self, slot: Slot) -> (RevealTiming, Option<f64>) {
+        // The builder's own peer sends the messages of an attack.
+        match self.find_behaviour(slot).map(BuilderBehaviour::withholds_payload) {
+            Some(true) => return (RevealTiming::Withheld, None),
+            Some(false) => return (RevealTiming::Late, None),
+            None => {}
+        }
         let mut random = Xoshiro256PlusPlus::seed_from_u64(self.seed.rotate_left(32) ^ slot);
         let draw: f64 = random.random();
         let mut draw_twelfths = |[first, last]: [f64; 2]| Some(random.random_range(first..=last));
@@ -53,6 +72,7 @@ impl BuilderPolicy for ScenarioPolicy {
         let reveal_mode = match [self.load.sealed_share, self.load.plain_share]
             .map(|share| random.random_bool(share))
         {
+            _ if self.find_behaviour(slot).is_some() => RevealMode::Plain,
             [true, _] => RevealMode::Sealed,
             [false, false] => RevealMode::Unsealed,
             [false, true] => RevealMode::Plain,
@@ -74,6 +94,12 @@ impl BuilderPolicy for ScenarioPolicy {
         let observation =
             Observation::Reveal { root, slot, timing: self.draw_timing(slot).0, payload };
         self.log.append_at(decision.time, observation);
+        if let Some(behaviour) = self.find_behaviour(slot)
+            && let Ok(envelope) = Decode::from_ssz_bytes(&decision.envelope)
+            && self.attacks.try_send(Attack { behaviour, envelope }).is_ok()
+        {
+            self.log.append(Observation::BuilderAttack { root, behaviour });
+        }
     }
 }
 
@@ -95,7 +121,12 @@ pub async fn run_scenario_builder(directory: &Path, name: &str) -> anyhow::Resul
     if plan.get_class(process).withholds_all_payloads {
         (load.withheld_share, min_bid_value) = (1.0, u64::MAX);
     }
+    let behaviours = plan.get_class(process).builder_behaviours.clone();
+    let (is_hostile, (attacks, receiver)) =
+        (!behaviours.is_empty(), mpsc::channel(MAX_QUEUED_ATTACKS));
     let policy = ScenarioPolicy {
+        behaviours,
+        attacks,
         sizes: LogNormalPolicy {
             seed: plan.scenario.seed.rotate_left(8) ^ key.builder_index,
             median_bytes: load.median_bytes,
@@ -104,10 +135,24 @@ pub async fn run_scenario_builder(directory: &Path, name: &str) -> anyhow::Resul
             reveal_mode: RevealMode::Sealed,
         },
         load,
-        min_bid_value,
+        min_bid_value: if is_hostile { u64::MAX } else { min_bid_value },
         seed: plan.scenario.seed,
         slot_duration: config.get_slot_duration(),
         log: ObservationLog::open(&layout.get_observation_file(process))?,
     };
-    match run_builder(config, key, clients, policy).await {}
+    let builder = run_builder(config.clone(), key.clone(), clients, policy);
+    let peer = async {
+        let log = ObservationLog::open(&layout.get_observation_file(process))?;
+        let boot_nodes = plan.iter_boot_nodes(process).map(|node| plan.get_address(node).parse());
+        let addresses =
+            (&plan.hosts[process.host_index][..], boot_nodes.collect::<Result<_, _>>()?);
+        run_builder_peer(&config, &key.secret_key, addresses, receiver, |seal| {
+            log.append(Observation::SealRelayed(seal.beacon_block_root))
+        })
+        .await
+    };
+    tokio::select! {
+        never = builder => match never {},
+        result = peer, if is_hostile => match result? {},
+    }
 }

@@ -225,6 +225,7 @@ impl Recorder {
             if is_due(scenario.recording.usage_interval_slots) {
                 self.record_peers(&mut banned_peers).await;
                 self.record_traffic().await;
+                self.record_invalid_seals().await;
             }
         }
     }
@@ -322,6 +323,15 @@ impl Recorder {
                 self.read_counter("cassowary_network_received_bytes_total").await
         {
             self.sink.record(Observation::Traffic { byte_count }).await;
+        }
+    }
+
+    async fn record_invalid_seals(&self) {
+        if self.plan.scenario.classes.iter().any(|class| !class.builder_behaviours.is_empty())
+            && let Some(count) =
+                self.read_counter("cassowary_seals_total{outcome=\"invalid\"}").await
+        {
+            self.sink.record(Observation::InvalidSeals { count }).await;
         }
     }
 

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
+use cassowary_network::relay::Frame;
 use cassowary_network::{ChannelId, CoreConfig, NetworkCore, derive_peer_id};
 use cassowary_types::Timestamp;
 use cassowary_types::p2p::*;
@@ -142,7 +143,9 @@ impl CoreDriver {
                 NetworkCommand::Publish { topic, body },
                 now,
             ),
-            Some(Some(peer)) => self.core.push_message(*peer, topic, body, now),
+            Some(Some(peer)) => {
+                self.core.push_frame(*peer, &Frame::Messages(vec![(topic, body)]), now)
+            }
             Some(None) => {}
         }
         self.has_input = true;

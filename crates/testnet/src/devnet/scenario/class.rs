@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::link::LinkSetting;
 use super::load::LightClientLoad;
+use crate::hostile::builder::BuilderBehaviour;
 use crate::hostile::history::Behaviour;
 use crate::hostile::live::Flood;
 use crate::hostile::relay::RelayBehaviour;
@@ -39,6 +40,8 @@ pub struct NodeClass {
     pub duplicates_keys_of: Option<String>,
     /// Whether a builder bids the maximum value and never reveals.
     pub withholds_all_payloads: bool,
+    /// A builder with these bids the maximum value, and applies the next one in every third slot.
+    pub builder_behaviours: Vec<BuilderBehaviour>,
     /// Whether a node starts with the history, or a joiner backfills it.
     pub has_history: bool,
     /// Run slots over which the members start. Zero starts them before the run, or a joiner with it.
@@ -88,6 +91,7 @@ impl NodeClass {
             stake_exponent: 0.8,
             duplicates_keys_of: None,
             withholds_all_payloads: false,
+            builder_behaviours: Vec::new(),
             has_history: true,
             start_slots: [0, 0],
             checkpoint_spread_epochs: 0,
@@ -169,6 +173,10 @@ impl NodeClass {
         ensure!(
             !self.withholds_all_payloads || self.role == Role::Builder,
             "withholds_all_payloads needs the role builder"
+        );
+        ensure!(
+            self.builder_behaviours.is_empty() || self.role == Role::Builder,
+            "builder_behaviours needs the role builder"
         );
         ensure!(!self.behaviours.is_empty(), "behaviours is empty");
         let [first_slot, last_slot] = self.start_slots;
