@@ -65,6 +65,11 @@ impl MessageCache {
         self.messages.get_mut(&id)
     }
 
+    /// Returns false for an unknown message, and for a vote that is known only as a contribution.
+    pub fn is_flooded(&self, id: ContentId) -> bool {
+        self.get(id).is_some_and(|message| message.is_accepted || !message.senders.is_empty())
+    }
+
     pub fn get_byte_count(&self) -> usize {
         self.byte_count
     }
@@ -78,7 +83,7 @@ impl MessageCache {
         }
     }
 
-    /// Remembers a message that awaits its verdict.
+    /// Remembers a message that awaits its verdict, or a contribution.
     pub fn insert_unvalidated(
         &mut self,
         id: ContentId,

@@ -289,13 +289,15 @@ impl Relay {
     }
 
     /// Returns whether `vote` is a sum of forwarded contributions, not all of which have been
-    /// flooded. The validator ignores such a vote, since it has its seats.
+    /// flooded. Such a vote is valid, and the validator already has its seats.
     pub(super) fn is_sum_of_contributions(&self, vote: &SeatVote) -> bool {
         self.collection.rounds.get(&vote.subject).is_some_and(|round| {
             let parts =
                 round.contributions.iter().filter(|it| it.receiver.is_some()).map(|it| &it.vote);
             let parts = parts.filter(|part| part.seats.is_subset(&vote.seats));
+            let seat_count: usize = parts.clone().map(|part| part.seats.count_members()).sum();
             !vote.seats.is_subset(&round.flooded_seats)
+                && seat_count >= vote.seats.count_members()
                 && merge_votes(parts, self.config.signature_scheme).as_ref() == Some(vote)
         })
     }

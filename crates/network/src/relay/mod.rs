@@ -252,8 +252,10 @@ impl Relay {
             return self.publish_payload(topic, &body, now);
         }
         // The cache holds a vote that arrived in a flood and was ignored.
+        let id = compute_content_id(topic, &body);
         match SeatVote::decode(topic, &body) {
-            Some(vote) if self.messages.get(compute_content_id(topic, &body)).is_none() => {
+            Some(vote) if !self.messages.is_flooded(id) => {
+                self.messages.insert_unvalidated(id, topic, now);
                 self.add_contribution(vote, None, now)
             }
             _ => self.flood_message(topic, body, now),
@@ -315,9 +317,12 @@ impl Relay {
             // A payload's shards have been forwarded already.
             _ if matches!(topic, Topic::Payload | Topic::SealedPayload) => {}
             (Verdict::Accept, _, None) => self.accept_message(topic, candidate, now),
-            (Verdict::Accept, Some(vote), sender) => self.add_contribution(vote, sender, now),
-            (Verdict::Ignore, Some(vote), None) if self.is_sum_of_contributions(&vote) => {
-                self.accept_message(topic, candidate, now)
+            (Verdict::Accept, Some(vote), sender) => {
+                let is_flooded = self.messages.is_flooded(candidate.id);
+                self.add_contribution(vote, sender, now);
+                if is_flooded {
+                    self.accept_message(topic, candidate, now);
+                }
             }
             _ => {}
         }
@@ -354,9 +359,11 @@ impl Relay {
                 }
             }
             Frame::Contribution(topic, body) => {
-                if self.admit_message(peer, topic, &body) {
+                let id = compute_content_id(topic, &body);
+                if self.messages.get(id).is_none() && self.admit_message(peer, topic, &body) {
+                    self.messages.insert_unvalidated(id, topic, now);
                     let candidate =
-                        Candidate::new(0, Class::Immediate, Bytes::copy_from_slice(&body));
+                        Candidate::new(id, Class::Immediate, Bytes::copy_from_slice(&body));
                     let candidate = Candidate { contributor: Some(index), ..candidate };
                     self.queue_delivery(peer, topic, candidate.body.clone(), candidate, now);
                 }
@@ -402,6 +409,14 @@ impl Relay {
         let (mut delivered, mut new_count, total_count) = (0, 0, messages.len() as u64);
         for (topic, body) in messages {
             let (mask, id) = (get_topic_mask(topic), compute_content_id(topic, &body));
+            if !self.messages.is_flooded(id)
+                && let Some(vote) = SeatVote::decode(topic, &body)
+                && self.is_sum_of_contributions(&vote)
+            {
+                self.messages.insert_unvalidated(id, topic, now).senders.push(index);
+                let (class, body) = (self.select_vote_class(&vote), Bytes::copy_from_slice(&body));
+                self.accept_message(topic, Candidate::new(id, class, body), now);
+            }
             if let Some(message) = self.messages.get_mut(id) {
                 if !message.senders.contains(&index) {
                     message.senders.push(index);

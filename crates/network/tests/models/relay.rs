@@ -39,10 +39,9 @@ pub struct Record {
     pub aggregate_count: usize,
     /// Received PTC votes and sync votes.
     pub seat_vote_count: usize,
-    /// The topic of each imported message that the node had imported before. A seat vote may
-    /// arrive once as a contribution and once flooded, since an aggregate of one vote equals it.
+    /// The topic of each imported message that the node had imported before.
     pub duplicate_topics: Vec<Topic>,
-    imported_messages: HashSet<(Topic, Bytes, bool)>,
+    imported_messages: HashSet<(Topic, Bytes)>,
     pub received_bytes: usize,
     /// From other hosts, without acknowledgements.
     pub received_packets: usize,
@@ -254,13 +253,6 @@ impl Model {
 
     fn run_node(&mut self, index: usize, input: Input) {
         let now = self.now;
-        let is_contribution = match &input {
-            Input::Frame(_, frame) => {
-                matches!(Frame::decode(frame.clone()), Some(Frame::Contribution(..)))
-            }
-            Input::Publish(topic, _) => matches!(topic, Topic::PtcVote | Topic::SyncVote),
-            Input::Timer => false,
-        };
         match input {
             Input::Frame(sender, frame) => {
                 let is_remote = !self.is_colocated(index, sender);
@@ -274,7 +266,7 @@ impl Model {
             }
             Input::Publish(topic, body) => {
                 self.nodes[index].relay.publish_message(topic, body.clone(), now);
-                self.import_message(index, topic, &body, is_contribution);
+                self.import_message(index, topic, &body);
             }
             Input::Timer => {}
         }
@@ -297,7 +289,7 @@ impl Model {
                     let NetworkEvent::Gossip { id, topic, body, .. } = event else {
                         unreachable!()
                     };
-                    let verdict = self.import_message(index, topic, &body, is_contribution);
+                    let verdict = self.import_message(index, topic, &body);
                     self.nodes[index].relay.apply_verdict(id, verdict, now);
                 }
             }
@@ -309,18 +301,10 @@ impl Model {
         }
     }
 
-    fn import_message(
-        &mut self,
-        index: usize,
-        topic: Topic,
-        body: &Bytes,
-        is_contribution: bool,
-    ) -> Verdict {
+    fn import_message(&mut self, index: usize, topic: Topic, body: &Bytes) -> Verdict {
         let Node { record, sync_vote, ptc_vote, .. } = &mut self.nodes[index];
         // `imported_envelopes` covers payloads without retaining a copy for each node.
-        if topic != Topic::Payload
-            && !record.imported_messages.insert((topic, body.clone(), is_contribution))
-        {
+        if topic != Topic::Payload && !record.imported_messages.insert((topic, body.clone())) {
             record.duplicate_topics.push(topic);
         }
         let mut own_vote = None;
