@@ -24,7 +24,8 @@ pub(super) enum Class {
     Bid,
     SubnetVote,
     Aggregate,
-    /// Sync votes, and PTC votes beyond the majority. Only the next block needs them.
+    /// Sync votes, and PTC votes beyond the majority. Only the next block needs them, so they
+    /// make most hops in the batches of other classes.
     Background,
 }
 
@@ -45,7 +46,7 @@ impl Class {
             Self::PtcVote => 1200,
             Self::Bid => 120,
             Self::SubnetVote | Self::Aggregate => 40,
-            Self::Background => 20,
+            Self::Background => 8,
         };
         config.slot_duration / batches_per_slot
     }
@@ -129,7 +130,8 @@ impl Relay {
         });
     }
 
-    /// Queues a valid message. An aggregate or an urgent message of this node leaves at once.
+    /// Queues a valid message. An aggregate or an urgent message of this node leaves at once, and
+    /// none waits longer than an aggregate of another node.
     pub(super) fn queue_forwarding(
         &mut self,
         class: Class,
@@ -140,7 +142,7 @@ impl Relay {
         let batch = &mut self.batches[class as usize];
         let delay = match is_own && (class.is_urgent() || class == Class::Aggregate) {
             true => Duration::ZERO,
-            false => class.get_delay(&self.config),
+            false => class.get_delay(&self.config).min(Class::Aggregate.get_delay(&self.config)),
         };
         batch.accepted.push(message);
         batch.send_at = Some(batch.send_at.map_or(now + delay, |time| time.min(now + delay)));

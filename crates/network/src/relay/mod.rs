@@ -138,7 +138,8 @@ impl Relay {
             transfers: Transfers::default(),
             forest: Forest::new(),
             repair: Repair::default(),
-            next_heartbeat_at: now + phase / 12,
+            // The core's tick starts now too, so both share their wake-ups.
+            next_heartbeat_at: now,
             next_review_at: now + phase,
             actions: VecDeque::new(),
             counters: Counters::new(),

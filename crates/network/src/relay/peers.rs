@@ -56,7 +56,7 @@ pub(super) struct Peer {
     /// The part of `pushed` that was added since the last heartbeat.
     pub newly_pushed: TopicMask,
     /// The topics that this node asks the peer to push.
-    provided: TopicMask,
+    pub provided: TopicMask,
     /// The topics that the peer has provided since the start of the current review interval.
     reviewed: TopicMask,
     /// The topics on which the peer sent a valid message in the current review interval.

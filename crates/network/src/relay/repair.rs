@@ -14,9 +14,9 @@ use crate::limits::*;
 
 /// Peers that are told about a message.
 const ANNOUNCEMENT_PEER_COUNT: usize = 2;
-/// The same for messages that affect the head and own messages. With two, a node whose providers
-/// are all silent misses over a quarter of them, and a message whose first receivers are is often
-/// lost.
+/// The same for an own message that has not come back, and for one that affects the head if a
+/// provider has failed to send it. Other nodes may then have only faulty providers, and with two
+/// announcements they would miss over a quarter of the messages.
 const WIDE_ANNOUNCEMENT_PEER_COUNT: usize = 8;
 
 /// A message that was announced and has not arrived.
@@ -52,7 +52,8 @@ impl Repair {
 impl Relay {
     /// The announcement waits until the pushed copies have spread, so it is rarely needed.
     pub(super) fn queue_announcement(&mut self, class: Class, id: ContentId, now: Timestamp) {
-        let delay = (self.config.slot_duration / 8).max(class.get_delay(&self.config) * 6);
+        let slot_duration = self.config.slot_duration;
+        let delay = (class.get_delay(&self.config) * 6).clamp(slot_duration / 8, slot_duration / 3);
         let queue = &mut self.repair.unannounced[class as usize];
         if queue.len() < MAX_CACHED_MESSAGES {
             queue.push_back((now + delay, id));
@@ -91,7 +92,10 @@ impl Relay {
                 let peers = peers.iter_mut().filter(|(index, subscribed, _)| {
                     subscribed & mask != 0 && !message.is_held_by(*index)
                 });
-                let peer_count = match class.affects_head() || message.senders.is_empty() {
+                let has_failed_provider = (self.peers.iter())
+                    .any(|(index, peer)| peer.provided & mask != 0 && !message.is_held_by(*index));
+                let is_at_risk = class.affects_head() && has_failed_provider;
+                let peer_count = match is_at_risk || message.senders.is_empty() {
                     true => WIDE_ANNOUNCEMENT_PEER_COUNT,
                     false => ANNOUNCEMENT_PEER_COUNT,
                 };
