@@ -133,7 +133,7 @@ impl Fixture {
         let mut fixture = Self { relay: Relay::new(create_config(), now), now, random };
         TOPICS.into_iter().for_each(|topic| fixture.relay.subscribe_topic(topic));
         for peer in PEERS {
-            fixture.relay.add_peer(peer, Direction::Inbound, ROUND_TRIP, now);
+            fixture.relay.add_peer(peer, Direction::Inbound, ROUND_TRIP);
             fixture.send_frame(
                 peer,
                 Frame::Interest {
@@ -451,7 +451,7 @@ fn votes_with_two_senders_share_announcements_and_those_with_one_do_not_wait() {
     let [single_count, double_count] = [1, 2].map(|sender_count| {
         let mut fixture = Fixture::new();
         let listener = PeerId(Root::repeat_byte(3));
-        fixture.relay.add_peer(listener, Direction::Inbound, ROUND_TRIP, fixture.now);
+        fixture.relay.add_peer(listener, Direction::Inbound, ROUND_TRIP);
         fixture.send_frame(
             listener,
             Frame::Interest {

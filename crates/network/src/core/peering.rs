@@ -211,7 +211,8 @@ impl NetworkCore {
 
         // A redial of a peer that dialled first must not make it a random provider.
         let direction = if self.manager.is_selected(peer) { direction } else { Direction::Inbound };
-        self.relay.add_peer(peer, direction, path.min_round_trip, self.now);
+        self.relay.add_peer(peer, direction, path.min_round_trip);
+        self.relay.restore_failures(peer, self.manager.take_relay_failures(peer));
         self.relay.set_reconnected(peer, self.manager.is_reconnected(peer, self.now));
     }
 
@@ -219,7 +220,9 @@ impl NetworkCore {
         if let Some(Peer { connection, .. }) = self.peers.remove(&peer) {
             self.discard_connection(connection);
             self.end_inbound_streams(connection);
-            self.relay.remove_peer(peer, self.now);
+            if let Some(failures) = self.relay.remove_peer(peer) {
+                self.manager.store_relay_failures(peer, failures);
+            }
             self.broadcast_event(&NetworkEvent::PeerDisconnected(peer));
         }
     }

@@ -11,6 +11,7 @@ use rand::{Rng, RngExt};
 
 use super::limits::*;
 use super::{Hello, Hint, PeerRecord};
+use crate::relay::RelayFailures;
 
 /// An IPv4 address or an IPv6 /48. Unlike identities, hosts are not free.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -49,6 +50,8 @@ pub(super) struct Peer {
     /// The last dial got no reply.
     pub has_failed: bool,
     pub score: i32,
+    /// The relay holds them while the peer is connected.
+    pub relay_failures: Option<Box<RelayFailures>>,
     /// Allocated with the first history transfer, which most known peers never have.
     pub account: Option<Box<TransferAccount>>,
     pub disconnected_at: Timestamp,

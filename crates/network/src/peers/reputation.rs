@@ -7,6 +7,7 @@ use metrics::counter;
 use super::PeerManager;
 use super::limits::*;
 use crate::BanEntry;
+use crate::relay::RelayFailures;
 
 const MIN_SCORE: i32 = -100;
 const MAX_SCORE: i32 = 100;
@@ -129,6 +130,17 @@ impl PeerManager {
 
     pub fn get_transfer_account(&mut self, peer: PeerId) -> Option<&mut TransferAccount> {
         Some(self.known_peers.get_mut(peer)?.account.get_or_insert_default())
+    }
+
+    pub fn store_relay_failures(&mut self, peer: PeerId, failures: RelayFailures) {
+        if let Some(state) = self.known_peers.get_mut(peer) {
+            state.relay_failures = Some(failures.into());
+        }
+    }
+
+    pub fn take_relay_failures(&mut self, peer: PeerId) -> RelayFailures {
+        let failures = self.known_peers.get_mut(peer).and_then(|it| it.relay_failures.take());
+        *failures.unwrap_or_default()
     }
 
     pub fn is_banned(&self, peer: PeerId) -> bool {

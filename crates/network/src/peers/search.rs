@@ -232,6 +232,8 @@ impl PeerManager {
     pub(super) fn close_surplus_connection(&mut self, now: Timestamp) {
         let is_own = |connection: &&Connection| match connection.need {
             None => connection.direction == Direction::Outbound,
+            // These fill the table of a starting node, and add up only over partitions.
+            Some(Need::Any) => connection.is_repair,
             Some(need) => !matches!(need, Need::BootNode | Need::Subnet(_)),
         };
         let target_count = self.config.target_peer_count;

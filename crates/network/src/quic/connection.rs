@@ -120,8 +120,7 @@ impl Connection {
 
     /// A peer that could change its IP address would escape the limits by address.
     pub fn is_valid_source(&self, source: SocketAddr) -> bool {
-        let address = self.quic.remote_address();
-        source.ip() == address.ip() && (source.is_ipv4() || source.port() == address.port())
+        source.ip() == self.quic.remote_address().ip()
     }
 
     pub fn is_inbound_handshake(&self) -> bool {

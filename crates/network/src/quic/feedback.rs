@@ -2,6 +2,7 @@
 
 use std::any::Any;
 use std::collections::VecDeque;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -110,6 +111,7 @@ struct SentBatch {
 
 /// What one connection knows about its path.
 pub struct Path {
+    address: SocketAddr,
     controller: FeedbackController,
     /// The first one is neither acknowledged nor known to be lost.
     batches: VecDeque<SentBatch>,
@@ -127,11 +129,16 @@ pub struct Path {
     pub unreported_delay: Option<Duration>,
 }
 
+fn get_controller(quic: &quinn_proto::Connection) -> FeedbackController {
+    let controller = quic.congestion_state().clone_box().into_any().downcast();
+    *controller.expect("the transport configuration sets the controller")
+}
+
 impl Path {
     pub fn new(quic: &quinn_proto::Connection, now: Instant) -> Self {
-        let controller = quic.congestion_state().clone_box().into_any().downcast();
         Self {
-            controller: *controller.expect("the transport configuration sets the controller"),
+            address: quic.remote_address(),
+            controller: get_controller(quic),
             batches: VecDeque::new(),
             round_trip: Duration::ZERO,
             acknowledged_at: now,
@@ -187,6 +194,10 @@ impl Path {
         uplink: &mut Uplink,
         now: Instant,
     ) -> bool {
+        // quinn replaces the controller when the port of an IPv6 peer changes.
+        if std::mem::replace(&mut self.address, quic.remote_address()) != self.address {
+            self.controller = get_controller(quic);
+        }
         let callbacks = &mut *self.controller.0.lock();
         let acknowledgement = callbacks.acknowledgement.take();
         if acknowledgement.is_none() && callbacks.outcomes.is_empty() {

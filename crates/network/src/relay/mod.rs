@@ -29,6 +29,7 @@ use self::cache::MessageCache;
 pub use self::collection::CollectorRoute;
 use self::collection::{Collection, SeatVote};
 use self::counters::Counters;
+pub use self::peers::RelayFailures;
 use self::peers::{Peer, PeerIndex};
 use self::repair::Repair;
 use self::stripes::{Forest, Transfers};

@@ -47,6 +47,15 @@ impl Preference {
     }
 }
 
+/// A peer's failures in the relay's roles. The peer's record holds them between its connections.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RelayFailures {
+    penalty: u32,
+    parent_backoff: Backoff,
+    silent: TopicMask,
+    provider_backoff: Backoff,
+}
+
 pub(super) struct Peer {
     pub id: PeerId,
     direction: Direction,
@@ -110,14 +119,8 @@ fn iter_groups(subscribed: TopicMask) -> impl Iterator<Item = TopicMask> {
 
 impl Relay {
     /// Adds a connection, which replaces any earlier one to `id`.
-    pub fn add_peer(
-        &mut self,
-        id: PeerId,
-        direction: Direction,
-        round_trip: Duration,
-        now: Timestamp,
-    ) {
-        self.remove_peer(id, now);
+    pub fn add_peer(&mut self, id: PeerId, direction: Direction, round_trip: Duration) {
+        self.remove_peer(id);
         self.next_peer_index = self.next_peer_index.wrapping_add(1);
         let index = self.next_peer_index;
         let peer = Peer {
@@ -148,11 +151,20 @@ impl Relay {
         self.is_selection_due = true;
     }
 
-    pub fn remove_peer(&mut self, id: PeerId, _now: Timestamp) {
-        if let Some(index) = self.peer_indices.remove(&id) {
-            self.peers.remove(&index);
-            self.is_selection_due = true;
-            self.remove_stripe_peer(index);
+    pub fn remove_peer(&mut self, id: PeerId) -> Option<RelayFailures> {
+        let index = self.peer_indices.remove(&id)?;
+        let Peer { penalty, parent_backoff, silent, provider_backoff, .. } =
+            self.peers.remove(&index)?;
+        self.is_selection_due = true;
+        self.remove_stripe_peer(index);
+        Some(RelayFailures { penalty, parent_backoff, silent, provider_backoff })
+    }
+
+    /// Applies what `remove_peer` returned for the previous connection to `id`.
+    pub fn restore_failures(&mut self, id: PeerId, failures: RelayFailures) {
+        if let Some(peer) = self.peer_indices.get(&id).and_then(|it| self.peers.get_mut(it)) {
+            (peer.penalty, peer.parent_backoff) = (failures.penalty, failures.parent_backoff);
+            (peer.silent, peer.provider_backoff) = (failures.silent, failures.provider_backoff);
         }
     }
 

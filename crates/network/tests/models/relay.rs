@@ -163,7 +163,7 @@ impl Model {
         for (index, other, direction) in
             [(dialer, listener, Direction::Outbound), (listener, dialer, Direction::Inbound)]
         {
-            self.nodes[index].relay.add_peer(get_peer_id(other), direction, round_trip, self.now);
+            self.nodes[index].relay.add_peer(get_peer_id(other), direction, round_trip);
             self.nodes[index].relay.set_reconnected(get_peer_id(other), is_reconnected);
             self.schedule_input(self.now, index, Input::Timer);
         }
@@ -172,7 +172,7 @@ impl Model {
     pub fn disconnect_nodes(&mut self, first: usize, second: usize) {
         for (index, other) in [(first, second), (second, first)] {
             self.links.remove(&(index, other));
-            self.nodes[index].relay.remove_peer(get_peer_id(other), self.now);
+            self.nodes[index].relay.remove_peer(get_peer_id(other));
             self.schedule_input(self.now, index, Input::Timer);
         }
     }

@@ -288,7 +288,11 @@ fn redialled_inbound_peers_do_not_displace_the_outbound_half() {
 
 #[test]
 fn partition_heals_within_a_slot_after_every_node_has_restarted_in_it() {
-    let mut simulation = Simulation::new(100, 8, 24);
+    [12, 16, 24].into_iter().for_each(check_heal_after_restarts);
+}
+
+fn check_heal_after_restarts(max_peer_count: usize) {
+    let mut simulation = Simulation::new(100, 8, max_peer_count);
     simulation.run_slots(3);
     // The boot nodes stay unreachable, so only stored peers can join the sides.
     simulation.sides = (0..100).map(|index| if index < 2 { 2 } else { index % 2 }).collect();
@@ -302,7 +306,8 @@ fn partition_heals_within_a_slot_after_every_node_has_restarted_in_it() {
     simulation.sides[2..].fill(0);
     simulation.run_slots(1);
     let has_crossed = |index: &usize| simulation.list_peers(*index).any(|it| it % 2 != index % 2);
-    assert!((2..100).filter(has_crossed).count() >= 90);
+    let crossed_count = (2..100).filter(has_crossed).count();
+    assert!(crossed_count >= 90, "{crossed_count} with max_peer_count {max_peer_count}");
 }
 
 #[test]
@@ -325,10 +330,7 @@ fn about_half_of_the_peers_are_near_after_three_slots_and_then_no_node_searches(
     assert!((45..=65).contains(&near_percent), "{near_percent}");
     let (link_count, dial_count) = (simulation.links.len(), simulation.dial_count);
     simulation.run_slots(32);
-    // The other end of a surplus link redials once.
-    let closed_count = (link_count - simulation.links.len()) / 2;
-    assert!(closed_count <= 5, "{closed_count}");
-    assert_eq!(simulation.dial_count, dial_count + closed_count);
+    assert_eq!((simulation.links.len(), simulation.dial_count), (link_count, dial_count));
 }
 
 #[test]

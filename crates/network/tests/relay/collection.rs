@@ -147,3 +147,35 @@ fn covered_vote_is_flooded_once_aggregates_overlap() {
         assert_eq!(fixture.collect_votes(Verdict::Accept, PEERS[0]), expected);
     }
 }
+
+#[test]
+fn failed_parent_is_avoided_after_a_reconnection() {
+    for (keeps_failures, expected_parent) in [(false, PEERS[0]), (true, PEERS[1])] {
+        let mut fixture = Fixture::with_parent();
+        fixture.relay.publish_message(Topic::PtcVote, create_vote(0..2), fixture.now);
+        fixture.collect_votes(Verdict::Accept, PEERS[0]);
+        let failures = fixture.relay.remove_peer(PEERS[0]).filter(|_| keeps_failures);
+        fixture.relay.add_peer(PEERS[0], Direction::Inbound, NEAR_ROUND_TRIP);
+        fixture.relay.restore_failures(PEERS[0], failures.unwrap_or_default());
+        let collector = CollectorRoute { priority: u64::MAX, delay_ms: 0 };
+        let interest = Frame::Interest { sequence: 1, subscribed: u128::MAX, pushed: 0, collector };
+        fixture.send_frame(PEERS[0], interest);
+        fixture.advance_time();
+        fixture.relay.publish_message(Topic::PtcVote, create_vote(2..4), fixture.now);
+        let votes = fixture.collect_votes(Verdict::Accept, expected_parent);
+        assert_eq!(votes[0], create_contribution(2..4));
+    }
+}
+
+#[test]
+fn vote_that_arrives_as_a_contribution_and_flooded_is_delivered_once_and_forwarded() {
+    for is_contribution_first in [false, true] {
+        let mut fixture = Fixture::with_parent();
+        let mut frames = [create_flood(0..2), create_contribution(0..2)];
+        frames.rotate_left(is_contribution_first.into());
+        frames.into_iter().for_each(|frame| fixture.send_frame(PEERS[1], frame));
+        let [(id, ..)] = fixture.run_timers().1[..] else { panic!("expected one delivery") };
+        fixture.relay.apply_verdict(id, Verdict::Accept, fixture.now);
+        assert!(fixture.advance_time().0.contains(&(PEERS[0], create_flood(0..2))));
+    }
+}
