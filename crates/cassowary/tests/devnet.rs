@@ -217,6 +217,11 @@ fn chain_finalizes_among_faulty_relays() {
 }
 
 #[test]
+fn builder_that_misuses_seals_splits_no_heads() {
+    run_scenario("builders/hostile-seals.toml", &[("full_heads_probed", 100)]);
+}
+
+#[test]
 fn restarts_on_any_disk_keep_the_promises() {
     run_scenario("restarts.toml", &[("faults_in_effect", 7), ("first_heads_compared", 5)]);
 }

@@ -108,8 +108,8 @@ pub fn check_frames(input: &mut Input) {
                         .handle_frame(get_peer(index), input.edit_rarely(&frame).into(), now)
                         .is_err()
                     {
-                        relay.remove_peer(get_peer(index), now);
-                        relay.add_peer(get_peer(index), Direction::Inbound, Duration::ZERO, now);
+                        relay.remove_peer(get_peer(index));
+                        relay.add_peer(get_peer(index), Direction::Inbound, Duration::ZERO);
                     }
                 }
             }

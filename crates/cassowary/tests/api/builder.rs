@@ -1,15 +1,18 @@
+use std::collections::HashSet;
 use std::os::unix::fs::PermissionsExt;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use cassowary_api::client::ApiClient;
 use cassowary_node::builder::{
     BuilderKey, BuilderPolicy, PayloadPlan, RevealDecision, run_builder,
 };
+use cassowary_shards::decrypt_envelope;
 use cassowary_state::{BlockOptions, ChainBuilder, complete_block, derive_builder_secret_key};
 use cassowary_storage::{KeysError, StorageError};
-use cassowary_types::{Domain, Root, Slot};
-use tokio::net::TcpListener;
+use cassowary_types::{Decode, Domain, Root, SealKey, Slot};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 
 use crate::fixture::{SEED, TEST_TIMEOUT, TestNode, create_chain_builder};
@@ -25,6 +28,7 @@ impl BuilderPolicy for RecordingPolicy {
     fn plan_payload(&self, _: Slot) -> PayloadPlan {
         PayloadPlan {
             byte_count: PAYLOAD_BYTES,
+            is_compressible: true,
             bid_value: 5,
             reveal_offset: self.reveal_offset,
             reveal_mode: Default::default(),
@@ -132,6 +136,84 @@ async fn withheld_payload_is_reported_and_not_sent() {
     node.bids.clear();
     wait_for_bid(&mut node).await;
     assert!(!node.chain.get_store().has_payload(root));
+}
+
+/// Returns a client of a proxy for `node`, and the bytes that it has sent on each connection.
+async fn start_recording_proxy(node: &TestNode) -> (ApiClient, Arc<Mutex<Vec<Vec<u8>>>>) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = ApiClient::new(&listener.local_addr().unwrap().to_string()).unwrap();
+    let address = node.client.get_url().trim_start_matches("http://").to_owned();
+    let recordings = Arc::new(Mutex::new(Vec::<Vec<u8>>::new()));
+    let shared_recordings = recordings.clone();
+    tokio::spawn(async move {
+        for index in 0.. {
+            let (mut requests, mut replies) = listener.accept().await.unwrap().0.into_split();
+            let (mut source, mut sink) = TcpStream::connect(&address).await.unwrap().into_split();
+            let (recordings, mut buffer) = (shared_recordings.clone(), [0; 4096]);
+            recordings.lock().unwrap().push(Vec::new());
+            tokio::spawn(async move { tokio::io::copy(&mut source, &mut replies).await });
+            tokio::spawn(async move {
+                while let Ok(length @ 1..) = requests.read(&mut buffer).await {
+                    recordings.lock().unwrap()[index].extend(&buffer[..length]);
+                    _ = sink.write_all(&buffer[..length]).await;
+                }
+            });
+        }
+    });
+    (client, recordings)
+}
+
+/// Returns what follows the first occurrence of `pattern`.
+fn find_suffix<'a>(bytes: &'a [u8], pattern: &[u8]) -> Option<&'a [u8]> {
+    Some(&bytes[bytes.windows(pattern.len()).position(|it| it == pattern)? + pattern.len()..])
+}
+
+#[tokio::test]
+async fn nothing_readable_leaves_the_builder_before_the_reveal() {
+    let (mut node, builder) = start_node().await;
+    let (client, recordings) = start_recording_proxy(&node).await;
+    let (decisions, _receiver) = mpsc::channel(8);
+    let config = node.config.clone();
+    let spawn_builder = |reveal_offset| {
+        let policy = RecordingPolicy { reveal_offset, decisions: decisions.clone() };
+        tokio::spawn(run_builder(config.clone(), derive_key(), vec![client.clone()], policy))
+    };
+    let read_output = || recordings.lock().unwrap().concat();
+    let find_body = |output: &[u8], route: &str| {
+        Some(find_suffix(find_suffix(output, route.as_bytes())?, b"\r\n\r\n")?.to_vec())
+    };
+    let waiting_builder = spawn_builder(Some(Duration::from_secs(3600)));
+    wait_for_bid(&mut node).await;
+    let root = propose_block(&mut node, &builder);
+    while find_body(&read_output(), "sealed_payloads").is_none() {
+        node.answer_query().await;
+    }
+    for _ in 0..2 {
+        node.bids.clear();
+        wait_for_bid(&mut node).await;
+    }
+    waiting_builder.abort();
+    let early_output = read_output();
+    // A restarted builder signs the same seal, so its key opens the recorded ciphertext.
+    spawn_builder(Some(Duration::ZERO));
+    wait_for_payload(&mut node, root).await;
+    let envelope = node.chain.get_store().read_payload(root).unwrap().unwrap();
+    let key_body = find_body(&read_output(), "seal_keys").unwrap();
+    let SealKey { seal, key } =
+        SealKey::from_ssz_bytes(&key_body[..SealKey::ssz_fixed_len()]).unwrap();
+    let sealed_body = find_body(&early_output, "sealed_payloads").unwrap();
+    let ciphertext = &sealed_body[cassowary_types::SIGNED_SEAL_BYTES..];
+    let ciphertext = &ciphertext[..seal.message.ciphertext_bytes as usize];
+    assert!(decrypt_envelope(ciphertext, key) == Some(envelope.encode()));
+    assert_eq!(decrypt_envelope(ciphertext, seal.message.key_hash), None);
+
+    let early_windows = HashSet::<_>::from_iter(early_output.windows(16));
+    let transactions = &envelope.message.payload.transactions;
+    let hex_key = key.to_string();
+    for secret in [&transactions[..], &key[..], hex_key.as_bytes(), &envelope.signature.0[..]] {
+        let mut windows = secret.windows(16).filter(|window| !window.contains(&0));
+        assert!(!windows.any(|window| early_windows.contains(window)));
+    }
 }
 
 #[test]

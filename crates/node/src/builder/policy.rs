@@ -43,6 +43,8 @@ impl RevealMode {
 pub struct PayloadPlan {
     /// The length of the transactions. It is capped at `MAX_PAYLOAD_BYTES`.
     pub byte_count: usize,
+    /// Whether generated transactions compress to half.
+    pub is_compressible: bool,
     pub bid_value: Gwei,
     /// The time of the reveal after the start of the slot, or `None` to withhold the payload.
     /// The reveal also waits for the block.
@@ -92,6 +94,7 @@ impl BuilderPolicy for LogNormalPolicy {
         let byte_count = median * (sigma * random.sample::<f64, _>(StandardNormal)).exp();
         PayloadPlan {
             byte_count: (byte_count as usize).min(MAX_PAYLOAD_BYTES),
+            is_compressible: true,
             bid_value: random.random_range(BID_VALUE_RANGE),
             reveal_offset: Some(self.reveal_offset),
             reveal_mode: self.reveal_mode,

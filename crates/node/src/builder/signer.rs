@@ -16,7 +16,7 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 
 use super::{BuilderKey, PayloadPlan};
 
-/// The first half of each segment is random and the second is zero, so payloads compress to half.
+/// In a compressible payload, the first half of each segment is random and the second is zero.
 const SEGMENT_BYTES: usize = 256;
 
 pub(super) struct SealedPayload {
@@ -46,7 +46,7 @@ impl PayloadSigner {
         let mut random = Xoshiro256PlusPlus::from_seed(seed.0);
         let mut bytes = vec![0; plan.byte_count.min(MAX_PAYLOAD_BYTES)];
         for segment in bytes.chunks_mut(SEGMENT_BYTES) {
-            let random_length = segment.len().div_ceil(2);
+            let random_length = segment.len().div_ceil(1 + usize::from(plan.is_compressible));
             random.fill_bytes(&mut segment[..random_length]);
         }
         bytes.into()

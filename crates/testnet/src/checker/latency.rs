@@ -191,8 +191,13 @@ fn collect_samples(analysis: &Analysis, report: &mut Report) -> Samples {
             && partitions.is_empty()
         {
             // The reveal of a sealed payload is its key.
-            let wire_bytes =
-                if payload.is_sealed { 0 } else { payload.byte_count / COMPRESSION_RATIO };
+            let ratio = if run.plan.scenario.payloads.compressible { COMPRESSION_RATIO } else { 1 };
+            let wire_bytes = if payload.is_sealed { 0 } else { payload.byte_count / ratio };
+            // Within its slot, only the PTC's majority makes a head full.
+            let slot_ms = run.plan.scenario.slot_ms as f64;
+            let mut times_ms = nodes.iter().copied().map(measure(start_us, Milestone::FullHead));
+            report
+                .add_count("payloads_voted_present", times_ms.all(|it| it < Some(slot_ms)).into());
             let payload = Some(payload);
             add("reveal_to_stored_ms", payload, &measure(time_us, Milestone::PayloadStored));
             add("reveal_to_stored_bound_ms", payload, &|node| {

@@ -81,6 +81,7 @@ impl BuilderPolicy for ScenarioPolicy {
             reveal_offset,
             reveal_mode,
             byte_count,
+            is_compressible: self.load.compressible,
             bid_value: plan.bid_value.max(self.min_bid_value),
         }
     }

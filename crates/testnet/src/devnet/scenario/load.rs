@@ -14,6 +14,8 @@ pub struct PayloadLoad {
     /// Share of payloads that have `large_bytes` instead of a log-normal size.
     pub large_share: f64,
     pub large_bytes: usize,
+    /// Whether payloads compress to half.
+    pub compressible: bool,
     /// Share of payloads revealed after the PTC deadline.
     pub late_share: f64,
     pub withheld_share: f64,
@@ -66,6 +68,7 @@ impl Default for PayloadLoad {
             p99_bytes: 600_000,
             large_share: 0.0,
             large_bytes: 2_000_000,
+            compressible: true,
             late_share: 0.03,
             withheld_share: 0.01,
             sealed_share: 1.0,
