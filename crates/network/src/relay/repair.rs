@@ -53,7 +53,7 @@ impl Relay {
     /// The announcement waits until the pushed copies have spread, so it is rarely needed.
     pub(super) fn queue_announcement(&mut self, class: Class, id: ContentId, now: Timestamp) {
         let slot_duration = self.config.slot_duration;
-        let delay = (class.get_delay(&self.config) * 6).clamp(slot_duration / 8, slot_duration / 3);
+        let delay = (class.get_delay(&self.config) * 6).clamp(slot_duration / 8, slot_duration / 2);
         let queue = &mut self.repair.unannounced[class as usize];
         if queue.len() < MAX_CACHED_MESSAGES {
             queue.push_back((now + delay, id));
