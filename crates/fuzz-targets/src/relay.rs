@@ -38,7 +38,7 @@ fn create_relay(index: usize) -> Relay {
     TOPICS.into_iter().for_each(|topic| relay.subscribe_topic(topic));
     for other in (0..RELAY_COUNT).filter(|other| *other != index) {
         let direction = if index < other { Direction::Outbound } else { Direction::Inbound };
-        relay.add_peer(get_peer(other), direction, Duration::ZERO, Timestamp::ZERO);
+        relay.add_peer(get_peer(other), direction, Duration::ZERO);
     }
     relay
 }
