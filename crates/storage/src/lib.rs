@@ -23,7 +23,9 @@ pub use disk::{
 };
 pub use error::StorageError;
 pub use history::*;
-pub use keys::{KeyStore, KeysError, LastCurrent, ValidatorKey, VoteBounds, json_file};
+pub use keys::{
+    CheckpointLimit, KeyStore, KeysError, LastCurrent, ValidatorKey, VoteBounds, json_file,
+};
 pub use scratch::{ScratchFile, ScratchRecord};
 pub use snapshots::*;
 

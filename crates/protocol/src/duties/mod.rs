@@ -176,23 +176,20 @@ impl Duties {
         now: Timestamp,
         commands: &mut Vec<NetworkCommand>,
     ) -> Result<Option<Proposal>, StorageError> {
-        self.signer.observe_network(
-            pools.take_local_signers(),
-            chain,
-            self.config.get_slot_at(now),
-        );
+        let slot = self.config.get_slot_at(now);
+        self.signer.observe_network(pools.take_local_signers(), chain, slot);
         if self.signer.get_active_permit().is_none() {
             self.discard_signed_messages();
         }
         // The votes of a proposer's node are for its block.
         if !self.outbox.has_proposal() {
             let messages = self.sign_due_messages(chain, pools, now)?;
-            self.outbox.add_messages(messages, &self.signer.keys, self.config.get_slot_at(now));
+            self.outbox.add_messages(messages, &self.signer.keys, slot);
         }
         if chain.get_sync_mode() == SyncMode::Inline {
             self.signer.keys.commit_record()?;
         }
-        while let Some(message) = self.outbox.take_durable(&self.signer.keys) {
+        while let Some(message) = self.outbox.take_covered(&self.signer.keys, slot) {
             if let Some(proposal) = skip_failed_duty(message.publish(chain, pools, now, commands))?
             {
                 return Ok(Some(proposal));

@@ -76,10 +76,19 @@ impl Outbox {
         self.0.iter().any(|entry| matches!(entry.message, SignedMessage::Proposal(_)))
     }
 
-    /// Takes the oldest message whose record is durable.
-    pub fn take_durable(&mut self, keys: &KeyStore) -> Option<SignedMessage> {
-        let durable_number = keys.get_durable_write_number();
-        let index = self.0.iter().position(|entry| entry.write_number <= durable_number)?;
+    /// Takes the oldest message whose record is durable, and whose source the limit of `slot` allows.
+    pub fn take_covered(&mut self, keys: &KeyStore, slot: Slot) -> Option<SignedMessage> {
+        let (durable_number, limit) =
+            (keys.get_durable_write_number(), keys.get_checkpoint_limit(slot));
+        let is_within_limit = |message: &SignedMessage| match (message, limit) {
+            (SignedMessage::Vote(_, vote), Some(limit)) => {
+                vote.data.source.epoch <= limit.source_epoch
+            }
+            _ => true,
+        };
+        let is_covered =
+            |entry: &Entry| entry.write_number <= durable_number && is_within_limit(&entry.message);
+        let index = self.0.iter().position(is_covered)?;
         self.0.remove(index).map(|entry| entry.message)
     }
 }

@@ -20,8 +20,10 @@ const OBSERVED_EPOCH_COUNT: Epoch = 2;
 pub struct SigningPermit {
     /// The last slot that another process may have signed, or `None` after a start before genesis.
     pub start_slot: Option<Slot>,
-    /// Whether the node was last current so recently that a backup can hide only a few slots.
-    pub is_quick_restart: bool,
+    /// The highest source that the chain justifies for a vote up to `start_slot`.
+    pub min_source_epoch: Epoch,
+    /// Whether no validator whose vote a backup can hide has a later duty in the same epoch.
+    pub may_vote_in_start_epoch: bool,
     pub current_since_slot: Slot,
 }
 
@@ -82,11 +84,12 @@ impl Signer {
         // A quick restart inherits the wait of the process before it.
         let epoch = permit.get_epoch_after_start();
         let inherited_epoch = self.keys.get_first_vote_epoch().min(epoch);
-        self.keys.set_first_vote_epoch(if permit.is_quick_restart {
+        self.keys.set_first_vote_epoch(if permit.may_vote_in_start_epoch {
             inherited_epoch
         } else {
             epoch
         });
+        self.keys.raise_source_bounds(permit.min_source_epoch);
         self.keys.commit_record()
     }
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cassowary_storage::{ChainStore, KeyStore, LastCurrent};
+use cassowary_storage::{ChainStore, KeyStore};
 use cassowary_types::p2p::{NetworkCommand, NetworkEvent, Refusal, Service, Topic, Verdict};
 use cassowary_types::{Encode, Epoch, NetworkConfig, Slot, Timestamp};
 
@@ -17,7 +17,7 @@ use crate::chain::{Chain, ChainEvent, ChainSnapshot, SyncMode};
 use crate::duties::{Duties, SigningStatus};
 use crate::import::{Admission, Context, Importer, Source};
 use crate::readiness::limits::get_max_call_gap;
-use crate::readiness::{Readiness, ReadinessMachine, StartOptions};
+use crate::readiness::{Readiness, ReadinessMachine, StartOptions, build_last_current};
 use crate::start::check_descent;
 use crate::sync::Sync;
 use crate::votes::{Pools, is_batched};
@@ -317,7 +317,8 @@ impl Node {
             self.importer.chain.discard_lower_finality(&mut self.events);
         }
         // The floor follows the chain store, so that no power loss leaves a floor without its block.
-        if let Some((checkpoint, true)) = self.get_chain().get_store().get_pending_finality() {
+        let (chain, keys) = (self.get_chain(), self.duties.get_key_store());
+        if let Some(checkpoint) = self.readiness.find_next_floor(chain, keys) {
             self.duties.get_key_store_mut().begin_finality_floor(checkpoint);
         }
         Ok(())
@@ -354,11 +355,10 @@ impl Node {
         Ok(self.duties.enable(permit)?)
     }
 
-    /// Records the slot and the head in the keys directory, which makes the next restart quick.
+    /// Records the slot, the head and the checkpoint limits in the keys directory, for a quick restart.
     fn record_current(&mut self, slot: Slot) -> Result<(), ProtocolError> {
         if self.readiness.is_current() {
-            let head = self.importer.chain.get_head();
-            let record = LastCurrent { slot, head_slot: head.slot, head_root: head.root };
+            let record = build_last_current(&self.importer.chain, slot);
             self.duties.get_key_store_mut().record_current(record)?;
         }
         Ok(())

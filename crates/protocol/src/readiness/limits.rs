@@ -2,13 +2,16 @@
 
 use std::time::Duration;
 
+use cassowary_storage::LastCurrent;
 use cassowary_types::constants::SLOTS_PER_EPOCH;
 use cassowary_types::{NetworkConfig, Slot};
 
 /// The smallest committee whose votes stand for the whole stake.
 pub const MIN_SAMPLE_SIZE: usize = 512;
 /// A restart is quick if the node was current in one of this many slots up to its start.
-pub const QUICK_RESTART_SLOTS: Slot = 4;
+pub const QUICK_RESTART_SLOTS: Slot = LastCurrent::LIMIT_COUNT as Slot;
+/// A peer's status can be this many slots behind a right clock, since it takes time to arrive.
+pub const MAX_STATUS_LAG_SLOTS: Slot = 2;
 /// A clock can be this many slots behind before a chain from its future proves that.
 pub const MAX_UNPROVEN_LAG_SLOTS: Slot = 3;
 /// The slots in which a quarter of the stake must have signed for a node not to be isolated.

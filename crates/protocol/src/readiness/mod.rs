@@ -6,6 +6,7 @@
 
 mod evidence;
 mod future_chain;
+mod last_current;
 pub mod limits;
 mod report;
 mod wait;
@@ -14,11 +15,13 @@ use std::time::Duration;
 
 use cassowary_storage::KeyStore;
 use cassowary_types::p2p::{NetworkCommand, Topic};
-use cassowary_types::{Slot, Timestamp, get_start_slot};
+use cassowary_types::{Checkpoint, Slot, Timestamp, get_epoch, get_start_slot};
 
 use self::evidence::{Evidence, are_own_keys_evidence};
 pub(crate) use self::future_chain::FutureChain;
 use self::future_chain::find_stored_majority_slot;
+pub(crate) use self::last_current::build_last_current;
+use self::last_current::{get_source_epoch, may_report_finality};
 use self::limits::*;
 pub use self::report::{Readiness, StakeShare, WaitReason};
 use self::wait::Wait;
@@ -55,8 +58,8 @@ pub(crate) struct ReadinessMachine {
     readiness: Readiness,
     /// The highest slot that the node's records, or a majority's signatures, show to have begun.
     proven_slot: Slot,
-    /// Whether the signing record can lack the signatures of a quick restart's slots at most.
-    is_record_recent: bool,
+    /// The `SigningPermit::may_vote_in_start_epoch` of the next permit.
+    may_vote_in_start_epoch: bool,
     /// The time of the last call of any kind.
     last_time: Timestamp,
 }
@@ -83,6 +86,13 @@ fn is_quick_restart(keys: &KeyStore, start_slot: Slot) -> bool {
     age.is_some_and(|age| age < QUICK_RESTART_SLOTS)
 }
 
+/// Returns whether the votes that a backup can hide were cast in the committees that every viable fork
+/// has in the epoch of `start_slot`. A justified previous epoch fixes them.
+fn has_fixed_committees(keys: &KeyStore, start_slot: Slot) -> bool {
+    let limit = keys.get_checkpoint_limit(start_slot);
+    limit.is_some_and(|limit| limit.source_epoch + 1 >= get_epoch(start_slot))
+}
+
 impl ReadinessMachine {
     pub fn new(chain: &Chain, keys: &KeyStore, options: StartOptions, now: Timestamp) -> Self {
         let (config, start_time) = (chain.get_config(), now.saturating_sub(options.uptime));
@@ -100,9 +110,7 @@ impl ReadinessMachine {
             );
         }
         let phase = if is_new_network {
-            let permit =
-                SigningPermit { start_slot: None, is_quick_restart: false, current_since_slot: 0 };
-            Phase::Current { permit, recent_votes: Evidence::default() }
+            Phase::Current { permit: SigningPermit::default(), recent_votes: Evidence::default() }
         } else {
             let first_slot = start_slot.max(proven_slot);
             let start_slot =
@@ -114,7 +122,8 @@ impl ReadinessMachine {
             phase,
             readiness: Readiness::default(),
             proven_slot,
-            is_record_recent: is_quick || is_new_network,
+            may_vote_in_start_epoch: is_new_network
+                || (is_quick && has_fixed_committees(keys, start_slot)),
             last_time: now,
         }
     }
@@ -128,6 +137,13 @@ impl ReadinessMachine {
         !matches!(self.readiness, Readiness::Waiting { .. })
     }
 
+    /// Returns the chain's next finalized checkpoint, once it is stored and may become the floor.
+    pub fn find_next_floor(&self, chain: &Chain, keys: &KeyStore) -> Option<Checkpoint> {
+        let (checkpoint, is_durable) = chain.get_store().get_pending_finality()?;
+        let slot = chain.get_config().get_slot_at(self.last_time);
+        (is_durable && may_report_finality(keys, checkpoint.epoch, slot)).then_some(checkpoint)
+    }
+
     /// Discards all evidence, as a start at the time of the last `set_time` would.
     pub fn restart_wait(&mut self, chain: &Chain, keys: &KeyStore) {
         let clock_slot = chain.get_config().get_slot_at(self.last_time);
@@ -136,7 +152,9 @@ impl ReadinessMachine {
         let wait = Wait::new(chain, keys, start_slot, is_quick, self.last_time);
         match self.phase {
             // The restart may have looked quick only on a slow clock.
-            Phase::Waiting(_) => self.is_record_recent &= is_quick,
+            Phase::Waiting(_) => {
+                self.may_vote_in_start_epoch &= is_quick && has_fixed_committees(keys, start_slot);
+            }
             Phase::Current { .. } => self.readiness = Readiness::default(),
         }
         self.phase = Phase::Waiting(wait);
@@ -181,7 +199,7 @@ impl ReadinessMachine {
             Phase::Current { .. } => true,
         };
         if is_clock_behind && is_wait_outdated {
-            self.is_record_recent = false;
+            self.may_vote_in_start_epoch = false;
             self.restart_wait(chain, keys);
         }
 
@@ -199,7 +217,8 @@ impl ReadinessMachine {
             }
             let permit = SigningPermit {
                 start_slot: Some(wait.start_slot),
-                is_quick_restart: std::mem::replace(&mut self.is_record_recent, true),
+                min_source_epoch: get_source_epoch(chain, wait.start_slot),
+                may_vote_in_start_epoch: std::mem::replace(&mut self.may_vote_in_start_epoch, true),
                 current_since_slot: clock_slot,
             };
             self.phase = Phase::Current { permit, recent_votes: Evidence::default() };
@@ -212,6 +231,7 @@ impl ReadinessMachine {
         pools.presence.set_window(first_slot, clock_slot);
         pools.presence.take_verified();
         sync.take_source_head_slot();
+        sync.take_peer_lag_slots();
         self.proven_slot = self.proven_slot.max(clock_slot);
         if !self.is_current() {
             self.set_readiness(Readiness::Current);

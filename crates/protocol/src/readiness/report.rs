@@ -34,10 +34,14 @@ pub enum WaitReason {
     ClockBehind { slot: Slot },
     /// More than half of the stake has not yet signed blocks that the node holds.
     Evidence,
+    /// The evidence has no votes of others, and every peer's clock is at least `slot_count` slots behind.
+    ClockAhead { slot_count: Slot },
     /// The evidence has no votes of others, so peers get time to deliver a better chain.
     PeerSearch,
     /// The head's chain does not contain the finality floor, or has not justified it.
     FinalityFloor(Checkpoint),
+    /// A backup that still allows a quick restart rules out the chain's finality.
+    FinalityLimit,
 }
 
 impl WaitReason {
@@ -47,8 +51,10 @@ impl WaitReason {
             Self::Chain => "chain",
             Self::ClockBehind { .. } => "clock_behind",
             Self::Evidence => "evidence",
+            Self::ClockAhead { .. } => "clock_ahead",
             Self::PeerSearch => "peer_search",
             Self::FinalityFloor(_) => "finality_floor",
+            Self::FinalityLimit => "finality_limit",
         }
     }
 }
@@ -63,9 +69,15 @@ impl fmt::Display for WaitReason {
             Self::Evidence => {
                 write!(formatter, "waiting for new signatures of more than half of the stake")
             }
+            Self::ClockAhead { slot_count } => {
+                write!(formatter, "the system clock is {slot_count} slots ahead of every peer's")
+            }
             Self::PeerSearch => write!(formatter, "asking peers for a newer chain"),
             Self::FinalityFloor(floor) => {
                 write!(formatter, "waiting for the previously finalized checkpoint {floor}")
+            }
+            Self::FinalityLimit => {
+                write!(formatter, "waiting up to four slots before reporting unexpected finality")
             }
         }
     }

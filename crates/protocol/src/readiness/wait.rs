@@ -1,9 +1,10 @@
 //! One wait for evidence: from a start, a pause or a clock jump until the node is current.
 
 use cassowary_storage::{KeyStore, LastCurrent};
-use cassowary_types::{Checkpoint, Root, Slot, Timestamp, get_epoch};
+use cassowary_types::{Checkpoint, Root, Slot, Timestamp};
 
 use super::evidence::{Evidence, is_evidence};
+use super::last_current::{covers_record, may_report_finality};
 use super::limits::*;
 use super::{StakeShare, WaitReason};
 use crate::chain::Chain;
@@ -14,13 +15,6 @@ use crate::votes::Pools;
 fn has_reached(chain: &Chain, checkpoint: Checkpoint) -> bool {
     checkpoint.epoch <= chain.get_finalized().epoch
         || chain.get_checkpoint(chain.get_head().root, checkpoint.epoch) == Some(checkpoint)
-}
-
-/// Returns whether no chain can have justified or finalized a later epoch by `slot`. Epoch 2 is the
-/// first that a chain justifies or finalizes without a delay.
-fn has_latest_checkpoints(chain: &Chain, slot: Slot) -> bool {
-    chain.get_snapshot().justified.epoch.max(1) + 1 >= get_epoch(slot)
-        && chain.get_finalized().epoch.max(1) + 2 >= get_epoch(slot)
 }
 
 /// Returns the head and the newest held block, which may still lack payloads, with their slots.
@@ -45,6 +39,8 @@ pub struct Wait {
     source_head_slot: Slot,
     /// The lowest head of the peers that have claimed to be current since the start.
     lowest_peer_head_slot: Option<Slot>,
+    /// The least that a peer's status was behind the clock. Losing the peer does not correct the clock.
+    peer_lag_slots: Option<Slot>,
     /// The part of `start_slot` that allows for a clock that may be behind.
     lag_slots: Slot,
     /// The record of when the node was last current, if that makes the restart quick.
@@ -74,6 +70,7 @@ impl Wait {
             quick_record: record.filter(|_| is_quick),
             source_head_slot: 0,
             lowest_peer_head_slot: None,
+            peer_lag_slots: None,
             lag_slots: 0,
             evidence: Evidence::default(),
             progress: measure_progress(chain, start_slot),
@@ -91,10 +88,12 @@ impl Wait {
         }
     }
 
-    /// A claim is never evidence. It can only make the node search.
+    /// A claim is never evidence. It can only make the node wait.
     pub fn record_claims(&mut self, sync: &mut Sync) {
         self.source_head_slot = self.source_head_slot.max(sync.take_source_head_slot());
         self.lowest_peer_head_slot = sync.find_lowest_current_head_slot(self.start_slot);
+        self.peer_lag_slots =
+            self.peer_lag_slots.into_iter().chain(sync.take_peer_lag_slots()).min();
     }
 
     pub fn get_stake(&self) -> StakeShare {
@@ -110,20 +109,26 @@ impl Wait {
         is_evidence_waived: bool,
         now: Timestamp,
     ) -> Option<WaitReason> {
-        let is_intact = self.has_lost_nothing(chain);
+        let is_intact =
+            self.quick_record.is_some_and(|record| covers_record(chain, &record, self.start_slot));
         self.evidence.count_own_keys(chain, keys);
         self.count_signatures(chain, pools, is_intact, now);
         self.record_progress(chain, now);
         let majority_slot = self.evidence.find_majority_slot();
         if !majority_slot.is_some_and(|slot| self.is_at_tip(chain, slot)) {
             let StakeShare { seen, total } = self.get_stake();
-            // While finality lags, the slots of a quick restart can hide the import of another chain.
-            // Over a third of the stake includes a voter of each checkpoint that this chain justifies.
-            let is_quick =
-                is_intact && (seen > total / 3 || has_latest_checkpoints(chain, self.start_slot));
-            if !(majority_slot.is_some() || seen > total / 2 || is_quick || is_evidence_waived) {
-                self.evidence_time = None;
-                return Some(WaitReason::Evidence);
+            if !(majority_slot.is_some() || is_intact || is_evidence_waived) {
+                let slot_count = self.peer_lag_slots.unwrap_or(0);
+                let reason = match seen > total / 2 {
+                    false => Some(WaitReason::Evidence),
+                    // The node's own keys sign at any time, so they do not confirm its clock.
+                    true => (slot_count > MAX_STATUS_LAG_SLOTS)
+                        .then_some(WaitReason::ClockAhead { slot_count }),
+                };
+                if reason.is_some() {
+                    self.evidence_time = None;
+                    return reason;
+                }
             }
             self.evidence_time = Some(self.evidence_time.map_or(now, |time| time.min(now)));
             if self.get_search_end(chain).is_some_and(|end| now < end) {
@@ -135,7 +140,11 @@ impl Wait {
         let justified_epoch = justified.epoch.max(chain.get_finalized().epoch);
         let is_reached =
             |floor: &Checkpoint| has_reached(chain, *floor) && floor.epoch <= justified_epoch;
-        keys.get_finality_floor().filter(|floor| !is_reached(floor)).map(WaitReason::FinalityFloor)
+        if let Some(floor) = keys.get_finality_floor().filter(|floor| !is_reached(floor)) {
+            return Some(WaitReason::FinalityFloor(floor));
+        }
+        let (epoch, slot) = (chain.get_finalized().epoch, chain.get_config().get_slot_at(now));
+        (!may_report_finality(keys, epoch, slot)).then_some(WaitReason::FinalityLimit)
     }
 
     /// Returns whether the import that brought the votes of `majority_slot` has reached its end. Until
@@ -144,19 +153,6 @@ impl Wait {
         let [(head_slot, _), (newest_slot, _)] = get_tips(chain);
         self.lowest_peer_head_slot.is_some_and(|peer_slot| head_slot >= peer_slot)
             && majority_slot.max(head_slot) >= newest_slot.max(self.source_head_slot)
-    }
-
-    /// Returns whether the restart is quick, the last head is back, and the slots that a backup can
-    /// hide do not include an epoch transition that advances finality.
-    fn has_lost_nothing(&self, chain: &Chain) -> bool {
-        self.quick_record.is_some_and(|record| {
-            let head_slot = chain.get_head().slot;
-            let next_finalized = chain.get_head_state().get_unrealized_finalized_checkpoint();
-            let may_hide_finality = get_epoch(head_slot) < get_epoch(self.start_slot)
-                && next_finalized.epoch > chain.get_finalized().epoch;
-            let has_last_head = head_slot > record.slot || chain.is_connected(record.head_root);
-            has_last_head && !may_hide_finality
-        })
     }
 
     fn count_signatures(

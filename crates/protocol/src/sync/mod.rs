@@ -45,6 +45,7 @@ pub(crate) struct Sync {
     block_responses: VecDeque<BlockResponse>,
     step_size: StepSize,
     source_head_slot: Slot,
+    peer_lag_slots: Option<Slot>,
     /// See `Query::last_block`. By `FetchClass`.
     last_blocks: [Option<Leaf>; FetchClass::ALL.len()],
     /// The head at the last `poll`.
@@ -65,6 +66,7 @@ impl Sync {
             block_responses: VecDeque::new(),
             step_size: StepSize::new(),
             source_head_slot: 0,
+            peer_lag_slots: None,
             last_blocks: Default::default(),
             head_root: Root::ZERO,
             is_poll_due: false,
@@ -91,6 +93,11 @@ impl Sync {
         sources
             .map(Claims::get_head_slot)
             .fold(std::mem::take(&mut self.source_head_slot), Slot::max)
+    }
+
+    /// Returns the least that a status was behind this node's clock, of those since the last call.
+    pub fn take_peer_lag_slots(&mut self) -> Option<Slot> {
+        self.peer_lag_slots.take()
     }
 
     /// Returns the lowest head of the peers that have claimed to be current in `first_slot` or later.
@@ -180,6 +187,10 @@ impl Sync {
             return context.report_peer(peer, Offense::ConflictingFinality, reason);
         }
         if let Some(claims) = self.claims.get_mut(&peer) {
+            let clock_slot = importer.chain.get_config().get_slot_at(context.now);
+            let lag_slots = clock_slot.saturating_sub(status.clock_slot);
+            self.peer_lag_slots =
+                Some(self.peer_lag_slots.map_or(lag_slots, |it| it.min(lag_slots)));
             claims.set_status(status, &importer.chain);
             self.exchange.record_status(peer, context.now);
             FetchClass::ALL.into_iter().for_each(|class| self.scheduler.add_offer(peer, class));

@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used, reason = "test helpers")]
 
 mod network;
+mod quick_restart;
 
 use cassowary_protocol::votes::{PresenceData, PresenceMessage};
 use cassowary_protocol::{Readiness, WaitReason};
@@ -184,80 +185,6 @@ fn waiver_replaces_the_evidence_but_not_the_search() {
 }
 
 #[test]
-fn quick_restart_beside_current_peers_is_current_at_once_and_votes_in_its_epoch() {
-    let mut network = Network::new(&EQUAL_STAKES);
-    network.run_slots(34);
-    network.start_node(0);
-    network.run_steps(1);
-    assert_eq!(get_first_report(&network, 0).0, 34);
-    network.run_slots(4);
-    assert!(has_voted(&network, 0));
-}
-
-#[test]
-fn restart_without_peers_needs_no_evidence_only_within_four_slots() {
-    for (down_slots, expected) in [(3, "current"), (4, "evidence")] {
-        let mut network = Network::new(&EQUAL_STAKES);
-        network.run_slots(5);
-        network.stop_node(0);
-        network.hosts[0].side = 1;
-        network.run_slots(down_slots);
-        network.start_node(0);
-        network.run_slots(6);
-        assert_eq!(network.get_state_name(0), expected);
-        assert_eq!(has_voted(&network, 0), expected == "current");
-    }
-}
-
-#[test]
-fn backup_of_the_slots_before_a_finalizing_block_is_no_quick_restart() {
-    let mut network = Network::new(&EQUAL_STAKES);
-    network.run_slots(127);
-    let backup = network.create_backup(0);
-    network.run_slots(2);
-    assert_eq!(get_finalized_epoch(&network, 0), 2);
-    network.hosts[0].side = 1;
-    network.restore_node(0, backup);
-    network.run_slots(10);
-    assert_silent(&network, 0, "evidence");
-}
-
-#[test]
-fn recent_backup_that_hides_a_heal_is_silent_without_a_third_of_the_stake() {
-    let mut network = Network::new(&EQUAL_STAKES);
-    network.run_slots(100);
-    network.hosts[0].side = 1;
-    network.run_slots(40);
-    let backup = network.create_backup(0);
-    network.hosts[0].side = 0;
-    network.run_slots(2);
-    assert_eq!(get_finalized_epoch(&network, 0), 2);
-    network.hosts[0].side = 1;
-    network.restore_node(0, backup);
-    network.run_slots(10);
-    assert_silent(&network, 0, "evidence");
-    network.hosts[0].side = 0;
-    network.run_slots(2);
-    assert_eq!(get_first_report(&network, 0).1, 2);
-}
-
-#[test]
-fn quick_restart_in_a_partition_needs_the_latest_checkpoints_or_a_third_of_the_stake() {
-    for (side_size, partition_slots, expected) in
-        [(1, 2, "current"), (1, 40, "evidence"), (2, 40, "current")]
-    {
-        let mut network = Network::new(&EQUAL_STAKES);
-        network.run_slots(130);
-        network.hosts[..side_size].iter_mut().for_each(|host| host.side = 1);
-        network.run_slots(partition_slots);
-        network.start_node(0);
-        network.run_slots(3);
-        assert_eq!(network.get_node(0).get_snapshot().is_some(), expected == "current");
-        assert_eq!(network.get_state_name(0), expected);
-    }
-}
-
-#[test]
 fn majority_with_nothing_but_its_keys_is_silent_until_it_has_the_chain() {
     for (stake_percentages, wiped_count) in [(&EQUAL_STAKES[..], 3), (&[60, 40], 1)] {
         let (mut network, _) = create_network_with_backups(stake_percentages);
@@ -332,6 +259,41 @@ fn clock_that_is_hours_ahead_signs_nothing_and_locks_no_validator_out() {
     network.hosts[0].clock_offset_slots = 0;
     network.run_slots(10);
     assert!(has_voted(&network, 0));
+}
+
+#[test]
+fn majority_of_the_stake_signs_nothing_while_its_clock_is_ahead_of_every_peer() {
+    for is_restarted in [false, true] {
+        let mut network = Network::new(&[70, 30, 0]);
+        network.run_slots(10);
+        network.hosts[0].clock_offset_slots = 900;
+        (network.hosts[0].published, network.hosts[0].first_snapshot) = Default::default();
+        if is_restarted {
+            network.start_node(0);
+        }
+        network.run_slots(8);
+        assert_silent(&network, 0, "clock_ahead");
+        network.hosts[0].side = 1;
+        network.run_slots(8);
+        assert_eq!(network.hosts[0].published, []);
+        (network.hosts[0].side, network.hosts[0].clock_offset_slots) = (0, 0);
+        network.run_slots(10);
+        assert!(has_voted(&network, 0));
+    }
+}
+
+#[test]
+fn peer_with_a_slow_clock_stops_neither_a_running_node_nor_one_with_another_peer() {
+    let mut network = Network::new(&[100, 0, 0]);
+    (network.hosts[1].clock_offset_slots, network.hosts[2].side) = (-900, 1);
+    network.run_slots(10);
+    assert_eq!(network.get_snapshot(0).head.slot, 10);
+    network.stop_node(0);
+    network.run_slots(10);
+    network.hosts[2].side = 0;
+    network.start_node(0);
+    network.run_slots(4);
+    assert_eq!(network.get_snapshot(0).head.slot, 24);
 }
 
 #[test]

@@ -7,11 +7,16 @@ use std::time::Duration;
 use bytes::Bytes;
 use cassowary_protocol::sync::messages::ChainRequest;
 use cassowary_protocol::votes::is_presence;
-use cassowary_protocol::{ChainSnapshot, Node, Readiness, StartOptions};
+use cassowary_protocol::{
+    ChainEvent, ChainSnapshot, Driver, Node, ProtocolError, Readiness, StartOptions,
+};
 use cassowary_state::ChainBuilder;
-use cassowary_storage::{ChainStore, Disk, KeyStore, MemoryDisk, ValidatorKey};
+use cassowary_storage::{ChainStore, DiskJob, KeyStore, MemoryDisk, ValidatorKey};
 use cassowary_types::p2p::*;
-use cassowary_types::{Decode, Encode, NetworkConfig, Root, Slot, Timestamp};
+use cassowary_types::{
+    Attestation, AttestationData, Decode, Encode, NetworkConfig, Root, Slot, Timestamp,
+    ValidatorIndex,
+};
 
 const STEP: Duration = Duration::from_secs(1);
 const STEPS_PER_SLOT: u64 = 12;
@@ -37,8 +42,29 @@ pub struct Host {
     /// The topics of the published messages, other than presence.
     pub published: Vec<Topic>,
     pub presence_count: usize,
+    /// The committee votes that its processes have published, with their signers.
+    pub votes: Vec<(AttestationData, Vec<ValidatorIndex>)>,
     /// What the node reported first since its start.
     pub first_snapshot: Option<Arc<ChainSnapshot>>,
+}
+
+impl Host {
+    /// Fails if `vote` is slashable together with an earlier one of the host.
+    fn record_vote(&mut self, vote: &Attestation) {
+        let (chain, data) = (self.node.as_mut().unwrap().get_chain_mut(), vote.data);
+        let Ok(state) = chain.get_state(data.beacon_block_root, data.slot) else { return };
+        let committee = state.get_committee(data.slot).unwrap();
+        let mut signers = Vec::from_iter(vote.iter_positions().map(|position| committee[position]));
+        signers.retain(|index| self.keys.binary_search_by_key(index, |key| key.index).is_ok());
+        for (other, other_signers) in &self.votes {
+            let is_conflict = data.is_slashable_with(other) || other.is_slashable_with(&data);
+            assert!(
+                !is_conflict || !signers.iter().any(|index| other_signers.contains(index)),
+                "{data:?} is slashable with {other:?}"
+            );
+        }
+        self.votes.extend((!signers.is_empty()).then_some((data, signers)));
+    }
 }
 
 pub struct Network {
@@ -55,16 +81,43 @@ pub struct Network {
     next_inbound_id: u64,
 }
 
-fn get_peer(index: usize) -> PeerId {
-    PeerId(Root::repeat_byte(index as u8))
+/// Runs each disk job at once.
+struct HostDriver<'a> {
+    event: Option<NetworkEvent>,
+    commands: Vec<NetworkCommand>,
+    has_run_job: bool,
+    first_snapshot: &'a mut Option<Arc<ChainSnapshot>>,
 }
 
-/// Copies unsynced writes too, as a backup of a running machine does.
-fn copy_disk(disk: &MemoryDisk) -> Arc<MemoryDisk> {
-    for name in disk.list_files().unwrap() {
-        disk.open_file(&name).unwrap().sync().unwrap();
+impl Driver for HostDriver<'_> {
+    type Error = ProtocolError;
+
+    fn take_event(&mut self) -> Option<NetworkEvent> {
+        self.event.take()
     }
-    disk.copy_synced().into()
+
+    fn send_commands(
+        &mut self,
+        _: &Node,
+        commands: Vec<NetworkCommand>,
+    ) -> Result<(), ProtocolError> {
+        self.commands.extend(commands);
+        Ok(())
+    }
+
+    fn start_disk_job(&mut self, job: DiskJob) {
+        job.run();
+        self.has_run_job = true;
+    }
+
+    fn report_head(&mut self, node: &Node, _: Vec<ChainEvent>) -> Result<(), ProtocolError> {
+        *self.first_snapshot = self.first_snapshot.take().or(node.get_snapshot());
+        Ok(())
+    }
+}
+
+fn get_peer(index: usize) -> PeerId {
+    PeerId(Root::repeat_byte(index as u8))
 }
 
 impl Network {
@@ -129,7 +182,7 @@ impl Network {
 
     pub fn create_backup(&self, index: usize) -> Directories {
         let Directories { data, keys } = &self.hosts[index].directories;
-        Directories { data: copy_disk(data), keys: copy_disk(keys) }
+        Directories { data: data.copy_written().into(), keys: keys.copy_written().into() }
     }
 
     pub fn stop_node(&mut self, index: usize) {
@@ -200,17 +253,16 @@ impl Network {
     fn run_node(&mut self, index: usize, event: Option<NetworkEvent>) {
         let (now, host) = (self.read_clock(index), &mut self.hosts[index]);
         let Some(node) = host.node.as_mut().filter(|_| !host.is_paused) else { return };
-        node.handle_batch(event.into_iter(), || now).unwrap();
+        let first_snapshot = &mut host.first_snapshot;
+        let mut driver =
+            HostDriver { event, commands: Vec::new(), has_run_job: false, first_snapshot };
         loop {
-            node.update_head().unwrap();
-            host.first_snapshot = host.first_snapshot.take().or(node.get_snapshot());
-            node.poll(now).unwrap();
-            if node.get_next_deadline() > now {
+            node.run_step(&mut driver, || now).unwrap();
+            if !std::mem::take(&mut driver.has_run_job) && node.get_next_deadline() > now {
                 break;
             }
         }
-        node.update_head().unwrap();
-        node.take_commands().into_iter().for_each(|command| self.route_command(index, command));
+        driver.commands.into_iter().for_each(|command| self.route_command(index, command));
     }
 
     fn route_command(&mut self, sender: usize, command: NetworkCommand) {
@@ -220,6 +272,9 @@ impl Network {
                 match is_presence(topic, &body) {
                     true => host.presence_count += 1,
                     false => host.published.push(topic),
+                }
+                if matches!(topic, Topic::SubnetVote(_)) && !is_presence(topic, &body) {
+                    host.record_vote(&Attestation::from_ssz_bytes(&body).unwrap());
                 }
                 let event = NetworkEvent::Gossip { id: MessageId(0), peer, topic, body };
                 self.events.extend(host.peers.iter().map(|receiver| (*receiver, event.clone())));

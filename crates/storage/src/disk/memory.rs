@@ -55,6 +55,17 @@ impl MemoryDisk {
         copy
     }
 
+    /// Returns an independent disk with the unsynced writes too, as a backup of a running machine has.
+    pub fn copy_written(&self) -> Self {
+        let copy = Self::default();
+        for (name, file) in self.files.lock().iter() {
+            let bytes = file.contents.lock().bytes.clone();
+            let contents = Contents { synced_length: bytes.len(), bytes, ..Contents::default() };
+            copy.files.lock().insert(name.clone(), copy.create_file(contents));
+        }
+        copy
+    }
+
     /// Lets `write_count` further writes, length changes and syncs succeed, and fails the rest.
     pub fn fail_after(&self, write_count: u64) {
         self.remaining_write_count.store(write_count, Ordering::Relaxed);

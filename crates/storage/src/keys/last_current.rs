@@ -1,4 +1,5 @@
-//! The file `last_current`: when the node was last current, and its head then.
+//! The file `last_current`: when the node was last current, its head then, and the checkpoints that
+//! it may use in the next slots.
 //!
 //! It is rewritten in every slot and never synced, so it delays no signature. It survives the process
 //! at once, and a power loss once the device has written it. An older or missing value is always safe:
@@ -7,20 +8,48 @@
 use std::io::ErrorKind;
 use std::sync::Arc;
 
-use cassowary_types::{Decode, Root, Slot};
+use cassowary_types::{Decode, Epoch, Root, Slot};
 
 use super::frame::{read_frame, write_frame};
 use crate::{Disk, DiskFile, StorageError};
 
 const FILE_NAME: &str = "last_current";
-const FORMAT_VERSION: u32 = 1;
+/// Version 1 has no limits, and is read as a missing value.
+const FORMAT_VERSION: u32 = 2;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, ssz_derive::Encode, ssz_derive::Decode)]
+/// The highest epochs that the node uses in one slot.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, ssz_derive::Encode, ssz_derive::Decode)]
+pub struct CheckpointLimit {
+    /// Of the source of a vote that it publishes.
+    pub source_epoch: Epoch,
+    /// Of the checkpoint that it reports as finalized.
+    pub finalized_epoch: Epoch,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LastCurrent {
     /// The slot of the node's clock.
     pub slot: Slot,
     pub head_slot: Slot,
     pub head_root: Root,
+    /// For `slot` and the following slots.
+    pub limits: [CheckpointLimit; Self::LIMIT_COUNT],
+}
+
+type EncodedValue = (Slot, Slot, Root, Vec<CheckpointLimit>);
+
+impl LastCurrent {
+    pub const LIMIT_COUNT: usize = 4;
+
+    /// Returns the limit of `slot`, or the first one if `slot` is earlier than all of them.
+    pub fn get_limit(&self, slot: Slot) -> Option<CheckpointLimit> {
+        self.limits.get(usize::try_from(slot.saturating_sub(self.slot)).ok()?).copied()
+    }
+
+    fn decode_value(encoding: &[u8]) -> Option<Self> {
+        let (slot, head_slot, head_root, limits) = EncodedValue::from_ssz_bytes(encoding).ok()?;
+        Some(Self { slot, head_slot, head_root, limits: limits.try_into().ok()? })
+    }
 }
 
 #[derive(Debug)]
@@ -38,7 +67,8 @@ impl LastCurrentFile {
             file.set_length(0)?;
         }
         let value = match read_frame(&*file) {
-            Ok(Some((FORMAT_VERSION, encoding))) => LastCurrent::from_ssz_bytes(&encoding).ok(),
+            Ok(Some((FORMAT_VERSION, encoding))) => LastCurrent::decode_value(&encoding),
+            Ok(Some((1, _))) => None,
             Ok(Some((found, _))) => {
                 let supported = FORMAT_VERSION;
                 return Err(StorageError::UnsupportedVersion { name: FILE_NAME, found, supported });
@@ -49,8 +79,20 @@ impl LastCurrentFile {
         Ok(Self { file, value })
     }
 
-    pub fn write(&mut self, value: LastCurrent) -> Result<(), StorageError> {
+    /// A backup can hold the previous value, so no limit of `value` may exceed that one's.
+    pub fn write(&mut self, mut value: LastCurrent) -> Result<(), StorageError> {
+        if self.value.is_some_and(|previous| previous.slot > value.slot) {
+            return Ok(());
+        }
+        for (slot, limit) in (value.slot..).zip(&mut value.limits) {
+            if let Some(previous) = self.value.and_then(|previous| previous.get_limit(slot)) {
+                limit.source_epoch = limit.source_epoch.min(previous.source_epoch);
+                limit.finalized_epoch = limit.finalized_epoch.min(previous.finalized_epoch);
+            }
+        }
         if self.value.replace(value) != Some(value) {
+            let value: EncodedValue =
+                (value.slot, value.head_slot, value.head_root, value.limits.into());
             let length = write_frame(&*self.file, FORMAT_VERSION, &value)?;
             self.file.start_writeback(0..length);
         }

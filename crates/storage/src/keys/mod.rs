@@ -24,8 +24,8 @@ use cassowary_types::{
 };
 use serde::{Deserialize, Serialize};
 
-pub use self::last_current::LastCurrent;
 use self::last_current::LastCurrentFile;
+pub use self::last_current::{CheckpointLimit, LastCurrent};
 use self::record::{RecordFiles, SigningRecord};
 pub use self::vote_bounds::VoteBounds;
 use crate::disk::JobQueue;
@@ -245,7 +245,12 @@ impl KeyStore {
         self.last_current.value
     }
 
-    /// Records that the node is current, without waiting for the disk.
+    /// Returns the highest checkpoints that the node may use in `slot`, or `None` if it may use any.
+    pub fn get_checkpoint_limit(&self, slot: Slot) -> Option<CheckpointLimit> {
+        self.last_current.value?.get_limit(slot)
+    }
+
+    /// Records that the node is current, without waiting for the disk. A slot's limit never rises.
     pub fn record_current(&mut self, value: LastCurrent) -> Result<(), StorageError> {
         self.last_current.write(value)
     }
@@ -289,6 +294,13 @@ impl KeyStore {
                 true => bounds,
                 false => VoteBounds { is_complete: true, ..bounds.raise_to(source_epoch, 0) },
             });
+        }
+    }
+
+    /// Forbids votes with a source before `source_epoch`. It causes no write of its own.
+    pub fn raise_source_bounds(&mut self, source_epoch: Epoch) {
+        for key in &self.keys {
+            self.record.vote_bounds.update_bounds(key.index, |it| it.raise_to(source_epoch, 0));
         }
     }
 

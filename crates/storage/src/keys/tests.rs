@@ -222,7 +222,12 @@ fn nothing_is_signed_before_the_first_signing_slot() {
 #[test]
 fn last_current_outlives_the_process_but_not_damage_or_the_signing_record() {
     let disk = MemoryDisk::default();
-    let value = LastCurrent { slot: 9, head_slot: 8, head_root: Root::repeat_byte(4) };
+    let value = LastCurrent {
+        slot: 9,
+        head_slot: 8,
+        head_root: Root::repeat_byte(4),
+        limits: Default::default(),
+    };
     create_store(&disk).record_current(value).unwrap();
     assert_eq!(open_store(&disk).get_last_current(), Some(value));
     assert_eq!(open_store(&disk.copy_synced()).get_last_current(), None, "it takes no sync");
@@ -231,5 +236,36 @@ fn last_current_outlives_the_process_but_not_damage_or_the_signing_record() {
     assert_eq!(open_store(&disk).get_last_current(), None);
     open_store(&disk).record_current(value).unwrap();
     disk.remove_file("signing_record.0").unwrap();
+    assert_eq!(open_store(&disk).get_last_current(), None);
+}
+
+#[test]
+fn checkpoint_limit_of_a_slot_never_rises() {
+    let disk = MemoryDisk::default();
+    create_store(&disk);
+    let record_limit = |slot, epoch| {
+        let limits = [CheckpointLimit { source_epoch: epoch, finalized_epoch: epoch }; 4];
+        let value = LastCurrent { slot, head_slot: slot, head_root: Root::ZERO, limits };
+        open_store(&disk).record_current(value).unwrap();
+    };
+    let get_epochs = || {
+        let limits = [12, 13, 14, 15].map(|slot| open_store(&disk).get_checkpoint_limit(slot));
+        limits.map(|limit| limit.map(|it| (it.source_epoch, it.finalized_epoch)))
+    };
+    record_limit(9, 5);
+    record_limit(11, 7);
+    // The clock is set back.
+    record_limit(10, 9);
+    assert_eq!(get_epochs(), [Some((5, 5)), Some((7, 7)), Some((7, 7)), None]);
+    record_limit(12, 6);
+    assert_eq!(get_epochs(), [Some((5, 5)), Some((6, 6)), Some((6, 6)), Some((6, 6))]);
+}
+
+#[test]
+fn last_current_of_version_1_allows_no_quick_restart() {
+    let disk = MemoryDisk::default();
+    create_store(&disk);
+    let file = disk.open_file("last_current").unwrap();
+    super::frame::write_frame(&*file, 1, &(9u64, 8u64, Root::ZERO)).unwrap();
     assert_eq!(open_store(&disk).get_last_current(), None);
 }

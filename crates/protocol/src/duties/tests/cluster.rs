@@ -59,8 +59,12 @@ impl Node {
         (self.pools, self.keys_disk) = (Pools::new(), keys_disk);
         self.duties = Duties::new(&self.chain, &mut self.pools, keys, now).unwrap();
         let slot = self.chain.get_config().get_slot_at(now);
-        let permit =
-            SigningPermit { start_slot: Some(slot), is_quick_restart, current_since_slot: slot };
+        let permit = SigningPermit {
+            start_slot: Some(slot),
+            min_source_epoch: 0,
+            may_vote_in_start_epoch: is_quick_restart,
+            current_since_slot: slot,
+        };
         self.duties.enable(permit).unwrap();
     }
 

@@ -131,8 +131,12 @@ fn after_a_clock_correction_a_stopped_node_resumes_only_if_the_other_signatures_
         if !is_other_running {
             cluster.nodes[0].duties.disable();
         }
-        let permit =
-            SigningPermit { start_slot: Some(50), is_quick_restart: true, current_since_slot: 50 };
+        let permit = SigningPermit {
+            start_slot: Some(50),
+            min_source_epoch: 0,
+            may_vote_in_start_epoch: true,
+            current_since_slot: 50,
+        };
         cluster.nodes[4].duties.enable(permit).unwrap();
         cluster.published.clear();
         cluster.run_until(128);

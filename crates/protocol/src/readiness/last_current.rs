@@ -1,0 +1,64 @@
+//! What makes a restart without evidence safe. See `journal/quick-restart.md`.
+//!
+//! The record of the last slot in which the node was current also limits the checkpoints that the node
+//! uses in each slot in which that record allows a quick restart. A limit never rises, so it holds for
+//! every backup, and a node whose chain has the limit's checkpoints has lost no finality and no source.
+
+use cassowary_storage::{CheckpointLimit, KeyStore, LastCurrent};
+use cassowary_types::constants::SLOTS_PER_EPOCH;
+use cassowary_types::{Epoch, Slot, get_epoch};
+
+use super::limits::QUICK_RESTART_SLOTS;
+use crate::chain::Chain;
+
+/// Returns the checkpoints of `slot` if the head's chain gains the votes of `vote_slot_count` slots.
+fn predict_checkpoints(chain: &Chain, slot: Slot, vote_slot_count: Slot) -> CheckpointLimit {
+    let state = chain.get_head_state();
+    let (justified, finalized) = match state.get_epoch() < get_epoch(slot) {
+        true => state.predict_finality(vote_slot_count),
+        false => (state.get_justified_checkpoint(), state.get_finalized_checkpoint()),
+    };
+    let stored = chain.get_store().get_pending_finality().map_or(chain.get_finalized(), |it| it.0);
+    CheckpointLimit {
+        source_epoch: justified.epoch.max(chain.get_snapshot().justified.epoch),
+        finalized_epoch: finalized.epoch.max(stored.epoch),
+    }
+}
+
+/// Returns the highest source that `chain` justifies for a vote in `slot`.
+pub fn get_source_epoch(chain: &Chain, slot: Slot) -> Epoch {
+    predict_checkpoints(chain, slot, 0).source_epoch.min(get_epoch(slot).saturating_sub(1))
+}
+
+/// Returns the record of a node that is current in `slot`. Its limits allow for the votes that the
+/// epoch's remaining blocks can include, so that only the import of another chain exceeds them.
+pub fn build_last_current(chain: &Chain, slot: Slot) -> LastCurrent {
+    let head = chain.get_head();
+    let last_slot = head.slot | (SLOTS_PER_EPOCH - 1);
+    let vote_slot_count =
+        if slot <= last_slot { (last_slot - head.slot).min(QUICK_RESTART_SLOTS) } else { 0 };
+    let predict = |offset| predict_checkpoints(chain, slot + offset as Slot, vote_slot_count);
+    LastCurrent {
+        slot,
+        head_slot: head.slot,
+        head_root: head.root,
+        limits: std::array::from_fn(predict),
+    }
+}
+
+/// Returns whether `chain` has the head of `record`, and every checkpoint that the node can have used
+/// up to `start_slot`.
+pub fn covers_record(chain: &Chain, record: &LastCurrent, start_slot: Slot) -> bool {
+    let has_last_head = chain.get_head().slot > record.slot || chain.is_connected(record.head_root);
+    has_last_head
+        && record.get_limit(start_slot).is_some_and(|limit| {
+            limit.finalized_epoch <= chain.get_finalized().epoch
+                && limit.source_epoch <= predict_checkpoints(chain, start_slot, 0).source_epoch
+        })
+}
+
+/// Returns whether the node may report `epoch` as finalized in `slot`.
+pub fn may_report_finality(keys: &KeyStore, epoch: Epoch, slot: Slot) -> bool {
+    keys.get_finality_floor().is_some_and(|floor| epoch <= floor.epoch)
+        || keys.get_checkpoint_limit(slot).is_none_or(|limit| epoch <= limit.finalized_epoch)
+}

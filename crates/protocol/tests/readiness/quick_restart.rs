@@ -1,0 +1,147 @@
+//! Restarts within four slots, with intact directories and from backups.
+
+use crate::network::Network;
+use crate::{EQUAL_STAKES, assert_silent, get_finalized_epoch, get_first_report, has_voted};
+
+fn get_highest_source_epoch(network: &Network, index: usize) -> u64 {
+    network.hosts[index].votes.iter().map(|(data, _)| data.source.epoch).max().unwrap()
+}
+
+/// Returns a network in slot 140 whose host 0 has been cut off since `partition_slot`.
+fn create_partitioned_network(partition_slot: u64) -> Network {
+    let mut network = Network::new(&[25, 15, 60]);
+    network.run_slots(partition_slot);
+    network.hosts[0].side = 1;
+    network.run_slots(140 - partition_slot);
+    assert_eq!([0, 2].map(|index| get_finalized_epoch(&network, index)), [0, 2]);
+    network
+}
+
+#[test]
+fn quick_restart_beside_current_peers_is_current_at_once_and_votes_in_its_epoch() {
+    let mut network = Network::new(&EQUAL_STAKES);
+    network.run_slots(34);
+    network.start_node(0);
+    network.run_steps(1);
+    assert_eq!(get_first_report(&network, 0).0, 34);
+    network.run_slots(4);
+    assert!(has_voted(&network, 0));
+}
+
+#[test]
+fn restart_without_peers_needs_no_evidence_only_within_four_slots() {
+    for (down_slots, expected) in [(3, "current"), (4, "evidence")] {
+        let mut network = Network::new(&EQUAL_STAKES);
+        network.run_slots(5);
+        network.stop_node(0);
+        network.hosts[0].side = 1;
+        network.run_slots(down_slots);
+        network.start_node(0);
+        network.run_slots(6);
+        assert_eq!(network.get_state_name(0), expected);
+        assert_eq!(has_voted(&network, 0), expected == "current");
+    }
+}
+
+#[test]
+fn backup_of_the_slots_before_a_finalizing_block_is_no_quick_restart() {
+    let mut network = Network::new(&EQUAL_STAKES);
+    network.run_slots(127);
+    let backup = network.create_backup(0);
+    network.run_slots(2);
+    assert_eq!(get_finalized_epoch(&network, 0), 2);
+    network.hosts[0].side = 1;
+    network.restore_node(0, backup);
+    network.run_slots(10);
+    assert_silent(&network, 0, "evidence");
+}
+
+#[test]
+fn recent_backup_that_hides_a_heal_loses_no_reported_finality_and_no_source() {
+    for healed_slots in 1..=4 {
+        let mut network = create_partitioned_network(100);
+        let backup = network.create_backup(0);
+        network.hosts[0].side = 0;
+        network.run_slots(healed_slots);
+        assert_eq!(network.get_snapshot(0).head, network.get_snapshot(2).head);
+        let reported_epoch = get_finalized_epoch(&network, 0);
+        // With the keys of the wiped host 1, the side has over a third of the stake.
+        (network.hosts[0].side, network.hosts[1].side) = (1, 1);
+        network.restore_node(1, Default::default());
+        network.restore_node(0, backup);
+        network.run_slots(60);
+        match healed_slots {
+            4 => assert_silent(&network, 0, "evidence"),
+            _ => {
+                assert!(get_first_report(&network, 0).1 == reported_epoch && has_voted(&network, 0))
+            }
+        }
+    }
+}
+
+#[test]
+fn finality_and_votes_of_another_chain_are_delayed_by_four_slots_at_most() {
+    let mut network = create_partitioned_network(100);
+    network.hosts[0].side = 0;
+    network.run_slots(3);
+    assert_eq!((get_finalized_epoch(&network, 0), get_highest_source_epoch(&network, 0)), (0, 2));
+    network.run_slots(1);
+    assert_eq!((get_finalized_epoch(&network, 0), get_highest_source_epoch(&network, 0)), (2, 3));
+    let slots = network.hosts[0].votes.iter().map(|(data, _)| data.slot).filter(|slot| *slot > 140);
+    assert_eq!(Vec::from_iter(slots), [141, 142, 143, 144]);
+}
+
+#[test]
+fn next_process_keeps_the_limits_of_the_previous_one() {
+    let mut network = create_partitioned_network(100);
+    network.stop_node(0);
+    network.hosts[0].side = 0;
+    network.start_node(0);
+    network.run_slots(3);
+    assert_silent(&network, 0, "finality_limit");
+    network.run_slots(1);
+    assert_eq!(get_first_report(&network, 0).1, 2);
+}
+
+#[test]
+fn justification_in_the_last_slots_of_an_epoch_delays_nothing() {
+    let mut network = Network::new(&[73, 27]);
+    network.stop_node(1);
+    network.run_slots(125);
+    let state = network.get_snapshot(0).head_state.clone();
+    assert_eq!(state.get_unrealized_justified_checkpoint().epoch, 2);
+    network.run_slots(3);
+    assert_eq!((get_finalized_epoch(&network, 0), get_highest_source_epoch(&network, 0)), (2, 3));
+}
+
+#[test]
+fn recent_backup_from_a_fork_with_other_committees_casts_no_vote_in_its_epoch() {
+    let mut network = Network::new(&[25, 75]);
+    network.run_slots(10);
+    network.hosts[0].side = 1;
+    network.run_slots(88);
+    let backup = network.create_backup(0);
+    network.run_slots(3);
+    network.stop_node(0);
+    network.hosts[0].side = 0;
+    network.restore_node(0, backup);
+    network.run_slots(26);
+    assert!(network.get_state_name(0) == "current" && !has_voted(&network, 0));
+    network.run_slots(2);
+    assert!(has_voted(&network, 0));
+}
+
+#[test]
+fn quick_restart_reports_and_votes_in_a_partition_of_any_size_and_length() {
+    for (side_size, partition_slots) in [(1, 2), (1, 40), (2, 40)] {
+        let mut network = Network::new(&EQUAL_STAKES);
+        network.run_slots(130);
+        network.hosts[..side_size].iter_mut().for_each(|host| host.side = 1);
+        network.run_slots(partition_slots);
+        network.start_node(0);
+        network.run_slots(3);
+        assert_eq!(network.get_state_name(0), "current");
+        network.run_slots(32);
+        assert!(has_voted(&network, 0));
+    }
+}
