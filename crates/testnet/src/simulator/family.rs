@@ -60,11 +60,13 @@ pub enum Family {
     LongAbsence,
     /// A builder that misuses sealed payloads.
     HostileSeals,
+    /// Nodes are restored from backups of a few slots that hide a heal or a change of sides.
+    RecentBackup,
 }
 
 impl Family {
     /// The families that seeds cycle through. The others run only when they are named.
-    pub const ROTATION: [Self; 20] = [
+    pub const ROTATION: [Self; 21] = [
         Self::Links,
         Self::Partition,
         Self::LongPartition,
@@ -85,10 +87,11 @@ impl Family {
         Self::BoundaryPartition,
         Self::MixedRestore,
         Self::HostileSeals,
+        Self::RecentBackup,
     ];
 
     pub(super) fn has_uneven_hosts(self) -> bool {
-        (Self::SiteRestore..=Self::LongAbsence).contains(&self)
+        (Self::SiteRestore..=Self::LongAbsence).contains(&self) || self == Self::RecentBackup
     }
 
     pub fn from_seed(seed: u64) -> Self {

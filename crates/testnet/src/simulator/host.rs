@@ -28,6 +28,7 @@ use crate::hostile::history::{Forger, ForgerOptions};
 const MAX_WAKE_DELAY: Duration = Duration::from_millis(30);
 /// A paused process loses further datagrams.
 const SOCKET_BUFFER_DATAGRAMS: usize = 1024;
+const FILE_COPY_PERCENT: u32 = 80;
 const INJECTED_ERROR: &str = "injected write failure";
 
 pub struct Disks {
@@ -41,9 +42,9 @@ pub struct Disks {
 }
 
 impl Disks {
-    fn copy_synced(&self) -> Self {
+    fn copy_disks(&self, copy_disk: fn(&MemoryDisk) -> MemoryDisk) -> Self {
         let [chain, history, keys] =
-            [&self.chain, &self.history, &self.keys].map(|disk| Arc::new(disk.copy_synced()));
+            [&self.chain, &self.history, &self.keys].map(|disk| Arc::new(copy_disk(disk)));
         Self { chain, history, peers: self.peers.clone(), keys, identity: self.identity }
     }
 
@@ -118,7 +119,7 @@ impl Host {
             process: None,
             clock_offset_ms: 0,
             backlog: None,
-            backup: disks.copy_synced(),
+            backup: disks.copy_disks(MemoryDisk::copy_synced),
             disks,
             checkpoint: None,
             crash: None,
@@ -158,8 +159,13 @@ impl Host {
         if self.clock_offset_ms < 0 { now - offset } else { now + offset }
     }
 
-    pub fn take_backup(&mut self) {
-        self.backup = self.disks.copy_synced();
+    /// A copy of the files has their unsynced writes, and a snapshot of the device does not.
+    pub fn take_backup(&mut self, world: &mut World) {
+        let is_file_copy = world.network.draw_percent(FILE_COPY_PERCENT);
+        let copy_disk =
+            if is_file_copy { MemoryDisk::copy_written } else { MemoryDisk::copy_synced };
+        self.backup = self.disks.copy_disks(copy_disk);
+        world.checker.restarts.record_backup(self.index, is_file_copy, world.network.now);
     }
 
     pub fn damage_file(&mut self, kind: DiskKind, world: &mut World) -> Result<()> {
@@ -231,7 +237,8 @@ impl Host {
     }
 
     fn replace_directories(&mut self, crash: Crash, world: &mut World) {
-        let (backup, network) = (self.backup.copy_synced(), &mut world.network);
+        let (backup, network) =
+            (self.backup.copy_disks(MemoryDisk::copy_synced), &mut world.network);
         self.is_key_removed = crash.is_key_removed;
         let Disks { chain, history, peers, keys, identity } = &mut self.disks;
         match crash.data {
@@ -351,7 +358,8 @@ impl Host {
         self.disks.set_failing_write(None);
         if crash.is_power_loss {
             network.counters.increment("power_losses");
-            self.disks = self.disks.copy_synced();
+            world.checker.restarts.record_power_loss(self.index);
+            self.disks = self.disks.copy_disks(MemoryDisk::copy_synced);
         } else {
             network.counters.increment("kills");
         }

@@ -98,7 +98,8 @@ impl NodeProcess {
         let history_reader = history.get_reader();
         let keys = KeyStore::open(&*disks.keys, config, derive_validator_keys(validators))?;
         let (host, floor) = (environment.driver.host, keys.get_finality_floor());
-        environment.checker.check_recovery(host, &store, &history_reader, floor)?;
+        environment.checker.check_recovery(host, &store, &history_reader, &keys)?;
+        environment.checker.signatures.activities[host].keys_disk = disks.keys.clone();
 
         let stores = HistoryStores { history, snapshots, chain: store.clone() };
         let job_context = Arc::new(JobContext::new(config.clone(), stores));
@@ -343,7 +344,7 @@ impl Driver for LiveChannel<'_, '_> {
         let Environment { driver, network, checker, .. } = self.environment;
         for mut command in commands {
             if let NetworkCommand::Publish { topic, body } = &command {
-                checker.check_publication(driver.host, *topic, body, node.get_chain())?;
+                checker.check_publication(driver.host, *topic, body, node.get_chain(), network)?;
             } else if let Some(false_status) = self.false_status {
                 false_status.rewrite_command(&mut command);
             }

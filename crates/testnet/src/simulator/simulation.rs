@@ -168,10 +168,7 @@ impl<'a> Simulation<'a> {
             }
             Fault::Pause { .. } | Fault::Resume { .. } => {}
             Fault::Damage(host, kind) => hosts[host].damage_file(kind, world)?,
-            Fault::Backup(host) => {
-                hosts[host].take_backup();
-                world.checker.restarts.record_backup(host);
-            }
+            Fault::Backup(host) => hosts[host].take_backup(world),
             Fault::Crash(host, crash) => hosts[host].schedule_crash(crash, world),
             Fault::Start(host) => hosts[host].start_process(world)?,
             Fault::Attack(attack) => {
@@ -282,10 +279,12 @@ impl<'a> Simulation<'a> {
                 get_start_slot(epoch) >= self.recovery_slot,
                 "host {index} has finalized only epoch {epoch}"
             );
-            // The inactivity leak can eject a validator.
+            // A validator that the inactivity leak has ejected is in no committee from its exit on.
             let state = node.get_chain().get_head_state().clone();
             let is_active = |index: &&u32| {
-                state.get_validator((**index).into()).is_some_and(|it| it.exit_epoch.is_none())
+                state
+                    .get_validator((**index).into())
+                    .is_some_and(|it| it.exit_epoch.is_none_or(|epoch| epoch > state.get_epoch()))
             };
             for validator in host.get_validators(scenario).iter().filter(is_active) {
                 ensure!(

@@ -170,6 +170,11 @@ fn promises_hold_across_quick_restarts() {
 }
 
 #[test]
+fn promises_hold_when_a_recent_backup_hides_a_heal() {
+    check_seeds(Family::RecentBackup, 0..3, "heals old_keys_directories checked_restores");
+}
+
+#[test]
 fn every_validator_resumes_after_signing_records_are_lost() {
     check_seeds(Family::LostRecords, 0..3, "lost_keys_directories removed_keys");
 }

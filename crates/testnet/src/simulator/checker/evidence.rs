@@ -2,6 +2,8 @@
 //! keys directory only as far as a signer of the node's evidence holds what the node has lost.
 //! This module derives that bound from the links and the other hosts, never from the node.
 
+use std::collections::VecDeque;
+
 use anyhow::{Result, ensure};
 use cassowary_protocol::ChainSnapshot;
 use cassowary_state::BeaconState;
@@ -9,6 +11,9 @@ use cassowary_types::{Epoch, Gwei, Slot, ValidatorIndex};
 
 use crate::simulator::network::Network;
 use crate::simulator::scenario::{HostIndex, HostSet, LinkQuality, Role, Scenario};
+
+/// A peer that is reachable for this many whole slots before a report must have been heard.
+const PEER_WINDOW_SLOTS: usize = 2;
 
 /// How far a node's chain has advanced.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -21,7 +26,7 @@ pub struct Progress {
 }
 
 impl Progress {
-    fn from_snapshot(snapshot: &ChainSnapshot) -> Self {
+    pub fn from_snapshot(snapshot: &ChainSnapshot) -> Self {
         let update = snapshot.finality_update.as_ref();
         Self {
             head_slot: snapshot.head.slot,
@@ -29,6 +34,14 @@ impl Progress {
             finalized_epoch: snapshot.finalized.checkpoint.epoch,
             light_client_slot: update.map_or(0, |update| update.finalized_header.beacon.slot),
         }
+    }
+
+    fn min_fields(self, other: Self) -> Self {
+        Self::from_fields(|get_field| get_field(&self).min(get_field(&other)))
+    }
+
+    pub fn max_fields(self, other: Self) -> Self {
+        Self::from_fields(|get_field| get_field(&self).max(get_field(&other)))
     }
 
     /// Computes each field with `compute_field`, which gets that field's accessor.
@@ -42,7 +55,7 @@ impl Progress {
     }
 }
 
-/// A host that has run since the beginning of another host's start slot.
+/// A host whose signatures can be evidence for another host's start.
 #[derive(Clone, Copy)]
 struct Signer {
     min_progress: Progress,
@@ -50,33 +63,37 @@ struct Signer {
     receivers: HostSet,
 }
 
-/// Adds the running hosts to `signers`. Both slices are indexed by host.
-fn record_signers(
-    signers: &mut [Option<Signer>],
-    progress: &[Option<Progress>],
-    network: &Network,
-) {
-    for (host, progress) in progress.iter().enumerate() {
-        if let Some(progress) = *progress {
-            let receivers = HostSet::default().with_host(host);
-            let signer = signers[host].get_or_insert(Signer { min_progress: progress, receivers });
-            signer.min_progress = Progress::from_fields(|get_field| {
-                get_field(&progress).min(get_field(&signer.min_progress))
-            });
-        }
-    }
+fn add_signer(signers: &mut [Option<Signer>], host: HostIndex, progress: Progress) {
+    let receivers = HostSet::default().with_host(host);
+    let signer = signers[host].get_or_insert(Signer { min_progress: progress, receivers });
+    signer.min_progress = signer.min_progress.min_fields(progress);
+}
+
+fn spread_signatures(signers: &mut [Option<Signer>], network: &Network) {
     for signer in signers.iter_mut().flatten() {
         signer.receivers = network.find_reachable_hosts(signer.receivers);
     }
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StartKind {
+    Ordinary,
+    /// The keys directory records a report, of a head in `head_slot`, in one of the last four slots.
+    Quick {
+        head_slot: Slot,
+    },
+    /// Old signatures look new.
+    SlowClock,
+}
+
 /// The time from a host's start to its first report.
 struct Wait {
+    kind: StartKind,
     /// By host.
     signers: Vec<Option<Signer>>,
-    /// The hosts that have run, over a faultless link to this one, for the whole wait.
-    reachable_hosts: HostSet,
-    needs_majority: bool,
+    /// One window begins with the wait, and one with each slot. By host, each has the lowest progress
+    /// of a peer that has run since then, over a faultless link to this host.
+    peer_windows: VecDeque<Vec<Option<Progress>>>,
 }
 
 pub struct EvidenceModel {
@@ -85,8 +102,8 @@ pub struct EvidenceModel {
     /// By host: that of its running node. A Byzantine host may sign for any chain, so has none.
     progress: Vec<Option<Progress>>,
     waits: Vec<Option<Wait>>,
-    /// By host: the signers for a start in the current slot.
-    slot_signers: Vec<Option<Signer>>,
+    /// By host: those that have voted in the current slot.
+    slot_voters: Vec<Option<Signer>>,
     /// The hosts that are paused or have a wrong clock.
     pub disturbed_hosts: HostSet,
 }
@@ -101,18 +118,14 @@ impl EvidenceModel {
             validators: validators.collect(),
             progress: vec![None; scenario.roles.len()],
             waits: scenario.roles.iter().map(|_| None).collect(),
-            slot_signers: vec![None; scenario.roles.len()],
+            slot_voters: vec![None; scenario.roles.len()],
             disturbed_hosts: HostSet::default(),
         }
     }
 
-    /// `needs_majority` is false if the host's record or clock can make old evidence look new.
-    pub fn record_start(&mut self, host: HostIndex, needs_majority: bool, network: &Network) {
-        self.waits[host] = Some(Wait {
-            signers: self.slot_signers.clone(),
-            reachable_hosts: (0..self.progress.len()).collect(),
-            needs_majority,
-        });
+    pub fn record_start(&mut self, host: HostIndex, kind: StartKind, network: &Network) {
+        let (signers, peer_windows) = (self.slot_voters.clone(), [self.progress.clone()].into());
+        self.waits[host] = Some(Wait { kind, signers, peer_windows });
         self.record_links(network);
     }
 
@@ -122,7 +135,15 @@ impl EvidenceModel {
 
     /// Signatures from before the start count as evidence once the clock is set back.
     pub fn record_slow_clock(&mut self, host: HostIndex) {
-        self.waits[host].iter_mut().for_each(|wait| wait.needs_majority = false);
+        self.waits[host].iter_mut().for_each(|wait| wait.kind = StartKind::SlowClock);
+    }
+
+    /// Call it when `host` publishes a vote, which is evidence for a later start in the same slot.
+    pub fn record_vote(&mut self, host: HostIndex, network: &Network) {
+        if let Some(progress) = self.progress[host] {
+            add_signer(&mut self.slot_voters, host, progress);
+            spread_signatures(&mut self.slot_voters, network);
+        }
     }
 
     /// `snapshot` is `None` for a Byzantine host.
@@ -136,27 +157,39 @@ impl EvidenceModel {
         if self.progress[host].replace(progress) != Some(progress) {
             self.record_links(network);
         }
+        if snapshot.is_none() && self.slot_voters[host].is_none() {
+            self.record_vote(host, network);
+        }
     }
 
     /// Call it after each change of the links or of the running hosts.
     pub fn record_links(&mut self, network: &Network) {
         for (host, wait) in self.waits.iter_mut().enumerate() {
             let Some(wait) = wait else { continue };
-            let is_reachable = |peer: &HostIndex| {
-                self.progress[*peer].is_some()
-                    && !self.disturbed_hosts.contains(*peer)
+            for (peer, progress) in self.progress.iter().enumerate() {
+                let is_reachable = !self.disturbed_hosts.contains(peer)
                     && network.quality == LinkQuality::default()
-                    && network.is_reachable(host, *peer)
-                    && network.is_reachable(*peer, host)
-            };
-            wait.reachable_hosts = wait.reachable_hosts.iter_hosts().filter(is_reachable).collect();
-            record_signers(&mut wait.signers, &self.progress, network);
+                    && network.is_reachable(host, peer)
+                    && network.is_reachable(peer, host);
+                for window in &mut wait.peer_windows {
+                    let both = window[peer].zip(*progress).filter(|_| is_reachable);
+                    window[peer] = both.map(|(lowest, progress)| lowest.min_fields(progress));
+                }
+                progress.iter().for_each(|progress| add_signer(&mut wait.signers, peer, *progress));
+            }
+            spread_signatures(&mut wait.signers, network);
         }
-        record_signers(&mut self.slot_signers, &self.progress, network);
+        spread_signatures(&mut self.slot_voters, network);
     }
 
     pub fn record_slot_start(&mut self, network: &Network) {
-        self.slot_signers.fill(None);
+        self.slot_voters.fill(None);
+        for wait in self.waits.iter_mut().flatten() {
+            if wait.peer_windows.len() > PEER_WINDOW_SLOTS {
+                wait.peer_windows.pop_front();
+            }
+            wait.peer_windows.push_back(self.progress.clone());
+        }
         self.record_links(network);
     }
 
@@ -181,9 +214,17 @@ impl EvidenceModel {
         let signers: Vec<_> = signers.collect();
         let stake: Gwei = signers.iter().map(|(.., stake)| stake).sum();
         ensure!(
-            !wait.needs_majority || 2 * stake > total_stake,
+            wait.kind != StartKind::Ordinary || 2 * stake > total_stake,
             "P6: reported although only {stake} of {total_stake} Gwei could have signed to it"
         );
+        // What the host must recover even without a majority or a peer.
+        let own_progress = match wait.kind {
+            StartKind::Ordinary => Progress::from_fields(|_| u64::MAX),
+            StartKind::Quick { head_slot } => {
+                Progress { head_slot, ..Progress::from_fields(|_| u64::MAX) }
+            }
+            StartKind::SlowClock => Progress::default(),
+        };
         Ok(Some(Progress::from_fields(|get_field| {
             let mut signers = signers.clone();
             signers.sort_by_key(|(_, progress, _)| get_field(progress));
@@ -194,11 +235,8 @@ impl EvidenceModel {
                 2 * stake > total_stake
             });
             let majority_value = majority_signer.map_or(u64::MAX, |signer| get_field(&signer.1));
-            if wait.needs_majority {
-                return majority_value;
-            }
-            let peer = signers.iter().rfind(|signer| wait.reachable_hosts.contains(signer.0));
-            majority_value.min(peer.map_or(0, |signer| get_field(&signer.1)))
+            let peer_values = wait.peer_windows[0].iter().flatten().map(get_field);
+            peer_values.fold(majority_value.min(get_field(&own_progress)), u64::max)
         })))
     }
 }

@@ -12,13 +12,13 @@ mod signatures;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use cassowary_network::BanEntry;
 use cassowary_protocol::duties::NotSigningReason;
 use cassowary_protocol::{Chain, ChainEvent, ChainSnapshot, Node};
-use cassowary_storage::{ChainStore, HistoryReader};
+use cassowary_storage::{ChainStore, HistoryReader, KeyStore};
 use cassowary_types::p2p::{Offense, PeerId, Topic};
-use cassowary_types::{Checkpoint, Timestamp};
+use cassowary_types::{Checkpoint, Slot, Timestamp};
 
 pub use self::convergence::ConvergenceChecker;
 use self::evidence::{EvidenceModel, Progress};
@@ -26,13 +26,23 @@ use self::finality::FinalityChecker;
 use self::heads::HeadChecker;
 use self::history::HistoryChecker;
 use self::restart::RestartChecker;
-use self::signatures::SignatureChecker;
+use self::signatures::{Loss, SignatureChecker};
 pub use self::signatures::{UnprotectedSignature, is_slashable};
 use super::core_driver::CoreDriver;
 use super::fixture::Fixture;
 use super::ledger::Ledger;
 use super::network::Network;
 use super::scenario::{Directory, HostIndex, HostSet, Scenario};
+
+#[derive(Clone, Copy, Default)]
+struct StartRecord {
+    time: Timestamp,
+    /// The slot of the host's clock at `time`, and the highest one in which it has ever reported.
+    clock_slot: Slot,
+    max_clock_slot: Slot,
+    /// Whether the directories held no block after genesis, no signature and no key without a record.
+    is_blank: bool,
+}
 
 pub struct Checker {
     pub ledger: Ledger,
@@ -45,6 +55,8 @@ pub struct Checker {
     pub evidence: EvidenceModel,
     honest_hosts: HostSet,
     may_leave_assumptions: bool,
+    /// By host.
+    starts: Vec<StartRecord>,
     /// Each honest host with the peers that it has banned.
     bans: BTreeSet<(HostIndex, PeerId)>,
     /// By host: what its running process reports.
@@ -66,6 +78,7 @@ impl Checker {
                 .filter(|host| scenario.roles[*host].is_honest())
                 .collect(),
             may_leave_assumptions: scenario.may_leave_assumptions,
+            starts: vec![StartRecord::default(); host_count],
             bans: BTreeSet::new(),
             snapshots: vec![None; host_count],
             ledger,
@@ -78,10 +91,15 @@ impl Checker {
 
     /// Call it when `host` starts, or resumes after a long pause.
     pub fn record_start(&mut self, host: HostIndex, clock: Timestamp, network: &Network) {
-        let now = network.now;
-        let needs_majority = clock >= now.max(self.ledger.config.get_slot_start(0))
-            && !self.restarts.may_restart_quickly(host, clock);
-        self.evidence.record_start(host, needs_majority, network);
+        let (now, config) = (network.now, &self.ledger.config);
+        self.evidence.record_start(
+            host,
+            self.restarts.classify_start(host, clock, now, config),
+            network,
+        );
+        let clock_slot = config.get_slot_at(clock);
+        self.starts[host] =
+            StartRecord { time: now, clock_slot, is_blank: false, ..self.starts[host] };
         let peers =
             self.convergence.iter_undisturbed(&self.snapshots).filter(|peer| peer.0 != host);
         self.restarts.record_start(
@@ -128,9 +146,17 @@ impl Checker {
         host: HostIndex,
         store: &ChainStore,
         history: &HistoryReader,
-        finality_floor: Option<Checkpoint>,
+        keys: &KeyStore,
     ) -> Result<()> {
-        self.restarts.check_recovery(host, store, finality_floor, &self.ledger)?;
+        let (floor, genesis_root) =
+            (keys.get_finality_floor(), self.ledger.config.genesis_block_root);
+        self.starts[host].is_blank =
+            store.get_finalized().max(floor).is_none_or(|it| it.epoch == 0)
+                && store.get_unfinalized_children(genesis_root).is_empty()
+                && keys.get_last_current().is_none_or(|record| record.slot == 0)
+                && keys.get_last_signed_slot().is_none()
+                && keys.has_complete_records();
+        self.restarts.check_recovery(host, store, floor, &self.ledger)?;
         self.history.check_recovery(host, history)
     }
 
@@ -161,12 +187,18 @@ impl Checker {
         topic: Topic,
         body: &[u8],
         chain: &Chain,
+        network: &Network,
     ) -> Result<()> {
-        let result = self.signatures.check_message(host, topic, body, chain, &mut self.ledger);
-        match self.signatures.activities[host].is_unprotected {
-            true => result.context(UnprotectedSignature),
-            false => result,
+        if self.signatures.check_message(
+            (host, network.now),
+            topic,
+            body,
+            chain,
+            &mut self.ledger,
+        )? {
+            self.evidence.record_vote(host, network);
         }
+        Ok(())
     }
 
     /// At the first report after a start, limits the checks to what `host` can have learned again.
@@ -181,22 +213,25 @@ impl Checker {
         let Some(known) = self.evidence.finish_wait(host, &snapshot.finalized.state)? else {
             return Ok(None);
         };
-        // Nothing tells such a node from one of a new network. Only a signature or finality makes
-        // the record of a report durable.
-        let config = &self.ledger.config;
-        let has_record = self.restarts.has_report_since(host, config.get_slot_start(1))
-            && (self.signatures.activities[host].latest_slot > 0
-                || self.finality.get_highest().epoch > 0);
-        let looks_new = clock < config.get_slot_start(0) && snapshot.head.slot == 0 && !has_record;
+        // Nothing tells such a node from one of a new network.
+        let start = self.starts[host];
+        let looks_new = start.is_blank && clock < self.ledger.config.get_slot_start(0);
         let known = if looks_new { Progress::default() } else { known };
-        if self.restarts.take_are_keys_replaced(host) && self.may_leave_assumptions {
-            let activity = &mut self.signatures.activities[host];
-            let is_finality_lost = self.finality.limit_reports(host, known);
-            let is_signature_lost = known.justified_epoch < activity.max_source_epoch
-                || (clock < network.now && known.head_slot < activity.latest_slot);
-            activity.is_unprotected |= is_signature_lost;
+        let loss_time = self.restarts.take_loss_time(host);
+        if let Some(loss_time) = loss_time.filter(|_| self.may_leave_assumptions) {
+            // The host is also held to whatever it has recovered beyond `known`.
+            let held = Progress::from_snapshot(snapshot);
+            let is_finality_lost = self.finality.limit_reports(host, known.max_fields(held));
+            let is_signature_lost = self.signatures.activities[host].add_loss(Loss {
+                times: loss_time..start.time,
+                justified_epoch: known.justified_epoch.max(held.justified_epoch),
+                known_slot: start.clock_slot.max(known.head_slot).max(held.head_slot),
+                last_slot: start.max_clock_slot,
+            });
+            network.counters.add("excused_finality_losses", is_finality_lost.into());
             network.counters.increment(match is_finality_lost || is_signature_lost {
-                true => "restores_outside_assumptions",
+                true if clock < network.now => "excused_restores_on_slow_clocks",
+                true => "excused_restores_beside_stale_majorities",
                 false => "checked_restores",
             });
         }
@@ -249,13 +284,15 @@ impl Checker {
             return Ok(());
         };
         let known = self.finish_wait(host, &snapshot, clock, network)?;
-        // On a slow clock, a host can take signatures that it has lost for another node's.
-        let reason = node.get_signing_status().reason;
-        ensure!(
-            !matches!(reason, Some(NotSigningReason::DuplicateKeys { .. }))
-                || self.signatures.activities[host].is_unprotected,
-            "P6: stopped signing for duplicate keys, which no other host has"
-        );
+        let max_clock_slot = &mut self.starts[host].max_clock_slot;
+        *max_clock_slot = self.ledger.config.get_slot_at(clock).max(*max_clock_slot);
+        if let Some(NotSigningReason::DuplicateKeys { slot, .. }) = node.get_signing_status().reason
+        {
+            ensure!(
+                self.signatures.activities[host].has_lost_future_signature(slot),
+                "P6: stopped signing for duplicate keys in slot {slot}, which no other host has"
+            );
+        }
         self.finality.check_report(host, &snapshot, &self.ledger)?;
         self.finality.check_light_client_updates(host, events, &snapshot)?;
         if let Some(known) = known {

@@ -1,35 +1,40 @@
 //! P6: what a node has reported is on its disk after a crash, and it catches up before it answers.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use cassowary_protocol::{ChainSnapshot, Node};
 use cassowary_storage::ChainStore;
 use cassowary_types::{
-    Checkpoint, Epoch, Head, PayloadStatus, Root, Slot, Timestamp, get_start_slot,
+    Checkpoint, Epoch, Head, NetworkConfig, PayloadStatus, Root, Slot, Timestamp, get_start_slot,
 };
 
 use super::ConvergenceChecker;
-use crate::simulator::SLOT_DURATION;
+use super::evidence::StartKind;
 use crate::simulator::core_driver::CoreDriver;
 use crate::simulator::ledger::Ledger;
 use crate::simulator::network::Network;
 use crate::simulator::scenario::{Directory, HostIndex};
 
-/// A start within this time of the last report that the keys directory records may be a quick
-/// restart: four whole slots, and the parts of a slot at both ends.
-const MAX_QUICK_RESTART_GAP: Duration = SLOT_DURATION.saturating_mul(5);
+const QUICK_RESTART_SLOTS: Slot = 4;
+
+/// What a keys directory can hold.
+#[derive(Clone, Copy, Default)]
+struct KeysContents {
+    /// The host's clock and the slot of its head, at the last report.
+    report: Option<(Timestamp, Slot)>,
+    /// From a replacement to the next report: the time from which it lacks the host's signatures.
+    loss_time: Option<Timestamp>,
+}
 
 #[derive(Clone, Default)]
 struct HostRecord {
-    /// The host's clock at the last report that its keys directory, and its backup, can record.
-    report_time: Option<Timestamp>,
-    backup_report_time: Option<Timestamp>,
+    keys: KeysContents,
+    backup_keys: KeysContents,
+    /// The `KeysContents::report` after a power loss. A node never syncs it.
+    synced_report: Option<(Timestamp, Slot)>,
     /// The slot of the last reported head.
     head_slot: Slot,
-    /// Whether the keys directory was replaced after the last report.
-    are_keys_replaced: bool,
     /// The reported finality that the data directory and the keys directory must still hold.
     data_epoch: Epoch,
     keys_epoch: Epoch,
@@ -70,26 +75,47 @@ impl RestartChecker {
             (record.data_epoch, record.full_blocks) = Default::default();
         }
         if keys != Directory::Current {
-            (record.keys_epoch, record.are_keys_replaced) = (0, true);
-            record.report_time = record.backup_report_time.filter(|_| keys == Directory::Old);
+            let contents =
+                if keys == Directory::Old { record.backup_keys } else { Default::default() };
+            let loss_time = contents.loss_time.unwrap_or_default();
+            record.keys = KeysContents { loss_time: Some(loss_time), ..contents };
+            (record.keys_epoch, record.synced_report) = (0, contents.report);
         }
     }
 
-    pub fn record_backup(&mut self, host: HostIndex) {
-        self.hosts[host].backup_report_time = self.hosts[host].report_time;
+    pub fn record_power_loss(&mut self, host: HostIndex) {
+        self.hosts[host].keys.report = self.hosts[host].synced_report;
     }
 
-    pub fn may_restart_quickly(&self, host: HostIndex, clock: Timestamp) -> bool {
-        self.hosts[host].report_time.is_some_and(|time| clock <= time + MAX_QUICK_RESTART_GAP)
+    pub fn record_backup(&mut self, host: HostIndex, has_unsynced_writes: bool, now: Timestamp) {
+        let record = &mut self.hosts[host];
+        record.backup_keys = KeysContents {
+            report: if has_unsynced_writes { record.keys.report } else { record.synced_report },
+            loss_time: record.keys.loss_time.or(Some(now)),
+        };
     }
 
-    /// Returns whether the keys directory can record a report at or after `time`.
-    pub fn has_report_since(&self, host: HostIndex, time: Timestamp) -> bool {
-        self.hosts[host].report_time >= Some(time)
+    pub fn classify_start(
+        &self,
+        host: HostIndex,
+        clock: Timestamp,
+        now: Timestamp,
+        config: &NetworkConfig,
+    ) -> StartKind {
+        let get_age = |time| config.get_slot_at(clock).saturating_sub(config.get_slot_at(time));
+        match self.hosts[host].keys.report {
+            _ if clock < now.max(config.get_slot_start(0)) => StartKind::SlowClock,
+            Some((time, head_slot)) if get_age(time) < QUICK_RESTART_SLOTS => {
+                StartKind::Quick { head_slot }
+            }
+            _ => StartKind::Ordinary,
+        }
     }
 
-    pub fn take_are_keys_replaced(&mut self, host: HostIndex) -> bool {
-        std::mem::take(&mut self.hosts[host].are_keys_replaced)
+    /// Returns from when the signatures of `host` are lost, if its keys directory has been replaced
+    /// since the last call.
+    pub fn take_loss_time(&mut self, host: HostIndex) -> Option<Timestamp> {
+        self.hosts[host].keys.loss_time.take()
     }
 
     /// Checks the first head after a start. `known_slot` is the head slot of the host's evidence.
@@ -153,7 +179,7 @@ impl RestartChecker {
         network: &mut Network,
     ) -> Result<()> {
         let (record, head) = (&mut self.hosts[driver.host], snapshot.head);
-        (record.report_time, record.head_slot) = (Some(clock), head.slot);
+        (record.keys.report, record.head_slot) = (Some((clock, head.slot)), head.slot);
         let finalized = &snapshot.finalized;
         if record.data_epoch != finalized.checkpoint.epoch {
             record.full_blocks.retain(|(slot, _)| *slot >= finalized.block.message.slot);

@@ -53,9 +53,7 @@ impl Generator {
             _ => FixtureKind::Short,
         };
         let Fixture { first_slot, validator_count, .. } = *Fixture::get_shared(fixture);
-        // A paused relay, or one with a slow clock, can partition a sparse network.
-        let is_sparse = !matches!(family, Family::ClockRestore | Family::MixedRestore)
-            && random.random_ratio(1, 8);
+        let is_sparse = random.random_ratio(1, 8);
         let keyless_count = random.random_range(0..=1)
             + if is_sparse || family == Family::StalePeers { 3 } else { 0 };
         let byzantine_count = match family {
@@ -261,6 +259,31 @@ impl Generator {
         if self.random.random_ratio(1, 3) {
             let side = self.draw_group(66);
             self.add_partition_around(crash_time, side);
+        }
+    }
+
+    /// `hosts` are backed up in a partition, which may then heal for a moment. They are restored
+    /// within a few slots, mostly into another partition.
+    pub(super) fn add_hidden_heal(&mut self, hosts: HostSet) {
+        let crash_time = match self.random.random() {
+            true => self.draw_crash_time(),
+            false => self.draw_time(EPOCH_DURATION, self.get_end_time() - EPOCH_DURATION),
+        };
+        let backup_time = self.draw_time(crash_time - convert_slots(4), crash_time - SLOT_DURATION);
+        let (start_time, side) = (self.draw_duration(backup_time), hosts | self.draw_group(20));
+        self.scenario.faults.push((start_time, self.create_partition(side)));
+        self.add_backups(backup_time, hosts);
+        let heal_time = self.draw_item(&[backup_time, backup_time, crash_time]);
+        self.scenario.faults.push((heal_time, Fault::Partition(Vec::new())));
+        for host in hosts.iter_hosts() {
+            let (data, keys) = (Directory::Old, Directory::Old);
+            let crash = Crash { data, keys, ..self.draw_restart(SLOT_DURATION / 2) };
+            self.scenario.faults.push((crash_time, Fault::Crash(host, crash)));
+        }
+        if self.random.random_ratio(3, 4) {
+            let side = hosts | self.draw_group(26);
+            let interval = (crash_time, self.draw_time(crash_time, self.get_end_time()));
+            self.add_interval(interval, self.create_partition(side), Fault::Partition(Vec::new()));
         }
     }
 
