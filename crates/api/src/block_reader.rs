@@ -102,14 +102,14 @@ impl<'a> BlockReader<'a> {
         explain_absence().unwrap_or_else(|error| error)
     }
 
-    fn is_settled(&self, slot: Slot) -> bool {
-        self.snapshot.as_ref().is_some_and(|snapshot| slot < snapshot.get_first_unsettled_slot())
+    fn is_finalized_slot(&self, slot: Slot) -> bool {
+        self.snapshot.as_ref().is_some_and(|snapshot| slot < snapshot.get_first_unfinalized_slot())
     }
 
     fn locate_slot(&self, slot: Slot) -> ApiResult<BlockLocation> {
         match self.find_canonical_root(slot).and_then(|root| self.locate_stored_root(root)) {
             Some(location) if location.slot == slot => Ok(location),
-            Some(_) if self.is_settled(slot) || self.server.is_future_slot(slot) => {
+            Some(_) if self.is_finalized_slot(slot) || self.server.is_future_slot(slot) => {
                 Err(ApiError::NotFound(format!("the chain has no block in slot {slot}")))
             }
             Some(_) => Err(ApiError::NotYetVerified(format!("slot {slot}"))),
@@ -182,11 +182,12 @@ impl<'a> BlockReader<'a> {
         }
     }
 
-    /// Returns whether the block's child is settled and does not build on its payload.
+    /// Returns whether the block's child is finalized and does not build on its payload.
     fn is_payload_excluded(&self, location: BlockLocation) -> ApiResult<bool> {
         let bid = *self.read_block(location)?.message.get_bid();
-        let child =
-            self.locate_canonical_child(location)?.filter(|child| self.is_settled(child.slot));
+        let child = self
+            .locate_canonical_child(location)?
+            .filter(|child| self.is_finalized_slot(child.slot));
         let Some(child) = child else { return Ok(false) };
         Ok(self.read_block(child)?.message.get_bid().get_parent_status(&bid)
             == PayloadStatus::Empty)
@@ -232,7 +233,7 @@ impl<'a> BlockReader<'a> {
     }
 
     /// Returns the headers that match both filters, or the head without a filter. The list is empty
-    /// only if the settled chain has no match.
+    /// only if the finalized chain has no match.
     pub fn search_headers(
         &self,
         slot: Option<Slot>,
@@ -272,7 +273,9 @@ impl<'a> BlockReader<'a> {
         }
         // History, which needs no snapshot, has refused any slot that it has not verified.
         let is_decided = |slot| {
-            self.snapshot.is_none() || self.is_settled(slot) || self.server.is_future_slot(slot)
+            self.snapshot.is_none()
+                || self.is_finalized_slot(slot)
+                || self.server.is_future_slot(slot)
         };
         if headers.is_empty() && !slot.is_some_and(is_decided) {
             return Err(ApiError::NotYetVerified("a matching block".into()));

@@ -166,7 +166,7 @@ fn find_best_update(
         None => &SyncData::default(),
     };
     if sync_data.signature_slot == 0 {
-        let is_absent = period < get_period(snapshot.get_first_unsettled_slot())
+        let is_absent = period < get_period(snapshot.get_first_unfinalized_slot())
             || is_before_first_update(server, period);
         return if is_absent { Ok(None) } else { Err(HistoryError::NotYetVerified) };
     }

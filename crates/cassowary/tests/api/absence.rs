@@ -6,7 +6,7 @@ use cassowary_types::{PayloadStatus, Root};
 use serde_json::json;
 
 use crate::fixture::{TestNode, create_chain_builder};
-use crate::routes::{HEAD_SLOT, assert_not_yet_verified, start_finalized_node};
+use crate::routes::{HEAD_SLOT, assert_not_yet_verified};
 
 #[tokio::test]
 async fn partitioned_node_denies_nothing_that_the_other_side_has() {
@@ -38,13 +38,19 @@ async fn partitioned_node_denies_nothing_that_the_other_side_has() {
 }
 
 #[tokio::test]
-async fn settled_chain_proves_absence() {
-    let (mut node, mut builder, blocks) = start_finalized_node(true).await;
+async fn only_the_finalized_chain_proves_absence() {
+    let mut builder = create_chain_builder(256);
+    let mut node = TestNode::start(builder.get_config(), builder.get_anchor(), true).await;
+    let blocks = node.extend_chain(&mut builder, 1..=HEAD_SLOT);
+    node.archive();
     node.import_block(&builder.build_block(&BlockOptions::default()).unwrap().block);
     let (slot, parent_status) = (Some(HEAD_SLOT + 3), PayloadStatus::Empty);
     node.add_block(&mut builder, &BlockOptions { slot, parent_status, ..Default::default() });
-    assert_not_yet_verified(&node, "/eth/v1/beacon/execution_payload_envelopes/171").await;
-    node.extend_chain(&mut builder, [HEAD_SLOT + 4]);
+    node.extend_chain(&mut builder, HEAD_SLOT + 4..256);
+    for path in ["execution_payload_envelopes/171", "headers/172", "headers?slot=172"] {
+        assert_not_yet_verified(&node, &format!("/eth/v1/beacon/{path}")).await;
+    }
+    node.extend_chain(&mut builder, [256]);
     for path in [
         "/eth/v1/beacon/execution_payload_envelopes/171",
         "/eth/v1/beacon/headers/172",

@@ -44,9 +44,13 @@ fn get_sync_data(state: &BeaconState, period: Period) -> Option<&SyncData> {
 }
 
 impl ChainSnapshot {
-    /// Returns the first slot that is not settled. A slot is *settled* if the head's chain up to it
-    /// is finalized, or signed by two thirds of the sync committee. Only then does the lack of a
-    /// block in it say anything about the rest of the network.
+    /// Returns the first slot that can still gain or lose a block.
+    pub fn get_first_unfinalized_slot(&self) -> Slot {
+        get_start_slot(self.finalized.checkpoint.epoch) + 1
+    }
+
+    /// Returns the first slot up to which the head's chain is neither finalized nor signed by two
+    /// thirds of the sync committee.
     pub fn get_first_unsettled_slot(&self) -> Slot {
         let optimistic = (self.optimistic_update.iter())
             .map(|update| (update.attested_header, &update.sync_aggregate, update.signature_slot));
@@ -58,7 +62,7 @@ impl ChainSnapshot {
                 self.get_canonical_root(slot - 1) == Some(header.beacon.tree_hash_root());
             (is_canonical && has_supermajority(aggregate)).then_some(slot)
         });
-        signature_slots.fold(get_start_slot(self.finalized.checkpoint.epoch) + 1, Slot::max)
+        signature_slots.fold(self.get_first_unfinalized_slot(), Slot::max)
     }
 }
 

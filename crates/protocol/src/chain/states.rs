@@ -43,6 +43,8 @@ pub struct States {
     pub has_evidence: bool,
     /// The budget slot in which a requested block or a vote last crossed an outage.
     outage_crossing_slot: Option<Slot>,
+    /// The slots of the crossings since the last one with evidence.
+    unproven_crossing_slots: Slot,
     config: NetworkConfig,
     store: ChainStore,
     pub lookup_origin: Origin,
@@ -67,6 +69,7 @@ impl States {
             head_root: Root::ZERO,
             has_evidence: false,
             outage_crossing_slot: None,
+            unproven_crossing_slots: 0,
             config,
             store,
             budget_slot: 0,
@@ -128,12 +131,18 @@ impl States {
 
     /// Returns whether the `gap` slots before `slot` are uncharged because at least their middle
     /// half is an outage. Once a slot, that costs at most twice what a proposer needs to resume.
+    /// Without evidence, one key can fake the outage, so all crossings cost at most twice the longest.
     pub fn grant_outage_crossing(&mut self, tree: &BlockTree, slot: Slot, gap: Slot) -> bool {
         let next_block = tree.iter_from(slot - gap + gap / 4).next();
-        self.has_evidence
+        let is_granted = (self.has_evidence || self.unproven_crossing_slots <= gap)
             && gap > MAX_UNCHARGED_GAP_SLOTS
             && next_block.is_none_or(|block| block.slot > slot - gap / 4)
-            && self.outage_crossing_slot.replace(self.budget_slot) != Some(self.budget_slot)
+            && self.outage_crossing_slot.replace(self.budget_slot) != Some(self.budget_slot);
+        if is_granted {
+            self.unproven_crossing_slots =
+                if self.has_evidence { 0 } else { self.unproven_crossing_slots + gap };
+        }
+        is_granted
     }
 
     /// Replays blocks from the nearest ancestor whose state is cached or stored. The finalized

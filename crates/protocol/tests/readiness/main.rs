@@ -143,6 +143,19 @@ fn network_resumes_on_presence_once_over_half_of_the_stake_is_back() {
 }
 
 #[test]
+fn node_that_starts_after_a_long_outage_has_ended_is_current_at_once() {
+    let mut network = Network::new(&[80, 20]);
+    network.run_slots(10);
+    (0..2).for_each(|index| network.stop_node(index));
+    network.run_slots(20_000);
+    network.start_node(0);
+    network.run_slots(10);
+    network.start_node(1);
+    network.run_slots(1);
+    assert_eq!(network.get_snapshot(1).head, network.get_snapshot(0).head);
+}
+
+#[test]
 fn presence_counts_only_for_a_recent_slot_after_the_start_and_a_held_block() {
     let mut network = create_network_after_outage(2);
     let head = network.get_node(0).get_chain().get_head();
