@@ -20,11 +20,12 @@ data beyond the retention, and the periods after a stale head.
 | Option | Result |
 | --- | --- |
 | Deny while the node is healthy | Rejected on paper: a partition is noticed slots after it begins, and the denial is wrong from its first slot. |
-| Deny only in finalized slots | Sound, but an explorer that meets a missed slot (1% of them) gets 503 for 13 minutes. Not built. |
-| Deny in slots that are finalized or signed by two thirds of the sync committee | Chosen. The node already holds that signature for light clients, so it needs no new state or timer. A missed slot gets 404 with the next block, and a side with well under two thirds of the stake cannot deny anything new. |
+| Deny only in finalized slots | Sound, but an explorer that meets a missed slot (1% of them) gets 503 for 13 minutes. Chosen later. |
+| Deny in slots that are finalized or signed by two thirds of the sync committee | Chosen at first. The node already holds that signature for light clients, so it needs no new state or timer. A missed slot gets 404 with the next block, and a side with well under two thirds of the stake cannot deny anything new. |
 
 The third rule is weaker than finality: a reorganization of a chain that two thirds of the committee signed would
-turn a 404 into a 200. It would equally revoke a light client's optimistic header.
+turn a 404 into a 200. It would equally revoke a light client's optimistic header. The second rule has therefore replaced it:
+a client that stores a 404 never asks again, while a 503 only costs it time.
 
 A root can never be denied, so a mistyped `--trusted-root` now costs the client's timeout instead of failing at
 once. An index of all block roots would answer for old blocks, at 12 bytes or more a slot, and still prove

@@ -10,8 +10,6 @@ use cassowary_types::{NetworkConfig, Slot};
 pub const MIN_SAMPLE_SIZE: usize = 512;
 /// A restart is quick if the node was current in one of this many slots up to its start.
 pub const QUICK_RESTART_SLOTS: Slot = LastCurrent::LIMIT_COUNT as Slot;
-/// A peer's status can be this many slots behind a right clock, since it takes time to arrive.
-pub const MAX_STATUS_LAG_SLOTS: Slot = 2;
 /// A clock can be this many slots behind before a chain from its future proves that.
 pub const MAX_UNPROVEN_LAG_SLOTS: Slot = 3;
 /// The slots in which a quarter of the stake must have signed for a node not to be isolated.
@@ -32,6 +30,11 @@ pub fn get_search_duration(config: &NetworkConfig) -> Duration {
 /// was paused or its clock was set forward.
 pub fn get_max_call_gap(config: &NetworkConfig) -> Duration {
     (2 * config.get_slot_duration()).max(MIN_STALL)
+}
+
+/// Returns the largest difference between two right clocks in a status, which takes time to arrive.
+pub fn get_max_clock_offset_slots(config: &NetworkConfig) -> Slot {
+    get_max_call_gap(config).as_millis() as u64 / config.slot_duration_ms
 }
 
 /// Returns the oldest slot whose signatures are evidence in `clock_slot`.

@@ -231,7 +231,7 @@ impl ReadinessMachine {
         pools.presence.set_window(first_slot, clock_slot);
         pools.presence.take_verified();
         sync.take_source_head_slot();
-        sync.take_peer_lag_slots();
+        sync.take_clock_offset_slots();
         self.proven_slot = self.proven_slot.max(clock_slot);
         if !self.is_current() {
             self.set_readiness(Readiness::Current);

@@ -32,10 +32,10 @@ pub enum WaitReason {
     Chain,
     /// The node's own records, or a chain with majority votes, reach `slot`.
     ClockBehind { slot: Slot },
+    /// The clock differs from every peer's. `offset_slots` is its lead on the nearest one.
+    ClockMismatch { offset_slots: i64 },
     /// More than half of the stake has not yet signed blocks that the node holds.
     Evidence,
-    /// The evidence has no votes of others, and every peer's clock is at least `slot_count` slots behind.
-    ClockAhead { slot_count: Slot },
     /// The evidence has no votes of others, so peers get time to deliver a better chain.
     PeerSearch,
     /// The head's chain does not contain the finality floor, or has not justified it.
@@ -51,7 +51,7 @@ impl WaitReason {
             Self::Chain => "chain",
             Self::ClockBehind { .. } => "clock_behind",
             Self::Evidence => "evidence",
-            Self::ClockAhead { .. } => "clock_ahead",
+            Self::ClockMismatch { .. } => "clock_mismatch",
             Self::PeerSearch => "peer_search",
             Self::FinalityFloor(_) => "finality_floor",
             Self::FinalityLimit => "finality_limit",
@@ -69,8 +69,11 @@ impl fmt::Display for WaitReason {
             Self::Evidence => {
                 write!(formatter, "waiting for new signatures of more than half of the stake")
             }
-            Self::ClockAhead { slot_count } => {
-                write!(formatter, "the system clock is {slot_count} slots ahead of every peer's")
+            Self::ClockMismatch { offset_slots } => {
+                write!(
+                    formatter,
+                    "the system clock differs from every peer's, by {offset_slots:+} slots"
+                )
             }
             Self::PeerSearch => write!(formatter, "asking peers for a newer chain"),
             Self::FinalityFloor(floor) => {

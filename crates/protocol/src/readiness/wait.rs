@@ -39,8 +39,8 @@ pub struct Wait {
     source_head_slot: Slot,
     /// The lowest head of the peers that have claimed to be current since the start.
     lowest_peer_head_slot: Option<Slot>,
-    /// The least that a peer's status was behind the clock. Losing the peer does not correct the clock.
-    peer_lag_slots: Option<Slot>,
+    /// The smallest `Sync::take_clock_offset_slots`. Losing its peers does not correct a node's clock.
+    clock_offset_slots: Option<i64>,
     /// The part of `start_slot` that allows for a clock that may be behind.
     lag_slots: Slot,
     /// The record of when the node was last current, if that makes the restart quick.
@@ -70,7 +70,7 @@ impl Wait {
             quick_record: record.filter(|_| is_quick),
             source_head_slot: 0,
             lowest_peer_head_slot: None,
-            peer_lag_slots: None,
+            clock_offset_slots: None,
             lag_slots: 0,
             evidence: Evidence::default(),
             progress: measure_progress(chain, start_slot),
@@ -92,8 +92,8 @@ impl Wait {
     pub fn record_claims(&mut self, sync: &mut Sync) {
         self.source_head_slot = self.source_head_slot.max(sync.take_source_head_slot());
         self.lowest_peer_head_slot = sync.find_lowest_current_head_slot(self.start_slot);
-        self.peer_lag_slots =
-            self.peer_lag_slots.into_iter().chain(sync.take_peer_lag_slots()).min();
+        let offsets = self.clock_offset_slots.into_iter().chain(sync.take_clock_offset_slots());
+        self.clock_offset_slots = offsets.min_by_key(|offset| offset.unsigned_abs());
     }
 
     pub fn get_stake(&self) -> StakeShare {
@@ -114,21 +114,20 @@ impl Wait {
         self.evidence.count_own_keys(chain, keys);
         self.count_signatures(chain, pools, is_intact, now);
         self.record_progress(chain, now);
+        // On a wrong clock, the node's own keys, its record and old votes can all pass for evidence.
+        let max_offset_slots = get_max_clock_offset_slots(chain.get_config());
+        let is_mismatch =
+            |offset: &i64| offset.unsigned_abs() > max_offset_slots && !is_evidence_waived;
+        if let Some(offset_slots) = self.clock_offset_slots.filter(is_mismatch) {
+            self.evidence_time = None;
+            return Some(WaitReason::ClockMismatch { offset_slots });
+        }
         let majority_slot = self.evidence.find_majority_slot();
         if !majority_slot.is_some_and(|slot| self.is_at_tip(chain, slot)) {
             let StakeShare { seen, total } = self.get_stake();
-            if !(majority_slot.is_some() || is_intact || is_evidence_waived) {
-                let slot_count = self.peer_lag_slots.unwrap_or(0);
-                let reason = match seen > total / 2 {
-                    false => Some(WaitReason::Evidence),
-                    // The node's own keys sign at any time, so they do not confirm its clock.
-                    true => (slot_count > MAX_STATUS_LAG_SLOTS)
-                        .then_some(WaitReason::ClockAhead { slot_count }),
-                };
-                if reason.is_some() {
-                    self.evidence_time = None;
-                    return reason;
-                }
+            if !(majority_slot.is_some() || seen > total / 2 || is_intact || is_evidence_waived) {
+                self.evidence_time = None;
+                return Some(WaitReason::Evidence);
             }
             self.evidence_time = Some(self.evidence_time.map_or(now, |time| time.min(now)));
             if self.get_search_end(chain).is_some_and(|end| now < end) {

@@ -45,7 +45,7 @@ pub(crate) struct Sync {
     block_responses: VecDeque<BlockResponse>,
     step_size: StepSize,
     source_head_slot: Slot,
-    peer_lag_slots: Option<Slot>,
+    clock_offset_slots: Option<i64>,
     /// See `Query::last_block`. By `FetchClass`.
     last_blocks: [Option<Leaf>; FetchClass::ALL.len()],
     /// The head at the last `poll`.
@@ -66,7 +66,7 @@ impl Sync {
             block_responses: VecDeque::new(),
             step_size: StepSize::new(),
             source_head_slot: 0,
-            peer_lag_slots: None,
+            clock_offset_slots: None,
             last_blocks: Default::default(),
             head_root: Root::ZERO,
             is_poll_due: false,
@@ -95,9 +95,9 @@ impl Sync {
             .fold(std::mem::take(&mut self.source_head_slot), Slot::max)
     }
 
-    /// Returns the least that a status was behind this node's clock, of those since the last call.
-    pub fn take_peer_lag_slots(&mut self) -> Option<Slot> {
-        self.peer_lag_slots.take()
+    /// Returns by how much this node's clock was ahead of the nearest status since the last call.
+    pub fn take_clock_offset_slots(&mut self) -> Option<i64> {
+        self.clock_offset_slots.take()
     }
 
     /// Returns the lowest head of the peers that have claimed to be current in `first_slot` or later.
@@ -188,9 +188,9 @@ impl Sync {
         }
         if let Some(claims) = self.claims.get_mut(&peer) {
             let clock_slot = importer.chain.get_config().get_slot_at(context.now);
-            let lag_slots = clock_slot.saturating_sub(status.clock_slot);
-            self.peer_lag_slots =
-                Some(self.peer_lag_slots.map_or(lag_slots, |it| it.min(lag_slots)));
+            let offset = clock_slot.checked_signed_diff(status.clock_slot).unwrap_or(i64::MIN);
+            let offsets = self.clock_offset_slots.into_iter().chain([offset]);
+            self.clock_offset_slots = offsets.min_by_key(|offset| offset.unsigned_abs());
             claims.set_status(status, &importer.chain);
             self.exchange.record_status(peer, context.now);
             FetchClass::ALL.into_iter().for_each(|class| self.scheduler.add_offer(peer, class));
