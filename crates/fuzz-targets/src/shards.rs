@@ -43,7 +43,10 @@ fn check_edited_header(input: &mut Input, header: &ShardHeader, shards: &[Option
     let Some(header) = ShardHeader::decode(topic, &input.edit(&body)) else { return };
     let layout = header.get_layout();
     assert!(layout.get_shard_count() <= MAX_SHARD_COUNT);
-    assert_eq!(layout.iter_by_row().count(), layout.get_shard_count());
+    assert_eq!(
+        (0..STRIPE_COUNT).flat_map(|it| layout.iter_stripe(it)).count(),
+        layout.get_shard_count()
+    );
     for stripe in 0..STRIPE_COUNT {
         assert!(layout.iter_stripe(stripe).all(|index| layout.get_stripe(index) == stripe));
     }

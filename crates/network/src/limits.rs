@@ -120,6 +120,8 @@ pub const MAX_CACHED_PAYLOAD_BYTES: usize = 26 * MIB;
 /// Shards that wait for their header's verdict, about 4 MiB.
 pub const MAX_EARLY_SHARDS: usize = 512;
 pub const MAX_BUILDERS_WITH_TREES: usize = 8;
+/// Route updates for builders without trees.
+pub const MAX_EARLY_ROUTE_UPDATES_PER_PEER: usize = 2 * MAX_BUILDERS_WITH_TREES;
 /// Announced messages that have been requested.
 pub const MAX_PULLS: usize = 16_384;
 pub const MAX_PULLS_PER_PEER: usize = 4096;

@@ -5,6 +5,8 @@
 mod collection;
 #[path = "models/relay.rs"]
 mod model;
+#[path = "relay/stripes.rs"]
+mod stripes;
 #[path = "models/workload.rs"]
 mod workload;
 

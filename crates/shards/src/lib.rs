@@ -54,12 +54,14 @@ impl ShardHeader {
     fn from_plain(header: PayloadHeader) -> Option<Self> {
         let layout =
             header.is_well_formed().then(|| Layout::for_plain(header.transaction_bytes))?;
+        let layout = layout.rotate_stripes(header.envelope.message.beacon_block_root);
         Some(Self { commitment: Commitment::Plain(header), layout })
     }
 
     fn from_seal(seal: SignedPayloadSeal) -> Option<Self> {
         let message = &seal.message;
         let layout = Layout::for_ciphertext(message.ciphertext_bytes, message.parity_stripe_count)?;
+        let layout = layout.rotate_stripes(message.beacon_block_root);
         Some(Self { commitment: Commitment::Sealed(seal), layout })
     }
 

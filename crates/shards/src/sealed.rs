@@ -17,7 +17,7 @@ pub fn add_parity(layout: Layout, ciphertext: &[u8]) -> Option<Vec<u8>> {
     let mut bytes = Vec::with_capacity(layout.get_byte_count());
     bytes.extend_from_slice(ciphertext);
     bytes.resize(data_count.checked_mul(shard_bytes)?, 0);
-    if let parity_count @ 1.. = layout.get_parity_count() {
+    if let parity_count @ 1.. = layout.parity_count {
         let parity = reed_solomon_simd::encode(data_count, parity_count, bytes.chunks(shard_bytes));
         parity.ok()?.iter().for_each(|shard| bytes.extend_from_slice(shard));
     }
@@ -65,7 +65,7 @@ pub fn join_shards(
         (0..count)
             .filter_map(move |offset| Some((offset, get_data(first_index.checked_add(offset)?)?)))
     };
-    let (data_count, parity_count) = (layout.data_count, layout.get_parity_count());
+    let (data_count, parity_count) = (layout.data_count, layout.parity_count);
     let mut restored = Default::default();
     if iter_held(0, data_count).count() < data_count {
         let (data, parity) = (iter_held(0, data_count), iter_held(data_count, parity_count));

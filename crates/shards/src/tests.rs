@@ -45,7 +45,7 @@ fn any_data_count_shards_yield_the_payload_and_fewer_do_not() {
         assert!(header_body.len() <= header_topic.get_max_message_bytes());
         let header = ShardHeader::decode(header_topic, &header_body).unwrap();
         let layout = header.get_layout();
-        let mut indices = Vec::from_iter(layout.iter_by_row());
+        let mut indices = Vec::from_iter((0..STRIPE_COUNT).flat_map(|it| layout.iter_stripe(it)));
         assert!(indices.len() == shards.len() && shards.len() <= MAX_SHARD_COUNT);
         assert!(indices.iter().all(|index| header.verify_shard(*index, &shards[*index])));
         for stripe in 0..STRIPE_COUNT {

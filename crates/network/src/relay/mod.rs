@@ -386,10 +386,13 @@ impl Relay {
                 self.handle_shard(index, (id, shard_index.into()), bytes, now)?;
             }
             Frame::QueryShards { id, shards } => {
-                self.update_transfer(id, now, |transfer| transfer.handle_query(index, shards));
+                self.update_transfer(id, now, |transfer| transfer.handle_query(index, &shards));
             }
             Frame::OfferShards { id, shards } => {
                 self.update_transfer(id, now, |transfer| transfer.handle_offer(index, &shards));
+            }
+            Frame::LateStripes { id, stripes } => {
+                self.update_transfer(id, now, |it| it.handle_late_stripes(index, stripes, now));
             }
             Frame::Routes(updates) => self.handle_routes(index, updates),
         }

@@ -8,7 +8,7 @@ use cassowary_types::hash::hash_parts;
 use cassowary_types::p2p::{Topic, TrafficClass};
 
 use super::collection::CollectorRoute;
-use super::stripes::{Route, RouteUpdate, ShardSet};
+use super::stripes::{Route, RouteUpdate, ShardSet, StripeMask};
 use crate::limits::{MAX_BATCH_BYTES, MAX_COMPRESSION_RATIO};
 
 /// The first 16 bytes of `SHA-256(topic index, body)`.
@@ -31,7 +31,7 @@ const GLOBAL_TOPICS: [Topic; 10] = [
 ];
 /// The metric label and the traffic class of each kind byte. An offer follows the shards that were
 /// pushed before it, so that its receiver does not request those again.
-pub const FRAME_KINDS: [(&str, TrafficClass); 12] = [
+pub const FRAME_KINDS: [(&str, TrafficClass); 13] = [
     ("interest", TrafficClass::Vote),
     ("contribution", TrafficClass::Urgent),
     ("compressed", TrafficClass::Vote),
@@ -44,6 +44,7 @@ pub const FRAME_KINDS: [(&str, TrafficClass); 12] = [
     ("offer_shards", TrafficClass::Shard),
     ("routes", TrafficClass::Vote),
     ("broadcast", TrafficClass::Urgent),
+    ("late_stripes", TrafficClass::Urgent),
 ];
 /// Is followed by the first two bytes of another frame, and by the rest in a zstd frame.
 const COMPRESSED_KIND: u8 = 2;
@@ -126,7 +127,7 @@ pub enum Frame {
         index: u16,
         shard: Bytes,
     },
-    /// Asks for an offer as soon as the receiver has one of `shards`. It replaces the earlier query.
+    /// Asks for an offer as soon as the receiver has one of `shards`.
     QueryShards {
         id: ContentId,
         shards: ShardSet,
@@ -134,6 +135,11 @@ pub enum Frame {
     OfferShards {
         id: ContentId,
         shards: ShardSet,
+    },
+    /// The sender is the receiver's parent in `stripes`, and is waiting for their repair.
+    LateStripes {
+        id: ContentId,
+        stripes: StripeMask,
     },
     Routes(Vec<RouteUpdate>),
     /// A block or a key from its publisher, which the receiver forwards to all its peers.
@@ -179,6 +185,10 @@ impl Frame {
             }
             Self::QueryShards { id, shards } => encode_shard_set(8, *id, shards, &mut bytes),
             Self::OfferShards { id, shards } => encode_shard_set(9, *id, shards, &mut bytes),
+            Self::LateStripes { id, stripes } => {
+                put_ids(12, &[*id]);
+                bytes.put_u32_le(*stripes);
+            }
             Self::Routes(updates) => {
                 bytes.put_u8(10);
                 updates.iter().for_each(|update| encode_update(update, &mut bytes));
@@ -221,6 +231,7 @@ impl Frame {
             8 => Self::QueryShards { id: get_id(bytes)?, shards: decode_shard_set(bytes)? },
             9 => Self::OfferShards { id: get_id(bytes)?, shards: decode_shard_set(bytes)? },
             11 => decode_message(bytes).map(|(topic, body)| Self::Broadcast(topic, body))?,
+            12 => Self::LateStripes { id: get_id(bytes)?, stripes: bytes.try_get_u32_le().ok()? },
             10 => Self::Routes(decode_list(bytes, decode_update)?),
             _ => return None,
         };

@@ -1,14 +1,14 @@
 //! Which builders have trees, and when their updates are sent.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use cassowary_shards::STRIPE_COUNT;
 use cassowary_types::Timestamp;
 
 use super::routes::{Cost, RouteUpdate, compute_capacity};
-use super::tree::{LinkCost, Trees};
-use crate::limits::MAX_BUILDERS_WITH_TREES;
+use super::tree::{LinkCost, Round, Trees, Urgency};
+use crate::limits::{MAX_BUILDERS_WITH_TREES, MAX_EARLY_ROUTE_UPDATES_PER_PEER};
 use crate::relay::peers::{Peer, PeerIndex};
 use crate::relay::{Frame, Relay};
 
@@ -24,13 +24,19 @@ const HOP_DELAY: Duration = Duration::from_millis(3);
 const FAILURE_PENALTY: u32 = 1000;
 const MAX_PENALTY: u32 = 16 * FAILURE_PENALTY;
 /// The least time between two rounds, so that a round answers many updates.
-const ROUNDS_PER_SLOT: u32 = 240;
+const ROUNDS_PER_SLOT: u32 = 120;
 const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(10);
-/// Offers go to all peers at most this often, and at most after a quarter of the trees' age.
-const ROUNDS_PER_BROADCAST: u32 = 8;
+/// Offers go to all peers at most this often.
+const ROUNDS_PER_BROADCAST: u32 = 4;
+/// The budget of route frames: its refill, its size, and what new trees add to it once.
+const FRAMES_PER_SLOT: i32 = 24;
+const MAX_SAVED_FRAMES: i32 = 72;
+const FRAMES_PER_NEW_BUILDER: i32 = 150;
+/// At this budget a node asks for no parent at all, since a search for an unreachable root would not end.
+const MIN_FRAME_BUDGET: i32 = 1 - FRAMES_PER_SLOT;
 /// New trees grow like Dijkstra's: a node accepts a cost that rises to `GROWTH_COST` over this many
 /// rounds, so cheap links are made first and few are replaced later.
-const GROWTH_ROUND_COUNT: u32 = 60;
+const GROWTH_ROUND_COUNT: u32 = 30;
 const GROWTH_COST: f64 = 300.0;
 
 struct Entry {
@@ -38,27 +44,28 @@ struct Entry {
     expires_at: Timestamp,
     root_until: Timestamp,
     created_at: Timestamp,
-    /// When this node last had no parent at all, or became a root.
-    disturbed_at: Timestamp,
-    next_broadcast_at: Timestamp,
-    /// Something may have changed since the last broadcast.
-    is_broadcast_due: bool,
-    is_round_due: bool,
 }
 
+#[derive(Default)]
 pub struct Forest {
     entries: BTreeMap<u64, Entry>,
-    capacity: u16,
+    /// Each peer's updates for builders without trees, oldest first. They can overtake the bid.
+    early_updates: BTreeMap<PeerIndex, VecDeque<RouteUpdate>>,
+    pub capacity: u16,
     sequence: u32,
     /// `sequence` at the last review.
     reviewed_sequence: u32,
+    /// Each sent frame takes one. Offers and optional changes of a parent wait unless it is positive.
+    frame_budget: i32,
+    is_round_due: bool,
     next_round_at: Timestamp,
+    /// When the offers that have changed are sent.
+    broadcast_at: Option<Timestamp>,
 }
 
 impl Forest {
     pub fn new() -> Self {
-        let (entries, sequence, reviewed_sequence, next_round_at) = Default::default();
-        Self { entries, capacity: STRIPE_COUNT as u16, sequence, reviewed_sequence, next_round_at }
+        Self { capacity: STRIPE_COUNT as u16, ..Self::default() }
     }
 
     pub fn get_trees(&self, builder_index: u64) -> Option<&Trees> {
@@ -73,23 +80,31 @@ impl Forest {
     }
 
     pub fn get_deadline(&self) -> Option<Timestamp> {
-        let deadlines = self.entries.values().filter_map(|entry| match entry.is_round_due {
-            true => Some(self.next_round_at),
-            false => {
-                entry.is_broadcast_due.then(|| entry.next_broadcast_at.max(self.next_round_at))
-            }
-        });
-        deadlines.min()
+        let broadcast_at = self.broadcast_at.map(|time| time.max(self.next_round_at));
+        self.is_round_due.then_some(self.next_round_at).or(broadcast_at)
     }
 
     /// Call it when a peer is added or its cost has changed.
     pub fn request_round(&mut self) {
-        self.entries.values_mut().for_each(|entry| entry.is_round_due = true);
+        self.is_round_due = true;
     }
 
     pub fn remove_peer(&mut self, index: PeerIndex) {
         self.entries.values_mut().for_each(|entry| entry.trees.remove_link(index));
+        self.early_updates.remove(&index);
         self.request_round();
+    }
+
+    fn push_early_update(&mut self, index: PeerIndex, update: RouteUpdate) {
+        let updates = self.early_updates.entry(index).or_default();
+        match updates.iter_mut().find(|it| it.builder_index == update.builder_index) {
+            Some(held) if held.sequence < update.sequence => *held = update,
+            Some(_) => {}
+            None => updates.push_back(update),
+        }
+        if updates.len() > MAX_EARLY_ROUTE_UPDATES_PER_PEER {
+            updates.pop_front();
+        }
     }
 }
 
@@ -119,32 +134,30 @@ impl Relay {
         is_root: bool,
         now: Timestamp,
     ) {
-        let (capacity, slot_duration) = (self.forest.capacity, self.config.slot_duration);
-        let expires_at = now + slot_duration * slot_count;
+        if !self.forest.entries.contains_key(&builder_index) {
+            self.create_trees(builder_index, now);
+        }
+        let Some(entry) = self.forest.entries.get_mut(&builder_index) else { return };
+        entry.expires_at = entry.expires_at.max(now + self.config.slot_duration * slot_count);
+        if is_root {
+            entry.root_until = now + self.config.slot_duration * ROOT_LIFETIME_SLOTS;
+            self.forest.is_round_due |= !entry.trees.is_root;
+        }
+    }
+
+    fn create_trees(&mut self, builder_index: u64, now: Timestamp) {
         let entries = &self.forest.entries;
-        if !entries.contains_key(&builder_index)
-            && entries.len() >= MAX_BUILDERS_WITH_TREES
-            && let Some((&oldest, _)) = entries.iter().min_by_key(|(_, entry)| entry.expires_at)
-        {
+        if entries.len() < MAX_BUILDERS_WITH_TREES {
+            self.forest.frame_budget = self.forest.frame_budget.max(0) + FRAMES_PER_NEW_BUILDER;
+        } else if let Some((&oldest, _)) = entries.iter().min_by_key(|(_, it)| it.expires_at) {
             self.remove_trees(oldest);
         }
-        let entry = self.forest.entries.entry(builder_index).or_insert_with(|| Entry {
-            trees: Trees::new(builder_index, capacity, &mut self.random),
-            expires_at,
-            root_until: Timestamp::ZERO,
-            created_at: now,
-            disturbed_at: now,
-            next_broadcast_at: now,
-            is_broadcast_due: true,
-            is_round_due: true,
-        });
-        entry.expires_at = entry.expires_at.max(expires_at);
-        if is_root {
-            entry.root_until = now + slot_duration * ROOT_LIFETIME_SLOTS;
-            if !entry.trees.is_root {
-                (entry.is_round_due, entry.disturbed_at, entry.next_broadcast_at) =
-                    (true, now, now);
-            }
+        let trees = Trees::new(builder_index, self.forest.capacity, &mut self.random);
+        let entry = Entry { trees, expires_at: now, root_until: Timestamp::ZERO, created_at: now };
+        self.forest.entries.insert(builder_index, entry);
+        self.forest.request_round();
+        for (index, updates) in std::mem::take(&mut self.forest.early_updates) {
+            self.handle_routes(index, updates.into());
         }
     }
 
@@ -156,7 +169,10 @@ impl Relay {
     }
 
     fn remove_trees(&mut self, builder_index: u64) {
-        self.forest.entries.remove(&builder_index);
+        let Some(entry) = self.forest.entries.remove(&builder_index) else { return };
+        for (index, update) in entry.trees.into_updates() {
+            self.forest.push_early_update(index, update);
+        }
         self.forest.sequence += 1;
         let sequence = self.forest.sequence;
         let update =
@@ -167,14 +183,15 @@ impl Relay {
         }
     }
 
-    /// An update for an unknown builder is dropped. The peer repeats it when this node sends its first.
     pub(in crate::relay) fn handle_routes(&mut self, index: PeerIndex, updates: Vec<RouteUpdate>) {
         let Some(cost) = self.peers.get(&index).map(get_link_cost) else { return };
         for update in updates {
             if let Some(entry) = self.forest.entries.get_mut(&update.builder_index) {
                 entry.trees.set_link(index, cost);
                 entry.trees.handle_update(index, update);
-                entry.is_round_due = true;
+                self.forest.request_round();
+            } else {
+                self.forest.push_early_update(index, update);
             }
         }
     }
@@ -190,7 +207,8 @@ impl Relay {
     /// Runs once a slot.
     pub(in crate::relay) fn review_trees(&mut self, now: Timestamp) {
         self.peers.values_mut().for_each(|peer| peer.penalty -= peer.penalty.div_ceil(32));
-        let Forest { entries, sequence, reviewed_sequence, .. } = &mut self.forest;
+        let Forest { entries, sequence, reviewed_sequence, frame_budget, .. } = &mut self.forest;
+        *frame_budget += (MAX_SAVED_FRAMES - *frame_budget).clamp(0, FRAMES_PER_SLOT);
         let old_sequence = std::mem::replace(reviewed_sequence, *sequence);
         let expired = entries.iter().filter(|(_, entry)| entry.expires_at <= now);
         let expired = Vec::from_iter(expired.map(|(builder_index, _)| *builder_index));
@@ -209,41 +227,52 @@ impl Relay {
             return;
         }
         let round_interval = (self.config.slot_duration / ROUNDS_PER_SLOT).max(MIN_ROUND_INTERVAL);
-        forest.next_round_at = now + round_interval;
+        (forest.is_round_due, forest.next_round_at) = (false, now + round_interval);
         forest.sequence += 1;
-        let mut frames: BTreeMap<PeerIndex, Vec<RouteUpdate>> = BTreeMap::new();
-        for entry in forest.entries.values_mut() {
-            let is_broadcast = entry.is_broadcast_due && now >= entry.next_broadcast_at;
-            if !std::mem::take(&mut entry.is_round_due) && !is_broadcast {
-                continue;
-            }
-            let trees = &mut entry.trees;
-            trees.is_root = now < entry.root_until;
+        let (sequence, has_budget) = (forest.sequence, forest.frame_budget > 0);
+        let is_broadcast = forest.broadcast_at.take_if(|time| *time <= now).is_some();
+        let mut needs_broadcast = false;
+        let mut frames: BTreeMap<PeerIndex, (Urgency, Vec<RouteUpdate>)> = BTreeMap::new();
+        for Entry { trees, root_until, created_at, .. } in forest.entries.values_mut() {
+            trees.is_root = now < *root_until;
             // All children of a root have large subtrees, and would pay for overloading it.
-            trees.capacity = if trees.is_root { forest.capacity * 7 / 10 } else { forest.capacity };
+            trees.capacity =
+                if trees.is_root { forest.capacity * 70 / 100 } else { forest.capacity };
             self.peers.iter().for_each(|(index, peer)| trees.set_link(*index, get_link_cost(peer)));
-            let growth = now
-                .saturating_sub(entry.created_at)
-                .div_duration_f64(round_interval * GROWTH_ROUND_COUNT);
-            let max_cost = if growth < 1.0 { (growth * GROWTH_COST) as u32 } else { u32::MAX };
-            for (index, update) in
-                trees.run_round(forest.sequence, max_cost, is_broadcast, &mut self.random)
-            {
-                frames.entry(index).or_default().push(update);
-            }
-            entry.is_broadcast_due = !is_broadcast || growth < 1.0;
-            if !trees.is_root && trees.get_parents() == [None; STRIPE_COUNT] {
-                entry.disturbed_at = now;
-                entry.next_broadcast_at = now;
-            }
-            if is_broadcast {
-                let interval = (now.saturating_sub(entry.disturbed_at) / 4)
-                    .max(round_interval * ROUNDS_PER_BROADCAST);
-                entry.next_broadcast_at = self.next_review_at.min(now + interval);
+            let age = now.saturating_sub(*created_at);
+            let growth = age.div_duration_f64(round_interval * GROWTH_ROUND_COUNT);
+            let max_cost = match growth {
+                _ if forest.frame_budget == MIN_FRAME_BUDGET => 0,
+                ..1.0 => (growth * GROWTH_COST) as u32,
+                _ => u32::MAX,
+            };
+            needs_broadcast |= growth < 1.0;
+            let round = Round { sequence, max_cost, has_budget };
+            for (index, urgency, update) in trees.run_round(round, &mut self.random) {
+                let (max_urgency, updates) = frames.entry(index).or_insert((urgency, Vec::new()));
+                *max_urgency = urgency.max(*max_urgency);
+                updates.push(update);
             }
         }
-        for (index, updates) in frames {
-            self.send_frame(index, &Frame::Routes(updates));
+        let min_urgency = if is_broadcast { Urgency::Broadcast } else { Urgency::Immediate };
+        for (index, (urgency, updates)) in frames {
+            match urgency >= min_urgency {
+                true => self.send_routes(index, updates),
+                false => needs_broadcast |= has_budget && urgency == Urgency::Broadcast,
+            }
         }
+        if needs_broadcast {
+            self.forest.broadcast_at.get_or_insert(now + round_interval * ROUNDS_PER_BROADCAST);
+        }
+    }
+
+    fn send_routes(&mut self, index: PeerIndex, updates: Vec<RouteUpdate>) {
+        for update in &updates {
+            if let Some(entry) = self.forest.entries.get_mut(&update.builder_index) {
+                entry.trees.record_sent(index, update);
+            }
+        }
+        self.forest.frame_budget = (self.forest.frame_budget - 1).max(MIN_FRAME_BUDGET);
+        self.send_frame(index, &Frame::Routes(updates));
     }
 }

@@ -20,22 +20,20 @@ use cassowary_types::{Decode, SIGNED_SEAL_BYTES, SignedExecutionPayloadBid, Time
 
 pub(super) use self::forest::Forest;
 use self::forest::{BID_LIFETIME_SLOTS, PAYLOAD_LIFETIME_SLOTS};
-use self::routes::StripeMask;
-pub use self::routes::{Route, RouteUpdate};
+use self::routes::{REFERENCE_RATE, compute_uplink_rate};
+pub use self::routes::{Route, RouteUpdate, StripeMask};
 pub use self::transfer::ShardSet;
-use self::transfer::Transfer;
-use super::peers::PeerIndex;
+use self::transfer::{STALL_TIMEOUT, Transfer};
+use self::tree::Trees;
+use super::peers::{Peer, PeerIndex};
 use super::wire::{ContentId, compute_content_id, get_topic_mask};
 use super::{Relay, Violation};
 use crate::limits::*;
 
-const STALL_TIMEOUT: Duration = Duration::from_millis(30);
-/// A header takes the shortest path, and so arrives well before the first shard.
-const FIRST_TIMEOUT_FACTOR: u32 = 3;
-/// A transfer that is slower on average, 10 Mbit/s, also stalls.
-const MAX_TIME_PER_BYTE: Duration = Duration::from_nanos(800);
-/// Peers that are asked at the first stall, nearest first. Each further stall doubles it.
-const FIRST_QUERY_PEER_COUNT: usize = 8;
+/// A ciphertext whose key is not out waits for retransmissions and busy parents, for this part of a slot.
+const SEALED_TIMEOUTS_PER_SLOT: u32 = 80;
+/// A publisher sends all shards within this part of a slot, which ends before a usual reveal.
+const PUBLICATIONS_PER_SLOT: f64 = 6.0;
 
 /// A shard whose header has not been accepted.
 struct EarlyShard {
@@ -60,7 +58,7 @@ impl Transfers {
     }
 
     pub fn get_deadline(&self) -> Option<Timestamp> {
-        self.entries.values().filter_map(|transfer| transfer.stalls_at).min()
+        self.entries.values().filter_map(|transfer| transfer.deadline).min()
     }
 
     /// The sender of the most loses its oldest. Repair fetches a dropped shard again.
@@ -72,6 +70,16 @@ impl Transfers {
     }
 }
 
+/// Returns the peers with their round trips, nearest first and penalized ones last.
+fn list_nearest_subscribers(peers: &BTreeMap<PeerIndex, Peer>) -> Vec<(PeerIndex, Duration)> {
+    let mask = get_topic_mask(Topic::PayloadHeader);
+    let mut peers = Vec::from_iter(peers.iter().filter(|(_, it)| it.subscribed & mask != 0));
+    peers.sort_by_key(|(_, peer)| {
+        peer.get_round_trip() + Duration::from_millis(peer.penalty.into())
+    });
+    peers.into_iter().map(|(index, peer)| (*index, peer.get_round_trip())).collect()
+}
+
 impl Relay {
     /// Returns the time without shards after which the transfer `id` stalls. A ciphertext is in no
     /// hurry before its key, so it waits for retransmissions and busy parents.
@@ -79,7 +87,7 @@ impl Relay {
         let is_sealed =
             self.transfers.entries.get(&id).is_some_and(|it| it.get_header().is_sealed());
         match is_sealed && self.transfers.revealed_id != Some(id) {
-            true => STALL_TIMEOUT.max(self.config.slot_duration / 80),
+            true => STALL_TIMEOUT.max(self.config.slot_duration / SEALED_TIMEOUTS_PER_SLOT),
             false => STALL_TIMEOUT,
         }
     }
@@ -102,10 +110,8 @@ impl Relay {
         {
             let id = compute_content_id(Topic::Seal, seal);
             self.transfers.revealed_id = Some(id);
-            let latest = now + self.get_stall_timeout(id) * FIRST_TIMEOUT_FACTOR;
-            self.update_transfer(id, now, |it| {
-                it.stalls_at = it.stalls_at.map(|time| time.min(latest))
-            });
+            let timeout = self.get_stall_timeout(id);
+            self.update_transfer(id, now, |transfer| transfer.set_timeout(timeout, now));
         } else if let Some(header) = ShardHeader::decode(topic, body) {
             self.start_download(id, header, now);
         }
@@ -137,7 +143,8 @@ impl Relay {
         {
             self.transfers.entries.remove(&oldest);
         }
-        let transfer = Transfer::new(id, header, self.forest.get_trees(builder_index), now);
+        let (trees, timeout) = (self.forest.get_trees(builder_index), self.get_stall_timeout(id));
+        let transfer = Transfer::new(id, header, trees, timeout, now);
         self.transfers.entries.insert(id, transfer);
         true
     }
@@ -149,25 +156,34 @@ impl Relay {
         };
         let (header_topic, header_body) = header.encode();
         let id = compute_content_id(header_topic, &header_body);
+        let rate = self.select_publication_rate(&header);
         self.insert_transfer(id, header, true, now);
         self.publish_message(header_topic, header_body.into(), now);
-        let peers = self.list_nearest_subscribers();
+        let peers = list_nearest_subscribers(&self.peers);
         self.update_transfer(id, now, |transfer| {
             transfer.assign_childless_stripes(&peers);
-            transfer.add_all_shards(shards);
+            transfer.add_local_shards(shards, rate, now);
         });
+    }
+
+    /// Returns bytes a second. Relays forward at the publisher's rate, so a fast uplink would overflow
+    /// the downlink of every slow node. That is estimated as twice the slowest peer's uplink.
+    fn select_publication_rate(&self, header: &ShardHeader) -> f64 {
+        let trees = self.forest.get_trees(header.get_builder_index());
+        let capacity = trees.and_then(Trees::find_min_peer_capacity);
+        let downlink_rate = 2.0 * capacity.map_or(REFERENCE_RATE, compute_uplink_rate);
+        let max_seconds = self.config.slot_duration.as_secs_f64() / PUBLICATIONS_PER_SLOT;
+        let min_rate =
+            REFERENCE_RATE.max(header.get_layout().get_byte_count() as f64 / max_seconds);
+        let own_rate = compute_uplink_rate(self.forest.capacity);
+        downlink_rate.min(own_rate).max(min_rate)
     }
 
     fn start_download(&mut self, id: ContentId, header: ShardHeader, now: Timestamp) {
         if !self.insert_transfer(id, header, false, now) {
             return;
         }
-        let timeout = self.get_stall_timeout(id) * FIRST_TIMEOUT_FACTOR;
-        let is_complete = self.update_transfer(id, now, |transfer| {
-            let timeout = if transfer.has_parent() { timeout } else { Duration::ZERO };
-            transfer.postpone_stall(timeout, Duration::ZERO, now);
-            transfer.is_complete()
-        });
+        let is_complete = self.transfers.entries.get(&id).map(Transfer::is_complete);
         let senders = self.messages.get(id).map_or(&[][..], |message| &message.senders);
         if is_complete == Some(true)
             && let Some(&sender) = senders.iter().find(|index| self.peers.contains_key(index))
@@ -206,8 +222,7 @@ impl Relay {
         let holders = self.messages.get(id).into_iter().flat_map(|message| message.iter_holders());
         holders.for_each(|index| transfer.mark_header_held(index));
         let output = update(transfer);
-        transfer.answer_queries();
-        transfer.request_stripes(now, &mut self.random);
+        transfer.run_step(now, || list_nearest_subscribers(&self.peers), &mut self.random);
         for (index, frame) in std::mem::take(&mut transfer.outbox) {
             self.send_encoded_frame(index, frame);
         }
@@ -221,24 +236,17 @@ impl Relay {
         frame: Bytes,
         now: Timestamp,
     ) -> Result<(), Violation> {
-        let timeout = self.get_stall_timeout(id);
         let Some(transfer) = self.transfers.entries.get_mut(&id) else {
             self.transfers
                 .push_early_shard(sender, EarlyShard { id, index, frame, received_at: now });
             return Ok(());
         };
-        let credit = MAX_TIME_PER_BYTE * frame.len() as u32;
         let was_complete = transfer.is_complete();
-        if !transfer.add_shard(sender, index, frame)? {
+        if !transfer.add_shard(sender, index, frame, now)? {
             metrics::counter!("cassowary_relay_duplicate_pieces_total").increment(1);
             return Ok(());
         }
-        transfer.updated_at = now;
-        transfer.postpone_stall(timeout, credit, now);
         let is_complete = transfer.is_complete();
-        if let stripes @ 1.. = transfer.find_lagging_stripes() {
-            self.start_repair(id, stripes);
-        }
         self.update_transfer(id, now, |_| ());
         if is_complete && !was_complete {
             self.finish_transfer(id, sender, now);
@@ -253,55 +261,18 @@ impl Relay {
     }
 
     pub(super) fn check_transfers(&mut self, now: Timestamp) {
-        while let Some((&id, transfer)) = self
-            .transfers
-            .entries
-            .iter_mut()
-            .find(|(_, it)| it.stalls_at.is_some_and(|time| time <= now))
-        {
-            transfer.stalls_at = None;
-            if transfer.is_complete() {
-                // Children expect the shards that parity has replaced here.
-                let payload = transfer.join_shards();
-                if let Some((_, shards)) =
-                    payload.and_then(|it| ShardHeader::split_payload(it.0, &it.1))
-                {
-                    self.update_transfer(id, now, |transfer| transfer.add_all_shards(shards));
-                }
-                continue;
-            }
-            self.start_repair(id, StripeMask::MAX);
-            let timeout = self.get_stall_timeout(id);
-            self.update_transfer(id, now, |transfer| {
-                transfer.postpone_stall(timeout, Duration::ZERO, now)
-            });
+        let entries = self.transfers.entries.iter();
+        let due = entries.filter(|(_, transfer)| transfer.deadline.is_some_and(|time| time <= now));
+        for id in Vec::from_iter(due.map(|(id, _)| *id)) {
+            self.update_transfer(id, now, |_| ());
         }
-    }
-
-    fn start_repair(&mut self, id: ContentId, stripes: StripeMask) {
-        let mut peers = self.list_nearest_subscribers();
-        if let Some(transfer) = self.transfers.entries.get_mut(&id) {
-            peers.truncate(FIRST_QUERY_PEER_COUNT << transfer.stall_count.min(8));
-            transfer.start_repair(stripes, peers);
-        }
-    }
-
-    /// Returns the peers with their round trips, nearest first and penalized ones last.
-    fn list_nearest_subscribers(&self) -> Vec<(PeerIndex, Duration)> {
-        let mask = get_topic_mask(Topic::PayloadHeader);
-        let mut peers =
-            Vec::from_iter(self.peers.iter().filter(|(_, it)| it.subscribed & mask != 0));
-        peers.sort_by_key(|(_, peer)| {
-            peer.get_round_trip() + Duration::from_millis(peer.penalty.into())
-        });
-        peers.into_iter().map(|(index, peer)| (*index, peer.get_round_trip())).collect()
     }
 
     /// Replaces the parents that have failed, and forgets what is older than `cutoff`.
     pub(super) fn review_transfers(&mut self, cutoff: Timestamp, now: Timestamp) {
         let transfers = self.transfers.entries.values_mut();
         let settled = transfers.filter(|it| it.updated_at < now - (now - cutoff) / 4);
-        for index in Vec::from_iter(settled.flat_map(Transfer::take_failed_parents)) {
+        for index in Vec::from_iter(settled.flat_map(Transfer::take_failed_sources)) {
             self.penalize_peer(index);
         }
         self.transfers.entries.retain(|_, transfer| transfer.updated_at >= cutoff);

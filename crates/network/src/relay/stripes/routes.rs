@@ -9,7 +9,7 @@ pub type StripeMask = u32;
 pub type Cost = u16;
 
 /// The uplink, in bytes a second, whose capacity is one child for each stripe.
-const REFERENCE_RATE: f64 = 50e6 / 8.0;
+pub const REFERENCE_RATE: f64 = 50e6 / 8.0;
 /// Below this, every link of a slow network would have the highest price. Above it, CPU time limits
 /// a node before its uplink does.
 const CAPACITY_RANGE: (f64, f64) = (STRIPE_COUNT as f64 / 4.0, STRIPE_COUNT as f64 * 4.0);
@@ -44,6 +44,15 @@ pub struct RouteUpdate {
 pub fn compute_capacity(uplink_bytes_per_s: f64) -> u16 {
     let capacity = uplink_bytes_per_s / REFERENCE_RATE * STRIPE_COUNT as f64;
     capacity.max(CAPACITY_RANGE.0).min(CAPACITY_RANGE.1).round() as u16
+}
+
+/// The inverse of `compute_capacity`.
+pub fn compute_uplink_rate(capacity: u16) -> f64 {
+    f64::from(capacity) / STRIPE_COUNT as f64 * REFERENCE_RATE
+}
+
+pub fn iter_stripes(stripes: StripeMask) -> impl Iterator<Item = usize> {
+    (0..STRIPE_COUNT).filter(move |stripe| stripes >> stripe & 1 == 1)
 }
 
 /// Returns what a parent with `load` children costs beyond its delay. It rises steeply at the

@@ -19,10 +19,33 @@ const PATH_BIT_COUNT: usize = 4;
 /// answers first would start a chain instead of one tree for each.
 const MAX_REQUESTS_PER_PEER: usize = 2;
 /// A node changes its parent only for a gain above this.
-const MIN_GAIN: u32 = 6;
+const MIN_GAIN: u32 = 10;
 /// How much dearer than its last offer a peer may be when a request reaches it.
-const PRICE_TOLERANCE: u32 = 10;
-const MIN_ANNOUNCED_CHANGE: u32 = 15;
+const PRICE_TOLERANCE: u32 = 5;
+const MIN_ANNOUNCED_CHANGE: u32 = 30;
+/// `MIN_GAIN` without budget. Only a parent that has failed or is far above its capacity is left.
+const MIN_URGENT_GAIN: u32 = 500;
+
+/// What a node may do in one round.
+#[derive(Clone, Copy)]
+pub struct Round {
+    /// Of the round's updates.
+    pub sequence: u32,
+    /// The highest cost of a new parent.
+    pub max_cost: u32,
+    /// Working parents may be replaced by better ones.
+    pub has_budget: bool,
+}
+
+/// How soon a peer needs an update.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Urgency {
+    /// Only if a frame goes to the peer anyway.
+    Piggyback,
+    Broadcast,
+    /// A request, its answer or a cancellation.
+    Immediate,
+}
 
 /// What the trees need to know about a peer.
 #[derive(Clone, Copy)]
@@ -95,7 +118,7 @@ impl Trees {
     pub fn set_link(&mut self, index: PeerIndex, cost: LinkCost) {
         let create_link = || {
             let (received, sent) = Default::default();
-            Link { cost, received, sent, pushed: 0, request_sequence: 0, is_reply_due: true }
+            Link { cost, received, sent, pushed: 0, request_sequence: 0, is_reply_due: false }
         };
         self.links.entry(index).or_insert_with(create_link).cost = cost;
     }
@@ -106,6 +129,17 @@ impl Trees {
             stripe.parent.take_if(|parent| *parent == index);
             stripe.candidate.take_if(|candidate| candidate.0 == index);
         }
+    }
+
+    /// Yields each peer's last update.
+    pub fn into_updates(self) -> impl Iterator<Item = (PeerIndex, RouteUpdate)> {
+        let updates = self.links.into_iter().map(|(index, link)| (index, link.received));
+        updates.filter(|(_, update)| update.sequence > 0)
+    }
+
+    /// Returns the least capacity that a peer has stated.
+    pub fn find_min_peer_capacity(&self) -> Option<u16> {
+        self.links.values().map(|link| link.received.capacity).filter(|it| *it > 0).min()
     }
 
     pub fn get_parents(&self) -> [Option<PeerIndex>; STRIPE_COUNT] {
@@ -151,7 +185,7 @@ impl Trees {
         Some(Route { delay: route.delay.checked_add(link.cost.delay)?, path: route.path | bits })
     }
 
-    fn get_route(&self, stripe: usize) -> Option<Route> {
+    pub fn get_route(&self, stripe: usize) -> Option<Route> {
         match self.is_root {
             true => Some(Route { delay: 0, path: self.stripes[stripe].own_path_bits }),
             false => self.extend_route(self.links.get(&self.stripes[stripe].parent?)?, stripe),
@@ -163,7 +197,6 @@ impl Trees {
         let routes: [_; STRIPE_COUNT] = std::array::from_fn(|stripe| self.get_route(stripe));
         let link = self.links.get_mut(&index);
         let Some(link) = link.filter(|it| it.received.sequence < update.sequence) else { return };
-        link.is_reply_due |= update.acknowledged == 0;
         for (stripe_index, stripe) in self.stripes.iter_mut().enumerate() {
             let (bit, limit) = (1 << stripe_index, update.limits[stripe_index]);
             if limit == 0 {
@@ -189,7 +222,9 @@ impl Trees {
     }
 
     /// Asks the cheapest peer for each stripe, if it costs less than `max_cost` and than the parent.
-    fn select_candidates(&mut self, sequence: u32, max_cost: u32, random: &mut impl Rng) {
+    fn select_candidates(&mut self, round: Round, random: &mut impl Rng) {
+        let Round { sequence, max_cost, has_budget } = round;
+        let min_gain = if has_budget { MIN_GAIN } else { MIN_URGENT_GAIN };
         let mut quotes = Vec::from_iter(
             self.links.iter().map(|(index, link)| Quote::new(*index, link, &self.stripes)),
         );
@@ -206,7 +241,7 @@ impl Trees {
                 let Some(route) = self.extend_route(quote.link, stripe) else { continue };
                 let cost = (u32::from(route.delay) + quote.surcharge) * weight;
                 if parent == Some(quote.index) {
-                    limit = limit.min((cost + quote.price).saturating_sub(MIN_GAIN * weight));
+                    limit = limit.min((cost + quote.price).saturating_sub(min_gain * weight));
                 } else {
                     best = best.min((cost + quote.next_price, position, route.delay));
                 }
@@ -229,66 +264,81 @@ impl Trees {
         }
     }
 
-    /// Asks for better parents, and returns the updates to send, which get `sequence`. A changed
-    /// offer goes to children at once, and to the other peers if `is_broadcast`.
+    /// Asks for better parents, and returns the updates that differ from the last ones sent.
     pub fn run_round(
         &mut self,
-        sequence: u32,
-        max_cost: u32,
-        is_broadcast: bool,
+        round: Round,
         random: &mut impl Rng,
-    ) -> Vec<(PeerIndex, RouteUpdate)> {
+    ) -> Vec<(PeerIndex, Urgency, RouteUpdate)> {
         match self.is_root {
             true => self.stripes.iter_mut().for_each(|it| (it.parent, it.candidate) = (None, None)),
-            false => self.select_candidates(sequence, max_cost, random),
+            false => self.select_candidates(round, random),
         }
         let routes = std::array::from_fn(|stripe| self.get_route(stripe));
-        let (builder_index, capacity, load) =
-            (self.builder_index, self.capacity, self.count_children());
-        let mut updates = Vec::new();
-        for (&index, link) in &mut self.links {
-            let limits = self.stripes.map(|stripe| match stripe.candidate {
-                Some((candidate, limit)) if candidate == index => limit,
-                _ if stripe.parent == Some(index) => Cost::MAX,
-                _ => 0,
-            });
-            let (acknowledged, pushed, load) = (link.received.sequence, link.pushed, load as u16);
+        let load = self.count_children() as u16;
+        let create_update = |(&index, link): (&PeerIndex, &Link)| {
             let update = RouteUpdate {
-                builder_index,
-                sequence,
-                acknowledged,
+                builder_index: self.builder_index,
+                sequence: round.sequence,
+                acknowledged: link.received.sequence,
                 load,
-                capacity,
-                pushed,
+                capacity: self.capacity,
+                pushed: link.pushed,
                 routes,
-                limits,
+                limits: self.stripes.map(|stripe| match stripe.candidate {
+                    Some((candidate, limit)) if candidate == index => limit,
+                    _ if stripe.parent == Some(index) => Cost::MAX,
+                    _ => 0,
+                }),
             };
-            if std::mem::take(&mut link.is_reply_due)
-                || link.request_sequence == sequence
-                || has_changed(&link.sent, &update, is_broadcast)
-            {
-                link.sent = update.clone();
-                updates.push((index, update));
-            }
+            Some((index, link.get_urgency(&update)?, update))
+        };
+        self.links.iter().filter_map(create_update).collect()
+    }
+
+    pub fn record_sent(&mut self, index: PeerIndex, update: &RouteUpdate) {
+        if let Some(link) = self.links.get_mut(&index) {
+            (link.sent, link.is_reply_due) = (update.clone(), false);
         }
-        updates
     }
 }
 
-/// Returns whether the receiver of `old` needs `new`.
-fn has_changed(old: &RouteUpdate, new: &RouteUpdate, is_broadcast: bool) -> bool {
-    let [old_price, new_price] = [old, new].map(|it| compute_price(it.load.into(), it.capacity));
-    let has_stripe_changed = |stripe: usize| {
-        let is_child = new.pushed >> stripe & 1 == 1;
-        match (old.routes[stripe], new.routes[stripe]) {
-            (Some(old), Some(new)) => {
-                let change =
-                    (u32::from(old.delay) + old_price).abs_diff(u32::from(new.delay) + new_price);
-                is_broadcast && (is_child && old.path != new.path || change > MIN_ANNOUNCED_CHANGE)
+impl Link {
+    /// A peer that is not a child hears only of a better offer. It learns of a worse one if it asks.
+    fn get_urgency(&self, new: &RouteUpdate) -> Option<Urgency> {
+        let old = &self.sent;
+        let [old_price, new_price] =
+            [old, new].map(|it| compute_price(it.load.into(), it.capacity));
+        let needs_stripe = |stripe: usize| {
+            let is_child = new.pushed >> stripe & 1 == 1;
+            match (old.routes[stripe], new.routes[stripe]) {
+                (Some(old), Some(new)) => {
+                    let old_cost = u32::from(old.delay) + old_price;
+                    let new_cost = u32::from(new.delay) + new_price;
+                    let change = MIN_ANNOUNCED_CHANGE;
+                    match is_child {
+                        true => old.path != new.path || new_cost > old_cost + change,
+                        false => new_cost + change < old_cost,
+                    }
+                }
+                (Some(_), None) => is_child,
+                (None, new) => new.is_some(),
             }
-            (old, new) => old != new && (is_child || is_broadcast),
+        };
+        let cancels_stripe = |stripe: usize| {
+            let may_push = self.received.pushed >> stripe & 1 == 1
+                || self.received.acknowledged < old.sequence;
+            may_push && old.limits[stripe] != 0 && new.limits[stripe] == 0
+        };
+        if self.is_reply_due
+            || self.request_sequence == new.sequence
+            || (0..STRIPE_COUNT).any(cancels_stripe)
+        {
+            Some(Urgency::Immediate)
+        } else if (0..STRIPE_COUNT).any(needs_stripe) {
+            Some(Urgency::Broadcast)
+        } else {
+            ((old.routes, old_price) != (new.routes, new_price)).then_some(Urgency::Piggyback)
         }
-    };
-    old.limits.iter().zip(&new.limits).any(|(old, new)| (*old == 0) != (*new == 0))
-        || (0..STRIPE_COUNT).any(has_stripe_changed)
+    }
 }

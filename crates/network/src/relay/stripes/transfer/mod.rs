@@ -1,0 +1,287 @@
+//! The shards of one payload, and who gets them.
+
+mod repair;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use cassowary_shards::{Layout, STRIPE_COUNT, ShardHeader};
+use cassowary_types::Timestamp;
+use cassowary_types::p2p::Topic;
+use fixedbitset::FixedBitSet;
+use rand::Rng;
+
+use self::repair::Progress;
+pub use self::repair::STALL_TIMEOUT;
+use super::routes::{REFERENCE_RATE, StripeMask, iter_stripes};
+use super::tree::Trees;
+use crate::relay::Violation;
+use crate::relay::peers::PeerIndex;
+use crate::relay::wire::{ContentId, Frame, SHARD_PREFIX_BYTES};
+
+/// A set of shard indices.
+pub type ShardSet = FixedBitSet;
+
+/// Local shards are sent up to this long before their time, so that one timer sends several.
+const LOCAL_BURST: Duration = Duration::from_millis(16);
+/// The time between two offers of a stripe, in units of that stripe's upload. The only holder of a
+/// stripe would otherwise be asked for it by all its peers, instead of by a few that pass it on.
+const OFFER_INTERVAL_FACTOR: u32 = 3;
+
+/// What this node and one peer have sent each other.
+#[derive(Default)]
+struct Exchange {
+    has_header: bool,
+    /// The stripes in which the peer is a child.
+    pushed: StripeMask,
+    /// Sent to the peer or received from it.
+    shared: ShardSet,
+    /// All that the peer has requested. Each is sent once more, even if it was pushed.
+    requested: ShardSet,
+    /// The peer waits to hear of these.
+    queried: ShardSet,
+    /// The peer says that it has these.
+    offered: ShardSet,
+    /// The stripes for which this node has sent the peer a query, and a request.
+    sent_queries: StripeMask,
+    sent_requests: StripeMask,
+    round_trip: Duration,
+}
+
+pub struct Transfer {
+    id: ContentId,
+    header: ShardHeader,
+    layout: Layout,
+    /// Encoded `Frame::Shard`s, which are forwarded as they arrived.
+    frames: Vec<Option<Bytes>>,
+    missing: ShardSet,
+    /// Shards that this node has computed, each with the time at which it is sent and its index.
+    local_shards: VecDeque<(Timestamp, usize, Vec<u8>)>,
+    exchanges: BTreeMap<PeerIndex, Exchange>,
+    progress: Progress,
+    /// By stripe.
+    next_offer_at: [Timestamp; STRIPE_COUNT],
+    /// When `run_step` is due.
+    pub deadline: Option<Timestamp>,
+    pub updated_at: Timestamp,
+    /// Frames to send.
+    pub outbox: Vec<(PeerIndex, Bytes)>,
+}
+
+/// Returns the time to upload `byte_count` bytes at `REFERENCE_RATE`.
+fn compute_upload_time(byte_count: usize) -> Duration {
+    Duration::from_secs_f64(byte_count as f64 / REFERENCE_RATE)
+}
+
+fn collect_stripes(layout: Layout, indices: impl Iterator<Item = usize>) -> StripeMask {
+    indices.fold(0, |stripes, index| stripes | 1 << layout.get_stripe(index))
+}
+
+impl Transfer {
+    pub fn new(
+        id: ContentId,
+        header: ShardHeader,
+        trees: Option<&Trees>,
+        timeout: Duration,
+        now: Timestamp,
+    ) -> Self {
+        let layout = header.get_layout();
+        let children = trees.into_iter().flat_map(Trees::iter_children);
+        Self {
+            id,
+            header,
+            layout,
+            frames: vec![None; layout.get_shard_count()],
+            missing: (0..layout.get_shard_count()).collect(),
+            local_shards: VecDeque::new(),
+            exchanges: children
+                .map(|(it, pushed)| (it, Exchange { pushed, ..Exchange::default() }))
+                .collect(),
+            progress: Progress::new(layout, trees, timeout, now),
+            next_offer_at: [now; STRIPE_COUNT],
+            deadline: Some(now),
+            updated_at: now,
+            outbox: Vec::new(),
+        }
+    }
+
+    pub fn get_header(&self) -> &ShardHeader {
+        &self.header
+    }
+
+    /// Returns the number of further shards that the payload needs.
+    fn count_needed(&self) -> usize {
+        self.layout.data_count.saturating_sub(self.frames.len() - self.missing.count_ones(..))
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.count_needed() == 0 || !self.local_shards.is_empty()
+    }
+
+    fn get_pushed_stripes(&self) -> StripeMask {
+        self.exchanges.values().fold(0, |stripes, exchange| stripes | exchange.pushed)
+    }
+
+    /// Divides the stripes that have no child among `peers`.
+    pub fn assign_childless_stripes(&mut self, peers: &[(PeerIndex, Duration)]) {
+        for (stripe, (peer, _)) in
+            iter_stripes(!self.get_pushed_stripes()).zip(peers.iter().cycle())
+        {
+            self.exchanges.entry(*peer).or_default().pushed |= 1 << stripe;
+        }
+    }
+
+    pub fn remove_peer(&mut self, peer: PeerIndex) {
+        self.exchanges.remove(&peer);
+    }
+
+    pub fn mark_header_held(&mut self, peer: PeerIndex) {
+        self.exchanges.entry(peer).or_default().has_header = true;
+    }
+
+    /// Verifies and forwards the encoded shard `frame`. Returns whether it is new.
+    pub fn add_shard(
+        &mut self,
+        sender: PeerIndex,
+        index: usize,
+        frame: Bytes,
+        now: Timestamp,
+    ) -> Result<bool, Violation> {
+        let is_new = self.frames.get(index).ok_or(Violation::InvalidShard)?.is_none();
+        let shard = frame.get(SHARD_PREFIX_BYTES..).unwrap_or_default();
+        if is_new && !self.header.verify_shard(index, shard) {
+            return Err(Violation::InvalidShard);
+        }
+        let exchange = self.exchanges.entry(sender).or_default();
+        exchange.has_header = true;
+        let is_repeated = exchange.shared.contains(index);
+        exchange.shared.grow_and_insert(index);
+        if is_new {
+            self.updated_at = now;
+            self.progress.record_shard(self.layout.get_stripe(index), frame.len(), now);
+            self.insert_frame(index, frame);
+        } else if !is_repeated {
+            self.record_duplicate(sender, index);
+        }
+        Ok(is_new)
+    }
+
+    /// Sends those of the payload's `shards` that are missing, at `rate` bytes a second.
+    pub fn add_local_shards(&mut self, shards: Vec<Vec<u8>>, rate: f64, now: Timestamp) {
+        let mut time = now;
+        let shards = shards.into_iter().enumerate().filter(|it| self.missing.contains(it.0));
+        self.local_shards = VecDeque::from_iter(shards.map(|(index, shard)| {
+            time += Duration::from_secs_f64(shard.len() as f64 / rate);
+            (time, index, shard)
+        }));
+        self.progress.is_stopped = true;
+    }
+
+    fn insert_frame(&mut self, index: usize, frame: Bytes) {
+        let stripe = self.layout.get_stripe(index);
+        self.missing.remove(index);
+        for (peer, exchange) in &mut self.exchanges {
+            if exchange.pushed >> stripe & 1 == 1 || exchange.requested.contains(index) {
+                let frames = exchange.send_shard(&self.header, index, &frame);
+                self.outbox.extend(frames.map(|frame| (*peer, frame)));
+            }
+        }
+        self.frames[index] = Some(frame);
+    }
+
+    /// Returns the topic and the body of the complete payload.
+    pub fn join_shards(&self) -> Option<(Topic, Vec<u8>)> {
+        let shards = self.frames.iter().map(|frame| frame.as_ref()?.get(SHARD_PREFIX_BYTES..));
+        self.header.join_shards(&Vec::from_iter(shards))
+    }
+
+    pub fn handle_request(&mut self, peer: PeerIndex, shards: &ShardSet) {
+        let exchange = self.exchanges.entry(peer).or_default();
+        exchange.has_header = true;
+        for index in shards.difference(&exchange.requested) {
+            if let Some(Some(frame)) = self.frames.get(index) {
+                exchange.shared.grow_and_insert(index);
+                self.outbox.push((peer, frame.clone()));
+            }
+        }
+        exchange.requested.union_with(shards);
+    }
+
+    pub fn handle_query(&mut self, peer: PeerIndex, shards: &ShardSet) {
+        let queried = &mut self.exchanges.entry(peer).or_default().queried;
+        queried.extend(shards.ones().take_while(|index| *index < self.frames.len()));
+    }
+
+    /// Sends what is due, and sets `deadline`. `list_peers` returns the peers to query, with their
+    /// round trips, the best first.
+    pub fn run_step(
+        &mut self,
+        now: Timestamp,
+        list_peers: impl FnOnce() -> Vec<(PeerIndex, Duration)>,
+        random: &mut impl Rng,
+    ) {
+        let repair_deadline = self.repair_stripes(now, list_peers, random);
+        let deadlines = [repair_deadline, self.send_local_shards(now), self.answer_queries(now)];
+        self.deadline = deadlines.into_iter().flatten().min();
+    }
+
+    /// Returns when more are due.
+    fn send_local_shards(&mut self, now: Timestamp) -> Option<Timestamp> {
+        while let Some((_, index, shard)) =
+            self.local_shards.pop_front_if(|(time, ..)| *time <= now + LOCAL_BURST)
+        {
+            let frame = Frame::Shard { id: self.id, index: index as u16, shard: shard.into() };
+            self.insert_frame(index, frame.encode());
+        }
+        self.local_shards.front().map(|(time, ..)| *time - LOCAL_BURST / 2)
+    }
+
+    /// Tells peers of the shards that they wait to hear of, once for each stripe. Returns when more
+    /// offers are due.
+    fn answer_queries(&mut self, now: Timestamp) -> Option<Timestamp> {
+        let (layout, mut waiting) = (self.layout, 0);
+        let upload_time = compute_upload_time(layout.get_byte_count() / STRIPE_COUNT);
+        let interval = (STALL_TIMEOUT * 2).min(upload_time * OFFER_INTERVAL_FACTOR);
+        for (peer, Exchange { queried, .. }) in &mut self.exchanges {
+            let held = collect_stripes(layout, queried.difference(&self.missing));
+            let mut shards = ShardSet::new();
+            for stripe in iter_stripes(held) {
+                if now < self.next_offer_at[stripe] {
+                    waiting |= 1 << stripe;
+                    continue;
+                }
+                self.next_offer_at[stripe] = now + interval;
+                let indices = ShardSet::from_iter(layout.iter_stripe(stripe));
+                shards.extend(queried.intersection(&indices));
+                queried.difference_with(&indices);
+            }
+            shards.difference_with(&self.missing);
+            if !shards.is_clear() {
+                self.outbox.push((*peer, Frame::OfferShards { id: self.id, shards }.encode()));
+            }
+        }
+        iter_stripes(waiting).map(|stripe| self.next_offer_at[stripe]).min()
+    }
+}
+
+impl Exchange {
+    fn send_header(&mut self, header: &ShardHeader) -> Option<Bytes> {
+        (!std::mem::replace(&mut self.has_header, true)).then(|| {
+            let (topic, body) = header.encode();
+            Frame::Messages(vec![(topic, body.into())]).encode()
+        })
+    }
+
+    /// Yields the shard unless the peer has it, behind the header unless the peer has that.
+    fn send_shard(
+        &mut self,
+        header: &ShardHeader,
+        index: usize,
+        frame: &Bytes,
+    ) -> impl Iterator<Item = Bytes> + use<> {
+        let shard = (!self.shared.contains(index)).then(|| frame.clone());
+        self.shared.grow_and_insert(index);
+        self.send_header(header).into_iter().chain(shard)
+    }
+}

@@ -1,0 +1,310 @@
+//! When a stripe is late, and how it is repaired.
+//!
+//! A stripe's route tells when its shards are due. If they are late, the node asks peers to report when
+//! they have one, and requests the rest of the stripe from the first that does. Such a peer has a source
+//! of its own, so requests form no cycle. The node also tells its subtree to wait, so that most
+//! descendants of a failed relay need no repair of their own.
+
+use std::time::Duration;
+
+use cassowary_shards::{Layout, STRIPE_COUNT, ShardHeader};
+use cassowary_types::Timestamp;
+use rand::Rng;
+use rand::seq::IteratorRandom;
+
+use super::{Exchange, ShardSet, Transfer, collect_stripes, compute_upload_time};
+use crate::relay::peers::PeerIndex;
+use crate::relay::stripes::routes::{StripeMask, iter_stripes};
+use crate::relay::stripes::tree::Trees;
+use crate::relay::wire::Frame;
+
+/// How late a shard may be.
+pub const STALL_TIMEOUT: Duration = Duration::from_millis(30);
+/// A header takes the shortest path, and so arrives this long before the first shard.
+const HEADER_LEAD: Duration = Duration::from_millis(60);
+/// Covers a repair by the parent, also if its first query finds no holder.
+const REPAIR_DURATION: Duration = Duration::from_millis(120);
+/// A stripe that is this many times slower than `REFERENCE_RATE` on average also stalls.
+const MAX_SLOWDOWN: u32 = 5;
+/// Peers that are asked at a stripe's first stall. Each further stall doubles it.
+const FIRST_QUERY_PEER_COUNT: usize = 8;
+/// The least number of stripes that may be requested from one peer at a time. Without a limit, the
+/// first holder would be asked for a whole copy by each of its peers.
+const MIN_REQUEST_WINDOW: usize = 2;
+/// Timeouts double for each such part of the payload that arrives twice, so that a slow link adds
+/// little load to itself.
+const DOUBLINGS_PER_COPY: usize = 4;
+const MAX_TIMEOUT_EXPONENT: usize = 6;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Status {
+    /// The parent or a requested peer is expected to send the stripe.
+    Awaited,
+    /// The first offer leads to a request.
+    Queried,
+}
+
+struct Stripe {
+    /// The parent when the header arrived, until `take_failed_sources`.
+    parent: Option<PeerIndex>,
+    /// How much longer the route is than the shortest of all stripes.
+    delay: Duration,
+    status: Status,
+    /// The stripe stalls a timeout after this.
+    expected_at: Timestamp,
+    stall_count: u32,
+    is_late_at_parent: bool,
+}
+
+pub struct Progress {
+    stripes: [Stripe; STRIPE_COUNT],
+    /// The usual time between two shards of a stripe.
+    row_time: Duration,
+    timeout: Duration,
+    has_started: bool,
+    duplicate_count: usize,
+    /// The stripes of which the children know that they are late.
+    reported: StripeMask,
+    /// This node has computed the missing shards.
+    pub is_stopped: bool,
+}
+
+impl Progress {
+    pub fn new(layout: Layout, trees: Option<&Trees>, timeout: Duration, now: Timestamp) -> Self {
+        let get_delay =
+            |stripe| Some(Duration::from_millis(trees?.get_route(stripe)?.delay.into()));
+        let min_delay = (0..STRIPE_COUNT).filter_map(get_delay).min();
+        let parents = trees.map(Trees::get_parents).unwrap_or_default();
+        let stripes = std::array::from_fn(|stripe| {
+            let delay = get_delay(stripe).unwrap_or_default();
+            let delay = delay.saturating_sub(min_delay.unwrap_or_default()).min(HEADER_LEAD);
+            Stripe {
+                parent: parents[stripe],
+                delay,
+                status: Status::Awaited,
+                expected_at: min_delay
+                    .map_or(now.saturating_sub(timeout), |_| now + HEADER_LEAD + delay),
+                stall_count: 0,
+                is_late_at_parent: false,
+            }
+        });
+        let row_time = compute_upload_time(layout.shard_bytes * STRIPE_COUNT);
+        let (has_started, duplicate_count, reported, is_stopped) = Default::default();
+        Self { stripes, row_time, timeout, has_started, duplicate_count, reported, is_stopped }
+    }
+
+    pub fn record_shard(&mut self, stripe: usize, byte_count: usize, now: Timestamp) {
+        let next_row_at = now + self.row_time;
+        // The first shard tells when the other stripes start, more exactly than the header.
+        if !std::mem::replace(&mut self.has_started, true) {
+            let delay = self.stripes[stripe].delay;
+            for other in
+                self.stripes.iter_mut().filter(|it| it.stall_count == 0 && !it.is_late_at_parent)
+            {
+                other.expected_at = next_row_at + other.delay.saturating_sub(delay);
+            }
+        }
+        let credit = compute_upload_time(byte_count * STRIPE_COUNT) * MAX_SLOWDOWN;
+        let Stripe { expected_at, status, .. } = &mut self.stripes[stripe];
+        *expected_at = (next_row_at + self.row_time).clamp(*expected_at, *expected_at + credit);
+        *status = Status::Awaited;
+    }
+
+    fn select_stripes(&self, predicate: impl Fn(&Stripe) -> bool) -> StripeMask {
+        (0..STRIPE_COUNT).filter(|it| predicate(&self.stripes[*it])).map(|it| 1 << it).sum()
+    }
+}
+
+impl Transfer {
+    /// Replaces the timeout. Shards that are late by now get all of the new one.
+    pub fn set_timeout(&mut self, timeout: Duration, now: Timestamp) {
+        self.progress.timeout = timeout;
+        self.progress.stripes.iter_mut().for_each(|it| it.expected_at = it.expected_at.max(now));
+    }
+
+    fn get_timeout(&self) -> Duration {
+        let exponent = self.progress.duplicate_count * DOUBLINGS_PER_COPY
+            / self.frames.len().max(STRIPE_COUNT);
+        self.progress.timeout * (1 << exponent.min(MAX_TIMEOUT_EXPONENT))
+    }
+
+    /// Counts a further copy of the shard `index`, if it is due to a repair.
+    pub(super) fn record_duplicate(&mut self, sender: PeerIndex, index: usize) {
+        let stripe = self.layout.get_stripe(index);
+        let is_requested =
+            self.exchanges.get(&sender).is_some_and(|it| it.sent_requests >> stripe & 1 == 1);
+        let is_source = is_requested || self.progress.stripes[stripe].parent == Some(sender);
+        self.progress.duplicate_count += usize::from(is_source);
+    }
+
+    pub fn handle_offer(&mut self, peer: PeerIndex, shards: &ShardSet) {
+        self.exchanges.entry(peer).or_default().offered.union_with(shards);
+    }
+
+    /// Gives the parent `peer` time for its repair of `stripes`, once.
+    pub fn handle_late_stripes(&mut self, peer: PeerIndex, stripes: StripeMask, now: Timestamp) {
+        let stripes = stripes
+            & collect_stripes(self.layout, self.missing.ones())
+            & self.progress.select_stripes(|it| it.parent == Some(peer) && !it.is_late_at_parent);
+        for stripe in iter_stripes(stripes) {
+            let stripe = &mut self.progress.stripes[stripe];
+            (stripe.is_late_at_parent, stripe.status) = (true, Status::Awaited);
+            stripe.expected_at = stripe.expected_at.max(now + REPAIR_DURATION);
+        }
+        self.report_late_stripes(stripes);
+    }
+
+    fn report_late_stripes(&mut self, stripes: StripeMask) {
+        let unreported = stripes & !self.progress.reported;
+        self.progress.reported |= stripes;
+        for (peer, exchange) in &self.exchanges {
+            if let stripes @ 1.. = exchange.pushed & unreported {
+                self.outbox.push((*peer, Frame::LateStripes { id: self.id, stripes }.encode()));
+            }
+        }
+    }
+
+    fn iter_missing(&self, stripes: StripeMask) -> impl Iterator<Item = usize> {
+        self.missing.ones().filter(move |index| stripes >> self.layout.get_stripe(*index) & 1 == 1)
+    }
+
+    /// Returns the incomplete stripes that this node or a peer waits for. A stalled stripe without
+    /// children is not among them while parity replaces it with a shard to spare.
+    fn find_needed_stripes(&self, stalled: StripeMask) -> StripeMask {
+        let incomplete = collect_stripes(self.layout, self.missing.ones());
+        let served = self.exchanges.values().fold(0, |stripes, it| {
+            let queried = it.queried.ones().filter(|_| self.is_complete());
+            stripes | it.pushed | collect_stripes(self.layout, it.requested.ones().chain(queried))
+        });
+        incomplete
+            & match self.count_needed() {
+                0 => served,
+                count if stalled != 0 && self.iter_missing(!stalled).count() > count => {
+                    served | !stalled
+                }
+                _ => StripeMask::MAX,
+            }
+    }
+
+    /// Sends the queries and requests that are due. Returns when the next stripe stalls.
+    pub(super) fn repair_stripes(
+        &mut self,
+        now: Timestamp,
+        list_peers: impl FnOnce() -> Vec<(PeerIndex, Duration)>,
+        random: &mut impl Rng,
+    ) -> Option<Timestamp> {
+        if self.progress.is_stopped {
+            return None;
+        }
+        let timeout = self.get_timeout();
+        let late = self.progress.select_stripes(|it| it.expected_at + timeout <= now);
+        let queried = self.progress.select_stripes(|it| it.status == Status::Queried);
+        let needed = self.find_needed_stripes(late | queried);
+        if !self.is_complete() {
+            // Stripes that are about to stall again share the frames of those that stall now.
+            let nearly_late =
+                self.progress.select_stripes(|it| it.expected_at + timeout / 2 <= now);
+            if needed & late != 0 {
+                self.query_stripes(needed & (late | queried & nearly_late), list_peers, now);
+            }
+            self.request_stripes(needed & (late | queried), now, random);
+        }
+        let stalls_at =
+            iter_stripes(needed).map(|it| self.progress.stripes[it].expected_at + timeout).min()?;
+        if !self.is_complete() {
+            return Some(stalls_at);
+        }
+        // Peers wait for shards that parity has replaced here. The payload is delivered first.
+        let encodes_at = stalls_at.max(self.updated_at + timeout / 3);
+        if now < encodes_at {
+            return Some(encodes_at);
+        }
+        let shards = self.join_shards().and_then(|it| ShardHeader::split_payload(it.0, &it.1));
+        self.add_local_shards(shards.map(|it| it.1).unwrap_or_default(), f64::INFINITY, now);
+        None
+    }
+
+    /// A peer that has not accepted the header drops a query, so it is repeated ever more rarely.
+    fn query_stripes(
+        &mut self,
+        stripes: StripeMask,
+        list_peers: impl FnOnce() -> Vec<(PeerIndex, Duration)>,
+        now: Timestamp,
+    ) {
+        self.report_late_stripes(stripes);
+        let timeout = self.get_timeout();
+        for stripe in iter_stripes(stripes) {
+            let stripe = &mut self.progress.stripes[stripe];
+            stripe.stall_count += 1;
+            (stripe.status, stripe.expected_at) =
+                (Status::Queried, now + timeout * (stripe.stall_count / 4).pow(2));
+        }
+        let repeated = self
+            .progress
+            .select_stripes(|it| it.stall_count > 2 && it.stall_count.is_power_of_two());
+        for (rank, (peer, round_trip)) in list_peers().into_iter().enumerate() {
+            let includes_peer =
+                |it: &Stripe| 2 * rank < (FIRST_QUERY_PEER_COUNT) << it.stall_count.min(8);
+            let exchange = self.exchanges.entry(peer).or_default();
+            let stripes = stripes
+                & self.progress.select_stripes(includes_peer)
+                & (repeated | !exchange.sent_queries);
+            exchange.round_trip = round_trip;
+            exchange.sent_queries |= stripes;
+            if stripes != 0 {
+                let header = exchange.send_header(&self.header);
+                let query = Frame::QueryShards {
+                    id: self.id,
+                    shards: self.iter_missing(stripes).collect(),
+                };
+                self.outbox.extend(header.into_iter().chain([query.encode()]).map(|it| (peer, it)));
+            }
+        }
+    }
+
+    /// Requests each of `stripes` from the nearest peer that has offered it.
+    fn request_stripes(&mut self, mut stripes: StripeMask, now: Timestamp, random: &mut impl Rng) {
+        let window = MIN_REQUEST_WINDOW.max(STRIPE_COUNT / self.exchanges.len().max(1));
+        while let Some(stripe) = iter_stripes(stripes).choose(random) {
+            let (bit, Stripe { parent, stall_count, .. }) =
+                (1 << stripe, &self.progress.stripes[stripe]);
+            stripes &= !bit;
+            let is_eligible = |(peer, exchange): &(&PeerIndex, &mut Exchange)| {
+                let offered =
+                    collect_stripes(self.layout, exchange.offered.intersection(&self.missing));
+                // A parent that offers what it should have pushed withholds it, unless this node has
+                // dropped it. Other peers therefore get two timeouts to offer it.
+                (*parent != Some(**peer) || *stall_count > 2)
+                    && offered & !exchange.sent_requests & bit != 0
+                    && ((offered & exchange.sent_requests).count_ones() as usize) < window
+            };
+            let holders = self.exchanges.iter_mut().filter(is_eligible);
+            let Some((&peer, exchange)) = holders.min_by_key(|(_, it)| it.round_trip) else {
+                continue;
+            };
+            exchange.sent_requests |= bit;
+            let stripe = &mut self.progress.stripes[stripe];
+            (stripe.status, stripe.expected_at) = (Status::Awaited, now + exchange.round_trip);
+            metrics::counter!("cassowary_relay_repaired_stripes_total").increment(1);
+            let shards = self.iter_missing(bit).collect();
+            self.outbox.push((peer, Frame::RequestShards { id: self.id, shards }.encode()));
+        }
+    }
+
+    /// Returns, once, the parents that have not delivered their stripes of a payload that was
+    /// available, and the peers that have sent nothing of a stripe that they had offered.
+    pub fn take_failed_sources(&mut self) -> Vec<PeerIndex> {
+        let (layout, is_complete) = (self.layout, self.is_complete());
+        let failed = self.exchanges.iter_mut().filter_map(|(peer, exchange)| {
+            let pushed = self.progress.select_stripes(|it| it.parent == Some(*peer));
+            let mut expected = iter_stripes(pushed).flat_map(|stripe| layout.iter_stripe(stripe));
+            let requested = std::mem::take(&mut exchange.sent_requests);
+            let has_failed = expected.any(|index| !exchange.shared.contains(index))
+                || requested & !collect_stripes(layout, exchange.shared.ones()) != 0;
+            (is_complete && has_failed).then_some(*peer)
+        });
+        let failed = failed.collect();
+        self.progress.stripes.iter_mut().for_each(|stripe| stripe.parent = None);
+        failed
+    }
+}
