@@ -14,6 +14,9 @@ pub struct TransferAccount {
     pub joining_bytes: usize,
     /// The length of the last large response, if it was discarded before the peer had all of it.
     pub unread_bytes: usize,
+    /// The backfill responses that were started for the peer, and the large responses from it.
+    pub sent_bytes: usize,
+    pub received_bytes: usize,
     pub last_joining_time: Timestamp,
 }
 

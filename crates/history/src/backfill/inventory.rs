@@ -169,10 +169,18 @@ impl Inventory {
         self.0.iter().map(ItemSet::count_items).sum()
     }
 
+    fn iter_common_words(&self, other: &Self) -> impl Iterator<Item = u64> {
+        (self.0.iter().zip(&other.0))
+            .flat_map(|(set, other_set)| set.words.iter().zip(&other_set.words))
+            .map(|(word, other_word)| word & other_word)
+    }
+
     pub fn intersects(&self, other: &Self) -> bool {
-        let mut words = (self.0.iter().zip(&other.0))
-            .flat_map(|(set, other_set)| set.words.iter().zip(&other_set.words));
-        words.any(|(word, other_word)| word & other_word != 0)
+        self.iter_common_words(other).any(|word| word != 0)
+    }
+
+    pub fn count_common_items(&self, other: &Self) -> u32 {
+        self.iter_common_words(other).map(u64::count_ones).sum()
     }
 
     pub fn iter_difference<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = Item> + 'a {

@@ -14,13 +14,13 @@ pub const DEFAULT_RESPONSE_BYTES: usize = MIB;
 pub const MAX_RESPONSE_BYTES: usize = crate::MAX_CHUNK_BYTES;
 /// Responses above this size share `MAX_RESPONSE_BYTES`, so false size claims block little.
 pub const LARGE_RESPONSE_BYTES: usize = 4 * MIB;
-/// The bounds and the first value of the window, in requests in flight.
+/// Requests in flight, and the upper bound of the window.
 pub const MAX_REQUESTS: usize = 56;
-pub const MIN_WINDOW: usize = 2;
-pub const INITIAL_WINDOW: usize = 8;
-/// The window shrinks while round trips exceed their minimum by more than this. The bursts of two
-/// busy uplinks account for up to 16 ms.
-pub const TARGET_QUEUEING_DELAY: Duration = Duration::from_millis(20);
+pub const MIN_WINDOW: usize = 1;
+/// The window shrinks while round trips exceed their minimum by more than the senders' own target,
+/// and grows while the excess is below `IDLE_QUEUEING_DELAY`.
+pub const TARGET_QUEUEING_DELAY: Duration = Duration::from_millis(12);
+pub const IDLE_QUEUEING_DELAY: Duration = Duration::from_millis(3);
 /// Requests that are in flight, being verified or being written.
 pub const MAX_OPEN_REQUESTS: usize = 192;
 pub const MAX_REQUESTS_PER_PEER: usize = 12;
@@ -73,6 +73,9 @@ pub const MAX_CHECKPOINT_SEARCH_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A peer's next announcement is requested this long after its last, so that changes share one.
 pub const MIN_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(200);
+/// It is longer for a joiner that already offers many missing items.
+pub const POLL_DELAY_PER_OFFERED_ITEM: Duration = Duration::from_millis(10);
+pub const MAX_POLL_DELAY: Duration = Duration::from_secs(2);
 /// A node answers an availability request after this time even without a change.
 pub const MAX_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(12);
 /// The delay after an availability or checkpoint status request that brought no usable answer.
@@ -104,10 +107,14 @@ pub const JOINING_BYTES: usize = 16 * MIB;
 pub const JOINING_WEIGHT: usize = 32;
 /// Such responses that a peer may hold beyond what it has recently read.
 pub const JOINING_UNREAD_BYTES: usize = 2 * MIB;
+/// The credit that a peer earns for what it uploads to this node. The rest is shared equally.
+pub const RECIPROCATED_PERCENT: usize = 90;
+/// The credit that a peer can save up while it has no request waiting.
+pub const MAX_UPLOAD_CREDIT_BYTES: isize = 5 * TYPICAL_RESPONSE_BYTES as isize;
 /// A discarded response delays its peer by this multiple of its length, also after a reconnection.
 pub const UNREAD_COST_FACTOR: usize = 2;
 /// How long, and how many, uploaded items a holder names in its announcements.
-pub const RECENT_UPLOAD_TIME: Duration = Duration::from_secs(30);
+pub const RECENT_UPLOAD_TIME: Duration = Duration::from_secs(120);
 pub const MAX_RECENT_UPLOADS: usize = 1024;
 
 /// A holder protects this many peers with checkpoint or finalized block requests from eviction: each until it has sent

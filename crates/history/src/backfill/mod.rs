@@ -8,8 +8,10 @@ mod announcer;
 mod inventory;
 mod joiners;
 pub mod limits;
+mod load;
 mod peer;
 mod probes;
+mod recent_bytes;
 mod scheduler;
 mod selection;
 #[cfg(test)]

@@ -12,7 +12,7 @@ use super::limits::{
 use super::probes::ClaimClass;
 
 /// What a peer says about itself.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Claims {
     pub items: Inventory,
     /// The items that it has just uploaded. Only those of a peer that is not downloading count.

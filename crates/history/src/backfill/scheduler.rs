@@ -13,10 +13,11 @@ use rand::SeedableRng;
 use super::action::{Action, Failure, Ticket};
 use super::inventory::{Inventory, Item, ItemKind};
 use super::limits::*;
+use super::load::{Loads, Request};
 use super::peer::{Claims, Peer};
 use super::probes::{ClaimClass, ProbeCredit};
 use super::selection::{DownloadOrder, Selector};
-use super::window::RequestWindow;
+use super::window::SourceWindow;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct SchedulerOptions {
@@ -26,48 +27,12 @@ pub struct SchedulerOptions {
 }
 
 #[derive(Debug)]
-struct Request {
-    peer: PeerId,
-    item: Item,
-    send_time: Timestamp,
-    /// The peer's requests in flight when this one was sent, itself included.
-    concurrency: usize,
-    /// The response limit while in flight, then the response's length.
-    reserved_bytes: usize,
-    is_probe: bool,
-    claim_class: ClaimClass,
-    is_in_flight: bool,
-    /// From this time on the item may be requested again. `None` once it has been.
-    straggler_time: Option<Timestamp>,
-}
-
-/// Totals over a set of requests.
-#[derive(Clone, Copy, Debug, Default)]
-struct Load {
-    open_count: usize,
-    in_flight_count: usize,
-    /// Those in flight that are not stragglers. Silent peers must not occupy a small window.
-    window_count: usize,
-    reserved_bytes: usize,
-}
-
-impl Load {
-    fn add_request(&mut self, request: &Request, now: Timestamp) {
-        let is_timely = request.straggler_time.is_some_and(|time| now < time);
-        self.window_count += usize::from(request.is_in_flight && is_timely);
-        self.open_count += 1;
-        self.in_flight_count += usize::from(request.is_in_flight);
-        self.reserved_bytes += request.reserved_bytes;
-    }
-}
-
-#[derive(Debug)]
 pub struct Scheduler {
     selector: Selector,
     peers: BTreeMap<PeerId, Peer>,
     requests: BTreeMap<Ticket, Request>,
     next_ticket: u64,
-    window: RequestWindow,
+    window: SourceWindow,
     mean_latency: Duration,
     probe_credit: ProbeCredit,
     /// When a response was last stored or items began to be missing. `None` while none is.
@@ -87,7 +52,7 @@ impl Scheduler {
             peers: BTreeMap::new(),
             requests: BTreeMap::new(),
             next_ticket: 0,
-            window: RequestWindow::default(),
+            window: SourceWindow::default(),
             mean_latency: TARGET_LATENCY,
             probe_credit: ProbeCredit::default(),
             last_progress_time: None,
@@ -114,14 +79,14 @@ impl Scheduler {
 
     /// Returns the number of requests in flight and the bytes reserved for all open requests.
     pub fn get_load(&self) -> (usize, usize) {
-        let load = self.sum_requests(Timestamp::ZERO);
+        let load = self.sum_requests(Timestamp::ZERO).total;
         (load.in_flight_count, load.reserved_bytes)
     }
 
-    fn sum_requests(&self, now: Timestamp) -> Load {
-        let mut load = Load::default();
-        self.requests.values().for_each(|request| load.add_request(request, now));
-        load
+    fn sum_requests(&self, now: Timestamp) -> Loads {
+        let mut loads = Loads::default();
+        self.requests.values().for_each(|request| loads.add_request(request, now));
+        loads
     }
 
     /// Returns the time at which `poll_actions` must be called again at the latest.
@@ -167,6 +132,22 @@ impl Scheduler {
         peer.claims = claims;
     }
 
+    /// Ends an `Action::Poll` that brought `claims`. Announcements can outnumber the packets of the
+    /// items, so the next one is asked for soon only if it may change what this node requests.
+    pub fn handle_announcement(&mut self, id: PeerId, claims: Claims, now: Timestamp) {
+        let Some(peer) = self.peers.get(&id) else { return };
+        let offered_count = claims.items.count_common_items(&self.selector.missing);
+        // A holder's announcements name its uploads, which must not be requested again.
+        let delay =
+            POLL_DELAY_PER_OFFERED_ITEM * if claims.is_downloading { offered_count } else { 0 };
+        let mut interval = delay.clamp(MIN_ANNOUNCEMENT_INTERVAL, MAX_POLL_DELAY);
+        if claims == peer.claims {
+            interval = interval.max(POLL_RETRY_INTERVAL);
+        }
+        self.set_claims(id, claims);
+        self.finish_poll(id, now + interval);
+    }
+
     /// Ends an `Action::Poll`. The next one for `peer` is due at `next_poll_time`.
     pub fn finish_poll(&mut self, peer: PeerId, next_poll_time: Timestamp) {
         self.peers.entry(peer).and_modify(|peer| peer.next_poll_time = Some(next_poll_time));
@@ -174,11 +155,11 @@ impl Scheduler {
 
     pub fn handle_link_load(&mut self, load: LinkLoad, now: Timestamp) {
         if let Some(delay) = load.queueing_delay.filter(|_| !self.requests.is_empty()) {
-            self.window.record_delay(delay, self.sum_requests(now).window_count);
+            self.window.record_delay(delay, self.sum_requests(now).source_count, now);
         }
     }
 
-    /// Returns the number of requests that may be in flight.
+    /// Returns the number of peers that may have requests in flight.
     pub fn get_window_size(&self) -> usize {
         self.window.get_size()
     }
@@ -187,6 +168,7 @@ impl Scheduler {
     pub fn handle_response(&mut self, ticket: Ticket, byte_count: usize, now: Timestamp) {
         let Some(request) = self.requests.get_mut(&ticket) else { return };
         (request.is_in_flight, request.reserved_bytes) = (false, byte_count);
+        self.window.record_response(byte_count, now);
         let latency = now.saturating_sub(request.send_time);
         if !request.is_probe {
             self.mean_latency = (self.mean_latency * 15 + latency) / 16;
@@ -284,6 +266,7 @@ impl Scheduler {
         self.deadline = None;
         if self.selector.missing.is_empty() {
             (self.last_progress_time, self.source_change_time) = (None, None);
+            self.window = SourceWindow::default();
             let peers = std::mem::take(&mut self.protected_peers).into_iter();
             actions.extend(peers.map(|peer| Action::Protect { peer, is_protected: false }));
         } else {
@@ -362,21 +345,24 @@ impl Scheduler {
         // The next request goes to the peer that will soonest be idle. Of idle ones, unproven peers go
         // first, by their waiting time, and then the fastest. Failures count only through the
         // backoff: new identities have none, and would always take the credit first.
-        let get_rank = |scheduler: &Self, id: PeerId| {
-            let peer = &scheduler.peers[&id];
-            let requests = scheduler.requests.values();
-            let in_flight_count = requests.filter(|it| it.is_in_flight && it.peer == id).count();
+        let get_rank = |id: PeerId, peer: &Peer, loads: &Loads| {
+            let in_flight_count = loads.get_peer_load(id).in_flight_count;
             let response_time = peer.get_response_interval();
             (response_time * in_flight_count as u32, response_time, peer.turn_time, id)
         };
+        let mut loads = self.sum_requests(now);
+        let excess_sources = self.list_excess_sources(&loads);
         let mut ready_peers: BTreeSet<_> = (self.peers.iter())
             .filter(|(_, peer)| peer.get_ready_time() <= now && !peer.claims.items.is_empty())
-            .map(|(id, _)| get_rank(self, *id))
+            .filter(|(id, peer)| {
+                !excess_sources.contains(id) && self.is_within_limits(**id, peer, &loads)
+            })
+            .map(|(id, peer)| get_rank(*id, peer, &loads))
             .collect();
         while let Some((.., id)) = ready_peers.pop_first() {
-            if let Some(action) = self.assign_item(id, now) {
+            if let Some(action) = self.assign_item(id, &mut loads, now) {
                 actions.push(action);
-                ready_peers.insert(get_rank(self, id));
+                ready_peers.insert(get_rank(id, &self.peers[&id], &loads));
             }
         }
 
@@ -390,21 +376,20 @@ impl Scheduler {
         }
     }
 
-    /// Returns the load of peer `id` if the limits allow it another request.
-    fn check_limits(&self, id: PeerId, peer: &Peer, now: Timestamp) -> Option<Load> {
-        let [mut own, mut probes, mut large, mut total] = [Load::default(); 4];
-        for request in self.requests.values() {
-            total.add_request(request, now);
-            if request.is_probe {
-                probes.add_request(request, now);
-            }
-            if request.reserved_bytes > LARGE_RESPONSE_BYTES {
-                large.add_request(request, now);
-            }
-            if request.peer == id {
-                own.add_request(request, now);
-            }
+    /// Returns the slowest peers with requests in flight, as far as they exceed the window.
+    fn list_excess_sources(&self, loads: &Loads) -> Vec<PeerId> {
+        if loads.source_count <= self.window.get_size() {
+            return Vec::new();
         }
+        let is_source = |id: &PeerId| loads.get_peer_load(*id).window_count > 0;
+        let mut sources = Vec::from_iter(self.peers.keys().copied().filter(is_source));
+        sources.sort_by_key(|id| self.peers[id].get_response_interval());
+        sources.split_off(self.window.get_size().min(sources.len()))
+    }
+
+    /// Returns whether the limits allow peer `id` another request.
+    fn is_within_limits(&self, id: PeerId, peer: &Peer, loads: &Loads) -> bool {
+        let (own, Loads { total, probes, large, .. }) = (loads.get_peer_load(id), loads);
         let free_count = MAX_REQUESTS.saturating_sub(total.in_flight_count);
         let free_bytes = MAX_RESERVED_BYTES.saturating_sub(total.reserved_bytes);
         let is_allowed = if peer.is_unproven() {
@@ -419,14 +404,14 @@ impl Scheduler {
                 && own.reserved_bytes <= free_bytes.saturating_sub(peer.response_limit)
         };
         let has_capacity = free_count > 0
-            && total.window_count < self.window.get_size()
+            && (own.window_count > 0 || loads.source_count < self.window.get_size())
             && own.open_count
                 < peer.get_allowance(!self.get_missing()[ItemKind::StatePiece].is_empty())
             && total.open_count < MAX_OPEN_REQUESTS
             && peer.response_limit <= free_bytes
             && (peer.response_limit <= LARGE_RESPONSE_BYTES
                 || large.reserved_bytes + peer.response_limit <= MAX_RESPONSE_BYTES);
-        (is_allowed && has_capacity).then_some(own)
+        is_allowed && has_capacity
     }
 
     /// Returns the oldest request to another peer that is overdue and that `peer` can replace.
@@ -443,9 +428,9 @@ impl Scheduler {
         stragglers.min_by_key(|(_, request)| is_ordinary(request)).map(|(ticket, _)| *ticket)
     }
 
-    fn assign_item(&mut self, id: PeerId, now: Timestamp) -> Option<Action> {
-        let peer = self.peers.get(&id)?;
-        let own_load = self.check_limits(id, peer, now)?;
+    fn assign_item(&mut self, id: PeerId, loads: &mut Loads, now: Timestamp) -> Option<Action> {
+        let peer = self.peers.get(&id).filter(|peer| self.is_within_limits(id, peer, loads))?;
+        let own_load = loads.get_peer_load(id);
         let straggler = self.find_straggler(id, peer, now);
         let straggler_item = straggler.map(|ticket| self.requests[&ticket].item);
         // A second copy costs bytes, so it is only for an idle peer or an item that a client needs.
@@ -474,6 +459,7 @@ impl Scheduler {
             is_in_flight: true,
             straggler_time: Some(now + straggler_age),
         };
+        loads.add_request(&request, now);
         self.requests.insert(ticket, request);
         let timeout =
             BASE_REQUEST_TIMEOUT + Duration::from_secs((max_bytes / MIN_BYTES_PER_SECOND) as u64);

@@ -1,5 +1,6 @@
 //! The scheduler against scripted peers. `tests/swarm` runs many schedulers together.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use cassowary_types::Root;
@@ -47,34 +48,62 @@ fn create_scheduler(items: &Inventory, peer_count: u8) -> Scheduler {
     scheduler
 }
 
-fn poll_requests(scheduler: &mut Scheduler, now: Duration) -> Vec<(Ticket, Item)> {
+fn poll_requests(scheduler: &mut Scheduler, now: Duration) -> Vec<(Ticket, Item, PeerId)> {
     Vec::from_iter(scheduler.poll_actions(now).into_iter().filter_map(|action| match action {
-        Action::Request { ticket, item, .. } => Some((ticket, item)),
+        Action::Request { ticket, item, peer, .. } => Some((ticket, item, peer)),
         _ => None,
     }))
 }
 
-#[test]
-fn window_follows_the_queueing_delay_and_excludes_stragglers() {
-    let mut items = Inventory::default();
-    items[ItemKind::Chunk] = (0..1000).collect();
-    let (mut scheduler, now) = (create_scheduler(&items, 40), Duration::ZERO);
-    let mut run_round = |delay| {
-        let requests = poll_requests(&mut scheduler, now);
+/// Runs rounds of 100 ms under `delay`, in which `peer_count` peers deliver `get_bytes(peer_count)`
+/// together. Returns each round's `peer_count`.
+fn count_sources(
+    scheduler: &mut Scheduler,
+    rounds: std::ops::Range<u32>,
+    delay: Duration,
+    get_bytes: fn(usize) -> usize,
+) -> Vec<usize> {
+    const ROUND: Duration = Duration::from_millis(100);
+    Vec::from_iter(rounds.map(|round| {
+        let (requests, now) = (poll_requests(scheduler, ROUND * round), ROUND * (round + 1));
+        let peer_count = BTreeSet::from_iter(requests.iter().map(|(.., peer)| peer)).len();
         let load =
             LinkLoad { upload_rate: None, queued_upload_bytes: 0, queueing_delay: Some(delay) };
         scheduler.handle_link_load(load, now);
-        requests
-            .iter()
-            .for_each(|(ticket, _)| scheduler.handle_failure(*ticket, Failure::Obsolete, now));
-        requests.len()
-    };
-    assert_eq!((0..20).map(|_| run_round(Duration::ZERO)).max(), Some(40));
-    let counts = (0..20).map(|_| run_round(limits::TARGET_QUEUEING_DELAY * 2));
-    assert_eq!(counts.min(), Some(limits::MIN_WINDOW));
-    let counts = [now, now, limits::BASE_REQUEST_TIMEOUT]
+        for (ticket, ..) in &requests {
+            scheduler.handle_response(*ticket, get_bytes(peer_count) / requests.len(), now);
+            scheduler.handle_failure(*ticket, Failure::Obsolete, now);
+        }
+        peer_count
+    }))
+}
+
+fn create_scheduler_with_many_sources() -> Scheduler {
+    let mut items = Inventory::default();
+    items[ItemKind::Chunk] = (0..1000).collect();
+    create_scheduler(&items, 40)
+}
+
+#[test]
+fn window_follows_the_queueing_delay_and_excludes_stragglers() {
+    let mut scheduler = create_scheduler_with_many_sources();
+    let mut get_last_count =
+        |rounds, delay| count_sources(&mut scheduler, rounds, delay, |_| 1_000_000).pop();
+    let long_delay = limits::TARGET_QUEUEING_DELAY * 2;
+    assert_eq!(get_last_count(0..20, long_delay), Some(limits::MIN_WINDOW));
+    assert_eq!(get_last_count(20..120, Duration::ZERO), Some(40));
+    assert_eq!(get_last_count(120..140, long_delay), Some(limits::MIN_WINDOW));
+    let now = Duration::from_secs(14);
+    let counts = [now, now, now + limits::BASE_REQUEST_TIMEOUT]
         .map(|now| poll_requests(&mut scheduler, now).len());
     assert_eq!(counts, [limits::MIN_WINDOW, 0, limits::MIN_WINDOW]);
+}
+
+#[test]
+fn delay_that_the_download_does_not_cause_leaves_most_sources_in_use() {
+    let (mut scheduler, delay) = (create_scheduler_with_many_sources(), Duration::from_millis(100));
+    let counts = count_sources(&mut scheduler, 0..300, delay, |peer_count| peer_count * 25_000);
+    assert!(counts.iter().sum::<usize>() >= 300 * 40 * 6 / 10, "{counts:?}");
 }
 
 #[test]
@@ -89,5 +118,5 @@ fn common_chunks_precede_rare_payloads_of_which_a_joiner_has_a_copy() {
         Claims { items, is_downloading: true, ..Claims::default() },
     );
     let requests = poll_requests(&mut scheduler, Duration::ZERO);
-    assert!(requests.iter().map(|(_, item)| item.kind).eq([ItemKind::Chunk; 4]));
+    assert!(requests.iter().map(|(_, item, _)| item.kind).eq([ItemKind::Chunk; 4]));
 }

@@ -6,9 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cassowary_history::backfill::limits::{
-    MAX_REQUESTS, MAX_RESERVED_BYTES, MAX_UPLOAD_BYTES, MIN_ANNOUNCEMENT_INTERVAL,
-};
+use cassowary_history::backfill::limits::{MAX_REQUESTS, MAX_RESERVED_BYTES, MAX_UPLOAD_BYTES};
 use cassowary_history::backfill::{
     Action, Announcer, Claims, DownloadOrder, Failure, Inventory, Item, ItemKind, Scheduler,
     SchedulerOptions, Ticket, UploadClass, UploadQueue, UploadRequest,
@@ -360,8 +358,7 @@ impl Swarm {
             }
             Event::Availability(index, peer, claims) => {
                 let scheduler = &mut self.get_node_for_input(index).scheduler;
-                scheduler.set_claims(peer, claims);
-                scheduler.finish_poll(peer, now + MIN_ANNOUNCEMENT_INTERVAL);
+                scheduler.handle_announcement(peer, claims, now);
             }
             Event::Request(request) => {
                 let (server, client) =

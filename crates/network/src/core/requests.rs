@@ -187,6 +187,10 @@ impl NetworkCore {
         counter!("cassowary_requests_total", "lane" => channel.get_name(), "outcome" => outcome)
             .increment(1);
         self.record_request_outcome(channel, peer, observation);
+        let byte_count = result.as_ref().map_or(0, Bytes::len);
+        if channel == ChannelId::History && byte_count > SMALL_RESPONSE_BYTES {
+            self.update_account(peer, Queue::History, |it| it.received_bytes += byte_count);
+        }
         self.push_event(channel, NetworkEvent::Response { id, peer, result });
     }
 
@@ -307,13 +311,15 @@ impl NetworkCore {
                 if channel == ChannelId::History && byte_count > SHORT_RESPONSE_BYTES {
                     self.schedule_link_load();
                 }
-                if queue == Queue::FinalizedBlocks {
-                    let now = self.now;
-                    self.update_account(peer, queue, |account| {
+                let now = self.now;
+                self.update_account(peer, queue, |account| {
+                    if queue == Queue::FinalizedBlocks {
                         account.joining_bytes += byte_count;
                         account.last_joining_time = now;
-                    });
-                }
+                    } else if byte_count > SMALL_RESPONSE_BYTES {
+                        account.sent_bytes += byte_count;
+                    }
+                });
                 return;
             }
             self.requests.inbound.remove(&id);

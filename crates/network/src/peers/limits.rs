@@ -29,6 +29,8 @@ pub const MAX_NEAR_ROUND_TRIP: Duration = Duration::from_millis(45);
 pub const SUBNET_PEER_COUNT: usize = 4;
 /// Peers that one `FindHistoryPeers` adds.
 pub const HISTORY_SEARCH_PEER_COUNT: usize = 4;
+/// Its dials. Each refusal would otherwise start another at once, and cost two handshakes.
+pub const MAX_HISTORY_SEARCH_DIALS: usize = 8;
 pub const MIN_HISTORY_SEARCH_DURATION: Duration = Duration::from_secs(6);
 /// Rounds of the search for which the slots of missing near peers are kept free.
 pub const NEAR_SEARCH_ROUNDS: u32 = 4;

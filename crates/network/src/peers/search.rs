@@ -39,6 +39,8 @@ pub(super) struct Search {
     history_started_at: Option<Timestamp>,
     history_ends_at: Timestamp,
     missing_history_count: usize,
+    /// The dials that the search for history may still start.
+    history_dial_budget: usize,
 }
 
 impl Search {
@@ -126,6 +128,7 @@ impl PeerManager {
         search.history_ends_at =
             now + (self.config.slot_duration * 2).max(MIN_HISTORY_SEARCH_DURATION);
         search.missing_history_count = HISTORY_SEARCH_PEER_COUNT;
+        search.history_dial_budget = MAX_HISTORY_SEARCH_DIALS;
         self.query_peer(false, now);
         self.dial_candidates(now);
         self.contact_boot_nodes(now);
@@ -322,6 +325,8 @@ impl PeerManager {
                 count =
                     count.saturating_sub(missing_count.saturating_sub(MAX_CONCURRENT_NEAR_DIALS));
                 count = count.min(self.search.probe_budget);
+            } else if need == Need::History {
+                count = count.min(self.search.history_dial_budget);
             } else if need == Need::Any
                 && self.search.rounds.get_failure_count() < NEAR_SEARCH_ROUNDS
                 && candidates.len() > count
@@ -336,6 +341,7 @@ impl PeerManager {
                         self.search.probe_budget -= 1;
                         reserved_count -= 1;
                     }
+                    Need::History => self.search.history_dial_budget -= 1,
                     _ => _ = random_hosts.insert(peer.get_host()),
                 }
                 pending.push((Some(need), peer));

@@ -7,9 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cassowary_history::backfill::limits::{
-    MAX_ANNOUNCEMENT_INTERVAL, MIN_ANNOUNCEMENT_INTERVAL, POLL_RETRY_INTERVAL,
-};
+use cassowary_history::backfill::limits::{MAX_ANNOUNCEMENT_INTERVAL, POLL_RETRY_INTERVAL};
 use cassowary_history::backfill::{
     Action, Failure, Item, ItemKind, Scheduler, SchedulerOptions, Ticket,
 };
@@ -104,22 +102,23 @@ impl Backfill {
         response: Option<Bytes>,
         now: Timestamp,
     ) -> Result<(), DecodeError> {
-        let interval =
-            if response.is_some() { MIN_ANNOUNCEMENT_INTERVAL } else { POLL_RETRY_INTERVAL };
-        self.scheduler.finish_poll(peer, now + interval);
         // After a lost announcement, the next request must not wait for a further change.
         self.peer_availabilities.remove(&peer);
-        if let Some(bytes) = response {
-            self.peer_availabilities.insert(peer, Availability::from_ssz_bytes(&bytes)?);
-            self.update_claims(peer..=peer);
+        self.scheduler.finish_poll(peer, now + POLL_RETRY_INTERVAL);
+        let Some(bytes) = response else { return Ok(()) };
+        let availability = Availability::from_ssz_bytes(&bytes)?;
+        if let Some(anchor) = &self.anchor {
+            let claims = list_claims(&availability, anchor, &self.missing_payloads);
+            self.scheduler.handle_announcement(peer, claims, now);
         }
+        self.peer_availabilities.insert(peer, availability);
         Ok(())
     }
 
     /// What an announcement offers depends on the anchor and on the missing payloads.
-    fn update_claims(&mut self, peers: impl std::ops::RangeBounds<PeerId>) {
+    fn update_claims(&mut self) {
         let Some(anchor) = &self.anchor else { return };
-        for (peer, availability) in self.peer_availabilities.range(peers) {
+        for (peer, availability) in &self.peer_availabilities {
             self.scheduler
                 .set_claims(*peer, list_claims(availability, anchor, &self.missing_payloads));
         }
@@ -281,6 +280,6 @@ impl Backfill {
         metrics::gauge!("cassowary_history_missing_items").set(missing_count as f64);
         self.missing_payloads = missing_payloads;
         self.scheduler.set_missing(if is_anchor_current { missing } else { Default::default() });
-        self.update_claims(..);
+        self.update_claims();
     }
 }

@@ -11,3 +11,6 @@ mod process;
 pub use behaviour::Behaviour;
 pub use forger::{Forger, ForgerOptions, Reply};
 pub use process::{HostilePeerOptions, run_hostile_peer};
+pub(crate) use process::{
+    TICK_INTERVAL, TRICKLE_MBIT_S, UNREAD_MBIT_S, UNREAD_REQUEST_TIMEOUT, UNREAD_REQUESTS_PER_TICK,
+};

@@ -23,12 +23,13 @@ use super::{Behaviour, Forger, Reply};
 use crate::checker::record::Observation;
 use crate::devnet::observations::ObservationLog;
 
-const TICK_INTERVAL: Duration = Duration::from_millis(500);
+pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(500);
 /// 8 KB a second: a response keeps arriving, but no chunk does within its timeout.
-const TRICKLE_MBIT_S: f64 = 0.064;
+pub(crate) const TRICKLE_MBIT_S: f64 = 0.064;
 /// 1.25 KB a second, the lowest limit of the network.
-const UNREAD_MBIT_S: f64 = 0.01;
-const UNREAD_REQUESTS_PER_TICK: u64 = 16;
+pub(crate) const UNREAD_MBIT_S: f64 = 0.01;
+pub(crate) const UNREAD_REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+pub(crate) const UNREAD_REQUESTS_PER_TICK: u64 = 16;
 const FLOOD_CONNECTIONS_PER_TICK: usize = 16;
 const MAX_FLOOD_IDENTITIES: usize = 64;
 /// Attempts to bind the listen address while the previous identity still holds it.
@@ -201,7 +202,7 @@ fn build_chunk_request(peer: PeerId, id: u64, chunk_count: u64) -> NetworkComman
         service: Service::History,
         body: request.as_ssz_bytes().into(),
         max_response_bytes: DEFAULT_RESPONSE_BYTES,
-        timeout: Duration::from_secs(60),
+        timeout: UNREAD_REQUEST_TIMEOUT,
     })
 }
 

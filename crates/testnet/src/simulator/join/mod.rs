@@ -1,6 +1,7 @@
 //! The join mode: a mass join on network cores and virtual links, down to the packet. Chunks have a
 //! size and no contents, and there is no checkpoint. Blocks measure what the join does to the head.
 
+mod hostile;
 mod node;
 mod report;
 
@@ -8,11 +9,14 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use cassowary_links::{AccessLink, Topology};
+use cassowary_network::derive_peer_id;
 use clap::value_parser;
 
-use self::node::{CHUNK_BYTES, SwarmNode};
+use self::hostile::Attack;
+use self::node::{History, MAX_CHUNK_KB, SwarmNode};
 pub use self::report::JoinReport;
 use super::SLOT_DURATION;
+use super::endpoint::create_core_config;
 use super::propagation::cluster::Cluster;
 
 /// Blocks within the bound of the join, unless that is over one a second or under one a slot.
@@ -34,9 +38,24 @@ pub struct JoinOptions {
     /// Nodes in data centres without history. They publish the blocks.
     #[arg(long = "followers", value_name = "COUNT", default_value_t = 8, value_parser = value_parser!(u16).range(4..=10_000))]
     pub follower_count: u16,
-    /// The length of the history in chunks of 400 KB. 1,080,000 slots have 4,219.
+    /// The length of the history in chunks. 1,080,000 slots have 4,219.
     #[arg(long = "chunks", value_name = "COUNT", default_value_t = 586, value_parser = value_parser!(u64).range(1..=100_000))]
     pub chunk_count: u64,
+    /// The size of a chunk.
+    #[arg(long, value_name = "KB", default_value_t = 400, value_parser = value_parser!(u16).range(1..=i64::from(MAX_CHUNK_KB)))]
+    pub chunk_kb: u16,
+    /// Hostile peers in data centres.
+    #[arg(long = "hostile", value_name = "COUNT", default_value_t = 0, value_parser = value_parser!(u16).range(..=2000))]
+    pub hostile_count: u16,
+    /// The hostile peers take these in turn.
+    #[arg(long, value_delimiter = ',', default_value = "forge")]
+    pub attacks: Vec<Attack>,
+    /// The uplink of each joiner. Its downlink is twice as fast.
+    #[arg(long, value_name = "MBIT", default_value_t = 50, value_parser = value_parser!(u16).range(1..))]
+    pub joiner_up_mbit: u16,
+    /// Puts holders and joiners in data centres, with their rates as --upload-limit and --download-limit.
+    #[arg(long)]
+    pub use_limits: bool,
     /// The uplink of each holder.
     #[arg(long, value_name = "MBIT", default_value_t = 50, value_parser = value_parser!(u16).range(1..))]
     pub holder_up_mbit: u16,
@@ -49,21 +68,32 @@ pub struct JoinOptions {
     /// Kills one holder when the last joiner starts.
     #[arg(long)]
     pub kill_holder: bool,
+    /// Kills a tenth of the joiners when the last one starts, and restarts them after this time.
+    #[arg(long, value_name = "SECONDS")]
+    pub outage_seconds: Option<u16>,
+    /// The time between blocks. Default: a 32nd of the bound, from a second to a slot.
+    #[arg(long, value_name = "MILLISECONDS", value_parser = value_parser!(u64).range(100..))]
+    pub block_interval_ms: Option<u64>,
     /// Selects the topology and the run.
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
 }
 
 impl JoinOptions {
+    fn get_joiner_link(&self) -> AccessLink {
+        let up_mbit = f64::from(self.joiner_up_mbit);
+        AccessLink { up_mbit, down_mbit: 2.0 * up_mbit, ..AccessLink::HOME }
+    }
+
     /// The largest of the times for one download, for one copy from the holders, and for all copies
     /// from all uplinks. A killed holder does not count.
     fn compute_bound(&self) -> Duration {
-        let AccessLink { down_mbit, up_mbit, .. } = AccessLink::HOME;
+        let AccessLink { down_mbit, up_mbit, .. } = self.get_joiner_link();
         let holder_count = self.holder_count - u16::from(self.kill_holder);
         let holder_mbit = f64::from(holder_count) * f64::from(self.holder_up_mbit);
         let mbit =
             down_mbit.min(holder_mbit).min(up_mbit + holder_mbit / f64::from(self.joiner_count));
-        Duration::from_secs_f64(self.chunk_count as f64 * CHUNK_BYTES as f64 * 8e-6 / mbit)
+        Duration::from_secs_f64(self.chunk_count as f64 * f64::from(self.chunk_kb) * 8e-3 / mbit)
     }
 }
 
@@ -74,21 +104,40 @@ pub fn measure_join(options: &JoinOptions) -> Result<JoinReport> {
         "--kill-holder needs --holders 2 or more"
     );
     let holder_link = AccessLink { up_mbit: options.holder_up_mbit.into(), ..AccessLink::HOME };
+    let joiner_link = options.get_joiner_link();
+    let select_link = |link| if options.use_limits { AccessLink::DATA_CENTRE } else { link };
+    let select_limits =
+        |link: AccessLink| options.use_limits.then_some((link.up_mbit, link.down_mbit)).unzip();
     let classes = [
-        (AccessLink::DATA_CENTRE, options.follower_count),
-        (holder_link, options.holder_count),
-        (AccessLink::HOME, options.joiner_count),
+        (AccessLink::DATA_CENTRE, options.follower_count + options.hostile_count),
+        (select_link(holder_link), options.holder_count),
+        (select_link(joiner_link), options.joiner_count),
     ];
     let links =
         classes.into_iter().flat_map(|(link, count)| std::iter::repeat_n(link, count.into()));
     let topology = Topology::new_worldwide(links, options.seed);
-    let first_holder = usize::from(options.follower_count);
+    let history = History {
+        chunk_count: options.chunk_count,
+        chunk_bytes: usize::from(options.chunk_kb) * 1000,
+    };
+    let first_hostile = usize::from(options.follower_count);
+    let first_holder = first_hostile + usize::from(options.hostile_count);
     let first_joiner = first_holder + usize::from(options.holder_count);
 
     let mut cluster = Cluster::<SwarmNode>::new(&topology);
-    for host in 0..first_joiner {
+    let holder_ids = Vec::from_iter((first_holder..first_joiner).map(|host| {
+        derive_peer_id(create_core_config(host, 0, topology.get_loss_seed(host), 0).identity_seed)
+    }));
+    for host in
+        (0..first_hostile).chain(first_holder..first_joiner).chain(first_hostile..first_holder)
+    {
+        let application = &mut cluster.nodes[host].application;
         if host >= first_holder {
-            cluster.nodes[host].application = SwarmNode::new_holder(options.chunk_count);
+            *application = SwarmNode::new_holder(history);
+            application.limits_mbit = select_limits(holder_link);
+        } else if host >= first_hostile {
+            let attack = options.attacks[host % options.attacks.len()];
+            *application = SwarmNode::new_hostile(attack, history, holder_ids.clone());
         }
         cluster.start_node(host);
         cluster.run_for(SLOT_DURATION / first_joiner as u32)?;
@@ -98,25 +147,38 @@ pub fn measure_join(options: &JoinOptions) -> Result<JoinReport> {
     let (bound, arrival_time) =
         (options.compute_bound(), Duration::from_secs(options.arrival_seconds.into()));
     let timeout_time = cluster.now + arrival_time + bound.mul_f64(TIMEOUT_FACTOR) + STEADY_DURATION;
-    let block_interval = (bound / BLOCK_COUNT).clamp(MIN_BLOCK_INTERVAL, SLOT_DURATION);
+    let block_interval = options.block_interval_ms.map_or(
+        (bound / BLOCK_COUNT).clamp(MIN_BLOCK_INTERVAL, SLOT_DURATION),
+        Duration::from_millis,
+    );
     let block_times = std::iter::successors(Some(cluster.now), |time| Some(*time + block_interval));
     for (time, host) in block_times
         .take_while(|time| *time < timeout_time + STEADY_DURATION)
-        .zip((0..first_holder).cycle())
+        .zip((0..first_hostile).cycle())
     {
         cluster.nodes[host].application.block_times.push_back(time);
     }
     let nat_percent = usize::from(options.nat_percent);
     for host in first_joiner..cluster.nodes.len() {
         let node = &mut cluster.nodes[host];
-        node.application =
-            SwarmNode::new_joiner(options.chunk_count, topology.get_loss_seed(host), cluster.now);
+        node.application.limits_mbit = select_limits(joiner_link);
+        node.application.start_joining(history, topology.get_loss_seed(host), cluster.now);
         node.is_listening = host * nat_percent % 100 >= nat_percent;
         cluster.start_node(host);
         cluster.run_for(arrival_time / options.joiner_count.into())?;
     }
     if options.kill_holder {
         cluster.kill_nodes(&[first_holder]);
+    }
+    if let Some(seconds) = options.outage_seconds {
+        let hosts = Vec::from_iter((first_joiner..cluster.nodes.len()).step_by(10));
+        cluster.kill_nodes(&hosts);
+        cluster.run_for(Duration::from_secs(seconds.into()))?;
+        for host in hosts {
+            let seed = !topology.get_loss_seed(host);
+            cluster.nodes[host].application.start_joining(history, seed, cluster.now);
+            cluster.start_node(host);
+        }
     }
     while cluster.nodes[first_joiner..].iter().any(|it| it.application.completion_time.is_none()) {
         ensure!(
@@ -126,9 +188,10 @@ pub fn measure_join(options: &JoinOptions) -> Result<JoinReport> {
         cluster.run_for(MIN_BLOCK_INTERVAL)?;
     }
     let end_time = cluster.now;
+    cluster.kill_nodes(&Vec::from_iter(first_hostile..first_holder));
     cluster.run_for(STEADY_DURATION)?;
     let (holders, joiners) = cluster.nodes[first_holder..].split_at(options.holder_count.into());
-    Ok(JoinReport::new(holders, joiners, options.chunk_count, bound, end_time))
+    Ok(JoinReport::new(holders, joiners, history, bound, end_time))
 }
 
 #[cfg(test)]

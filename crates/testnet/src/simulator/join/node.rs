@@ -6,24 +6,35 @@ use std::time::Duration;
 use anyhow::{Result, anyhow};
 use bytes::Bytes;
 use cassowary_history::ChunkRequest;
-use cassowary_history::backfill::limits::{MAX_ANNOUNCEMENT_INTERVAL, MIN_ANNOUNCEMENT_INTERVAL};
+use cassowary_history::backfill::limits::{
+    DEFAULT_RESPONSE_BYTES, MAX_ANNOUNCEMENT_INTERVAL, POLL_RETRY_INTERVAL,
+};
 use cassowary_history::backfill::{
     Action, Announcer, Claims, Failure, Inventory, Item, ItemKind, Scheduler, SchedulerOptions,
     Ticket, UploadClass, UploadQueue, UploadRequest,
 };
 use cassowary_history::messages::{Availability, Bitmap, HistoryQuery, MAX_AVAILABILITY_BYTES};
-use cassowary_network::{ChannelId, NetworkCore};
+use cassowary_network::{ChannelId, CoreConfig, NetworkCore};
 use cassowary_types::p2p::*;
 use cassowary_types::{Decode, Encode, Timestamp};
 
+use super::hostile::{Attack, HostilePeer};
+use crate::hostile::history::{TRICKLE_MBIT_S, UNREAD_MBIT_S};
 use crate::simulator::propagation::cluster::Workload;
 
-pub const CHUNK_BYTES: usize = 400_000;
+pub const MAX_CHUNK_KB: u16 = 1000;
 /// A typical block on the wire.
 const BLOCK_BYTES: usize = 1800;
 /// From a chunk's arrival until it is verified, durable and listed.
 const STORE_TIME: Duration = Duration::from_millis(60);
-static CHUNK: [u8; CHUNK_BYTES] = [0; CHUNK_BYTES];
+pub static CHUNK: [u8; MAX_CHUNK_KB as usize * 1000] = [0; _];
+
+#[derive(Clone, Copy, Default)]
+pub struct History {
+    pub chunk_count: u64,
+    /// A response of another length is forged.
+    pub chunk_bytes: usize,
+}
 
 pub struct SwarmNode {
     pub join_time: Option<Timestamp>,
@@ -36,7 +47,10 @@ pub struct SwarmNode {
     pub block_latencies: BTreeMap<Timestamp, Duration>,
     /// When this node publishes blocks.
     pub block_times: VecDeque<Timestamp>,
-    chunk_count: u64,
+    /// `--upload-limit` and `--download-limit`.
+    pub limits_mbit: (Option<f64>, Option<f64>),
+    hostile: Option<HostilePeer>,
+    history: History,
     held: Inventory,
     scheduler: Scheduler,
     upload_queue: UploadQueue<Item>,
@@ -51,16 +65,20 @@ pub struct SwarmNode {
 
 impl Default for SwarmNode {
     fn default() -> Self {
-        Self::new(0, 0)
+        Self::new(History::default(), 0)
     }
 }
 
-fn decode_message<Message: Decode>(bytes: &[u8]) -> Result<Message> {
+pub fn build_chunk_query(index: u64) -> HistoryQuery {
+    HistoryQuery::Chunk(ChunkRequest { index, slot_count: 0, has_branch: true })
+}
+
+pub fn decode_message<Message: Decode>(bytes: &[u8]) -> Result<Message> {
     Message::from_ssz_bytes(bytes).map_err(|error| anyhow!("a message does not decode: {error:?}"))
 }
 
 impl SwarmNode {
-    fn new(chunk_count: u64, seed: u64) -> Self {
+    fn new(history: History, seed: u64) -> Self {
         Self {
             join_time: None,
             completion_time: None,
@@ -68,7 +86,9 @@ impl SwarmNode {
             uploads: Vec::new(),
             block_latencies: BTreeMap::new(),
             block_times: VecDeque::new(),
-            chunk_count,
+            limits_mbit: (None, None),
+            hostile: None,
+            history,
             held: Inventory::default(),
             scheduler: Scheduler::new(SchedulerOptions { seed, ..SchedulerOptions::default() }),
             upload_queue: UploadQueue::default(),
@@ -81,19 +101,42 @@ impl SwarmNode {
         }
     }
 
-    pub fn new_holder(chunk_count: u64) -> Self {
-        let mut node = Self::new(chunk_count, 0);
-        node.held[ItemKind::Chunk] = (0..chunk_count).collect();
+    pub fn new_holder(history: History) -> Self {
+        let mut node = Self::new(history, 0);
+        node.held[ItemKind::Chunk] = (0..history.chunk_count).collect();
         node.commands.push(NetworkCommand::AdvertiseHistory(HistoryCoverage::Complete));
         node
     }
 
-    pub fn new_joiner(chunk_count: u64, seed: u64, now: Timestamp) -> Self {
-        let (mut node, mut missing) = (Self::new(chunk_count, seed), Inventory::default());
-        missing[ItemKind::Chunk] = (0..chunk_count).collect();
-        node.scheduler.set_missing(missing);
-        node.commands.push(NetworkCommand::AdvertiseHistory(HistoryCoverage::Partial));
-        Self { join_time: Some(now), ..node }
+    pub fn new_hostile(attack: Attack, history: History, holders: Vec<PeerId>) -> Self {
+        Self {
+            limits_mbit: (
+                (attack == Attack::Trickle).then_some(TRICKLE_MBIT_S),
+                (attack == Attack::UnreadRequests).then_some(UNREAD_MBIT_S),
+            ),
+            hostile: Some(HostilePeer::new(attack, history, holders)),
+            ..Self::new_holder(history)
+        }
+    }
+
+    /// Starts or restarts the download. Only the stored chunks and the measurements remain.
+    pub fn start_joining(&mut self, history: History, seed: u64, now: Timestamp) {
+        let Self { join_time, completion_time, download_times, uploads, limits_mbit, held, .. } =
+            std::mem::take(self);
+        let mut missing = Inventory::default();
+        missing[ItemKind::Chunk] =
+            (0..history.chunk_count).filter(|it| !held[ItemKind::Chunk].contains(*it)).collect();
+        *self = Self {
+            join_time: join_time.or(Some(now)),
+            completion_time,
+            download_times,
+            uploads,
+            limits_mbit,
+            held,
+            commands: vec![NetworkCommand::AdvertiseHistory(HistoryCoverage::Partial)],
+            ..Self::new(history, seed)
+        };
+        self.scheduler.set_missing(missing);
     }
 
     fn handle_event(&mut self, event: NetworkEvent, now: Timestamp) -> Result<()> {
@@ -108,7 +151,7 @@ impl SwarmNode {
                 let query: HistoryQuery = decode_message(&body)?;
                 match query.get_item() {
                     Some(item) => {
-                        let (class, max_bytes) = (UploadClass::Backfill, CHUNK_BYTES);
+                        let (class, max_bytes) = (UploadClass::Backfill, DEFAULT_RESPONSE_BYTES);
                         let request = UploadRequest { id, peer, class, max_bytes, account };
                         self.upload_queue.push(request, item, now);
                     }
@@ -117,20 +160,30 @@ impl SwarmNode {
             }
             NetworkEvent::Response { id, peer, result } => {
                 match (self.requests.remove(&id), result) {
-                    (Some(Some((ticket, item))), Ok(_)) => {
-                        self.scheduler.handle_response(ticket, CHUNK_BYTES, now);
-                        self.unstored.push_back((now + STORE_TIME, ticket, item));
+                    (Some(Some((ticket, item))), Ok(body)) => {
+                        self.scheduler.handle_response(ticket, body.len(), now);
                         self.download_times.push(now);
+                        if body.len() == self.history.chunk_bytes {
+                            self.unstored.push_back((now + STORE_TIME, ticket, item));
+                        } else {
+                            self.scheduler.handle_invalid(ticket);
+                            let (offense, reason) = (Offense::InvalidData, "forged".into());
+                            self.commands.push(NetworkCommand::ReportPeer {
+                                peer,
+                                offense,
+                                reason,
+                            });
+                        }
                     }
                     (Some(Some((ticket, _))), Err(error)) => {
                         self.scheduler.handle_failure(ticket, Failure::from(error), now)
                     }
-                    (Some(None), result) => {
-                        self.scheduler.finish_poll(peer, now + MIN_ANNOUNCEMENT_INTERVAL);
-                        if let Ok(body) = result {
-                            self.scheduler
-                                .set_claims(peer, self.list_claims(decode_message(&body)?));
-                        }
+                    (Some(None), Ok(body)) => {
+                        let claims = self.list_claims(decode_message(&body)?);
+                        self.scheduler.handle_announcement(peer, claims, now);
+                    }
+                    (Some(None), Err(_)) => {
+                        self.scheduler.finish_poll(peer, now + POLL_RETRY_INTERVAL)
                     }
                     (None, _) => {}
                 }
@@ -150,9 +203,9 @@ impl SwarmNode {
     fn list_claims(&self, availability: Availability) -> Claims {
         let mut claims =
             Claims { is_downloading: availability.is_downloading, ..Claims::default() };
-        claims.items[ItemKind::Chunk] = availability.chunks.to_set(self.chunk_count);
+        claims.items[ItemKind::Chunk] = availability.chunks.to_set(self.history.chunk_count);
         for bitmap in &availability.recent_uploads {
-            claims.recent_uploads[ItemKind::Chunk] = bitmap.to_set(self.chunk_count);
+            claims.recent_uploads[ItemKind::Chunk] = bitmap.to_set(self.history.chunk_count);
         }
         claims
     }
@@ -174,9 +227,7 @@ impl SwarmNode {
                     (peer, HistoryQuery::Availability(true), MAX_AVAILABILITY_BYTES, timeout, None)
                 }
                 Action::Request { ticket, peer, item, max_bytes, timeout } => {
-                    let request =
-                        ChunkRequest { index: item.index, slot_count: 0, has_branch: true };
-                    (peer, HistoryQuery::Chunk(request), max_bytes, timeout, Some((ticket, item)))
+                    (peer, build_chunk_query(item.index), max_bytes, timeout, Some((ticket, item)))
                 }
                 action => {
                     self.commands.extend(action.to_peer_command());
@@ -197,12 +248,12 @@ impl SwarmNode {
         let mut send_response =
             |id, result| self.commands.push(NetworkCommand::Respond { id, result });
         while let Some((id, item)) = self.upload_queue.pop(now) {
-            self.upload_queue.start_sending(id, CHUNK_BYTES);
+            self.upload_queue.start_sending(id, self.history.chunk_bytes);
             self.uploads.push((now, item.index));
             if !is_downloading {
                 self.announcer.record_upload(item, now);
             }
-            send_response(id, Ok(Bytes::from_static(&CHUNK)));
+            send_response(id, Ok(Bytes::from_static(&CHUNK[..self.history.chunk_bytes])));
         }
         for (id, _) in self.upload_queue.take_refused(now) {
             send_response(id, Err(Refusal::Busy));
@@ -227,7 +278,7 @@ impl SwarmNode {
                 && let Some(bytes) = body.first_chunk()
             {
                 let time = Duration::from_nanos(u64::from_le_bytes(*bytes));
-                let is_new = !self.block_latencies.contains_key(&time);
+                let is_new = self.hostile.is_none() && !self.block_latencies.contains_key(&time);
                 self.block_latencies.entry(time).or_insert(now - time);
                 let verdict = if is_new { Verdict::Accept } else { Verdict::Ignore };
                 commands.push(NetworkCommand::ReportVerdict { id, verdict });
@@ -246,10 +297,16 @@ impl SwarmNode {
 impl Workload for SwarmNode {
     fn run_step(&mut self, core: &mut NetworkCore, now: Timestamp) -> Result<bool> {
         while let Some(event) = core.poll_event(ChannelId::History) {
-            self.handle_event(event, now)?;
+            match &mut self.hostile {
+                Some(hostile) => self.commands.extend(hostile.handle_event(event)?),
+                None => self.handle_event(event, now)?,
+            }
             self.deadline = now;
         }
-        if self.deadline <= now {
+        if let Some(hostile) = &mut self.hostile {
+            hostile.poll_commands(&mut self.commands, now);
+            self.deadline = hostile.next_tick_time;
+        } else if self.deadline <= now {
             self.poll_downloads(now);
             self.poll_uploads(now);
             let deadlines = [
@@ -263,6 +320,10 @@ impl Workload for SwarmNode {
         let has_sent = self.relay_blocks(core, now) || !self.commands.is_empty();
         self.commands.drain(..).for_each(|it| core.handle_command(ChannelId::History, it, now));
         Ok(has_sent)
+    }
+
+    fn configure_core(&self, config: &mut CoreConfig) {
+        (config.upload_mbit_s, config.download_mbit_s) = self.limits_mbit;
     }
 
     fn get_deadline(&self) -> Timestamp {

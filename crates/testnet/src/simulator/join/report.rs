@@ -6,7 +6,7 @@ use std::time::Duration;
 use cassowary_types::Timestamp;
 use serde::Serialize;
 
-use super::node::{CHUNK_BYTES, SwarmNode};
+use super::node::{History, SwarmNode};
 use crate::checker::Distribution;
 use crate::simulator::propagation::cluster::RelayNode;
 
@@ -57,7 +57,7 @@ impl JoinReport {
     pub(super) fn new(
         holders: &[Node],
         joiners: &[Node],
-        chunk_count: u64,
+        History { chunk_count, chunk_bytes }: History,
         bound: Duration,
         end_time: Timestamp,
     ) -> Self {
@@ -87,7 +87,7 @@ impl JoinReport {
                 download_counts.clone().map(|count| count / chunk_count as f64),
             ),
             holder_copies: f64::from(upload_count) / chunk_count as f64,
-            wire_ratio: sent_bytes as f64 / CHUNK_BYTES as f64 / download_counts.sum::<f64>(),
+            wire_ratio: sent_bytes as f64 / chunk_bytes as f64 / download_counts.sum::<f64>(),
             holder_block_ms: summarize_blocks(holders, end_time),
             joiner_block_ms: summarize_blocks(joiners, end_time),
         }

@@ -3,14 +3,14 @@
 //! No datagram arrives sooner than the least delay between two hosts. Within a window of that
 //! length, each node therefore runs by itself, and the result does not depend on the threads.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytes::BytesMut;
 use cassowary_links::{AccessState, MIN_DELAY, Topology};
-use cassowary_network::{ChannelId, NetworkCore};
+use cassowary_network::{ChannelId, CoreConfig, NetworkCore};
 use cassowary_types::Timestamp;
 use cassowary_types::p2p::NetworkCommand;
 use parking_lot::Mutex;
@@ -19,23 +19,22 @@ use rayon::prelude::*;
 use super::workload::{Application, SlotPlan, TOPICS};
 use crate::hostile::relay::RelayBehaviour;
 use crate::simulator::SLOT_DURATION;
-use crate::simulator::endpoint::{
-    TIMER_RESOLUTION, create_core_config, drain_datagrams, get_address,
-};
+use crate::simulator::endpoint::{TIMER_RESOLUTION, create_core_config, get_address, get_host};
 use crate::simulator::scenario::HostIndex;
 
 const BOOT_NODE_COUNT: usize = 4;
 /// The nodes start one after another within this time.
 const START_DURATION: Duration = SLOT_DURATION.saturating_mul(2);
 
-/// By arrival time, sender, and the sender's count of datagrams.
-type Inbox = BTreeMap<(Timestamp, HostIndex, u64), BytesMut>;
+/// Each datagram with its arrival time and its sender. Those of one sender are in order.
+type Inbox = Vec<(Timestamp, HostIndex, BytesMut)>;
 
 /// What a node runs on top of its core.
 pub trait Workload: Default + Send {
     /// Handles the events of `core` and sends what is due. Returns whether it sent a command.
     fn run_step(&mut self, core: &mut NetworkCore, now: Timestamp) -> Result<bool>;
     fn get_deadline(&self) -> Timestamp;
+    fn configure_core(&self, _config: &mut CoreConfig) {}
 }
 
 impl Workload for Application {
@@ -105,6 +104,7 @@ impl<'a, App: Workload> Cluster<'a, App> {
         let start_seed = seed ^ self.now.as_nanos() as u64;
         let mut config = create_core_config(host, BOOT_NODE_COUNT, seed, start_seed);
         config.advertised_address.take_if(|_| !node.is_listening);
+        node.application.configure_core(&mut config);
         if let Some(behaviour) = node.behaviour {
             config.frame_filter = Some(Arc::new(move |frame| behaviour.filter_frame(frame)));
         }
@@ -120,7 +120,7 @@ impl<'a, App: Workload> Cluster<'a, App> {
         while self.now < end_time {
             self.now = end_time.min(self.now + MIN_DELAY);
             let Self { now, inboxes, topology, nodes } = self;
-            nodes.par_iter_mut().with_min_len(16).try_for_each_init(Vec::new, |buffer, node| {
+            nodes.par_iter_mut().with_max_len(8).try_for_each_init(Vec::new, |buffer, node| {
                 node.run_until(*now, inboxes, topology, buffer)
                     .with_context(|| format!("node {} at {now:?}", node.host))
             })?;
@@ -153,13 +153,14 @@ impl<App: Workload> RelayNode<App> {
         buffer: &mut Vec<u8>,
     ) -> Result<()> {
         let Self { host, access, downlink, application, deadline, .. } = self;
-        let (link, mut inbox) = (&topology.hosts[*host].link, inboxes[*host].lock());
-        while let Some(entry) = inbox.first_entry().filter(|entry| entry.key().0 < end_time) {
-            let ((time, sender, _), datagram) = entry.remove_entry();
+        let link = &topology.hosts[*host].link;
+        let mut arrivals =
+            Vec::from_iter(inboxes[*host].lock().extract_if(.., |(time, ..)| *time < end_time));
+        arrivals.sort_by_key(|(time, sender, _)| (*time, *sender));
+        for (time, sender, datagram) in arrivals {
             let time = access.pass_downlink(time, datagram.len(), link);
             downlink.extend(time.map(|time| (time, sender, datagram)));
         }
-        drop(inbox);
         let Some(core) = &mut self.core else {
             downlink.clear();
             return Ok(());
@@ -181,16 +182,19 @@ impl<App: Workload> RelayNode<App> {
             while application.run_step(core, now)? {
                 core.run_timers(now);
             }
-            drain_datagrams(core, now, buffer, |receiver, datagram| {
+            while let Some(transmit) = core.poll_transmit(now, buffer) {
+                let Some(receiver) = get_host(transmit.destination) else { continue };
                 let mut path = topology.get_path(*host, receiver);
                 path.delay = path.delay.max(MIN_DELAY);
-                if let Some(time) = access.pass_uplink(now, datagram.len(), link)
-                    && let Some(time) = access.pass_path(time, path)
-                {
-                    let key = (time, *host, access.counters.sent_count);
-                    inboxes[receiver].lock().insert(key, datagram.into());
+                let (mut batch, mut inbox) =
+                    (BytesMut::from(&buffer[..]), inboxes[receiver].lock());
+                while !batch.is_empty() {
+                    let datagram = batch.split_to(transmit.segment_size.min(batch.len()));
+                    let time = access.pass_uplink(now, datagram.len(), link);
+                    let time = time.and_then(|time| access.pass_path(time, path));
+                    inbox.extend(time.map(|time| (time, *host, datagram)));
                 }
-            });
+            }
             *deadline = core.get_next_deadline().min(application.get_deadline());
             *deadline = (*deadline).max(now + TIMER_RESOLUTION);
         }
