@@ -1,42 +1,98 @@
 //! Takes the old part of a chain without finality out of memory, without changing any head.
 //!
-//! Before the *horizon*, votes remain only as each validator's latest one, and a *run* of blocks at
-//! which no descent can end or turn is replaced with a link from the block below it to the block above
-//! it. A message that names any block of an *interval* of slots brings that interval's runs back.
-//! See `journal/unfinalized-memory.md`.
+//! Before the *horizon*, votes remain only as each validator's latest one, and each aligned *interval*
+//! of slots keeps only the blocks at which a descent can turn or end. What several intervals keep is
+//! folded again in the interval of the next level. A message that names an old block brings back the
+//! blocks of the intervals around it, one of each level. See `journal/unfinalized-memory.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cassowary_types::{Checkpoint, PayloadStatus, Root, Slot};
+use cassowary_types::{Checkpoint, Decode, Encode, PayloadStatus, Root, Slot};
 use indexmap::IndexMap;
 
-use crate::block_tree::{BlockIndex, split_node};
-use crate::spill::SpilledBytes;
+use crate::block_tree::split_node;
+use crate::fold_selection::{Candidate, select_kept_blocks};
 use crate::{Block, ForkChoice};
 
-#[derive(ssz_derive::Encode, ssz_derive::Decode)]
-struct FoldedBlock {
-    root: Root,
-    slot: Slot,
-    has_payload: bool,
-    /// Whether the next block builds on the payload.
-    is_payload_included: bool,
+/// Each block and whether its payload is stored. Parents precede their children.
+type Blocks = IndexMap<Root, (Block, bool)>;
+
+/// Slots whose blocks are folded together.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ssz_derive::Encode, ssz_derive::Decode,
+)]
+pub struct FoldInterval {
+    /// A multiple of `slot_count`.
+    pub start_slot: Slot,
+    /// The length.
+    pub slot_count: Slot,
+}
+
+impl FoldInterval {
+    fn from_slot(slot: Slot, slot_count: Slot) -> Self {
+        Self { start_slot: slot - slot % slot_count, slot_count }
+    }
+
+    fn get_end_slot(self) -> Slot {
+        self.start_slot + self.slot_count
+    }
 }
 
 #[derive(ssz_derive::Encode, ssz_derive::Decode)]
-pub(crate) struct Run {
-    /// The block after the run. It has the same checkpoints, and the link of the run's first block.
-    child_root: Root,
-    /// Newest first.
-    blocks: Vec<FoldedBlock>,
+pub(crate) struct BlockRecord {
+    root: Root,
+    parent_root: Root,
+    slot: Slot,
+    is_parent_full: bool,
+    has_payload: bool,
+    /// Justified, unrealized justified and finalized. `None` if the previous record has the same.
+    checkpoints: Option<(Checkpoint, Checkpoint, Checkpoint)>,
+}
+
+pub(crate) fn encode_blocks(blocks: impl IntoIterator<Item = (Block, bool)>) -> Vec<BlockRecord> {
+    let mut previous = None;
+    let encode_block = |(block, has_payload): (Block, bool)| {
+        let checkpoints = (block.justified, block.unrealized_justified, block.finalized);
+        BlockRecord {
+            root: block.root,
+            parent_root: block.parent_root,
+            slot: block.slot,
+            is_parent_full: block.parent_payload == PayloadStatus::Full,
+            has_payload,
+            checkpoints: Some(checkpoints).filter(|it| previous.replace(*it) != Some(*it)),
+        }
+    };
+    blocks.into_iter().map(encode_block).collect()
+}
+
+pub(crate) fn decode_blocks(records: Vec<BlockRecord>) -> Vec<(Block, bool)> {
+    let mut checkpoints = Default::default();
+    let decode_block = |record: BlockRecord| {
+        let BlockRecord { root, parent_root, slot, .. } = record;
+        checkpoints = record.checkpoints.unwrap_or(checkpoints);
+        let (justified, unrealized_justified, finalized) = checkpoints;
+        let parent_payload =
+            if record.is_parent_full { PayloadStatus::Full } else { PayloadStatus::Empty };
+        let block = Block {
+            root,
+            parent_root,
+            slot,
+            parent_payload,
+            justified,
+            finalized,
+            unrealized_justified,
+        };
+        (block, record.has_payload)
+    };
+    records.into_iter().map(decode_block).collect()
 }
 
 #[derive(Default)]
 pub(crate) struct Folds {
     /// Zero while nothing is folded.
     pub horizon_slot: Slot,
-    /// By interval, the list of `Run`s of each fold. A later run can contain an earlier one's child.
-    pub runs: BTreeMap<u64, Vec<Box<dyn SpilledBytes>>>,
+    /// The intervals before the horizon that messages have named since the last fold.
+    pub unfolded_intervals: BTreeSet<FoldInterval>,
     pub block_count: usize,
     named_roots: BTreeSet<Root>,
     /// The highest checkpoint before the horizon that a live block finalizes.
@@ -45,9 +101,13 @@ pub(crate) struct Folds {
 
 impl Folds {
     pub fn record_named_root(&mut self, root: Root) {
-        if !self.runs.is_empty() {
+        if self.block_count > 0 {
             self.named_roots.insert(root);
         }
+    }
+
+    fn is_folded(&self, interval: FoldInterval) -> bool {
+        interval.get_end_slot() <= self.horizon_slot && !self.unfolded_intervals.contains(&interval)
     }
 }
 
@@ -60,26 +120,33 @@ impl ForkChoice {
     /// [`Self::get_restart_checkpoint`] before each head.
     pub fn fold_old_blocks(&mut self, resident_slots: Slot) {
         let resident_slots = resident_slots.max(2 * self.parameters.slots_per_epoch);
-        let interval =
-            self.get_interval(self.tree.get_highest_slot().saturating_sub(resident_slots));
-        let horizon_slot = interval * self.get_interval_slots();
+        let last_slot = self.tree.get_highest_slot().saturating_sub(resident_slots);
+        let lengths = self.list_interval_lengths(last_slot.max(self.folds.horizon_slot));
+        let horizon_slot =
+            FoldInterval::from_slot(last_slot, lengths[0]).start_slot.max(self.folds.horizon_slot);
         if horizon_slot <= self.tree.get(0).get_slot() {
             return;
         }
-        self.folds.horizon_slot = self.folds.horizon_slot.max(horizon_slot);
+        if self.folds.horizon_slot == 0 {
+            self.spill.get_store().remove_folds();
+        }
         self.votes.remove_groups_before(horizon_slot);
         self.seats.remove_before(self.parameters.get_epoch(horizon_slot));
-        let mut are_folded = self.select_foldable_blocks(horizon_slot);
-        self.spill_runs(&mut are_folded);
-
-        let mut blocks = Vec::new();
-        for index in (0..).zip(&are_folded).filter(|(_, it)| !**it).map(|(index, _)| index) {
-            let first =
-                self.tree.get_block(self.iter_run(index, &are_folded).last().unwrap_or(index));
-            let Block { parent_root, parent_payload, .. } = first;
-            let block = Block { parent_root, parent_payload, ..self.tree.get_block(index) };
-            blocks.push((block, self.tree.get(index).has_payload));
+        let pinned_roots = self.find_pinned_roots(horizon_slot);
+        let mut blocks = self.collect_blocks();
+        for pair in lengths.windows(2) {
+            // An interval unfolds after the one around it, so it must not fold after that one.
+            let get_interval = |slot| {
+                Some(FoldInterval::from_slot(slot, pair[0])).filter(|interval| {
+                    interval.get_end_slot() <= horizon_slot
+                        && !self.folds.is_folded(FoldInterval::from_slot(slot, pair[1]))
+                })
+            };
+            self.fold_intervals(&mut blocks, &pinned_roots, get_interval);
         }
+        self.folds.block_count += self.tree.get_block_count() - blocks.len();
+        self.folds.horizon_slot = horizon_slot;
+        self.folds.unfolded_intervals.clear();
         self.replace_live_blocks(blocks);
     }
 
@@ -88,13 +155,20 @@ impl ForkChoice {
     pub fn unfold_named_blocks(&mut self, get_slot: impl Fn(Root) -> Option<Slot>) {
         while !self.folds.named_roots.is_empty() {
             let roots = std::mem::take(&mut self.folds.named_roots);
-            let mut records = Vec::new();
+            let mut restored_blocks = Vec::new();
             for slot in roots.iter().filter_map(|root| get_slot(*root)) {
-                records
-                    .extend(self.folds.runs.remove(&self.get_interval(slot)).unwrap_or_default());
+                for length in self.list_interval_lengths(self.folds.horizon_slot).into_iter().rev()
+                {
+                    let interval = FoldInterval::from_slot(slot, length);
+                    if self.folds.is_folded(interval) {
+                        restored_blocks.extend(self.read_fold(interval));
+                        self.spill.get_store().write_fold(interval, Vec::new());
+                        self.folds.unfolded_intervals.insert(interval);
+                    }
+                }
             }
-            if !records.is_empty() {
-                self.unfold_runs(records);
+            if !restored_blocks.is_empty() {
+                self.restore_blocks(restored_blocks);
             }
             for root in roots {
                 if self.tree.get_index(root).is_some() {
@@ -119,142 +193,106 @@ impl ForkChoice {
         self.folds.horizon_slot
     }
 
-    fn get_interval_slots(&self) -> Slot {
-        self.parameters.get_start_slot(self.spill.get_interval_epochs())
+    /// Returns the slots in an interval of each level, up to the first that has more than `end_slot`.
+    fn list_interval_lengths(&self, end_slot: Slot) -> Vec<Slot> {
+        let mut lengths = vec![self.parameters.get_start_slot(self.spill.get_interval_epochs())];
+        while let Some(&length) = lengths.last().filter(|length| **length <= end_slot) {
+            lengths.push(length * self.spill.get_interval_fanout());
+        }
+        lengths
     }
 
-    fn get_interval(&self, slot: Slot) -> u64 {
-        slot / self.get_interval_slots()
+    fn collect_blocks(&self) -> Blocks {
+        self.tree.iter_blocks().map(|it| (it.0.root, it)).collect()
     }
 
-    fn get_block_interval(&self, index: BlockIndex) -> u64 {
-        self.get_interval(self.tree.get(index).get_slot())
-    }
-
-    /// Returns whether a vote, an inclusion, a checkpoint or an unconnected child names each block.
-    fn find_named_blocks(&mut self) -> Vec<bool> {
-        let mut are_named = vec![false; self.tree.get_block_count()];
+    /// Returns the blocks that a vote, an inclusion, a usable checkpoint or an unconnected child names.
+    fn find_pinned_roots(&mut self, horizon_slot: Slot) -> BTreeSet<Root> {
         let nodes = self.votes.latest.retain_used_targets();
-        nodes.for_each(|node| are_named[split_node(node).0 as usize] = true);
+        let mut roots = BTreeSet::from_iter(nodes.map(|it| self.tree.get_root(split_node(it).0)));
         self.votes.visit_groups(|key, group| {
-            let indices = group.iter_including_blocks().chain(self.tree.get_index(key.root));
-            indices.for_each(|index| are_named[index as usize] = true);
+            roots.extend(group.iter_including_blocks().map(|index| self.tree.get_root(index)));
+            roots.insert(key.root);
         });
-        for index in self.tree.iter_from_slot(0) {
-            let block = self.tree.get_block(index);
-            are_named[index as usize] |= self.unconnected.has_children(block.root);
-            for root in [block.justified.root, block.unrealized_justified.root] {
-                self.tree.get_index(root).inspect(|index| are_named[*index as usize] = true);
+        for (block, _) in self.tree.iter_blocks() {
+            roots.extend(self.unconnected.has_children(block.root).then_some(block.root));
+            if block.slot >= horizon_slot {
+                roots.extend([block.justified.root, block.unrealized_justified.root]);
             }
         }
-        are_named
+        // The justified checkpoint is the maximum over the blocks in memory.
+        let justified = self.get_justified();
+        let source = self.tree.iter_blocks().find(|it| it.0.unrealized_justified == justified);
+        roots.extend(source.map(|it| it.0.root));
+        roots.extend([justified.root, self.finalized.root]);
+        roots
     }
 
-    fn select_foldable_blocks(&mut self, horizon_slot: Slot) -> Vec<bool> {
-        let are_named = self.find_named_blocks();
-        let indices = 0..are_named.len() as BlockIndex;
-        let mut have_empty_child = vec![false; are_named.len()];
-        // The number of children, and one of them.
-        let mut children = vec![(0_u32, 0); are_named.len()];
-        for (parent, index) in
-            indices.clone().filter_map(|it| Some((self.tree.get_parent(it)?, it)))
-        {
-            children[parent as usize] = (children[parent as usize].0 + 1, index);
-            have_empty_child[parent as usize] |=
-                self.tree.get_block(index).parent_payload == PayloadStatus::Empty;
+    /// Folds `blocks` within each interval that `get_interval` returns for a slot.
+    fn fold_intervals(
+        &self,
+        blocks: &mut Blocks,
+        pinned_roots: &BTreeSet<Root>,
+        get_interval: impl Fn(Slot) -> Option<FoldInterval>,
+    ) {
+        let intervals = Vec::from_iter(blocks.values().map(|it| get_interval(it.0.slot)));
+        let mut candidates = Vec::<Candidate>::new();
+        for (&(block, has_payload), interval) in blocks.values().zip(&intervals) {
+            let parent_index = blocks.get_index_of(&block.parent_root);
+            let outside_parent = parent_index.filter(|index| intervals[*index] != *interval);
+            outside_parent.inspect(|index| candidates[*index].is_pinned = true);
+            let is_pinned = interval.is_none()
+                || outside_parent.is_some()
+                || pinned_roots.contains(&block.root);
+            candidates.push(Candidate { block, has_payload, parent_index, is_pinned });
         }
-        let [mut are_folded, mut have_exit] = [(); 2].map(|()| vec![false; are_named.len()]);
-        for (parent, index) in indices.filter_map(|it| Some((self.tree.get_parent(it)?, it))) {
-            // Siblings are ranked by their roots, so a fork keeps its first blocks.
-            let ((1, _), (1, child_index)) = (children[parent as usize], children[index as usize])
-            else {
-                continue;
-            };
-            let (block, child) = (self.tree.get_block(index), self.tree.get_block(child_index));
-            // A viable block must leave a viable leaf below its child. Only an unrealized
-            // justification can be lost in a descendant.
-            let keeps_viability = block.unrealized_justified == block.justified
-                || !have_empty_child[child_index as usize];
-            let get_checkpoints = |it: Block| [it.justified, it.unrealized_justified, it.finalized];
-            if keeps_viability
-                && get_checkpoints(block) == get_checkpoints(child)
-                && block.slot < horizon_slot
-                && !are_named[index as usize]
-                && self.get_block_interval(parent) == self.get_block_interval(child_index)
+        let view_epoch = self.parameters.get_epoch(self.get_view_slot());
+        let min_source_epoch = self.get_justified().epoch.min(view_epoch.saturating_sub(2));
+        let are_kept = select_kept_blocks(candidates, min_source_epoch);
+
+        // An interval's record has its removed blocks, and the kept ones with their previous parent.
+        let mut records = BTreeMap::<_, Vec<_>>::new();
+        for (index, interval) in intervals.into_iter().enumerate() {
+            let parent_index = blocks.get_index_of(&blocks[index].0.parent_root);
+            let removed_parent = parent_index.filter(|it| !are_kept[*it]).map(|it| blocks[it].0);
+            if let Some(interval) = interval
+                && (!are_kept[index] || removed_parent.is_some())
             {
-                // Without any weight below, a descent ends at the first stored payload that the chain
-                // does not include.
-                let is_exit = self.tree.get(index).has_payload
-                    && child.parent_payload == PayloadStatus::Empty;
-                are_folded[index as usize] = !is_exit || have_exit[parent as usize];
-                have_exit[index as usize] = is_exit || have_exit[parent as usize];
+                records.entry(interval).or_default().push(blocks[index]);
+            }
+            if let Some(Block { parent_root, parent_payload, .. }) = removed_parent {
+                blocks[index].0 = Block { parent_root, parent_payload, ..blocks[index].0 };
             }
         }
-        are_folded
-    }
-
-    /// Yields the folded blocks directly above the block `index`, newest first.
-    fn iter_run(&self, index: BlockIndex, are_folded: &[bool]) -> impl Iterator<Item = BlockIndex> {
-        std::iter::successors(self.tree.get_parent(index), |index| self.tree.get_parent(*index))
-            .take_while(|index| are_folded[*index as usize])
-    }
-
-    /// The blocks of an interval that cannot be written stay in memory.
-    fn spill_runs(&mut self, are_folded: &mut [bool]) {
-        let mut intervals = BTreeMap::<u64, (Vec<Run>, Vec<BlockIndex>)>::new();
-        for index in self.tree.iter_from_slot(0).filter(|index| !are_folded[*index as usize]) {
-            let indices = Vec::from_iter(self.iter_run(index, are_folded));
-            let blocks =
-                indices.iter().zip([&index].into_iter().chain(&indices)).map(|(index, child)| {
-                    FoldedBlock {
-                        root: self.tree.get_root(*index),
-                        slot: self.tree.get(*index).get_slot(),
-                        has_payload: self.tree.get(*index).has_payload,
-                        is_payload_included: self.tree.get_block(*child).parent_payload
-                            == PayloadStatus::Full,
-                    }
-                });
-            if !indices.is_empty() {
-                let (runs, run_indices) =
-                    intervals.entry(self.get_block_interval(index)).or_default();
-                runs.push(Run { child_root: self.tree.get_root(index), blocks: blocks.collect() });
-                run_indices.extend(indices);
+        for (interval, mut record) in records {
+            if self.folds.is_folded(interval) {
+                record.extend(self.read_fold(interval));
             }
+            self.spill.get_store().write_fold(interval, encode_blocks(record).as_ssz_bytes());
         }
-        for (interval, (runs, indices)) in intervals {
-            match self.spill.write(runs) {
-                Some(bytes) => {
-                    self.folds.runs.entry(interval).or_default().push(bytes);
-                    self.folds.block_count += indices.len();
-                }
-                None => indices.into_iter().for_each(|index| are_folded[index as usize] = false),
-            }
-        }
+        let mut are_kept = are_kept.into_iter();
+        blocks.retain(|_, _| are_kept.next() == Some(true));
     }
 
-    fn unfold_runs(&mut self, records: Vec<Box<dyn SpilledBytes>>) {
+    /// Returns the blocks of the latest fold first.
+    fn read_fold(&self, interval: FoldInterval) -> Vec<(Block, bool)> {
+        let records = Vec::from_ssz_bytes(&self.spill.get_store().read_fold(interval));
+        decode_blocks(records.expect("the spill store returns the written bytes"))
+    }
+
+    fn restore_blocks(&mut self, restored_blocks: Vec<(Block, bool)>) {
         metrics::counter!("cassowary_fork_choice_unfolds_total").increment(1);
-        let mut blocks: IndexMap<Root, (Block, bool)> =
-            self.tree.iter_blocks().map(|it| (it.0.root, it)).collect();
-        for run in records.iter().rev().flat_map(|bytes| self.spill.read::<Run>(&**bytes)) {
-            let Some(&(mut child, has_payload)) = blocks.get(&run.child_root) else { continue };
-            self.folds.block_count -= run.blocks.len();
-            for FoldedBlock { root, slot, has_payload, is_payload_included } in
-                run.blocks.into_iter().rev()
-            {
-                blocks.insert(root, (Block { root, slot, ..child }, has_payload));
-                child.parent_root = root;
-                child.parent_payload =
-                    if is_payload_included { PayloadStatus::Full } else { PayloadStatus::Empty };
-            }
-            blocks.insert(child.root, (child, has_payload));
+        let mut blocks = self.collect_blocks();
+        for (block, has_payload) in restored_blocks {
+            blocks.entry(block.root).or_insert((block, has_payload)).0 = block;
         }
+        self.folds.block_count -= blocks.len() - self.tree.get_block_count();
         blocks.sort_by_cached_key(|_, (block, _)| block.slot);
-        self.replace_live_blocks(blocks.into_values());
+        self.replace_live_blocks(blocks);
     }
 
-    fn replace_live_blocks(&mut self, blocks: impl IntoIterator<Item = (Block, bool)>) {
-        let new_indices = self.tree.replace_blocks(blocks);
+    fn replace_live_blocks(&mut self, blocks: Blocks) {
+        let new_indices = self.tree.replace_blocks(blocks.into_values());
         self.votes.prune(&new_indices, &self.tree, self.get_finalized_slot(), 0);
         self.record_metrics();
     }

@@ -18,6 +18,7 @@
 mod balances;
 mod block_tree;
 mod digest;
+mod fold_selection;
 mod folding;
 mod head;
 mod latest_votes;
@@ -38,6 +39,7 @@ mod vote_group;
 mod vote_store;
 mod voters;
 
+pub use folding::FoldInterval;
 pub use head::BlockWeights;
 pub use limits::*;
 pub use messages::*;

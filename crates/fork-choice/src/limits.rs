@@ -18,6 +18,8 @@ pub const MAX_EXPIRED_GROUPS_PER_SLOT: usize = 16;
 pub const MAX_RESIDENT_EPOCHS: usize = 8;
 /// Epochs whose folded blocks return to memory together. Summaries depend on it.
 pub const FOLD_INTERVAL_EPOCHS: u64 = 8;
+/// Intervals of one level that are folded again as one of the next. Summaries depend on it.
+pub const FOLD_INTERVAL_FANOUT: u64 = 16;
 /// Included vote groups whose bookkeeping waits for `ForkChoice::run_deferred_work`.
 pub const MAX_DEFERRED_INCLUSIONS: usize = 32;
 /// Vote groups whose new gossip waits for the next head, to be counted in validator order.

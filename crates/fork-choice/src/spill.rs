@@ -5,14 +5,20 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use cassowary_types::{Decode, Encode, Root, Slot};
 
-use crate::limits::{FOLD_INTERVAL_EPOCHS, MAX_RESIDENT_EPOCHS};
+use crate::limits::{FOLD_INTERVAL_EPOCHS, FOLD_INTERVAL_FANOUT, MAX_RESIDENT_EPOCHS};
 use crate::positions::PositionSet;
-use crate::{Committee, ForkChoiceError};
+use crate::{Committee, FoldInterval, ForkChoiceError};
 
-/// Holds byte strings for as long as the process runs. It never affects a result.
+/// Holds byte strings outside fork choice. It never affects a result.
 pub trait SpillStore: Send + Sync {
     /// Returns `None` if `bytes` cannot be stored. Fork choice then keeps them in memory.
     fn write(&self, bytes: &[u8]) -> Option<Box<dyn SpilledBytes>>;
+    /// Replaces the bytes of `interval`. A summary is valid only together with those of its time.
+    fn write_fold(&self, interval: FoldInterval, bytes: Vec<u8>);
+    /// Returns the bytes of `interval`, which are empty before the first write.
+    fn read_fold(&self, interval: FoldInterval) -> Vec<u8>;
+    /// Empties the bytes of every interval.
+    fn remove_folds(&self);
 }
 
 /// A byte string in a [`SpillStore`]. Dropping the handle frees it.
@@ -30,6 +36,8 @@ pub struct SpillOptions {
     pub resident_epoch_count: usize,
     /// See [`FOLD_INTERVAL_EPOCHS`].
     pub interval_epochs: u64,
+    /// See [`FOLD_INTERVAL_FANOUT`].
+    pub interval_fanout: u64,
 }
 
 impl SpillOptions {
@@ -39,6 +47,7 @@ impl SpillOptions {
             store,
             resident_epoch_count: MAX_RESIDENT_EPOCHS,
             interval_epochs: FOLD_INTERVAL_EPOCHS,
+            interval_fanout: FOLD_INTERVAL_FANOUT,
         }
     }
 }
@@ -61,6 +70,14 @@ impl Spill {
 
     pub fn get_interval_epochs(&self) -> u64 {
         self.options.as_ref().map_or(u64::MAX, |options| options.interval_epochs.max(1))
+    }
+
+    pub fn get_interval_fanout(&self) -> u64 {
+        self.options.as_ref().map_or(0, |options| options.interval_fanout).max(2)
+    }
+
+    pub fn get_store(&self) -> &dyn SpillStore {
+        &*self.options.as_ref().expect("no interval ends without spill options").store
     }
 
     pub fn write<T: Encode>(&self, records: Vec<T>) -> Option<Box<dyn SpilledBytes>> {

@@ -66,10 +66,9 @@ fn generate_stall(
         }
         // Half as many states as a node stores, to save disk space.
         if index % MAX_STALLED_RUN_BLOCKS == 0 || index == block_count {
-            for (slot, root, encoding) in &payloads {
-                store.begin_payload(*slot, *root, encoding)?;
+            for (slot, root, encoding) in payloads.drain(..) {
+                store.begin_payload(slot, root, encoding.into())?;
             }
-            payloads.clear();
             store.add_state(built.root, &built.state)?;
             store.begin_rotation();
             store.finish_jobs()?;

@@ -179,12 +179,6 @@ impl ShufflingTable {
         ShufflingRecord { id, epoch, seed, exited_count: exited_count as u64, queue_index }
     }
 
-    /// Returns an equal shuffling that does not keep its own version of the exit queue in memory.
-    pub fn share_exit_queue(&mut self, shuffling: &Shuffling) -> Shuffling {
-        let queue_index = self.encode_shuffling(shuffling).queue_index as usize;
-        Shuffling { exit_indices: self.0[queue_index].clone(), ..shuffling.clone() }
-    }
-
     pub fn list_exit_queues(&self) -> Vec<Vec<ValidatorIndex>> {
         self.0.iter().map(|queue| queue.iter().collect()).collect()
     }

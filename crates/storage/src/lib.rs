@@ -1,19 +1,15 @@
 //! Durable chain data, history files and signing records.
 
-mod block_list;
 mod chain;
 mod disk;
 mod error;
 mod history;
 mod keys;
-mod paged;
-mod scratch;
 mod snapshots;
 
-pub use block_list::{BlockList, BlockListEntry};
 pub use chain::{
-    CHAIN_FORMAT_VERSION, ChainStore, InitializeError, SUMMARY_FORMAT_VERSION, SummaryReader,
-    SummaryWriter,
+    BlockKey, CHAIN_BLOCK_COLUMNS, CHAIN_FORMAT_VERSION, ChainStore, ChainSummary, Column,
+    InitializeError, SUMMARY_FORMAT_VERSION, Table,
 };
 #[cfg(feature = "testing")]
 pub use disk::MemoryDisk;
@@ -26,7 +22,6 @@ pub use history::*;
 pub use keys::{
     CheckpointLimit, KeyStore, KeysError, LastCurrent, ValidatorKey, VoteBounds, json_file,
 };
-pub use scratch::{ScratchFile, ScratchRecord};
 pub use snapshots::*;
 
 /// The subdirectory of a data directory that holds the [`ChainStore`].

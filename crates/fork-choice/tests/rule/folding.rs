@@ -1,8 +1,9 @@
 //! Folding changes no head and no digest, and neither does a restart from a summary.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 
-use cassowary_fork_choice::{Block, ForkChoice, ForkChoiceError, Parameters};
+use cassowary_fork_choice::{Block, ForkChoice, Parameters};
 use cassowary_types::{Checkpoint, PayloadStatus, Root, Slot};
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -10,7 +11,7 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 use crate::generator::generate_stalled_messages;
 use crate::harness::{Message, Network, make_genesis_anchor, make_root};
 use crate::properties::{get_seed_count, scramble_messages};
-use crate::spilling::start_spilling;
+use crate::spilling::{Controls, start_spilling};
 
 fn deliver_message(message: &Message, fork_choice: &mut ForkChoice, slots: &HashMap<Root, Slot>) {
     message.deliver_to(fork_choice);
@@ -20,19 +21,12 @@ fn deliver_message(message: &Message, fork_choice: &mut ForkChoice, slots: &Hash
 /// Returns `fork_choice` as a node restores it, whose disk holds the blocks and payloads of `messages`.
 fn restart_from_summary(
     fork_choice: &mut ForkChoice,
-    network: &Network,
+    (network, controls): (&Network, &Arc<Controls>),
     messages: &[Message],
     slots: &HashMap<Root, Slot>,
 ) -> ForkChoice {
-    let mut records = std::collections::VecDeque::new();
-    let write = |record: &[u8]| {
-        records.push_back(record.to_vec());
-        Ok::<_, ForkChoiceError>(())
-    };
-    fork_choice.write_summary(write).unwrap();
-    let mut restored = start_spilling(network, &Default::default(), 1);
-    let roots =
-        restored.read_summary(|| records.pop_front().ok_or(ForkChoiceError::SpillUnreadable));
+    let mut restored = start_spilling(network, controls, 1);
+    let roots = restored.read_summary(&fork_choice.write_summary().unwrap());
     let find_block = |root| {
         messages.iter().find(|it| matches!(it, Message::Block(block, _) if block.root == root))
     };
@@ -66,7 +60,8 @@ fn compare_with_unfolded(seed: u64, has_restarts: bool) -> (usize, usize) {
     }
     let (mut slots, mut counts) = (HashMap::from([(network.anchor.checkpoint.root, 0)]), (0, 0));
     let mut expected = network.start_fork_choice();
-    let mut folding = start_spilling(&network, &Default::default(), seed as usize % 3);
+    let controls = Arc::default();
+    let mut folding = start_spilling(&network, &controls, seed as usize % 3);
     for (index, message) in messages.iter().enumerate() {
         if let Message::Block(block, _) = message
             && slots.insert(block.root, block.slot).is_some()
@@ -87,7 +82,12 @@ fn compare_with_unfolded(seed: u64, has_restarts: bool) -> (usize, usize) {
             folding.fold_old_blocks(rng.random_range(0..16));
         }
         if has_restarts && folding.get_finalized().epoch == 0 && rng.random_bool(0.1) {
-            folding = restart_from_summary(&mut folding, &network, &messages[..=index], &slots);
+            folding = restart_from_summary(
+                &mut folding,
+                (&network, &controls),
+                &messages[..=index],
+                &slots,
+            );
         }
         let duty_slot = expected.get_view_slot() + [0, 0, 1, 2, 9][index % 5];
         let describe = |fork_choice: &mut ForkChoice| {
@@ -138,4 +138,36 @@ fn only_viable_leaf_stays_when_a_descendant_loses_its_unrealized_justification()
     fork_choice.fold_old_blocks(0);
     assert!(fork_choice.get_statistics().folded_block_count > 30);
     assert_eq!(network.get_head(&mut fork_choice, 0).root, make_root(9));
+}
+
+#[test]
+fn blocks_in_memory_stay_few_despite_orphans_and_justification() {
+    let anchor = make_genesis_anchor(make_root(0));
+    let parameters = Parameters { slots_per_epoch: 4, ptc_size: 4 };
+    let network = Network { parameters, anchor, balances: HashMap::new() };
+    let mut fork_choice = start_spilling(&network, &Default::default(), 1);
+    for slot in 1..=20_000 {
+        let epoch = (slot - 1) / 12 * 3;
+        let justified = Checkpoint { epoch, root: make_root(4 * epoch) };
+        for root in [slot, slot << 32].map(make_root) {
+            let block = Block {
+                root,
+                parent_root: make_root(slot - 1),
+                slot,
+                parent_payload: PayloadStatus::Empty,
+                justified,
+                finalized: anchor.checkpoint,
+                unrealized_justified: justified,
+            };
+            fork_choice.add_block(block, &[]).unwrap();
+            fork_choice.add_payload(root);
+        }
+        if slot % 100 == 0 {
+            fork_choice.fold_old_blocks(0);
+            let statistics = fork_choice.get_statistics();
+            assert_eq!(statistics.live_block_count as u64, 2 * slot + 1);
+            let resident_count = statistics.live_block_count - statistics.folded_block_count;
+            assert!(resident_count < 150, "{resident_count} blocks at slot {slot}");
+        }
+    }
 }

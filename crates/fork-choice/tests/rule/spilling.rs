@@ -1,9 +1,12 @@
 //! Spilling changes no result, however little stays in memory.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex};
 
-use cassowary_fork_choice::{ForkChoice, ForkChoiceError, SpillOptions, SpillStore, SpilledBytes};
+use cassowary_fork_choice::{
+    FoldInterval, ForkChoice, ForkChoiceError, SpillOptions, SpillStore, SpilledBytes,
+};
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
@@ -16,6 +19,7 @@ pub struct Controls {
     is_full: AtomicBool,
     is_unreadable: AtomicBool,
     read_count: AtomicUsize,
+    folds: Mutex<BTreeMap<FoldInterval, Vec<u8>>>,
 }
 
 struct MemoryStore(Arc<Controls>);
@@ -25,6 +29,18 @@ impl SpillStore for MemoryStore {
     fn write(&self, bytes: &[u8]) -> Option<Box<dyn SpilledBytes>> {
         let is_full = self.0.is_full.load(Ordering::Relaxed);
         (!is_full).then(|| Box::new(MemoryBytes(self.0.clone(), bytes.into())) as _)
+    }
+
+    fn write_fold(&self, interval: FoldInterval, bytes: Vec<u8>) {
+        self.0.folds.lock().unwrap().insert(interval, bytes);
+    }
+
+    fn read_fold(&self, interval: FoldInterval) -> Vec<u8> {
+        self.0.folds.lock().unwrap().get(&interval).cloned().unwrap_or_default()
+    }
+
+    fn remove_folds(&self) {
+        self.0.folds.lock().unwrap().clear();
     }
 }
 
@@ -43,7 +59,8 @@ pub fn start_spilling(
     let options = SpillOptions {
         store: Arc::new(MemoryStore(controls.clone())),
         resident_epoch_count: resident_count,
-        interval_epochs: 6,
+        interval_epochs: 3,
+        interval_fanout: 2,
     };
     ForkChoice::with_spill(network.parameters, network.anchor, Some(options)).unwrap()
 }

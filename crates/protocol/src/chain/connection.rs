@@ -4,7 +4,7 @@
 use cassowary_fork_choice::Vote;
 use cassowary_types::{PayloadStatus, Root, SignedBeaconBlock, get_epoch};
 
-use super::held_block::{BlockEntry, HeldBlock};
+use super::held_block::HeldBlock;
 use super::limits::{LONG_CHAIN_BLOCK_COUNT, UNFOLDED_SLOTS};
 use super::voting::convert_vote;
 use super::{Chain, LookupError};
@@ -17,7 +17,7 @@ pub fn convert_included_votes<'a>(
     let attestations = block.message.body.attestations.iter();
     attestations
         .filter_map(|vote| {
-            Some(convert_vote(vote, held_block.get_shuffling(get_epoch(vote.data.slot))?))
+            Some(convert_vote(vote, &held_block.get_shuffling(get_epoch(vote.data.slot))?))
         })
         .collect()
 }
@@ -27,8 +27,7 @@ impl Chain {
     pub fn is_connected(&self, root: Root) -> bool {
         self.fork_choice.is_block_live(root)
             || self.tree.get(root).is_some_and(|block| {
-                block.slot < self.fork_choice.get_horizon_slot()
-                    && block.entry.has_flag(BlockEntry::IS_CONNECTED)
+                block.slot < self.fork_choice.get_horizon_slot() && self.tree.is_connected(&block)
             })
     }
 
@@ -51,10 +50,7 @@ impl Chain {
         while let Some(parent_root) = parent_roots.pop() {
             self.count_payload(parent_root);
             for root in self.store.get_unfinalized_children(parent_root) {
-                if self
-                    .tree
-                    .get(root)
-                    .is_some_and(|it| !it.entry.has_flag(BlockEntry::IS_CONNECTED))
+                if self.tree.get(root).is_some_and(|it| !self.tree.is_connected(&it))
                     && self.connect_child(root, &self.store.read_required_record(root)?.block)?
                 {
                     parent_roots.push(root);
@@ -78,11 +74,13 @@ impl Chain {
         {
             return Ok(false);
         }
-        let (index, votes) = (held_block.index, convert_included_votes(&held_block, block));
+        let votes = convert_included_votes(&held_block, block);
         self.fork_choice.add_block(self.tree.to_fork_choice_block(&held_block), &votes)?;
         self.unfold_named_blocks();
         let is_live = self.fork_choice.is_block_live(root);
-        self.tree.set_flag(index, BlockEntry::IS_CONNECTED, is_live);
+        if is_live {
+            self.tree.mark_connected(root);
+        }
         self.fold_if_due();
         Ok(is_live)
     }

@@ -62,6 +62,14 @@ impl Chain {
         Ok(())
     }
 
+    /// Lists the payloads that a read has found damaged as missing.
+    pub(super) fn refresh_withdrawn_payloads(&self) {
+        self.store
+            .take_withdrawn_payloads()
+            .into_iter()
+            .for_each(|it| self.tree.refresh_payload(it));
+    }
+
     /// Moves the stored finality toward `checkpoint`, which fork choice has finalized. Returns the
     /// anchor that has become reportable.
     pub(super) fn advance_finality(
@@ -96,7 +104,7 @@ impl Chain {
     }
 
     fn begin_finality(&mut self, checkpoint: Checkpoint) -> Result<(), StorageError> {
-        // Damage to the anchor must be found before a record finalizes it.
+        // A state that cannot be rebuilt must be found before a record finalizes it.
         let anchor = self.load_anchor(checkpoint)?;
         if self.store.find_base_slot(checkpoint.root).is_none() {
             // Every earlier state file was withdrawn as damaged.
@@ -111,12 +119,11 @@ impl Chain {
         self.store.commit_finality();
 
         self.states.cache.pin(Pin::Finalized, checkpoint.root, anchor.state.clone());
-        let finalized_slot = anchor.block.message.slot;
-        self.tree.retain(|held| held.slot >= finalized_slot && self.store.has_block(held.root));
+        self.tree.remove_ancestors(checkpoint.root);
         self.states.cache.retain(|root| self.tree.get(root).is_some());
         self.fork_choice.take_pruned_blocks();
         // A pruned block may have been the one with the highest finalized checkpoint.
-        let held_checkpoints = self.tree.iter_from(0).map(|held| held.context.finalized);
+        let held_checkpoints = self.tree.iter_from(0).map(|held| held.get_context().finalized);
         self.highest_finalized = held_checkpoints.fold(checkpoint, Checkpoint::max);
         Ok(anchor)
     }

@@ -7,7 +7,7 @@ use cassowary_types::{
     Checkpoint, Epoch, Head, PayloadStatus, Root, Slot, get_epoch, get_start_slot,
 };
 
-use super::limits::STORED_STATE_INTERVAL;
+use super::limits::{STORED_STATE_INTERVAL, SUMMARY_INTERVAL_BLOCKS};
 use super::state_cache::Pin;
 use super::states::Origin;
 use super::voting::load_weights;
@@ -24,6 +24,8 @@ impl Chain {
     /// Call it once per batch of messages. Returns the events since the last call.
     pub fn update_head(&mut self) -> Result<Vec<ChainEvent>, StorageError> {
         self.apply_job_results()?;
+        // `precompute` begins the summaries of the live chain; sync outruns it.
+        self.begin_summary_if_due(SUMMARY_INTERVAL_BLOCKS)?;
         if self.is_restart_due() {
             self.restart_fork_choice(self.highest_finalized)?;
         }
@@ -68,7 +70,7 @@ impl Chain {
         if (head.root != previous_head.root || has_finality_advanced)
             && (snapshot.finalized.checkpoint == finalized
                 || self.tree.iter_ancestors(head.root).nth(1).is_some_and(|parent| {
-                    parent.context.finalized.epoch <= snapshot.finalized.checkpoint.epoch
+                    parent.get_context().finalized.epoch <= snapshot.finalized.checkpoint.epoch
                 }))
         {
             self.refresh_light_client_data(&mut snapshot, &mut events)?;
@@ -113,18 +115,15 @@ impl Chain {
         {
             self.store.begin_state(head.root, self.snapshot.head_state.clone())?;
         }
-        for root in self.store.take_withdrawn_payloads() {
-            self.tree.refresh_payload(root);
-        }
-        self.write_summary_if_due()?;
+        self.refresh_withdrawn_payloads();
+        self.begin_summary_if_due(0)?;
         metrics::gauge!("cassowary_chain_held_blocks").set(self.tree.get_block_count() as f64);
-        metrics::gauge!("cassowary_chain_scratch_bytes")
-            .set(self.tree.scratch.get_used_bytes() as f64);
+        self.store.begin_reclaim();
         self.store.begin_rotation();
         if self.sync_mode == SyncMode::Inline {
             self.store.finish_jobs()?;
         }
-        self.store.reclaim_space()
+        Ok(())
     }
 
     /// Returns whether a held block finalizes a checkpoint that extends this node's finality and

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use cassowary_state::{BeaconState, Shuffling, StateError};
-use cassowary_storage::{BlockListEntry, StorageError};
+use cassowary_storage::{BlockKey, StorageError};
 use cassowary_types::{
     BeaconBlockHeader, Checkpoint, Epoch, ExecutionPayloadBid, PayloadStatus, Root, Slot, get_epoch,
 };
@@ -28,39 +28,23 @@ pub struct BlockDetails {
     pub bid: ExecutionPayloadBid,
 }
 
-/// A block as its `BlockTree` stores it.
-#[derive(Clone, Copy, Debug, Default, bytemuck::Pod, bytemuck::Zeroable)]
-#[repr(C)]
+/// A value of `Column::HeldBlock`.
+#[derive(Clone, Copy, Debug, ssz_derive::Encode, ssz_derive::Decode)]
 pub struct BlockEntry {
-    pub root: [u8; 32],
-    pub slot: Slot,
     pub proposer_index: u32,
-    pub context_index: u32,
-    /// The oldest block is its own parent.
-    pub parent_index: u32,
+    /// The block or an ancestor in its epoch.
+    pub context_key: BlockKey,
+    /// The block at depth 0 is its own parent.
+    pub parent_key: BlockKey,
     /// The ancestor at `depth` without its lowest set bit, which makes ancestor lookups
-    /// polylogarithmic.
-    pub skip_index: u32,
-    /// Ancestors since the oldest block.
+    /// polylogarithmic. If that one is finalized, it can be any ancestor that is no longer held.
+    pub skip_key: BlockKey,
+    /// The ancestors that the tree has held.
     pub depth: u32,
-    pub flags: u32,
-}
-
-impl BlockListEntry for BlockEntry {
-    fn get_key(&self) -> (Slot, Root) {
-        (self.slot, self.root.into())
-    }
-}
-
-impl BlockEntry {
-    pub const HAS_FULL_PARENT: u32 = 1;
-    pub const HAS_FULL_CHILD: u32 = 2;
-    /// Fork choice has counted the block since its last restart.
-    pub const IS_CONNECTED: u32 = 4;
-
-    pub fn has_flag(&self, flag: u32) -> bool {
-        self.flags & flag != 0
-    }
+    pub has_full_parent: bool,
+    pub has_full_child: bool,
+    /// See `BlockTree::is_connected`.
+    pub connection_number: u32,
 }
 
 #[derive(Clone, Copy)]
@@ -69,8 +53,6 @@ pub struct HeldBlock<'a> {
     pub slot: Slot,
     pub proposer_index: u64,
     pub parent_status: PayloadStatus,
-    pub context: &'a BranchContext,
-    pub index: u32,
     pub entry: BlockEntry,
     pub tree: &'a BlockTree,
 }
@@ -89,7 +71,7 @@ impl BranchContext {
             state.get_finalized_checkpoint(),
         );
         let sibling = parent.filter(|parent| get_epoch(parent.slot) == epoch);
-        let shufflings = match sibling.map(|parent| parent.context) {
+        let shufflings = match sibling.map(|parent| parent.get_context()) {
             Some(own)
                 if (own.justified, own.unrealized_justified, own.finalized) == checkpoints =>
             {
@@ -105,8 +87,22 @@ impl BranchContext {
 }
 
 impl<'a> HeldBlock<'a> {
-    pub fn get_shuffling(&self, epoch: Epoch) -> Option<&'a Shuffling> {
-        self.context.shufflings.iter().find(|shuffling| shuffling.get_epoch() == epoch)
+    pub fn new((slot, root): BlockKey, entry: BlockEntry, tree: &'a BlockTree) -> Self {
+        let parent_status =
+            if entry.has_full_parent { PayloadStatus::Full } else { PayloadStatus::Empty };
+        Self { root, slot, proposer_index: entry.proposer_index.into(), parent_status, entry, tree }
+    }
+
+    pub fn get_key(&self) -> BlockKey {
+        (self.slot, self.root)
+    }
+
+    pub fn get_context(&self) -> Arc<BranchContext> {
+        self.tree.contexts.get(self.entry.context_key).expect("a held block has a context")
+    }
+
+    pub fn get_shuffling(&self, epoch: Epoch) -> Option<Shuffling> {
+        self.get_context().shufflings.iter().find(|it| it.get_epoch() == epoch).cloned()
     }
 
     /// A failure also fails every later head update, so a caller may treat it as an unknown block.

@@ -175,7 +175,10 @@ impl Chain {
             state
         };
         let state = Arc::new(state);
-        self.store.add_block(block, &state)?;
+        match self.sync_mode {
+            SyncMode::Inline => self.store.add_block(block, &state)?,
+            SyncMode::Background { .. } => self.store.begin_block(block, &state)?,
+        }
         // `precompute` stores the states of the live chain; sync outruns it.
         let is_syncing = slot + SLOTS_PER_EPOCH < current_slot;
         if is_syncing && self.is_stored_state_due(parent_root, slot) {
@@ -199,8 +202,9 @@ impl Chain {
         let (slot, parent_root) = (block.message.slot, block.message.parent_root);
         let parent = self.tree.get(parent_root).ok_or(LookupError::UnknownBlock(parent_root))?;
         let finalized = state.get_finalized_checkpoint();
-        let finalized_header = match finalized == parent.context.finalized {
-            true => parent.context.finalized_header.clone(),
+        let parent_context = parent.get_context();
+        let finalized_header = match finalized == parent_context.finalized {
+            true => parent_context.finalized_header.clone(),
             false => self.find_header(finalized.root).map(Arc::new),
         };
         // The parent is the checkpoint block of each epoch that starts in `parent slot..slot`.
@@ -225,10 +229,9 @@ impl Chain {
 
     /// Returns whether a child of `parent_root` at `slot` starts an interval that has room for a state.
     fn is_stored_state_due(&self, parent_root: Root, slot: Slot) -> bool {
-        let is_in_interval =
-            |other_slot: &Slot| other_slot / STORED_STATE_INTERVAL == slot / STORED_STATE_INTERVAL;
-        self.tree.get(parent_root).is_some_and(|parent| !is_in_interval(&parent.slot))
-            && self.store.get_state_slots().into_iter().filter(is_in_interval).count()
+        let start_slot = slot - slot % STORED_STATE_INTERVAL;
+        self.tree.get(parent_root).is_some_and(|parent| parent.slot < start_slot)
+            && self.store.iter_states(start_slot..start_slot + STORED_STATE_INTERVAL).count()
                 < MAX_STORED_STATES_PER_INTERVAL
     }
 

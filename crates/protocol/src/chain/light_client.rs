@@ -165,8 +165,9 @@ impl Chain {
         signature_slot: Slot,
     ) -> Result<Option<FinalityProof>, StorageError> {
         let Some(attested) = self.tree.get(attested_root) else { return Ok(None) };
-        let finalized_root = attested.context.finalized.root;
-        let (finalized_header, missing_finalized_root) = match &attested.context.finalized_header {
+        let context = attested.get_context();
+        let finalized_root = context.finalized.root;
+        let (finalized_header, missing_finalized_root) = match &context.finalized_header {
             // Altair represents the genesis block by an empty header.
             _ if finalized_root == self.config.genesis_block_root => Default::default(),
             Some(header) => (**header, None),
@@ -174,7 +175,7 @@ impl Chain {
         };
         let field_roots = self.store.read_required_record(attested_root)?.field_roots;
         let mut finality_branch = compute_field_branch(&field_roots, FINALIZED_CHECKPOINT_FIELD);
-        finality_branch.insert(0, pack_u64(attested.context.finalized.epoch));
+        finality_branch.insert(0, pack_u64(context.finalized.epoch));
         let update = LightClientFinalityUpdate {
             attested_header: LightClientHeader { beacon: attested.read_details()?.header },
             finalized_header: LightClientHeader { beacon: finalized_header },

@@ -17,10 +17,14 @@ pub const MAX_CACHED_SHUFFLINGS: usize = 64;
 pub const MAX_CACHED_PTCS: usize = 96;
 /// The newest held blocks keep their header and bid in memory, and the others are read from the store.
 pub const MAX_RESIDENT_HEADERS: usize = 512;
-/// Epochs whose shufflings each keep their own version of the exit queue, of about 6 KB.
-pub const MAX_UNSHARED_EXIT_QUEUES: usize = 512;
-/// From this many blocks on, fork choice folds the old ones and the chain writes summaries. It repeats
-/// both after half as many more. A chain that finalizes has far fewer.
+/// Branch contexts outside the store's table. Each keeps its own version of the exit queue, of about 6 KB.
+pub const MAX_UNSAVED_CONTEXTS: usize = 512;
+/// Batches of saved contexts whose exit queues, of up to 4 bytes a validator, are in memory.
+pub const MAX_CACHED_EXIT_QUEUE_BATCHES: usize = 4;
+/// Blocks between two summaries, which a start has to restore. During sync they are twice as many.
+pub const SUMMARY_INTERVAL_BLOCKS: usize = 256;
+/// From this many blocks on, the chain writes summaries and fork choice folds the old blocks, which it
+/// repeats after half as many more. A chain that finalizes has far fewer.
 pub const LONG_CHAIN_BLOCK_COUNT: usize = 2048;
 /// The newest slots, which fork choice never folds.
 pub const UNFOLDED_SLOTS: Slot = 512;

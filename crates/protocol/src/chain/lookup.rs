@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use cassowary_state::{BeaconState, Committee, Shuffling};
+use cassowary_storage::Column;
 use cassowary_types::{
     BeaconBlockHeader, Checkpoint, Epoch, ExecutionPayloadBid, PayloadStatus, Root, Slot,
     ValidatorIndex, get_epoch, get_start_slot,
 };
 
-use super::held_block::{BlockDetails, BlockEntry};
+use super::held_block::{BlockDetails, HeldBlock};
 use super::limits::SHUFFLED_VALIDATORS_PER_SLOT;
 use super::states::Origin;
 use super::{Chain, LookupError};
@@ -43,6 +44,10 @@ pub enum FinalityRelation {
     Ahead,
     /// It is more than a period older, so the finalized state cannot tell.
     Unknown,
+}
+
+fn describe_missing_payload(HeldBlock { root, slot, entry, .. }: HeldBlock) -> MissingPayload {
+    MissingPayload { root, slot, is_needed: entry.has_full_child }
 }
 
 impl Chain {
@@ -88,7 +93,7 @@ impl Chain {
     /// and budget, only on the first call for an epoch two or more after the block's.
     pub fn get_shuffling(&mut self, root: Root, epoch: Epoch) -> Result<Shuffling, LookupError> {
         let block = self.tree.get(root).ok_or(LookupError::UnknownBlock(root))?;
-        let known_shuffling = block.get_shuffling(epoch).cloned();
+        let known_shuffling = block.get_shuffling(epoch);
         if let Some(shuffling) = known_shuffling.or_else(|| self.shufflings.get(&(root, epoch))) {
             return Ok(shuffling);
         }
@@ -127,7 +132,7 @@ impl Chain {
     pub(super) fn is_head_shuffling(&self, shuffling: &Shuffling) -> bool {
         let (head_root, epoch) = (self.get_head().root, shuffling.get_epoch());
         let block = self.tree.get_ancestor(head_root, get_start_slot(epoch + 1));
-        let own = block.and_then(|block| block.get_shuffling(epoch).cloned());
+        let own = block.and_then(|block| block.get_shuffling(epoch));
         let own = own.or_else(|| self.shufflings.get(&(head_root, epoch)));
         own.is_some_and(|own| own.get_id() == shuffling.get_id())
     }
@@ -160,19 +165,24 @@ impl Chain {
 
     /// Returns up to `max_count` held blocks without a held child, unconnected ones too, newest first.
     pub fn get_leaves(&self, max_count: usize) -> Vec<(Slot, Root)> {
-        self.tree.leaves.iter().rev().take(max_count).copied().collect()
+        self.tree
+            .iter_column(Column::Leaf, 0)
+            .rev()
+            .take(max_count)
+            .map(|it| it.get_key())
+            .collect()
     }
 
     /// Yields the held blocks without a stored payload, oldest first. Genesis has no payload.
     pub fn iter_missing_payloads(&self) -> impl DoubleEndedIterator<Item = MissingPayload> + '_ {
-        self.tree.iter_missing_payloads().map(|entry| self.describe_missing_payload(entry))
+        self.tree.iter_column(Column::MissingPayload, 0).map(describe_missing_payload)
     }
 
     /// Yields those of `iter_missing_payloads` that a child builds on, and that have not arrived.
     pub fn iter_needed_payloads(&self) -> impl Iterator<Item = MissingPayload> + '_ {
-        let entries = self.tree.iter_missing_payloads().filter(|(_, is_needed)| *is_needed);
-        entries
-            .map(|entry| self.describe_missing_payload(entry))
+        self.tree
+            .iter_column(Column::NeededPayload, 0)
+            .map(describe_missing_payload)
             .filter(|it| !self.is_payload_unsynced(it.root))
     }
 
@@ -181,16 +191,7 @@ impl Chain {
         let block = self.tree.get(root).filter(|block| {
             block.slot > 0 && !self.has_payload(root) && !self.is_payload_unsynced(root)
         })?;
-        Some(MissingPayload {
-            root,
-            slot: block.slot,
-            is_needed: block.entry.has_flag(BlockEntry::HAS_FULL_CHILD),
-        })
-    }
-
-    fn describe_missing_payload(&self, (index, is_needed): (u32, bool)) -> MissingPayload {
-        let block = self.tree.get_at(index);
-        MissingPayload { root: block.root, slot: block.slot, is_needed }
+        Some(describe_missing_payload(block))
     }
 
     /// Returns whether the chain of the held block `leaf_root` builds on `payload`.

@@ -4,6 +4,7 @@
 //! payload that its chain builds on is stored. Fork choice counts only connected blocks.
 
 mod connection;
+mod contexts;
 mod durability;
 mod endorsement;
 mod event;
@@ -18,6 +19,7 @@ mod payload_import;
 mod recent_map;
 mod restore;
 mod snapshot;
+mod spill;
 mod state_cache;
 mod states;
 mod summary;

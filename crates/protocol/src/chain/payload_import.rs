@@ -131,7 +131,7 @@ impl Chain {
 
     fn store_payloads(&mut self, payloads: &[VerifiedPayload]) -> Result<(), StorageError> {
         for VerifiedPayload { block_root, bid, encoding } in payloads {
-            let number = self.store.begin_payload(bid.slot, *block_root, encoding)?;
+            let number = self.store.begin_payload(bid.slot, *block_root, encoding.clone())?;
             self.unsynced_payloads.insert(*block_root, (number, *bid));
             count_payload(&ImportOutcome::Imported);
         }

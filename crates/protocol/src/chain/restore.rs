@@ -4,17 +4,18 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use cassowary_state::{Anchor, derive_stalled_blocks};
-use cassowary_storage::{ChainStore, StorageError};
-use cassowary_types::{Head, NetworkConfig, PayloadStatus, Root, Slot};
+use cassowary_storage::{BlockKey, ChainStore, ChainSummary, StorageError};
+use cassowary_types::{Decode, Head, NetworkConfig, PayloadStatus, Root, Slot};
 
 use super::limits::{MAX_CACHED_PTCS, MAX_CACHED_SHUFFLINGS, MAX_STALLED_RUN_BLOCKS};
 use super::recent_map::RecentMap;
 use super::state_cache::Pin;
 use super::states::{Origin, States};
+use super::summary::SummaryRecord;
 use super::surplus::SurplusAllowance;
 use super::tree::BlockTree;
 use super::voting::start_fork_choice;
-use super::{Chain, ChainSnapshot, LookupError, OpenError, read_header};
+use super::{Chain, ChainSnapshot, LookupError, OpenError};
 
 impl Chain {
     /// Restores the finalized anchor and every unfinalized branch from an initialized `store`.
@@ -34,24 +35,20 @@ impl Chain {
     ) -> Result<(Self, usize), OpenError> {
         let anchor = store.load_anchor()?.ok_or(OpenError::Uninitialized)?;
         'attempts: loop {
-            let mut chain = Self::start_at(config.clone(), store.clone(), anchor.clone())
-                .map_err(StorageError::from)?;
-            let roots = match store.take_summary().map(|reader| chain.read_summary(reader)) {
-                Some(Ok(later_roots)) => later_roots,
-                Some(Err(error)) => {
+            let summary = store.take_summary();
+            let later_blocks = summary.as_ref().map(|summary| summary.later_blocks.clone());
+            let mut chain = match Self::start_at(config.clone(), &store, anchor.clone(), summary) {
+                Err(error) if later_blocks.is_some() => {
                     tracing::warn!(%error, "restoring the unfinalized chain without its summary");
                     continue 'attempts;
                 }
-                None => {
-                    chain
-                        .connect_descendants(anchor.checkpoint.root)
-                        .map_err(StorageError::from)?;
-                    store.get_unfinalized_roots()
-                }
+                result => result.map_err(StorageError::from)?,
             };
-            let run_ends = find_run_ends(&store, &roots, anchor.checkpoint.root);
+            let all_blocks = later_blocks.is_none().then(|| store.iter_unfinalized(0..Slot::MAX));
+            let keys = later_blocks.iter().flatten().copied().filter(|it| store.has_block(it.1));
+            let run_ends = chain.find_run_ends(later_blocks.as_deref());
             let mut replayed_count = 0;
-            for root in roots {
+            for (_, root) in keys.chain(all_blocks.into_iter().flatten()) {
                 match chain.restore_block(root, run_ends.get(&root).copied()) {
                     // The failure may have left the block half inserted, so `chain` is discarded.
                     Err(StorageError::Damaged(cause)) => {
@@ -69,17 +66,18 @@ impl Chain {
         }
     }
 
+    /// Returns the chain of `summary`, or else the one that holds only `anchor`.
     fn start_at(
         config: NetworkConfig,
-        store: ChainStore,
+        store: &ChainStore,
         anchor: Anchor,
+        summary: Option<ChainSummary>,
     ) -> Result<Self, LookupError> {
         let (checkpoint, state) = (anchor.checkpoint, anchor.state.clone());
-        let mut tree = BlockTree::new(store.clone(), store.create_scratch_file()?);
-        tree.insert(
-            &state,
-            read_header(&store, state.get_finalized_checkpoint().root).map(Arc::new),
-        )?;
+        let record =
+            summary.as_ref().map(|it| SummaryRecord::from_ssz_bytes(&it.bytes)).transpose();
+        let record = record.map_err(|it| StorageError::Damaged(format!("the summary: {it:?}")))?;
+        let tree = BlockTree::open(store.clone(), &state, record.as_ref().map(|it| it.tree))?;
         let mut states = States::new(config.clone(), store.clone(), state.get_validator_count());
         states.cache.pin(Pin::Finalized, checkpoint.root, state.clone());
         states.head_root = checkpoint.root;
@@ -97,10 +95,10 @@ impl Chain {
             period_updates: Vec::new(),
             store: store.clone(),
         };
-        Ok(Self {
-            fork_choice: start_fork_choice(&mut tree, checkpoint)?,
+        let mut chain = Self {
+            fork_choice: start_fork_choice(&tree, checkpoint)?,
             config,
-            store,
+            store: store.clone(),
             sync_mode: Default::default(),
             unsynced_payloads: Default::default(),
             tree,
@@ -119,7 +117,30 @@ impl Chain {
             snapshot_revision: None,
             min_update_epoch: checkpoint.epoch,
             duty_head: None,
-        })
+        };
+        match record.zip(summary) {
+            Some((record, summary)) => chain.read_summary(record, &summary.later_payloads)?,
+            None => chain.connect_descendants(checkpoint.root)?,
+        }
+        Ok(chain)
+    }
+
+    /// Maps the first block of each run to its last, for `blocks` or else for all. A run follows the
+    /// anchor or a block with a stored state, and ends with the next such block. The newest blocks are
+    /// in no run, because only a replay caches their states and PTCs.
+    fn find_run_ends(&self, blocks: Option<&[BlockKey]>) -> BTreeMap<Root, Root> {
+        let (store, anchor_root) = (&self.store, self.get_finalized().root);
+        let newest_slot = store.iter_unfinalized(0..Slot::MAX).next_back().map_or(0, |key| key.0);
+        let is_first = |root| {
+            let parent = store.get_slot_and_parent(root);
+            parent.is_some_and(|(_, parent_root)| {
+                parent_root == anchor_root || store.has_state(parent_root)
+            })
+        };
+        (store.iter_states(0..(newest_slot + 1).saturating_sub(MAX_CACHED_PTCS as Slot)))
+            .filter(|key| blocks.is_none_or(|blocks| blocks.binary_search(key).is_ok()))
+            .filter_map(|(_, root)| Some((*list_run(store, root, is_first)?.first()?, root)))
+            .collect()
     }
 
     /// `run_end` is the last block of the run that starts with `root`, if there is one. Returns whether
@@ -199,24 +220,4 @@ fn list_run(
         }
     }
     None
-}
-
-/// Maps the first block of each run of `roots` to its last. A run follows `anchor_root` or a block
-/// with a stored state, and ends with the next such block. The newest blocks are in no run, because
-/// only a replay caches their states and PTCs.
-fn find_run_ends(store: &ChainStore, roots: &[Root], anchor_root: Root) -> BTreeMap<Root, Root> {
-    let get_slot = |root: &Root| store.get_slot_and_parent(*root).map_or(0, |(slot, _)| slot);
-    let newest_slot = roots.iter().map(get_slot).max().unwrap_or(0);
-    let is_first = |root| {
-        let parent = store.get_slot_and_parent(root);
-        parent.is_some_and(|(_, parent_root)| {
-            parent_root == anchor_root || store.has_state(parent_root)
-        })
-    };
-    (roots.iter())
-        .filter(|root| {
-            store.has_state(**root) && get_slot(root) + MAX_CACHED_PTCS as Slot <= newest_slot
-        })
-        .filter_map(|root| Some((*list_run(store, *root, is_first)?.first()?, *root)))
-        .collect()
 }

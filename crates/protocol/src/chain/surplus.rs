@@ -44,7 +44,7 @@ impl Chain {
         let parent = self.tree.get(header.parent_root);
         let shuffling = parent.and_then(|parent| parent.get_shuffling(get_epoch(header.slot)));
         let is_on_schedule = header.parent_root == self.get_head().root
-            || shuffling.is_some_and(|shuffling| self.is_head_shuffling(shuffling));
+            || shuffling.is_some_and(|shuffling| self.is_head_shuffling(&shuffling));
         !is_on_schedule || self.iter_proposals(header).count() >= MAX_BLOCKS_PER_PROPOSER_SLOT
     }
 }

@@ -1,43 +1,70 @@
-//! The held blocks: the finalized one and its valid descendants, connected or not.
+//! The held blocks: the finalized one and its valid descendants, connected or not. They are in the
+//! store's table, which bounds their memory.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use cassowary_fork_choice as fork_choice;
-use cassowary_state::{BeaconState, ShufflingTable, StalledBlock};
-use cassowary_storage::{BlockList, ChainStore, ScratchFile, StorageError};
-use cassowary_types::{BeaconBlockHeader, ExecutionPayloadBid, PayloadStatus, Root, Slot};
+use cassowary_state::{BeaconState, StalledBlock};
+use cassowary_storage::{BlockKey, CHAIN_BLOCK_COLUMNS, ChainStore, Column, StorageError};
+use cassowary_types::{
+    BeaconBlockHeader, ExecutionPayloadBid, PayloadStatus, Root, Slot, get_epoch, get_start_slot,
+};
 
-use super::LookupError;
+use super::contexts::Contexts;
 use super::held_block::{BlockDetails, BlockEntry, BranchContext, HeldBlock};
-use super::limits::{MAX_RESIDENT_HEADERS, MAX_UNSHARED_EXIT_QUEUES};
+use super::limits::MAX_RESIDENT_HEADERS;
+use super::spill::TableSpill;
+use super::{LookupError, read_header};
+
+/// What a tree has outside the table.
+#[derive(Clone, Copy, Default, ssz_derive::Encode, ssz_derive::Decode)]
+pub struct TreeCounters {
+    block_count: usize,
+    oldest_depth: u32,
+    /// The `BlockEntry::connection_number` of the blocks that fork choice counts.
+    connection_number: u32,
+}
 
 pub struct BlockTree {
-    /// Parents precede their children, and the oldest block is the first.
-    entries: BlockList<BlockEntry>,
-    pub contexts: Vec<BranchContext>,
-    /// By index. The others are read from `store`.
-    recent_details: BTreeMap<u32, BlockDetails>,
-    pub leaves: BTreeSet<(Slot, Root)>,
-    /// By slot and index: whether a child builds on the payload.
-    missing_payloads: BTreeMap<(u32, u32), bool>,
-    pub scratch: ScratchFile,
+    counters: TreeCounters,
+    pub contexts: Contexts,
+    /// The others are read from `store`.
+    recent_details: BTreeMap<BlockKey, BlockDetails>,
+    pub spill: Arc<TableSpill>,
     store: ChainStore,
     read_failure: OnceLock<String>,
 }
 
 impl BlockTree {
-    pub fn new(store: ChainStore, scratch: ScratchFile) -> Self {
-        Self {
-            entries: BlockList::new(scratch.clone()),
-            contexts: Vec::new(),
+    /// Returns the tree that a summary saved with `counters`, or else one with only the latest block of
+    /// `anchor_state`.
+    pub fn open(
+        store: ChainStore,
+        anchor_state: &BeaconState,
+        counters: Option<TreeCounters>,
+    ) -> Result<Self, LookupError> {
+        let mut tree = Self {
+            counters: counters.unwrap_or_default(),
+            contexts: Contexts::new(store.clone(), anchor_state.get_registry().clone()),
             recent_details: BTreeMap::new(),
-            leaves: BTreeSet::new(),
-            missing_payloads: BTreeMap::new(),
-            scratch,
+            spill: Arc::new(TableSpill::new(store.clone())),
             store,
             read_failure: OnceLock::new(),
+        };
+        if counters.is_none() {
+            CHAIN_BLOCK_COLUMNS.into_iter().for_each(|it| tree.store.get_table().clear_column(it));
+            let header = read_header(&tree.store, anchor_state.get_finalized_checkpoint().root);
+            tree.insert(anchor_state, header.map(Arc::new))?;
+            tree.reset_connections(anchor_state.get_latest_block_root());
         }
+        Ok(tree)
+    }
+
+    /// Returns what `open` needs beside the table.
+    pub fn save_to_table(&mut self) -> TreeCounters {
+        self.contexts.save_batch();
+        self.counters
     }
 
     /// Adds the latest block of the post-state `state`: the anchor, or a child of a held block.
@@ -60,8 +87,10 @@ impl BlockTree {
         let StalledBlock { root, header, shufflings } = block;
         let parent =
             self.get(header.parent_root).ok_or(LookupError::UnknownBlock(header.parent_root))?;
-        let context =
-            shufflings.map(|shufflings| BranchContext { shufflings, ..parent.context.clone() });
+        let context = shufflings.map(|shufflings| BranchContext {
+            shufflings,
+            ..Arc::unwrap_or_clone(parent.get_context())
+        });
         self.hold_block(root, BlockDetails { header, bid }, context)
     }
 
@@ -76,116 +105,97 @@ impl BlockTree {
         let parent_bid = parent.map(|parent| parent.read_details()).transpose()?.map(|it| it.bid);
         let has_full_parent = parent_bid
             .is_some_and(|bid| details.bid.get_parent_status(&bid) == PayloadStatus::Full);
-        let shared_index = parent.filter(|_| context.is_none()).map(|it| it.entry.context_index);
+        let (key, table) = ((details.header.slot, root), self.store.get_table());
+        let shared_key = parent.filter(|_| context.is_none()).map(|it| it.entry.context_key);
         let entry = BlockEntry {
-            root: root.0,
-            slot: details.header.slot,
             proposer_index: details.header.proposer_index as u32,
-            context_index: shared_index.unwrap_or(self.contexts.len() as u32),
-            parent_index: parent.map_or(0, |parent| parent.index),
-            flags: if has_full_parent { BlockEntry::HAS_FULL_PARENT } else { 0 },
-            ..BlockEntry::default()
+            context_key: shared_key.unwrap_or(key),
+            parent_key: parent.map_or(key, |parent| parent.get_key()),
+            skip_key: parent.map_or(key, |parent| self.find_skip_key(parent)),
+            depth: parent.map_or(0, |parent| parent.entry.depth + 1),
+            has_full_parent,
+            has_full_child: false,
+            connection_number: 0,
         };
-        context.into_iter().for_each(|context| self.push_context(context));
-        let index = self.push_entry(entry);
-        self.recent_details.insert(index, details);
+        table.insert(Column::HeldBlock, key, &entry);
+        if let Some(parent) = parent.filter(|_| has_full_parent) {
+            let entry = BlockEntry { has_full_child: true, ..parent.entry };
+            table.insert(Column::HeldBlock, parent.get_key(), &entry);
+            self.refresh_payload(parent.root);
+        }
+        self.refresh_payload(root);
+        context.into_iter().for_each(|context| self.contexts.insert(key, context));
+        self.counters.block_count += 1;
+        self.recent_details.insert(key, details);
         if self.recent_details.len() > MAX_RESIDENT_HEADERS {
             self.recent_details.pop_first();
         }
         Ok(())
     }
 
-    fn push_context(&mut self, context: BranchContext) {
-        self.contexts.push(context);
-        if self.contexts.len().is_multiple_of(MAX_UNSHARED_EXIT_QUEUES) {
-            let mut table = ShufflingTable::default();
-            for context in self.contexts.iter_mut().rev() {
-                context.shufflings =
-                    context.shufflings.iter().map(|it| table.share_exit_queue(it)).collect();
-            }
+    /// Returns the `BlockEntry::skip_key` of a child of `parent`.
+    fn find_skip_key(&self, parent: HeldBlock) -> BlockKey {
+        let (mut key, depth) = (parent.get_key(), (parent.entry.depth + 1) & parent.entry.depth);
+        while let Some(block) = self.get_at(key).filter(|block| block.entry.depth > depth) {
+            key = block.entry.skip_key;
         }
+        key
     }
 
-    /// Links `entry` to the block at its `parent_index`, and returns its index.
-    pub fn push_entry(&mut self, mut entry: BlockEntry) -> u32 {
-        let (index, key) = (self.get_block_count() as u32, (entry.slot, Root::new(entry.root)));
-        (entry.skip_index, entry.depth) = (entry.parent_index, 0);
-        entry.flags &= !BlockEntry::HAS_FULL_CHILD;
-        if index > 0 {
-            let parent = self.entries.get(entry.parent_index);
-            let mut skip_entry = parent;
-            entry.depth = parent.depth + 1;
-            while skip_entry.depth > entry.depth & parent.depth {
-                entry.skip_index = skip_entry.skip_index;
-                skip_entry = self.entries.get(entry.skip_index);
-            }
-            self.leaves.remove(&(parent.slot, parent.root.into()));
-            if entry.has_flag(BlockEntry::HAS_FULL_PARENT) {
-                self.set_flag(entry.parent_index, BlockEntry::HAS_FULL_CHILD, true);
-                self.missing_payloads
-                    .entry((parent.slot as u32, entry.parent_index))
-                    .and_modify(|it| *it = true);
-            }
-        }
-        self.leaves.insert(key);
-        if entry.slot > 0 && !self.store.has_payload(key.1) {
-            self.missing_payloads.insert((entry.slot as u32, index), false);
-        }
-        self.entries.push(entry)
+    /// Returns whether fork choice has counted `block` since its last restart.
+    pub fn is_connected(&self, block: &HeldBlock) -> bool {
+        block.entry.connection_number == self.counters.connection_number
     }
 
-    pub fn set_flag(&mut self, index: u32, flag: u32, value: bool) {
-        self.entries.update_entry(index, |it| {
-            it.flags = if value { it.flags | flag } else { it.flags & !flag }
-        });
+    pub fn mark_connected(&self, root: Root) {
+        let Some(block) = self.get(root) else { return };
+        let entry =
+            BlockEntry { connection_number: self.counters.connection_number, ..block.entry };
+        self.store.get_table().insert(Column::HeldBlock, block.get_key(), &entry);
     }
 
-    /// Call it when the store has gained or lost the payload of `root`.
-    pub fn refresh_payload(&mut self, root: Root) {
-        let Some(HeldBlock { slot, index, entry, .. }) = self.get(root) else { return };
-        match self.store.has_payload(root) {
-            true => self.missing_payloads.remove(&(slot as u32, index)),
-            false => self
-                .missing_payloads
-                .insert((slot as u32, index), entry.has_flag(BlockEntry::HAS_FULL_CHILD)),
-        };
+    /// Makes `anchor_root` the only connected block.
+    pub fn reset_connections(&mut self, anchor_root: Root) {
+        self.counters.connection_number += 1;
+        self.mark_connected(anchor_root);
     }
 
-    /// Yields the index of each block without a stored payload, oldest first, and whether a child
-    /// builds on it.
-    pub fn iter_missing_payloads(&self) -> impl DoubleEndedIterator<Item = (u32, bool)> {
-        self.missing_payloads.iter().map(|(key, is_needed)| (key.1, *is_needed))
+    /// Call it when the store has gained or lost the payload of `root`. Genesis has none.
+    pub fn refresh_payload(&self, root: Root) {
+        let Some(block) = self.get(root).filter(|block| block.slot > 0) else { return };
+        let (table, key) = (self.store.get_table(), block.get_key());
+        let is_missing = !self.store.has_payload(root);
+        table.set_member(Column::MissingPayload, key, is_missing);
+        table.set_member(Column::NeededPayload, key, is_missing && block.entry.has_full_child);
     }
 
-    pub fn reserve_blocks(&mut self, block_count: usize) {
-        self.entries.reserve_entries(block_count);
+    /// Yields the held blocks in `column` from `start_slot` on, parents before their children.
+    pub fn iter_column(
+        &self,
+        column: Column,
+        start_slot: Slot,
+    ) -> impl DoubleEndedIterator<Item = HeldBlock<'_>> {
+        self.store
+            .get_table()
+            .iter_keys(column, start_slot..Slot::MAX)
+            .filter_map(|it| self.get_at(it))
     }
 
     pub fn get_block_count(&self) -> usize {
-        self.entries.count_entries()
+        self.counters.block_count
     }
 
     pub fn get(&self, root: Root) -> Option<HeldBlock<'_>> {
-        self.entries.find_index(root).map(|index| self.get_at(index))
+        let (key, entry) = self.store.find_value(Column::HeldBlock, root)?;
+        Some(HeldBlock::new(key, entry, self))
     }
 
-    pub fn get_at(&self, index: u32) -> HeldBlock<'_> {
-        let entry = self.entries.get(index);
-        let has_full_parent = entry.has_flag(BlockEntry::HAS_FULL_PARENT);
-        HeldBlock {
-            root: entry.root.into(),
-            slot: entry.slot,
-            proposer_index: entry.proposer_index.into(),
-            parent_status: if has_full_parent { PayloadStatus::Full } else { PayloadStatus::Empty },
-            context: &self.contexts[entry.context_index as usize],
-            index,
-            entry,
-            tree: self,
-        }
+    fn get_at(&self, key: BlockKey) -> Option<HeldBlock<'_>> {
+        Some(HeldBlock::new(key, self.store.get_table().get(Column::HeldBlock, key)?, self))
     }
 
     pub fn read_details(&self, block: &HeldBlock) -> Result<BlockDetails, StorageError> {
-        if let Some(details) = self.recent_details.get(&block.index) {
+        if let Some(details) = self.recent_details.get(&block.get_key()) {
             return Ok(*details);
         }
         let record = self.store.read_required_record(block.root);
@@ -198,32 +208,31 @@ impl BlockTree {
 
     /// Fails if any read has failed. Whatever was computed since then may lack a block.
     pub fn check_reads(&self) -> Result<(), StorageError> {
-        self.read_failure
-            .get()
-            .map_or(self.scratch.check_reads(), |cause| Err(StorageError::Damaged(cause.clone())))
+        self.read_failure.get().map_or(Ok(()), |cause| Err(StorageError::Damaged(cause.clone())))
     }
 
     /// Returns `None` for the oldest block.
     pub fn get_parent(&self, block: &HeldBlock) -> Option<HeldBlock<'_>> {
-        (block.entry.depth > 0).then(|| self.get_at(block.entry.parent_index))
+        self.get_at(block.entry.parent_key).filter(|_| block.entry.depth > 0)
     }
 
     /// Returns what fork choice needs of `block`, which is not the oldest one.
     pub fn to_fork_choice_block(&self, block: &HeldBlock) -> fork_choice::Block {
+        let context = block.get_context();
         fork_choice::Block {
             root: block.root,
-            parent_root: self.get_at(block.entry.parent_index).root,
+            parent_root: block.entry.parent_key.1,
             slot: block.slot,
             parent_payload: block.parent_status,
-            justified: block.context.justified,
-            finalized: block.context.finalized,
-            unrealized_justified: block.context.unrealized_justified,
+            justified: context.justified,
+            finalized: context.finalized,
+            unrealized_justified: context.unrealized_justified,
         }
     }
 
     /// Yields the held blocks from `start_slot` on, parents before their children.
     pub fn iter_from(&self, start_slot: Slot) -> impl DoubleEndedIterator<Item = HeldBlock<'_>> {
-        self.entries.get_slot_range(start_slot..Slot::MAX).iter().map(|&index| self.get_at(index))
+        self.iter_column(Column::HeldBlock, start_slot)
     }
 
     /// Yields the block `root` and its held ancestors, newest first.
@@ -254,8 +263,9 @@ impl BlockTree {
     /// Returns up to `max_count` blocks after `after_slot` on the chain of `leaf_root`, oldest first.
     pub fn get_branch(&self, leaf_root: Root, after_slot: Slot, max_count: usize) -> Vec<Root> {
         let get_depth = |block: &HeldBlock| block.entry.depth as usize;
-        let first_depth =
-            self.get_ancestor(leaf_root, after_slot).map_or(0, |block| get_depth(&block) + 1);
+        let first_depth = self
+            .get_ancestor(leaf_root, after_slot)
+            .map_or(self.counters.oldest_depth as usize, |block| get_depth(&block) + 1);
         let end_depth = first_depth.saturating_add(max_count);
         let last_block = self.find_ancestor(leaf_root, |block| get_depth(block) < end_depth);
         let mut roots: Vec<Root> =
@@ -267,28 +277,16 @@ impl BlockTree {
         roots
     }
 
-    /// Keeps the blocks that `is_kept` accepts, which must be one block and its descendants.
-    pub fn retain(&mut self, is_kept: impl FnMut(&HeldBlock) -> bool) {
-        let empty_tree = Self {
-            read_failure: self.read_failure.clone(),
-            ..Self::new(self.store.clone(), self.scratch.clone())
-        };
-        let old = std::mem::replace(self, empty_tree);
-        let mut new_indices = vec![0; old.get_block_count()];
-        let mut new_context_indices = vec![None; old.contexts.len()];
-        for block in
-            (0..old.get_block_count() as u32).map(|index| old.get_at(index)).filter(is_kept)
-        {
-            let context_index = *new_context_indices[block.entry.context_index as usize]
-                .get_or_insert_with(|| {
-                    self.contexts.push(block.context.clone());
-                    self.contexts.len() as u32 - 1
-                });
-            let parent_index = new_indices[block.entry.parent_index as usize];
-            let index = self.push_entry(BlockEntry { parent_index, context_index, ..block.entry });
-            self.recent_details.extend(old.recent_details.get(&block.index).map(|it| (index, *it)));
-            new_indices[block.index as usize] = index;
+    /// Removes the ancestors of the held block `root`, after the store has removed the orphans.
+    pub fn remove_ancestors(&mut self, root: Root) {
+        let Some(HeldBlock { slot, entry, .. }) = self.get(root) else { return };
+        for column in [Column::HeldBlock, Column::MissingPayload, Column::NeededPayload] {
+            self.store.get_table().remove_before(column, slot);
         }
+        self.contexts.remove_before(get_start_slot(get_epoch(slot)));
+        self.recent_details = self.recent_details.split_off(&(slot, Root::ZERO));
+        self.counters.oldest_depth = entry.depth;
+        self.counters.block_count = self.iter_from(slot).count();
     }
 
     /// Returns the newest of `root` and its ancestors that `is_match` accepts. `is_match` must
@@ -300,9 +298,8 @@ impl BlockTree {
     ) -> Option<HeldBlock<'_>> {
         let mut block = self.get(root)?;
         while !is_match(&block) {
-            let (parent, skip_block) =
-                (self.get_parent(&block)?, self.get_at(block.entry.skip_index));
-            block = if is_match(&skip_block) { parent } else { skip_block };
+            let skip_block = self.get_at(block.entry.skip_key).filter(|it| it.slot < block.slot);
+            block = skip_block.filter(|it| !is_match(it)).or_else(|| self.get_parent(&block))?;
         }
         Some(block)
     }

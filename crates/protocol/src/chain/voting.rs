@@ -3,16 +3,14 @@
 use std::sync::Arc;
 
 use cassowary_fork_choice::{
-    self as fork_choice, AnchorBlock, BlockWeights, ForkChoice, SpillOptions, SpillStore,
-    SpilledBytes, Vote,
+    self as fork_choice, AnchorBlock, BlockWeights, ForkChoice, SpillOptions, Vote,
 };
 use cassowary_state::Shuffling;
-use cassowary_storage::{ScratchFile, ScratchRecord, StorageError};
+use cassowary_storage::StorageError;
 use cassowary_types::{
     Attestation, Checkpoint, Gwei, Head, PayloadAttestation, Root, Slot, ValidatorIndex, get_epoch,
 };
 
-use super::held_block::BlockEntry;
 use super::limits::MAX_UNCONNECTED_VOTES;
 use super::states::{Origin, States};
 use super::tree::BlockTree;
@@ -43,21 +41,6 @@ impl fork_choice::Committee for SlotCommittee {
     }
 }
 
-/// Adapts the scratch file and its records to the spill traits of fork choice.
-struct Scratch<T>(T);
-
-impl SpillStore for Scratch<ScratchFile> {
-    fn write(&self, bytes: &[u8]) -> Option<Box<dyn SpilledBytes>> {
-        Some(Box::new(Scratch(self.0.write(bytes)?)))
-    }
-}
-
-impl SpilledBytes for Scratch<ScratchRecord> {
-    fn read(&self) -> Option<Vec<u8>> {
-        self.0.read().ok()
-    }
-}
-
 pub fn convert_vote<'a>(attestation: &'a Attestation, shuffling: &Shuffling) -> Vote<'a> {
     let committee = SlotCommittee { shuffling: shuffling.clone(), slot: attestation.data.slot };
     Vote::from_attestation(attestation, Arc::new(committee))
@@ -65,21 +48,18 @@ pub fn convert_vote<'a>(attestation: &'a Attestation, shuffling: &Shuffling) -> 
 
 /// Returns a fork choice that holds only the held block of `checkpoint`.
 pub fn start_fork_choice(
-    tree: &mut BlockTree,
+    tree: &BlockTree,
     checkpoint: Checkpoint,
 ) -> Result<ForkChoice, LookupError> {
     let block = tree.get(checkpoint.root).ok_or(LookupError::UnknownBlock(checkpoint.root))?;
+    let context = block.get_context();
     let anchor = AnchorBlock {
         checkpoint,
         slot: block.slot,
-        justified: block.context.justified,
-        unrealized_justified: block.context.unrealized_justified,
+        justified: context.justified,
+        unrealized_justified: context.unrealized_justified,
     };
-    let anchor_index = block.index;
-    for index in anchor_index..tree.get_block_count() as u32 {
-        tree.set_flag(index, BlockEntry::IS_CONNECTED, index == anchor_index);
-    }
-    let spill_options = SpillOptions::new(Arc::new(Scratch(tree.scratch.clone())));
+    let spill_options = SpillOptions::new(tree.spill.clone());
     Ok(ForkChoice::with_spill(Default::default(), anchor, Some(spill_options))?)
 }
 
@@ -146,7 +126,8 @@ impl Chain {
     ) -> Result<(), LookupError> {
         metrics::counter!("cassowary_chain_fork_choice_restarts_total").increment(1);
         self.has_lost_votes |= self.is_connected(checkpoint.root);
-        self.fork_choice = start_fork_choice(&mut self.tree, checkpoint)?;
+        self.fork_choice = start_fork_choice(&self.tree, checkpoint)?;
+        self.tree.reset_connections(checkpoint.root);
         (self.snapshot_revision, self.duty_head) = (None, None);
         self.connect_descendants(checkpoint.root)?;
         for vote in std::mem::take(&mut self.unconnected_votes) {
@@ -173,6 +154,7 @@ impl Chain {
             && self.fork_choice.add_vote(&convert_vote(attestation, &shuffling))?
         {
             self.unfold_named_blocks();
+            self.fold_if_due();
             self.keep_if_unconnected(root, || {
                 GossipVote::Committee(attestation.clone().into(), shuffling)
             });

@@ -1,6 +1,7 @@
 //! Finality and stored states. The finalized state is a stored base state plus the finalized blocks
 //! after it, so finalizing writes one small record.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use cassowary_state::{Anchor, BeaconState, apply_block};
@@ -9,7 +10,7 @@ use cassowary_types::{Checkpoint, Root, Slot, get_start_slot};
 use super::index::Finality;
 use super::preamble::PREAMBLE_BYTES;
 use super::record_file::{RecordDirectory, RecordKey, RecordKind};
-use super::summary::parse_summary_number;
+use super::table::Column;
 use super::{ChainStore, describe_damage};
 use crate::StorageError;
 
@@ -25,7 +26,7 @@ pub enum InitializeError {
     Storage(#[from] StorageError),
 }
 
-fn get_state_file_name(root: Root) -> String {
+pub fn get_state_file_name(root: Root) -> String {
     format!("{STATE_PREFIX}{root}")
 }
 
@@ -79,16 +80,14 @@ impl ChainStore {
 
     /// Rebuilds the finalized anchor, or returns `None` before `initialize`.
     pub fn load_anchor(&self) -> Result<Option<Anchor>, StorageError> {
-        let (checkpoint, base_root, replayed_roots) = {
-            let index = self.0.index.read();
-            let Some(&Finality { checkpoint, base_root, .. }) = index.finality.as_ref() else {
-                return Ok(None);
-            };
-            let ancestors = index.iter_ancestors(checkpoint.root).map(|(_, root)| root);
-            (checkpoint, base_root, ancestors.take_while(|root| *root != base_root).collect())
+        let Some(Finality { checkpoint, base_root, .. }) = self.0.index.read().finality else {
+            return Ok(None);
         };
+        let ancestors = self.0.blocks.iter_ancestors(checkpoint.root).map(|(_, root)| root);
         let mut state = self.read_state(base_root)?;
-        for root in Vec::into_iter(replayed_roots).rev() {
+        for root in
+            Vec::from_iter(ancestors.take_while(|root| *root != base_root)).into_iter().rev()
+        {
             self.replay_block(&mut state, root)?;
         }
         let block = self.read_required_record(checkpoint.root)?.block;
@@ -108,24 +107,31 @@ impl ChainStore {
         self.finish_jobs()?;
         if !self.has_state(root) {
             write_state_file(&self.0.directory, root, state)?;
-            self.0.index.write().states.insert(root, state.get_slot());
+            self.index_state(root);
         }
         Ok(())
     }
 
+    /// Lists the durable state file of `root`, unless finality has passed the block: `reclaim_space`
+    /// may then have removed it.
+    pub(super) fn index_state(&self, root: Root) {
+        if let Some(key) = self.find_held_key(root) {
+            self.get_table().set_member(Column::State, key, true);
+        }
+    }
+
     pub fn has_state(&self, root: Root) -> bool {
-        self.0.index.read().states.contains_key(&root)
+        self.0.blocks.find_key(Column::State, root).is_some()
     }
 
     /// Returns the slot of the newest stored state of `root` or an ancestor. `finalize` needs one.
     pub fn find_base_slot(&self, root: Root) -> Option<Slot> {
-        let index = self.0.index.read();
-        index.states.get(&index.find_base_root(root)?).copied()
+        self.find_base_key(root).map(|(slot, _)| slot)
     }
 
-    /// Returns the slots of the stored states, in no particular order.
-    pub fn get_state_slots(&self) -> Vec<Slot> {
-        self.0.index.read().states.values().copied().collect()
+    /// Yields the slot and root of each block in `slots` whose post-state is stored.
+    pub fn iter_states(&self, slots: Range<Slot>) -> impl Iterator<Item = (Slot, Root)> {
+        self.get_table().iter_keys(Column::State, slots)
     }
 
     /// Reads the stored post-state of the block `root`. A damaged state is withdrawn.
@@ -141,25 +147,8 @@ impl ChainStore {
                 .map_err(|error| describe_damage(&name, error))
         });
         if let Err(StorageError::Damaged(_)) = result {
-            self.0.index.write().states.remove(&root);
+            self.withdraw_entry(Column::State, root);
         }
         result
-    }
-
-    /// Also removes outdated summaries. Needs no lock against `add_state`: it skips every block that `add_state` accepts.
-    pub(super) fn remove_unused_states(&self) -> Result<(), StorageError> {
-        for name in self.0.directory.disk.list_files()? {
-            let root = parse_state_root(&name);
-            let is_unused = |root| {
-                let index = self.0.index.read();
-                !index.states.contains_key(&root) && !index.is_held(root)
-            };
-            let is_outdated = |number| number < self.0.index.read().first_valid_summary;
-            if root.is_some_and(is_unused) || parse_summary_number(&name).is_some_and(is_outdated) {
-                self.0.directory.disk.remove_file(&name)?;
-            }
-        }
-        metrics::gauge!("cassowary_chain_store_states").set(self.get_state_slots().len() as f64);
-        Ok(())
     }
 }

@@ -1,207 +1,200 @@
-//! The stored blocks by root, slot, parent and descendant.
+//! The stored blocks by root, slot, parent and descendant. Only the store's writer adds and removes
+//! blocks, and any thread reads.
 
-use std::collections::BTreeMap;
-use std::ops::Range;
+use std::collections::{BTreeMap, BTreeSet};
 
-use bytemuck::{Pod, Zeroable};
 use cassowary_types::{Root, Slot};
+use parking_lot::Mutex;
 
 use super::log::Location;
-use crate::{BlockList, BlockListEntry, ScratchFile};
+use super::table::{BlockKey, Column, Table};
 
 /// The ancestor search crosses each aligned range of this many slots in one step.
 pub const SKIP_INTERVAL_SLOTS: Slot = 256;
+/// The blocks whose descent one `remove_orphans` remembers.
+const MAX_CHECKED_BLOCK_COUNT: usize = 4096;
 
-/// `BlockTable::retain` changes it.
-pub type BlockId = u32;
-const NO_BLOCK: BlockId = BlockId::MAX;
+/// The store's columns whose keys are those of stored blocks.
+const STORE_COLUMNS: [Column; 5] =
+    [Column::Block, Column::Children, Column::Leaf, Column::Payload, Column::State];
+/// The chain's columns from which the store removes the blocks that it drops as orphans.
+pub const CHAIN_BLOCK_COLUMNS: [Column; 4] =
+    [Column::HeldBlock, Column::MissingPayload, Column::NeededPayload, Column::Context];
 
-fn follow_link(id: BlockId) -> Option<BlockId> {
-    (id != NO_BLOCK).then_some(id)
-}
-
-/// A segment is far smaller than 4 GiB, and no record has the offset 0.
-#[derive(Clone, Copy, Debug, Default, Pod, Zeroable)]
-#[repr(C)]
-struct PackedLocation {
-    segment_index: u32,
-    offset: u32,
-}
-
-#[derive(Clone, Copy, Debug, Pod, Zeroable)]
-#[repr(C)]
-struct Entry {
-    root: [u8; 32],
-    slot: Slot,
-    parent: BlockId,
+#[derive(Clone, Copy, ssz_derive::Encode, ssz_derive::Decode)]
+pub struct Entry {
+    /// `None` if the parent has never been stored.
+    parent_slot: Option<Slot>,
+    pub parent_root: Root,
     /// An ancestor, at the oldest the last one before the block's range of `SKIP_INTERVAL_SLOTS`.
-    skip: BlockId,
-    first_child: BlockId,
-    next_sibling: BlockId,
-    block: PackedLocation,
-    payload: PackedLocation,
+    skip: Option<BlockKey>,
+    pub location: Location,
+    /// No record of the block or of a descendant is in an earlier segment.
+    pub first_segment: u64,
 }
 
-impl BlockListEntry for Entry {
-    fn get_key(&self) -> (Slot, Root) {
-        (self.slot, self.root.into())
+impl Entry {
+    fn get_parent_key(&self) -> Option<BlockKey> {
+        Some((self.parent_slot?, self.parent_root))
     }
 }
 
 #[derive(Debug)]
 pub struct BlockTable {
-    entries: BlockList<Entry>,
-    scratch: ScratchFile,
-    /// The parent root of each block whose parent is not stored.
-    absent_parents: BTreeMap<BlockId, Root>,
-    /// Keeps the segments that entries refer to.
-    segments: Vec<Location>,
+    pub table: Table,
+    /// By the root of their absent parent, the blocks that were inserted without one since the last
+    /// `remove_orphans`: an anchor, and those after a damaged record.
+    detached_blocks: Mutex<BTreeMap<Root, Vec<BlockKey>>>,
 }
 
 impl BlockTable {
-    pub fn new(scratch: ScratchFile) -> Self {
-        let (absent_parents, segments) = Default::default();
-        Self { entries: BlockList::new(scratch.clone()), scratch, absent_parents, segments }
+    pub fn new(table: Table) -> Self {
+        Self { table, detached_blocks: Mutex::default() }
     }
 
-    pub fn reserve_blocks(&mut self, block_count: usize) {
-        self.entries.reserve_entries(block_count);
+    /// The block can have been removed since.
+    fn find_former_key(&self, root: Root) -> Option<BlockKey> {
+        Some((self.table.get(Column::Slot, (0, root))?, root))
     }
 
-    pub fn count_blocks(&self) -> usize {
-        self.entries.count_entries()
+    /// Returns the key of the block `root`, and its value in `column`.
+    pub fn find_value<T: ssz::Decode>(&self, column: Column, root: Root) -> Option<(BlockKey, T)> {
+        let key = self.find_former_key(root)?;
+        Some((key, self.table.get(column, key)?))
     }
 
-    pub fn find_id(&self, root: Root) -> Option<BlockId> {
-        self.require_intact(self.entries.find_index(root))
+    /// Returns the key of the block `root` if `column` has it.
+    pub fn find_key(&self, column: Column, root: Root) -> Option<BlockKey> {
+        self.find_former_key(root).filter(|key| self.table.has_key(column, *key))
     }
 
-    /// Returns the slot and the root.
-    pub fn get_key(&self, id: BlockId) -> (Slot, Root) {
-        self.get(id).get_key()
+    pub fn get_entry(&self, key: BlockKey) -> Option<(BlockKey, Entry)> {
+        Some((key, self.table.get(Column::Block, key)?))
     }
 
-    pub fn get_parent(&self, id: BlockId) -> Option<BlockId> {
-        follow_link(self.get(id).parent)
+    pub fn set_payload_location(&self, root: Root, location: Location) {
+        if let Some(key) = self.find_key(Column::Block, root) {
+            self.table.insert(Column::Payload, key, &location);
+        }
     }
 
-    pub fn get_parent_root(&self, id: BlockId) -> Root {
-        self.get_parent(id)
-            .map_or_else(|| self.absent_parents[&id], |parent| self.get_key(parent).1)
-    }
-
-    pub fn get_block_location(&self, id: BlockId) -> Location {
-        self.unpack_location(self.get(id).block)
-    }
-
-    pub fn get_payload_location(&self, id: BlockId) -> Option<Location> {
-        Some(self.get(id).payload).filter(|it| it.offset > 0).map(|it| self.unpack_location(it))
-    }
-
-    /// Returns false if the block `root` is not stored.
-    pub fn set_payload_location(&mut self, root: Root, location: Option<Location>) -> bool {
-        let Some(id) = self.find_id(root) else { return false };
-        let payload = location.map(|it| self.pack_location(it)).unwrap_or_default();
-        self.entries.update_entry(id, |entry| entry.payload = payload);
-        true
-    }
-
-    /// Returns the blocks of `slots`, sorted by slot and root, so parents precede their children.
-    pub fn get_slot_range(&self, slots: Range<Slot>) -> &[BlockId] {
-        self.require_intact(self.entries.get_slot_range(slots))
-    }
-
-    pub fn iter_children(&self, id: BlockId) -> impl Iterator<Item = BlockId> {
-        std::iter::successors(follow_link(self.get(id).first_child), |child| {
-            follow_link(self.get(*child).next_sibling)
-        })
+    /// Returns the children sorted by slot and root.
+    pub fn get_children(&self, key: BlockKey) -> Vec<BlockKey> {
+        self.table.get(Column::Children, key).unwrap_or_default()
     }
 
     /// Yields the block `root` and its ancestors, as far as they are stored.
-    pub fn iter_ancestors(&self, root: Root) -> impl Iterator<Item = BlockId> {
-        std::iter::successors(self.find_id(root), |id| self.get_parent(*id))
+    pub fn iter_ancestors(&self, root: Root) -> impl Iterator<Item = BlockKey> {
+        let get_parent = |(_, entry): &(_, Entry)| self.get_entry(entry.get_parent_key()?);
+        std::iter::successors(self.find_value(Column::Block, root), get_parent).map(|it| it.0)
     }
 
     /// Yields the blocks that a search from `root` for its ancestor at `slot` visits.
-    pub fn iter_search_path(&self, root: Root, slot: Slot) -> impl Iterator<Item = BlockId> {
-        std::iter::successors(self.find_id(root), move |id| {
-            let entry = Some(self.get(*id)).filter(|entry| entry.slot > slot)?;
-            let is_skippable = entry.slot / SKIP_INTERVAL_SLOTS > slot / SKIP_INTERVAL_SLOTS;
-            follow_link(if is_skippable { entry.skip } else { entry.parent })
-        })
+    pub fn iter_search_path(&self, root: Root, slot: Slot) -> impl Iterator<Item = BlockKey> {
+        let get_next = move |((block_slot, _), entry): &(BlockKey, Entry)| {
+            let is_skippable = block_slot / SKIP_INTERVAL_SLOTS > slot / SKIP_INTERVAL_SLOTS;
+            let parent_key = entry.get_parent_key().filter(|_| *block_slot > slot)?;
+            let skip_key = entry.skip.filter(|_| is_skippable);
+            skip_key.and_then(|key| self.get_entry(key)).or_else(|| self.get_entry(parent_key))
+        };
+        std::iter::successors(self.find_value(Column::Block, root), get_next).map(|it| it.0)
     }
 
-    pub fn insert_block(&mut self, root: Root, slot: Slot, parent_root: Root, location: Location) {
-        let (block, payload) = (self.pack_location(location), PackedLocation::default());
-        if let Some(id) = self.find_id(root) {
-            return self.entries.update_entry(id, |entry| entry.block = block);
+    pub fn insert_block(&self, root: Root, slot: Slot, parent_root: Root, location: Location) {
+        if let Some((key, entry)) = self.find_value::<Entry>(Column::Block, root) {
+            return self.table.insert(Column::Block, key, &Entry { location, ..entry });
         }
-        let [parent, skip, first_child, next_sibling] = [NO_BLOCK; 4];
-        let id = self.entries.push(Entry {
-            root: root.0,
-            slot,
-            parent,
-            skip,
-            first_child,
-            next_sibling,
-            block,
-            payload,
-        });
-        match self.find_id(parent_root) {
-            Some(parent) => self.link_child(parent, id),
-            None => _ = self.absent_parents.insert(id, parent_root),
-        }
+        let (key, first_segment) = ((slot, root), location.segment);
+        let entry = Entry { parent_slot: None, parent_root, skip: None, location, first_segment };
+        self.table.insert(Column::Slot, (0, root), &slot);
+        self.table.set_member(Column::Leaf, key, true);
+        self.link_to_parent(key, entry);
         // A block whose record was damaged is stored again after its children.
-        let children = Vec::from_iter(self.absent_parents.extract_if(.., |_, it| *it == root));
-        children.into_iter().for_each(|(child, _)| self.link_child(id, child));
-    }
-
-    /// Keeps the blocks for which `are_kept`, by `BlockId`, is true.
-    pub fn retain(&mut self, are_kept: &[bool]) {
-        let old = std::mem::replace(self, Self::new(self.scratch.clone()));
-        for &id in old.get_slot_range(0..Slot::MAX).iter().filter(|id| are_kept[**id as usize]) {
-            let (slot, root) = old.get_key(id);
-            self.insert_block(root, slot, old.get_parent_root(id), old.get_block_location(id));
-            self.set_payload_location(root, old.get_payload_location(id));
+        let child_keys = self.detached_blocks.lock().remove(&root).unwrap_or_default();
+        for (child_key, child) in child_keys.into_iter().filter_map(|it| self.get_entry(it)) {
+            self.link_to_parent(child_key, child);
+            let first_segment = child.first_segment;
+            let ancestors = self.iter_ancestors(root).filter_map(|it| self.get_entry(it));
+            for (key, entry) in ancestors.take_while(|it| it.1.first_segment > first_segment) {
+                self.table.insert(Column::Block, key, &Entry { first_segment, ..entry });
+            }
         }
     }
 
-    fn get(&self, id: BlockId) -> Entry {
-        self.require_intact(self.entries.get(id))
+    fn link_to_parent(&self, key: BlockKey, mut entry: Entry) {
+        let parent = self.find_value::<Entry>(Column::Block, entry.parent_root);
+        let Some((parent_key, parent)) = parent.filter(|(parent_key, _)| parent_key.0 < key.0)
+        else {
+            self.detached_blocks.lock().entry(entry.parent_root).or_default().push(key);
+            return self.table.insert(Column::Block, key, &entry);
+        };
+        let is_same_interval = parent_key.0 / SKIP_INTERVAL_SLOTS == key.0 / SKIP_INTERVAL_SLOTS;
+        entry.skip = parent.skip.filter(|_| is_same_interval).or(Some(parent_key));
+        entry.parent_slot = Some(parent_key.0);
+        self.table.insert(Column::Block, key, &entry);
+        let mut children = self.get_children(parent_key);
+        children.insert(children.partition_point(|it| *it < key), key);
+        self.set_children(parent_key, children);
     }
 
-    /// With a lost page, the store could deny a block or remove its segment. The next start rebuilds
-    /// the table.
-    fn require_intact<T>(&self, value: T) -> T {
-        self.scratch.check_reads().expect("the chain store's index is unreadable");
-        value
+    fn set_children(&self, key: BlockKey, children: Vec<BlockKey>) {
+        self.table.set_member(Column::Leaf, key, children.is_empty());
+        self.table.insert(Column::Children, key, &children);
     }
 
-    fn link_child(&mut self, parent_id: BlockId, id: BlockId) {
-        let parent = self.get(parent_id);
-        self.entries.update_entry(parent_id, |entry| entry.first_child = id);
-        self.entries.update_entry(id, |entry| {
-            let is_same_interval =
-                parent.slot / SKIP_INTERVAL_SLOTS == entry.slot / SKIP_INTERVAL_SLOTS;
-            entry.skip = follow_link(parent.skip).filter(|_| is_same_interval).unwrap_or(parent_id);
-            (entry.parent, entry.next_sibling) = (parent_id, parent.first_child);
-        });
+    pub fn has_detached_blocks(&self) -> bool {
+        !self.detached_blocks.lock().is_empty()
     }
 
-    fn pack_location(&mut self, location: Location) -> PackedLocation {
-        let offset = location.get_offset() as u32;
-        // Blocks and payloads each move from segment to segment, so few need a second item.
-        let mut recent_segments = self.segments.iter().enumerate().rev().take(4);
-        let known =
-            recent_segments.find(|(_, it)| it.get_segment_name() == location.get_segment_name());
-        let segment_index = known.map_or(self.segments.len(), |(index, _)| index);
-        if segment_index == self.segments.len() {
-            self.segments.push(location);
+    /// Keeps only the block `root`, its ancestors, and the blocks whose ancestor at `slot` it is. The
+    /// time depends on the leaves and the removed blocks, and hardly on the kept ones.
+    pub fn remove_orphans(&self, root: Root, slot: Slot) {
+        let mut checked_keys = BTreeSet::new();
+        for leaf_key in self.table.iter_keys(Column::Leaf, 0..Slot::MAX) {
+            let mut path = Vec::new();
+            let mut search_path =
+                self.iter_search_path(leaf_key.1, slot).inspect(|it| path.push(*it));
+            if search_path.any(|key| key.1 == root || checked_keys.contains(&key)) {
+                checked_keys.extend(path);
+                while checked_keys.len() > MAX_CHECKED_BLOCK_COUNT {
+                    checked_keys.pop_first();
+                }
+                continue;
+            }
+            let mut next_key = Some(leaf_key);
+            while let Some(key) = next_key.filter(|key| key.1 != root) {
+                next_key =
+                    self.remove_block(key).filter(|it| self.table.has_key(Column::Leaf, *it));
+            }
         }
-        PackedLocation { segment_index: segment_index as u32, offset }
+        self.detached_blocks.lock().clear();
     }
 
-    fn unpack_location(&self, location: PackedLocation) -> Location {
-        self.segments[location.segment_index as usize].with_offset(location.offset.into())
+    /// Removes the block `root` and its descendants.
+    pub fn remove_branch(&self, root: Root) {
+        let mut keys = Vec::from_iter(self.find_key(Column::Block, root));
+        while let Some(key) = keys.pop() {
+            keys.extend(self.get_children(key));
+            self.remove_block(key);
+        }
+    }
+
+    /// Returns the parent if it is stored.
+    fn remove_block(&self, key: BlockKey) -> Option<BlockKey> {
+        let (_, entry) = self.get_entry(key)?;
+        for column in STORE_COLUMNS.into_iter().chain(CHAIN_BLOCK_COLUMNS) {
+            self.table.remove(column, key);
+        }
+        let (parent_key, _) = self.get_entry(entry.get_parent_key()?)?;
+        let mut children = self.get_children(parent_key);
+        children.retain(|child_key| *child_key != key);
+        self.set_children(parent_key, children);
+        Some(parent_key)
+    }
+
+    pub fn remove_before(&self, first_slot: Slot) {
+        for column in STORE_COLUMNS.into_iter().chain([Column::Slot]) {
+            self.table.remove_before(column, first_slot);
+        }
     }
 }

@@ -1,173 +1,131 @@
-//! The in-memory index of the chain store, which `ChainStore::open` rebuilds from the files.
+//! Which stored blocks are finalized, and which files are in use.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::{Arc, Weak};
 
-use cassowary_types::{Checkpoint, Root, Slot, get_start_slot};
+use cassowary_types::{Checkpoint, Root, Slot, get_epoch, get_start_slot};
 
-use super::block_table::{BlockId, BlockTable};
+use super::ChainStore;
 use super::log::Location;
-use crate::ScratchFile;
+use super::summary::SummaryFiles;
+use super::table::{BlockKey, Column};
 
-/// A removal rebuilds the table, so archived blocks leave a larger one only an eighth at a time.
-const MAX_EAGERLY_PRUNED_BLOCK_COUNT: usize = 16_384;
-
-#[derive(Debug)]
+#[derive(Clone, Copy, Debug, ssz_derive::Encode, ssz_derive::Decode)]
 pub struct Finality {
     pub checkpoint: Checkpoint,
     /// The finalized block whose post-state is on disk. Replay from it yields the finalized state.
     pub base_root: Root,
-    /// Keeps the record's segment.
-    pub _location: Location,
+    pub location: Location,
 }
 
-#[derive(Debug)]
+/// Keeps the log segments from this number on.
+pub type SegmentPin = Arc<u64>;
+
+/// What the store keeps beside its table. Its lock is never held during a lookup in that.
+#[derive(Debug, Default)]
 pub struct Index {
-    pub blocks: BlockTable,
-    /// Consecutive blocks that end with the finalized one.
-    finalized_ids: Vec<BlockId>,
-    /// The blocks whose post-state has a file, with their slots.
-    pub states: BTreeMap<Root, Slot>,
     pub finality: Option<Finality>,
+    /// Every stored block before this slot is finalized, and no other.
+    pub first_unfinalized_slot: Slot,
     /// Blocks whose damaged payload was dropped since the writer last asked.
     pub withdrawn_payloads: BTreeSet<Root>,
-    /// The summary files before this number are outdated.
-    pub first_valid_summary: u64,
-    pub next_summary: u64,
+    /// Covers every stored record. A reader clones it before its lookup.
+    pub segment_pin: SegmentPin,
+    earlier_pins: Vec<Weak<u64>>,
+    /// Those of the newest summary, while the table has runs.
+    pub summary_files: Option<SummaryFiles>,
+    /// A summary with this number or a later one is being written.
+    pub next_summary_number: u64,
+    /// Whether a file may have become unused since the last `reclaim_space`.
+    pub is_reclaim_due: bool,
 }
 
 impl Index {
-    pub fn new(scratch: ScratchFile) -> Self {
-        Self {
-            blocks: BlockTable::new(scratch),
-            finalized_ids: Vec::new(),
-            states: BTreeMap::new(),
-            finality: None,
-            withdrawn_payloads: BTreeSet::new(),
-            first_valid_summary: 0,
-            next_summary: 0,
-        }
+    pub fn get_first_used_segment(&self) -> u64 {
+        let pins = self.earlier_pins.iter().filter_map(Weak::upgrade);
+        pins.fold(*self.segment_pin, |number, pin| number.min(*pin))
     }
+}
 
-    pub fn insert_block(&mut self, root: Root, slot: Slot, parent_root: Root, block: Location) {
-        self.blocks.insert_block(root, slot, parent_root, block);
-    }
-
-    pub fn get_block_location(&self, root: Root) -> Option<Location> {
-        Some(self.blocks.get_block_location(self.blocks.find_id(root)?))
-    }
-
-    pub fn get_payload_location(&self, root: Root) -> Option<Location> {
-        self.blocks.get_payload_location(self.blocks.find_id(root)?)
-    }
-
-    pub fn withdraw_payload(&mut self, root: Root) {
-        if self.blocks.set_payload_location(root, None) {
-            self.withdrawn_payloads.insert(root);
-            self.invalidate_summaries();
-        }
-    }
-
-    /// Call it when the index loses a block or a payload.
-    fn invalidate_summaries(&mut self) {
-        self.first_valid_summary = self.next_summary;
-    }
-
-    /// Yields the slots and roots of the finalized blocks in `slots`.
-    pub fn iter_finalized(
+impl ChainStore {
+    /// Yields the finalized blocks in `slots`.
+    pub(super) fn iter_finalized(
         &self,
         slots: Range<Slot>,
-    ) -> impl DoubleEndedIterator<Item = (Slot, Root)> {
-        let positions =
-            self.count_finalized(slots.start)..self.count_finalized(slots.end.max(slots.start));
-        self.finalized_ids[positions].iter().map(|id| self.blocks.get_key(*id))
+    ) -> impl DoubleEndedIterator<Item = BlockKey> {
+        let end_slot = slots.end.min(self.0.index.read().first_unfinalized_slot);
+        self.get_table().iter_keys(Column::Block, slots.start..end_slot)
     }
 
-    fn count_finalized(&self, end_slot: Slot) -> usize {
-        self.finalized_ids.partition_point(|id| self.blocks.get_key(*id).0 < end_slot)
+    /// Yields the unfinalized blocks in `slots`, parents before their children.
+    pub fn iter_unfinalized(
+        &self,
+        slots: Range<Slot>,
+    ) -> impl DoubleEndedIterator<Item = BlockKey> {
+        let start_slot = slots.start.max(self.0.index.read().first_unfinalized_slot);
+        self.get_table().iter_keys(Column::Block, start_slot..slots.end)
     }
 
-    /// Every stored block before this slot is finalized, and no other.
-    pub fn get_first_unfinalized_slot(&self) -> Slot {
-        self.finalized_ids.last().map_or(0, |id| self.blocks.get_key(*id).0 + 1)
-    }
-
-    /// Returns the unfinalized blocks of `slots`, parents before their children.
-    pub fn list_unfinalized_roots(&self, slots: Range<Slot>) -> Vec<Root> {
-        let ids = self
-            .blocks
-            .get_slot_range(slots.start.max(self.get_first_unfinalized_slot())..slots.end);
-        ids.iter().map(|id| self.blocks.get_key(*id).1).collect()
-    }
-
-    /// Returns whether `root` is the finalized block or a stored unfinalized one.
-    pub fn is_held(&self, root: Root) -> bool {
-        (self.iter_ancestors(root).next())
-            .is_some_and(|(slot, _)| slot + 1 >= self.get_first_unfinalized_slot())
-    }
-
-    /// Yields `root` and its ancestors with their slots, as far as they are stored.
-    pub fn iter_ancestors(&self, root: Root) -> impl Iterator<Item = (Slot, Root)> + '_ {
-        self.blocks.iter_ancestors(root).map(|id| self.blocks.get_key(id))
+    /// Returns the key of `root` if it is the finalized block or a stored unfinalized one.
+    pub(super) fn find_held_key(&self, root: Root) -> Option<BlockKey> {
+        let key = self.0.blocks.find_key(Column::Block, root)?;
+        (key.0.saturating_add(1) >= self.0.index.read().first_unfinalized_slot).then_some(key)
     }
 
     /// Returns the newest of `root` and its ancestors whose post-state has a file.
-    pub fn find_base_root(&self, root: Root) -> Option<Root> {
-        self.iter_ancestors(root).map(|(_, root)| root).find(|root| self.states.contains_key(root))
+    pub(super) fn find_base_key(&self, root: Root) -> Option<BlockKey> {
+        self.0.blocks.iter_ancestors(root).find(|key| self.get_table().has_key(Column::State, *key))
     }
 
     /// Finalizes the ancestors of the checkpoint and drops every block that conflicts with it.
-    pub fn apply_finality(&mut self, finality: Finality) {
-        self.finality = Some(finality);
-        self.remove_orphans(None);
-    }
-
-    /// Drops the unfinalized block `root` and its descendants.
-    pub fn remove_branch(&mut self, root: Root) {
-        self.remove_orphans(Some(root));
-    }
-
-    /// Keeps the ancestors of the finalized checkpoint, its descendants other than `removed_root` and
-    /// its own, and the states that held blocks need.
-    fn remove_orphans(&mut self, removed_root: Option<Root>) {
-        let Some(&Finality { checkpoint, base_root, .. }) = self.finality.as_ref() else { return };
-        self.invalidate_summaries();
-        let blocks = &mut self.blocks;
-        let mut are_kept = vec![false; blocks.count_blocks()];
-        blocks.find_id(checkpoint.root).inspect(|id| are_kept[*id as usize] = true);
-        for &id in
-            blocks.get_slot_range(get_start_slot(checkpoint.epoch).saturating_add(1)..Slot::MAX)
+    pub(super) fn apply_finality(&self, finality: Finality) {
+        let (blocks, Checkpoint { epoch, root }) = (&self.0.blocks, finality.checkpoint);
+        let is_new = self.get_finalized() != Some(finality.checkpoint);
+        if is_new || blocks.has_detached_blocks() {
+            blocks.remove_orphans(root, get_start_slot(epoch));
+        }
+        self.0.summary.lock().take_if(|_| is_new);
+        let [key, base_key] =
+            [root, finality.base_root].map(|it| blocks.find_key(Column::Block, it));
         {
-            are_kept[id as usize] = Some(blocks.get_key(id).1) != removed_root
-                && blocks.get_parent(id).is_some_and(|parent| are_kept[parent as usize]);
+            let mut index = self.0.index.write();
+            index.finality = Some(finality);
+            index.first_unfinalized_slot = key.map_or(0, |key| key.0.saturating_add(1));
         }
-        self.states.retain(|root, _| {
-            *root == base_root || blocks.find_id(*root).is_some_and(|id| are_kept[id as usize])
-        });
-        blocks.iter_ancestors(checkpoint.root).for_each(|id| are_kept[id as usize] = true);
-        self.retain_blocks(&are_kept);
+        blocks.table.remove_before(Column::State, base_key.or(key).map_or(0, |key| key.0));
+        self.release_files();
     }
 
-    fn retain_blocks(&mut self, are_kept: &[bool]) {
-        if are_kept.contains(&false) {
-            self.blocks.retain(are_kept);
+    /// Lets the store drop the finalized blocks and payloads before `before_slot`. It keeps the last
+    /// block before that slot, and those that it needs to rebuild the finalized state. A restart
+    /// may bring dropped blocks back.
+    pub fn prune_archived(&self, before_slot: Slot) {
+        let finality = self.0.index.read().finality;
+        let base_key = finality.and_then(|it| self.0.blocks.find_key(Column::Block, it.base_root));
+        let end_slot = before_slot.min(base_key.map_or(0, |(slot, _)| slot + 1));
+        if let Some((first_slot, _)) = self.iter_finalized(0..end_slot).next_back() {
+            self.0.blocks.remove_before(first_slot);
+            // A held block can have the `Column::Context` of an earlier one in its epoch.
+            let mut index = self.0.index.write();
+            if self.get_table().drop_runs_before(get_start_slot(get_epoch(first_slot))) {
+                index.summary_files = None;
+            }
         }
-        let finalized_root = self.finality.as_ref().map_or(Root::ZERO, |it| it.checkpoint.root);
-        self.finalized_ids = self.blocks.iter_ancestors(finalized_root).collect();
-        self.finalized_ids.reverse();
+        self.release_files();
     }
 
-    /// Drops finalized blocks before `before_slot`, except the last of them and the blocks from the
-    /// base state on.
-    pub fn prune_finalized(&mut self, before_slot: Slot) {
-        let base = self.finality.as_ref().and_then(|it| self.iter_ancestors(it.base_root).next());
-        let end_slot = before_slot.min(base.map_or(0, |(slot, _)| slot + 1));
-        let (pruned_count, block_count) =
-            (self.count_finalized(end_slot).saturating_sub(1), self.blocks.count_blocks());
-        if block_count <= MAX_EAGERLY_PRUNED_BLOCK_COUNT.max(8 * pruned_count) {
-            let mut are_kept = vec![true; block_count];
-            self.finalized_ids[..pruned_count].iter().for_each(|id| are_kept[*id as usize] = false);
-            self.retain_blocks(&are_kept);
+    /// Lets `reclaim_space` remove the segments before those of the oldest block, from which all
+    /// others descend.
+    fn release_files(&self) {
+        let oldest_key = self.get_table().iter_keys(Column::Block, 0..Slot::MAX).next();
+        let oldest = oldest_key.and_then(|key| self.0.blocks.get_entry(key));
+        let index = &mut *self.0.index.write();
+        if let (Some((_, oldest)), Some(finality)) = (oldest, index.finality) {
+            index.earlier_pins.push(Arc::downgrade(&index.segment_pin));
+            index.segment_pin = Arc::new(oldest.first_segment.min(finality.location.segment));
+            index.earlier_pins.retain(|pin| pin.strong_count() > 0);
         }
+        index.is_reclaim_due = true;
     }
 }

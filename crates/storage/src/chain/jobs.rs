@@ -1,32 +1,41 @@
-//! Writes whose fsync is a `DiskJob`. Readers see a write only after `apply_job_results` has found
-//! it durable. Only the writer calls these methods.
+//! Writes that are `DiskJob`s. Readers see a payload, a state or finality only after
+//! `apply_job_results` has found it durable. Only the writer calls these methods.
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use cassowary_state::BeaconState;
 use cassowary_types::{Checkpoint, Root, Slot};
 
-use super::ChainStore;
 use super::anchor::write_state_file;
 use super::index::Finality;
-use super::log::Location;
+use super::log::{Location, get_segment_name};
 use super::record_file::{RecordKey, RecordKind};
+use super::summary::{LogPosition, SummaryDraft};
+use super::{ChainStore, describe_damage};
 use crate::disk::JobQueue;
 use crate::{DiskFile, DiskJob, StorageError};
 
 enum NewFile {
-    State(Root, Slot),
+    State(Root),
     /// An empty file with a durable directory entry.
-    Segment(String, Arc<dyn DiskFile>),
+    Segment(u64, Arc<dyn DiskFile>),
 }
 
-#[derive(Debug, Default)]
+#[derive(Default)]
 pub struct Jobs {
-    /// Syncs the log, and yields the number of the last record that the sync covers.
-    log_queue: JobQueue<u64>,
+    /// Syncs the log. Yields the number of the last record that the sync covers, and the result of
+    /// reading the block of `finality`.
+    log_queue: JobQueue<(u64, Result<(), StorageError>)>,
+    /// Writes the records that no job of `log_queue` covers yet, so that they survive the process.
+    append_queue: JobQueue<()>,
     file_queue: JobQueue<NewFile>,
+    /// Writes a summary, or removes unused files.
+    summary_queue: JobQueue<()>,
     /// Every log record up to this number is durable, and indexed if it is a payload.
     durable_number: u64,
+    /// The last log record that a job writes or has written.
+    submitted_number: u64,
     /// The last log record whose durability something waits for.
     awaited_number: u64,
     /// At most one for each stored block, by record number.
@@ -34,7 +43,15 @@ pub struct Jobs {
     /// The record of `begin_finality`, with its number.
     finality: Option<(u64, Finality)>,
     /// It becomes the tail once the current tail is durable.
-    next_segment: Option<(String, Arc<dyn DiskFile>)>,
+    next_segment: Option<(u64, Arc<dyn DiskFile>)>,
+    /// With the number of the last log record that it covers.
+    summary: Option<(u64, SummaryDraft)>,
+}
+
+impl std::fmt::Debug for Jobs {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("Jobs").field("durable_number", &self.durable_number).finish()
+    }
 }
 
 impl ChainStore {
@@ -43,7 +60,7 @@ impl ChainStore {
         &self,
         slot: Slot,
         root: Root,
-        encoding: &[u8],
+        encoding: Bytes,
     ) -> Result<u64, StorageError> {
         let (number, location) =
             self.append_awaited(RecordKey::new(RecordKind::Payload, slot, root), encoding)?;
@@ -56,7 +73,7 @@ impl ChainStore {
         self.0.jobs.lock().durable_number
     }
 
-    fn append_awaited(&self, key: RecordKey, body: &[u8]) -> Result<(u64, Location), StorageError> {
+    fn append_awaited(&self, key: RecordKey, body: Bytes) -> Result<(u64, Location), StorageError> {
         let (mut jobs, mut log) = (self.0.jobs.lock(), self.0.log.lock());
         let location = log.append(key, body)?;
         jobs.awaited_number = log.get_last_number();
@@ -65,13 +82,13 @@ impl ChainStore {
 
     /// Appends the record that finalizes `checkpoint`, a stored descendant of the finalized block.
     pub fn begin_finality(&self, checkpoint: Checkpoint) -> Result<(), StorageError> {
-        let base_root = self.0.index.read().find_base_root(checkpoint.root).ok_or_else(|| {
+        let (_, base_root) = self.find_base_key(checkpoint.root).ok_or_else(|| {
             StorageError::Damaged(format!("no stored state precedes checkpoint {checkpoint}"))
         })?;
         let key = RecordKey::new(RecordKind::Finality, checkpoint.epoch, checkpoint.root);
-        let (number, _location) =
-            self.append_awaited(RecordKey { linked_root: base_root, ..key }, &[])?;
-        self.0.jobs.lock().finality = Some((number, Finality { checkpoint, base_root, _location }));
+        let (number, location) =
+            self.append_awaited(RecordKey { linked_root: base_root, ..key }, Bytes::new())?;
+        self.0.jobs.lock().finality = Some((number, Finality { checkpoint, base_root, location }));
         Ok(())
     }
 
@@ -87,7 +104,7 @@ impl ChainStore {
     pub fn commit_finality(&self) {
         let jobs = &mut *self.0.jobs.lock();
         if let Some((_, finality)) = jobs.finality.take_if(|it| it.0 <= jobs.durable_number) {
-            self.0.index.write().apply_finality(finality);
+            self.apply_finality(finality);
         }
     }
 
@@ -95,16 +112,17 @@ impl ChainStore {
         !self.0.jobs.lock().file_queue.is_idle()
     }
 
-    /// Like `add_state`, as a job. If `is_writing_file`, it first waits for all jobs.
+    /// Like `add_state`, as a job. If `is_writing_file`, it first waits for that file.
     pub fn begin_state(&self, root: Root, state: Arc<BeaconState>) -> Result<(), StorageError> {
-        if self.is_writing_file() {
-            self.finish_jobs()?;
+        let unfinished_job = self.0.jobs.lock().file_queue.get_job();
+        if let Some(job) = unfinished_job {
+            job.run();
+            self.apply_job_results()?;
         }
         if !self.has_state(root) {
             let directory = self.0.directory.clone();
             self.0.jobs.lock().file_queue.add_job(move || {
-                write_state_file(&directory, root, &state)?;
-                Ok(NewFile::State(root, state.get_slot()))
+                write_state_file(&directory, root, &state).map(|()| NewFile::State(root))
             });
         }
         Ok(())
@@ -115,55 +133,132 @@ impl ChainStore {
         let mut jobs = self.0.jobs.lock();
         if jobs.file_queue.is_idle()
             && jobs.next_segment.is_none()
-            && let Some(name) = self.0.log.lock().get_due_segment_name()
+            && let Some(segment) = self.0.log.lock().get_due_segment()
         {
-            let disk = self.0.directory.disk.clone();
-            let create = move || Ok(NewFile::Segment(name.clone(), disk.open_file(&name)?));
-            jobs.file_queue.add_job(create);
+            let (disk, name) = (self.0.directory.disk.clone(), get_segment_name(segment));
+            jobs.file_queue.add_job(move || Ok(NewFile::Segment(segment, disk.open_file(&name)?)));
         }
+    }
+
+    /// Returns whether a job of `begin_summary` or `begin_reclaim` is unfinished.
+    pub fn is_summary_queue_busy(&self) -> bool {
+        let jobs = self.0.jobs.lock();
+        jobs.summary.is_some() || !jobs.summary_queue.is_idle()
+    }
+
+    /// Saves the table as it is now together with `chain_bytes`, which `take_summary` returns after a
+    /// restart. `is_summary_queue_busy` must be false.
+    pub fn begin_summary(&self, chain_bytes: Vec<u8>) -> Result<(), StorageError> {
+        let (number, finality, segment_pin) = {
+            let index = self.0.index.read();
+            (index.next_summary_number, index.finality, index.segment_pin.clone())
+        };
+        let finality = finality.ok_or_else(|| describe_damage("the store", "no anchor"))?;
+        let flush = self.get_table().begin_flush()?;
+        let (mut jobs, log) = (self.0.jobs.lock(), self.0.log.lock());
+        let unindexed = jobs.unsynced_payloads.iter().map(|payload| payload.2);
+        let unindexed = unindexed.chain(jobs.finality.map(|(_, pending)| pending.location));
+        let end = log.get_end();
+        let position = LogPosition { finality, replay_start: unindexed.fold(end, Ord::min), end };
+        let draft = SummaryDraft { number, position, segment_pin, flush, chain_bytes };
+        jobs.awaited_number = log.get_last_number();
+        jobs.summary = Some((jobs.awaited_number, draft));
+        Ok(())
+    }
+
+    /// Like `reclaim_space`, as a job, if a file may be unused and the summary queue is free.
+    pub fn begin_reclaim(&self) {
+        if !self.is_summary_queue_busy() && self.0.index.read().is_reclaim_due {
+            self.add_summary_job(&mut self.0.jobs.lock(), None);
+        }
+    }
+
+    fn add_summary_job(&self, jobs: &mut Jobs, draft: Option<SummaryDraft>) {
+        let (shared, draft) = (Arc::downgrade(&self.0), parking_lot::Mutex::new(draft));
+        jobs.summary_queue.add_job(move || {
+            let Some(store) = shared.upgrade().map(Self) else { return Ok(()) };
+            // The draft keeps the runs that it replaces, so it ends before they are removed.
+            if let Some(draft) = draft.lock().take() {
+                let files = draft.write_files(&store.0.directory)?;
+                store.get_table().apply_flush();
+                let mut index = store.0.index.write();
+                (index.next_summary_number, index.summary_files) = (files.number + 1, Some(files));
+            }
+            store.reclaim_space()
+        });
     }
 
     /// Returns the new jobs. One sync of the log covers all records that have been appended.
     pub fn take_jobs(&self) -> impl Iterator<Item = DiskJob> + use<> {
-        let mut jobs = self.0.jobs.lock();
-        self.add_log_job(&mut jobs);
-        [jobs.log_queue.take_job(), jobs.file_queue.take_job()].into_iter().flatten()
+        let jobs = &mut *self.0.jobs.lock();
+        self.add_due_jobs(jobs);
+        let Jobs { log_queue, append_queue, file_queue, summary_queue, .. } = jobs;
+        [
+            log_queue.take_job(),
+            append_queue.take_job(),
+            file_queue.take_job(),
+            summary_queue.take_job(),
+        ]
+        .into_iter()
+        .flatten()
+    }
+
+    fn add_due_jobs(&self, jobs: &mut Jobs) {
+        let is_awaited = jobs.awaited_number > jobs.durable_number || jobs.next_segment.is_some();
+        if is_awaited && jobs.log_queue.is_idle() {
+            self.add_log_job(jobs);
+        }
+        if let Some((_, draft)) = jobs.summary.take_if(|it| it.0 <= jobs.durable_number) {
+            self.add_summary_job(jobs, Some(draft));
+        }
+        let log = self.0.log.lock();
+        if log.get_last_number() > jobs.submitted_number
+            && log.has_unwritten_records()
+            && jobs.append_queue.is_idle()
+        {
+            jobs.submitted_number = log.get_last_number();
+            jobs.append_queue.add_job(log.prepare_write());
+        }
     }
 
     fn add_log_job(&self, jobs: &mut Jobs) {
-        let is_awaited = jobs.awaited_number > jobs.durable_number || jobs.next_segment.is_some();
-        if is_awaited && jobs.log_queue.is_idle() {
-            jobs.log_queue.add_job(self.0.log.lock().prepare_sync());
-        }
+        // Damage to an anchor must be found before its finality is reported.
+        let finality = jobs.finality.filter(|(number, _)| *number > jobs.durable_number);
+        let root = finality.map(|(_, finality)| finality.checkpoint.root);
+        let anchor = root.and_then(|root| Some((root, self.find_block_location(root)?)));
+        let (directory, log) = (self.0.directory.clone(), self.0.log.lock());
+        let check_anchor = move |(root, Location { segment, offset })| {
+            let file = directory.open_required_file(&get_segment_name(segment))?;
+            file.read(offset, RecordKind::Block, root).map(drop)
+        };
+        let sync = log.prepare_sync();
+        jobs.submitted_number = log.get_last_number();
+        jobs.log_queue.add_job(move || Ok((sync()?, anchor.map_or(Ok(()), &check_anchor))));
     }
 
     /// Indexes what the ended jobs have made durable, without waiting for the others.
     pub fn apply_job_results(&self) -> Result<(), StorageError> {
         let jobs = &mut *self.0.jobs.lock();
-        if let Some(number) = jobs.log_queue.take_result()? {
+        jobs.append_queue.take_result()?;
+        jobs.summary_queue.take_result()?;
+        if let Some((number, anchor_result)) = jobs.log_queue.take_result()? {
             jobs.durable_number = number;
-            let mut index = self.0.index.write();
             for (_, root, location) in jobs.unsynced_payloads.extract_if(.., |it| it.0 <= number) {
-                index.blocks.set_payload_location(root, Some(location));
+                self.0.blocks.set_payload_location(root, location);
             }
+            anchor_result.inspect_err(|_| jobs.finality = None)?;
         }
         match jobs.file_queue.take_result()? {
-            Some(NewFile::State(root, slot)) => {
-                let mut index = self.0.index.write();
-                // Otherwise finality has passed the block, and its file may have been removed.
-                if index.is_held(root) {
-                    index.states.insert(root, slot);
-                }
-            }
-            Some(NewFile::Segment(name, file)) => jobs.next_segment = Some((name, file)),
+            Some(NewFile::State(root)) => self.index_state(root),
+            Some(NewFile::Segment(segment, file)) => jobs.next_segment = Some((segment, file)),
             None => {}
         }
-        let is_tail_durable =
-            |_: &mut _| self.0.log.lock().get_last_number() == jobs.durable_number;
-        match jobs.next_segment.take_if(is_tail_durable) {
-            Some((name, file)) => self.0.log.lock().replace_tail(name, file),
-            None => Ok(()),
+        let mut log = self.0.log.lock();
+        let is_tail_durable = log.get_last_number() == jobs.durable_number;
+        if let Some((segment, file)) = jobs.next_segment.take_if(|_| is_tail_durable) {
+            log.replace_tail(segment, file);
         }
+        Ok(())
     }
 
     /// Runs or awaits every job on this thread, and applies the results.
@@ -171,8 +266,9 @@ impl ChainStore {
         loop {
             let job = {
                 let mut jobs = self.0.jobs.lock();
-                self.add_log_job(&mut jobs);
-                jobs.log_queue.get_job().or_else(|| jobs.file_queue.get_job())
+                self.add_due_jobs(&mut jobs);
+                (jobs.log_queue.get_job().or(jobs.append_queue.get_job()))
+                    .or(jobs.file_queue.get_job().or(jobs.summary_queue.get_job()))
             };
             let Some(job) = job else { return Ok(()) };
             job.run();

@@ -1,12 +1,15 @@
 //! The append-only log of blocks, payloads and finalized checkpoints, split into segment files.
+//!
+//! An append only queues its record, because a write can block as long as an fsync does.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
-use cassowary_types::Root;
-use parking_lot::RwLock;
+use bytes::Bytes;
+use parking_lot::Mutex;
 
 use super::preamble::PREAMBLE_BYTES;
-use super::record_file::{RecordDirectory, RecordFile, RecordKey, RecordKind};
+use super::record_file::{HEADER_BYTES, RecordDirectory, RecordFile, RecordKey};
 use crate::{DiskFile, StorageError};
 
 pub const SEGMENT_PREFIX: &str = "log-";
@@ -14,207 +17,221 @@ pub const SEGMENT_PREFIX: &str = "log-";
 const SEGMENT_TARGET_BYTES: u64 = 8 * 1024 * 1024;
 /// An append starts a new segment at this length, even though that costs an fsync.
 const SEGMENT_MAX_BYTES: u64 = 128 * 1024 * 1024;
+/// An append first waits for the queued records if they exceed this size.
+const MAX_UNWRITTEN_BYTES: u64 = 16 * 1024 * 1024;
 /// The newest segments keep their file descriptors. An older one is opened for each read.
 pub const MAX_OPEN_SEGMENTS: usize = 16;
+/// The newest blocks stay in memory, up to this count and size. Finality needs the last 96.
+const MAX_CACHED_BLOCK_COUNT: usize = 128;
+const MAX_CACHED_BLOCK_BYTES: usize = 2 * 1024 * 1024;
 
-#[derive(Debug)]
-pub struct Segment {
-    pub name: String,
-    directory: RecordDirectory,
-    open_file: RwLock<Option<RecordFile>>,
+/// A record's position.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ssz_derive::Encode, ssz_derive::Decode,
+)]
+pub struct Location {
+    pub segment: u64,
+    pub offset: u64,
 }
 
-/// A record's position. It keeps the segment from being removed.
-#[derive(Clone, Debug)]
-pub struct Location {
-    segment: Arc<Segment>,
-    offset: u64,
+pub enum RecordSource {
+    /// The record's body.
+    Memory(Bytes),
+    File(RecordFile),
 }
 
 /// The segment that takes appends.
 #[derive(Debug)]
 struct Tail {
     file: RecordFile,
-    end: Location,
+    /// Whether the file has its preamble. The thread that writes holds the lock.
+    is_initialized: Mutex<bool>,
+    /// The offset, key and body of each queued record.
+    unwritten: Mutex<VecDeque<(u64, RecordKey, Bytes)>>,
 }
 
 #[derive(Debug)]
 pub struct Log {
     directory: RecordDirectory,
-    /// Oldest first. Every segment but the tail is synced.
-    segments: Vec<Arc<Segment>>,
-    tail: Option<Tail>,
+    /// By segment number, oldest first. Every segment but the tail is synced.
+    open_files: VecDeque<(u64, RecordFile)>,
+    tail: Option<Arc<Tail>>,
+    /// After the last intact record of the newest segment.
+    end: Location,
+    cached_blocks: VecDeque<(Location, Bytes)>,
     /// The records that this process appends are numbered from 1.
     last_number: u64,
 }
 
-impl Location {
-    pub fn get_segment_name(&self) -> &str {
-        &self.segment.name
+pub fn get_segment_name(number: u64) -> String {
+    format!("{SEGMENT_PREFIX}{number:012}")
+}
+
+impl Tail {
+    fn new(file: RecordFile, is_initialized: bool) -> Arc<Self> {
+        Arc::new(Self { file, is_initialized: is_initialized.into(), unwritten: Mutex::default() })
     }
 
-    pub fn get_offset(&self) -> u64 {
-        self.offset
-    }
-
-    pub fn with_offset(&self, offset: u64) -> Self {
-        Self { segment: self.segment.clone(), offset }
-    }
-
-    pub fn read(&self, kind: RecordKind, root: Root) -> Result<Vec<u8>, StorageError> {
-        self.open_file()?.read(self.offset, kind, root)
-    }
-
-    pub fn read_length(&self) -> Result<usize, StorageError> {
-        self.open_file()?.read_body_length(self.offset)
-    }
-
-    fn open_file(&self) -> Result<RecordFile, StorageError> {
-        let Segment { name, directory, open_file } = &*self.segment;
-        let file = open_file.read().clone();
-        file.map_or_else(|| directory.open_required_file(name), Ok)
+    fn write_records(&self, directory: &RecordDirectory) -> Result<(), StorageError> {
+        let mut is_initialized = self.is_initialized.lock();
+        if !*is_initialized {
+            directory.initialize_file(&self.file)?;
+            *is_initialized = true;
+        }
+        let records = self.unwritten.lock().clone();
+        for (offset, key, body) in records {
+            self.file.write(offset, key, &body)?;
+            self.unwritten.lock().pop_front();
+        }
+        Ok(())
     }
 }
 
 impl Log {
-    /// Starts with the sealed segments `names`, without reading them.
-    pub fn new(directory: RecordDirectory, names: &[&String]) -> Self {
-        let mut log = Self { directory, segments: Vec::new(), tail: None, last_number: 0 };
-        names.iter().for_each(|name| _ = log.push_segment(name.to_string(), None));
-        log
+    pub fn new(directory: RecordDirectory) -> Self {
+        let (open_files, cached_blocks) = Default::default();
+        let end = Location { segment: 0, offset: PREAMBLE_BYTES };
+        Self { directory, open_files, tail: None, end, cached_blocks, last_number: 0 }
     }
 
-    /// Returns a location in each segment, oldest first.
-    pub fn list_segments(&self) -> Vec<Location> {
-        self.segments
-            .iter()
-            .map(|it| Location { segment: it.clone(), offset: PREAMBLE_BYTES })
-            .collect()
-    }
-
-    /// Calls `visit` for each intact record of the segments `names` in write order, and syncs what
-    /// a killed process left in the page cache. Nothing is written over a torn or unreadable end:
-    /// the next append starts a new segment.
+    /// Calls `visit` for each intact record from `start` on in the ascending `segments`, and syncs
+    /// what a killed process left in the page cache. Nothing is written over a torn or unreadable
+    /// end: the next append starts a new segment.
     pub fn recover(
         &mut self,
-        names: &[&String],
+        segments: &[u64],
+        start: Option<Location>,
         mut visit: impl FnMut(RecordKey, Location),
     ) -> Result<(), StorageError> {
-        // An empty file, which was prepared as the next segment, can follow the unsynced one.
-        let mut last_file = None;
-        for name in names {
-            let file = self.directory.open_file(name)?;
-            let segment = self.push_segment(name.to_string(), file.clone());
-            let locate = |offset| Location { segment: segment.clone(), offset };
-            self.tail = None;
-            if let Some(file) = file {
-                let end = locate(file.scan(|offset, key| visit(key, locate(offset)))?);
-                last_file = Some(file.clone());
-                self.tail = Some(Tail { file, end });
+        for &segment in segments.iter().filter(|it| start.is_none_or(|start| start.segment <= **it))
+        {
+            let locate = |offset| Location { segment, offset };
+            let first = locate(PREAMBLE_BYTES);
+            (self.tail, self.end) = (None, first.max(start.unwrap_or(first)));
+            if let Some(file) = self.directory.open_file(&get_segment_name(segment))? {
+                let visit_record = |offset, key| visit(key, locate(offset));
+                self.end.offset = file.scan_from(self.end.offset, visit_record)?;
+                self.push_tail(file, true);
             }
         }
-        last_file.as_ref().map_or(Ok(()), RecordFile::sync)?;
-        if let Some(Tail { file, end }) = &self.tail
-            && file.get_length()? != end.offset
+        // An empty file, which was prepared as the next segment, can follow the unsynced one.
+        self.open_files.back().map_or(Ok(()), |(_, file)| file.sync())?;
+        if let Some(tail) = &self.tail
+            && tail.file.get_length()? != self.end.offset
         {
             self.tail = None;
         }
         Ok(())
     }
 
-    /// The record is durable after the next `sync`.
-    pub fn append(&mut self, key: RecordKey, body: &[u8]) -> Result<Location, StorageError> {
-        let tail = match &mut self.tail {
-            Some(tail) if tail.end.offset < SEGMENT_MAX_BYTES => tail,
+    /// The record is readable at once, and durable after the next `prepare_sync` has run.
+    pub fn append(&mut self, key: RecordKey, body: Bytes) -> Result<Location, StorageError> {
+        let tail = match &self.tail {
+            Some(tail) if self.end.offset < SEGMENT_MAX_BYTES => tail.clone(),
             _ => self.start_segment()?,
         };
-        let location = tail.end.clone();
-        tail.end.offset = tail.file.write(location.offset, key, body)?;
+        let first_offset = tail.unwritten.lock().front().map(|record| record.0);
+        if first_offset.is_some_and(|offset| self.end.offset - offset > MAX_UNWRITTEN_BYTES) {
+            tail.write_records(&self.directory)?;
+        }
+        let location = self.end;
+        self.end.offset += (HEADER_BYTES + body.len()) as u64;
+        tail.unwritten.lock().push_back((location.offset, key, body));
         self.last_number += 1;
         Ok(location)
+    }
+
+    pub fn cache_block(&mut self, location: Location, body: Bytes) {
+        let blocks = &mut self.cached_blocks;
+        blocks.push_back((location, body));
+        while blocks.len() > MAX_CACHED_BLOCK_COUNT
+            || blocks.iter().map(|it| it.1.len()).sum::<usize>() > MAX_CACHED_BLOCK_BYTES
+        {
+            blocks.pop_front();
+        }
+    }
+
+    /// Returns `None` if the record's segment has to be opened.
+    pub fn find_source(&self, location: Location) -> Option<RecordSource> {
+        let cached = self.cached_blocks.iter().rfind(|it| it.0 == location).map(|it| it.1.clone());
+        let body = cached.or_else(|| {
+            let tail = self.tail.as_ref().filter(|_| location.segment == self.end.segment)?;
+            tail.unwritten.lock().iter().find(|it| it.0 == location.offset).map(|it| it.2.clone())
+        });
+        let file = self.open_files.iter().find(|(segment, _)| *segment == location.segment);
+        body.map(RecordSource::Memory).or(file.map(|(_, file)| RecordSource::File(file.clone())))
     }
 
     pub fn get_last_number(&self) -> u64 {
         self.last_number
     }
 
-    /// Returns a `sync` of the records so far for another thread. It yields the last one's number.
+    /// Every later record is at or after the returned location.
+    pub fn get_end(&self) -> Location {
+        self.end
+    }
+
+    pub fn has_unwritten_records(&self) -> bool {
+        self.tail.as_ref().is_some_and(|tail| !tail.unwritten.lock().is_empty())
+    }
+
+    /// Returns a write of the records so far, after which they survive the process.
+    pub fn prepare_write(&self) -> impl Fn() -> Result<(), StorageError> + use<> {
+        let (tail, directory) = (self.tail.clone(), self.directory.clone());
+        move || tail.as_ref().map_or(Ok(()), |tail| tail.write_records(&directory))
+    }
+
+    /// Like `prepare_write`, with an fsync. The operation yields the last record's number.
     pub fn prepare_sync(&self) -> impl Fn() -> Result<u64, StorageError> + use<> {
-        let (file, number) = (self.tail.as_ref().map(|tail| tail.file.clone()), self.last_number);
-        move || file.as_ref().map_or(Ok(()), RecordFile::sync).map(|()| number)
-    }
-
-    /// Makes every appended record durable.
-    pub fn sync(&self) -> Result<(), StorageError> {
-        self.prepare_sync()().map(drop)
-    }
-
-    /// Returns the name of the next segment if one is due.
-    pub fn get_due_segment_name(&self) -> Option<String> {
-        let is_due = self.tail.as_ref().is_some_and(|tail| tail.end.offset >= SEGMENT_TARGET_BYTES);
-        is_due.then(|| self.get_next_segment_name())
-    }
-
-    /// Makes the empty `file` the tail, unless an append has started the segment `name` meanwhile.
-    /// The current tail must be durable.
-    pub fn replace_tail(
-        &mut self,
-        name: String,
-        file: Arc<dyn DiskFile>,
-    ) -> Result<(), StorageError> {
-        if name == self.get_next_segment_name() {
-            self.push_tail(name, file)?;
+        let (write, tail, number) = (self.prepare_write(), self.tail.clone(), self.last_number);
+        move || {
+            write()?;
+            tail.as_ref().map_or(Ok(()), |tail| tail.file.sync()).map(|()| number)
         }
-        Ok(())
     }
 
-    /// Syncs the tail, and makes the next append start a new segment.
+    /// Returns the number of the next segment if one is due.
+    pub fn get_due_segment(&self) -> Option<u64> {
+        (self.tail.is_none() || self.end.offset >= SEGMENT_TARGET_BYTES)
+            .then(|| self.get_next_segment())
+    }
+
+    /// Makes the empty `file` the tail, unless an append has started `segment` meanwhile. The current
+    /// tail must be durable.
+    pub fn replace_tail(&mut self, segment: u64, file: Arc<dyn DiskFile>) {
+        if segment == self.get_next_segment() {
+            self.push_next_segment(file);
+        }
+    }
+
+    /// Syncs the tail, makes the next append start a new segment, and sends all reads to the disk.
     pub fn seal_tail(&mut self) -> Result<(), StorageError> {
-        self.sync()?;
+        self.prepare_sync()()?;
         self.tail = None;
+        self.cached_blocks.clear();
         Ok(())
     }
 
-    /// Takes the segments that no `Location` refers to, without a system call. The last one stays,
-    /// because the next segment's number follows from it.
-    pub fn take_unused_segments(&mut self) -> Vec<Arc<Segment>> {
-        let sealed_range = ..self.segments.len().saturating_sub(1);
-        let is_unused = |segment: &mut Arc<Segment>| Arc::strong_count(segment) == 1;
-        let unused_segments = self.segments.extract_if(sealed_range, is_unused).collect();
-        metrics::gauge!("cassowary_chain_store_segments").set(self.segments.len() as f64);
-        unused_segments
+    fn start_segment(&mut self) -> Result<Arc<Tail>, StorageError> {
+        self.prepare_sync()()?;
+        let file = self.directory.disk.open_file(&get_segment_name(self.get_next_segment()))?;
+        Ok(self.push_next_segment(file))
     }
 
-    fn start_segment(&mut self) -> Result<&mut Tail, StorageError> {
-        self.sync()?;
-        let name = self.get_next_segment_name();
-        let file = self.directory.disk.open_file(&name)?;
-        self.push_tail(name, file)
+    fn get_next_segment(&self) -> u64 {
+        self.end.segment.saturating_add(1)
     }
 
-    fn get_next_segment_name(&self) -> String {
-        let numbers = (self.segments.iter())
-            .filter_map(|segment| segment.name.strip_prefix(SEGMENT_PREFIX)?.parse::<u64>().ok());
-        format!("{SEGMENT_PREFIX}{:012}", numbers.max().unwrap_or(0).saturating_add(1))
+    fn push_next_segment(&mut self, file: Arc<dyn DiskFile>) -> Arc<Tail> {
+        self.end = Location { segment: self.get_next_segment(), offset: PREAMBLE_BYTES };
+        self.push_tail(RecordFile::new(&get_segment_name(self.end.segment), file), false)
     }
 
-    fn push_tail(
-        &mut self,
-        name: String,
-        file: Arc<dyn DiskFile>,
-    ) -> Result<&mut Tail, StorageError> {
-        let file = self.directory.initialize_file(&name, file)?;
-        let segment = self.push_segment(name, Some(file.clone()));
-        Ok(self.tail.insert(Tail { file, end: Location { segment, offset: PREAMBLE_BYTES } }))
-    }
-
-    fn push_segment(&mut self, name: String, file: Option<RecordFile>) -> Arc<Segment> {
-        if let Some(segment) = self.segments.iter().nth_back(MAX_OPEN_SEGMENTS - 1) {
-            *segment.open_file.write() = None;
+    fn push_tail(&mut self, file: RecordFile, is_initialized: bool) -> Arc<Tail> {
+        if self.open_files.len() == MAX_OPEN_SEGMENTS {
+            self.open_files.pop_front();
         }
-        let directory = self.directory.clone();
-        let segment = Arc::new(Segment { name, directory, open_file: file.into() });
-        self.segments.push(segment.clone());
-        segment
+        self.open_files.push_back((self.end.segment, file.clone()));
+        self.tail.insert(Tail::new(file, is_initialized)).clone()
     }
 }

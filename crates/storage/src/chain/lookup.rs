@@ -2,29 +2,25 @@
 
 use cassowary_types::{Root, Slot};
 
-use super::ChainStore;
+use super::{BlockKey, ChainStore, Column};
 
 impl ChainStore {
     /// Returns the unfinalized blocks of `slot`.
     pub fn get_unfinalized_roots_at(&self, slot: Slot) -> Vec<Root> {
-        self.0.index.read().list_unfinalized_roots(slot..slot.saturating_add(1))
+        self.iter_unfinalized(slot..slot.saturating_add(1)).map(|(_, root)| root).collect()
     }
 
     /// Returns the unfinalized children of `parent_root`, in slot order.
     pub fn get_unfinalized_children(&self, parent_root: Root) -> Vec<Root> {
-        let index = self.0.index.read();
-        let (blocks, first_slot) = (&index.blocks, index.get_first_unfinalized_slot());
-        let ids = blocks.find_id(parent_root).into_iter().flat_map(|id| blocks.iter_children(id));
-        let mut keys =
-            Vec::from_iter(ids.map(|id| blocks.get_key(id)).filter(|it| it.0 >= first_slot));
-        keys.sort_unstable();
-        keys.into_iter().map(|(_, root)| root).collect()
+        let (blocks, first_slot) = (&self.0.blocks, self.0.index.read().first_unfinalized_slot);
+        let children = blocks.find_value::<Vec<BlockKey>>(Column::Children, parent_root);
+        let keys = children.into_iter().flat_map(|(_, keys)| keys);
+        keys.filter(|(slot, _)| *slot >= first_slot).map(|(_, root)| root).collect()
     }
 
     /// Returns the last of `root` and its ancestors at or before `slot`, if it is stored.
     pub fn find_ancestor_root(&self, root: Root, slot: Slot) -> Option<Root> {
-        let blocks = &self.0.index.read().blocks;
-        let (last_slot, last_root) = blocks.get_key(blocks.iter_search_path(root, slot).last()?);
+        let (last_slot, last_root) = self.0.blocks.iter_search_path(root, slot).last()?;
         (last_slot <= slot).then_some(last_root)
     }
 }
@@ -49,17 +45,16 @@ mod tests {
         let disk = std::sync::Arc::new(MemoryDisk::default());
         let store = ChainStore::open(disk, builder.get_config()).unwrap();
         store.initialize(builder.get_anchor()).unwrap();
-        let mut index = store.0.index.write();
+        let index = &store.0.blocks;
         let mut parent_root = builder.get_anchor().checkpoint.root;
-        let location = index.get_block_location(parent_root).unwrap();
+        let location = store.find_block_location(parent_root).unwrap();
         for slot in (1..=BLOCK_COUNT).map(|number| 2 * number) {
-            index.insert_block(create_root(slot, 0), slot, parent_root, location.clone());
+            index.insert_block(create_root(slot, 0), slot, parent_root, location);
             if slot % 100 == 2 {
-                index.insert_block(create_root(slot, 1), slot, parent_root, location.clone());
+                index.insert_block(create_root(slot, 1), slot, parent_root, location);
             }
             parent_root = create_root(slot, 0);
         }
-        drop(index);
         store
     }
 
@@ -77,8 +72,6 @@ mod tests {
             assert_eq!(store.get_unfinalized_roots_at(slot), expected);
             assert_eq!(store.get_unfinalized_children(create_root(slot - 2, 0)), expected);
             assert!(store.get_unfinalized_children(create_root(slot - 2, 1)).is_empty());
-            let index = store.0.index.read();
-            assert_eq!(index.blocks.get_slot_range(slot..slot + 1).len(), expected.len());
         }
         assert!(store.get_unfinalized_roots_at(0).is_empty());
         assert!(store.get_unfinalized_roots_at((1 << 32) + 4).is_empty());
@@ -91,10 +84,7 @@ mod tests {
         let max_step_count = (2 * BLOCK_COUNT / SKIP_INTERVAL_SLOTS + SKIP_INTERVAL_SLOTS) as usize;
         for slot in (2..600).chain((600..2 * BLOCK_COUNT - 98).step_by(251)) {
             assert_eq!(store.find_ancestor_root(tip_root, slot), Some(create_root(slot & !1, 0)));
-            assert!(
-                store.0.index.read().blocks.iter_search_path(tip_root, slot).count()
-                    < max_step_count
-            );
+            assert!(store.0.blocks.iter_search_path(tip_root, slot).count() < max_step_count);
         }
         assert_eq!(store.find_ancestor_root(tip_root, Slot::MAX), Some(tip_root));
         assert_eq!(store.find_ancestor_root(tip_root, 1), store.get_finalized().map(|it| it.root));

@@ -15,6 +15,7 @@ mod preamble;
 mod record_file;
 mod recovery;
 mod summary;
+mod table;
 #[cfg(test)]
 mod tests;
 
@@ -22,6 +23,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use cassowary_state::{BeaconState, Registry};
 use cassowary_types::{
     BlockRecord, Checkpoint, Decode, Encode, NetworkConfig, Root, SignedBeaconBlock,
@@ -30,13 +32,18 @@ use cassowary_types::{
 use parking_lot::{Mutex, RwLock};
 
 pub use self::anchor::InitializeError;
+use self::anchor::parse_state_root;
+pub use self::block_table::CHAIN_BLOCK_COLUMNS;
+use self::block_table::{BlockTable, Entry};
 use self::index::Index;
 use self::jobs::Jobs;
-use self::log::Log;
+use self::log::{Location, Log, RecordSource, SEGMENT_PREFIX, get_segment_name};
 pub use self::preamble::CHAIN_FORMAT_VERSION;
 use self::record_file::{RecordDirectory, RecordKey, RecordKind};
-pub use self::summary::{SUMMARY_FORMAT_VERSION, SummaryReader, SummaryWriter};
-use crate::{BlockSource, ScratchFile, StorageError};
+use self::summary::SUMMARY_PREFIX;
+pub use self::summary::{ChainSummary, SUMMARY_FORMAT_VERSION};
+pub use self::table::{BlockKey, Column, Table};
+use crate::{BlockSource, StorageError};
 
 /// The body of a block's record.
 #[derive(ssz_derive::Encode, ssz_derive::Decode)]
@@ -59,8 +66,9 @@ struct Shared {
     /// Only the writer locks it, and before `log` or `index`.
     jobs: Mutex<Jobs>,
     log: Mutex<Log>,
+    blocks: BlockTable,
     index: RwLock<Index>,
-    summary: Mutex<Option<SummaryReader>>,
+    summary: Mutex<Option<ChainSummary>>,
     registry: Mutex<Option<Arc<Registry>>>,
 }
 
@@ -73,6 +81,16 @@ fn decode_stored<T: Decode>(bytes: &[u8], root: Root) -> Result<T, StorageError>
         .map_err(|error| StorageError::Damaged(format!("record {root} is invalid: {error:?}")))
 }
 
+fn parse_file_number(name: &str, prefix: &str) -> Option<u64> {
+    name.strip_prefix(prefix)?.parse().ok()
+}
+
+/// Returns the numbers of the `names` with `prefix`, in ascending order.
+fn list_file_numbers(names: &[String], prefix: &str) -> Vec<u64> {
+    let numbers = names.iter().filter_map(|name| parse_file_number(name, prefix));
+    BTreeSet::from_iter(numbers).into_iter().collect()
+}
+
 impl ChainStore {
     /// Stores a valid block whose parent is stored. It is durable after the next `sync`.
     pub fn add_block(
@@ -80,6 +98,27 @@ impl ChainStore {
         block: &Arc<SignedBeaconBlock>,
         post_state: &BeaconState,
     ) -> Result<(), StorageError> {
+        self.append_block(block, post_state)?;
+        let write = self.0.log.lock().prepare_write();
+        write()
+    }
+
+    /// Like `add_block`, but a job writes the block, and it is read from memory while it is recent.
+    pub fn begin_block(
+        &self,
+        block: &Arc<SignedBeaconBlock>,
+        post_state: &BeaconState,
+    ) -> Result<(), StorageError> {
+        let (location, body) = self.append_block(block, post_state)?;
+        self.0.log.lock().cache_block(location, body);
+        Ok(())
+    }
+
+    fn append_block(
+        &self,
+        block: &Arc<SignedBeaconBlock>,
+        post_state: &BeaconState,
+    ) -> Result<(Location, Bytes), StorageError> {
         let (slot, parent_root) = (block.message.slot, block.message.parent_root);
         let root = post_state.get_latest_block_root();
         let BlockRecord { block, field_roots, finalized, sync_committees, .. } =
@@ -88,9 +127,10 @@ impl ChainStore {
             StoredBlock { block, field_roots: field_roots.into(), finalized, sync_committees };
         let key =
             RecordKey { kind: RecordKind::Block, number: slot, root, linked_root: parent_root };
-        let location = self.0.log.lock().append(key, &body.as_ssz_bytes())?;
-        self.0.index.write().insert_block(root, slot, parent_root, location);
-        Ok(())
+        let body = Bytes::from(body.as_ssz_bytes());
+        let location = self.0.log.lock().append(key, body.clone())?;
+        self.0.blocks.insert_block(root, slot, parent_root, location);
+        Ok((location, body))
     }
 
     /// Stores the verified payload of a stored block. On return, it and every block are durable.
@@ -99,42 +139,71 @@ impl ChainStore {
         envelope: &SignedExecutionPayloadEnvelope,
     ) -> Result<(), StorageError> {
         let (slot, root) = (envelope.message.payload.slot, envelope.message.beacon_block_root);
-        self.begin_payload(slot, root, &envelope.encode())?;
+        self.begin_payload(slot, root, envelope.encode().into())?;
         self.finish_jobs()
     }
 
     /// Makes every added block durable.
     pub fn sync(&self) -> Result<(), StorageError> {
-        self.0.log.lock().sync()
+        let sync = self.0.log.lock().prepare_sync();
+        sync().map(drop)
     }
 
-    /// Returns a new scratch file on the store's disk.
-    pub fn create_scratch_file(&self) -> Result<ScratchFile, StorageError> {
-        ScratchFile::create(&*self.0.directory.disk)
+    /// Returns the table, in which the chain has columns of its own.
+    pub fn get_table(&self) -> &Table {
+        &self.0.blocks.table
+    }
+
+    /// Returns the key of the stored block `root`, and its value in `column`.
+    pub fn find_value<T: Decode>(&self, column: Column, root: Root) -> Option<(BlockKey, T)> {
+        self.0.blocks.find_value(column, root)
+    }
+
+    /// Returns the summary that `open` used, once, and only if its finalized checkpoint still applies.
+    pub fn take_summary(&self) -> Option<ChainSummary> {
+        self.0.summary.lock().take()
     }
 
     /// Completes all pending writes, and sends later records to a new log segment. Call it after
     /// damage, because a start reads a segment only up to a damaged record header.
     pub fn seal_log(&self) -> Result<(), StorageError> {
-        self.finish_jobs()?;
+        match self.finish_jobs() {
+            // A damaged anchor has cancelled the pending finality.
+            Err(StorageError::Damaged(_)) => self.finish_jobs()?,
+            result => result?,
+        }
         self.commit_finality();
         self.0.log.lock().seal_tail()
     }
 
     /// Removes the files that hold only pruned data.
     pub fn reclaim_space(&self) -> Result<(), StorageError> {
-        let unused_segments = self.0.log.lock().take_unused_segments();
-        for segment in unused_segments {
-            self.0.directory.disk.remove_file(&segment.name)?;
+        self.0.index.write().is_reclaim_due = false;
+        let names = self.0.directory.disk.list_files()?;
+        let first_segment = self.0.index.read().get_first_used_segment();
+        let is_unused_summary = |number| {
+            let index = self.0.index.read();
+            number < index.next_summary_number
+                && index.summary_files.as_ref().is_none_or(|files| files.number != number)
+        };
+        // This needs no lock against `add_state`, which accepts only held blocks.
+        let is_unused_state = |root| self.find_held_key(root).is_none() && !self.has_state(root);
+        let (mut segment_count, mut state_count) = (0, 0);
+        for name in &names {
+            let (segment, root) = (parse_file_number(name, SEGMENT_PREFIX), parse_state_root(name));
+            if segment.is_some_and(|number| number < first_segment)
+                || root.is_some_and(is_unused_state)
+                || parse_file_number(name, SUMMARY_PREFIX).is_some_and(is_unused_summary)
+            {
+                self.0.directory.disk.remove_file(name)?;
+            } else {
+                segment_count += u32::from(segment.is_some());
+                state_count += u32::from(root.is_some());
+            }
         }
-        self.remove_unused_states()
-    }
-
-    /// Lets the store drop the finalized blocks and payloads before `before_slot`. It keeps the last
-    /// block before that slot, and those that it needs to rebuild the finalized state. A restart
-    /// may bring dropped blocks back.
-    pub fn prune_archived(&self, before_slot: Slot) {
-        self.0.index.write().prune_finalized(before_slot);
+        metrics::gauge!("cassowary_chain_store_segments").set(segment_count);
+        metrics::gauge!("cassowary_chain_store_states").set(state_count);
+        self.get_table().remove_unused_runs(&names)
     }
 
     /// Returns the durable finalized checkpoint, or `None` before `initialize`.
@@ -144,41 +213,41 @@ impl ChainStore {
 
     /// Returns the slot of the oldest stored finalized block. Every later finalized block is stored.
     pub fn get_first_finalized_slot(&self) -> Option<Slot> {
-        self.0.index.read().iter_finalized(0..Slot::MAX).next().map(|(slot, _)| slot)
+        self.iter_finalized(0..Slot::MAX).next().map(|(slot, _)| slot)
     }
 
     /// Returns the slots and roots of the first `max_count` stored finalized blocks in `slots`.
     pub fn get_finalized_roots(&self, slots: Range<Slot>, max_count: usize) -> Vec<(Slot, Root)> {
-        self.0.index.read().iter_finalized(slots).take(max_count).collect()
+        self.iter_finalized(slots).take(max_count).collect()
     }
 
     /// Returns the last finalized block at or before `slot` with its slot, if it is stored.
     pub fn get_finalized_root_at(&self, slot: Slot) -> Option<(Slot, Root)> {
-        self.0.index.read().iter_finalized(0..slot.saturating_add(1)).next_back()
+        self.iter_finalized(0..slot.saturating_add(1)).next_back()
     }
 
     /// Returns the blocks that descend from the finalized one, parents before their children.
     pub fn get_unfinalized_roots(&self) -> Vec<Root> {
-        self.0.index.read().list_unfinalized_roots(0..Slot::MAX)
+        self.iter_unfinalized(0..Slot::MAX).map(|(_, root)| root).collect()
     }
 
     /// Drops the unfinalized block `root`, which is damaged, and its descendants.
     pub fn withdraw_block(&self, root: Root) {
-        self.0.index.write().remove_branch(root);
+        self.0.blocks.remove_branch(root);
     }
 
-    /// Returns the slot and the parent root of a stored block, without reading the disk.
+    /// Returns the slot and the parent root of a stored block.
     pub fn get_slot_and_parent(&self, root: Root) -> Option<(Slot, Root)> {
-        let blocks = &self.0.index.read().blocks;
-        blocks.find_id(root).map(|id| (blocks.get_key(id).0, blocks.get_parent_root(id)))
+        let ((slot, _), entry) = self.find_value::<Entry>(Column::Block, root)?;
+        Some((slot, entry.parent_root))
     }
 
     pub fn has_block(&self, root: Root) -> bool {
-        self.0.index.read().blocks.find_id(root).is_some()
+        self.0.blocks.find_key(Column::Block, root).is_some()
     }
 
     pub fn has_payload(&self, root: Root) -> bool {
-        self.0.index.read().get_payload_location(root).is_some()
+        self.0.blocks.find_key(Column::Payload, root).is_some()
     }
 
     /// Returns the SSZ encoding of the `SignedBeaconBlock`.
@@ -190,11 +259,46 @@ impl ChainStore {
         Ok(self.read_record(root)?.map(|record| record.block))
     }
 
-    pub fn read_record(&self, root: Root) -> Result<Option<BlockRecord>, StorageError> {
-        let location = self.0.index.read().get_block_location(root);
+    fn find_block_location(&self, root: Root) -> Option<Location> {
+        Some(self.find_value::<Entry>(Column::Block, root)?.1.location)
+    }
+
+    /// Returns the block or payload record of `root`, and its offset.
+    fn open_record(
+        &self,
+        kind: RecordKind,
+        root: Root,
+    ) -> Result<Option<(RecordSource, u64)>, StorageError> {
+        let _segment_pin = self.0.index.read().segment_pin.clone();
+        let location = match kind {
+            RecordKind::Block => self.find_block_location(root),
+            _ => self.find_value(Column::Payload, root).map(|(_, location)| location),
+        };
         let Some(location) = location else { return Ok(None) };
+        let source = self.0.log.lock().find_source(location);
+        let open_file = || self.0.directory.open_required_file(&get_segment_name(location.segment));
+        let source = source.map_or_else(|| open_file().map(RecordSource::File), Ok)?;
+        Ok(Some((source, location.offset)))
+    }
+
+    fn read_body(&self, kind: RecordKind, root: Root) -> Result<Option<Vec<u8>>, StorageError> {
+        let read_source = |(source, offset)| match source {
+            RecordSource::Memory(body) => Ok(body.into()),
+            RecordSource::File(file) => file.read(offset, kind, root),
+        };
+        self.open_record(kind, root)?.map(read_source).transpose()
+    }
+
+    /// Returns whether `column` had the block `root`.
+    fn withdraw_entry(&self, column: Column, root: Root) -> bool {
+        let key = self.0.blocks.find_key(column, root);
+        key.inspect(|key| self.get_table().remove(column, *key)).is_some()
+    }
+
+    pub fn read_record(&self, root: Root) -> Result<Option<BlockRecord>, StorageError> {
+        let Some(body) = self.read_body(RecordKind::Block, root)? else { return Ok(None) };
         let StoredBlock { block, field_roots, finalized, sync_committees } =
-            decode_stored(&location.read(RecordKind::Block, root)?, root)?;
+            decode_stored(&body, root)?;
         let field_roots = field_roots.try_into().map_err(|_| {
             StorageError::Damaged(format!("record {root} has the wrong number of field roots"))
         })?;
@@ -205,18 +309,22 @@ impl ChainStore {
     /// finalized block that stayed empty may have one too. A damaged payload is withdrawn, so that
     /// the node fetches it again.
     pub fn read_payload_bytes(&self, root: Root) -> Result<Option<Vec<u8>>, StorageError> {
-        let location = self.0.index.read().get_payload_location(root);
-        let result = location.map(|location| location.read(RecordKind::Payload, root)).transpose();
-        if let Err(StorageError::Damaged(_)) = result {
-            self.0.index.write().withdraw_payload(root);
+        let result = self.read_body(RecordKind::Payload, root);
+        if let Err(StorageError::Damaged(_)) = result
+            && self.withdraw_entry(Column::Payload, root)
+        {
+            self.0.index.write().withdrawn_payloads.insert(root);
         }
         result
     }
 
     /// Returns the number of bytes that `read_payload_bytes` would read.
     pub fn read_payload_length(&self, root: Root) -> Result<Option<usize>, StorageError> {
-        let location = self.0.index.read().get_payload_location(root);
-        location.map(|location| location.read_length()).transpose()
+        let read_length = |(source, offset)| match source {
+            RecordSource::Memory(body) => Ok(body.len()),
+            RecordSource::File(file) => file.read_body_length(offset),
+        };
+        self.open_record(RecordKind::Payload, root)?.map(read_length).transpose()
     }
 
     /// Returns the blocks whose payload a read has withdrawn since the last call.

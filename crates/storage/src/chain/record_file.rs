@@ -9,7 +9,7 @@ use super::preamble::{PREAMBLE_BYTES, Preamble};
 use crate::{Disk, DiskFile, StorageError};
 
 /// A `RecordHeader` and its CRC-32.
-const HEADER_BYTES: usize = 85;
+pub const HEADER_BYTES: usize = 85;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ssz_derive::Encode, ssz_derive::Decode)]
 #[ssz(enum_behaviour = "tag")]
@@ -20,7 +20,8 @@ pub enum RecordKind {
     State,
     Keys,
     Summary,
-    SummaryEnd,
+    /// Of a run of the table.
+    Page,
 }
 
 /// Identifies a record without decoding its body.
@@ -89,18 +90,17 @@ impl RecordDirectory {
 
     /// Creates or truncates the file `name`. The preamble is durable with the first `sync`.
     pub fn create_file(&self, name: &str) -> Result<RecordFile, StorageError> {
-        self.initialize_file(name, self.disk.open_file(name)?)
+        let file = RecordFile::new(name, self.disk.open_file(name)?);
+        self.initialize_file(&file).map(|()| file)
     }
 
     /// Like `create_file`, for a `file` that is already open.
     pub fn initialize_file(
         &self,
-        name: &str,
-        file: Arc<dyn DiskFile>,
-    ) -> Result<RecordFile, StorageError> {
+        RecordFile { file, .. }: &RecordFile,
+    ) -> Result<(), StorageError> {
         file.set_length(0)?;
-        file.write_at(0, &self.preamble.as_ssz_bytes())?;
-        Ok(RecordFile { name: name.into(), file })
+        Ok(file.write_at(0, &self.preamble.as_ssz_bytes())?)
     }
 
     /// Opens the existing file `name`. Returns `None` if its preamble no longer shows the network.
@@ -108,7 +108,7 @@ impl RecordDirectory {
     pub fn open_file(&self, name: &str) -> Result<Option<RecordFile>, StorageError> {
         let file = self.disk.open_file(name)?;
         let found = Preamble::read(&*file)?.filter(|found| self.preamble.matches_network(found));
-        Ok(found.map(|_| RecordFile { name: name.into(), file }))
+        Ok(found.map(|_| RecordFile::new(name, file)))
     }
 
     pub fn open_required_file(&self, name: &str) -> Result<RecordFile, StorageError> {
@@ -117,6 +117,10 @@ impl RecordDirectory {
 }
 
 impl RecordFile {
+    pub fn new(name: &str, file: Arc<dyn DiskFile>) -> Self {
+        Self { name: name.into(), file }
+    }
+
     /// Writes a record at `offset` and returns the offset after it.
     pub fn write(&self, offset: u64, key: RecordKey, body: &[u8]) -> Result<u64, StorageError> {
         let body_length = u32::try_from(body.len()).map_err(std::io::Error::other)?;
@@ -159,8 +163,17 @@ impl RecordFile {
 
     /// Calls `visit` with the offset and key of each intact record. Skips a damaged body, stops at
     /// a damaged header, and returns the offset after the last intact record.
-    pub fn scan(&self, mut visit: impl FnMut(u64, RecordKey)) -> Result<u64, StorageError> {
-        let (mut offset, mut intact_length) = (PREAMBLE_BYTES, PREAMBLE_BYTES);
+    pub fn scan(&self, visit: impl FnMut(u64, RecordKey)) -> Result<u64, StorageError> {
+        self.scan_from(PREAMBLE_BYTES, visit)
+    }
+
+    /// Like `scan`, from the record at `offset` on.
+    pub fn scan_from(
+        &self,
+        mut offset: u64,
+        mut visit: impl FnMut(u64, RecordKey),
+    ) -> Result<u64, StorageError> {
+        let mut intact_length = offset;
         while let Some(header) = self.read_header(offset)? {
             let end_offset = offset + HEADER_BYTES as u64 + u64::from(header.body_length);
             if self.read_body(offset, &header)?.is_some() {

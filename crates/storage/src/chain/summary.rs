@@ -1,235 +1,137 @@
-//! A summary holds the index, and what the chain has derived from the indexed blocks. A start reads it
-//! in place of the older segments, so its time hardly grows while finality stalls. It is only a cache:
-//! without an intact one, a start reads every file. `docs/storage.md` gives the format.
+//! A summary names the runs of the table at one point of the log, and holds what the chain then had
+//! in memory. A start reads only the log after that point, so its time hardly grows while finality
+//! stalls. It is only a cache: without an intact one, a start reads every file.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use cassowary_types::{Checkpoint, Decode, Encode, Root, Slot};
+use cassowary_types::{Encode, Root};
 
-use super::index::{Finality, Index};
-use super::log::Location;
+use super::index::{Finality, SegmentPin};
+use super::log::{Location, SEGMENT_PREFIX, get_segment_name};
 use super::preamble::PREAMBLE_BYTES;
-use super::record_file::{RecordDirectory, RecordFile, RecordKey, RecordKind};
-use super::{ChainStore, decode_stored, describe_damage};
+use super::record_file::{RecordDirectory, RecordKey, RecordKind};
+use super::table::{BlockKey, Flush, RunSet, Table, TableManifest};
+use super::{decode_stored, describe_damage, list_file_numbers};
 use crate::StorageError;
 
-const SUMMARY_PREFIX: &str = "summary-";
-/// Covers the chain's records too. A summary of another version is ignored.
-pub const SUMMARY_FORMAT_VERSION: u64 = 1;
-const BLOCKS_PER_RECORD: usize = 4096;
+pub const SUMMARY_PREFIX: &str = "summary-";
+/// Covers the runs and the chain's part too. A summary of another version is ignored.
+pub const SUMMARY_FORMAT_VERSION: u64 = 2;
 
-/// An index into `Contents::segment_names`, and an offset. The offset 0 stands for no location.
-type LocationRecord = (u32, u32);
-
-#[derive(Debug, ssz_derive::Encode, ssz_derive::Decode)]
-struct Contents {
-    /// The segments that the summary replaces. None of them is appended to again.
-    segment_names: Vec<Vec<u8>>,
-    checkpoint: Checkpoint,
-    base_root: Root,
-    finality_location: LocationRecord,
-    states: Vec<(Root, Slot)>,
-    block_count: u64,
+#[derive(Clone, Copy, ssz_derive::Encode, ssz_derive::Decode)]
+pub struct LogPosition {
+    pub finality: Finality,
+    /// The table reflects every record before this one.
+    pub replay_start: Location,
+    /// The table reflects no record from here on.
+    pub end: Location,
 }
 
 #[derive(ssz_derive::Encode, ssz_derive::Decode)]
-struct BlockRecord {
-    root: Root,
-    slot: Slot,
-    parent_root: Root,
-    block: LocationRecord,
-    payload: LocationRecord,
+struct SummaryRecord {
+    position: LogPosition,
+    first_segment: u64,
+    /// The files from `first_segment` to that of `position.end`.
+    segment_count: usize,
+    manifest: TableManifest,
 }
 
-pub struct SummaryWriter {
-    file: RecordFile,
-    offset: u64,
+/// What the chain needs to continue from the summary that its store was opened with.
+#[derive(Debug, Default)]
+pub struct ChainSummary {
+    /// The argument of `ChainStore::begin_summary`.
+    pub bytes: Vec<u8>,
+    /// Includes the blocks that were stored after the summary, parents before their children.
+    pub later_blocks: Vec<BlockKey>,
+    /// Includes the blocks whose payload became durable after the summary.
+    pub later_payloads: Vec<Root>,
 }
 
-/// The chain's records of the summary that a store was opened with.
-#[derive(Debug)]
-pub struct SummaryReader {
-    file: RecordFile,
-    offset: u64,
-    /// The blocks that were stored after the summary, parents before their children.
-    pub later_roots: Vec<Root>,
-}
-
-/// A complete summary file whose segments all exist.
-pub(super) struct Summary {
+/// Keeps the files that a start from the summary `number` needs.
+pub struct SummaryFiles {
     pub number: u64,
-    contents: Contents,
-    reader: SummaryReader,
+    pub _runs: Arc<RunSet>,
+    pub segment_pin: SegmentPin,
 }
 
-pub(super) fn parse_summary_number(name: &str) -> Option<u64> {
-    name.strip_prefix(SUMMARY_PREFIX)?.parse().ok()
-}
-
-impl SummaryWriter {
-    pub fn write_record(&mut self, bytes: &[u8]) -> Result<(), StorageError> {
-        self.write_record_of(RecordKind::Summary, bytes)
-    }
-
-    fn write_record_of(&mut self, kind: RecordKind, bytes: &[u8]) -> Result<(), StorageError> {
-        let key = RecordKey::new(kind, SUMMARY_FORMAT_VERSION, Root::ZERO);
-        self.offset = self.file.write(self.offset, key, bytes)?;
-        Ok(())
+impl std::fmt::Debug for SummaryFiles {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(&get_summary_name(self.number))
     }
 }
 
-impl SummaryReader {
-    pub fn read_record(&mut self) -> Result<Vec<u8>, StorageError> {
-        self.file.read_next(&mut self.offset, RecordKind::Summary, Root::ZERO)
-    }
-
-    pub fn decode_record<T: Decode>(&mut self) -> Result<T, StorageError> {
-        decode_stored(&self.read_record()?, Root::ZERO)
-    }
+/// A summary that may be written once the log is durable up to `position.end`.
+pub struct SummaryDraft {
+    pub number: u64,
+    pub position: LogPosition,
+    pub segment_pin: SegmentPin,
+    pub flush: Arc<Flush>,
+    pub chain_bytes: Vec<u8>,
 }
 
-impl Summary {
-    /// `names` are all files of the directory.
-    pub fn open(directory: &RecordDirectory, name: &str, names: &BTreeSet<String>) -> Option<Self> {
-        let (number, mut end_offset) = (parse_summary_number(name)?, PREAMBLE_BYTES);
-        let file = directory.open_file(name).ok()??;
-        while file.read_key(end_offset).ok()??.kind == RecordKind::Summary {
-            file.read_next(&mut end_offset, RecordKind::Summary, Root::ZERO).ok()?;
-        }
-        file.read_key(end_offset).ok()?.filter(|key| key.number == SUMMARY_FORMAT_VERSION)?;
-        let mut reader = SummaryReader { file, offset: PREAMBLE_BYTES, later_roots: Vec::new() };
-        let contents: Contents = reader.decode_record().ok()?;
-        let segment_names =
-            names.iter().filter(|name| name.starts_with(super::log::SEGMENT_PREFIX));
-        let segment_names = segment_names.take(contents.segment_names.len()).map(String::as_bytes);
-        segment_names.eq(&contents.segment_names).then_some(Self { number, contents, reader })
-    }
+fn get_summary_name(number: u64) -> String {
+    format!("{SUMMARY_PREFIX}{number:012}")
+}
 
-    /// Returns how many of the oldest segments the summary replaces.
-    pub fn count_segments(&self) -> usize {
-        self.contents.segment_names.len()
-    }
+fn count_segments(names: &[String], first_segment: u64, end: Location) -> usize {
+    let numbers = list_file_numbers(names, SEGMENT_PREFIX).into_iter();
+    numbers.filter(|number| (first_segment..=end.segment).contains(number)).count()
+}
 
-    pub fn get_state_slots(&self) -> BTreeMap<Root, Slot> {
-        self.contents.states.iter().copied().collect()
-    }
-
-    /// Adds the blocks to `index`. `segments` has a location in each replaced segment.
-    pub fn load_blocks(
-        self,
-        segments: &[Location],
-        index: &mut Index,
-    ) -> Result<(Finality, SummaryReader), StorageError> {
-        index.blocks.reserve_blocks(self.contents.block_count as usize);
-        let Self {
-            contents: Contents { checkpoint, base_root, finality_location, .. },
-            mut reader,
-            ..
-        } = self;
-        let locate = |(segment_index, offset): LocationRecord| {
-            let segment = segments.get(segment_index as usize);
-            segment
-                .map(|it| it.with_offset(offset.into()))
-                .ok_or_else(|| describe_damage("the summary", "unknown segment"))
+impl SummaryDraft {
+    pub fn write_files(&self, directory: &RecordDirectory) -> Result<SummaryFiles, StorageError> {
+        let &Self { number, position, ref segment_pin, .. } = self;
+        let (runs, first_segment) = (self.flush.complete()?, **segment_pin);
+        let record = SummaryRecord {
+            position,
+            first_segment,
+            segment_count: count_segments(
+                &directory.disk.list_files()?,
+                first_segment,
+                position.end,
+            ),
+            manifest: self.flush.create_manifest(&runs),
         };
-        loop {
-            let records: Vec<BlockRecord> = reader.decode_record()?;
-            if records.is_empty() {
-                return Ok((
-                    Finality { checkpoint, base_root, _location: locate(finality_location)? },
-                    reader,
-                ));
-            }
-            for BlockRecord { root, slot, parent_root, block, payload } in records {
-                index.insert_block(root, slot, parent_root, locate(block)?);
-                if payload.1 > 0 {
-                    index.blocks.set_payload_location(root, Some(locate(payload)?));
-                }
-            }
-        }
+        let file = directory.create_file(&get_summary_name(number))?;
+        let key = RecordKey::new(RecordKind::Summary, SUMMARY_FORMAT_VERSION, Root::ZERO);
+        let offset = file.write(PREAMBLE_BYTES, key, &record.as_ssz_bytes())?;
+        file.write(offset, key, &self.chain_bytes)?;
+        file.sync()?;
+        Ok(SummaryFiles { number, _runs: runs, segment_pin: segment_pin.clone() })
     }
 }
 
-impl ChainStore {
-    /// Writes a summary of every stored block, with the records of `write_chain`. Only the writer calls it.
-    pub fn write_summary(
-        &self,
-        write_chain: impl FnOnce(&mut SummaryWriter) -> Result<(), StorageError>,
-    ) -> Result<(), StorageError> {
-        self.seal_log()?;
-        let number = {
-            let mut index = self.0.index.write();
-            index.next_summary += 1;
-            index.next_summary - 1
-        };
-        let segments = self.0.log.lock().list_segments();
-        let file = self.0.directory.create_file(&format!("{SUMMARY_PREFIX}{number:012}"))?;
-        let mut writer = SummaryWriter { file, offset: PREAMBLE_BYTES };
-        self.write_index(&segments, &mut writer)?;
-        write_chain(&mut writer)?;
-        writer.write_record_of(RecordKind::SummaryEnd, &[])?;
-        writer.file.sync()?;
-        let mut index = self.0.index.write();
-        index.first_valid_summary = index.first_valid_summary.max(number);
-        Ok(())
+/// Loads the summary `number` into the empty `table`, and returns the chain's part last. Changes
+/// nothing if a file that it needs is damaged or not among `names`.
+pub fn load_summary(
+    directory: &RecordDirectory,
+    number: u64,
+    names: &[String],
+    table: &mut Table,
+) -> Result<(SummaryFiles, LogPosition, Vec<u8>), StorageError> {
+    let (name, mut offset) = (get_summary_name(number), PREAMBLE_BYTES);
+    let file = directory.open_required_file(&name)?;
+    if file.read_key(offset)?.is_none_or(|key| key.number != SUMMARY_FORMAT_VERSION) {
+        return Err(describe_damage(&name, "it is incomplete or of another version"));
     }
-
-    fn write_index(
-        &self,
-        segments: &[Location],
-        writer: &mut SummaryWriter,
-    ) -> Result<(), StorageError> {
-        let describe = |location: Location| {
-            let name = location.get_segment_name();
-            (
-                segments.partition_point(|it| it.get_segment_name() < name) as u32,
-                location.get_offset() as u32,
-            )
-        };
-        let contents = {
-            let index = self.0.index.read();
-            let finality =
-                index.finality.as_ref().ok_or_else(|| describe_damage("the store", "no anchor"))?;
-            Contents {
-                segment_names: segments.iter().map(|it| it.get_segment_name().into()).collect(),
-                block_count: index.blocks.count_blocks() as u64,
-                checkpoint: finality.checkpoint,
-                base_root: finality.base_root,
-                finality_location: describe(finality._location.clone()),
-                states: index.states.iter().map(|(root, slot)| (*root, *slot)).collect(),
-            }
-        };
-        writer.write_record(&contents.as_ssz_bytes())?;
-        // Other threads can prune between two records, so the position is a key.
-        let mut last_key: Option<(Slot, Root)> = None;
-        loop {
-            let records: Vec<BlockRecord> = {
-                let blocks = &self.0.index.read().blocks;
-                let ids = blocks.get_slot_range(last_key.map_or(0, |key| key.0)..Slot::MAX).iter();
-                let ids = ids.skip_while(|id| Some(blocks.get_key(**id)) <= last_key);
-                let records = ids.take(BLOCKS_PER_RECORD).map(|&id| {
-                    let ((slot, root), parent_root) =
-                        (blocks.get_key(id), blocks.get_parent_root(id));
-                    let block = describe(blocks.get_block_location(id));
-                    BlockRecord {
-                        root,
-                        slot,
-                        parent_root,
-                        block,
-                        payload: blocks.get_payload_location(id).map_or((0, 0), describe),
-                    }
-                });
-                records.collect()
-            };
-            writer.write_record(&records.as_ssz_bytes())?;
-            let Some(last) = records.last() else { return Ok(()) };
-            last_key = Some((last.slot, last.root));
-        }
+    let mut read_next = || file.read_next(&mut offset, RecordKind::Summary, Root::ZERO);
+    let SummaryRecord { position, first_segment, segment_count, manifest } =
+        decode_stored(&read_next()?, Root::ZERO)?;
+    let (chain_bytes, end) = (read_next()?, position.end);
+    if count_segments(names, first_segment, end) != segment_count
+        || directory
+            .disk
+            .open_file(&get_segment_name(end.segment))?
+            .get_length()?
+            .max(PREAMBLE_BYTES)
+            < end.offset
+    {
+        return Err(describe_damage(&name, "a part of its log is missing"));
     }
-
-    /// Returns the summary that `open` used, once, and only if its finalized checkpoint still applies.
-    pub fn take_summary(&self) -> Option<SummaryReader> {
-        let index = self.0.index.read();
-        self.0.summary.lock().take().filter(|_| index.first_valid_summary < index.next_summary)
-    }
+    let files = SummaryFiles {
+        number,
+        _runs: table.load_manifest(manifest)?,
+        segment_pin: Arc::new(first_segment),
+    };
+    Ok((files, position, chain_bytes))
 }

@@ -322,7 +322,8 @@ fn a_kill_during_rotation_and_then_a_power_loss_keep_every_reported_payload() {
     let built = builder.build_block(&options).unwrap();
     store.add_block(&built.block, &built.state).unwrap();
     store.apply_job_results().unwrap();
-    store.begin_payload(built.header.slot, built.root, &built.envelope.encode()).unwrap();
+    store.begin_payload(built.header.slot, built.root, built.envelope.encode().into()).unwrap();
+    store.0.log.lock().prepare_write()().unwrap();
     assert!(!store.has_payload(built.root));
 
     assert!(open(&disk, &builder).has_payload(built.root));
@@ -334,8 +335,12 @@ fn a_summary_includes_a_payload_whose_fsync_was_unfinished() {
     let (disk, mut builder, store, _) = create_store(2);
     let built = builder.build_block(&BlockOptions::default()).unwrap();
     store.add_block(&built.block, &built.state).unwrap();
-    store.begin_payload(built.header.slot, built.root, &built.envelope.encode()).unwrap();
+    store.begin_payload(built.header.slot, built.root, built.envelope.encode().into()).unwrap();
     assert_eq!(store.take_jobs().count(), 1);
-    store.write_summary(|_| Ok(())).unwrap();
-    assert!(open(&Arc::new(disk.copy_synced()), &builder).has_payload(built.root));
+    store.begin_summary(vec![7]).unwrap();
+    store.finish_jobs().unwrap();
+    let store = open(&Arc::new(disk.copy_synced()), &builder);
+    let summary = store.take_summary().unwrap();
+    assert!(store.has_payload(built.root));
+    assert_eq!((summary.bytes, summary.later_payloads), (vec![7], vec![built.root]));
 }

@@ -98,7 +98,10 @@ fn old_votes_and_headers_leave_memory_and_finality_frees_them() {
     node.follow(&blocks);
     let group_count = node.chain.get_fork_choice().get_statistics().vote_group_count;
     assert!(group_count <= (cassowary_fork_choice::MAX_RESIDENT_EPOCHS + 2) * 32, "{group_count}");
-    assert!(node.chain.tree.scratch.get_used_bytes() > 0);
+    let store = node.chain.get_store().clone();
+    let count_spilled =
+        || store.get_table().iter_keys(cassowary_storage::Column::Spill, 0..Slot::MAX).count();
+    assert!(count_spilled() > 0);
     for built in &blocks {
         let summary = node.chain.get_block(built.root).unwrap();
         assert_eq!((summary.header, &summary.bid), (built.header, built.block.message.get_bid()));
@@ -112,7 +115,7 @@ fn old_votes_and_headers_leave_memory_and_finality_frees_them() {
     assert_eq!(syncing_node.get_view(), node.get_view());
 
     node.follow(&builder.build_blocks(130).unwrap());
-    assert_eq!(node.chain.tree.scratch.get_used_bytes(), 0);
+    assert_eq!(count_spilled(), 0);
     assert_eq!(node.restart_after_power_loss().get_view(), node.get_view());
 }
 
@@ -134,7 +137,7 @@ fn more_than_a_period_without_finality_stays_bounded_and_recovers() {
     }
     assert_eq!(node.chain.get_finalized().epoch, 0);
     assert!(node.chain.states.cache.compute_bytes() < MAX_STATE_CACHE_BYTES / 8);
-    let state_count = node.chain.get_store().get_state_slots().len() as u64;
+    let state_count = node.chain.get_store().iter_states(0..Slot::MAX).count() as u64;
     assert_eq!(state_count, BLOCK_COUNT / STORED_STATE_INTERVAL + 1);
     assert_eq!(node.chain.get_block(roots[1]).unwrap().header.parent_root, roots[0]);
     let snapshot = node.chain.get_snapshot();
@@ -145,5 +148,5 @@ fn more_than_a_period_without_finality_stays_bounded_and_recovers() {
 
     node.follow(&builder.build_blocks(100).unwrap());
     assert!(node.chain.iter_blocks(0).count() <= 97);
-    assert!(node.chain.get_store().get_state_slots().len() <= 2);
+    assert!(node.chain.get_store().iter_states(0..Slot::MAX).count() <= 2);
 }

@@ -35,7 +35,7 @@ fn check_restart(node: &Harness, edit: impl Fn(&MemoryDisk)) -> (Harness, usize)
             node.chain
                 .tree
                 .iter_from(0)
-                .map(|it| (node.chain.get_block(it.root), format!("{:?}", it.context))),
+                .map(|it| (node.chain.get_block(it.root), format!("{:?}", it.get_context()))),
         )
     };
     assert!(describe_blocks(&restarted) == describe_blocks(node));

@@ -29,7 +29,7 @@ fn check_restart(node: &mut Harness) -> usize {
     for (slot, root) in node.chain.iter_blocks(0).collect::<Vec<_>>() {
         let [actual, expected] = [&restarted, &*node].map(|harness| {
             let block = harness.chain.tree.get(root).unwrap();
-            format!("{:?} {:?}", block.context, harness.chain.get_block(root))
+            format!("{:?} {:?}", block.get_context(), harness.chain.get_block(root))
         });
         assert_eq!(actual, expected, "slot {slot}");
     }

@@ -1,0 +1,68 @@
+//! Keeps what fork choice spills and folds in the store's table.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use cassowary_fork_choice::{FoldInterval, SpillStore, SpilledBytes};
+use cassowary_storage::{BlockKey, ChainStore, Column};
+use cassowary_types::Root;
+
+pub struct TableSpill {
+    store: ChainStore,
+    next_number: AtomicU64,
+}
+
+struct SpilledEntry {
+    store: ChainStore,
+    key: BlockKey,
+}
+
+fn pack_number(number: u64) -> Root {
+    Root::left_padding_from(&number.to_be_bytes())
+}
+
+fn get_fold_key(interval: FoldInterval) -> BlockKey {
+    (interval.start_slot, pack_number(interval.slot_count))
+}
+
+impl TableSpill {
+    /// No other one may use `store`.
+    pub fn new(store: ChainStore) -> Self {
+        store.get_table().clear_column(Column::Spill);
+        Self { store, next_number: AtomicU64::new(0) }
+    }
+}
+
+impl SpillStore for TableSpill {
+    fn write(&self, bytes: &[u8]) -> Option<Box<dyn SpilledBytes>> {
+        let (table, number) =
+            (self.store.get_table(), self.next_number.fetch_add(1, Ordering::Relaxed));
+        // Under the newest slot, the entry usually stays in memory until the horizon passes it.
+        let key = (table.get_newest_slot(), pack_number(number));
+        table.insert(Column::Spill, key, &bytes.to_vec());
+        Some(Box::new(SpilledEntry { store: self.store.clone(), key }))
+    }
+
+    fn write_fold(&self, interval: FoldInterval, bytes: Vec<u8>) {
+        self.store.get_table().insert(Column::Fold, get_fold_key(interval), &bytes);
+    }
+
+    fn read_fold(&self, interval: FoldInterval) -> Vec<u8> {
+        self.store.get_table().get(Column::Fold, get_fold_key(interval)).unwrap_or_default()
+    }
+
+    fn remove_folds(&self) {
+        self.store.get_table().clear_column(Column::Fold);
+    }
+}
+
+impl SpilledBytes for SpilledEntry {
+    fn read(&self) -> Option<Vec<u8>> {
+        self.store.get_table().get(Column::Spill, self.key)
+    }
+}
+
+impl Drop for SpilledEntry {
+    fn drop(&mut self) {
+        self.store.get_table().remove(Column::Spill, self.key);
+    }
+}

@@ -1,0 +1,78 @@
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+use super::*;
+use crate::{Disk, MemoryDisk};
+
+const COLUMNS: [Column; 3] = [Column::Block, Column::Children, Column::Spill];
+
+type Model = [BTreeMap<BlockKey, Vec<u8>>; 3];
+
+fn create_table(disk: &Arc<MemoryDisk>) -> Table {
+    Table::new(RecordDirectory::open(disk.clone(), Root::repeat_byte(1), &[]).unwrap(), 0)
+}
+
+fn check_contents(table: &Table, model: &Model, slots: Range<Slot>) {
+    for (column, map) in COLUMNS.into_iter().zip(model) {
+        let expected = map.keys().copied().filter(|key| slots.contains(&key.0));
+        assert!(table.iter_keys(column, slots.clone()).eq(expected.clone()));
+        assert!(table.iter_keys(column, slots.clone()).rev().eq(expected.rev()));
+        for key in slots.clone().map(|slot| (slot, Root::ZERO)) {
+            assert_eq!(table.get::<Vec<u8>>(column, key).as_ref(), map.get(&key));
+        }
+    }
+}
+
+#[test]
+fn table_equals_a_map_within_its_memory_and_a_manifest_restores_the_start_of_its_flush() {
+    let (disk, mut rng) = (Arc::default(), StdRng::seed_from_u64(1));
+    let (table, mut model, mut first_slots) = (create_table(&disk), Model::default(), [0; 3]);
+    let mut unfinished = None;
+    for step in 1..=150_000_u64 {
+        let (index, end_slot) = (rng.random_range(0..3), step / 4 + 1);
+        let age = if rng.random_bool(0.9) { 10 } else { end_slot };
+        let slot = rng.random_range(first_slots[index].max(end_slot.saturating_sub(age))..end_slot);
+        let key = (slot, Root::with_last_byte(rng.random_range(0..2)));
+        if rng.random_bool(0.3) {
+            table.remove(COLUMNS[index], key);
+            model[index].remove(&key);
+        } else {
+            let value =
+                vec![step as u8; if step % 999 == 0 { 20_000 } else { step as usize % 200 }];
+            table.insert(COLUMNS[index], key, &value);
+            model[index].insert(key, value);
+        }
+        if step % 20_011 == 0 {
+            first_slots[index] = end_slot / 3;
+            table.remove_before(COLUMNS[index], first_slots[index]);
+            model[index].retain(|key, _| key.0 >= first_slots[index]);
+        } else if step % 60_100 == 0 {
+            table.clear_column(COLUMNS[index]);
+            (model[index], first_slots[index]) = Default::default();
+        } else if step % 30_000 == 0 {
+            unfinished = Some((table.begin_flush().unwrap(), model.clone()));
+        } else if step % 500 == 0 {
+            check_contents(&table, &model, slot.saturating_sub(300)..slot + 100);
+            let contents = table.contents.read();
+            let byte_count: usize = contents.entries.values().map(|it| it.count_bytes()).sum();
+            assert!(byte_count <= MAX_RESIDENT_BYTES + 2 * MAX_CHANGED_BYTES);
+        } else if let Some((flush, expected)) = unfinished.take_if(|_| step % 500 == 499) {
+            let manifest = flush.create_manifest(&flush.complete().unwrap());
+            let mut restored = create_table(&Arc::new(disk.copy_synced()));
+            restored.load_manifest(manifest).unwrap();
+            check_contents(&restored, &expected, 0..end_slot);
+        }
+    }
+    check_contents(&table, &model, 0..40_000);
+    assert!((2..10).contains(&disk.list_files().unwrap().len()));
+}
+
+#[test]
+fn full_disk_loses_no_entry_and_fails_the_next_flush() {
+    let disk = Arc::new(MemoryDisk::default());
+    let table = create_table(&disk);
+    disk.fail_after(10);
+    (0..20_000).for_each(|slot| table.insert(Column::Block, (slot, Root::ZERO), &slot));
+    assert!((0..20_000).all(|slot| table.get(Column::Block, (slot, Root::ZERO)) == Some(slot)));
+    assert!(table.begin_flush().is_err());
+}
