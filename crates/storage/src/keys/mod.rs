@@ -24,11 +24,11 @@ use cassowary_types::{
 };
 use serde::{Deserialize, Serialize};
 
+use self::jobs::RecordQueues;
 use self::last_current::LastCurrentFile;
 pub use self::last_current::{CheckpointLimit, LastCurrent};
 use self::record::{RecordFiles, SigningRecord};
 pub use self::vote_bounds::VoteBounds;
-use crate::disk::JobQueue;
 use crate::{Disk, OsDisk, StorageError};
 
 /// Keys that `check_registry` checks at once. A mismatch costs this many key derivations.
@@ -75,8 +75,10 @@ pub struct KeyStore {
     record: SigningRecord,
     /// Whether `record` has changes that no job writes yet.
     is_dirty: bool,
-    /// Writes a copy of `record`, and yields its finality floor.
-    job_queue: JobQueue<Checkpoint>,
+    /// Whether a granted signature waits for those changes.
+    has_waiting_claim: bool,
+    job_queues: RecordQueues,
+    last_write_number: u64,
     durable_write_number: u64,
     durable_floor: Checkpoint,
     /// The validators in `record` whose keys have been removed.
@@ -166,7 +168,9 @@ impl KeyStore {
             .collect();
         Ok(Self {
             is_dirty: !removed_indices.is_empty(),
-            job_queue: JobQueue::default(),
+            has_waiting_claim: false,
+            job_queues: Default::default(),
+            last_write_number: 0,
             durable_write_number: 0,
             durable_floor: record.finality_floor,
             removed_indices,
@@ -334,12 +338,14 @@ impl KeyStore {
     /// Returns whether the caller may sign one block for `slot`.
     pub fn claim_block(&mut self, slot: Slot) -> bool {
         self.reserve_slot(slot);
+        self.has_waiting_claim = self.is_dirty;
         claim_slot(&mut self.next_block_slot, slot)
     }
 
     /// Returns whether the caller may sign one PTC vote per seat for `slot`.
     pub fn claim_ptc_vote(&mut self, slot: Slot) -> bool {
         self.reserve_slot(slot);
+        self.has_waiting_claim = self.is_dirty;
         claim_slot(&mut self.next_ptc_slot, slot)
     }
 
@@ -355,7 +361,7 @@ impl KeyStore {
         if !granted.is_empty() {
             self.add_seen_votes(data, &granted);
             self.reserve_slot(data.slot);
-            self.is_dirty = true;
+            (self.is_dirty, self.has_waiting_claim) = (true, true);
         }
         granted
     }

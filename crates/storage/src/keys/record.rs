@@ -1,5 +1,6 @@
-//! The signing record, and its two alternately written copies on disk.
+//! The signing record, and its copies on disk.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use cassowary_types::{Checkpoint, Decode, Encode, Epoch, Root, Slot};
@@ -10,7 +11,8 @@ use super::migration::SigningRecordV1;
 use super::vote_bounds::{VoteBounds, VoteBoundsTable};
 use crate::{Disk, DiskFile, StorageError};
 
-const FILE_NAMES: [&str; 2] = ["signing_record.0", "signing_record.1"];
+pub const COPY_COUNT: usize = 3;
+const FILE_NAMES: [&str; COPY_COUNT] = ["signing_record.0", "signing_record.1", "signing_record.2"];
 const RECORD_NAME: &str = "the signing record";
 const FORMAT_VERSION: u32 = 2;
 
@@ -51,10 +53,13 @@ struct RecordCopy<Record: Encode + Decode> {
     record: Record,
 }
 
-/// A write replaces the older copy, so a torn write leaves the previous record intact.
+/// No write replaces the newest durable copy, so torn writes leave that one intact.
 #[derive(Debug)]
 pub struct RecordFiles {
-    files: [Arc<dyn DiskFile>; 2],
+    files: Vec<Arc<dyn DiskFile>>,
+    durable_index: Option<usize>,
+    /// The other copies that are not being written, in the order of their next use.
+    free_indices: VecDeque<usize>,
     genesis_block_root: Root,
     next_sequence_number: u64,
 }
@@ -65,51 +70,71 @@ impl RecordFiles {
         genesis_block_root: Root,
         keys: &[ValidatorKey],
     ) -> Result<(Self, Option<SigningRecord>), StorageError> {
-        let files = [disk.open_file(FILE_NAMES[0])?, disk.open_file(FILE_NAMES[1])?];
-        let copies = [read_copy(&*files[0], keys)?, read_copy(&*files[1], keys)?];
-        let newest = copies.into_iter().flatten().max_by_key(|copy| copy.sequence_number);
+        let (mut files, mut copies) = (Vec::new(), Vec::new());
+        for (index, name) in FILE_NAMES.into_iter().enumerate() {
+            let file = disk.open_file(name)?;
+            copies.extend(read_copy(&*file, keys)?.map(|copy| (index, copy)));
+            files.push(file);
+        }
+        let newest = copies.into_iter().max_by_key(|(_, copy)| copy.sequence_number);
         let mut next_sequence_number = 0;
-        if let Some(copy) = &newest {
+        if let Some((index, copy)) = &newest {
             let (found, expected) = (copy.genesis_block_root, genesis_block_root);
             if found != expected {
                 return Err(StorageError::WrongNetwork { name: RECORD_NAME, found, expected });
             }
             // The previous process can have stopped between its write and its sync.
-            files[(copy.sequence_number % 2) as usize].sync()?;
+            files[*index].sync()?;
             next_sequence_number = copy.sequence_number.saturating_add(1);
         } else if files[1].get_length()? > 0 {
             // Only a torn first write, which goes to the first file, leaves no valid copy.
             return Err(StorageError::Damaged(format!(
-                "neither {} nor {} has a valid checksum; remove both to start without a record",
-                FILE_NAMES[0], FILE_NAMES[1]
+                "none of {} has a valid checksum; remove them to start without a record",
+                FILE_NAMES.join(", ")
             )));
         }
-        let record = newest.map(|copy| copy.record);
-        Ok((Self { files, genesis_block_root, next_sequence_number }, record))
+        let (durable_index, record) = newest.map(|(index, copy)| (index, copy.record)).unzip();
+        let free_indices = (0..COPY_COUNT).filter(|index| Some(*index) != durable_index).collect();
+        Ok((
+            Self { files, durable_index, free_indices, genesis_block_root, next_sequence_number },
+            record,
+        ))
     }
 
     pub fn has_record(&self) -> bool {
         self.next_sequence_number > 0
     }
 
-    /// Returns the operation that writes `record` and syncs it. It must succeed before the next call.
+    /// Returns a free copy, and the operation that writes `record` to it and syncs it.
     pub fn prepare_write(
         &mut self,
         record: &SigningRecord,
-    ) -> impl Fn() -> Result<(), StorageError> + use<> {
+    ) -> (usize, impl Fn() -> Result<(), StorageError> + use<>) {
         let copy = RecordCopy {
             genesis_block_root: self.genesis_block_root,
             sequence_number: self.next_sequence_number,
             record: record.clone(),
         };
-        let file = self.files[(self.next_sequence_number % 2) as usize].clone();
+        let index = self.free_indices.pop_front().expect("there are more copies than job queues");
+        let file = self.files[index].clone();
         self.next_sequence_number = self.next_sequence_number.saturating_add(1);
-        move || {
+        let write = move || {
             write_frame(&*file, FORMAT_VERSION, &copy)?;
             file.sync()?;
             metrics::counter!("cassowary_signing_record_writes_total").increment(1);
             Ok(())
-        }
+        };
+        (index, write)
+    }
+
+    /// The write to the copy `index` has succeeded, with `is_newest` before any later one.
+    pub fn finish_write(&mut self, index: usize, is_newest: bool) {
+        let free_index = if is_newest { self.durable_index.replace(index) } else { Some(index) };
+        self.free_indices.extend(free_index);
+    }
+
+    pub fn has_durable_copy(&self) -> bool {
+        self.durable_index.is_some()
     }
 }
 

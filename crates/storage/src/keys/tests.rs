@@ -108,7 +108,7 @@ fn a_slot_gets_one_block_and_one_ptc_vote_across_power_loss() {
 }
 
 #[test]
-fn a_torn_write_leaves_the_previous_record_and_two_damaged_copies_are_an_error() {
+fn a_torn_write_leaves_the_previous_record_and_only_damaged_copies_are_an_error() {
     let disk = MemoryDisk::default();
     let mut store = create_store(&disk);
     assert_eq!(store.get_finality_floor(), None);
@@ -116,11 +116,63 @@ fn a_torn_write_leaves_the_previous_record_and_two_damaged_copies_are_an_error()
         store.raise_finality_floor(create_checkpoint(epoch)).unwrap();
     }
     assert_eq!(open_store(&disk.copy_synced()).get_finality_floor(), Some(create_checkpoint(8)));
-    disk.open_file("signing_record.0").unwrap().write_at(20, b"torn").unwrap();
+    disk.open_file("signing_record.2").unwrap().write_at(20, b"torn").unwrap();
     assert_eq!(open_store(&disk).get_finality_floor(), Some(create_checkpoint(7)));
-    disk.open_file("signing_record.1").unwrap().set_length(30).unwrap();
+    for name in ["signing_record.0", "signing_record.1"] {
+        disk.open_file(name).unwrap().set_length(30).unwrap();
+    }
     let result = KeyStore::open(&disk, &create_config(), Vec::new());
     assert!(matches!(result, Err(KeysError::Storage(StorageError::Damaged(_)))));
+}
+
+#[test]
+fn a_vote_waits_for_one_fsync_beside_an_unfinished_write_that_ends_later() {
+    let disk = MemoryDisk::default();
+    let mut store = create_store(&disk);
+    for epoch in 1..8 {
+        store.begin_finality_floor(create_checkpoint(2 * epoch));
+        let floor_job = store.take_job().unwrap();
+        store.begin_finality_floor(create_checkpoint(2 * epoch + 1));
+        assert!(store.take_job().is_none(), "the second queue is reserved for claims");
+        assert_eq!(store.claim_votes(&create_vote(0, epoch), &[1]), [1]);
+        let write_number = store.get_covering_write_number();
+        for job in [store.take_job().unwrap(), floor_job] {
+            job.run();
+            store.apply_job_result().unwrap();
+            assert_eq!(store.get_durable_write_number(), write_number);
+            let mut recovered = open_store(&disk.copy_synced());
+            assert!(recovered.claim_votes(&create_vote(0, epoch), &[1]).is_empty());
+            for store in [&store, &recovered] {
+                assert_eq!(store.get_finality_floor(), Some(create_checkpoint(2 * epoch + 1)));
+            }
+        }
+    }
+}
+
+#[test]
+fn two_torn_writes_leave_the_last_durable_record() {
+    let read_copies = |disk: &MemoryDisk| {
+        [0, 1, 2].map(|index| {
+            let file = disk.open_file(&format!("signing_record.{index}")).unwrap();
+            (super::frame::read_frame(&*file).unwrap(), file)
+        })
+    };
+    for last_epoch in 1..5 {
+        let disk = MemoryDisk::default();
+        let mut store = create_store(&disk);
+        (1..=last_epoch).for_each(|it| store.raise_finality_floor(create_checkpoint(it)).unwrap());
+        let durable_copies = read_copies(&disk);
+        for slot in [5, 6] {
+            assert!(store.claim_block(slot));
+            store.take_job().unwrap().run();
+        }
+        for ((frame, file), (durable_frame, _)) in read_copies(&disk).iter().zip(&durable_copies) {
+            if frame != durable_frame {
+                file.write_at(20, b"torn").unwrap();
+            }
+        }
+        assert_eq!(open_store(&disk).get_finality_floor(), Some(create_checkpoint(last_epoch)));
+    }
 }
 
 #[test]
