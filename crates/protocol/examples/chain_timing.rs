@@ -5,6 +5,8 @@
 //! `chain_timing restart DIRECTORY` only opens the input, as a restarted node does.
 //! `chain_timing stall DIRECTORY BLOCK_COUNT VALIDATOR_COUNT ORPHAN_INTERVAL` writes an input without
 //! finality, in which 1% of the payloads are withheld and 3% late.
+//! `chain_timing extend` with the same arguments adds blocks to that input as a current node does, with
+//! its disk jobs on other threads.
 
 use std::collections::BTreeMap;
 use std::error::Error;
@@ -13,8 +15,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use cassowary_protocol::chain::limits::{MAX_STALLED_RUN_BLOCKS, STORED_STATE_INTERVAL};
-use cassowary_protocol::chain::{Chain, ImportOutcome};
-use cassowary_state::{BlockOptions, ChainBuilder, GenesisOptions};
+use cassowary_protocol::chain::{Chain, ImportOutcome, SyncMode};
+use cassowary_state::{BlockOptions, BuiltBlock, ChainBuilder, GenesisOptions};
 use cassowary_storage::{ChainStore, OsDisk};
 use cassowary_types::{NetworkConfig, PayloadStatus, Root};
 
@@ -26,14 +28,41 @@ fn open_store(path: &Path, config: &NetworkConfig) -> Result<ChainStore> {
     Ok(ChainStore::open(Arc::new(OsDisk::open(path)?), config)?)
 }
 
-fn create_input(directory: &Path, validator_count: usize) -> Result<(ChainBuilder, ChainStore)> {
+fn create_builder(validator_count: usize) -> ChainBuilder {
     let genesis =
         GenesisOptions { validator_count, has_uneven_balances: true, ..Default::default() };
-    let builder = ChainBuilder::with_options(&genesis);
+    ChainBuilder::with_options(&genesis)
+}
+
+fn create_input(directory: &Path, validator_count: usize) -> Result<(ChainBuilder, ChainStore)> {
+    let builder = create_builder(validator_count);
     let store = open_store(&directory.join("input"), builder.get_config())?;
     builder.get_config().save(&directory.join("network.toml"))?;
     store.initialize(builder.get_anchor())?;
     Ok((builder, store))
+}
+
+/// Returns the next block of a chain without finality, after an orphan of its slot if one is due.
+fn build_stalled_blocks(
+    builder: &mut ChainBuilder,
+    orphan_interval: usize,
+) -> Result<(Option<BuiltBlock>, BuiltBlock)> {
+    let index = builder.get_state().get_slot() as usize + 1;
+    // The leak ends with a few validators holding all weight, and finality needs adjacent epochs.
+    let participation = if builder.get_state().get_epoch().is_multiple_of(5) { 0.3 } else { 0.0 };
+    let parent_status =
+        if index.is_multiple_of(25) { PayloadStatus::Empty } else { PayloadStatus::Full };
+    let options =
+        BlockOptions { participation, payload_bytes: 100, parent_status, ..Default::default() };
+    let orphan_options =
+        BlockOptions { participation: 0.0, graffiti: Root::repeat_byte(1), ..options.clone() };
+    let orphan =
+        index.is_multiple_of(orphan_interval).then(|| builder.clone().build_block(&orphan_options));
+    Ok((orphan.transpose()?, builder.build_block(&options)?))
+}
+
+fn is_payload_withheld(built: &BuiltBlock) -> bool {
+    built.header.slot % 100 == 99
 }
 
 fn generate_stall(
@@ -43,25 +72,11 @@ fn generate_stall(
     let (mut builder, store) = create_input(directory, validator_count)?;
     let mut payloads = Vec::new();
     for index in 1..=block_count {
-        // The leak ends with a few validators holding all weight, and finality needs adjacent epochs.
-        let participation =
-            if builder.get_state().get_epoch().is_multiple_of(5) { 0.3 } else { 0.0 };
-        let parent_status =
-            if index % 25 == 0 { PayloadStatus::Empty } else { PayloadStatus::Full };
-        let options =
-            BlockOptions { participation, payload_bytes: 100, parent_status, ..Default::default() };
-        if index % orphan_interval == 0 {
-            let options = BlockOptions {
-                participation: 0.0,
-                graffiti: Root::repeat_byte(1),
-                ..options.clone()
-            };
-            let orphan = builder.clone().build_block(&options)?;
-            store.add_block(&orphan.block, &orphan.state)?;
+        let (orphan, built) = build_stalled_blocks(&mut builder, orphan_interval)?;
+        for built in orphan.iter().chain([&built]) {
+            store.add_block(&built.block, &built.state)?;
         }
-        let built = builder.build_block(&options)?;
-        store.add_block(&built.block, &built.state)?;
-        if index % 100 != 99 {
+        if !is_payload_withheld(&built) {
             payloads.push((built.header.slot, built.root, built.envelope.encode()));
         }
         // Half as many states as a node stores, to save disk space.
@@ -117,6 +132,56 @@ fn restart(directory: &Path) -> Result<()> {
     print_memory("VmHWM")
 }
 
+fn print_samples(samples: BTreeMap<&str, Vec<Duration>>) {
+    for (name, mut times) in samples {
+        times.sort();
+        let get_percentile = |percent: usize| times[(times.len() - 1) * percent / 100];
+        let [p50, p99, max] = [50, 99, 100].map(get_percentile);
+        println!("{name}: p50 {p50:.2?}, p99 {p99:.2?}, max {max:.2?}");
+    }
+}
+
+fn extend_stall(
+    directory: &Path,
+    [block_count, validator_count, orphan_interval]: [usize; 3],
+) -> Result<()> {
+    let config = NetworkConfig::load(&directory.join("network.toml"))?;
+    let store = open_store(&directory.join("input"), &config)?;
+    let mut chain = Chain::open(config, store.clone())?;
+    chain.set_sync_mode(SyncMode::Background { floor_epoch: 0 });
+    let mut builder =
+        create_builder(validator_count).fork_at(chain.get_state(chain.get_leaves(1)[0].1, 0)?);
+    for _ in 0..10 {
+        let mut samples = BTreeMap::<&str, Vec<Duration>>::new();
+        let mut record =
+            |name, start: Instant| samples.entry(name).or_default().push(start.elapsed());
+        for _ in 0..block_count / 10 {
+            let (orphan, built) = build_stalled_blocks(&mut builder, orphan_interval)?;
+            let start = Instant::now();
+            chain.precompute(built.header.slot)?;
+            record("precompute", start);
+            for built in orphan.iter().chain([&built]) {
+                let start = Instant::now();
+                chain.import_block(built.block.clone(), built.header.slot, true)?;
+                chain.update_head()?;
+                record("block to head", start);
+            }
+            if !is_payload_withheld(&built) {
+                chain.import_payload(&built.envelope)?;
+            }
+            // The rest of the slot lasts only until the payload is durable.
+            while chain.is_payload_unsynced(built.root) {
+                store.take_jobs().for_each(|job| _ = std::thread::spawn(move || job.run()));
+                chain.update_head()?;
+            }
+        }
+        println!("slot {}: {:?}", chain.get_head().slot, chain.get_fork_choice().get_statistics());
+        print_samples(samples);
+        print_memory("VmRSS")?;
+    }
+    Ok(store.finish_jobs()?)
+}
+
 fn follow(directory: &Path) -> Result<()> {
     let config = NetworkConfig::load(&directory.join("network.toml"))?;
     let input = open_store(&directory.join("input"), &config)?;
@@ -147,12 +212,7 @@ fn follow(directory: &Path) -> Result<()> {
         record("payload to stored", start);
         store.prune_archived(slot);
     }
-    for (name, mut times) in samples {
-        times.sort();
-        let get_percentile = |percent: usize| times[(times.len() - 1) * percent / 100];
-        let [p50, p99, max] = [50, 99, 100].map(get_percentile);
-        println!("{name}: p50 {p50:.2?}, p99 {p99:.2?}, max {max:.2?}");
-    }
+    print_samples(samples);
     drop(eviction_buffer);
     print_memory("VmRSS")?;
 
@@ -177,14 +237,15 @@ fn main() -> Result<()> {
             };
             generate(directory.as_ref(), block_count.parse()?, &options)
         }
-        ["stall", directory, block_count, validator_count, orphan_interval] => {
+        [mode @ ("stall" | "extend"), directory, block_count, validator_count, orphan_interval] => {
             let counts = [block_count.parse()?, validator_count.parse()?, orphan_interval.parse()?];
-            generate_stall(directory.as_ref(), counts)
+            let run = if mode == "stall" { generate_stall } else { extend_stall };
+            run(directory.as_ref(), counts)
         }
         ["follow", directory] => follow(directory.as_ref()),
         ["restart", directory] => restart(directory.as_ref()),
         _ => Err("expected `generate DIRECTORY BLOCK_COUNT PARTICIPATION PAYLOAD_BYTES`, \
-            `stall DIRECTORY BLOCK_COUNT VALIDATOR_COUNT ORPHAN_INTERVAL`, \
+            `stall|extend DIRECTORY BLOCK_COUNT VALIDATOR_COUNT ORPHAN_INTERVAL`, \
             `follow DIRECTORY` or `restart DIRECTORY`"
             .into()),
     }

@@ -4,9 +4,10 @@
 
 use std::sync::Arc;
 
+use cassowary_protocol::sync::messages::ChainRequest;
 use cassowary_protocol::{ChainEvent, ChainSnapshot, Driver, Node, ProtocolError};
 use cassowary_state::{BlockOptions, BuiltBlock, ChainBuilder};
-use cassowary_storage::{ChainStore, DiskJob, KeyStore, MemoryDisk, ValidatorKey};
+use cassowary_storage::{ChainStore, Disk, DiskJob, KeyStore, MemoryDisk, ValidatorKey};
 use cassowary_types::constants::SLOTS_PER_EPOCH;
 use cassowary_types::p2p::*;
 use cassowary_types::*;
@@ -18,6 +19,7 @@ const VALIDATOR_COUNT: usize = 128;
 struct Recorder {
     event: Option<NetworkEvent>,
     published: Vec<Topic>,
+    response_count: usize,
     jobs: Vec<DiskJob>,
 }
 
@@ -34,6 +36,8 @@ impl Driver for Recorder {
         commands: Vec<NetworkCommand>,
     ) -> Result<(), ProtocolError> {
         for command in commands {
+            self.response_count +=
+                usize::from(matches!(command, NetworkCommand::Respond { result: Ok(_), .. }));
             if let NetworkCommand::Publish { topic, .. } = command {
                 self.published.push(topic);
             }
@@ -43,7 +47,7 @@ impl Driver for Recorder {
 
     fn start_disk_job(&mut self, job: DiskJob) {
         self.jobs.push(job);
-        assert!(self.jobs.len() <= 3);
+        assert!(self.jobs.len() <= 8);
     }
 
     fn report_head(&mut self, _: &Node, _: Vec<ChainEvent>) -> Result<(), ProtocolError> {
@@ -80,7 +84,11 @@ impl Harness {
 
     /// The second step imports the node's own block, if the first has published one.
     fn run_steps(&mut self) -> Result<(), ProtocolError> {
-        (0..2).try_for_each(|_| self.node.run_step(&mut self.recorder, || self.now))
+        let count_calls = || self.chain_disk.get_call_count();
+        let (was_current, call_count) = (self.node.get_snapshot().is_some(), count_calls());
+        (0..2).try_for_each(|_| self.node.run_step(&mut self.recorder, || self.now))?;
+        assert!(!was_current || count_calls() == call_count, "a step has used a disk");
+        Ok(())
     }
 
     /// Ends the started jobs, but not those that follow from them.
@@ -178,7 +186,7 @@ fn a_signature_waits_for_its_record_and_not_for_a_payload() {
     let published = std::mem::take(&mut harness.recorder.published);
     assert_eq!(published, [Topic::Block, Topic::Payload, Topic::SyncVote]);
 
-    let payload_job = harness.recorder.jobs.remove(0);
+    let [_block_job, payload_job] = [(); 2].map(|()| harness.recorder.jobs.remove(0));
     assert_eq!(harness.recorder.jobs.len(), 1);
     harness.run_jobs().unwrap();
     assert!(matches!(harness.recorder.published[0], Topic::SubnetVote(_)));
@@ -211,4 +219,68 @@ fn a_failed_log_sync_stops_the_node_before_it_reports_the_payload() {
     let error = harness.run_jobs().unwrap_err();
     assert!(!harness.node.get_chain().has_payload(built.root));
     assert!(harness.node.repair(error, harness.now).is_err());
+}
+
+#[test]
+fn no_step_uses_a_disk_during_a_long_stall_and_the_return_of_finality() {
+    let mut harness = Harness::new(0);
+    for (block_count, participation) in [(3200, 0.4), (150, 1.0)] {
+        for _ in 0..block_count {
+            let options = BlockOptions { participation, payload_bytes: 4000, ..Default::default() };
+            let built = harness.receive_block(&options);
+            harness.receive_gossip(Topic::Payload, &built.envelope);
+            harness.now = harness.config.get_slot_time(built.header.slot, 11);
+            harness.run_jobs().unwrap();
+            harness.run_jobs().unwrap();
+        }
+        let names = harness.chain_disk.list_files().unwrap();
+        assert!(names.iter().any(|name| name.starts_with("summary-")));
+        let snapshot = harness.check_snapshot();
+        assert_eq!(snapshot.head.root, harness.builder.get_head_root());
+        assert_eq!(snapshot.finalized.checkpoint.epoch > 0, participation == 1.0);
+    }
+}
+
+#[test]
+fn a_job_reads_the_payload_that_a_peer_requests() {
+    let mut harness = Harness::new(0);
+    let built = harness.receive_block(&BlockOptions::default());
+    harness.receive_gossip(Topic::Payload, &built.envelope);
+    harness.run_jobs().unwrap();
+    let body = ChainRequest::Payloads(vec![built.root].try_into().unwrap()).as_ssz_bytes().into();
+    let (id, peer) = (InboundId(0), PeerId(Root::ZERO));
+    for event in [
+        NetworkEvent::PeerConnected(peer),
+        NetworkEvent::Request {
+            id,
+            peer,
+            service: Service::Chain,
+            body,
+            account: Default::default(),
+        },
+    ] {
+        harness.recorder.event = Some(event);
+        harness.run_steps().unwrap();
+    }
+    assert_eq!(harness.recorder.response_count, 0);
+    harness.run_jobs().unwrap();
+    assert_eq!(harness.recorder.response_count, 1);
+}
+
+#[test]
+fn finality_of_a_damaged_block_is_not_reported_although_the_block_is_in_memory() {
+    let mut harness = Harness::new(0);
+    let options = BlockOptions { parent_status: PayloadStatus::Empty, ..Default::default() };
+    let log = harness.chain_disk.open_file("log-000000000001").unwrap();
+    let error = (1..6 * SLOTS_PER_EPOCH).find_map(|slot| {
+        harness.receive_block(&options);
+        let result = harness.run_jobs();
+        if slot % SLOTS_PER_EPOCH == 0 && result.is_ok() {
+            log.write_at(log.get_length().unwrap() - 7, b"damaged").unwrap();
+        }
+        result.err()
+    });
+    assert_eq!(harness.node.get_chain().get_finalized().epoch, 0);
+    let node = harness.node.repair(error.unwrap(), harness.now).unwrap();
+    assert_eq!(node.get_chain().get_head().slot, SLOTS_PER_EPOCH - 1);
 }

@@ -14,7 +14,7 @@ pub use chain::{
 #[cfg(feature = "testing")]
 pub use disk::MemoryDisk;
 pub use disk::{
-    Disk, DiskFile, DiskJob, OsDisk, create_directory_durably, read_from_page_cache,
+    Disk, DiskFile, DiskJob, JobQueue, OsDisk, create_directory_durably, read_from_page_cache,
     sync_parent_directory,
 };
 pub use error::StorageError;

@@ -30,6 +30,9 @@ impl Chain {
     }
 
     pub fn set_sync_mode(&mut self, sync_mode: SyncMode) {
+        if self.sync_mode == SyncMode::Inline && sync_mode != SyncMode::Inline {
+            self.store.cache_newest_blocks();
+        }
         self.sync_mode = sync_mode;
     }
 

@@ -22,7 +22,7 @@ pub trait Driver {
     ) -> Result<(), Self::Error>;
 
     /// Runs `job` without blocking the caller or another job, and then causes a `Node::run_step`. A
-    /// node has at most three unfinished jobs: for the signing record, the log and a new file.
+    /// node has at most one unfinished job in each of its eight queues.
     fn start_disk_job(&mut self, job: DiskJob);
 
     /// Publishes `Node::get_snapshot`. `events` may reach clients only if there is a snapshot.
@@ -59,7 +59,8 @@ impl Node {
 
     fn start_disk_jobs(&mut self, driver: &mut impl Driver) {
         let record_job = self.duties.get_key_store_mut().take_job();
-        for job in record_job.into_iter().chain(self.get_chain().get_store().take_jobs()) {
+        let store_jobs = self.get_chain().get_store().take_jobs();
+        for job in record_job.into_iter().chain(store_jobs).chain(self.sync.take_job()) {
             driver.start_disk_job(job);
         }
     }

@@ -20,7 +20,7 @@ mod tests;
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use cassowary_storage::StorageError;
+use cassowary_storage::{DiskJob, StorageError};
 use cassowary_types::p2p::*;
 use cassowary_types::{Decode, Encode, NetworkConfig, Root, Slot, Timestamp};
 
@@ -197,6 +197,11 @@ impl Sync {
         }
     }
 
+    /// Returns the job that reads a response, once.
+    pub fn take_job(&mut self) -> Option<DiskJob> {
+        self.server.take_job()
+    }
+
     fn serve_request(
         &mut self,
         request: InboundRequest,
@@ -210,8 +215,14 @@ impl Sync {
                     .as_ssz_bytes()
                     .into())
             }
-            ChainRequest::Blocks(request) => server::serve_blocks(&importer.chain, request),
-            ChainRequest::Payloads(roots) => Ok(server::serve_payloads(&importer.chain, roots)),
+            ChainRequest::Blocks(body) => match server::prepare_block_read(&importer.chain, body) {
+                Ok(read) => return self.server.begin_read(request, read),
+                Err(refusal) => Err(refusal),
+            },
+            ChainRequest::Payloads(roots) => {
+                let read = server::prepare_payload_read(&importer.chain, roots);
+                return self.server.begin_read(request, read);
+            }
             ChainRequest::Votes(slots) => {
                 Ok(server::serve_votes(&importer.chain, &importer.pools, slots))
             }
@@ -247,8 +258,10 @@ impl Sync {
         context: &mut Context,
     ) -> Result<(), StorageError> {
         self.is_poll_due = !self.block_responses.is_empty();
+        self.server.finish_read(&importer.chain, context)?;
         if let Some(request) = self.server.pop_request() {
             self.serve_request(request, importer, context);
+            self.server.finish_read(&importer.chain, context)?;
             self.is_poll_due |= self.server.has_requests();
         }
         self.import_queued_blocks(importer, context)?;

@@ -6,13 +6,13 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use cassowary_storage::StorageError;
+use cassowary_storage::{DiskJob, JobQueue, StorageError};
 use cassowary_types::p2p::{InboundId, NetworkCommand, PeerId, Refusal, Topic};
 use cassowary_types::{Encode, FairBudget, Root, Slot, Standing};
 
 use super::limits::*;
 use super::messages::{BlocksRequest, Body, ChainRequest, SlotVotes};
-use crate::chain::Chain;
+use crate::chain::{Chain, SyncMode};
 use crate::import::Context;
 use crate::votes::Pools;
 
@@ -42,6 +42,9 @@ pub struct Server {
     requests: FairBudget<QueueKey, InboundRequest>,
     /// The charged bytes of the responses that the transport holds.
     unsent_responses: BTreeMap<InboundId, (QueueKey, usize)>,
+    /// Reads the response to `reading_request`, which is `None` once its peer has left.
+    read_queue: JobQueue<Bytes>,
+    reading_request: Option<InboundRequest>,
 }
 
 fn refuse_request(request: InboundRequest, context: &mut Context) {
@@ -52,7 +55,8 @@ fn refuse_request(request: InboundRequest, context: &mut Context) {
 impl Server {
     pub fn new() -> Self {
         let requests = FairBudget::new(usize::MAX, MAX_QUEUED_REQUEST_COUNT);
-        Self { requests, unsent_responses: BTreeMap::new() }
+        let (unsent_responses, read_queue, reading_request) = Default::default();
+        Self { requests, unsent_responses, read_queue, reading_request }
     }
 
     /// Call it for a peer that has delivered new data.
@@ -63,6 +67,9 @@ impl Server {
     }
 
     pub fn remove_peer(&mut self, peer: PeerId, context: &mut Context) {
+        if let Some(request) = self.reading_request.take_if(|request| request.peer == peer) {
+            refuse_request(request, context);
+        }
         for is_status in [false, true] {
             let requests = self.requests.remove(QueueKey { peer, is_status });
             requests.into_iter().for_each(|request| refuse_request(request, context));
@@ -79,9 +86,43 @@ impl Server {
         self.requests.count_items() > 0
     }
 
-    /// `send_response` must follow.
+    /// `send_response` or `begin_read` must follow.
     pub fn pop_request(&mut self) -> Option<InboundRequest> {
-        Some(self.requests.pop_if(|_, unsent_bytes| unsent_bytes < MAX_UNSENT_BYTES_PER_PEER)?.1)
+        let (_, request) = self.requests.pop_if(|key, unsent_bytes| {
+            unsent_bytes < MAX_UNSENT_BYTES_PER_PEER && (key.is_status || self.read_queue.is_idle())
+        })?;
+        Some(request)
+    }
+
+    /// Answers `request` with the result of `read`, which runs as a job.
+    pub fn begin_read(
+        &mut self,
+        request: InboundRequest,
+        read: impl Fn() -> Bytes + Send + Sync + 'static,
+    ) {
+        self.reading_request = Some(request);
+        self.read_queue.add_job(move || Ok(read()));
+    }
+
+    pub fn take_job(&mut self) -> Option<DiskJob> {
+        self.read_queue.take_job()
+    }
+
+    /// Sends the response of `begin_read` if its job has ended.
+    pub fn finish_read(
+        &mut self,
+        chain: &Chain,
+        context: &mut Context,
+    ) -> Result<(), StorageError> {
+        if chain.get_sync_mode() == SyncMode::Inline {
+            self.read_queue.get_job().inspect(DiskJob::run);
+        }
+        if let Some(body) = self.read_queue.take_result()?
+            && let Some(request) = self.reading_request.take()
+        {
+            self.send_response(&request, Ok(body), context);
+        }
+        Ok(())
     }
 
     pub fn send_response(
@@ -139,12 +180,16 @@ fn discard_error(result: Result<Option<Vec<u8>>, StorageError>) -> Option<Body> 
         .map(Body::from)
 }
 
-pub fn serve_blocks(chain: &Chain, request: &BlocksRequest) -> Result<Bytes, Refusal> {
+pub fn prepare_block_read(
+    chain: &Chain,
+    request: &BlocksRequest,
+) -> Result<impl Fn() -> Bytes + use<>, Refusal> {
     if !chain.has_block(request.target) {
         return Err(Refusal::Unavailable);
     }
+    let store = chain.get_store().clone();
     let known_slots = request.known_roots.iter().filter_map(|root| {
-        let slot = chain.get_block(*root)?.header.slot;
+        let (slot, _) = store.get_slot_and_parent(*root).filter(|_| chain.has_block(*root))?;
         (chain.get_ancestor(request.target, slot) == Some(*root)).then_some(slot)
     });
     let roots = chain.get_branch(
@@ -152,13 +197,14 @@ pub fn serve_blocks(chain: &Chain, request: &BlocksRequest) -> Result<Bytes, Ref
         known_slots.max().unwrap_or(0),
         request.max_count as usize,
     );
-    let read_block = |root| discard_error(chain.get_store().read_block_bytes(root));
-    Ok(encode_bodies(take_prefix(roots.into_iter().map_while(read_block))))
+    let read_block = move |root: &Root| discard_error(store.read_block_bytes(*root));
+    Ok(move || encode_bodies(take_prefix(roots.iter().map_while(&read_block))))
 }
 
-pub fn serve_payloads(chain: &Chain, roots: &[Root]) -> Bytes {
-    let read_payload = |root: &Root| discard_error(chain.get_store().read_payload_bytes(*root));
-    encode_bodies(take_prefix(roots.iter().filter_map(read_payload)))
+pub fn prepare_payload_read(chain: &Chain, roots: &[Root]) -> impl Fn() -> Bytes + use<> {
+    let (store, roots) = (chain.get_store().clone(), roots.to_vec());
+    let read_payload = move |root: &Root| discard_error(store.read_payload_bytes(*root));
+    move || encode_bodies(take_prefix(roots.iter().filter_map(&read_payload)))
 }
 
 pub fn serve_votes(chain: &Chain, pools: &Pools, slots: &[Slot]) -> Bytes {

@@ -22,7 +22,7 @@ const MAX_UNWRITTEN_BYTES: u64 = 16 * 1024 * 1024;
 /// The newest segments keep their file descriptors. An older one is opened for each read.
 pub const MAX_OPEN_SEGMENTS: usize = 16;
 /// The newest blocks stay in memory, up to this count and size. Finality needs the last 96.
-const MAX_CACHED_BLOCK_COUNT: usize = 128;
+pub const MAX_CACHED_BLOCK_COUNT: usize = 128;
 const MAX_CACHED_BLOCK_BYTES: usize = 2 * 1024 * 1024;
 
 /// A record's position.
@@ -143,6 +143,7 @@ impl Log {
 
     pub fn cache_block(&mut self, location: Location, body: Bytes) {
         let blocks = &mut self.cached_blocks;
+        blocks.retain(|(other, _)| *other != location);
         blocks.push_back((location, body));
         while blocks.len() > MAX_CACHED_BLOCK_COUNT
             || blocks.iter().map(|it| it.1.len()).sum::<usize>() > MAX_CACHED_BLOCK_BYTES

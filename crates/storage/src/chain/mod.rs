@@ -37,7 +37,9 @@ pub use self::block_table::CHAIN_BLOCK_COLUMNS;
 use self::block_table::{BlockTable, Entry};
 use self::index::Index;
 use self::jobs::Jobs;
-use self::log::{Location, Log, RecordSource, SEGMENT_PREFIX, get_segment_name};
+use self::log::{
+    Location, Log, MAX_CACHED_BLOCK_COUNT, RecordSource, SEGMENT_PREFIX, get_segment_name,
+};
 pub use self::preamble::CHAIN_FORMAT_VERSION;
 use self::record_file::{RecordDirectory, RecordKey, RecordKind};
 use self::summary::SUMMARY_PREFIX;
@@ -112,6 +114,19 @@ impl ChainStore {
         let (location, body) = self.append_block(block, post_state)?;
         self.0.log.lock().cache_block(location, body);
         Ok(())
+    }
+
+    /// Loads the newest blocks into memory, as if `begin_block` had added them. A later read reports
+    /// the error of one that is unreadable.
+    pub fn cache_newest_blocks(&self) {
+        let keys = self.get_table().iter_keys(Column::Block, 0..Slot::MAX).rev();
+        for (_, root) in Vec::from_iter(keys.take(MAX_CACHED_BLOCK_COUNT)).into_iter().rev() {
+            if let Some(location) = self.find_block_location(root)
+                && let Ok(Some(body)) = self.read_body(RecordKind::Block, root)
+            {
+                self.0.log.lock().cache_block(location, body.into());
+            }
+        }
     }
 
     fn append_block(

@@ -13,11 +13,13 @@ use super::{BLOCK_BYTES, Disk, DiskFile};
 pub struct MemoryDisk {
     files: Mutex<BTreeMap<String, Arc<MemoryFile>>>,
     remaining_write_count: Arc<AtomicU64>,
+    call_count: Arc<AtomicU64>,
 }
 
 #[derive(Debug)]
 struct MemoryFile {
     contents: Mutex<Contents>,
+    call_count: Arc<AtomicU64>,
     remaining_write_count: Arc<AtomicU64>,
 }
 
@@ -33,7 +35,11 @@ struct Contents {
 
 impl Default for MemoryDisk {
     fn default() -> Self {
-        Self { files: Mutex::default(), remaining_write_count: Arc::new(u64::MAX.into()) }
+        Self {
+            files: Mutex::default(),
+            remaining_write_count: Arc::new(u64::MAX.into()),
+            call_count: Arc::default(),
+        }
     }
 }
 
@@ -71,6 +77,15 @@ impl MemoryDisk {
         self.remaining_write_count.store(write_count, Ordering::Relaxed);
     }
 
+    pub fn get_remaining_write_count(&self) -> u64 {
+        self.remaining_write_count.load(Ordering::Relaxed)
+    }
+
+    /// Returns how many calls of `Disk` and `DiskFile` could have waited for a device.
+    pub fn get_call_count(&self) -> u64 {
+        self.call_count.load(Ordering::Relaxed)
+    }
+
     /// Makes the block at `offset` of the file `name` unreadable, until it is replaced or truncated.
     pub fn make_unreadable(&self, name: &str, offset: u64) {
         if let Some(file) = self.files.lock().get(name) {
@@ -80,12 +95,17 @@ impl MemoryDisk {
 
     fn create_file(&self, contents: Contents) -> Arc<MemoryFile> {
         let remaining_write_count = self.remaining_write_count.clone();
-        Arc::new(MemoryFile { contents: contents.into(), remaining_write_count })
+        Arc::new(MemoryFile {
+            contents: contents.into(),
+            call_count: self.call_count.clone(),
+            remaining_write_count,
+        })
     }
 }
 
 impl Disk for MemoryDisk {
     fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        self.call_count.fetch_add(1, Ordering::Relaxed);
         let mut files = self.files.lock();
         Ok(files
             .entry(name.into())
@@ -94,17 +114,20 @@ impl Disk for MemoryDisk {
     }
 
     fn remove_file(&self, name: &str) -> io::Result<()> {
+        self.call_count.fetch_add(1, Ordering::Relaxed);
         self.files.lock().remove(name);
         Ok(())
     }
 
     fn list_files(&self) -> io::Result<Vec<String>> {
+        self.call_count.fetch_add(1, Ordering::Relaxed);
         Ok(self.files.lock().keys().cloned().collect())
     }
 }
 
 impl MemoryFile {
     fn begin_write(&self) -> io::Result<parking_lot::MutexGuard<'_, Contents>> {
+        self.call_count.fetch_add(1, Ordering::Relaxed);
         self.remaining_write_count
             .fetch_update(Ordering::Relaxed, Ordering::Relaxed, |count| count.checked_sub(1))
             .map_err(|_| io::Error::new(io::ErrorKind::StorageFull, "injected write failure"))?;
@@ -144,6 +167,7 @@ impl DiskFile for MemoryFile {
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.call_count.fetch_add(1, Ordering::Relaxed);
         let contents = self.contents.lock();
         contents.check_blocks(offset as usize, buffer.len())?;
         let bytes = contents.bytes.get(offset as usize..).and_then(|rest| rest.get(..buffer.len()));

@@ -3,7 +3,7 @@
 use cassowary_storage::Disk;
 
 use super::*;
-use crate::chain::limits::LONG_CHAIN_BLOCK_COUNT;
+use crate::chain::limits::{LONG_CHAIN_BLOCK_COUNT, SUMMARY_INTERVAL_BLOCKS};
 
 /// Returns the blocks, and a node that has followed them and written a summary.
 fn follow_long_chain(builder: &mut ChainBuilder) -> (Vec<BuiltBlock>, Harness) {
@@ -47,6 +47,7 @@ fn start_reads_only_what_follows_an_intact_summary() {
     let (_, node) = follow_long_chain(&mut create_builder());
     let [name] = &list_summaries(&node.disk)[..] else { panic!("expected one summary") };
     assert_eq!(check_restart(&node, |_| ()).1, 21);
+    assert!(check_restart(&node, |disk| disk.make_unreadable("index-000000000000", 9000)).1 > 21);
     let length = node.disk.open_file(name).unwrap().get_length().unwrap();
     for offset in [100, length / 3, length - 200, length - 1] {
         assert!(
@@ -125,11 +126,48 @@ fn fork_that_finalizes_a_folded_block_gives_the_view_of_a_node_that_had_it_first
 }
 
 #[test]
-fn finality_removes_the_summary() {
+fn summary_stays_until_its_blocks_are_archived() {
     let mut builder = create_builder();
     let (mut node, _) = check_restart(&follow_long_chain(&mut builder).1, |_| ());
     node.follow(&builder.build_blocks(100).unwrap());
     assert!(node.chain.get_finalized().epoch > 0 && !node.chain.take_vote_loss());
-    assert!(list_summaries(&node.disk).is_empty());
+    assert_eq!(list_summaries(&node.disk).len(), 1);
     check_restart(&node, |_| ());
+    node.follow(&builder.build_blocks(300).unwrap());
+    node.chain.get_store().prune_archived(Slot::MAX);
+    node.follow(&builder.build_blocks(1).unwrap());
+    assert!(list_summaries(&node.disk).is_empty());
+    assert!(!node.disk.list_files().unwrap().iter().any(|name| name.starts_with("index-")));
+    check_restart(&node, |_| ());
+}
+
+#[test]
+fn start_with_forks_stays_short_after_a_failure_at_any_write_of_a_summary() {
+    let mut builder = create_builder();
+    let (_, mut node) = follow_long_chain(&mut builder);
+    while node.chain.tree.get_block_count() < LONG_CHAIN_BLOCK_COUNT + SUMMARY_INTERVAL_BLOCKS {
+        let options = BlockOptions { graffiti: Root::repeat_byte(1), ..Default::default() };
+        let orphan = build(&mut builder.clone(), options);
+        node.import_batch(&[vec![orphan], build_unjustified(&mut builder, 2)].concat());
+    }
+    let mut intact = node.restart_after_power_loss();
+    let remaining_count = intact.disk.get_remaining_write_count();
+    intact.chain.begin_summary_if_due(0).unwrap();
+    let total_count = remaining_count - intact.disk.get_remaining_write_count();
+    // The other writes are pages of the run.
+    for write_count in (0..5).chain([total_count / 2]).chain(total_count - 10..=total_count) {
+        let mut failing = node.restart_after_power_loss();
+        failing.disk.fail_after(write_count);
+        let result = failing.chain.begin_summary_if_due(0);
+        let (disk, config) = (failing.disk.clone(), builder.get_config());
+        drop(failing);
+        disk.fail_after(u64::MAX);
+        for disk in [Arc::new(disk.copy_synced()), disk] {
+            let store = ChainStore::open(disk.clone(), config).unwrap();
+            let (chain, replayed_count) = Chain::restore(config.clone(), store).unwrap();
+            assert!(replayed_count <= if result.is_ok() { 0 } else { SUMMARY_INTERVAL_BLOCKS + 2 });
+            assert_eq!(Harness { disk, chain }.get_view(), node.get_view());
+        }
+        assert_eq!(result.is_ok(), write_count == total_count);
+    }
 }
