@@ -1,9 +1,10 @@
 //! The signing record, and its copies on disk.
 
-use std::collections::VecDeque;
+use std::cmp::Reverse;
 use std::sync::Arc;
 
 use cassowary_types::{Checkpoint, Decode, Encode, Epoch, Root, Slot};
+use parking_lot::Mutex;
 
 use super::ValidatorKey;
 use super::frame::{read_frame, write_frame};
@@ -53,13 +54,21 @@ struct RecordCopy<Record: Encode + Decode> {
     record: Record,
 }
 
-/// No write replaces the newest durable copy, so torn writes leave that one intact.
+#[derive(Debug)]
+struct CopyFile {
+    file: Arc<dyn DiskFile>,
+    /// `None` if the file has no valid copy. It is set before a write, and locked during a truncation.
+    sequence_number: Mutex<Option<u64>>,
+}
+
+/// No write replaces the newest durable copy, so torn writes leave that one intact. Unless writes
+/// overlap, one file is empty, so that damage cannot uncover a record from before the previous one.
 #[derive(Debug)]
 pub struct RecordFiles {
-    files: Vec<Arc<dyn DiskFile>>,
+    files: Vec<Arc<CopyFile>>,
     durable_index: Option<usize>,
-    /// The other copies that are not being written, in the order of their next use.
-    free_indices: VecDeque<usize>,
+    /// The other copies that are not being written. The next write takes the last.
+    free_indices: Vec<usize>,
     genesis_block_root: Root,
     next_sequence_number: u64,
 }
@@ -73,8 +82,10 @@ impl RecordFiles {
         let (mut files, mut copies) = (Vec::new(), Vec::new());
         for (index, name) in FILE_NAMES.into_iter().enumerate() {
             let file = disk.open_file(name)?;
-            copies.extend(read_copy(&*file, keys)?.map(|copy| (index, copy)));
-            files.push(file);
+            let copy = read_copy(&*file, keys)?;
+            let sequence_number = copy.as_ref().map(|copy| copy.sequence_number).into();
+            copies.extend(copy.map(|copy| (index, copy)));
+            files.push(Arc::new(CopyFile { file, sequence_number }));
         }
         let newest = copies.into_iter().max_by_key(|(_, copy)| copy.sequence_number);
         let mut next_sequence_number = 0;
@@ -84,9 +95,9 @@ impl RecordFiles {
                 return Err(StorageError::WrongNetwork { name: RECORD_NAME, found, expected });
             }
             // The previous process can have stopped between its write and its sync.
-            files[*index].sync()?;
+            files[*index].file.sync()?;
             next_sequence_number = copy.sequence_number.saturating_add(1);
-        } else if files[1].get_length()? > 0 {
+        } else if files[1].file.get_length()? + files[2].file.get_length()? > 0 {
             // Only a torn first write, which goes to the first file, leaves no valid copy.
             return Err(StorageError::Damaged(format!(
                 "none of {} has a valid checksum; remove them to start without a record",
@@ -94,7 +105,9 @@ impl RecordFiles {
             )));
         }
         let (durable_index, record) = newest.map(|(index, copy)| (index, copy.record)).unzip();
-        let free_indices = (0..COPY_COUNT).filter(|index| Some(*index) != durable_index).collect();
+        let mut free_indices =
+            Vec::from_iter((0..COPY_COUNT).filter(|it| Some(*it) != durable_index));
+        free_indices.sort_by_key(|index| (*files[*index].sequence_number.lock(), Reverse(*index)));
         Ok((
             Self { files, durable_index, free_indices, genesis_block_root, next_sequence_number },
             record,
@@ -115,12 +128,20 @@ impl RecordFiles {
             sequence_number: self.next_sequence_number,
             record: record.clone(),
         };
-        let index = self.free_indices.pop_front().expect("there are more copies than job queues");
-        let file = self.files[index].clone();
+        let index = self.free_indices.pop().expect("there are more copies than job queues");
+        let target = self.files[index].clone();
+        let unused = self.free_indices.last().map(|index| self.files[*index].clone());
         self.next_sequence_number = self.next_sequence_number.saturating_add(1);
         let write = move || {
-            write_frame(&*file, FORMAT_VERSION, &copy)?;
-            file.sync()?;
+            if let Some(unused) = &unused {
+                let mut sequence_number = unused.sequence_number.lock();
+                if sequence_number.take_if(|number| *number < copy.sequence_number).is_some() {
+                    unused.file.set_length(0)?;
+                }
+            }
+            *target.sequence_number.lock() = Some(copy.sequence_number);
+            write_frame(&*target.file, FORMAT_VERSION, &copy)?;
+            target.file.sync()?;
             metrics::counter!("cassowary_signing_record_writes_total").increment(1);
             Ok(())
         };

@@ -108,7 +108,7 @@ fn a_slot_gets_one_block_and_one_ptc_vote_across_power_loss() {
 }
 
 #[test]
-fn a_torn_write_leaves_the_previous_record_and_only_damaged_copies_are_an_error() {
+fn a_torn_write_leaves_the_previous_record_and_two_damaged_copies_are_an_error() {
     let disk = MemoryDisk::default();
     let mut store = create_store(&disk);
     assert_eq!(store.get_finality_floor(), None);
@@ -116,11 +116,9 @@ fn a_torn_write_leaves_the_previous_record_and_only_damaged_copies_are_an_error(
         store.raise_finality_floor(create_checkpoint(epoch)).unwrap();
     }
     assert_eq!(open_store(&disk.copy_synced()).get_finality_floor(), Some(create_checkpoint(8)));
-    disk.open_file("signing_record.2").unwrap().write_at(20, b"torn").unwrap();
+    disk.open_file("signing_record.0").unwrap().write_at(20, b"torn").unwrap();
     assert_eq!(open_store(&disk).get_finality_floor(), Some(create_checkpoint(7)));
-    for name in ["signing_record.0", "signing_record.1"] {
-        disk.open_file(name).unwrap().set_length(30).unwrap();
-    }
+    disk.open_file("signing_record.1").unwrap().set_length(30).unwrap();
     let result = KeyStore::open(&disk, &create_config(), Vec::new());
     assert!(matches!(result, Err(KeysError::Storage(StorageError::Damaged(_)))));
 }
@@ -147,6 +145,9 @@ fn a_vote_waits_for_one_fsync_beside_an_unfinished_write_that_ends_later() {
             }
         }
     }
+    store.raise_finality_floor(create_checkpoint(99)).unwrap();
+    let open_copy = |index| disk.open_file(&format!("signing_record.{index}")).unwrap();
+    assert_eq!((0..3).filter(|index| open_copy(*index).get_length().unwrap() > 0).count(), 2);
 }
 
 #[test]
