@@ -94,6 +94,7 @@ pub(crate) struct Folds {
     /// The intervals before the horizon that messages have named since the last fold.
     pub unfolded_intervals: BTreeSet<FoldInterval>,
     pub block_count: usize,
+    pub fold_count: u64,
     named_roots: BTreeSet<Root>,
     /// The highest checkpoint before the horizon that a live block finalizes.
     pub restart_checkpoint: Checkpoint,
@@ -146,6 +147,7 @@ impl ForkChoice {
         }
         self.folds.block_count += self.tree.get_block_count() - blocks.len();
         self.folds.horizon_slot = horizon_slot;
+        self.folds.fold_count += 1;
         self.folds.unfolded_intervals.clear();
         self.replace_live_blocks(blocks);
     }
@@ -161,8 +163,7 @@ impl ForkChoice {
                 {
                     let interval = FoldInterval::from_slot(slot, length);
                     if self.folds.is_folded(interval) {
-                        restored_blocks.extend(self.read_fold(interval));
-                        self.spill.get_store().write_fold(interval, Vec::new());
+                        restored_blocks.extend(self.take_folded_blocks(interval));
                         self.folds.unfolded_intervals.insert(interval);
                     }
                 }
@@ -264,20 +265,21 @@ impl ForkChoice {
                 blocks[index].0 = Block { parent_root, parent_payload, ..blocks[index].0 };
             }
         }
-        for (interval, mut record) in records {
-            if self.folds.is_folded(interval) {
-                record.extend(self.read_fold(interval));
-            }
-            self.spill.get_store().write_fold(interval, encode_blocks(record).as_ssz_bytes());
+        for (interval, record) in records {
+            let bytes = encode_blocks(record).as_ssz_bytes();
+            self.spill.get_store().add_fold(interval, self.folds.fold_count, bytes);
         }
         let mut are_kept = are_kept.into_iter();
         blocks.retain(|_, _| are_kept.next() == Some(true));
     }
 
     /// Returns the blocks of the latest fold first.
-    fn read_fold(&self, interval: FoldInterval) -> Vec<(Block, bool)> {
-        let records = Vec::from_ssz_bytes(&self.spill.get_store().read_fold(interval));
-        decode_blocks(records.expect("the spill store returns the written bytes"))
+    fn take_folded_blocks(&self, interval: FoldInterval) -> Vec<(Block, bool)> {
+        let records = self.spill.get_store().take_folds(interval).into_iter().rev();
+        let decode_record = |bytes: Vec<u8>| {
+            Vec::from_ssz_bytes(&bytes).expect("the spill store returns the written bytes")
+        };
+        records.map(decode_record).flat_map(decode_blocks).collect()
     }
 
     fn restore_blocks(&mut self, restored_blocks: Vec<(Block, bool)>) {

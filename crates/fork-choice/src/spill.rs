@@ -13,11 +13,11 @@ use crate::{Committee, FoldInterval, ForkChoiceError};
 pub trait SpillStore: Send + Sync {
     /// Returns `None` if `bytes` cannot be stored. Fork choice then keeps them in memory.
     fn write(&self, bytes: &[u8]) -> Option<Box<dyn SpilledBytes>>;
-    /// Replaces the bytes of `interval`. A summary is valid only together with those of its time.
-    fn write_fold(&self, interval: FoldInterval, bytes: Vec<u8>);
-    /// Returns the bytes of `interval`, which are empty before the first write.
-    fn read_fold(&self, interval: FoldInterval) -> Vec<u8>;
-    /// Empties the bytes of every interval.
+    /// Adds a record to `interval`. A summary is valid only together with the records of its time.
+    fn add_fold(&self, interval: FoldInterval, fold_number: u64, bytes: Vec<u8>);
+    /// Removes the records of `interval`, and returns them by ascending `fold_number`.
+    fn take_folds(&self, interval: FoldInterval) -> Vec<Vec<u8>>;
+    /// Removes the records of every interval.
     fn remove_folds(&self);
 }
 

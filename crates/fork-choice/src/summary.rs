@@ -12,6 +12,7 @@ use crate::{FoldInterval, ForkChoice, ForkChoiceError, Vote};
 struct Summary {
     horizon_slot: Slot,
     folded_block_count: u64,
+    fold_count: u64,
     tree_digest: [u8; 32],
     blocks: Vec<BlockRecord>,
     included_votes: IncludedVotes,
@@ -28,6 +29,7 @@ impl ForkChoice {
         let summary = Summary {
             horizon_slot: self.folds.horizon_slot,
             folded_block_count: self.folds.block_count as u64,
+            fold_count: self.folds.fold_count,
             tree_digest: self.tree.digest.to_bytes(),
             blocks: encode_blocks(self.tree.iter_blocks()),
             included_votes: self.votes.latest.export_included_votes(),
@@ -47,6 +49,7 @@ impl ForkChoice {
         self.tree.replace_blocks(decode_blocks(summary.blocks));
         self.votes.raise_view_slot(self.tree.get_highest_slot());
         self.votes.latest = summary.included_votes.into();
+        self.folds.fold_count = summary.fold_count;
         self.folds.horizon_slot = summary.horizon_slot;
         self.folds.block_count = summary.folded_block_count as usize;
         self.folds.unfolded_intervals = summary.unfolded_intervals.into_iter().collect();

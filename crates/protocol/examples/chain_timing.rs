@@ -5,8 +5,8 @@
 //! `chain_timing restart DIRECTORY` only opens the input, as a restarted node does.
 //! `chain_timing stall DIRECTORY BLOCK_COUNT VALIDATOR_COUNT ORPHAN_INTERVAL` writes an input without
 //! finality, in which 1% of the payloads are withheld and 3% late.
-//! `chain_timing extend` with the same arguments adds blocks to that input as a current node does, with
-//! its disk jobs on other threads.
+//! `chain_timing extend DIRECTORY BLOCK_COUNT ORPHAN_INTERVAL` adds blocks to that input as a current node does, with
+//! its disk jobs on other threads, and `chain_timing finalize DIRECTORY` restores its finality.
 
 use std::collections::BTreeMap;
 use std::error::Error;
@@ -141,16 +141,19 @@ fn print_samples(samples: BTreeMap<&str, Vec<Duration>>) {
     }
 }
 
-fn extend_stall(
-    directory: &Path,
-    [block_count, validator_count, orphan_interval]: [usize; 3],
-) -> Result<()> {
+fn open_stalled_chain(directory: &Path) -> Result<(Chain, ChainBuilder)> {
     let config = NetworkConfig::load(&directory.join("network.toml"))?;
-    let store = open_store(&directory.join("input"), &config)?;
-    let mut chain = Chain::open(config, store.clone())?;
+    let mut chain = Chain::open(config.clone(), open_store(&directory.join("input"), &config)?)?;
+    let is_tip = |(_, root): &(_, Root)| chain.is_connected(*root) && chain.has_payload(*root);
+    let tip = chain.get_leaves(1000).into_iter().find(is_tip);
+    let state = chain.get_state(tip.map_or(chain.get_head().root, |(_, root)| root), 0)?;
+    Ok((chain, create_builder(state.get_validator_count()).fork_at(state)))
+}
+
+fn extend_stall(directory: &Path, block_count: usize, orphan_interval: usize) -> Result<()> {
+    let (mut chain, mut builder) = open_stalled_chain(directory)?;
     chain.set_sync_mode(SyncMode::Background { floor_epoch: 0 });
-    let mut builder =
-        create_builder(validator_count).fork_at(chain.get_state(chain.get_leaves(1)[0].1, 0)?);
+    let store = chain.get_store().clone();
     for _ in 0..10 {
         let mut samples = BTreeMap::<&str, Vec<Duration>>::new();
         let mut record =
@@ -180,6 +183,23 @@ fn extend_stall(
         print_memory("VmRSS")?;
     }
     Ok(store.finish_jobs()?)
+}
+
+/// Adds blocks with all votes to an input of `generate_stall` until it finalizes.
+fn end_stall(directory: &Path) -> Result<()> {
+    let (mut chain, mut builder) = open_stalled_chain(directory)?;
+    let finalized = chain.get_finalized();
+    let mut times = Vec::new();
+    while chain.get_finalized() == finalized {
+        let built = builder.build_block(&BlockOptions::default())?;
+        let start = Instant::now();
+        chain.import_block(built.block, built.header.slot, true)?;
+        chain.update_head()?;
+        times.push(start.elapsed());
+        chain.import_payload(&built.envelope)?;
+    }
+    print_samples([("block to head and finality", times)].into());
+    print_memory("VmHWM")
 }
 
 fn follow(directory: &Path) -> Result<()> {
@@ -237,16 +257,20 @@ fn main() -> Result<()> {
             };
             generate(directory.as_ref(), block_count.parse()?, &options)
         }
-        [mode @ ("stall" | "extend"), directory, block_count, validator_count, orphan_interval] => {
+        ["stall", directory, block_count, validator_count, orphan_interval] => {
             let counts = [block_count.parse()?, validator_count.parse()?, orphan_interval.parse()?];
-            let run = if mode == "stall" { generate_stall } else { extend_stall };
-            run(directory.as_ref(), counts)
+            generate_stall(directory.as_ref(), counts)
         }
+        ["extend", directory, block_count, orphan_interval] => {
+            extend_stall(directory.as_ref(), block_count.parse()?, orphan_interval.parse()?)
+        }
+        ["finalize", directory] => end_stall(directory.as_ref()),
         ["follow", directory] => follow(directory.as_ref()),
         ["restart", directory] => restart(directory.as_ref()),
         _ => Err("expected `generate DIRECTORY BLOCK_COUNT PARTICIPATION PAYLOAD_BYTES`, \
-            `stall|extend DIRECTORY BLOCK_COUNT VALIDATOR_COUNT ORPHAN_INTERVAL`, \
-            `follow DIRECTORY` or `restart DIRECTORY`"
+            `stall DIRECTORY BLOCK_COUNT VALIDATOR_COUNT ORPHAN_INTERVAL`, \
+            `extend DIRECTORY BLOCK_COUNT ORPHAN_INTERVAL` \
+            or `follow|restart|finalize DIRECTORY`"
             .into()),
     }
 }

@@ -47,7 +47,7 @@ impl Driver for Recorder {
 
     fn start_disk_job(&mut self, job: DiskJob) {
         self.jobs.push(job);
-        assert!(self.jobs.len() <= 8);
+        assert!(self.jobs.len() <= 9);
     }
 
     fn report_head(&mut self, _: &Node, _: Vec<ChainEvent>) -> Result<(), ProtocolError> {
@@ -84,7 +84,7 @@ impl Harness {
 
     /// The second step imports the node's own block, if the first has published one.
     fn run_steps(&mut self) -> Result<(), ProtocolError> {
-        let count_calls = || self.chain_disk.get_call_count();
+        let count_calls = || self.chain_disk.get_call_count() + self.keys_disk.get_call_count();
         let (was_current, call_count) = (self.node.get_snapshot().is_some(), count_calls());
         (0..2).try_for_each(|_| self.node.run_step(&mut self.recorder, || self.now))?;
         assert!(!was_current || count_calls() == call_count, "a step has used a disk");
@@ -186,8 +186,9 @@ fn a_signature_waits_for_its_record_and_not_for_a_payload() {
     let published = std::mem::take(&mut harness.recorder.published);
     assert_eq!(published, [Topic::Block, Topic::Payload, Topic::SyncVote]);
 
-    let [_block_job, payload_job] = [(); 2].map(|()| harness.recorder.jobs.remove(0));
-    assert_eq!(harness.recorder.jobs.len(), 1);
+    // The others write `last_current`, the block and the signing record.
+    let payload_job = harness.recorder.jobs.remove(2);
+    assert_eq!(harness.recorder.jobs.len(), 3);
     harness.run_jobs().unwrap();
     assert!(matches!(harness.recorder.published[0], Topic::SubnetVote(_)));
     assert!(!harness.recorder.published.contains(&Topic::PtcVote));
@@ -224,14 +225,19 @@ fn a_failed_log_sync_stops_the_node_before_it_reports_the_payload() {
 #[test]
 fn no_step_uses_a_disk_during_a_long_stall_and_the_return_of_finality() {
     let mut harness = Harness::new(0);
-    for (block_count, participation) in [(3200, 0.4), (150, 1.0)] {
+    for (block_count, participation) in [(9000, 0.0), (150, 1.0)] {
         for _ in 0..block_count {
-            let options = BlockOptions { participation, payload_bytes: 4000, ..Default::default() };
+            let options = BlockOptions { participation, payload_bytes: 1000, ..Default::default() };
             let built = harness.receive_block(&options);
             harness.receive_gossip(Topic::Payload, &built.envelope);
             harness.now = harness.config.get_slot_time(built.header.slot, 11);
             harness.run_jobs().unwrap();
             harness.run_jobs().unwrap();
+            // These are the lookups of a status.
+            let (chain, call_count) =
+                (harness.node.get_chain(), harness.chain_disk.get_call_count());
+            assert_eq!((chain.get_leaves(2).len(), chain.iter_missing_payloads().count()), (1, 0));
+            assert_eq!(harness.chain_disk.get_call_count(), call_count);
         }
         let names = harness.chain_disk.list_files().unwrap();
         assert!(names.iter().any(|name| name.starts_with("summary-")));
@@ -247,7 +253,7 @@ fn a_job_reads_the_payload_that_a_peer_requests() {
     let built = harness.receive_block(&BlockOptions::default());
     harness.receive_gossip(Topic::Payload, &built.envelope);
     harness.run_jobs().unwrap();
-    let body = ChainRequest::Payloads(vec![built.root].try_into().unwrap()).as_ssz_bytes().into();
+    let body = ChainRequest::Payloads(vec![built.root]).as_ssz_bytes().into();
     let (id, peer) = (InboundId(0), PeerId(Root::ZERO));
     for event in [
         NetworkEvent::PeerConnected(peer),

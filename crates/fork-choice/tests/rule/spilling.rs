@@ -19,7 +19,7 @@ pub struct Controls {
     is_full: AtomicBool,
     is_unreadable: AtomicBool,
     read_count: AtomicUsize,
-    folds: Mutex<BTreeMap<FoldInterval, Vec<u8>>>,
+    folds: Mutex<BTreeMap<(FoldInterval, u64), Vec<u8>>>,
 }
 
 struct MemoryStore(Arc<Controls>);
@@ -31,12 +31,18 @@ impl SpillStore for MemoryStore {
         (!is_full).then(|| Box::new(MemoryBytes(self.0.clone(), bytes.into())) as _)
     }
 
-    fn write_fold(&self, interval: FoldInterval, bytes: Vec<u8>) {
-        self.0.folds.lock().unwrap().insert(interval, bytes);
+    fn add_fold(&self, interval: FoldInterval, fold_number: u64, bytes: Vec<u8>) {
+        self.0.folds.lock().unwrap().insert((interval, fold_number), bytes);
     }
 
-    fn read_fold(&self, interval: FoldInterval) -> Vec<u8> {
-        self.0.folds.lock().unwrap().get(&interval).cloned().unwrap_or_default()
+    fn take_folds(&self, interval: FoldInterval) -> Vec<Vec<u8>> {
+        self.0
+            .folds
+            .lock()
+            .unwrap()
+            .extract_if(.., |key, _| key.0 == interval)
+            .map(|it| it.1)
+            .collect()
     }
 
     fn remove_folds(&self) {

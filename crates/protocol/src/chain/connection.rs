@@ -5,7 +5,7 @@ use cassowary_fork_choice::Vote;
 use cassowary_types::{PayloadStatus, Root, SignedBeaconBlock, get_epoch};
 
 use super::held_block::HeldBlock;
-use super::limits::{LONG_CHAIN_BLOCK_COUNT, UNFOLDED_SLOTS};
+use super::limits::{LONG_CHAIN_BLOCK_COUNT, MAX_OVERDUE_BLOCKS, UNFOLDED_SLOTS};
 use super::voting::convert_vote;
 use super::{Chain, LookupError};
 
@@ -81,7 +81,7 @@ impl Chain {
         if is_live {
             self.tree.mark_connected(root);
         }
-        self.fold_if_due();
+        self.fold_if_due(MAX_OVERDUE_BLOCKS);
         Ok(is_live)
     }
 
@@ -96,12 +96,14 @@ impl Chain {
         self.fork_choice.unfold_named_blocks(|root| Some(self.tree.get(root)?.slot));
     }
 
-    pub(super) fn fold_if_due(&mut self) {
+    /// Folds if that has been due for `overdue_block_count` blocks.
+    pub(super) fn fold_if_due(&mut self, overdue_block_count: usize) {
         let count_resident_blocks = |chain: &Self| {
             let statistics = chain.fork_choice.get_statistics();
             statistics.live_block_count - statistics.folded_block_count
         };
-        if count_resident_blocks(self) >= self.fold_block_count.max(LONG_CHAIN_BLOCK_COUNT) {
+        let due_count = self.fold_block_count.max(LONG_CHAIN_BLOCK_COUNT);
+        if count_resident_blocks(self) >= due_count + overdue_block_count {
             self.fork_choice.fold_old_blocks(UNFOLDED_SLOTS);
             self.fold_block_count = usize::MAX;
         }

@@ -7,7 +7,7 @@ use cassowary_types::{
     Checkpoint, Epoch, Head, PayloadStatus, Root, Slot, get_epoch, get_start_slot,
 };
 
-use super::limits::{STORED_STATE_INTERVAL, SUMMARY_INTERVAL_BLOCKS};
+use super::limits::{MAX_OVERDUE_BLOCKS, STORED_STATE_INTERVAL};
 use super::state_cache::Pin;
 use super::states::Origin;
 use super::voting::load_weights;
@@ -24,8 +24,7 @@ impl Chain {
     /// Call it once per batch of messages. Returns the events since the last call.
     pub fn update_head(&mut self) -> Result<Vec<ChainEvent>, StorageError> {
         self.apply_job_results()?;
-        // `precompute` begins the summaries of the live chain; sync outruns it.
-        self.begin_summary_if_due(SUMMARY_INTERVAL_BLOCKS)?;
+        self.begin_summary_if_due(MAX_OVERDUE_BLOCKS)?;
         if self.is_restart_due() {
             self.restart_fork_choice(self.highest_finalized)?;
         }
@@ -92,6 +91,7 @@ impl Chain {
     pub fn precompute(&mut self, next_slot: Slot) -> Result<(), StorageError> {
         self.states.set_current_slot(next_slot.saturating_sub(1));
         self.fork_choice.run_deferred_work();
+        self.fold_if_due(0);
         let root = self.get_duty_head(next_slot)?.root;
         // The budget spreads a long gap over several slots, and bounds the waste while syncing.
         match self.states.load(&self.tree, root, next_slot, Origin::Gossip) {

@@ -21,8 +21,10 @@ pub const MAX_RESIDENT_HEADERS: usize = 512;
 pub const MAX_UNSAVED_CONTEXTS: usize = 512;
 /// Batches of saved contexts whose exit queues, of up to 4 bytes a validator, are in memory.
 pub const MAX_CACHED_EXIT_QUEUE_BATCHES: usize = 4;
-/// Blocks between two summaries, which a start has to restore. During sync they are twice as many.
+/// Blocks between two summaries, which a start has to restore.
 pub const SUMMARY_INTERVAL_BLOCKS: usize = 256;
+/// `Chain::precompute` folds and begins summaries. If sync outruns it by this many blocks, the import does.
+pub const MAX_OVERDUE_BLOCKS: usize = 256;
 /// From this many blocks on, the chain writes summaries and fork choice folds the old blocks, which it
 /// repeats after half as many more. A chain that finalizes has far fewer.
 pub const LONG_CHAIN_BLOCK_COUNT: usize = 2048;

@@ -16,12 +16,12 @@ struct SpilledEntry {
     key: BlockKey,
 }
 
-fn pack_number(number: u64) -> Root {
-    Root::left_padding_from(&number.to_be_bytes())
+fn pack_numbers(numbers: [u64; 2]) -> Root {
+    Root::left_padding_from(numbers.map(u64::to_be_bytes).as_flattened())
 }
 
-fn get_fold_key(interval: FoldInterval) -> BlockKey {
-    (interval.start_slot, pack_number(interval.slot_count))
+fn get_fold_key(interval: FoldInterval, fold_number: u64) -> BlockKey {
+    (interval.start_slot, pack_numbers([interval.slot_count, fold_number]))
 }
 
 impl TableSpill {
@@ -37,17 +37,23 @@ impl SpillStore for TableSpill {
         let (table, number) =
             (self.store.get_table(), self.next_number.fetch_add(1, Ordering::Relaxed));
         // Under the newest slot, the entry usually stays in memory until the horizon passes it.
-        let key = (table.get_newest_slot(), pack_number(number));
+        let key = (table.get_newest_slot(), pack_numbers([0, number]));
         table.insert(Column::Spill, key, &bytes.to_vec());
         Some(Box::new(SpilledEntry { store: self.store.clone(), key }))
     }
 
-    fn write_fold(&self, interval: FoldInterval, bytes: Vec<u8>) {
-        self.store.get_table().insert(Column::Fold, get_fold_key(interval), &bytes);
+    fn add_fold(&self, interval: FoldInterval, fold_number: u64, bytes: Vec<u8>) {
+        self.store.get_table().insert(Column::Fold, get_fold_key(interval, fold_number), &bytes);
     }
 
-    fn read_fold(&self, interval: FoldInterval) -> Vec<u8> {
-        self.store.get_table().get(Column::Fold, get_fold_key(interval)).unwrap_or_default()
+    fn take_folds(&self, interval: FoldInterval) -> Vec<Vec<u8>> {
+        let (table, slot) = (self.store.get_table(), interval.start_slot);
+        let key_range = get_fold_key(interval, 0)..get_fold_key(interval, u64::MAX);
+        let keys =
+            table.iter_keys(Column::Fold, slot..slot + 1).filter(|it| key_range.contains(it));
+        let take_record =
+            |key| table.get(Column::Fold, key).inspect(|_| table.remove(Column::Fold, key));
+        keys.filter_map(take_record).collect()
     }
 
     fn remove_folds(&self) {

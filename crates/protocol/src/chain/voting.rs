@@ -11,7 +11,7 @@ use cassowary_types::{
     Attestation, Checkpoint, Gwei, Head, PayloadAttestation, Root, Slot, ValidatorIndex, get_epoch,
 };
 
-use super::limits::MAX_UNCONNECTED_VOTES;
+use super::limits::{MAX_OVERDUE_BLOCKS, MAX_UNCONNECTED_VOTES};
 use super::states::{Origin, States};
 use super::tree::BlockTree;
 use super::{Chain, LookupError};
@@ -154,7 +154,7 @@ impl Chain {
             && self.fork_choice.add_vote(&convert_vote(attestation, &shuffling))?
         {
             self.unfold_named_blocks();
-            self.fold_if_due();
+            self.fold_if_due(MAX_OVERDUE_BLOCKS);
             self.keep_if_unconnected(root, || {
                 GossipVote::Committee(attestation.clone().into(), shuffling)
             });

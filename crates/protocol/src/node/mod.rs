@@ -359,7 +359,11 @@ impl Node {
     fn record_current(&mut self, slot: Slot) -> Result<(), ProtocolError> {
         if self.readiness.is_current() {
             let record = build_last_current(&self.importer.chain, slot);
-            self.duties.get_key_store_mut().record_current(record)?;
+            let keys = self.duties.get_key_store_mut();
+            match self.importer.chain.get_sync_mode() {
+                SyncMode::Inline => keys.record_current(record)?,
+                SyncMode::Background { .. } => keys.begin_current(record),
+            }
         }
         Ok(())
     }

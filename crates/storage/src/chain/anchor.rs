@@ -66,6 +66,7 @@ impl ChainStore {
         }
         self.add_state(requested.root, &anchor.state)?;
         self.finalize(requested)?;
+        self.release_files();
         Ok(self.reclaim_space()?)
     }
 

@@ -94,7 +94,7 @@ impl ChainStore {
             index.first_unfinalized_slot = key.map_or(0, |key| key.0.saturating_add(1));
         }
         blocks.table.remove_before(Column::State, base_key.or(key).map_or(0, |key| key.0));
-        self.release_files();
+        self.0.index.write().is_reclaim_due = true;
     }
 
     /// Lets the store drop the finalized blocks and payloads before `before_slot`. It keeps the last
@@ -117,7 +117,7 @@ impl ChainStore {
 
     /// Lets `reclaim_space` remove the segments before those of the oldest block, from which all
     /// others descend.
-    fn release_files(&self) {
+    pub(super) fn release_files(&self) {
         let oldest_key = self.get_table().iter_keys(Column::Block, 0..Slot::MAX).next();
         let oldest = oldest_key.and_then(|key| self.0.blocks.get_entry(key));
         let index = &mut *self.0.index.write();

@@ -95,6 +95,7 @@ impl ChainStore {
             // No block has this root, so none is kept.
             None => store.0.blocks.remove_orphans(Default::default(), 0),
         }
+        store.release_files();
         Ok(store)
     }
 }

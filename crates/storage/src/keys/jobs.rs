@@ -28,9 +28,14 @@ impl KeyStore {
         self.durable_write_number
     }
 
+    /// Returns the new jobs for the signing record and for `last_current`.
+    pub fn take_jobs(&mut self) -> impl Iterator<Item = DiskJob> + use<> {
+        self.take_job().into_iter().chain(self.last_current.take_job())
+    }
+
     /// Returns the job that writes the changed record. Only a claim's write starts beside another, and
     /// none beside the directory's first.
-    pub fn take_job(&mut self) -> Option<DiskJob> {
+    pub(super) fn take_job(&mut self) -> Option<DiskJob> {
         let may_start = (self.has_waiting_claim && self.record_files.has_durable_copy())
             || self.job_queues.iter().all(JobQueue::is_idle);
         let queue = self.job_queues.iter_mut().find(|queue| queue.is_idle());
@@ -50,6 +55,7 @@ impl KeyStore {
 
     /// Records the end of each job, without waiting for one.
     pub fn apply_job_result(&mut self) -> Result<(), StorageError> {
+        self.last_current.job_queue.take_result()?;
         for queue in &mut self.job_queues {
             let Some(write) = queue.take_result()? else { continue };
             let is_newest = write.number > self.durable_write_number;

@@ -2,7 +2,7 @@
 //! it may use in the next slots.
 //!
 //! It is rewritten in every slot and never synced, so it delays no signature. It survives the process
-//! at once, and a power loss once the device has written it. An older or missing value is always safe:
+//! once its job has run, and a power loss once the device has written it. An older or missing value is always safe:
 //! the next start then does not count as a quick restart.
 
 use std::io::ErrorKind;
@@ -11,7 +11,7 @@ use std::sync::Arc;
 use cassowary_types::{Decode, Epoch, Root, Slot};
 
 use super::frame::{read_frame, write_frame};
-use crate::{Disk, DiskFile, StorageError};
+use crate::{Disk, DiskFile, DiskJob, JobQueue, StorageError};
 
 const FILE_NAME: &str = "last_current";
 /// Version 1 has no limits, and is read as a missing value.
@@ -56,6 +56,9 @@ impl LastCurrent {
 pub struct LastCurrentFile {
     file: Arc<dyn DiskFile>,
     pub value: Option<LastCurrent>,
+    /// `value`, unless a job writes or has written it.
+    unwritten_value: Option<LastCurrent>,
+    pub job_queue: JobQueue<()>,
 }
 
 impl LastCurrentFile {
@@ -76,13 +79,13 @@ impl LastCurrentFile {
             Err(error) if error.kind() != ErrorKind::InvalidData => return Err(error.into()),
             Ok(None) | Err(_) => None,
         };
-        Ok(Self { file, value })
+        Ok(Self { file, value, unwritten_value: None, job_queue: JobQueue::default() })
     }
 
     /// A backup can hold the previous value, so no limit of `value` may exceed that one's.
-    pub fn write(&mut self, mut value: LastCurrent) -> Result<(), StorageError> {
+    pub fn set_value(&mut self, mut value: LastCurrent) {
         if self.value.is_some_and(|previous| previous.slot > value.slot) {
-            return Ok(());
+            return;
         }
         for (slot, limit) in (value.slot..).zip(&mut value.limits) {
             if let Some(previous) = self.value.and_then(|previous| previous.get_limit(slot)) {
@@ -91,11 +94,20 @@ impl LastCurrentFile {
             }
         }
         if self.value.replace(value) != Some(value) {
-            let value: EncodedValue =
-                (value.slot, value.head_slot, value.head_root, value.limits.into());
-            let length = write_frame(&*self.file, FORMAT_VERSION, &value)?;
-            self.file.start_writeback(0..length);
+            self.unwritten_value = Some(value);
         }
-        Ok(())
+    }
+
+    /// Returns the job that writes a changed value, unless the previous one is unfinished.
+    pub fn take_job(&mut self) -> Option<DiskJob> {
+        let value = self.unwritten_value.take_if(|_| self.job_queue.is_idle())?;
+        let value: EncodedValue =
+            (value.slot, value.head_slot, value.head_root, value.limits.into());
+        let file = self.file.clone();
+        self.job_queue.add_job(move || {
+            file.start_writeback(0..write_frame(&*file, FORMAT_VERSION, &value)?);
+            Ok(())
+        });
+        self.job_queue.take_job()
     }
 }

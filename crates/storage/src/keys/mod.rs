@@ -255,8 +255,19 @@ impl KeyStore {
     }
 
     /// Records that the node is current, without waiting for the disk. A slot's limit never rises.
+    pub fn begin_current(&mut self, value: LastCurrent) {
+        self.last_current.set_value(value);
+    }
+
+    /// Like `begin_current`, and writes the file on this thread.
     pub fn record_current(&mut self, value: LastCurrent) -> Result<(), StorageError> {
-        self.last_current.write(value)
+        let file = &mut self.last_current;
+        file.set_value(value);
+        while let Some(job) = file.take_job().or_else(|| file.job_queue.get_job()) {
+            job.run();
+            file.job_queue.take_result()?;
+        }
+        Ok(())
     }
 
     /// Returns the highest slot that was signed or reserved. A proposer reserves one slot ahead.

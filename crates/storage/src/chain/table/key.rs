@@ -33,6 +33,9 @@ pub enum Column {
 
 impl Column {
     pub(super) const COUNT: usize = Self::Spill as usize + 1;
+    /// The columns without values. They have few of the blocks, and are listed from the newest.
+    pub(super) const SETS: [Self; 4] =
+        [Self::Leaf, Self::State, Self::MissingPayload, Self::NeededPayload];
 }
 
 /// The column, the slot in big-endian order, and the root.
@@ -68,7 +71,7 @@ impl Key {
 }
 
 /// Removes entries of a column from the runs without visiting them.
-#[derive(Clone, Copy, Debug, Default, ssz_derive::Encode, ssz_derive::Decode)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, ssz_derive::Encode, ssz_derive::Decode)]
 pub(super) struct ColumnBounds {
     pub first_slot: Slot,
     pub first_run_number: u64,

@@ -4,20 +4,22 @@
 //! chain that finalizes has so few entries that no run is ever written. No lock is held during a
 //! system call.
 
+mod contents;
 mod flush;
 mod key;
 mod run;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
 use std::ops::{Bound, Range, RangeBounds};
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use cassowary_types::{Decode, Encode, Root, Slot};
 use parking_lot::{Mutex, RwLock};
 
+use self::contents::*;
 pub use self::flush::{Flush, RunSet, TableManifest};
 pub use self::key::{BlockKey, Column};
 use self::key::{ColumnBounds, Key};
@@ -26,47 +28,6 @@ use self::run::{Entry, PageCache, Run};
 use super::describe_damage;
 use super::record_file::RecordDirectory;
 use crate::StorageError;
-
-/// The entries of the newest slots stay in memory after they are written, up to this size.
-const MAX_RESIDENT_BYTES: usize = if cfg!(test) { 256 * 1024 } else { 8 * 1024 * 1024 };
-/// Changed entries of this size make a flush due.
-const FLUSH_BYTES: usize = MAX_RESIDENT_BYTES / 2;
-/// A change beyond this size waits for a flush.
-const MAX_CHANGED_BYTES: usize = 2 * MAX_RESIDENT_BYTES;
-/// The memory of an entry beside its value.
-const ENTRY_OVERHEAD_BYTES: usize = 160;
-
-struct ResidentEntry {
-    /// `None` for a tombstone.
-    value: Option<Bytes>,
-    /// The run that has or will have this version.
-    run_number: u64,
-}
-
-impl ResidentEntry {
-    fn count_bytes(&self) -> usize {
-        ENTRY_OVERHEAD_BYTES + self.value.as_ref().map_or(0, Bytes::len)
-    }
-}
-
-#[derive(Default)]
-struct Contents {
-    entries: BTreeMap<Key, ResidentEntry>,
-    /// Of the `entries` that belong to the next run.
-    changed_bytes: usize,
-    next_run_number: u64,
-    columns: [ColumnBounds; Column::COUNT],
-    /// `entries` is complete from this slot on.
-    first_resident_slot: Slot,
-    /// No entry has this slot or a later one.
-    end_slot: Slot,
-    /// The same for the runs and `flush`.
-    flushed_end_slot: Slot,
-    run_set: Arc<RunSet>,
-    /// The runs that `run_set`, a reader or a summary may use.
-    open_runs: BTreeMap<u64, Weak<Run>>,
-    flush: Option<Arc<Flush>>,
-}
 
 /// # Panics
 /// A lookup panics if a run has become unreadable, since the store could otherwise deny a block. The
@@ -81,61 +42,12 @@ fn require_intact<T, E: std::fmt::Debug>(result: Result<T, E>) -> T {
     result.expect("the chain store's index is unreadable; a restart rebuilds it")
 }
 
-fn get_key_range(column: Column, slots: Range<Slot>) -> Range<Key> {
-    Key::new(column, (slots.start, Root::ZERO))
-        ..Key::new(column, (slots.end.max(slots.start), Root::ZERO))
-}
-
-impl Contents {
-    fn remove_entries(
-        &mut self,
-        keys: impl RangeBounds<Key>,
-        is_removed: impl Fn(Slot, &ResidentEntry) -> bool,
-    ) {
-        for (_, entry) in self.entries.extract_if(keys, |key, entry| {
-            is_removed(key.get_entry_slot(entry.value.as_deref()), entry)
-        }) {
-            if entry.run_number == self.next_run_number {
-                self.changed_bytes -= entry.count_bytes();
-            }
-        }
-    }
-
-    fn set_runs(&mut self, run_set: Arc<RunSet>) {
-        self.open_runs.retain(|_, run| run.strong_count() > 0);
-        self.open_runs.extend(run_set.runs.iter().map(|it| (it.layout.number, Arc::downgrade(it))));
-        let byte_count: u64 = run_set.runs.iter().map(|run| run.layout.root_offset).sum();
-        metrics::gauge!("cassowary_chain_index_bytes").set(byte_count as f64);
-        self.run_set = run_set;
-    }
-
-    /// If the flush has succeeded, reads from its runs and evicts what they hold.
-    fn apply_flush(&mut self) {
-        let Some(flush) = self.flush.clone() else { return };
-        let Some(Ok(run_set)) = flush.result.get() else { return };
-        self.flush = None;
-        self.set_runs(run_set.clone());
-        let mut sizes =
-            Vec::from_iter(self.entries.iter().map(|(key, entry)| {
-                (key.get_entry_slot(entry.value.as_deref()), entry.count_bytes())
-            }));
-        sizes.sort_unstable();
-        let mut byte_count = 0;
-        let last_evicted = sizes.into_iter().rfind(|(_, entry_bytes)| {
-            byte_count += entry_bytes;
-            byte_count > MAX_RESIDENT_BYTES
-        });
-        let first_slot = self.first_resident_slot.max(last_evicted.map_or(0, |it| it.0 + 1));
-        self.first_resident_slot = first_slot;
-        self.remove_entries(.., |slot, it| slot < first_slot && it.run_number <= flush.run_number);
-    }
-}
-
 impl Table {
     /// `next_run_number` exceeds that of every run in `directory`.
     pub(super) fn new(directory: RecordDirectory, next_run_number: u64) -> Self {
-        let contents = Contents { next_run_number, ..Contents::default() }.into();
-        Self { directory, contents, page_cache: Mutex::default() }
+        let mut contents = Contents::default();
+        contents.next_run_number = next_run_number;
+        Self { directory, contents: contents.into(), page_cache: Mutex::default() }
     }
 
     /// Gives an empty table the contents of `manifest`. Changes nothing if a run is damaged.
@@ -148,9 +60,20 @@ impl Table {
         let contents = self.contents.get_mut();
         contents.columns =
             columns.try_into().map_err(|_| describe_damage("the summary", "wrong column count"))?;
-        [contents.first_resident_slot, contents.end_slot, contents.flushed_end_slot] =
-            [end_slot; 3];
+        (contents.end_slot, contents.flushed_end_slot) = (end_slot, end_slot);
+        contents.first_resident_slots.fill(end_slot);
         contents.set_runs(run_set.clone());
+        for column in Column::SETS {
+            let keys = Vec::from_iter(
+                self.iter_keys(column, 0..end_slot).rev().take(RESIDENT_MEMBER_COUNT + 1),
+            );
+            let contents = self.contents.get_mut();
+            contents.first_resident_slots[column as usize] =
+                keys.get(RESIDENT_MEMBER_COUNT).map_or(0, |(slot, _)| slot + 1);
+            let create_entry =
+                |key| (Key::new(column, key), ResidentEntry::new(Some(Bytes::new()), 0));
+            contents.entries.extend(keys.into_iter().map(create_entry));
+        }
         Ok(run_set)
     }
 
@@ -163,19 +86,27 @@ impl Table {
             Some(require_intact(T::from_ssz_bytes(value.as_ref().filter(|_| is_live)?)))
         };
         if let Some(entry) = contents.entries.get(&key) {
+            entry.is_read.store(true, Ordering::Relaxed);
             return decode_value(&entry.value);
         }
         let (slot, root) = key.get_block_key();
         let may_be_in_run = match key.is_by_root() {
             true => contents.run_set.filter.may_contain(root),
-            false => (bounds.first_slot..contents.first_resident_slot).contains(&slot),
+            false => {
+                (bounds.first_slot..contents.first_resident_slots[column as usize]).contains(&slot)
+            }
         };
         let run_set = may_be_in_run.then(|| contents.run_set.clone())?;
         drop(contents);
         let runs = run_set.runs.iter().rev();
-        (runs.take_while(|run| run.layout.number >= bounds.first_run_number))
+        let value = (runs.take_while(|run| run.layout.number >= bounds.first_run_number))
             .find_map(|run| require_intact(run.find_entry(key, &self.page_cache)))
-            .and_then(|(_, value)| decode_value(&value))
+            .and_then(|(_, value)| value);
+        let mut contents = self.contents.write();
+        if Arc::ptr_eq(&contents.run_set, &run_set) && contents.columns[column as usize] == bounds {
+            contents.cache_entry(key, value.as_deref());
+        }
+        decode_value(&value)
     }
 
     pub fn has_key(&self, column: Column, key: BlockKey) -> bool {
@@ -190,7 +121,7 @@ impl Table {
     ) -> impl DoubleEndedIterator<Item = BlockKey> + '_ {
         let first_slot = self.contents.read().columns[column as usize].first_slot;
         let keys = get_key_range(column, slots.start.max(first_slot)..slots.end);
-        KeyIterator { table: self, start: Bound::Included(keys.start), end: keys.end }
+        KeyIterator { table: self, column, start: Bound::Included(keys.start), end: keys.end }
     }
 
     pub fn insert(&self, column: Column, key: BlockKey, value: &impl Encode) {
@@ -211,8 +142,9 @@ impl Table {
         let contents = &mut *self.contents.write();
         if contents.columns[column as usize].first_slot < first_slot {
             contents.columns[column as usize].first_slot = first_slot;
-            contents
-                .remove_entries(get_key_range(column, 0..first_slot), |slot, _| slot < first_slot);
+            contents.remove_entries(get_key_range(column, 0..first_slot), |_, slot, _| {
+                slot < first_slot
+            });
         }
     }
 
@@ -221,7 +153,7 @@ impl Table {
         let contents = &mut *self.contents.write();
         contents.columns[column as usize] =
             ColumnBounds { first_slot: 0, first_run_number: contents.next_run_number };
-        contents.remove_entries(get_key_range(column, 0..Slot::MAX), |_, _| true);
+        contents.remove_entries(get_key_range(column, 0..Slot::MAX), |_, _, _| true);
     }
 
     /// Returns the highest slot that an entry has had.
@@ -270,10 +202,11 @@ impl Table {
     pub(super) fn drop_runs_before(&self, first_slot: Slot) -> bool {
         let contents = &mut *self.contents.write();
         if (1..=first_slot).contains(&contents.flushed_end_slot) && contents.flush.is_none() {
-            (contents.flushed_end_slot, contents.first_resident_slot) = (0, 0);
+            (contents.flushed_end_slot, contents.first_resident_slots) = Default::default();
             contents.set_runs(Arc::default());
             let run_number = contents.next_run_number;
-            contents.remove_entries(.., |_, it| it.value.is_none() || it.run_number < run_number);
+            contents
+                .remove_entries(.., |_, _, it| it.value.is_none() || it.run_number < run_number);
         }
         contents.flushed_end_slot == 0
     }
@@ -297,9 +230,9 @@ impl Table {
     fn set_value(&self, key: Key, value: Option<Bytes>) {
         let mut contents = self.contents.write();
         let slot = key.get_entry_slot(value.as_deref());
-        contents.remove_entries(key..=key, |_, _| true);
+        contents.remove_entries(key..=key, |_, _, _| true);
         if value.is_some() || slot < contents.flushed_end_slot {
-            let entry = ResidentEntry { value, run_number: contents.next_run_number };
+            let entry = ResidentEntry::new(value, contents.next_run_number);
             contents.changed_bytes += entry.count_bytes();
             contents.end_slot = contents.end_slot.max(slot.saturating_add(1));
             contents.entries.insert(key, entry);
@@ -317,8 +250,14 @@ impl Table {
         self.remove_unused_runs(&self.directory.disk.list_files()?)
     }
 
-    /// Returns the first or the last entry from `start` to before `end`, which are of one column.
-    fn seek_entry(&self, start: Bound<Key>, end: Key, is_forward: bool) -> Option<Entry> {
+    /// Returns the first or the last entry from `start` to before `end`, which are of `column`.
+    fn seek_entry(
+        &self,
+        column: Column,
+        start: Bound<Key>,
+        end: Key,
+        is_forward: bool,
+    ) -> Option<Entry> {
         let (keys, contents) = ((start, Bound::Excluded(end)), self.contents.read());
         let mut resident = contents.entries.range(keys);
         let resident = if is_forward { resident.next() } else { resident.next_back() };
@@ -328,12 +267,15 @@ impl Table {
             (_, Bound::Included(key) | Bound::Excluded(key)) => Some(key),
             (_, Bound::Unbounded) => None,
         };
-        if lowest_key.is_some_and(|key| key.get_block_key().0 >= contents.first_resident_slot) {
+        let first_resident_key =
+            Key::new(column, (contents.first_resident_slots[column as usize], Root::ZERO));
+        if lowest_key >= Some(first_resident_key) {
             return nearest;
         }
-        let (run_set, bounds) =
-            (contents.run_set.clone(), contents.columns[end.get_column_index()]);
+        let (run_set, bounds) = (contents.run_set.clone(), contents.columns[column as usize]);
         drop(contents);
+        let end = end.min(first_resident_key);
+        let keys = (start, Bound::Excluded(end));
         let is_before = |key: &Key| *key < end && !(is_forward && keys.contains(key));
         let runs = run_set.runs.iter().rev();
         for run in runs.take_while(|run| run.layout.number >= bounds.first_run_number) {
@@ -341,9 +283,9 @@ impl Table {
             let is_nearer = |(key, _): &Entry| match &nearest {
                 Some((other, _)) if is_forward => key < other,
                 Some((other, _)) => key > other,
-                None => keys.contains(key),
+                None => true,
             };
-            nearest = entry.filter(is_nearer).or(nearest);
+            nearest = entry.filter(|it| keys.contains(&it.0) && is_nearer(it)).or(nearest);
         }
         nearest
     }
@@ -357,6 +299,7 @@ impl std::fmt::Debug for Table {
 
 struct KeyIterator<'a> {
     table: &'a Table,
+    column: Column,
     start: Bound<Key>,
     end: Key,
 }
@@ -364,7 +307,8 @@ struct KeyIterator<'a> {
 impl KeyIterator<'_> {
     fn take_key(&mut self, is_forward: bool) -> Option<BlockKey> {
         loop {
-            let (key, value) = self.table.seek_entry(self.start, self.end, is_forward)?;
+            let (key, value) =
+                self.table.seek_entry(self.column, self.start, self.end, is_forward)?;
             match is_forward {
                 true => self.start = Bound::Excluded(key),
                 false => self.end = key,

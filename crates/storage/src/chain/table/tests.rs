@@ -1,15 +1,17 @@
+use std::collections::BTreeMap;
+
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use super::*;
 use crate::{Disk, MemoryDisk};
 
-const COLUMNS: [Column; 3] = [Column::Block, Column::Children, Column::Spill];
+const COLUMNS: [Column; 3] = [Column::Block, Column::Leaf, Column::Spill];
 
 type Model = [BTreeMap<BlockKey, Vec<u8>>; 3];
 
 fn create_table(disk: &Arc<MemoryDisk>) -> Table {
-    Table::new(RecordDirectory::open(disk.clone(), Root::repeat_byte(1), &[]).unwrap(), 0)
+    Table::new(RecordDirectory::open(disk.clone(), Root::repeat_byte(1), &[]).unwrap(), 1)
 }
 
 fn check_contents(table: &Table, model: &Model, slots: Range<Slot>) {
@@ -39,6 +41,7 @@ fn table_equals_a_map_within_its_memory_and_a_manifest_restores_the_start_of_its
         } else {
             let value =
                 vec![step as u8; if step % 999 == 0 { 20_000 } else { step as usize % 200 }];
+            let value = if COLUMNS[index] == Column::Leaf { Vec::new() } else { value };
             table.insert(COLUMNS[index], key, &value);
             model[index].insert(key, value);
         }
@@ -55,7 +58,7 @@ fn table_equals_a_map_within_its_memory_and_a_manifest_restores_the_start_of_its
             check_contents(&table, &model, slot.saturating_sub(300)..slot + 100);
             let contents = table.contents.read();
             let byte_count: usize = contents.entries.values().map(|it| it.count_bytes()).sum();
-            assert!(byte_count <= MAX_RESIDENT_BYTES + 2 * MAX_CHANGED_BYTES);
+            assert!(byte_count <= MAX_RESIDENT_BYTES + MAX_CACHED_BYTES + 2 * MAX_CHANGED_BYTES);
         } else if let Some((flush, expected)) = unfinished.take_if(|_| step % 500 == 499) {
             let manifest = flush.create_manifest(&flush.complete().unwrap());
             let mut restored = create_table(&Arc::new(disk.copy_synced()));
