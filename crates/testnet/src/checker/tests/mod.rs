@@ -1,5 +1,6 @@
 //! Each check, on a healthy run with one change that violates it.
 
+mod builders;
 mod coverage;
 mod figures;
 
