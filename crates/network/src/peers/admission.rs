@@ -185,7 +185,7 @@ impl PeerManager {
         self.is_connected(peer)
     }
 
-    fn count_regular_peers(&self) -> usize {
+    pub(super) fn count_regular_peers(&self) -> usize {
         self.connections.values().filter(|connection| connection.lease.is_none()).count()
     }
 

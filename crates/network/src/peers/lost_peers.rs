@@ -129,9 +129,23 @@ impl PeerManager {
         }
     }
 
+    /// Returns whether a node with ample peers has regained a random peer within the last slot. That
+    /// link brings the other side's chain, so further handshakes would only add to the heal's load.
+    fn is_repair_paused(&self, now: Timestamp) -> bool {
+        let is_new_repair = |it: &Connection| {
+            let is_new = now < it.connected_at + self.config.slot_duration;
+            is_new && it.is_repair && it.need == Some(Need::Random)
+        };
+        self.count_regular_peers() > self.config.target_peer_count
+            && self.connections.values().any(is_new_repair)
+    }
+
     /// Dials each lost peer once, and `MAX_REDIALLED_PEERS` of them without end. Those share about
     /// ten dials a slot, so dead nodes cost little and a heal is noticed within a fraction of a slot.
     pub(super) fn redial_lost_peers(&mut self, now: Timestamp) {
+        if self.is_repair_paused(now) {
+            return;
+        }
         let dialable_peers = self.lost_peers.iter().filter(|lost| lost.address.is_some());
         let lost_peers = Vec::from_iter(interleave_classes(dialable_peers));
         let interval = self.config.slot_duration / MAX_REDIALLED_PEERS as u32;

@@ -368,3 +368,28 @@ fn repeated_partitions_leave_room_for_new_nodes() {
     simulation.run_slots(2);
     assert!((128..160).all(|index| simulation.list_peers(index).count() >= 8));
 }
+
+#[test]
+fn heal_makes_few_connections_in_its_first_slot_and_restores_the_rest_later() {
+    let mut simulation = Simulation::new(300, 16, 48);
+    for second in 1..=30 {
+        simulation.running_count = 10 * second;
+        simulation.run_for(Duration::from_secs(1));
+    }
+    simulation.run_slots(1);
+    let count_crossing_links = |simulation: &Simulation| {
+        simulation.links.keys().filter(|(from, to)| from % 2 < to % 2).count()
+    };
+    let initial_count = count_crossing_links(&simulation);
+    simulation.sides = (0..300).map(|index| (index % 2) as u8).collect();
+    simulation.run_slots(6);
+    simulation.sides.fill(0);
+    simulation.run_slots(1);
+    let has_crossed = |index: usize| simulation.list_peers(index).any(|it| it % 2 != index % 2);
+    assert!((0..300).all(has_crossed));
+    let first_count = count_crossing_links(&simulation);
+    assert!(2 * first_count < initial_count, "{first_count} of {initial_count} links");
+    simulation.run_slots(8);
+    let final_count = count_crossing_links(&simulation);
+    assert!(4 * final_count > 3 * initial_count, "{final_count} of {initial_count} links");
+}
