@@ -193,6 +193,16 @@ mod tests {
     }
 
     #[test]
+    fn external_sites_leave_only_the_rates() {
+        let plan = build_plan(
+            "sites.external = true\nclass = [{count = 2, stake = 1, regions = ['europe', 'asia']}]",
+        )
+        .unwrap();
+        assert!(plan.needs_emulated_links(&plan.processes[0]));
+        assert_eq!(measure_delay(&plan, 0, 1, Timestamp::ZERO), Some(Duration::ZERO));
+    }
+
+    #[test]
     fn one_way_partition_of_a_region_also_cuts_off_a_node_that_does_not_listen() {
         let plan = build_plan(
             "class = [{count = 2, stake = 1, regions = ['europe', 'asia']}, {name = 'hidden', accepts_inbound = false, regions = ['asia']}]\n\

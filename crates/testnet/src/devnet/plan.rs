@@ -282,7 +282,8 @@ impl Plan {
     }
 
     pub fn has_emulated_paths(&self) -> bool {
-        self.topology.is_some() || self.scenario.sites.has_emulated_delay()
+        let sites = &self.scenario.sites;
+        sites.has_emulated_delay() || (self.topology.is_some() && !sites.external)
     }
 
     pub fn find_process(&self, name: &str) -> anyhow::Result<&ProcessPlan> {
@@ -340,7 +341,8 @@ impl Plan {
     }
 
     pub fn needs_emulated_links(&self, process: &ProcessPlan) -> bool {
-        self.has_emulated_paths()
+        self.topology.is_some()
+            || self.has_emulated_paths()
             || self.iter_own_faults(process, FaultKind::Partition).next().is_some()
     }
 
