@@ -65,6 +65,9 @@ pub const MAX_INCOMPLETE_BYTES_PER_PEER: usize = 16 * MIB;
 pub const MAX_INCOMPLETE_BYTES: usize = 24 * MIB;
 /// A total limit of buffers is checked when one connection's share exceeds this.
 pub const UNCHECKED_BUFFER_BYTES: usize = 32 * KIB;
+/// The burst that measures the uplink at the start, and the peers that share it.
+pub const UPLINK_PROBE_PACKETS: usize = 64;
+pub const MAX_UPLINK_PROBE_PEERS: usize = 8;
 pub const MAX_UNPACED_PACKETS: usize = 256;
 pub const STATELESS_RESET_INTERVAL: Duration = Duration::from_millis(1);
 /// Unacknowledged batches of one connection whose send time is kept.
@@ -97,6 +100,8 @@ pub const MAX_SERVING_BYTES: usize = 64 * MIB;
 pub const SERVING_POOL: PoolLimit =
     PoolLimit { guaranteed_bytes: 12 * MIB, max_bytes: MAX_SERVING_BYTES };
 pub const LINK_LOAD_INTERVAL: Duration = Duration::from_millis(100);
+/// The time from the first byte of an inbound request to its last.
+pub const REQUEST_READ_TIMEOUT: Duration = Duration::from_secs(5);
 pub const ANSWER_TIMEOUT: Duration = Duration::from_secs(60);
 /// Unused bandwidth that a rate limit saves up.
 pub const RATE_BURST_DURATION: Duration = Duration::from_millis(50);

@@ -122,6 +122,8 @@ pub struct NetworkCore {
     idle_until: Timestamp,
     rate_interval_ends_at: Timestamp,
     max_deferral: Duration,
+    /// Ticks with peers and without an estimate of the uplink's rate.
+    unmeasured_tick_count: u64,
 }
 
 impl NetworkCore {
@@ -168,6 +170,7 @@ impl NetworkCore {
             next_tick_at: now,
             idle_until: now,
             rate_interval_ends_at: now,
+            unmeasured_tick_count: 0,
             max_deferral,
         }
     }
@@ -283,12 +286,28 @@ impl NetworkCore {
         let interval = self.manager.get_tick_interval();
         self.next_tick_at = self.now + interval;
         self.update_peers(interval);
+        self.measure_uplink();
         self.manager.handle_tick(self.now);
         let is_channel_drained = self.backlogs[ChannelId::Live as usize].count_events() == 0;
         self.relay.expire_verdicts(is_channel_drained, self.now);
         self.expire_inbound_requests();
         self.record_request_metrics();
         self.transport.record_metrics();
+    }
+
+    /// Gives the relay the uplink's rate. Until it is known, sends bursts of padding at doubling intervals,
+    /// so that the first payload need not overflow the link to measure it.
+    fn measure_uplink(&mut self) {
+        if let Some(rate) = self.get_uplink_rate() {
+            return self.relay.set_uplink_rate(rate);
+        }
+        let peer_count = self.peers.len().min(MAX_UPLINK_PROBE_PEERS);
+        self.unmeasured_tick_count += u64::from(peer_count > 0);
+        if peer_count > 0 && (self.unmeasured_tick_count - 1).is_power_of_two() {
+            for peer in self.peers.values().take(peer_count) {
+                self.transport.send_padding(peer.connection, UPLINK_PROBE_PACKETS / peer_count);
+            }
+        }
     }
 
     /// Replaces the contents of `buffer` with the next UDP payloads that the uplink has room for.

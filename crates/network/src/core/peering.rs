@@ -286,8 +286,5 @@ impl NetworkCore {
             self.relay.set_reconnected(peer, self.manager.is_reconnected(peer, now));
             self.relay.set_round_trip(peer, path.min_round_trip);
         }
-        if let Some(rate) = self.get_uplink_rate() {
-            self.relay.set_uplink_rate(rate);
-        }
     }
 }

@@ -15,8 +15,8 @@ use rand::{RngExt, SeedableRng};
 use ring::{hkdf, hmac};
 use sha2::{Digest, Sha256};
 
-use super::deferral::MARK_RANGE;
 use super::feedback::FeedbackController;
+use super::hints::HINT_BYTES;
 use super::tls;
 use crate::limits::*;
 
@@ -24,7 +24,7 @@ use crate::limits::*;
 pub const PROTOCOL_VERSION: u32 = 1;
 /// The TLS alert for a peer of another network or protocol version.
 pub const NO_APPLICATION_PROTOCOL_ALERT: u8 = 120;
-const CONNECTION_ID_BYTES: usize = 8;
+const CONNECTION_ID_BYTES: usize = HINT_BYTES + 6;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Crypto {
@@ -66,7 +66,7 @@ struct SeededIds(Arc<Mutex<StdRng>>);
 impl ConnectionIdGenerator for SeededIds {
     fn generate_cid(&mut self) -> ConnectionId {
         let mut bytes: [u8; CONNECTION_ID_BYTES] = self.0.lock().random();
-        bytes[..MARK_RANGE.len()].fill(0);
+        bytes[..HINT_BYTES].fill(0);
         ConnectionId::new(&bytes)
     }
 
@@ -143,8 +143,8 @@ impl Config {
             .stream_receive_window(stream_window.into())
             .send_window(2 * u64::from(CONNECTION_WINDOW_BYTES))
             .crypto_buffer_size(CRYPTO_BUFFER_BYTES)
-            .datagram_receive_buffer_size(None)
-            .datagram_send_buffer_size(0)
+            .datagram_receive_buffer_size(Some(2 * PACKET_BYTES))
+            .datagram_send_buffer_size(UPLINK_PROBE_PACKETS * PACKET_BYTES)
             // The peer manager decides when a silent peer is dead.
             .max_idle_timeout(None)
             .initial_rtt(INITIAL_ROUND_TRIP)

@@ -17,7 +17,7 @@ use super::record::RecordReader;
 use super::requests::Requests;
 use super::sender::{Queue, Sender, Urgency};
 use super::uplink::Uplink;
-use super::{CloseCause, ConnectionId, Transmit, TransportEvent, deferral, tls};
+use super::{CloseCause, ConnectionId, Transmit, TransportEvent, tls};
 use crate::limits::*;
 
 pub type Events = VecDeque<(ConnectionId, TransportEvent)>;
@@ -40,6 +40,8 @@ pub struct Connection {
     /// Spreads bulk transfers over the round trip.
     pub pacer: Pacer,
     pub requests: Requests,
+    /// The connections on which the peer is receiving responses. A one-byte QUIC datagram reports it.
+    pub peer_download_count: usize,
     /// The queue in which quinn's own packets wait: acknowledgements and retransmissions.
     pub flush_queue: Option<Queue>,
     /// Indexed by `Queue`: whether the scheduler holds this connection.
@@ -51,6 +53,8 @@ pub struct Connection {
     ping_count: u32,
     /// The streams that the peer has opened and not finished.
     readers: BTreeMap<StreamId, RecordReader>,
+    /// Of the requests in `readers`. They increase with the stream.
+    request_deadlines: BTreeMap<StreamId, Instant>,
     has_accepted_stream: bool,
 }
 
@@ -107,12 +111,14 @@ impl Connection {
             sender: Sender::default(),
             pacer: Pacer::new(f64::MAX, now),
             requests: Requests::default(),
+            peer_download_count: 1,
             flush_queue: None,
             is_scheduled: Default::default(),
             has_events: false,
             urgency: Urgency::Deferrable,
             ping_count: 0,
             readers: BTreeMap::new(),
+            request_deadlines: BTreeMap::new(),
             has_accepted_stream: false,
             quic,
         }
@@ -152,8 +158,13 @@ impl Connection {
     }
 
     /// Must follow each call in which quinn handles a packet or a timeout.
-    pub fn process_feedback(&mut self, uplink: &mut Uplink, now: Instant) {
-        if self.path.process_feedback(&self.quic, uplink, now) {
+    pub fn process_feedback(
+        &mut self,
+        uplink: &mut Uplink,
+        transit_ticks: Option<u16>,
+        now: Instant,
+    ) {
+        if self.path.process_feedback(&self.quic, uplink, transit_ticks, now) {
             self.raise_urgency(Urgency::Urgent);
         }
     }
@@ -184,7 +195,6 @@ impl Connection {
         };
         let transmit = Transmit::from(transmit);
         let urgency = if self.is_admitted { self.urgency } else { Urgency::Waking };
-        deferral::mark_packets(buffer, transmit.segment_size, urgency > Urgency::Deferrable);
         if urgency == Urgency::Urgent && self.path.unacknowledged_since.is_some() {
             self.path.record_sent(buffer.len().div_ceil(transmit.segment_size), buffer.len(), now);
         }
@@ -206,8 +216,14 @@ impl Connection {
                     return Err(convert_error(&reason));
                 }
                 Event::Stream(event) => self.handle_stream_event(event, events, now)?,
-                Event::HandshakeDataReady | Event::DatagramReceived | Event::DatagramsUnblocked => {
+                Event::DatagramReceived => {
+                    while let Some(datagram) = self.quic.datagrams().recv() {
+                        if let [count] = datagram[..] {
+                            self.peer_download_count = count.into();
+                        }
+                    }
                 }
+                Event::HandshakeDataReady | Event::DatagramsUnblocked => {}
             }
         }
         Ok(())
@@ -221,7 +237,7 @@ impl Connection {
     ) -> Result<(), CloseCause> {
         let side = self.quic.side();
         match event {
-            StreamEvent::Opened { .. } => self.accept_streams(events)?,
+            StreamEvent::Opened { .. } => self.accept_streams(events, now)?,
             StreamEvent::Readable { id } if id.initiator() == side => {
                 self.requests.mark_readable(id)
             }
@@ -255,17 +271,39 @@ impl Connection {
         Ok(())
     }
 
-    pub fn accept_streams(&mut self, events: &mut Events) -> Result<(), CloseCause> {
+    pub fn accept_streams(&mut self, events: &mut Events, now: Instant) -> Result<(), CloseCause> {
         for direction in [Dir::Uni, Dir::Bi] {
             while (self.is_admitted || (direction == Dir::Uni && !self.has_accepted_stream))
                 && let Some(stream) = self.quic.streams().accept(direction)
             {
                 self.has_accepted_stream = true;
                 self.readers.insert(stream, RecordReader::default());
+                if direction == Dir::Bi {
+                    self.request_deadlines.insert(stream, now + REQUEST_READ_TIMEOUT);
+                }
                 self.read_records(stream, events)?;
             }
         }
         Ok(())
+    }
+
+    pub fn get_request_read_deadline(&self) -> Option<Instant> {
+        self.request_deadlines.values().next().copied()
+    }
+
+    /// Drops the peer's requests that have not arrived in time. It sees them as refused for being busy.
+    pub fn expire_incomplete_requests(&mut self, now: Instant) {
+        while let Some(entry) = self.request_deadlines.first_entry().filter(|it| *it.get() <= now) {
+            let (stream, _) = entry.remove_entry();
+            self.readers.remove(&stream);
+            self.quic.recv_stream(stream).stop(0u32.into()).ok();
+            self.cancel_response(stream);
+        }
+    }
+
+    pub fn cancel_response(&mut self, stream: StreamId) {
+        self.raise_urgency(Urgency::Waking);
+        self.sender.cancel_message(&mut self.quic, stream);
     }
 
     /// Reads a stream that the peer opened. It holds frames, or one request.
@@ -293,6 +331,7 @@ impl Connection {
         }
         if end != ReadEnd::Blocked {
             self.readers.remove(&stream);
+            self.request_deadlines.remove(&stream);
         }
         Ok(())
     }

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use quinn_proto::RttEstimator;
 use quinn_proto::congestion::{Controller, ControllerFactory};
 
+use super::hints::{TICK, count_ticks};
 use super::uplink::Uplink;
 use super::window::Window;
 use crate::limits::*;
@@ -34,6 +35,8 @@ pub struct DelaySample {
     pub sent_at: Instant,
     /// The round trip above the connection's minimum, an upper bound of any one queue's delay.
     pub max_delay: Duration,
+    /// The part of it on the way to the peer.
+    pub outbound_delay: Duration,
 }
 
 #[derive(Default)]
@@ -117,6 +120,8 @@ pub struct Path {
     batches: VecDeque<SentBatch>,
     /// A decaying maximum of the time until an urgent packet is acknowledged.
     pub round_trip: Duration,
+    /// The `transit_ticks` of a packet that meets no queue.
+    min_transit_ticks: Option<u16>,
     acknowledged_at: Instant,
     probed_at: Instant,
     /// Since `acknowledged_at`.
@@ -141,6 +146,7 @@ impl Path {
             controller: get_controller(quic),
             batches: VecDeque::new(),
             round_trip: Duration::ZERO,
+            min_transit_ticks: None,
             acknowledged_at: now,
             probed_at: now,
             probe_count: 0,
@@ -188,10 +194,12 @@ impl Path {
     }
 
     /// Evaluates the callbacks since the last call. Returns whether a packet was lost.
+    /// `transit_ticks` is the last packet's arrival time minus its send time by the peer's clock.
     pub fn process_feedback(
         &mut self,
         quic: &quinn_proto::Connection,
         uplink: &mut Uplink,
+        transit_ticks: Option<u16>,
         now: Instant,
     ) -> bool {
         // quinn replaces the controller when the port of an IPv6 peer changes.
@@ -242,7 +250,15 @@ impl Path {
                 true => adjusted.saturating_sub(quic.min_rtt()),
                 false => Duration::ZERO,
             };
-            let sample = DelaySample { sent_at, max_delay };
+            let inbound_delay = transit_ticks.map_or(Duration::ZERO, |ticks| {
+                // No delay is negative or exceeds the round trip's, which also corrects the clocks' drift.
+                let excess = ticks.wrapping_sub(self.min_transit_ticks.unwrap_or(ticks)) as i16;
+                let delay = max_delay.min(TICK * excess.max(0) as u32);
+                self.min_transit_ticks = Some(ticks.wrapping_sub(count_ticks(delay)));
+                delay
+            });
+            let sample =
+                DelaySample { sent_at, max_delay, outbound_delay: max_delay - inbound_delay };
             self.round_trip = elapsed.max((self.round_trip * 7 + elapsed) / 8);
             self.unreported_delay = Some(max_delay);
             self.window.record_sample(&sample, quic.min_rtt(), now);

@@ -3,8 +3,8 @@
 mod buffers;
 mod config;
 mod connection;
-mod deferral;
 mod feedback;
+mod hints;
 mod load;
 #[cfg(feature = "testing")]
 mod null_crypto;
@@ -37,8 +37,8 @@ use quinn_proto::{
 use self::config::TokenClock;
 pub use self::config::{Config, Crypto};
 use self::connection::{Connection, Events};
-pub use self::deferral::{MARK_RANGE, is_deferrable};
 use self::feedback::ACKNOWLEDGEMENT_DELAY_UNIT;
+pub use self::hints::{MARK_RANGE, is_deferrable};
 use self::pacer::Pacer;
 pub use self::record::Record;
 pub use self::requests::Request;
@@ -195,6 +195,7 @@ impl Transport {
             self.scheduler.schedule_connection(connection, self.now),
             connection.get_loss_deadline(self.max_deferral),
             connection.requests.get_deadline(),
+            connection.get_request_read_deadline(),
             connection.get_expiry(self.timeout).map(|(time, _)| time),
         ];
         self.slots[connection.handle.0].1 = deadlines.into_iter().flatten().min();
@@ -238,7 +239,7 @@ impl Transport {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         connection.is_admitted = true;
         connection.quic.set_receive_window(CONNECTION_WINDOW_BYTES.into());
-        if let Err(cause) = connection.accept_streams(&mut self.events) {
+        if let Err(cause) = connection.accept_streams(&mut self.events, self.now) {
             self.close_connection(id, cause);
         }
     }
@@ -281,7 +282,9 @@ impl Transport {
         // No reported delay is then zero, so the peer can tell whether its quinn has subtracted it.
         let arrived_at = self.get_instant(arrival_time) - ACKNOWLEDGEMENT_DELAY_UNIT;
         let is_inside_batch = bytes.len() == PACKET_BYTES && is_deferrable(&bytes);
-        deferral::remove_mark(&mut bytes);
+        let arrival_ticks = hints::count_ticks(arrival_time);
+        let transit_ticks =
+            hints::remove_hints(&mut bytes).map(|it| arrival_ticks.wrapping_sub(it));
         let mut reply = Vec::new();
         self.token_clock.0.store((self.now - self.origin.0).as_secs(), Ordering::Relaxed);
         match self.endpoint.handle(arrived_at, source, local_ip, None, bytes, &mut reply) {
@@ -294,7 +297,7 @@ impl Transport {
                 connection.reply_deadline = None;
                 connection.local_ip = connection.local_ip.or(local_ip);
                 connection.quic.handle_event(event);
-                connection.process_feedback(&mut self.uplink, arrived_at);
+                connection.process_feedback(&mut self.uplink, transit_ticks, arrived_at);
                 // One acknowledgement after the batch's last packet is enough.
                 match is_inside_batch && connection.urgency == Urgency::Deferrable {
                     true => self.queue_events(id),
@@ -362,12 +365,13 @@ impl Transport {
         }
         if connection.get_loss_deadline(self.max_deferral).is_some_and(|time| time <= self.now) {
             connection.quic.handle_timeout(self.now);
-            connection.process_feedback(&mut self.uplink, self.now);
+            connection.process_feedback(&mut self.uplink, None, self.now);
         }
         if connection.path.get_probe_deadline().is_some_and(|deadline| deadline <= self.now) {
             let ping_count = connection.path.start_probe(self.now);
             connection.send_pings(ping_count, self.now);
         }
+        connection.expire_incomplete_requests(self.now);
         if connection.requests.get_deadline().is_some_and(|deadline| deadline <= self.now) {
             connection.expire_requests(&mut self.events, self.now);
         }
@@ -432,11 +436,17 @@ impl Transport {
                 queue = Queue::Repair;
             }
         }
+        let is_long = record.body.len() > SHORT_RESPONSE_BYTES;
+        let others = self.connections.values().filter(|it| is_long && it.id != id);
+        let upload_count = 1 + others.filter(|it| it.sender.has_messages()).count();
         let Some(connection) = self.touch_connection(id) else { return false };
+        if is_long {
+            connection.path.window.flow_count = upload_count.max(connection.peer_download_count);
+        }
         let is_open = connection.quic.send_stream(stream).stopped() == Ok(None);
         match is_open {
             true => connection.sender.push_message(queue, stream, record),
-            false => connection.sender.cancel_message(&mut connection.quic, stream),
+            false => connection.cancel_response(stream),
         }
         is_open
     }
@@ -447,8 +457,15 @@ impl Transport {
 
     pub fn cancel_response(&mut self, id: ConnectionId, stream: StreamId) {
         if let Some(connection) = self.touch_connection(id) {
-            connection.raise_urgency(Urgency::Waking);
-            connection.sender.cancel_message(&mut connection.quic, stream);
+            connection.cancel_response(stream);
+        }
+    }
+
+    pub fn send_padding(&mut self, id: ConnectionId, packet_count: usize) {
+        // It shows whether the link had a queue before.
+        self.send_ping(id);
+        if let Some(connection) = self.touch_connection(id) {
+            connection.sender.push_padding(Queue::Shard, packet_count);
         }
     }
 

@@ -214,7 +214,11 @@ impl Transport {
     /// Yields exactly one `TransportEvent::Response`, unless it returns false: the connection is closed.
     pub fn send_request(&mut self, id: ConnectionId, mut request: Request) -> bool {
         let now = self.now;
+        let others = self.connections.values().filter(|it| it.id != id);
+        let download_count = 1 + others.filter(|it| it.requests.count_received_bytes() > 0).count();
         let Some(connection) = self.touch_connection(id) else { return false };
+        let hint = vec![u8::try_from(download_count).unwrap_or(u8::MAX)];
+        connection.quic.datagrams().send(hint.into(), true).ok();
         request.timeout = request.timeout.min(MAX_TIMEOUT);
         connection.requests.waiting[request.channel as usize].push_back((request, now));
         connection.start_requests(now);

@@ -28,8 +28,11 @@ const MIN_DATA_BYTES: usize = 200;
 struct Batch {
     sent_at: Instant,
     connection: ConnectionId,
+    /// With the headers of UDP and IP.
     acknowledged_bytes: u64,
     has_loss: bool,
+    /// Of the acknowledgements and deferrable packets after it, which count as delivered.
+    trailing_bytes: u64,
     /// With `acknowledged_bytes` at the time of the sample.
     sample: Option<(DelaySample, u64)>,
 }
@@ -80,11 +83,18 @@ impl Round {
             connection,
             acknowledged_bytes: 0,
             has_loss: false,
+            trailing_bytes: 0,
             sample: None,
         });
         self.settles_at = self.settles_at.max(sent_at + round_trip + SETTLING_DELAY);
         if byte_count >= MIN_DATA_BYTES {
             self.data_bytes += byte_count as u64;
+        }
+    }
+
+    pub fn record_untracked_bytes(&mut self, byte_count: usize) {
+        if let Some(batch) = self.batches.last_mut() {
+            batch.trailing_bytes += byte_count as u64;
         }
     }
 
@@ -95,11 +105,13 @@ impl Round {
 
     pub fn record_outcome(&mut self, Outcome { sent_at, byte_count, is_lost }: Outcome) {
         let Some(batch) = self.find_batch(sent_at) else { return };
+        let header_bytes =
+            byte_count.div_ceil(PACKET_BYTES as u64) * (WIRE_PACKET_BYTES - PACKET_BYTES) as u64;
         if is_lost {
             batch.has_loss = true;
             self.lost_bytes += byte_count;
         } else {
-            batch.acknowledged_bytes += byte_count;
+            batch.acknowledged_bytes += byte_count + header_bytes;
             self.acknowledged_bytes += byte_count;
         }
     }
@@ -120,10 +132,20 @@ impl Round {
         self.data_bytes as f64 / (self.ends_at - self.started_at).as_secs_f64()
     }
 
+    pub fn get_delivered_rate(&self) -> f64 {
+        self.acknowledged_bytes as f64 / (self.ends_at - self.started_at).as_secs_f64()
+    }
+
     /// Yields each batch with the acknowledged bytes before it.
     fn iter_positions(&self) -> impl Iterator<Item = (u64, &Batch)> + Clone {
         self.batches.iter().scan(0, |position, batch| {
-            Some((std::mem::replace(position, *position + batch.acknowledged_bytes), batch))
+            Some((
+                std::mem::replace(
+                    position,
+                    *position + batch.acknowledged_bytes + batch.trailing_bytes,
+                ),
+                batch,
+            ))
         })
     }
 
@@ -142,12 +164,12 @@ impl Round {
                 starts.extend((batch.acknowledged_bytes > 0).then_some((batch.sent_at, position)));
             }
             let Some((sample, offset)) = batch.sample else { continue };
-            let left_at = batch.sent_at + sample.max_delay + TIMING_ERROR;
+            let left_at = batch.sent_at + sample.outbound_delay + TIMING_ERROR;
             for (started_at, start) in &starts {
                 let byte_count = position + offset - start;
                 if byte_count >= MIN_BOUND_BYTES {
                     // The minimum round trip may include the transmission of a full packet.
-                    let rate = (byte_count - PACKET_BYTES as u64) as f64
+                    let rate = (byte_count - WIRE_PACKET_BYTES as u64) as f64
                         / (left_at - *started_at).as_secs_f64();
                     let bound: &mut f64 = bounds.entry(batch.connection).or_default();
                     *bound = bound.max(rate);
@@ -159,22 +181,25 @@ impl Round {
         let is_bulk = self.bulk_bytes * 2 > self.data_bytes;
         let (group_size, max_gain) = if is_bulk { BULK_CONFIRMATION } else { BURST_CONFIRMATION };
         let index = bounds.len().div_ceil(group_size).min(connection_count.saturating_sub(1));
-        let bound = bounds.first()?.min(bounds.get(index)? * max_gain);
-        Some(bound * WIRE_PACKET_BYTES as f64 / PACKET_BYTES as f64)
+        Some(bounds.first()?.min(bounds.get(index)? * max_gain))
     }
 
     pub fn get_min_delay(&self) -> Option<Duration> {
-        self.batches.iter().filter_map(|batch| Some(batch.sample?.0.max_delay)).min()
+        self.batches.iter().filter_map(|batch| Some(batch.sample?.0.outbound_delay)).min()
     }
 
     /// Returns the least queueing delay from 40% to 95% of the bytes. By then a burst has built its
     /// queue, and the small packets after a burst are left out. Returns `None` unless a witness and
     /// another connection have measured it, or more connections than are likely to be all slow.
     pub fn get_common_delay(&self) -> Option<Duration> {
-        let range = self.acknowledged_bytes * 40 / 100..=self.acknowledged_bytes * 95 / 100;
+        let (position, last) = self.iter_positions().last()?;
+        let byte_count = position + last.acknowledged_bytes;
+        let range = byte_count * 40 / 100..=byte_count * 95 / 100;
         let delays = self.iter_positions().filter_map(|(position, batch)| {
             let (sample, offset) = batch.sample?;
-            range.contains(&(position + offset)).then_some((sample.max_delay, batch.connection))
+            range
+                .contains(&(position + offset))
+                .then_some((sample.outbound_delay, batch.connection))
         });
         let connections: BTreeSet<_> = delays.clone().map(|(_, connection)| connection).collect();
         let has_witness = self.witnesses.iter().any(|witness| connections.contains(witness));
@@ -217,7 +242,7 @@ mod tests {
             round.record_sent(ConnectionId(index), Duration::ZERO, 20_000, sent_at);
             round.record_outcome(Outcome { sent_at, byte_count: 20_000, is_lost: false });
             let max_delay = Duration::from_millis(delay_ms);
-            round.record_sample(DelaySample { sent_at, max_delay });
+            round.record_sample(DelaySample { sent_at, max_delay, outbound_delay: max_delay });
         }
         assert!(
             (1.9e6..2e6 * BURST_CONFIRMATION.1).contains(&round.compute_rate_bound(4).unwrap())

@@ -11,7 +11,7 @@ use cassowary_types::{FairBudget, Timestamp};
 
 use super::connection::Connection;
 use super::sender::{Queue, Urgency, Written};
-use super::{ConnectionId, Transport};
+use super::{ConnectionId, Transport, hints};
 use crate::limits::*;
 
 /// A turn lasts this long at the slowest rate that applies to it.
@@ -20,7 +20,7 @@ const QUANTUM_DURATION: Duration = Duration::from_millis(2);
 const BULK_QUANTUM_DURATION: Duration = Duration::from_millis(4);
 const MIN_BATCHES_PER_WINDOW: usize = 8;
 /// Stream bytes that certainly fit in a packet, and the QUIC header of one more record.
-const PACKET_DATA_BYTES: usize = PACKET_BYTES - 37;
+const PACKET_DATA_BYTES: usize = PACKET_BYTES - 46;
 const STREAM_HEADER_BYTES: usize = 16;
 /// Packets that a turn may send beyond its data. More retransmissions wait for a turn of their own.
 const SPARE_PACKET_COUNT: usize = 3;
@@ -299,14 +299,23 @@ impl Transport {
             self.refresh_connection(id);
             return None;
         };
+        let send_ticks = hints::count_ticks(self.now - self.origin.0);
+        hints::write_hints(
+            buffer,
+            transmit.segment_size,
+            urgency > Urgency::Deferrable,
+            send_ticks,
+        );
         let sent_count = buffer.len().div_ceil(transmit.segment_size);
+        let wire_bytes = buffer.len() + sent_count * (WIRE_PACKET_BYTES - PACKET_BYTES);
         if urgency == Urgency::Urgent {
             let round = self.uplink.get_open_round(self.now);
             round.record_sent(id, connection.path.round_trip, buffer.len(), self.now);
             round.bulk_bytes += if queue.is_bulk() { buffer.len() as u64 } else { 0 };
+        } else if let Some(round) = self.uplink.find_round(self.now) {
+            round.record_untracked_bytes(wire_bytes);
         }
-        let header_bytes = sent_count * (WIRE_PACKET_BYTES - PACKET_BYTES);
-        self.uplink.pacer.charge_bytes(buffer.len() + header_bytes, self.now);
+        self.uplink.pacer.charge_bytes(wire_bytes, self.now);
         if connection.is_windowed(queue, self.now) {
             connection.pacer.charge_bytes(buffer.len(), self.now);
         }

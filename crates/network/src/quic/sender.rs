@@ -7,6 +7,7 @@ use cassowary_types::p2p::TrafficClass;
 use quinn_proto::{Connection, Dir, StreamId, WriteError};
 
 use super::record::Record;
+use crate::limits::PACKET_BYTES;
 
 /// The memory of a queued record besides its bytes.
 const RECORD_OVERHEAD_BYTES: usize = 128;
@@ -114,6 +115,8 @@ struct Records {
     messages: VecDeque<Outgoing>,
     is_frame_blocked: bool,
     is_frame_turn: bool,
+    /// Packets of zeros that precede the records. They are QUIC datagrams, which are never retransmitted.
+    padding_count: usize,
 }
 
 impl Records {
@@ -153,6 +156,10 @@ impl Sender {
         let frame = Outgoing { urgency, stream: None, sequence_number, chunks: record.encode() };
         self.frame_bytes += frame.count_bytes() + RECORD_OVERHEAD_BYTES;
         self.queues[queue as usize].frames.push_back(frame);
+    }
+
+    pub fn push_padding(&mut self, queue: Queue, packet_count: usize) {
+        self.queues[queue as usize].padding_count = packet_count;
     }
 
     pub fn push_message(&mut self, queue: Queue, stream: StreamId, record: Record) {
@@ -219,9 +226,13 @@ impl Sender {
         frame.map(|frame| frame.sequence_number)
     }
 
+    pub fn has_messages(&self) -> bool {
+        self.queues.iter().any(|records| !records.messages.is_empty())
+    }
+
     pub fn has_data(&self, queue: Queue) -> bool {
         let records = &self.queues[queue as usize];
-        !records.messages.is_empty() || self.has_frame(records)
+        records.padding_count > 0 || !records.messages.is_empty() || self.has_frame(records)
     }
 
     /// Hands `quic` about `quantum` bytes of `queue`.
@@ -235,6 +246,13 @@ impl Sender {
         while byte_count < quantum && self.has_data(queue) {
             let has_frame = self.has_frame(&self.queues[queue as usize]);
             let records = &mut self.queues[queue as usize];
+            if records.padding_count > 0 {
+                let length = quic.datagrams().max_size().unwrap_or(0);
+                quic.datagrams().send(vec![0; length].into(), true).ok();
+                records.padding_count -= 1;
+                (byte_count, urgency) = (byte_count + PACKET_BYTES, Urgency::Urgent);
+                continue;
+            }
             records.is_frame_turn =
                 has_frame && (!records.is_frame_turn || records.messages.is_empty());
             let next = if records.is_frame_turn { &records.frames } else { &records.messages };

@@ -169,6 +169,39 @@ fn peer_with_the_most_incomplete_frames_is_disconnected() {
 }
 
 #[test]
+fn trickled_requests_time_out_and_do_not_block_another_peer() {
+    let (mut star, request) = (Star::new(), create_record(100).encode().concat());
+    let mut streams = Vec::new();
+    for client in 1..=16 {
+        let [id, _] = star.connect_client();
+        let quic = &mut star.transports[client].touch_connection(id).unwrap().quic;
+        let open_stream = |_| (client, id, quic.streams().open(Dir::Bi).unwrap());
+        streams.extend((0..MAX_INBOUND_REQUESTS / 16).map(open_stream));
+    }
+    let [honest_id, honest_server_id] = star.connect_client();
+    let count_incomplete_bytes = |star: &Star| -> usize {
+        star.transports[0].connections.values().map(|it| it.count_incomplete_bytes()).sum()
+    };
+    for (index, part) in [&request[..1], &request[1..2], &request[2..]].into_iter().enumerate() {
+        assert_eq!(count_incomplete_bytes(&star), [0, MAX_INBOUND_REQUESTS, 0][index]);
+        for &(client, id, stream) in &streams {
+            let quic = &mut star.transports[client].touch_connection(id).unwrap().quic;
+            assert_eq!(quic.send_stream(stream).write(part).is_ok(), index < 2);
+        }
+        if index == 1 {
+            star.write_stream(honest_id, Dir::Bi, &request, true);
+            star.exchange_packets(REQUEST_READ_TIMEOUT / 100);
+            let event = star.events[0].pop();
+            assert!(
+                matches!(event, Some((id, TransportEvent::Request { .. })) if id == honest_server_id)
+            );
+        }
+        star.exchange_packets(REQUEST_READ_TIMEOUT / 2);
+    }
+    assert!(star.events[0].is_empty(), "a trickled request was delivered");
+}
+
+#[test]
 fn largest_response_fails_at_the_limit_of_received_bytes() {
     let mut star = Star::new();
     let [client_id, server_id] = star.connect_client();

@@ -28,11 +28,8 @@ const BUSY_ROUND_BYTES: u64 = MIN_ROUND_BYTES as u64 * 3 / 4;
 /// Delay without loss lowers the rate to no less than this share of the capacity. A queue that
 /// remains is then another flow's, and yielding further would starve this node.
 const MIN_CAPACITY_SHARE: f64 = 0.5;
-/// One overflow multiplies the capacity by no less than this.
-const MAX_CAPACITY_DECREASE: f64 = 0.2;
-/// The same for a queue that the round itself has built. A busy host can look like one.
-const DELAY_CAPACITY_DECREASE: f64 = 0.9;
-/// All such queues together lower it to no less than this share of its peak.
+/// Measurements without loss lower the capacity to no less than this share of its peak, since overloaded
+/// peers look like a queue.
 const MIN_PEAK_SHARE: f64 = 0.4;
 /// More is not lost in a queue that another flow has filled, even in its slow start.
 const MAX_SHARED_QUEUE_LOSS: f64 = 0.7;
@@ -43,16 +40,18 @@ const IDLE_DURATION: Duration = Duration::from_secs(3);
 
 pub struct Uplink {
     pub pacer: Pacer,
-    /// The highest rate that the link has delivered since it last overflowed.
-    peak_capacity: f64,
-    /// `peak_capacity`, lowered by the queues that rounds have built.
-    capacity: f64,
-    /// False while every busy round has found another flow's queue, which hides the capacity. The
-    /// connections' windows then compete with that flow by themselves.
-    is_capacity_known: bool,
+    /// The highest bound since the second-last measurement, and since the last. A *measurement* is a round
+    /// that has filled the link by itself. A single one may have met the start of another flow.
+    recent_bounds: [f64; 2],
+    /// The highest bound since the link last overflowed.
+    peak_bound: f64,
+    /// It stays below 2 while another flow's queue hides the capacity. The connections' windows then
+    /// compete with that flow by themselves.
+    measurement_count: usize,
     rounds: VecDeque<Round>,
     /// The bytes of the open round at which `take_witness_request` is next true.
     witness_bytes: u64,
+    measured_at: Instant,
     lowered_at: Instant,
     probed_at: Instant,
     /// The time at which the last busy round was evaluated.
@@ -63,20 +62,27 @@ impl Uplink {
     pub fn new(now: Instant) -> Self {
         Self {
             pacer: Pacer::new(INITIAL_RATE, now),
-            peak_capacity: 0.0,
-            capacity: 0.0,
-            is_capacity_known: false,
+            recent_bounds: [0.0; 2],
+            peak_bound: 0.0,
+            measurement_count: 0,
             rounds: VecDeque::new(),
             witness_bytes: 0,
+            measured_at: now,
             lowered_at: now,
             probed_at: now,
             busy_at: now,
         }
     }
 
+    /// Returns the usable bytes a second of the link without other flows.
+    fn get_capacity(&self) -> Option<f64> {
+        let is_measured = self.measurement_count >= self.recent_bounds.len();
+        is_measured.then(|| MIN_RATE.max(UTILIZATION * self.recent_bounds[0]))
+    }
+
     /// Returns the bytes a second that the link has been seen to deliver and that the pacer allows.
     pub fn get_measured_rate(&self) -> Option<f64> {
-        self.is_capacity_known.then(|| self.capacity.min(self.pacer.rate))
+        self.get_capacity().map(|_| self.pacer.rate)
     }
 
     pub fn get_burst(&self) -> Duration {
@@ -108,43 +114,48 @@ impl Uplink {
     /// Evaluates the rounds whose acknowledgements have arrived.
     pub fn update_rate(&mut self, connection_count: usize, now: Instant) {
         while let Some(round) = self.rounds.pop_front_if(|round| round.is_settled(now)) {
-            if let Some(bound) = round.compute_rate_bound(connection_count) {
+            // A slow link drops all but a few packets of a burst, which are too few to time.
+            let mean_bound = || round.is_loss_widespread().then(|| round.get_delivered_rate());
+            if let Some(bound) = round.compute_rate_bound(connection_count).or_else(mean_bound) {
                 self.evaluate_round(&round, bound, now);
             }
         }
         if now >= self.busy_at + IDLE_DURATION {
-            self.pacer.rate = self.pacer.rate.max(UTILIZATION * self.capacity);
+            self.pacer.rate = self.get_capacity().unwrap_or(INITIAL_RATE);
         }
     }
 
     fn evaluate_round(&mut self, round: &Round, bound: f64, now: Instant) {
-        self.capacity = self.capacity.max(bound);
-        self.peak_capacity = self.peak_capacity.max(bound);
         let (common_delay, loss) = (round.get_common_delay(), round.get_common_loss());
         let (delay, burst) = (common_delay.unwrap_or_default(), self.get_burst());
-        let (has_queue, has_loss) = (delay > burst * 3 / 2, loss > MAX_RANDOM_LOSS);
-        let is_busy = round.data_bytes >= BUSY_ROUND_BYTES;
+        let (is_busy, has_queue) = (round.data_bytes >= BUSY_ROUND_BYTES, delay > burst * 3 / 2);
         self.busy_at = if is_busy { now } else { self.busy_at };
-        let has_built_queue = round.get_min_delay() <= Some(burst.max(delay / 3));
-        self.is_capacity_known |= is_busy && has_built_queue;
+        let was_empty = round.get_min_delay() <= Some(burst.max(delay / 3));
         // The bound of a round that ran out of data may be far below the link's rate.
         let is_saturated = round.get_mean_rate() >= self.pacer.rate * SATURATION;
+        let was_measured = self.get_capacity().is_some();
+        let is_measurement = match self.get_capacity() {
+            Some(_) if loss > MAX_SHARED_QUEUE_LOSS => has_queue || round.is_loss_widespread(),
+            Some(capacity) => was_empty && has_queue && self.pacer.rate > capacity * SATURATION,
+            None => was_empty,
+        };
+        if is_busy && is_measurement && round.started_at >= self.measured_at {
+            (self.measurement_count, self.measured_at) = (self.measurement_count + 1, now);
+            if was_measured {
+                self.peak_bound = if loss > MAX_RANDOM_LOSS { bound } else { self.peak_bound };
+                self.recent_bounds = [self.recent_bounds[1], self.peak_bound * MIN_PEAK_SHARE];
+            }
+        }
+        self.recent_bounds = self.recent_bounds.map(|peak| peak.max(bound));
+        self.peak_bound = self.peak_bound.max(bound);
+        let Some(capacity) = self.get_capacity() else { return };
         if round.started_at >= self.lowered_at {
             self.pacer.rate = self.pacer.rate.max(UTILIZATION * bound);
         }
-        if is_busy && self.is_capacity_known && (has_queue || has_loss) {
-            if loss > MAX_SHARED_QUEUE_LOSS && round.is_loss_widespread() {
-                (self.capacity, self.peak_capacity) = (bound, bound);
-            } else if has_queue && has_loss && (has_built_queue || loss > MAX_SHARED_QUEUE_LOSS) {
-                self.capacity = bound.max(self.capacity * MAX_CAPACITY_DECREASE);
-                self.peak_capacity = self.capacity;
-            } else if has_queue && has_built_queue {
-                let floor = bound.max(self.peak_capacity * MIN_PEAK_SHARE);
-                self.capacity = floor.max(self.capacity * DELAY_CAPACITY_DECREASE);
-            }
-            let share = if is_saturated && has_queue { MIN_CAPACITY_SHARE } else { 1.0 };
-            let rate = MIN_RATE.max(UTILIZATION * bound.max(self.capacity * share));
-            if rate < self.pacer.rate {
+        self.pacer.rate = self.pacer.rate.min(capacity);
+        if is_busy && has_queue {
+            let rate = MIN_RATE.max(UTILIZATION * bound).max(capacity * MIN_CAPACITY_SHARE);
+            if is_saturated && rate < self.pacer.rate {
                 (self.pacer.rate, self.lowered_at) = (rate, now);
             }
         } else if is_saturated
@@ -173,7 +184,7 @@ mod tests {
             round.record_sent(ConnectionId(index), Duration::ZERO, 5000, sent_at);
             round.record_outcome(Outcome { sent_at, byte_count: 5000, is_lost: false });
             let max_delay = Duration::from_millis(index * 10);
-            round.record_sample(DelaySample { sent_at, max_delay });
+            round.record_sample(DelaySample { sent_at, max_delay, outbound_delay: max_delay });
         }
         uplink.evaluate_round(&round, 10e6, now);
         (0..100).for_each(|_| uplink.evaluate_round(&round, 1e5, now));

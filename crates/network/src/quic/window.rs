@@ -19,6 +19,8 @@ const MIN_OVERRUN_BYTES: f64 = 32.0 * 1024.0;
 const OVERRUN_DURATION: Duration = Duration::from_secs(3);
 /// Half of Cubic's step, because batches of packets meet a full queue more often than single ones.
 const TCP_DECREASE: f64 = 0.85;
+/// Beyond this round trip, Cubic outgrows an increase of one packet for each round.
+const CUBIC_ROUND_TRIP: Duration = Duration::from_millis(100);
 /// The queueing delay that the first increase after a decrease can cause. Further ones double it.
 const PROBE_DELAY: Duration = Duration::from_millis(2);
 const MAX_PROBE_DELAY: Duration = Duration::from_millis(24);
@@ -51,6 +53,8 @@ impl Round {
 pub struct Window {
     bytes: f64,
     tcp_bytes: f64,
+    /// The transfers that share an access link with this one. Together they grow like one TCP flow.
+    pub flow_count: usize,
     /// The next increase as a share of `bytes`. 1 is slow start.
     growth: f64,
     decreased_at: Instant,
@@ -63,6 +67,7 @@ impl Window {
         Self {
             bytes: INITIAL_BYTES,
             tcp_bytes: INITIAL_TCP_BYTES,
+            flow_count: 1,
             growth: 1.0,
             decreased_at: now,
             overrun_until: now,
@@ -119,7 +124,9 @@ impl Window {
         if round.lost_bytes > 0.0 {
             self.tcp_bytes = MIN_BYTES.max(self.tcp_bytes * TCP_DECREASE);
         } else if is_used {
-            self.tcp_bytes += PACKET_BYTES as f64;
+            let scale = (now - round.started_at).div_duration_f64(CUBIC_ROUND_TRIP).clamp(1.0, 3.0);
+            // A flow's share grows with the square root of its increase.
+            self.tcp_bytes += scale.powi(3) / self.flow_count.pow(2) as f64 * PACKET_BYTES as f64;
         }
         let previous_bytes = self.bytes;
         if has_overflowed || (is_used && round.min_delay > TARGET_DELAY) {

@@ -1,9 +1,12 @@
 //! A TCP flow with Cubic's window (RFC 9438) and perfect loss detection, as cross traffic.
 
+use std::time::Duration;
+
 use cassowary_types::Timestamp;
 
 pub const SEGMENT_BYTES: usize = 1460;
 const DECREASE: f64 = 0.7;
+const RETRANSMISSION_TIMEOUT: Duration = Duration::from_secs(1);
 const SCALE: f64 = 0.4;
 
 #[derive(Default)]
@@ -16,6 +19,7 @@ pub struct CubicFlow {
     /// The window before the last loss, and the time of that loss.
     last_loss: Option<(f64, Timestamp)>,
     next_number: u64,
+    sent_at: Timestamp,
     /// Every earlier segment is acknowledged or lost.
     unresolved_number: u64,
     /// Losses of earlier segments belong to the last congestion event.
@@ -27,8 +31,10 @@ impl CubicFlow {
         Self { hosts: (source, destination), window: 10.0, ..Self::default() }
     }
 
-    pub fn poll_segment(&mut self) -> Option<u64> {
+    pub fn poll_segment(&mut self, now: Timestamp) -> Option<u64> {
         let has_room = ((self.next_number - self.unresolved_number) as f64) < self.window;
+        let has_room = has_room || now >= self.sent_at + RETRANSMISSION_TIMEOUT;
+        self.sent_at = if has_room { now } else { self.sent_at };
         self.next_number += u64::from(has_room);
         has_room.then(|| self.next_number - 1)
     }

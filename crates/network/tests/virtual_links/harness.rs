@@ -169,7 +169,7 @@ impl TestNetwork {
                 self.deliver_packet(delivery);
             }
             while let Some(flow) = &mut self.tcp_flow
-                && let Some(number) = flow.poll_segment()
+                && let Some(number) = flow.poll_segment(self.now)
             {
                 let (source, destination) = flow.hosts;
                 self.links.send(

@@ -49,7 +49,7 @@ fn measure(network: &mut TestNetwork, label: &str, duration: Duration) -> Figure
         median_ms: get_percentile(50),
         p95_ms: get_percentile(95),
     };
-    println!("{label}: {figures:.1?}");
+    println!("{label}: {figures:.2?}");
     figures
 }
 
@@ -146,6 +146,22 @@ fn one_burst_a_slot_finds_the_rate_and_follows_its_changes() {
 }
 
 #[test]
+fn rate_is_known_before_the_first_burst() {
+    for (up_mbit, seed) in
+        [5.0, 25.0, 50.0, 200.0].into_iter().flat_map(|it| SEEDS.map(move |seed| (it, seed)))
+    {
+        let mut network = connect_star(AccessLink { up_mbit, ..AccessLink::UNIFORM }, 12, seed);
+        subscribe_blocks(&mut network);
+        network.run_for(2 * SECOND);
+        let estimate = network.nodes[0].core.get_uplink_rate().unwrap() / 125_000.0;
+        let duration = publish_block(&mut network, 60_000);
+        println!("{up_mbit} Mbit/s: estimated {estimate:.1}; the first burst takes {duration:.0?}");
+        assert!((0.8..1.05).contains(&(estimate / up_mbit)));
+        assert!(duration.as_secs_f64() < 1.3 * 12.0 * 60_000.0 / 125_000.0 / up_mbit);
+    }
+}
+
+#[test]
 fn block_passes_the_history_that_fills_the_uplink() {
     for seed in SEEDS {
         let mut network = connect_star(AccessLink::UNIFORM, 8, seed);
@@ -233,11 +249,8 @@ fn link_is_shared_with_a_tcp_flow() {
                 "upload {is_upload}, {peer_count} peers, {queue_ms} ms, TCP first {is_tcp_first}"
             );
             let Figures { mbit_s, tcp_mbit_s, .. } = measure(&mut network, &label, 40 * SECOND);
-            assert!(
-                mbit_s > 4.0
-                    && tcp_mbit_s > 15.0 / (1 + peer_count) as f64
-                    && mbit_s + tcp_mbit_s > 22.0
-            );
+            assert!(mbit_s.min(tcp_mbit_s) > 0.4 * mbit_s.max(tcp_mbit_s));
+            assert!(mbit_s + tcp_mbit_s > 22.0);
         }
     }
 }
