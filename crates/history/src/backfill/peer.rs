@@ -73,11 +73,14 @@ impl Peer {
     /// every two verified responses, so a peer that starts to lie wastes less than it delivered.
     /// A state has so few pieces that the round trips of that growth would dominate its download.
     pub fn get_allowance(&self, is_state_download: bool) -> usize {
-        1 + if is_state_download { self.verified_count * 2 } else { self.verified_count / 2 }
+        1 + if is_state_download { self.verified_count * 8 } else { self.verified_count / 2 }
     }
 
     /// Returns the number of requests that may be in flight.
-    pub fn get_window_share(&self) -> usize {
+    pub fn get_window_share(&self, is_state_download: bool) -> usize {
+        if is_state_download {
+            return MAX_REQUESTS_PER_PEER;
+        }
         let measured_window = (self.response_rate * TARGET_LATENCY.as_secs_f64()) as usize + 1;
         measured_window.min(MAX_REQUESTS_PER_PEER)
     }

@@ -390,6 +390,7 @@ impl Scheduler {
     /// Returns whether the limits allow peer `id` another request.
     fn is_within_limits(&self, id: PeerId, peer: &Peer, loads: &Loads) -> bool {
         let (own, Loads { total, probes, large, .. }) = (loads.get_peer_load(id), loads);
+        let is_state_download = !self.get_missing()[ItemKind::StatePiece].is_empty();
         let free_count = MAX_REQUESTS.saturating_sub(total.in_flight_count);
         let free_bytes = MAX_RESERVED_BYTES.saturating_sub(total.reserved_bytes);
         let is_allowed = if peer.is_unproven() {
@@ -400,13 +401,12 @@ impl Scheduler {
                 && probes.reserved_bytes + peer.response_limit <= MAX_PROBE_RESERVED_BYTES
         } else {
             // A peer holds no more than remains free, so stalling peers never hold everything.
-            own.in_flight_count < peer.get_window_share().min(free_count)
+            own.in_flight_count < peer.get_window_share(is_state_download).min(free_count)
                 && own.reserved_bytes <= free_bytes.saturating_sub(peer.response_limit)
         };
         let has_capacity = free_count > 0
             && (own.window_count > 0 || loads.source_count < self.window.get_size())
-            && own.open_count
-                < peer.get_allowance(!self.get_missing()[ItemKind::StatePiece].is_empty())
+            && own.open_count < peer.get_allowance(is_state_download)
             && total.open_count < MAX_OPEN_REQUESTS
             && peer.response_limit <= free_bytes
             && (peer.response_limit <= LARGE_RESPONSE_BYTES

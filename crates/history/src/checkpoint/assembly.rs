@@ -10,6 +10,7 @@ use cassowary_types::{
 };
 
 use super::CheckpointError;
+use super::compression::{compress_piece, decompress_piece};
 use crate::backfill::ItemSet;
 use crate::messages::CheckpointHeader;
 
@@ -18,7 +19,7 @@ const HEADER_PIECE: u64 = 0;
 /// Returns the response to a `CheckpointPieceRequest` for `index`, if the piece exists.
 pub fn encode_checkpoint_piece(anchor: &Anchor, index: u32) -> Option<Vec<u8>> {
     match index.checked_sub(1) {
-        Some(state_index) => anchor.state.encode_piece(state_index as usize),
+        Some(state_index) => compress_piece(&anchor.state.encode_piece(state_index as usize)?).ok(),
         None => {
             let (block, manifest) = ((*anchor.block).clone(), anchor.state.encode_manifest());
             Some(CheckpointHeader { block, manifest }.as_ssz_bytes())
@@ -60,8 +61,10 @@ impl Assembly {
             return self.add_header(peer, bytes);
         }
         if let Some(assembler) = &mut self.assembler {
+            let bytes = decompress_piece(bytes)
+                .map_err(|error| format!("piece {index} does not decompress: {error}"))?;
             let piece =
-                assembler.get_manifest().verify_piece((index as usize).wrapping_sub(1), bytes);
+                assembler.get_manifest().verify_piece((index as usize).wrapping_sub(1), &bytes);
             assembler.add_piece(piece.map_err(|error| error.to_string())?);
         }
         Ok(())

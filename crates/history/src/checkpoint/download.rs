@@ -157,11 +157,15 @@ impl CheckpointDownload {
         let piece_count = if answer == Ok(CheckpointStatus::Ready) { MAX_PIECE_COUNT } else { 0 };
         let items = to_inventory((0..piece_count).collect());
         self.scheduler.set_claims(peer, Claims { items, ..Claims::default() });
-        // A peer that refuses may be joining from an earlier checkpoint, and then soon serves it.
-        let is_changing = answer == Ok(CheckpointStatus::NeedsReplay);
-        let interval = if is_changing { MIN_ANNOUNCEMENT_INTERVAL } else { POLL_RETRY_INTERVAL };
+        let previous_answer = self.answers.insert(peer, answer);
+        let interval = match answer {
+            // The next request may start the replay.
+            Ok(CheckpointStatus::NeedsReplay) if previous_answer.is_none() => Duration::ZERO,
+            Ok(CheckpointStatus::NeedsReplay) => MIN_ANNOUNCEMENT_INTERVAL,
+            // A peer that refuses may be joining from an earlier checkpoint, and then soon serves it.
+            _ => POLL_RETRY_INTERVAL,
+        };
         self.scheduler.finish_poll(peer, now + interval);
-        self.answers.insert(peer, answer);
 
         let is_refusal = |answer: &Result<_, Refusal>| answer.is_err_and(|r| r != Refusal::Busy);
         let is_refused = self.answers.values().all(is_refusal);

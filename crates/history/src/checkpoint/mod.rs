@@ -2,6 +2,7 @@
 
 mod assembly;
 mod cache;
+mod compression;
 mod download;
 
 pub use assembly::encode_checkpoint_piece;
