@@ -123,9 +123,9 @@ impl Node {
         &mut self.importer.chain
     }
 
-    /// Returns what the node may report, as of the last `update_head`: nothing unless it is current.
+    /// Returns what the node may report, as of the last `update_head`: nothing while it waits.
     pub fn get_snapshot(&self) -> Option<Arc<ChainSnapshot>> {
-        self.readiness.is_current().then(|| self.importer.chain.get_snapshot())
+        self.readiness.may_report().then(|| self.importer.chain.get_snapshot())
     }
 
     /// Returns whether the node is current, or why it waits, as of the last `update_head`.

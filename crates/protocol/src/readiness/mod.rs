@@ -60,6 +60,8 @@ pub(crate) struct ReadinessMachine {
     proven_slot: Slot,
     /// The `SigningPermit::may_vote_in_start_epoch` of the next permit.
     may_vote_in_start_epoch: bool,
+    /// The slot that the head of a current node must reach before it is reported.
+    awaited_head_slot: Option<Slot>,
     /// The time of the last call of any kind.
     last_time: Timestamp,
 }
@@ -124,6 +126,7 @@ impl ReadinessMachine {
             proven_slot,
             may_vote_in_start_epoch: is_new_network
                 || (is_quick && has_fixed_committees(keys, start_slot)),
+            awaited_head_slot: None,
             last_time: now,
         }
     }
@@ -133,7 +136,13 @@ impl ReadinessMachine {
         self.readiness
     }
 
+    /// Returns whether the node may sign. It may report unless it waits for `WaitReason::NewBlock`.
     pub fn is_current(&self) -> bool {
+        self.may_report()
+            || matches!(self.readiness, Readiness::Waiting { reason: WaitReason::NewBlock, .. })
+    }
+
+    pub fn may_report(&self) -> bool {
         !matches!(self.readiness, Readiness::Waiting { .. })
     }
 
@@ -221,6 +230,15 @@ impl ReadinessMachine {
                 may_vote_in_start_epoch: std::mem::replace(&mut self.may_vote_in_start_epoch, true),
                 current_since_slot: clock_slot,
             };
+            self.awaited_head_slot =
+                Some(wait.start_slot).filter(|_| !wait.has_evidence() && !self.is_evidence_waived);
+            let readiness = match self.awaited_head_slot {
+                Some(_) => {
+                    Readiness::Waiting { reason: WaitReason::NewBlock, stake: wait.get_stake() }
+                }
+                None => Readiness::Current,
+            };
+            self.set_readiness(readiness);
             self.phase = Phase::Current { permit, recent_votes: Evidence::default() };
         }
         let Phase::Current { permit, recent_votes } = &self.phase else { return None };
@@ -233,7 +251,8 @@ impl ReadinessMachine {
         sync.take_source_head_slot();
         sync.take_clock_offset_slots();
         self.proven_slot = self.proven_slot.max(clock_slot);
-        if !self.is_current() {
+        self.awaited_head_slot.take_if(|slot| chain.get_head().slot >= *slot);
+        if !self.may_report() && self.awaited_head_slot.is_none() {
             self.set_readiness(Readiness::Current);
         }
         Some(permit)
@@ -262,11 +281,13 @@ impl ReadinessMachine {
         let stake = recent_votes.estimate_voting_share();
         let is_isolated = stake.seen < stake.total / 4
             && clock_slot >= permit.current_since_slot + ISOLATION_SLOTS;
-        self.set_readiness(if is_isolated {
-            Readiness::Isolated { stake }
-        } else {
-            Readiness::Current
-        });
+        if self.may_report() {
+            self.set_readiness(if is_isolated {
+                Readiness::Isolated { stake }
+            } else {
+                Readiness::Current
+            });
+        }
     }
 
     /// Asks for presence while the node waits, and answers the request of this slot.

@@ -42,6 +42,9 @@ pub enum WaitReason {
     FinalityFloor(Checkpoint),
     /// A backup that still allows a quick restart rules out the chain's finality.
     FinalityLimit,
+    /// After a quick restart without evidence, the head can be older than one that the node has
+    /// reported. Its validators already sign, since the next block may be theirs.
+    NewBlock,
 }
 
 impl WaitReason {
@@ -55,6 +58,7 @@ impl WaitReason {
             Self::PeerSearch => "peer_search",
             Self::FinalityFloor(_) => "finality_floor",
             Self::FinalityLimit => "finality_limit",
+            Self::NewBlock => "new_block",
         }
     }
 }
@@ -75,6 +79,7 @@ impl fmt::Display for WaitReason {
                     "the system clock differs from every peer's, by {offset_slots:+} slots"
                 )
             }
+            Self::NewBlock => write!(formatter, "waiting for a block of the start slot or later"),
             Self::PeerSearch => write!(formatter, "asking peers for a newer chain"),
             Self::FinalityFloor(floor) => {
                 write!(formatter, "waiting for the previously finalized checkpoint {floor}")
@@ -88,7 +93,7 @@ impl fmt::Display for WaitReason {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Readiness {
-    /// The node reports no head or finality, and signs nothing. `stake` is the evidence so far.
+    /// The node reports no head or finality. `stake` is the evidence so far.
     Waiting {
         reason: WaitReason,
         stake: StakeShare,

@@ -100,6 +100,11 @@ impl Wait {
         self.evidence.get_signer_share()
     }
 
+    pub fn has_evidence(&self) -> bool {
+        let StakeShare { seen, total } = self.get_stake();
+        self.evidence.find_majority_slot().is_some() || seen > total / 2
+    }
+
     /// Counts the new signatures, and returns the first condition that does not hold.
     pub fn find_reason(
         &mut self,
@@ -124,8 +129,7 @@ impl Wait {
         }
         let majority_slot = self.evidence.find_majority_slot();
         if !majority_slot.is_some_and(|slot| self.is_at_tip(chain, slot)) {
-            let StakeShare { seen, total } = self.get_stake();
-            if !(majority_slot.is_some() || seen > total / 2 || is_intact || is_evidence_waived) {
+            if !(self.has_evidence() || is_intact || is_evidence_waived) {
                 self.evidence_time = None;
                 return Some(WaitReason::Evidence);
             }

@@ -38,8 +38,9 @@ fn restart_without_peers_needs_no_evidence_only_within_four_slots() {
         network.run_slots(down_slots);
         network.start_node(0);
         network.run_slots(6);
-        assert_eq!(network.get_state_name(0), expected);
         assert_eq!(has_voted(&network, 0), expected == "current");
+        network.run_slots(16);
+        assert_eq!(network.get_state_name(0), expected);
     }
 }
 
@@ -54,6 +55,23 @@ fn backup_of_the_slots_before_a_finalizing_block_is_no_quick_restart() {
     network.restore_node(0, backup);
     network.run_slots(10);
     assert_silent(&network, 0, "evidence");
+}
+
+#[test]
+fn recent_backup_reports_no_head_before_a_new_block() {
+    for stake_percentages in [[20, 80], [0, 100]] {
+        let mut network = Network::new(&stake_percentages);
+        network.run_slots(10);
+        let backup = network.create_backup(0);
+        network.run_slots(3);
+        network.hosts[0].side = 1;
+        network.restore_node(0, backup);
+        network.run_slots(30);
+        match stake_percentages[0] {
+            0 => assert_silent(&network, 0, "new_block"),
+            _ => assert!(get_first_report(&network, 0).0 > 13),
+        }
+    }
 }
 
 #[test]
@@ -140,8 +158,8 @@ fn quick_restart_reports_and_votes_in_a_partition_of_any_size_and_length() {
         network.run_slots(partition_slots);
         network.start_node(0);
         network.run_slots(3);
-        assert_eq!(network.get_state_name(0), "current");
+        assert!(["current", "new_block"].contains(&network.get_state_name(0)));
         network.run_slots(32);
-        assert!(has_voted(&network, 0));
+        assert!(has_voted(&network, 0) && get_first_report(&network, 0).0 >= 130 + partition_slots);
     }
 }

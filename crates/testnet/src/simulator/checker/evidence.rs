@@ -78,10 +78,8 @@ fn spread_signatures(signers: &mut [Option<Signer>], network: &Network) {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum StartKind {
     Ordinary,
-    /// The keys directory records a report, of a head in `head_slot`, in one of the last four slots.
-    Quick {
-        head_slot: Slot,
-    },
+    /// The keys directory records a report in one of the last four slots.
+    Quick,
     /// Old signatures look new.
     SlowClock,
 }
@@ -218,13 +216,7 @@ impl EvidenceModel {
             "P6: reported although only {stake} of {total_stake} Gwei could have signed to it"
         );
         // What the host must recover even without a majority or a peer.
-        let own_progress = match wait.kind {
-            StartKind::Ordinary => Progress::from_fields(|_| u64::MAX),
-            StartKind::Quick { head_slot } => {
-                Progress { head_slot, ..Progress::from_fields(|_| u64::MAX) }
-            }
-            StartKind::SlowClock => Progress::default(),
-        };
+        let own_value = if wait.kind == StartKind::SlowClock { 0 } else { u64::MAX };
         Ok(Some(Progress::from_fields(|get_field| {
             let mut signers = signers.clone();
             signers.sort_by_key(|(_, progress, _)| get_field(progress));
@@ -236,7 +228,7 @@ impl EvidenceModel {
             });
             let majority_value = majority_signer.map_or(u64::MAX, |signer| get_field(&signer.1));
             let peer_values = wait.peer_windows[0].iter().flatten().map(get_field);
-            peer_values.fold(majority_value.min(get_field(&own_progress)), u64::max)
+            peer_values.fold(majority_value.min(own_value), u64::max)
         })))
     }
 }

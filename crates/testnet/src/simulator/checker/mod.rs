@@ -15,7 +15,7 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use cassowary_network::BanEntry;
 use cassowary_protocol::duties::NotSigningReason;
-use cassowary_protocol::{Chain, ChainEvent, ChainSnapshot, Node};
+use cassowary_protocol::{Chain, ChainEvent, ChainSnapshot, Node, Readiness, WaitReason};
 use cassowary_storage::{ChainStore, HistoryReader, KeyStore};
 use cassowary_types::p2p::{Offense, PeerId, Topic};
 use cassowary_types::{Checkpoint, Slot, Timestamp};
@@ -276,7 +276,10 @@ impl Checker {
         }
         bounds::check_usage(node, driver, &mut network.counters)?;
 
-        let snapshot = node.get_snapshot();
+        // A node that signs before it reports must pass the same checks, except that of its head's slot.
+        let is_head_withheld =
+            matches!(node.get_readiness(), Readiness::Waiting { reason: WaitReason::NewBlock, .. });
+        let snapshot = node.get_snapshot().or(held.filter(|_| is_head_withheld));
         let has_signed = self.signatures.take_has_signed(host);
         let previous = std::mem::replace(&mut self.snapshots[host], snapshot.clone());
         let Some(snapshot) = snapshot else {
@@ -295,9 +298,8 @@ impl Checker {
         }
         self.finality.check_report(host, &snapshot, &self.ledger)?;
         self.finality.check_light_client_updates(host, events, &snapshot)?;
-        if let Some(known) = known {
-            self.restarts.check_first_head(host, snapshot.head, known.head_slot)?;
-        }
+        let reported_head = node.get_snapshot().map(|snapshot| snapshot.head);
+        self.restarts.check_head(host, reported_head, known.map(|known| known.head_slot))?;
         self.restarts.check_report(node, &snapshot, clock, driver, &self.convergence, network)?;
         let has_changed = previous.as_ref().is_none_or(|previous| {
             (previous.head, previous.view_digest) != (snapshot.head, snapshot.view_digest)

@@ -21,8 +21,8 @@ const QUICK_RESTART_SLOTS: Slot = 4;
 /// What a keys directory can hold.
 #[derive(Clone, Copy, Default)]
 struct KeysContents {
-    /// The host's clock and the slot of its head, at the last report.
-    report: Option<(Timestamp, Slot)>,
+    /// The host's clock at the last report.
+    report_time: Option<Timestamp>,
     /// From a replacement to the next report: the time from which it lacks the host's signatures.
     loss_time: Option<Timestamp>,
 }
@@ -31,10 +31,12 @@ struct KeysContents {
 struct HostRecord {
     keys: KeysContents,
     backup_keys: KeysContents,
-    /// The `KeysContents::report` after a power loss. A node never syncs it.
-    synced_report: Option<(Timestamp, Slot)>,
+    /// The `KeysContents::report_time` after a power loss. A node never syncs it.
+    synced_report_time: Option<Timestamp>,
     /// The slot of the last reported head.
     head_slot: Slot,
+    /// From the end of a wait to the next reported head: the head slot of the evidence.
+    known_slot: Slot,
     /// The reported finality that the data directory and the keys directory must still hold.
     data_epoch: Epoch,
     keys_epoch: Epoch,
@@ -79,18 +81,22 @@ impl RestartChecker {
                 if keys == Directory::Old { record.backup_keys } else { Default::default() };
             let loss_time = contents.loss_time.unwrap_or_default();
             record.keys = KeysContents { loss_time: Some(loss_time), ..contents };
-            (record.keys_epoch, record.synced_report) = (0, contents.report);
+            (record.keys_epoch, record.synced_report_time) = (0, contents.report_time);
         }
     }
 
     pub fn record_power_loss(&mut self, host: HostIndex) {
-        self.hosts[host].keys.report = self.hosts[host].synced_report;
+        self.hosts[host].keys.report_time = self.hosts[host].synced_report_time;
     }
 
     pub fn record_backup(&mut self, host: HostIndex, has_unsynced_writes: bool, now: Timestamp) {
         let record = &mut self.hosts[host];
         record.backup_keys = KeysContents {
-            report: if has_unsynced_writes { record.keys.report } else { record.synced_report },
+            report_time: if has_unsynced_writes {
+                record.keys.report_time
+            } else {
+                record.synced_report_time
+            },
             loss_time: record.keys.loss_time.or(Some(now)),
         };
     }
@@ -103,11 +109,9 @@ impl RestartChecker {
         config: &NetworkConfig,
     ) -> StartKind {
         let get_age = |time| config.get_slot_at(clock).saturating_sub(config.get_slot_at(time));
-        match self.hosts[host].keys.report {
+        match self.hosts[host].keys.report_time {
             _ if clock < now.max(config.get_slot_start(0)) => StartKind::SlowClock,
-            Some((time, head_slot)) if get_age(time) < QUICK_RESTART_SLOTS => {
-                StartKind::Quick { head_slot }
-            }
+            Some(time) if get_age(time) < QUICK_RESTART_SLOTS => StartKind::Quick,
             _ => StartKind::Ordinary,
         }
     }
@@ -118,11 +122,19 @@ impl RestartChecker {
         self.hosts[host].keys.loss_time.take()
     }
 
-    /// Checks the first head after a start. `known_slot` is the head slot of the host's evidence.
-    pub fn check_first_head(&self, host: HostIndex, head: Head, known_slot: Slot) -> Result<()> {
-        let last_slot = self.hosts[host].head_slot;
+    /// Checks the reported `head`. At the end of a wait, `known_slot` is the head slot of its evidence.
+    pub fn check_head(
+        &mut self,
+        host: HostIndex,
+        head: Option<Head>,
+        known_slot: Option<Slot>,
+    ) -> Result<()> {
+        let record = &mut self.hosts[host];
+        record.known_slot = known_slot.unwrap_or(record.known_slot);
+        let Some(head) = head else { return Ok(()) };
+        let last_slot = std::mem::replace(&mut record.head_slot, head.slot);
         ensure!(
-            head.slot >= last_slot.min(known_slot),
+            head.slot >= last_slot.min(std::mem::take(&mut record.known_slot)),
             "P6: the first head is {head:?}, after one of slot {last_slot} before the start"
         );
         Ok(())
@@ -179,7 +191,7 @@ impl RestartChecker {
         network: &mut Network,
     ) -> Result<()> {
         let (record, head) = (&mut self.hosts[driver.host], snapshot.head);
-        (record.keys.report, record.head_slot) = (Some((clock, head.slot)), head.slot);
+        record.keys.report_time = Some(clock);
         let finalized = &snapshot.finalized;
         if record.data_epoch != finalized.checkpoint.epoch {
             record.full_blocks.retain(|(slot, _)| *slot >= finalized.block.message.slot);

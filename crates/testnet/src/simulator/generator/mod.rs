@@ -168,7 +168,7 @@ impl Generator {
             Family::StalePeers => self.repeat_restore(1, Self::add_stale_peers),
             Family::ClockRestore => self.add_wrong_clock_restore(),
             Family::QuickRestart => self.repeat_restore(4, Self::add_quick_restarts),
-            Family::RecentBackup => self.repeat_restore(1, Self::add_hidden_heal),
+            Family::RecentBackup => self.add_hidden_heal(),
             Family::LostRecords => self.add_lost_records(),
             Family::Blackout if self.random.random_ratio(1, 4) => self.add_permanent_loss(),
             Family::Blackout | Family::LongOutage => self.repeat_restore(1, Self::add_blackout),

@@ -262,15 +262,18 @@ impl Generator {
         }
     }
 
-    /// `hosts` are backed up in a partition, which may then heal for a moment. They are restored
-    /// within a few slots, mostly into another partition.
-    pub(super) fn add_hidden_heal(&mut self, hosts: HostSet) {
+    /// Hosts are backed up while the others finalize without them, and the partition may then heal for
+    /// a moment. They are restored within a few slots, mostly into another partition.
+    pub(super) fn add_hidden_heal(&mut self) {
+        let side = self.draw_group(30);
+        let hosts = if self.random.random_ratio(1, 3) { side | self.draw_group(36) } else { side };
         let crash_time = match self.random.random() {
             true => self.draw_crash_time(),
             false => self.draw_time(EPOCH_DURATION, self.get_end_time() - EPOCH_DURATION),
         };
-        let backup_time = self.draw_time(crash_time - convert_slots(4), crash_time - SLOT_DURATION);
-        let (start_time, side) = (self.draw_duration(backup_time), hosts | self.draw_group(20));
+        let backup_time =
+            self.draw_time(crash_time - convert_slots(7) / 2, crash_time - convert_slots(3) / 2);
+        let start_time = self.draw_duration(backup_time.saturating_sub(EPOCH_DURATION));
         self.scenario.faults.push((start_time, self.create_partition(side)));
         self.add_backups(backup_time, hosts);
         let heal_time = self.draw_item(&[backup_time, backup_time, crash_time]);
