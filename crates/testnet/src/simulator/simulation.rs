@@ -23,6 +23,30 @@ const RECOVERY_EPOCHS: u64 = 7;
 /// A node that was paused for longer must catch up as after a restart.
 const LONG_PAUSE: Duration = SLOT_DURATION.saturating_mul(3);
 
+/// Returns whether two hosts outside `excluded` are connected, but only through hosts of `excluded`.
+fn is_split_without(hosts: &[Host], excluded: HostSet) -> bool {
+    let is_linked = |host: usize, peer| {
+        hosts[host].process.as_ref().is_some_and(|process| process.driver.is_connected(peer))
+    };
+    let count_connected = |first_host, skipped: HostSet| {
+        let (mut connected, mut queue) =
+            (HostSet::default().with_host(first_host), vec![first_host]);
+        while let Some(host) = queue.pop() {
+            for peer in (0..hosts.len()).filter(|peer| !skipped.contains(*peer)) {
+                if !connected.contains(peer) && is_linked(host, peer) {
+                    connected = connected.with_host(peer);
+                    queue.push(peer);
+                }
+            }
+        }
+        connected.iter_hosts().filter(|host| !excluded.contains(*host)).count()
+    };
+    excluded != HostSet::default()
+        && (0..hosts.len())
+            .filter(|host| !excluded.contains(*host))
+            .any(|host| count_connected(host, excluded) < count_connected(host, HostSet::default()))
+}
+
 pub struct Simulation<'a> {
     world: World<'a>,
     hosts: Vec<Host>,
@@ -203,6 +227,7 @@ impl<'a> Simulation<'a> {
         };
         let hosts = self.hosts.iter().filter(is_disturbed).map(|host| host.index).collect();
         checker.convergence.set_disturbed_hosts(hosts);
+        checker.convergence.is_split_by_relays = is_split_without(&self.hosts, hosts);
         checker.evidence.disturbed_hosts = hosts;
         checker.check_convergence(network)
     }

@@ -20,6 +20,8 @@ pub struct ConvergenceChecker {
     pub heal_time: Option<Timestamp>,
     /// Whether the adversary sends different messages to different nodes.
     pub is_attacked: bool,
+    /// Whether some hosts are connected to the others only through disturbed ones, which is a partition.
+    pub is_split_by_relays: bool,
     /// The hosts that are paused, or whose clock is or was wrong.
     disturbed_hosts: HostSet,
     /// A flood exceeds the bounds of what a node holds, and each node drops other messages.
@@ -35,6 +37,7 @@ impl ConvergenceChecker {
         Self {
             heal_time: Some(Timestamp::ZERO),
             is_attacked: false,
+            is_split_by_relays: false,
             disturbed_hosts: HostSet::default(),
             compares_digests: !scenario.faults.iter().any(is_flood),
             disagreement_times: [None; 2],
@@ -65,7 +68,7 @@ impl ConvergenceChecker {
         snapshots: &[Option<Arc<ChainSnapshot>>],
         network: &mut Network,
     ) -> Result<()> {
-        if self.heal_time.is_none() || self.is_attacked {
+        if self.heal_time.is_none() || self.is_attacked || self.is_split_by_relays {
             self.disagreement_times = [None; 2];
             return Ok(());
         }
