@@ -294,6 +294,8 @@ impl Builder {
             }
             let mut key = None;
             if let Some(sealed) = &sealed {
+                let offset = plan.get_seal_offset(sealed.body.len(), config.get_slot_duration());
+                sleep_until(config.get_slot_start(slot) + offset).await;
                 let submit = || node.submit_sealed_payload(sealed.body.clone());
                 key = self.retry_submission(submit, reveal_time).await.ok().map(|()| sealed.key);
             }

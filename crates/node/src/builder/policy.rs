@@ -13,11 +13,15 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 /// The 99th percentile of the standard normal distribution.
 const NORMAL_P99: f64 = 2.326_347_874;
 const BID_VALUE_RANGE: std::ops::Range<Gwei> = 1..1_000_000_000;
+/// A block reaches every node within this fraction of a slot.
+const BLOCK_PROPAGATIONS_PER_SLOT: u32 = 48;
+/// A ciphertext is expected to spread at no less than 10 Mbit/s.
+const MAX_TIME_PER_BYTE: Duration = Duration::from_nanos(800);
 
 /// How a payload reaches the network. `journal/stripes.md` compares them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum RevealMode {
-    /// The ciphertext as soon as a block names the bid, and its key at the reveal.
+    /// The ciphertext once the block that names the bid has spread, and its key at the reveal.
     #[default]
     Sealed,
     /// Both at the reveal, with parity against packet loss. Nothing leaves the builder earlier, not
@@ -50,6 +54,17 @@ pub struct PayloadPlan {
     /// The reveal also waits for the block.
     pub reveal_offset: Option<Duration>,
     pub reveal_mode: RevealMode,
+}
+
+impl PayloadPlan {
+    /// Returns the earliest time after the slot's start for a ciphertext of `byte_count` bytes. Its
+    /// shards would compete with the block, so it waits unless it needs that time before the reveal.
+    pub(super) fn get_seal_offset(&self, byte_count: usize, slot_duration: Duration) -> Duration {
+        let transfer_time = MAX_TIME_PER_BYTE * byte_count as u32;
+        let latest_offset =
+            self.reveal_offset.unwrap_or(slot_duration).saturating_sub(transfer_time);
+        latest_offset.min(slot_duration / BLOCK_PROPAGATIONS_PER_SLOT)
+    }
 }
 
 /// What the builder does with the payload of a block that contains its bid.
@@ -105,6 +120,23 @@ impl BuilderPolicy for LogNormalPolicy {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn ciphertext_waits_for_the_block_unless_that_would_delay_its_reveal() {
+        for (byte_count, reveal_ms, expected_ms) in
+            [(2_000_000, 3000, 250), (MAX_PAYLOAD_BYTES, 3000, 0), (100_000, 100, 20)]
+        {
+            let plan = PayloadPlan {
+                byte_count,
+                is_compressible: false,
+                bid_value: 1,
+                reveal_offset: Some(Duration::from_millis(reveal_ms)),
+                reveal_mode: RevealMode::Sealed,
+            };
+            let offset = plan.get_seal_offset(byte_count, Duration::from_secs(12));
+            assert_eq!(offset, Duration::from_millis(expected_ms));
+        }
+    }
 
     #[test]
     fn sizes_have_the_configured_median_and_p99() {
