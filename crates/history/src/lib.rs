@@ -2,6 +2,7 @@
 
 pub mod backfill;
 pub mod checkpoint;
+mod compression;
 mod format;
 pub mod messages;
 

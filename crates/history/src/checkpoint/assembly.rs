@@ -10,8 +10,8 @@ use cassowary_types::{
 };
 
 use super::CheckpointError;
-use super::compression::{compress_piece, decompress_piece};
 use crate::backfill::ItemSet;
+use crate::compression::{compress_piece, decompress_piece};
 use crate::messages::CheckpointHeader;
 
 const HEADER_PIECE: u64 = 0;

@@ -2,7 +2,6 @@
 
 mod assembly;
 mod cache;
-mod compression;
 mod download;
 
 pub use assembly::encode_checkpoint_piece;

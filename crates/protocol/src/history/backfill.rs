@@ -141,10 +141,15 @@ impl Backfill {
             Ok(response) => match decode_size_notice(&response) {
                 Some(byte_count) => Failure::TooLarge { byte_count },
                 None => {
-                    self.meter.record_response(request.item.kind, &response, now);
+                    self.meter.record_response(request.item.kind, response.len(), now);
                     metrics::counter!("cassowary_history_downloaded_bytes_total")
                         .increment(response.len() as u64);
-                    self.scheduler.handle_response(request.ticket, response.len(), now);
+                    let item_bytes = request.query.get_item_length(&response, request.max_bytes);
+                    self.scheduler.handle_response(
+                        request.ticket,
+                        item_bytes.max(response.len()),
+                        now,
+                    );
                     return outbox.start_job(Task::Verify { request, response });
                 }
             },
@@ -154,6 +159,8 @@ impl Backfill {
     }
 
     pub fn queue_write(&mut self, ticket: Ticket, item: VerifiedItem) {
+        let (kind, element_count) = item.count_elements();
+        self.meter.record_elements(kind, element_count);
         self.unwritten.push((ticket, item));
     }
 
@@ -205,7 +212,7 @@ impl Backfill {
                     outbox.send_query(peer, query, MAX_AVAILABILITY_BYTES, timeout, purpose);
                 }
                 Action::Request { ticket, peer, item, max_bytes, timeout } => {
-                    let Some(request) = self.build_request(ticket, peer, item) else {
+                    let Some(request) = self.build_request(ticket, peer, item, max_bytes) else {
                         self.scheduler.handle_failure(ticket, Failure::Obsolete, now);
                         continue;
                     };
@@ -223,7 +230,13 @@ impl Backfill {
         metrics::gauge!("cassowary_history_reserved_bytes").set(reserved_bytes as f64);
     }
 
-    fn build_request(&self, ticket: Ticket, peer: PeerId, item: Item) -> Option<ItemRequest> {
+    fn build_request(
+        &self,
+        ticket: Ticket,
+        peer: PeerId,
+        item: Item,
+        max_bytes: usize,
+    ) -> Option<ItemRequest> {
         let anchor = self.anchor.clone()?;
         let query = match item.kind {
             ItemKind::Chunk => HistoryQuery::Chunk(anchor.get_chunk_request(item.index)?),
@@ -234,7 +247,7 @@ impl Backfill {
             }
             ItemKind::StatePiece => return None,
         };
-        Some(ItemRequest { ticket, peer, item, query, anchor })
+        Some(ItemRequest { ticket, peer, item, query, max_bytes, anchor })
     }
 
     /// Lists the missing items again, which finds damaged data and the payloads of new chunks, and

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cassowary_history::backfill::{Item, Ticket};
+use cassowary_history::backfill::{Item, ItemKind, Ticket};
 use cassowary_history::checkpoint::encode_checkpoint_piece;
-use cassowary_history::messages::{HistoryQuery, encode_size_notice};
+use cassowary_history::messages::HistoryQuery;
 use cassowary_history::{
     HistoryAnchor, VerifiedChunk, VerifiedPayloads, VerifiedPeriod, VerifyError,
 };
@@ -46,12 +46,25 @@ pub(super) struct ItemRequest {
     pub peer: PeerId,
     pub item: Item,
     pub query: HistoryQuery,
+    pub max_bytes: usize,
     pub anchor: Arc<HistoryAnchor>,
 }
 
 pub(super) struct VerifiedItem {
     item: Item,
     contents: VerifiedContents,
+}
+
+impl VerifiedItem {
+    /// Returns the kind, and the number of chunks, period records or single payloads.
+    pub fn count_elements(&self) -> (ItemKind, usize) {
+        match &self.contents {
+            VerifiedContents::Payloads(payloads) => {
+                (self.item.kind, payloads.get_envelopes().len())
+            }
+            _ => (self.item.kind, 1),
+        }
+    }
 }
 
 enum VerifiedContents {
@@ -147,7 +160,15 @@ impl JobContext {
     }
 
     fn verify(&self, request: ItemRequest, response: Bytes) -> Outcome {
-        let ItemRequest { ticket, peer, item, query, anchor } = request;
+        let ItemRequest { ticket, peer, item, query, max_bytes, anchor } = request;
+        let describe_forgery = |error: &dyn std::fmt::Display| {
+            let reason = format!("{:?} at slot {}: {error}", item.kind, item.get_slots().start);
+            Outcome::Forged { ticket, peer, reason }
+        };
+        let response = match query.decode_response(response, max_bytes) {
+            Ok(response) => response,
+            Err(error) => return describe_forgery(&error),
+        };
         let result = match query {
             HistoryQuery::Chunk(request) => {
                 anchor.verify_chunk(request, response).map(Box::new).map(VerifiedContents::Chunk)
@@ -164,10 +185,7 @@ impl JobContext {
         match result {
             Ok(contents) => Outcome::Verified { ticket, item: VerifiedItem { item, contents } },
             Err(VerifyError::StaleRequest) => Outcome::Obsolete { ticket },
-            Err(error) => {
-                let reason = format!("{:?} at slot {}: {error}", item.kind, item.get_slots().start);
-                Outcome::Forged { ticket, peer, reason }
-            }
+            Err(error) => describe_forgery(&error),
         }
     }
 
@@ -216,18 +234,14 @@ impl JobContext {
     fn read(&self, read: Read) -> Result<Bytes, Refusal> {
         match read {
             Read::Item { query, max_bytes } => {
-                let result = match query {
-                    HistoryQuery::Chunk(request) => self.reader.read_chunk_response(request),
-                    HistoryQuery::Period(request) => self.reader.read_period_response(request),
-                    HistoryQuery::Payloads(request) => self.reader.read_payload_response(&request),
+                let result = match &query {
+                    HistoryQuery::Chunk(request) => self.reader.read_chunk_response(*request),
+                    HistoryQuery::Period(request) => self.reader.read_period_response(*request),
+                    HistoryQuery::Payloads(request) => self.reader.read_payload_response(request),
                     _ => return Err(Refusal::InvalidRequest),
                 };
-                let response = result.map_err(convert_to_refusal)?;
-                Ok(if response.len() > max_bytes {
-                    encode_size_notice(response.len())
-                } else {
-                    response
-                })
+                let item = result.map_err(convert_to_refusal)?;
+                query.encode_response(item, max_bytes).map_err(|_| Refusal::Busy)
             }
             Read::CheckpointPiece { anchor, index } => {
                 encode_checkpoint_piece(&anchor, index).map(Bytes::from).ok_or(Refusal::Unavailable)

@@ -35,23 +35,22 @@ pub struct HistoryProgress {
 pub(super) struct DownloadMeter {
     /// Each sample's first response and its bytes, oldest first.
     samples: VecDeque<(Timestamp, u64)>,
-    /// By `ItemKind`: the received bytes, and their chunks, period records or single payloads.
+    /// By `ItemKind`: the received bytes, and the verified chunks, period records or single payloads.
     totals: [(u64, u64); ItemKind::ALL.len()],
 }
 
 impl DownloadMeter {
-    pub fn record_response(&mut self, kind: ItemKind, response: &[u8], now: Timestamp) {
-        let byte_count = response.len() as u64;
+    pub fn record_response(&mut self, kind: ItemKind, byte_count: usize, now: Timestamp) {
+        let byte_count = byte_count as u64;
         match self.samples.back_mut() {
             Some((time, sum)) if now < *time + SAMPLE_DURATION => *sum += byte_count,
             _ => self.samples.push_back((now, byte_count)),
         }
-        // The first offset of an SSZ list is four times its length.
-        let first_offset = response.first_chunk().filter(|_| kind == ItemKind::Payloads);
-        let element_count =
-            first_offset.map_or(1, |it| byte_count.min(u32::from_le_bytes(*it).into()) / 4);
-        let total = &mut self.totals[kind as usize];
-        *total = (total.0 + byte_count, total.1 + element_count);
+        self.totals[kind as usize].0 += byte_count;
+    }
+
+    pub fn record_elements(&mut self, kind: ItemKind, element_count: usize) {
+        self.totals[kind as usize].1 += element_count as u64;
     }
 
     /// Sets the bytes, the rate and the remaining time of `progress` from its missing counts.
@@ -83,8 +82,6 @@ impl DownloadMeter {
 
 #[cfg(test)]
 mod tests {
-    use cassowary_types::Encode;
-
     use super::*;
 
     #[test]
@@ -95,12 +92,10 @@ mod tests {
             missing_payload_count: 100,
             ..Default::default()
         };
-        meter.record_response(ItemKind::Chunk, &[1; 2000], Timestamp::ZERO);
-        meter.record_response(
-            ItemKind::Payloads,
-            &vec![vec![0u8; 996]; 4].as_ssz_bytes(),
-            SAMPLE_DURATION,
-        );
+        meter.record_response(ItemKind::Chunk, 2000, Timestamp::ZERO);
+        meter.record_elements(ItemKind::Chunk, 1);
+        meter.record_elements(ItemKind::Payloads, 4);
+        meter.record_response(ItemKind::Payloads, 4000, SAMPLE_DURATION);
         meter.update_progress(&mut progress, SAMPLE_DURATION * 2);
         assert_eq!((progress.downloaded_bytes, progress.bytes_per_second), (6000, 3000));
         assert_eq!(progress.estimated_remaining_time, Some(Duration::from_secs(40)));

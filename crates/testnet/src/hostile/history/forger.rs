@@ -122,8 +122,12 @@ impl Forger {
             return Reply::Correct(correct);
         }
         let max_bytes = request.max_response_bytes as usize;
-        if correct.len() > max_bytes {
-            return Reply::Correct(encode_size_notice(correct.len()));
+        let encode_response =
+            |item| request.query.encode_response(item, usize::MAX).unwrap_or_default();
+        let (item, correct) = (correct.clone(), encode_response(correct));
+        let byte_count = item.len().max(correct.len());
+        if byte_count > max_bytes {
+            return Reply::Correct(encode_size_notice(byte_count));
         }
         let response_count = self.response_counts.entry(peer).or_default();
         *response_count += 1;
@@ -134,10 +138,11 @@ impl Forger {
             Behaviour::Silent => return Reply::Withheld,
             Behaviour::Trickle => return Reply::Trickled(correct),
             Behaviour::DenyPayloads => return Reply::Refused(Refusal::Unavailable),
-            Behaviour::FlippedByte => Some(self.flip_byte(correct.to_vec())),
             Behaviour::Oversized => Some(vec![0; 2 * max_bytes.min(16 << 20) + 1]),
             Behaviour::FalseSize => Some(encode_size_notice(2 * max_bytes).to_vec()),
-            _ => self.forge_response(&request.query, &correct),
+            _ => self
+                .forge_response(&request.query, &item)
+                .map(|item| encode_response(item.into()).into()),
         };
         match forged.filter(|forged| *forged != correct) {
             Some(forged) => Reply::Forged(forged.into()),
@@ -170,6 +175,7 @@ impl Forger {
     fn forge_response(&mut self, query: &HistoryQuery, correct: &[u8]) -> Option<Vec<u8>> {
         let behaviour = self.options.behaviour;
         match query {
+            _ if behaviour == Behaviour::FlippedByte => Some(self.flip_byte(correct.to_vec())),
             HistoryQuery::Chunk(request) => {
                 // Fake history merges into the real one at the newest chunk, if there are several.
                 let newest_index = self.anchor.block.message.slot / SLOTS_PER_CHUNK;
