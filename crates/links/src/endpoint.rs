@@ -38,10 +38,14 @@ impl<D> LinkEndpoint<D> {
         Self { link, state: AccessState::new(loss_seed), held: Schedule::new() }
     }
 
+    /// Returns when an outgoing datagram of `length` bytes has left the uplink, or `None` if it is dropped.
+    pub fn pass_uplink(&mut self, now: Duration, length: usize) -> Option<Duration> {
+        self.link.map_or(Some(now), |link| self.state.pass_uplink(now, length, &link))
+    }
+
     /// Holds an outgoing `datagram` of `length` bytes until it reaches its receiver's downlink.
     pub fn send(&mut self, now: Duration, path: Path, length: usize, datagram: D) {
-        let time = self.link.map_or(Some(now), |link| self.state.pass_uplink(now, length, &link));
-        if let Some(time) = time {
+        if let Some(time) = self.pass_uplink(now, length) {
             self.propagate(time, path, Stage::Last, datagram);
         }
     }

@@ -4,11 +4,12 @@ use std::collections::VecDeque;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
-use bytes::{Bytes, BytesMut};
+use bytes::{Buf, BufMut, Bytes, BytesMut};
 use cassowary_types::Timestamp;
 use parking_lot::Mutex;
 
 use crate::limits::MAX_BATCH_PACKETS;
+use crate::quic::{MARK_RANGE, is_deferrable};
 use crate::{Direction, NetworkCore, Transmit};
 
 /// Returns what is sent instead of an encoded `relay::Frame`, or `None` to drop it.
@@ -22,6 +23,25 @@ pub struct Datagram {
     pub bytes: BytesMut,
     /// When it reached the hook, which may change it to when it has passed the hook.
     pub time: Timestamp,
+}
+
+impl Datagram {
+    /// Appends `value` for the receiver's hook. A deferrable datagram remains so.
+    pub fn push_trailer(&mut self, value: u16) {
+        if is_deferrable(&self.bytes) {
+            let mark = (&self.bytes[MARK_RANGE]).get_u16();
+            let mark = mark.saturating_add(2 * mark.div_ceil(self.bytes.len() as u16));
+            self.bytes[MARK_RANGE].copy_from_slice(&mark.to_be_bytes());
+        }
+        self.bytes.put_u16(value);
+    }
+
+    pub fn pop_trailer(&mut self) -> Option<u16> {
+        let (rest, &trailer) = self.bytes.split_last_chunk()?;
+        let length = rest.len();
+        self.bytes.truncate(length);
+        Some(u16::from_be_bytes(trailer))
+    }
 }
 
 /// Gets every datagram between the core and the sockets, and returns it later or never.

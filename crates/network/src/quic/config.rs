@@ -15,7 +15,7 @@ use rand::{RngExt, SeedableRng};
 use ring::{hkdf, hmac};
 use sha2::{Digest, Sha256};
 
-use super::feedback::FeedbackController;
+use super::controller::FeedbackController;
 use super::hints::HINT_BYTES;
 use super::tls;
 use crate::limits::*;

@@ -158,21 +158,20 @@ impl Connection {
     }
 
     /// Must follow each call in which quinn handles a packet or a timeout.
-    pub fn process_feedback(
-        &mut self,
-        uplink: &mut Uplink,
-        transit_ticks: Option<u16>,
-        now: Instant,
-    ) {
-        if self.path.process_feedback(&self.quic, uplink, transit_ticks, now) {
+    pub fn process_feedback(&mut self, uplink: &mut Uplink, now: Instant) {
+        if self.path.process_feedback(&self.quic, uplink, now) {
             self.raise_urgency(Urgency::Urgent);
         }
     }
 
     /// Returns when to look for lost packets. A peer acknowledges deferrable ones up to `max_deferral` late.
-    pub fn get_loss_deadline(&mut self, max_deferral: Duration) -> Option<Instant> {
-        let timeout = self.quic.poll_timeout();
-        match self.path.get_probe_deadline() {
+    pub fn get_loss_deadline(
+        &mut self,
+        max_deferral: Duration,
+        slack: Duration,
+    ) -> Option<Instant> {
+        let timeout = self.quic.poll_timeout().map(|time| time + slack);
+        match self.path.get_probe_deadline(slack) {
             None if self.is_admitted => timeout.map(|time| time + max_deferral),
             deadline => deadline.into_iter().chain(timeout).min(),
         }

@@ -1,108 +1,19 @@
 //! Turns a connection's acknowledgements into measurements for `Uplink` and `Window`.
 
-use std::any::Any;
 use std::collections::VecDeque;
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
-use quinn_proto::RttEstimator;
-use quinn_proto::congestion::{Controller, ControllerFactory};
-
-use super::hints::{TICK, count_ticks};
+use super::controller::{FeedbackController, get_controller};
+use super::delay::DelayMeter;
 use super::uplink::Uplink;
 use super::window::Window;
 use crate::limits::*;
 
-/// The resolution of the acknowledgement delay that a peer reports.
-pub const ACKNOWLEDGEMENT_DELAY_UNIT: Duration = Duration::from_micros(8);
 /// The time beyond the round trip after which urgent packets are probed, and after which each probe
 /// is repeated. quinn's own timer allows for deferred packets, so it only follows these.
 const PROBE_DELAYS: [Duration; 3] =
     [Duration::from_millis(20), Duration::from_millis(10), Duration::from_millis(40)];
-
-/// Bytes that were sent at one instant and have been acknowledged or lost.
-#[derive(Clone, Copy, Debug)]
-pub struct Outcome {
-    pub sent_at: Instant,
-    pub byte_count: u64,
-    pub is_lost: bool,
-}
-
-#[derive(Clone, Copy, Debug)]
-pub struct DelaySample {
-    pub sent_at: Instant,
-    /// The round trip above the connection's minimum, an upper bound of any one queue's delay.
-    pub max_delay: Duration,
-    /// The part of it on the way to the peer.
-    pub outbound_delay: Duration,
-}
-
-#[derive(Default)]
-struct Callbacks {
-    last_sent_number: u64,
-    outcomes: Vec<Outcome>,
-    acknowledged_count: u32,
-    /// The largest acknowledged packet number, and the bytes that remained in flight.
-    acknowledgement: Option<(u64, u64)>,
-    /// The smoothed round trip before the acknowledgement.
-    previous_round_trip: Duration,
-}
-
-/// Records quinn's callbacks and never holds back a packet: the scheduler does that, by handing
-/// quinn only what it may send at once.
-#[derive(Clone, Default)]
-pub struct FeedbackController(Arc<Mutex<Callbacks>>);
-
-impl ControllerFactory for FeedbackController {
-    fn build(self: Arc<Self>, _: Instant, _: u16) -> Box<dyn Controller> {
-        Box::new(Self::default())
-    }
-}
-
-impl Controller for FeedbackController {
-    fn on_sent(&mut self, _: Instant, _: u64, last_packet_number: u64) {
-        self.0.lock().last_sent_number = last_packet_number;
-    }
-
-    fn on_ack(&mut self, _: Instant, sent_at: Instant, bytes: u64, _: bool, rtt: &RttEstimator) {
-        let mut callbacks = self.0.lock();
-        callbacks.acknowledged_count += 1;
-        callbacks.previous_round_trip = rtt.get();
-        match callbacks.outcomes.last_mut() {
-            Some(last) if last.sent_at == sent_at && !last.is_lost => last.byte_count += bytes,
-            _ => callbacks.outcomes.push(Outcome { sent_at, byte_count: bytes, is_lost: false }),
-        }
-    }
-
-    fn on_end_acks(&mut self, _: Instant, in_flight: u64, _: bool, largest: Option<u64>) {
-        self.0.lock().acknowledgement = largest.map(|number| (number, in_flight));
-    }
-
-    fn on_congestion_event(&mut self, _: Instant, sent_at: Instant, _: bool, byte_count: u64) {
-        self.0.lock().outcomes.push(Outcome { sent_at, byte_count, is_lost: true });
-    }
-
-    fn on_mtu_update(&mut self, _: u16) {}
-
-    /// A window above 32 bits also turns off quinn's pacer.
-    fn window(&self) -> u64 {
-        1 << 32
-    }
-
-    fn initial_window(&self) -> u64 {
-        self.window()
-    }
-
-    fn clone_box(&self) -> Box<dyn Controller> {
-        Box::new(self.clone())
-    }
-
-    fn into_any(self: Box<Self>) -> Box<dyn Any> {
-        self
-    }
-}
 
 /// Urgent packets of one `Transmit`.
 struct SentBatch {
@@ -120,8 +31,7 @@ pub struct Path {
     batches: VecDeque<SentBatch>,
     /// A decaying maximum of the time until an urgent packet is acknowledged.
     pub round_trip: Duration,
-    /// The `transit_ticks` of a packet that meets no queue.
-    min_transit_ticks: Option<u16>,
+    pub delay_meter: DelayMeter,
     acknowledged_at: Instant,
     probed_at: Instant,
     /// Since `acknowledged_at`.
@@ -134,11 +44,6 @@ pub struct Path {
     pub unreported_delay: Option<Duration>,
 }
 
-fn get_controller(quic: &quinn_proto::Connection) -> FeedbackController {
-    let controller = quic.congestion_state().clone_box().into_any().downcast();
-    *controller.expect("the transport configuration sets the controller")
-}
-
 impl Path {
     pub fn new(quic: &quinn_proto::Connection, now: Instant) -> Self {
         Self {
@@ -146,7 +51,7 @@ impl Path {
             controller: get_controller(quic),
             batches: VecDeque::new(),
             round_trip: Duration::ZERO,
-            min_transit_ticks: None,
+            delay_meter: DelayMeter::default(),
             acknowledged_at: now,
             probed_at: now,
             probe_count: 0,
@@ -178,11 +83,12 @@ impl Path {
         });
     }
 
-    /// Returns when the acknowledgement of an urgent packet is overdue.
-    pub fn get_probe_deadline(&self) -> Option<Instant> {
+    /// Returns when the acknowledgement of an urgent packet is overdue by `slack`.
+    pub fn get_probe_deadline(&self, slack: Duration) -> Option<Instant> {
         let sent_at = self.batches.front()?.sent_at.max(self.probed_at);
         Some(
             self.acknowledged_at.max(sent_at + self.round_trip)
+                + slack
                 + *PROBE_DELAYS.get(self.probe_count)?,
         )
     }
@@ -194,12 +100,10 @@ impl Path {
     }
 
     /// Evaluates the callbacks since the last call. Returns whether a packet was lost.
-    /// `transit_ticks` is the last packet's arrival time minus its send time by the peer's clock.
     pub fn process_feedback(
         &mut self,
         quic: &quinn_proto::Connection,
         uplink: &mut Uplink,
-        transit_ticks: Option<u16>,
         now: Instant,
     ) -> bool {
         // quinn replaces the controller when the port of an IPv6 peer changes.
@@ -241,26 +145,12 @@ impl Path {
         let batch = self.batches.iter().find(|batch| batch.last_number >= number);
         if let Some(&SentBatch { sent_at, .. }) = batch
             .filter(|batch| packet_count > 0 && batch.last_number - number < batch.packet_count)
+            && let Some(sample) = self.delay_meter.measure_delay(sent_at, quic.min_rtt(), now)
         {
-            // quinn subtracts the peer's acknowledgement delay and exposes only the moving average of
-            // the result, with a weight of 1/8. It subtracts nothing if that would undercut the minimum.
             let elapsed = now - sent_at;
-            let adjusted = (quic.rtt() * 8).saturating_sub(callbacks.previous_round_trip * 7);
-            let max_delay = match adjusted + ACKNOWLEDGEMENT_DELAY_UNIT / 2 < elapsed {
-                true => adjusted.saturating_sub(quic.min_rtt()),
-                false => Duration::ZERO,
-            };
-            let inbound_delay = transit_ticks.map_or(Duration::ZERO, |ticks| {
-                // No delay is negative or exceeds the round trip's, which also corrects the clocks' drift.
-                let excess = ticks.wrapping_sub(self.min_transit_ticks.unwrap_or(ticks)) as i16;
-                let delay = max_delay.min(TICK * excess.max(0) as u32);
-                self.min_transit_ticks = Some(ticks.wrapping_sub(count_ticks(delay)));
-                delay
-            });
-            let sample =
-                DelaySample { sent_at, max_delay, outbound_delay: max_delay - inbound_delay };
+            uplink.record_peer_delay(self.delay_meter.peer_delay);
             self.round_trip = elapsed.max((self.round_trip * 7 + elapsed) / 8);
-            self.unreported_delay = Some(max_delay);
+            self.unreported_delay = Some(sample.max_delay);
             self.window.record_sample(&sample, quic.min_rtt(), now);
             uplink.find_round(sent_at).into_iter().for_each(|round| round.record_sample(sample));
         }

@@ -1,19 +1,27 @@
-//! Two 16-bit hints that a sender writes into an encrypted packet, and that its receiver removes.
+//! Three 16-bit hints that a sender writes into an encrypted packet, and that its receiver removes.
 //!
 //! They replace the first bytes of the connection id, which are otherwise zero.
 //! - The *mark* says that the packet need not wake its receiver, whose kernel reads it. It is the number of
 //!   deferrable bytes from the packet's start: the kernel may join datagrams, and sees only the first mark.
-//! - The send time splits a round trip's queueing delay into its two directions.
+//! - `PacketTimes` split a round trip into its two directions and the time at the peer.
 
 use std::ops::Range;
 use std::time::Duration;
 
 use crate::limits::MAX_PACKETS_PER_WAKEUP;
 
-pub const HINT_BYTES: usize = 4;
+pub const HINT_BYTES: usize = 6;
 /// The mark's position in a packet. A long header has the upper half of its version there, which is zero.
 pub const MARK_RANGE: Range<usize> = 1..3;
 pub const TICK: Duration = Duration::from_micros(64);
+
+/// In ticks of the sender's clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PacketTimes {
+    /// Of the last packet in the other direction.
+    pub arrival_ticks: u16,
+    pub send_ticks: u16,
+}
 
 /// Returns `time` in `TICK`s, modulo 2^16.
 pub fn count_ticks(time: Duration) -> u16 {
@@ -32,20 +40,23 @@ fn get_hints(packet: &mut [u8]) -> Option<&mut [u8; HINT_BYTES]> {
 }
 
 /// Every `MAX_PACKETS_PER_WAKEUP`th packet of `batch` wakes the receiver and, with `is_urgent`, the last.
-pub fn write_hints(batch: &mut [u8], segment_size: usize, is_urgent: bool, send_ticks: u16) {
+pub fn write_hints(batch: &mut [u8], segment_size: usize, is_urgent: bool, times: PacketTimes) {
     let mut byte_count = 0;
     for (index, packet) in (usize::from(!is_urgent)..).zip(batch.chunks_mut(segment_size).rev()) {
         let is_waking = index % MAX_PACKETS_PER_WAKEUP == 0;
-        byte_count = if is_waking { 0 } else { byte_count + packet.len() as u32 };
+        byte_count = if is_waking { 0 } else { byte_count + packet.len() as u16 };
         if let Some(hints) = get_hints(packet) {
-            *hints = (byte_count << 16 | u32::from(send_ticks)).to_be_bytes();
+            let values = [byte_count, times.arrival_ticks, times.send_ticks];
+            hints.copy_from_slice(values.map(u16::to_be_bytes).as_flattened());
         }
     }
 }
 
-/// Restores the packet that its sender encrypted. Returns the ticks of its send time.
-pub fn remove_hints(packet: &mut [u8]) -> Option<u16> {
-    get_hints(packet).map(|hints| u32::from_be_bytes(std::mem::take(hints)) as u16)
+/// Restores the packet that its sender encrypted.
+pub fn remove_hints(packet: &mut [u8]) -> Option<PacketTimes> {
+    let hints = std::mem::take(get_hints(packet)?);
+    let read_ticks = |index: usize| u16::from_be_bytes([hints[index], hints[index + 1]]);
+    Some(PacketTimes { arrival_ticks: read_ticks(2), send_ticks: read_ticks(4) })
 }
 
 #[cfg(test)]
@@ -55,14 +66,15 @@ mod tests {
     #[test]
     fn joined_packets_are_deferrable_only_if_each_is() {
         for (is_urgent, waking_indices) in [(true, [4, 14].as_slice()), (false, &[5])] {
-            let original = [0x40, 0, 0, 0, 0, 7].repeat(15);
+            let original = [0x40, 0, 0, 0, 0, 0, 0, 7].repeat(15);
+            let times = PacketTimes { arrival_ticks: 500, send_ticks: 999 };
             let mut batch = original.clone();
-            write_hints(&mut batch, 6, is_urgent, 999);
+            write_hints(&mut batch, 8, is_urgent, times);
             for range in (0..15).flat_map(|start| (start + 1..=15).map(move |end| start..end)) {
                 let expected = !waking_indices.iter().any(|index| range.contains(index));
-                assert_eq!(is_deferrable(&batch[6 * range.start..6 * range.end]), expected);
+                assert_eq!(is_deferrable(&batch[8 * range.start..8 * range.end]), expected);
             }
-            assert!(batch.chunks_mut(6).all(|packet| remove_hints(packet) == Some(999)));
+            assert!(batch.chunks_mut(8).all(|packet| remove_hints(packet) == Some(times)));
             assert_eq!(batch, original);
         }
     }

@@ -3,6 +3,8 @@
 mod buffers;
 mod config;
 mod connection;
+mod controller;
+mod delay;
 mod feedback;
 mod hints;
 mod load;
@@ -37,7 +39,6 @@ use quinn_proto::{
 use self::config::TokenClock;
 pub use self::config::{Config, Crypto};
 use self::connection::{Connection, Events};
-use self::feedback::ACKNOWLEDGEMENT_DELAY_UNIT;
 pub use self::hints::{MARK_RANGE, is_deferrable};
 use self::pacer::Pacer;
 pub use self::record::Record;
@@ -193,7 +194,8 @@ impl Transport {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         let deadlines = [
             self.scheduler.schedule_connection(connection, self.now),
-            connection.get_loss_deadline(self.max_deferral),
+            connection
+                .get_loss_deadline(self.max_deferral, self.uplink.get_acknowledgement_slack()),
             connection.requests.get_deadline(),
             connection.get_request_read_deadline(),
             connection.get_expiry(self.timeout).map(|(time, _)| time),
@@ -279,12 +281,9 @@ impl Transport {
         arrival_time: Timestamp,
     ) {
         self.set_time(arrival_time);
-        // No reported delay is then zero, so the peer can tell whether its quinn has subtracted it.
-        let arrived_at = self.get_instant(arrival_time) - ACKNOWLEDGEMENT_DELAY_UNIT;
+        let arrived_at = self.get_instant(arrival_time);
         let is_inside_batch = bytes.len() == PACKET_BYTES && is_deferrable(&bytes);
-        let arrival_ticks = hints::count_ticks(arrival_time);
-        let transit_ticks =
-            hints::remove_hints(&mut bytes).map(|it| arrival_ticks.wrapping_sub(it));
+        let times = hints::remove_hints(&mut bytes);
         let mut reply = Vec::new();
         self.token_clock.0.store((self.now - self.origin.0).as_secs(), Ordering::Relaxed);
         match self.endpoint.handle(arrived_at, source, local_ip, None, bytes, &mut reply) {
@@ -297,7 +296,9 @@ impl Transport {
                 connection.reply_deadline = None;
                 connection.local_ip = connection.local_ip.or(local_ip);
                 connection.quic.handle_event(event);
-                connection.process_feedback(&mut self.uplink, transit_ticks, arrived_at);
+                let arrival_ticks = hints::count_ticks(arrived_at - self.origin.0);
+                connection.path.delay_meter.record_arrival(times, arrival_ticks);
+                connection.process_feedback(&mut self.uplink, arrived_at);
                 // One acknowledgement after the batch's last packet is enough.
                 match is_inside_batch && connection.urgency == Urgency::Deferrable {
                     true => self.queue_events(id),
@@ -363,11 +364,16 @@ impl Transport {
         {
             return self.close_connection(id, cause);
         }
-        if connection.get_loss_deadline(self.max_deferral).is_some_and(|time| time <= self.now) {
+        let slack = self.uplink.get_acknowledgement_slack();
+        if connection
+            .get_loss_deadline(self.max_deferral, slack)
+            .is_some_and(|time| time <= self.now)
+        {
             connection.quic.handle_timeout(self.now);
-            connection.process_feedback(&mut self.uplink, None, self.now);
+            connection.process_feedback(&mut self.uplink, self.now);
         }
-        if connection.path.get_probe_deadline().is_some_and(|deadline| deadline <= self.now) {
+        if connection.path.get_probe_deadline(slack).is_some_and(|deadline| deadline <= self.now) {
+            counter!("cassowary_network_loss_probes_total").increment(1);
             let ping_count = connection.path.start_probe(self.now);
             connection.send_pings(ping_count, self.now);
         }

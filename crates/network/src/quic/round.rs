@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use super::ConnectionId;
-use super::feedback::{DelaySample, Outcome};
+use super::controller::Outcome;
+use super::delay::DelaySample;
 use crate::limits::{PACKET_BYTES, WIRE_PACKET_BYTES};
 
 /// A round is evaluated after this time even if acknowledgements are missing.
@@ -178,10 +179,14 @@ impl Round {
         }
         let mut bounds: Vec<_> = bounds.into_values().collect();
         bounds.sort_by(|first, second| second.total_cmp(first));
-        let is_bulk = self.bulk_bytes * 2 > self.data_bytes;
-        let (group_size, max_gain) = if is_bulk { BULK_CONFIRMATION } else { BURST_CONFIRMATION };
+        let (group_size, max_gain) =
+            if self.is_bulk() { BULK_CONFIRMATION } else { BURST_CONFIRMATION };
         let index = bounds.len().div_ceil(group_size).min(connection_count.saturating_sub(1));
         Some(bounds.first()?.min(bounds.get(index)? * max_gain))
+    }
+
+    pub fn is_bulk(&self) -> bool {
+        self.bulk_bytes * 2 > self.data_bytes
     }
 
     pub fn get_min_delay(&self) -> Option<Duration> {

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use cassowary_types::{FairBudget, Timestamp};
 
 use super::connection::Connection;
+use super::hints::PacketTimes;
 use super::sender::{Queue, Urgency, Written};
 use super::{ConnectionId, Transport, hints};
 use crate::limits::*;
@@ -20,7 +21,7 @@ const QUANTUM_DURATION: Duration = Duration::from_millis(2);
 const BULK_QUANTUM_DURATION: Duration = Duration::from_millis(4);
 const MIN_BATCHES_PER_WINDOW: usize = 8;
 /// Stream bytes that certainly fit in a packet, and the QUIC header of one more record.
-const PACKET_DATA_BYTES: usize = PACKET_BYTES - 46;
+const PACKET_DATA_BYTES: usize = PACKET_BYTES - 48;
 const STREAM_HEADER_BYTES: usize = 16;
 /// Packets that a turn may send beyond its data. More retransmissions wait for a turn of their own.
 const SPARE_PACKET_COUNT: usize = 3;
@@ -300,12 +301,9 @@ impl Transport {
             return None;
         };
         let send_ticks = hints::count_ticks(self.now - self.origin.0);
-        hints::write_hints(
-            buffer,
-            transmit.segment_size,
-            urgency > Urgency::Deferrable,
-            send_ticks,
-        );
+        let times =
+            PacketTimes { arrival_ticks: connection.path.delay_meter.arrival_ticks, send_ticks };
+        hints::write_hints(buffer, transmit.segment_size, urgency > Urgency::Deferrable, times);
         let sent_count = buffer.len().div_ceil(transmit.segment_size);
         let wire_bytes = buffer.len() + sent_count * (WIRE_PACKET_BYTES - PACKET_BYTES);
         if urgency == Urgency::Urgent {

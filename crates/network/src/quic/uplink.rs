@@ -35,6 +35,7 @@ const MIN_PEAK_SHARE: f64 = 0.4;
 const MAX_SHARED_QUEUE_LOSS: f64 = 0.7;
 /// A round that uses this share of the rate had enough data.
 const SATURATION: f64 = 0.6;
+const MIN_PEER_DELAY_CAP: Duration = Duration::from_millis(30);
 /// After this time without a busy round, a rate that was lowered to drain a queue is restored.
 const IDLE_DURATION: Duration = Duration::from_secs(3);
 
@@ -51,6 +52,8 @@ pub struct Uplink {
     rounds: VecDeque<Round>,
     /// The bytes of the open round at which `take_witness_request` is next true.
     witness_bytes: u64,
+    /// A moving average of the time that peers take to acknowledge an urgent packet.
+    peer_delay: Duration,
     measured_at: Instant,
     lowered_at: Instant,
     probed_at: Instant,
@@ -67,6 +70,7 @@ impl Uplink {
             measurement_count: 0,
             rounds: VecDeque::new(),
             witness_bytes: 0,
+            peer_delay: Duration::ZERO,
             measured_at: now,
             lowered_at: now,
             probed_at: now,
@@ -83,6 +87,17 @@ impl Uplink {
     /// Returns the bytes a second that the link has been seen to deliver and that the pacer allows.
     pub fn get_measured_rate(&self) -> Option<f64> {
         self.get_capacity().map(|_| self.pacer.rate)
+    }
+
+    /// Each sample is capped, so that one peer among many cannot raise the average far.
+    pub fn record_peer_delay(&mut self, delay: Duration) {
+        self.peer_delay =
+            (self.peer_delay * 31 + delay.min(self.peer_delay * 8 + MIN_PEER_DELAY_CAP)) / 32;
+    }
+
+    /// Returns the further wait for any acknowledgement. Without it, overloaded hosts would probe each other.
+    pub fn get_acknowledgement_slack(&self) -> Duration {
+        self.peer_delay * 6
     }
 
     pub fn get_burst(&self) -> Duration {
@@ -135,6 +150,8 @@ impl Uplink {
         let is_saturated = round.get_mean_rate() >= self.pacer.rate * SATURATION;
         let was_measured = self.get_capacity().is_some();
         let is_measurement = match self.get_capacity() {
+            // It lasts long enough to meet every phase of another flow, and has windows against overflow.
+            Some(_) if round.is_bulk() => false,
             Some(_) if loss > MAX_SHARED_QUEUE_LOSS => has_queue || round.is_loss_widespread(),
             Some(capacity) => was_empty && has_queue && self.pacer.rate > capacity * SATURATION,
             None => was_empty,
@@ -173,7 +190,8 @@ impl Uplink {
 mod tests {
     use super::*;
     use crate::quic::ConnectionId;
-    use crate::quic::feedback::{DelaySample, Outcome};
+    use crate::quic::controller::Outcome;
+    use crate::quic::delay::DelaySample;
 
     #[test]
     fn delays_of_a_busy_host_do_not_lower_the_rate_without_end() {

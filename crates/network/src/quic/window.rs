@@ -6,7 +6,8 @@
 
 use std::time::{Duration, Instant};
 
-use super::feedback::{DelaySample, Outcome};
+use super::controller::Outcome;
+use super::delay::DelaySample;
 use crate::limits::{MAX_CONGESTION_WINDOW_BYTES, PACKET_BYTES};
 
 const INITIAL_BYTES: f64 = 128.0 * 1024.0;
@@ -125,8 +126,9 @@ impl Window {
             self.tcp_bytes = MIN_BYTES.max(self.tcp_bytes * TCP_DECREASE);
         } else if is_used {
             let scale = (now - round.started_at).div_duration_f64(CUBIC_ROUND_TRIP).clamp(1.0, 3.0);
-            // A flow's share grows with the square root of its increase.
-            self.tcp_bytes += scale.powi(3) / self.flow_count.pow(2) as f64 * PACKET_BYTES as f64;
+            // A share grows with the increase if all flows lose together, and otherwise with its square root.
+            let divisor = self.flow_count.midpoint(self.flow_count.pow(2));
+            self.tcp_bytes += scale.powi(3) / divisor as f64 * PACKET_BYTES as f64;
         }
         let previous_bytes = self.bytes;
         if has_overflowed || (is_used && round.min_delay > TARGET_DELAY) {

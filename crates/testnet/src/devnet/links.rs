@@ -1,7 +1,7 @@
 //! The emulated links of a `devnet-node`: its access link, the delay and loss towards each peer,
 //! and its partitions. Peers are recognized by their listen addresses.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::ops::Range;
 use std::time::Duration;
@@ -16,6 +16,8 @@ use super::schedule::ScheduledFault;
 
 /// Times of release are rounded to a multiple of this, so that a burst needs few wake-ups.
 const RESOLUTION: Duration = Duration::from_millis(1);
+
+const TRAILER_UNIT_US: u64 = 64;
 
 /// The index of the host that has each address.
 pub type HostIndices = HashMap<IpAddr, usize>;
@@ -36,6 +38,11 @@ struct Peer {
     /// The peer emulates its link and recognizes this process. It then applies the path to what it
     /// receives, where a deferrable datagram needs no timer.
     applies_path: bool,
+    /// Datagrams leave at once, with their time in the uplink's queue as a trailer. A busy sender then
+    /// delays none of them.
+    has_trailers: bool,
+    /// When the peer's last datagram left its uplink.
+    left_at: Timestamp,
 }
 
 pub(super) struct EmulatedLinks {
@@ -46,6 +53,7 @@ pub(super) struct EmulatedLinks {
     peers: HashMap<(usize, u16), Peer>,
     partitions: Vec<(Range<Timestamp>, ScheduledFault)>,
     endpoint: LinkEndpoint<Datagram>,
+    unheld: VecDeque<Datagram>,
 }
 
 impl EmulatedLinks {
@@ -64,6 +72,11 @@ impl EmulatedLinks {
                     Path::default()
                 },
                 applies_path: other.has_node_key() && plan.get_class(process).accepts_inbound,
+                has_trailers: plan.topology.is_some()
+                    && [process, other]
+                        .iter()
+                        .all(|it| it.has_node_key() && plan.get_class(it).accepts_inbound),
+                left_at: Timestamp::ZERO,
             };
             ((other.host_index, other.listen_port), peer)
         });
@@ -76,18 +89,20 @@ impl EmulatedLinks {
             peers: peers.collect(),
             partitions,
             endpoint: LinkEndpoint::new(plan.get_link(process), loss_seed),
+            unheld: VecDeque::new(),
         }
     }
 
-    fn find_peer(&self, address: SocketAddr) -> Option<&Peer> {
+    fn get_peer_key(&self, address: SocketAddr) -> Option<(usize, u16)> {
         let ip = address.ip().to_canonical();
         let own_host_index = ip.is_loopback().then_some(self.own_host_index);
-        self.peers.get(&(self.host_indices.get(&ip).copied().or(own_host_index)?, address.port()))
+        Some((self.host_indices.get(&ip).copied().or(own_host_index)?, address.port()))
     }
 
     /// Returns the path that this process applies to `datagram`, or `None` across a partition.
     fn find_path(&self, datagram: &Datagram, now: Timestamp) -> Option<Path> {
-        let Some(peer) = self.find_peer(datagram.address) else { return Some(Path::default()) };
+        let peer = self.get_peer_key(datagram.address).and_then(|key| self.peers.get(&key));
+        let Some(peer) = peer else { return Some(Path::default()) };
         let (sender, receiver, path) = match datagram.direction {
             Direction::Outbound if peer.applies_path => {
                 (self.own_index, peer.index, Path::default())
@@ -101,16 +116,38 @@ impl EmulatedLinks {
 }
 
 impl DatagramHook for EmulatedLinks {
-    fn push_datagram(&mut self, datagram: Datagram) {
+    fn push_datagram(&mut self, mut datagram: Datagram) {
         let now = datagram.time;
         let Some(path) = self.find_path(&datagram, now) else { return };
-        match datagram.direction {
-            Direction::Outbound => self.endpoint.send(now, path, datagram.bytes.len(), datagram),
-            Direction::Inbound => self.endpoint.receive(now, path, datagram.bytes.len(), datagram),
+        let peer = self.get_peer_key(datagram.address).and_then(|key| self.peers.get_mut(&key));
+        match (datagram.direction, peer.filter(|peer| peer.has_trailers)) {
+            (Direction::Outbound, None) => {
+                self.endpoint.send(now, path, datagram.bytes.len(), datagram)
+            }
+            (Direction::Inbound, None) => {
+                self.endpoint.receive(now, path, datagram.bytes.len(), datagram)
+            }
+            (Direction::Outbound, Some(_)) => {
+                let Some(time) = self.endpoint.pass_uplink(now, datagram.bytes.len()) else {
+                    return;
+                };
+                let units = (time - now).as_micros() as u64 / TRAILER_UNIT_US;
+                datagram.push_trailer(units.try_into().unwrap_or(u16::MAX));
+                self.unheld.push_back(datagram);
+            }
+            (Direction::Inbound, Some(peer)) => {
+                let Some(units) = datagram.pop_trailer() else { return };
+                let delay = Duration::from_micros(u64::from(units) * TRAILER_UNIT_US);
+                peer.left_at = peer.left_at.max(now + delay);
+                self.endpoint.receive(peer.left_at, path, datagram.bytes.len(), datagram);
+            }
         }
     }
 
     fn poll_datagram(&mut self, now: Timestamp) -> Option<Datagram> {
+        if let Some(datagram) = self.unheld.pop_front() {
+            return Some(datagram);
+        }
         let (time, datagram) = self.endpoint.poll_datagram(now + RESOLUTION / 2)?;
         Some(Datagram { time, ..datagram })
     }
@@ -140,7 +177,7 @@ mod tests {
         receiver: usize,
         start_time: Timestamp,
     ) -> Option<Duration> {
-        let mut now = start_time;
+        let (mut now, mut bytes) = (start_time, Default::default());
         for (own, other, direction) in
             [(sender, receiver, Direction::Outbound), (receiver, sender, Direction::Inbound)]
         {
@@ -163,12 +200,14 @@ mod tests {
                 direction,
                 address,
                 local_ip: None,
-                bytes: Default::default(),
+                bytes: std::mem::take(&mut bytes),
                 time: now,
             });
-            now = links.endpoint.get_deadline(|_| true)?;
-            assert!(links.get_next_deadline()?.abs_diff(now) <= RESOLUTION / 2);
-            assert!(links.poll_datagram(now).is_some());
+            if let Some(deadline) = links.endpoint.get_deadline(|_| true) {
+                now = deadline;
+                assert!(links.get_next_deadline()?.abs_diff(now) <= RESOLUTION / 2);
+            }
+            bytes = links.poll_datagram(now)?.bytes;
         }
         Some(Duration::from_micros((now - start_time).as_micros() as u64))
     }
@@ -200,6 +239,43 @@ mod tests {
         .unwrap();
         assert!(plan.needs_emulated_links(&plan.processes[0]));
         assert_eq!(measure_delay(&plan, 0, 1, Timestamp::ZERO), Some(Duration::ZERO));
+    }
+
+    #[test]
+    fn receiver_applies_the_queue_of_the_senders_uplink() {
+        let plan = build_plan(
+            "class = [{count = 2, stake = 1, links = [{down_mbit = 1000, up_mbit = 1}]}]",
+        )
+        .unwrap();
+        let [mut sender, mut receiver] = [0, 1].map(|index| {
+            EmulatedLinks::new(
+                &plan,
+                &plan.processes[index],
+                resolve_hosts(&plan.hosts).unwrap(),
+                Vec::new(),
+            )
+        });
+        let [source, address] =
+            [0, 1].map(|index| plan.get_address(&plan.processes[index]).parse().unwrap());
+        // With its headers, a datagram takes 8 ms.
+        let (bytes, time) = (bytes::BytesMut::zeroed(972), Timestamp::ZERO);
+        for index in 1..=3 {
+            sender.push_datagram(Datagram {
+                direction: Direction::Outbound,
+                address,
+                local_ip: None,
+                bytes: bytes.clone(),
+                time,
+            });
+            receiver.push_datagram(Datagram {
+                direction: Direction::Inbound,
+                address: source,
+                ..sender.poll_datagram(time).unwrap()
+            });
+            let datagram = receiver.poll_datagram(Duration::from_secs(1)).unwrap();
+            let delay = datagram.time - plan.get_path(&plan.processes[0], &plan.processes[1]).delay;
+            assert_eq!((delay.as_millis(), &datagram.bytes), (8 * index, &bytes));
+        }
     }
 
     #[test]
