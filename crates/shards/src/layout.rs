@@ -2,7 +2,7 @@
 
 use cassowary_types::{MAX_CIPHERTEXT_BYTES, PLAIN_SHARD_BYTES, Root};
 
-pub const DATA_STRIPE_COUNT: usize = 16;
+const DATA_STRIPE_COUNT: usize = 16;
 pub const MAX_PARITY_STRIPE_COUNT: usize = 2;
 pub const STRIPE_COUNT: usize = DATA_STRIPE_COUNT + MAX_PARITY_STRIPE_COUNT;
 /// A node forwards a shard once all of it has arrived, so larger ones cost time at each hop.

@@ -23,10 +23,9 @@ pub use self::cipher::{decrypt_envelope, encrypt_envelope};
 #[cfg(feature = "testing")]
 pub use self::inconsistent::split_with_wrong_parity;
 pub use self::layout::{
-    DATA_STRIPE_COUNT, Layout, MAX_PARITY_STRIPE_COUNT, MAX_SHARD_BYTES, MAX_SHARD_COUNT,
-    STRIPE_COUNT,
+    Layout, MAX_PARITY_STRIPE_COUNT, MAX_SHARD_BYTES, MAX_SHARD_COUNT, STRIPE_COUNT,
 };
-pub use self::sealed::compute_shard_root;
+pub use self::sealed::{compute_shard_root, prepare_parity_tables};
 
 #[derive(Clone, Debug)]
 enum Commitment {
@@ -103,6 +102,10 @@ impl ShardHeader {
 
     pub fn is_sealed(&self) -> bool {
         matches!(self.commitment, Commitment::Sealed(_))
+    }
+
+    pub fn has_parity(&self) -> bool {
+        self.layout.parity_count > 0
     }
 
     pub fn verify_shard(&self, index: usize, shard: &[u8]) -> bool {

@@ -11,6 +11,14 @@ fn get_depth(layout: Layout) -> usize {
     layout.get_shard_count().next_power_of_two().ilog2() as usize
 }
 
+/// Starts to compute the tables of `reed_solomon_simd`, once and on another thread. They take 12 ms
+/// and 8 MiB, which the first payload with parity would otherwise wait for.
+pub fn prepare_parity_tables() {
+    static STARTED: std::sync::Once = std::sync::Once::new();
+    let decode_shard = || reed_solomon_simd::decode(2, 1, [(0, [1; 64])], [(0, [2; 64])]);
+    STARTED.call_once(|| _ = std::thread::Builder::new().spawn(decode_shard));
+}
+
 /// Returns the padded `ciphertext` followed by its parity.
 pub fn add_parity(layout: Layout, ciphertext: &[u8]) -> Option<Vec<u8>> {
     let Layout { data_count, shard_bytes, .. } = layout;

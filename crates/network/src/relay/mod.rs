@@ -394,7 +394,7 @@ impl Relay {
             Frame::LateStripes { id, stripes } => {
                 self.update_transfer(id, now, |it| it.handle_late_stripes(index, stripes, now));
             }
-            Frame::Routes(updates) => self.handle_routes(index, updates),
+            Frame::Routes(updates) => self.handle_routes(index, updates, now),
         }
         Ok(item_count)
     }

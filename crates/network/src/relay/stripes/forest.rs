@@ -28,10 +28,10 @@ const ROUNDS_PER_SLOT: u32 = 120;
 const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(10);
 /// Offers go to all peers at most this often.
 const ROUNDS_PER_BROADCAST: u32 = 4;
-/// The budget of route frames: its refill, its size, and what new trees add to it once.
+/// The budget of route frames: its refill, its size, and its value when trees are created.
 const FRAMES_PER_SLOT: i32 = 24;
 const MAX_SAVED_FRAMES: i32 = 72;
-const FRAMES_PER_NEW_BUILDER: i32 = 150;
+const NEW_TREES_FRAME_BUDGET: i32 = 600;
 /// At this budget a node asks for no parent at all, since a search for an unreachable root would not end.
 const MIN_FRAME_BUDGET: i32 = 1 - FRAMES_PER_SLOT;
 /// New trees grow like Dijkstra's: a node accepts a cost that rises to `GROWTH_COST` over this many
@@ -95,6 +95,14 @@ impl Forest {
         self.request_round();
     }
 
+    /// Returns the number of peers that offer a route to a builder without trees.
+    fn count_early_routes(&self, builder_index: u64) -> usize {
+        let updates = self.early_updates.values().flatten();
+        updates
+            .filter(|it| it.builder_index == builder_index && it.routes != [None; STRIPE_COUNT])
+            .count()
+    }
+
     fn push_early_update(&mut self, index: PeerIndex, update: RouteUpdate) {
         let updates = self.early_updates.entry(index).or_default();
         match updates.iter_mut().find(|it| it.builder_index == update.builder_index) {
@@ -148,7 +156,7 @@ impl Relay {
     fn create_trees(&mut self, builder_index: u64, now: Timestamp) {
         let entries = &self.forest.entries;
         if entries.len() < MAX_BUILDERS_WITH_TREES {
-            self.forest.frame_budget = self.forest.frame_budget.max(0) + FRAMES_PER_NEW_BUILDER;
+            self.forest.frame_budget = NEW_TREES_FRAME_BUDGET;
         } else if let Some((&oldest, _)) = entries.iter().min_by_key(|(_, it)| it.expires_at) {
             self.remove_trees(oldest);
         }
@@ -157,7 +165,7 @@ impl Relay {
         self.forest.entries.insert(builder_index, entry);
         self.forest.request_round();
         for (index, updates) in std::mem::take(&mut self.forest.early_updates) {
-            self.handle_routes(index, updates.into());
+            self.handle_routes(index, updates.into(), now);
         }
     }
 
@@ -183,7 +191,12 @@ impl Relay {
         }
     }
 
-    pub(in crate::relay) fn handle_routes(&mut self, index: PeerIndex, updates: Vec<RouteUpdate>) {
+    pub(in crate::relay) fn handle_routes(
+        &mut self,
+        index: PeerIndex,
+        updates: Vec<RouteUpdate>,
+        now: Timestamp,
+    ) {
         let Some(cost) = self.peers.get(&index).map(get_link_cost) else { return };
         for update in updates {
             if let Some(entry) = self.forest.entries.get_mut(&update.builder_index) {
@@ -191,7 +204,14 @@ impl Relay {
                 entry.trees.handle_update(index, update);
                 self.forest.request_round();
             } else {
+                let builder_index = update.builder_index;
                 self.forest.push_early_update(index, update);
+                // This node has missed the bid, as before it was current.
+                if self.forest.entries.len() < MAX_BUILDERS_WITH_TREES
+                    && self.forest.count_early_routes(builder_index) > self.peers.len() / 4 + 1
+                {
+                    self.keep_trees(builder_index, BID_LIFETIME_SLOTS, false, now);
+                }
             }
         }
     }
@@ -208,7 +228,10 @@ impl Relay {
     pub(in crate::relay) fn review_trees(&mut self, now: Timestamp) {
         self.peers.values_mut().for_each(|peer| peer.penalty -= peer.penalty.div_ceil(32));
         let Forest { entries, sequence, reviewed_sequence, frame_budget, .. } = &mut self.forest;
-        *frame_budget += (MAX_SAVED_FRAMES - *frame_budget).clamp(0, FRAMES_PER_SLOT);
+        let is_building =
+            entries.values().any(|it| now < it.created_at + self.config.slot_duration);
+        let max_budget = if is_building { NEW_TREES_FRAME_BUDGET } else { MAX_SAVED_FRAMES };
+        *frame_budget = max_budget.min(*frame_budget + FRAMES_PER_SLOT);
         let old_sequence = std::mem::replace(reviewed_sequence, *sequence);
         let expired = entries.iter().filter(|(_, entry)| entry.expires_at <= now);
         let expired = Vec::from_iter(expired.map(|(builder_index, _)| *builder_index));

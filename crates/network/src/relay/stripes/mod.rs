@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use cassowary_shards::ShardHeader;
+use cassowary_shards::{ShardHeader, prepare_parity_tables};
 use cassowary_types::constants::SELF_BUILD_INDEX;
 use cassowary_types::p2p::Topic;
 use cassowary_types::{Decode, SIGNED_SEAL_BYTES, SignedExecutionPayloadBid, Timestamp};
@@ -23,7 +23,7 @@ use self::forest::{BID_LIFETIME_SLOTS, PAYLOAD_LIFETIME_SLOTS};
 use self::routes::{REFERENCE_RATE, compute_uplink_rate};
 pub use self::routes::{Route, RouteUpdate, StripeMask};
 pub use self::transfer::ShardSet;
-use self::transfer::{STALL_TIMEOUT, Transfer};
+use self::transfer::{Review, Transfer};
 use self::tree::Trees;
 use super::peers::{Peer, PeerIndex};
 use super::wire::{ContentId, compute_content_id, get_topic_mask};
@@ -32,6 +32,8 @@ use crate::limits::*;
 
 /// A ciphertext whose key is not out waits for retransmissions and busy parents, for this part of a slot.
 const SEALED_TIMEOUTS_PER_SLOT: u32 = 80;
+/// The limit of `Transfers::overload_timeout`.
+const OVERLOAD_TIMEOUTS_PER_SLOT: u32 = 8;
 /// A publisher sends all shards within this part of a slot, which ends before a usual reveal.
 const PUBLICATIONS_PER_SLOT: f64 = 6.0;
 
@@ -50,6 +52,9 @@ pub(super) struct Transfers {
     early_shards: BTreeMap<PeerIndex, VecDeque<EarlyShard>>,
     /// The seal of the last valid key.
     revealed_id: Option<ContentId>,
+    /// Twice the time by which most parents of recent payloads were late. Such a delay is an
+    /// overload, which repairs would only increase.
+    overload_timeout: Duration,
 }
 
 impl Transfers {
@@ -81,15 +86,13 @@ fn list_nearest_subscribers(peers: &BTreeMap<PeerIndex, Peer>) -> Vec<(PeerIndex
 }
 
 impl Relay {
-    /// Returns the time without shards after which the transfer `id` stalls. A ciphertext is in no
-    /// hurry before its key, so it waits for retransmissions and busy parents.
-    fn get_stall_timeout(&self, id: ContentId) -> Duration {
-        let is_sealed =
-            self.transfers.entries.get(&id).is_some_and(|it| it.get_header().is_sealed());
-        match is_sealed && self.transfers.revealed_id != Some(id) {
-            true => STALL_TIMEOUT.max(self.config.slot_duration / SEALED_TIMEOUTS_PER_SLOT),
-            false => STALL_TIMEOUT,
-        }
+    /// Returns how late a shard of the transfer `id` may be at least.
+    fn get_min_timeout(&self, id: ContentId, header: &ShardHeader) -> Duration {
+        let timeout = match header.is_sealed() && self.transfers.revealed_id != Some(id) {
+            true => self.config.slot_duration / SEALED_TIMEOUTS_PER_SLOT,
+            false => Duration::ZERO,
+        };
+        timeout.max(self.transfers.overload_timeout)
     }
 
     /// Applies what a valid message means for trees and transfers.
@@ -105,13 +108,16 @@ impl Relay {
             && let Ok(bid) = SignedExecutionPayloadBid::from_ssz_bytes(body)
         {
             self.keep_trees(bid.message.builder_index, BID_LIFETIME_SLOTS, is_own, now);
+            if is_own {
+                prepare_parity_tables();
+            }
         } else if topic == Topic::SealKey
             && let Some(seal) = body.get(..SIGNED_SEAL_BYTES)
         {
             let id = compute_content_id(Topic::Seal, seal);
             self.transfers.revealed_id = Some(id);
-            let timeout = self.get_stall_timeout(id);
-            self.update_transfer(id, now, |transfer| transfer.set_timeout(timeout, now));
+            let min_timeout = self.transfers.overload_timeout;
+            self.update_transfer(id, now, |transfer| transfer.set_min_timeout(min_timeout, now));
         } else if let Some(header) = ShardHeader::decode(topic, body) {
             self.start_download(id, header, now);
         }
@@ -133,6 +139,9 @@ impl Relay {
         if self.transfers.entries.contains_key(&id) {
             return false;
         }
+        if header.has_parity() {
+            prepare_parity_tables();
+        }
         if !is_own {
             self.shorten_root_role(builder_index, now);
         }
@@ -143,8 +152,9 @@ impl Relay {
         {
             self.transfers.entries.remove(&oldest);
         }
-        let (trees, timeout) = (self.forest.get_trees(builder_index), self.get_stall_timeout(id));
-        let transfer = Transfer::new(id, header, trees, timeout, now);
+        let (trees, min_timeout) =
+            (self.forest.get_trees(builder_index), self.get_min_timeout(id, &header));
+        let transfer = Transfer::new(id, header, trees, min_timeout, now);
         self.transfers.entries.insert(id, transfer);
         true
     }
@@ -272,8 +282,13 @@ impl Relay {
     pub(super) fn review_transfers(&mut self, cutoff: Timestamp, now: Timestamp) {
         let transfers = self.transfers.entries.values_mut();
         let settled = transfers.filter(|it| it.updated_at < now - (now - cutoff) / 4);
-        for index in Vec::from_iter(settled.flat_map(Transfer::take_failed_sources)) {
-            self.penalize_peer(index);
+        for Review { failed_sources, lateness } in
+            Vec::from_iter(settled.filter_map(Transfer::take_review))
+        {
+            failed_sources.into_iter().for_each(|index| self.penalize_peer(index));
+            let timeout = (self.transfers.overload_timeout / 4).max(lateness * 2);
+            self.transfers.overload_timeout =
+                timeout.min(self.config.slot_duration / OVERLOAD_TIMEOUTS_PER_SLOT);
         }
         self.transfers.entries.retain(|_, transfer| transfer.updated_at >= cutoff);
         self.transfers.early_shards.retain(|_, queue| {

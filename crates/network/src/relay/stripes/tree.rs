@@ -25,6 +25,8 @@ const PRICE_TOLERANCE: u32 = 5;
 const MIN_ANNOUNCED_CHANGE: u32 = 30;
 /// `MIN_GAIN` without budget. Only a parent that has failed or is far above its capacity is left.
 const MIN_URGENT_GAIN: u32 = 500;
+/// About how long after its route's delay a stripe counts as stalled.
+const DETECTION_DELAY: u32 = 40;
 
 /// What a node may do in one round.
 #[derive(Clone, Copy)]
@@ -140,6 +142,26 @@ impl Trees {
     /// Returns the least capacity that a peer has stated.
     pub fn find_min_peer_capacity(&self) -> Option<u16> {
         self.links.values().map(|link| link.received.capacity).filter(|it| *it > 0).min()
+    }
+
+    /// Returns for each stripe the peer that would deliver it soonest if the parent failed, with its
+    /// link's delay. That peer is not below the parent.
+    pub fn select_backups(&self) -> [Option<(PeerIndex, Cost)>; STRIPE_COUNT] {
+        let mut use_counts = BTreeMap::<PeerIndex, u32>::new();
+        std::array::from_fn(|stripe| {
+            let failed = self.links.get(&self.stripes[stripe].parent?)?.received.routes[stripe]?;
+            let requested_at = u32::from(self.get_route(stripe)?.delay) + DETECTION_DELAY;
+            let backups = self.links.iter().filter_map(|(index, link)| {
+                let route = self.extend_route(link, stripe)?;
+                let LinkCost { delay, penalty } = link.cost;
+                let arrives_at = (requested_at + 2 * u32::from(delay)).max(route.delay.into());
+                let cost = arrives_at + penalty + use_counts.get(index).unwrap_or(&0) * MIN_GAIN;
+                (route.path & failed.path != failed.path).then_some((cost, *index, delay))
+            });
+            let (_, index, delay) = backups.min()?;
+            *use_counts.entry(index).or_default() += 1;
+            Some((index, delay))
+        })
     }
 
     pub fn get_parents(&self) -> [Option<PeerIndex>; STRIPE_COUNT] {

@@ -27,7 +27,7 @@ const EXPIRY_TWELFTHS: f64 = 23.9;
 pub enum BuilderBehaviour {
     /// Sends the ciphertext, and never the key.
     WithheldKey,
-    /// Sends the key and all stripes but one.
+    /// Sends the key and all shards but one.
     WithheldShards,
     /// Sends the key to one node, at the PTC's deadline.
     PartialKey,
@@ -37,9 +37,9 @@ pub enum BuilderBehaviour {
     PartialShards,
     /// Seals an envelope whose transactions are not those of the bid.
     Garbage,
-    /// Withholds two data stripes, and sends parity that decodes to other bytes.
+    /// Replaces data shards with parity that decodes to other bytes.
     WrongParity,
-    /// The same, but one node gets all data stripes, so nodes decode different bytes.
+    /// The same, but one node gets all data shards, so nodes decode different bytes.
     AmbiguousParity,
     /// Sends each of three nodes another seal: two of the envelope, and one of garbage.
     SeveralSeals,
@@ -56,8 +56,9 @@ struct Transmission {
 /// The frames of one seal.
 struct SealedFrames {
     header: Frame,
-    /// Each with its stripe.
-    shards: Vec<(usize, Frame)>,
+    /// The first `data_count` are data, and the others parity.
+    shards: Vec<Frame>,
+    data_count: usize,
     key: Frame,
 }
 
@@ -87,20 +88,23 @@ impl SealedFrames {
         let header = seal.as_ssz_bytes();
         let layout = ShardHeader::decode(Topic::Seal, &header)?.get_layout();
         let id = compute_content_id(Topic::Seal, &header);
-        let shards = (0u16..).zip(shards).map(|(index, shard)| {
-            (layout.get_stripe(index.into()), Frame::Shard { id, index, shard: shard.into() })
+        let shards = (0u16..).zip(shards).map(|(index, shard)| Frame::Shard {
+            id,
+            index,
+            shard: shard.into(),
         });
         let key = SealKey { seal, key }.as_ssz_bytes();
         Some(Self {
+            data_count: layout.data_count,
             header: Frame::Messages(vec![(Topic::Seal, header.into())]),
             shards: shards.collect(),
             key: Frame::Messages(vec![(Topic::SealKey, key.into())]),
         })
     }
 
-    /// Returns the header, and the shards of the stripes in `stripes`.
-    fn list_frames(&self, stripes: impl std::ops::RangeBounds<usize>) -> Vec<&Frame> {
-        let shards = self.shards.iter().filter(|(stripe, _)| stripes.contains(stripe));
+    /// Returns the header, and the shards with `indices`.
+    fn list_frames(&self, indices: impl std::ops::RangeBounds<usize>) -> Vec<&Frame> {
+        let shards = self.shards.iter().enumerate().filter(|(index, _)| indices.contains(index));
         [&self.header].into_iter().chain(shards.map(|(_, frame)| frame)).collect()
     }
 }
@@ -143,7 +147,7 @@ impl BuilderBehaviour {
                 }));
             }
         };
-        let replaced_stripes = MAX_PARITY_STRIPE_COUNT..;
+        let last_indices = sealed.shards.len() - sealed.data_count..;
         match self {
             Self::WithheldShards => add_frames(SEAL_TWELFTHS, ALL_TARGETS, sealed.list_frames(1..)),
             Self::PartialShards => {
@@ -151,11 +155,11 @@ impl BuilderBehaviour {
                 add_frames(DEADLINE_TWELFTHS, &[0], sealed.list_frames(..));
             }
             Self::WrongParity => {
-                add_frames(SEAL_TWELFTHS, ALL_TARGETS, sealed.list_frames(replaced_stripes))
+                add_frames(SEAL_TWELFTHS, ALL_TARGETS, sealed.list_frames(last_indices))
             }
             Self::AmbiguousParity => {
-                add_frames(SEAL_TWELFTHS, &[0], sealed.list_frames(..DATA_STRIPE_COUNT));
-                add_frames(SEAL_TWELFTHS, &[1, 2], sealed.list_frames(replaced_stripes));
+                add_frames(SEAL_TWELFTHS, &[0], sealed.list_frames(..sealed.data_count));
+                add_frames(SEAL_TWELFTHS, &[1, 2], sealed.list_frames(last_indices));
             }
             Self::SeveralSeals => {
                 add_frames(SEAL_TWELFTHS, &[0], sealed.list_frames(..));

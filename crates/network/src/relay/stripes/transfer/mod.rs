@@ -6,14 +6,14 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use cassowary_shards::{Layout, STRIPE_COUNT, ShardHeader};
+use cassowary_shards::{Layout, ShardHeader};
 use cassowary_types::Timestamp;
 use cassowary_types::p2p::Topic;
 use fixedbitset::FixedBitSet;
 use rand::Rng;
 
 use self::repair::Progress;
-pub use self::repair::STALL_TIMEOUT;
+pub use self::repair::Review;
 use super::routes::{REFERENCE_RATE, StripeMask, iter_stripes};
 use super::tree::Trees;
 use crate::relay::Violation;
@@ -25,9 +25,8 @@ pub type ShardSet = FixedBitSet;
 
 /// Local shards are sent up to this long before their time, so that one timer sends several.
 const LOCAL_BURST: Duration = Duration::from_millis(16);
-/// The time between two offers of a stripe, in units of that stripe's upload. The only holder of a
-/// stripe would otherwise be asked for it by all its peers, instead of by a few that pass it on.
-const OFFER_INTERVAL_FACTOR: u32 = 3;
+/// Offers that a peer gets after its last query or request. It has other sources if it uses none.
+const OFFERS_PER_QUERY: u8 = 3;
 
 /// What this node and one peer have sent each other.
 #[derive(Default)]
@@ -41,6 +40,8 @@ struct Exchange {
     requested: ShardSet,
     /// The peer waits to hear of these.
     queried: ShardSet,
+    /// Offers that the peer may still get.
+    offer_budget: u8,
     /// The peer says that it has these.
     offered: ShardSet,
     /// The stripes for which this node has sent the peer a query, and a request.
@@ -60,8 +61,6 @@ pub struct Transfer {
     local_shards: VecDeque<(Timestamp, usize, Vec<u8>)>,
     exchanges: BTreeMap<PeerIndex, Exchange>,
     progress: Progress,
-    /// By stripe.
-    next_offer_at: [Timestamp; STRIPE_COUNT],
     /// When `run_step` is due.
     pub deadline: Option<Timestamp>,
     pub updated_at: Timestamp,
@@ -83,7 +82,7 @@ impl Transfer {
         id: ContentId,
         header: ShardHeader,
         trees: Option<&Trees>,
-        timeout: Duration,
+        min_timeout: Duration,
         now: Timestamp,
     ) -> Self {
         let layout = header.get_layout();
@@ -98,8 +97,7 @@ impl Transfer {
             exchanges: children
                 .map(|(it, pushed)| (it, Exchange { pushed, ..Exchange::default() }))
                 .collect(),
-            progress: Progress::new(layout, trees, timeout, now),
-            next_offer_at: [now; STRIPE_COUNT],
+            progress: Progress::new(layout, trees, min_timeout, now),
             deadline: Some(now),
             updated_at: now,
             outbox: Vec::new(),
@@ -157,6 +155,7 @@ impl Transfer {
         exchange.has_header = true;
         let is_repeated = exchange.shared.contains(index);
         exchange.shared.grow_and_insert(index);
+        self.progress.record_source(self.layout.get_stripe(index), sender, now);
         if is_new {
             self.updated_at = now;
             self.progress.record_shard(self.layout.get_stripe(index), frame.len(), now);
@@ -206,11 +205,13 @@ impl Transfer {
             }
         }
         exchange.requested.union_with(shards);
+        exchange.offer_budget = OFFERS_PER_QUERY;
     }
 
     pub fn handle_query(&mut self, peer: PeerIndex, shards: &ShardSet) {
-        let queried = &mut self.exchanges.entry(peer).or_default().queried;
-        queried.extend(shards.ones().take_while(|index| *index < self.frames.len()));
+        let exchange = self.exchanges.entry(peer).or_default();
+        exchange.offer_budget = OFFERS_PER_QUERY;
+        exchange.queried.extend(shards.ones().take_while(|index| *index < self.frames.len()));
     }
 
     /// Sends what is due, and sets `deadline`. `list_peers` returns the peers to query, with their
@@ -222,8 +223,8 @@ impl Transfer {
         random: &mut impl Rng,
     ) {
         let repair_deadline = self.repair_stripes(now, list_peers, random);
-        let deadlines = [repair_deadline, self.send_local_shards(now), self.answer_queries(now)];
-        self.deadline = deadlines.into_iter().flatten().min();
+        self.deadline = repair_deadline.into_iter().chain(self.send_local_shards(now)).min();
+        self.answer_queries();
     }
 
     /// Returns when more are due.
@@ -237,31 +238,19 @@ impl Transfer {
         self.local_shards.front().map(|(time, ..)| *time - LOCAL_BURST / 2)
     }
 
-    /// Tells peers of the shards that they wait to hear of, once for each stripe. Returns when more
-    /// offers are due.
-    fn answer_queries(&mut self, now: Timestamp) -> Option<Timestamp> {
-        let (layout, mut waiting) = (self.layout, 0);
-        let upload_time = compute_upload_time(layout.get_byte_count() / STRIPE_COUNT);
-        let interval = (STALL_TIMEOUT * 2).min(upload_time * OFFER_INTERVAL_FACTOR);
-        for (peer, Exchange { queried, .. }) in &mut self.exchanges {
-            let held = collect_stripes(layout, queried.difference(&self.missing));
-            let mut shards = ShardSet::new();
-            for stripe in iter_stripes(held) {
-                if now < self.next_offer_at[stripe] {
-                    waiting |= 1 << stripe;
-                    continue;
-                }
-                self.next_offer_at[stripe] = now + interval;
-                let indices = ShardSet::from_iter(layout.iter_stripe(stripe));
-                shards.extend(queried.intersection(&indices));
-                queried.difference_with(&indices);
+    /// Tells peers of the shards that they wait to hear of, once for each stripe.
+    fn answer_queries(&mut self) {
+        for (peer, Exchange { queried, offer_budget, .. }) in &mut self.exchanges {
+            if *offer_budget == 0 || queried.is_subset(&self.missing) {
+                continue;
             }
-            shards.difference_with(&self.missing);
-            if !shards.is_clear() {
-                self.outbox.push((*peer, Frame::OfferShards { id: self.id, shards }.encode()));
-            }
+            *offer_budget -= 1;
+            let shards: ShardSet = queried.difference(&self.missing).collect();
+            let stripes = collect_stripes(self.layout, shards.ones());
+            let is_open = |index: &usize| stripes >> self.layout.get_stripe(*index) & 1 == 0;
+            *queried = queried.ones().filter(is_open).collect();
+            self.outbox.push((*peer, Frame::OfferShards { id: self.id, shards }.encode()));
         }
-        iter_stripes(waiting).map(|stripe| self.next_offer_at[stripe]).min()
     }
 }
 

@@ -1,9 +1,9 @@
 //! When a stripe is late, and how it is repaired.
 //!
-//! A stripe's route tells when its shards are due. If they are late, the node asks peers to report when
-//! they have one, and requests the rest of the stripe from the first that does. Such a peer has a source
-//! of its own, so requests form no cycle. The node also tells its subtree to wait, so that most
-//! descendants of a failed relay need no repair of their own.
+//! A stripe's route tells when its shards are due. If they are late, the node requests them from a
+//! backup. If that fails too, it asks peers to report when they have one, and requests them from the
+//! first that does. Such a peer has a source of its own, so those requests form no cycle. The node
+//! also tells its subtree to wait, so that most descendants of a failed relay need no repair of their own.
 
 use std::time::Duration;
 
@@ -14,23 +14,22 @@ use rand::seq::IteratorRandom;
 
 use super::{Exchange, ShardSet, Transfer, collect_stripes, compute_upload_time};
 use crate::relay::peers::PeerIndex;
-use crate::relay::stripes::routes::{StripeMask, iter_stripes};
+use crate::relay::stripes::routes::{Cost, StripeMask, iter_stripes};
 use crate::relay::stripes::tree::Trees;
 use crate::relay::wire::Frame;
 
-/// How late a shard may be.
-pub const STALL_TIMEOUT: Duration = Duration::from_millis(30);
+/// How late a shard may be: a quarter of the payload's upload time, since a needless repair costs a
+/// large payload more than a small one.
+const MIN_TIMEOUT: Duration = Duration::from_millis(15);
+const MAX_TIMEOUT: Duration = Duration::from_millis(30);
 /// A header takes the shortest path, and so arrives this long before the first shard.
 const HEADER_LEAD: Duration = Duration::from_millis(60);
-/// Covers a repair by the parent, also if its first query finds no holder.
-const REPAIR_DURATION: Duration = Duration::from_millis(120);
+/// The time that a parent gets for its repair. It is less for a small payload, whose duplicates are cheap.
+const MAX_REPAIR_DURATION: Duration = Duration::from_millis(120);
 /// A stripe that is this many times slower than `REFERENCE_RATE` on average also stalls.
 const MAX_SLOWDOWN: u32 = 5;
 /// Peers that are asked at a stripe's first stall. Each further stall doubles it.
 const FIRST_QUERY_PEER_COUNT: usize = 8;
-/// The least number of stripes that may be requested from one peer at a time. Without a limit, the
-/// first holder would be asked for a whole copy by each of its peers.
-const MIN_REQUEST_WINDOW: usize = 2;
 /// Timeouts double for each such part of the payload that arrives twice, so that a slow link adds
 /// little load to itself.
 const DOUBLINGS_PER_COPY: usize = 4;
@@ -45,7 +44,7 @@ enum Status {
 }
 
 struct Stripe {
-    /// The parent when the header arrived, until `take_failed_sources`.
+    /// The parent when the header arrived.
     parent: Option<PeerIndex>,
     /// How much longer the route is than the shortest of all stripes.
     delay: Duration,
@@ -54,6 +53,10 @@ struct Stripe {
     expected_at: Timestamp,
     stall_count: u32,
     is_late_at_parent: bool,
+    /// How late the parent's first shard was.
+    parent_lateness: Option<Duration>,
+    /// The peer that is asked at the first stall, with its link's delay.
+    backup: Option<(PeerIndex, Cost)>,
 }
 
 pub struct Progress {
@@ -61,7 +64,11 @@ pub struct Progress {
     /// The usual time between two shards of a stripe.
     row_time: Duration,
     timeout: Duration,
+    header_at: Timestamp,
     has_started: bool,
+    is_reviewed: bool,
+    /// When all queries are sent again.
+    repeats_at: Timestamp,
     duplicate_count: usize,
     /// The stripes of which the children know that they are late.
     reported: StripeMask,
@@ -69,8 +76,27 @@ pub struct Progress {
     pub is_stopped: bool,
 }
 
+/// What a complete transfer has shown about its sources.
+pub struct Review {
+    /// Parents that have not delivered a stripe, and peers that have sent nothing of one that they offered.
+    pub failed_sources: Vec<PeerIndex>,
+    /// Three quarters of the stripes that parents did deliver were at least this late.
+    pub lateness: Duration,
+}
+
+fn compute_timeout(layout: Layout) -> Duration {
+    (compute_upload_time(layout.get_byte_count()) / 4).clamp(MIN_TIMEOUT, MAX_TIMEOUT)
+}
+
 impl Progress {
-    pub fn new(layout: Layout, trees: Option<&Trees>, timeout: Duration, now: Timestamp) -> Self {
+    pub fn new(
+        layout: Layout,
+        trees: Option<&Trees>,
+        min_timeout: Duration,
+        now: Timestamp,
+    ) -> Self {
+        let timeout = compute_timeout(layout).max(min_timeout);
+        let backups = trees.map(Trees::select_backups).unwrap_or_default();
         let get_delay =
             |stripe| Some(Duration::from_millis(trees?.get_route(stripe)?.delay.into()));
         let min_delay = (0..STRIPE_COUNT).filter_map(get_delay).min();
@@ -86,11 +112,32 @@ impl Progress {
                     .map_or(now.saturating_sub(timeout), |_| now + HEADER_LEAD + delay),
                 stall_count: 0,
                 is_late_at_parent: false,
+                parent_lateness: None,
+                backup: backups[stripe],
             }
         });
         let row_time = compute_upload_time(layout.shard_bytes * STRIPE_COUNT);
-        let (has_started, duplicate_count, reported, is_stopped) = Default::default();
-        Self { stripes, row_time, timeout, has_started, duplicate_count, reported, is_stopped }
+        Self {
+            stripes,
+            row_time,
+            timeout,
+            header_at: now,
+            has_started: false,
+            is_reviewed: false,
+            repeats_at: now,
+            duplicate_count: 0,
+            reported: 0,
+            is_stopped: false,
+        }
+    }
+
+    pub fn record_source(&mut self, stripe: usize, sender: PeerIndex, now: Timestamp) {
+        let Stripe { parent, delay, parent_lateness, .. } = &mut self.stripes[stripe];
+        if *parent == Some(sender) {
+            parent_lateness.get_or_insert(
+                now.saturating_sub(self.header_at + HEADER_LEAD + self.row_time + *delay),
+            );
+        }
     }
 
     pub fn record_shard(&mut self, stripe: usize, byte_count: usize, now: Timestamp) {
@@ -116,9 +163,9 @@ impl Progress {
 }
 
 impl Transfer {
-    /// Replaces the timeout. Shards that are late by now get all of the new one.
-    pub fn set_timeout(&mut self, timeout: Duration, now: Timestamp) {
-        self.progress.timeout = timeout;
+    /// Shards that are late by now get all of the new timeout.
+    pub fn set_min_timeout(&mut self, min_timeout: Duration, now: Timestamp) {
+        self.progress.timeout = compute_timeout(self.layout).max(min_timeout);
         self.progress.stripes.iter_mut().for_each(|it| it.expected_at = it.expected_at.max(now));
     }
 
@@ -146,10 +193,14 @@ impl Transfer {
         let stripes = stripes
             & collect_stripes(self.layout, self.missing.ones())
             & self.progress.select_stripes(|it| it.parent == Some(peer) && !it.is_late_at_parent);
+        let upload_time = compute_upload_time(self.layout.get_byte_count());
+        let repair_duration = (upload_time.saturating_sub(MIN_TIMEOUT) * 4)
+            .min(MAX_REPAIR_DURATION)
+            .max(self.progress.timeout);
         for stripe in iter_stripes(stripes) {
             let stripe = &mut self.progress.stripes[stripe];
             (stripe.is_late_at_parent, stripe.status) = (true, Status::Awaited);
-            stripe.expected_at = stripe.expected_at.max(now + REPAIR_DURATION);
+            stripe.expected_at = stripe.expected_at.max(now + repair_duration);
         }
         self.report_late_stripes(stripes);
     }
@@ -207,7 +258,8 @@ impl Transfer {
             if needed & late != 0 {
                 self.query_stripes(needed & (late | queried & nearly_late), list_peers, now);
             }
-            self.request_stripes(needed & (late | queried), now, random);
+            let queried = self.progress.select_stripes(|it| it.status == Status::Queried);
+            self.request_stripes(needed & queried, now, random);
         }
         let stalls_at =
             iter_stripes(needed).map(|it| self.progress.stripes[it].expected_at + timeout).min()?;
@@ -220,6 +272,10 @@ impl Transfer {
             return Some(encodes_at);
         }
         let shards = self.join_shards().and_then(|it| ShardHeader::split_payload(it.0, &it.1));
+        if shards.is_none() {
+            // The builder's parity is inconsistent, so no parent can compute its stripe either.
+            self.progress.stripes.iter_mut().for_each(|stripe| stripe.parent = None);
+        }
         self.add_local_shards(shards.map(|it| it.1).unwrap_or_default(), f64::INFINITY, now);
         None
     }
@@ -227,24 +283,32 @@ impl Transfer {
     /// A peer that has not accepted the header drops a query, so it is repeated ever more rarely.
     fn query_stripes(
         &mut self,
-        stripes: StripeMask,
+        mut stripes: StripeMask,
         list_peers: impl FnOnce() -> Vec<(PeerIndex, Duration)>,
         now: Timestamp,
     ) {
         self.report_late_stripes(stripes);
         let timeout = self.get_timeout();
-        for stripe in iter_stripes(stripes) {
-            let stripe = &mut self.progress.stripes[stripe];
+        for index in iter_stripes(stripes) {
+            let stripe = &mut self.progress.stripes[index];
             stripe.stall_count += 1;
             (stripe.status, stripe.expected_at) =
                 (Status::Queried, now + timeout * (stripe.stall_count / 4).pow(2));
+            if let Some((peer, delay)) = stripe.backup.take() {
+                self.request_stripe(index, peer, Duration::from_millis(delay.into()) * 2, now);
+                stripes &= !(1 << index);
+            }
         }
         let repeated = self
             .progress
-            .select_stripes(|it| it.stall_count > 2 && it.stall_count.is_power_of_two());
+            .select_stripes(|it| it.stall_count > 3 && now >= self.progress.repeats_at);
+        if repeated & stripes != 0 {
+            self.progress.repeats_at = now + now.saturating_sub(self.progress.header_at);
+            stripes |= repeated & collect_stripes(self.layout, self.missing.ones());
+        }
         for (rank, (peer, round_trip)) in list_peers().into_iter().enumerate() {
             let includes_peer =
-                |it: &Stripe| 2 * rank < (FIRST_QUERY_PEER_COUNT) << it.stall_count.min(8);
+                |it: &Stripe| 2 * rank < FIRST_QUERY_PEER_COUNT << it.stall_count.min(8);
             let exchange = self.exchanges.entry(peer).or_default();
             let stripes = stripes
                 & self.progress.select_stripes(includes_peer)
@@ -264,12 +328,13 @@ impl Transfer {
 
     /// Requests each of `stripes` from the nearest peer that has offered it.
     fn request_stripes(&mut self, mut stripes: StripeMask, now: Timestamp, random: &mut impl Rng) {
-        let window = MIN_REQUEST_WINDOW.max(STRIPE_COUNT / self.exchanges.len().max(1));
+        // Without this limit of open requests, the first holder would be asked for a whole copy.
+        let window = STRIPE_COUNT.div_ceil(self.exchanges.len().max(1));
         while let Some(stripe) = iter_stripes(stripes).choose(random) {
             let (bit, Stripe { parent, stall_count, .. }) =
                 (1 << stripe, &self.progress.stripes[stripe]);
             stripes &= !bit;
-            let is_eligible = |(peer, exchange): &(&PeerIndex, &mut Exchange)| {
+            let is_eligible = |(peer, exchange): &(&PeerIndex, &Exchange)| {
                 let offered =
                     collect_stripes(self.layout, exchange.offered.intersection(&self.missing));
                 // A parent that offers what it should have pushed withholds it, unless this node has
@@ -278,33 +343,49 @@ impl Transfer {
                     && offered & !exchange.sent_requests & bit != 0
                     && ((offered & exchange.sent_requests).count_ones() as usize) < window
             };
-            let holders = self.exchanges.iter_mut().filter(is_eligible);
-            let Some((&peer, exchange)) = holders.min_by_key(|(_, it)| it.round_trip) else {
-                continue;
-            };
-            exchange.sent_requests |= bit;
-            let stripe = &mut self.progress.stripes[stripe];
-            (stripe.status, stripe.expected_at) = (Status::Awaited, now + exchange.round_trip);
-            metrics::counter!("cassowary_relay_repaired_stripes_total").increment(1);
-            let shards = self.iter_missing(bit).collect();
-            self.outbox.push((peer, Frame::RequestShards { id: self.id, shards }.encode()));
+            let holders = self.exchanges.iter().filter(is_eligible);
+            if let Some((round_trip, peer)) = holders.map(|(peer, it)| (it.round_trip, *peer)).min()
+            {
+                self.request_stripe(stripe, peer, round_trip, now);
+            }
         }
     }
 
-    /// Returns, once, the parents that have not delivered their stripes of a payload that was
-    /// available, and the peers that have sent nothing of a stripe that they had offered.
-    pub fn take_failed_sources(&mut self) -> Vec<PeerIndex> {
-        let (layout, is_complete) = (self.layout, self.is_complete());
-        let failed = self.exchanges.iter_mut().filter_map(|(peer, exchange)| {
-            let pushed = self.progress.select_stripes(|it| it.parent == Some(*peer));
+    fn request_stripe(
+        &mut self,
+        index: usize,
+        peer: PeerIndex,
+        round_trip: Duration,
+        now: Timestamp,
+    ) {
+        self.exchanges.entry(peer).or_default().sent_requests |= 1 << index;
+        let stripe = &mut self.progress.stripes[index];
+        (stripe.status, stripe.expected_at) = (Status::Awaited, now + round_trip);
+        metrics::counter!("cassowary_relay_repaired_stripes_total").increment(1);
+        let shards = self.iter_missing(1 << index).collect();
+        self.outbox.push((peer, Frame::RequestShards { id: self.id, shards }.encode()));
+    }
+
+    /// Returns a review once, if the payload was available.
+    pub fn take_review(&mut self) -> Option<Review> {
+        if !self.is_complete() || std::mem::replace(&mut self.progress.is_reviewed, true) {
+            return None;
+        }
+        let layout = self.layout;
+        let failed = self.exchanges.iter().filter(|(peer, exchange)| {
+            let pushed = self.progress.select_stripes(|it| it.parent == Some(**peer));
             let mut expected = iter_stripes(pushed).flat_map(|stripe| layout.iter_stripe(stripe));
-            let requested = std::mem::take(&mut exchange.sent_requests);
-            let has_failed = expected.any(|index| !exchange.shared.contains(index))
-                || requested & !collect_stripes(layout, exchange.shared.ones()) != 0;
-            (is_complete && has_failed).then_some(*peer)
+            let promised =
+                exchange.sent_requests & collect_stripes(layout, exchange.offered.ones());
+            expected.any(|index| !exchange.shared.contains(index))
+                || promised & !collect_stripes(layout, exchange.shared.ones()) != 0
         });
-        let failed = failed.collect();
-        self.progress.stripes.iter_mut().for_each(|stripe| stripe.parent = None);
-        failed
+        let mut latenesses =
+            Vec::from_iter(self.progress.stripes.iter().filter_map(|it| it.parent_lateness));
+        latenesses.sort_unstable();
+        Some(Review {
+            failed_sources: failed.map(|(peer, _)| *peer).collect(),
+            lateness: latenesses.get(latenesses.len() / 4).copied().unwrap_or_default(),
+        })
     }
 }
