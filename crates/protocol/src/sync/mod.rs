@@ -22,7 +22,7 @@ use std::collections::{BTreeMap, VecDeque};
 use bytes::Bytes;
 use cassowary_storage::{DiskJob, StorageError};
 use cassowary_types::p2p::*;
-use cassowary_types::{Decode, Encode, NetworkConfig, Root, Slot, Timestamp};
+use cassowary_types::{Decode, Encode, Head, NetworkConfig, Slot, Timestamp};
 
 use self::claims::{Claims, Query};
 use self::exchange::Exchange;
@@ -49,7 +49,9 @@ pub(crate) struct Sync {
     /// See `Query::last_block`. By `FetchClass`.
     last_blocks: [Option<Leaf>; FetchClass::ALL.len()],
     /// The head at the last `poll`.
-    head_root: Root,
+    head: Option<Head>,
+    /// Whether new votes were fetched since the last `poll`.
+    has_fetched_votes: bool,
     /// Whether the last `poll` left work, or imported blocks that messages may wait for.
     is_poll_due: bool,
 }
@@ -68,7 +70,8 @@ impl Sync {
             source_head_slot: 0,
             clock_offset_slots: None,
             last_blocks: Default::default(),
-            head_root: Root::ZERO,
+            head: None,
+            has_fetched_votes: false,
             is_poll_due: false,
         }
     }
@@ -266,9 +269,14 @@ impl Sync {
         }
         self.import_queued_blocks(importer, context)?;
         self.add_missing_data(importer);
-        let head_root = importer.chain.get_head().root;
-        if std::mem::replace(&mut self.head_root, head_root) != head_root {
+        let (head, has_fetched_votes) =
+            (importer.chain.get_head(), std::mem::take(&mut self.has_fetched_votes));
+        if self.head.replace(head) != Some(head) {
             self.scheduler.invalidate_offers();
+            // Other votes are left to the regular exchange. Most were lost only on the way to this node.
+            if has_fetched_votes {
+                self.exchange.request_announcement(context.now);
+            }
         }
         let find_offer = |peer, class, max_count, reserved: &[&Subject]| {
             let queued_count =

@@ -229,7 +229,10 @@ impl Sync {
             self.establish_peer(peer);
             let head_slot = self.claims.get(&peer).map_or(0, |claims| claims.get_head_slot());
             self.source_head_slot = self.source_head_slot.max(head_slot);
-            self.exchange.request_announcement(context.now);
+            match class {
+                FetchClass::Votes => self.has_fetched_votes = true,
+                _ => self.exchange.request_announcement(context.now),
+            }
         }
         let Err(failure) = result else { return Ok(()) };
         let is_timeout = matches!(failure, Failure::Request(RequestError::Timeout));

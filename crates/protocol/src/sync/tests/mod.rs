@@ -2,6 +2,7 @@ mod forks;
 mod network;
 
 use cassowary_state::{BlockOptions, BuiltBlock, ChainBuilder};
+use cassowary_types::Root;
 
 use self::network::{Behaviour, Host, Network, get_peer};
 use super::limits::*;
@@ -170,4 +171,31 @@ fn fetched_votes_for_old_blocks_do_not_need_the_gossip_budget() {
     let [client_digest, server_digest] =
         [network.client, network.server].map(|host| host.importer.chain.get_snapshot().view_digest);
     assert_eq!(client_digest, server_digest);
+}
+
+#[test]
+fn fetched_votes_are_announced_only_if_they_change_the_head() {
+    let siblings = [1, 2].map(Root::repeat_byte).map(|graffiti| {
+        let options = BlockOptions { graffiti, participation: 0.0, ..Default::default() };
+        create_builder().build_block(&options).unwrap()
+    });
+    let request_counts = [false, true].map(|changes_head| {
+        let mut network = Network::new(&siblings, FAST_BYTES_PER_SECOND);
+        network.client.import_blocks(&siblings);
+        let head_root = network.client.importer.chain.get_head().root;
+        let built = siblings.iter().find(|it| (it.root != head_root) == changes_head).unwrap();
+        let builder = create_builder().fork_at(built.state.clone());
+        network.server.import_vote(&builder.build_attestation(1, false, |_| true).unwrap());
+        // The votes of slot 1 count once the view slot is later.
+        network
+            .client
+            .import_vote(&create_builder().build_attestation(2, false, |_| true).unwrap());
+        network.client.sync.set_current(true);
+        (0..2).for_each(|_| network.run_step());
+        network.add_peers(8, Behaviour::Honest);
+        (0..500).for_each(|_| network.run_step());
+        assert_eq!(network.client.importer.chain.get_head().root, built.root);
+        network.request_count
+    });
+    assert_eq!(request_counts, [5, 9]);
 }

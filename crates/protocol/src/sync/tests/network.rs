@@ -62,6 +62,7 @@ impl Host {
         loop {
             let context = &mut Context { now: self.now, commands: &mut self.commands };
             self.importer.import_ready(context).unwrap();
+            self.importer.chain.update_head().unwrap();
             self.sync.poll(&mut self.importer, context).unwrap();
             self.importer.chain.update_head().unwrap();
             if self.sync.get_next_deadline(self.now) > self.now {
