@@ -36,6 +36,10 @@ use self::step_size::StepSize;
 use crate::chain::FinalityRelation;
 use crate::import::{Context, Importer, Missing};
 
+/// Until this time, the relay is delivering the slot's votes. A node does not forward what it has
+/// fetched, so an earlier repair would also make its peers miss them.
+const VOTE_REPAIR_TWELFTHS: u32 = 7;
+
 pub(crate) struct Sync {
     claims: BTreeMap<PeerId, Claims>,
     exchange: Exchange,
@@ -179,7 +183,7 @@ impl Sync {
     fn handle_status(
         &mut self,
         peer: PeerId,
-        status: Status,
+        mut status: Status,
         importer: &Importer,
         context: &mut Context,
     ) {
@@ -188,6 +192,13 @@ impl Sync {
             let reason =
                 format!("claims the conflicting finalized checkpoint {}", status.finalized);
             return context.report_peer(peer, Offense::ConflictingFinality, reason);
+        }
+        let config = importer.chain.get_config();
+        let slot = config.get_slot_at(context.now);
+        if self.exchange.is_current
+            && context.now < config.get_slot_time(slot, VOTE_REPAIR_TWELFTHS)
+        {
+            status.votes.retain(|summary| summary.slot != slot);
         }
         if let Some(claims) = self.claims.get_mut(&peer) {
             let clock_slot = importer.chain.get_config().get_slot_at(context.now);

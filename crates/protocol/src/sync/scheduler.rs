@@ -167,17 +167,24 @@ impl Scheduler {
         if self.deadline.take_if(|deadline| *deadline <= context.now).is_none() {
             return;
         }
-        self.max_fetch_count = FETCH_POOL.get_limit(0, FETCH_POOL.max_bytes) / MAX_RESPONSE_BYTES;
+        self.update_max_fetch_count();
         for class in FetchClass::ALL {
             while let Some((peer, offer)) =
                 self.take_turn(class, &mut find_offer, requester, context.now)
             {
                 if let Offer::Available(subject) = offer {
                     self.send_fetch(peer, class, subject, requester, context);
+                    self.update_max_fetch_count();
                 }
             }
         }
         metrics::gauge!("cassowary_sync_requests_in_flight").set(self.fetches.len() as f64);
+    }
+
+    /// Measures the process's memory only if one more fetch would exceed the pool's guarantee.
+    fn update_max_fetch_count(&mut self) {
+        let needed_bytes = (self.fetches.len() + 1) * MAX_RESPONSE_BYTES;
+        self.max_fetch_count = FETCH_POOL.get_limit(0, needed_bytes) / MAX_RESPONSE_BYTES;
     }
 
     /// Returns the next peer that may fetch and is not blocked. For the peers before it, lowers

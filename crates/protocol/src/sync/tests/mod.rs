@@ -199,3 +199,19 @@ fn fetched_votes_are_announced_only_if_they_change_the_head() {
     });
     assert_eq!(request_counts, [5, 9]);
 }
+
+#[test]
+fn votes_of_the_current_slot_are_left_to_the_relay_at_first() {
+    let blocks = build_unfinalized_chain(1, 10);
+    let mut network = Network::new(&blocks, FAST_BYTES_PER_SECOND);
+    network.client.import_blocks(&blocks);
+    network.client.sync.set_current(true);
+    let builder = create_builder().fork_at(blocks[0].state.clone());
+    network.server.import_vote(&builder.build_attestation(2, true, |_| true).unwrap());
+    network.add_peers(1, Behaviour::Honest);
+    let view_slots = [500, 600].map(|step_count| {
+        (0..step_count).for_each(|_| network.run_step());
+        network.client.importer.chain.get_snapshot().view_slot
+    });
+    assert_eq!(view_slots, [1, 2]);
+}
