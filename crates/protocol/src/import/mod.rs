@@ -108,8 +108,10 @@ pub enum Missing {
         root: Root,
         holder: PeerId,
     },
-    /// `Chain::iter_missing_payloads` lists it.
-    Payload,
+    /// `Chain::iter_missing_payloads` lists it. `sender` has sent the block that builds on it.
+    Payload {
+        sender: Option<PeerId>,
+    },
 }
 
 pub struct BlockAdmission {
@@ -245,7 +247,7 @@ impl Importer {
             self.unpooled_block = Some(block.clone());
             self.ready.extend(self.pending.take_for_block(root));
             if !has_child && self.chain.get_block(root).is_some_and(|block| !block.is_connected) {
-                self.missing.push(Missing::Payload);
+                self.missing.push(Missing::Payload { sender: source.get_peer() });
             }
         }
         let (slot, needs_endorsement) = (block.message.slot, is_over_shared_limit(&import.outcome));

@@ -2,6 +2,7 @@
 //! per slot however many peers it has or gains; announcements spread what one of them reveals.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use cassowary_types::p2p::{PeerId, RequestId, Service};
 use cassowary_types::{Backoff, NetworkConfig, Timestamp};
@@ -26,6 +27,7 @@ struct Partner {
     last_exchange_time: Timestamp,
     due_time: Option<Timestamp>,
     request_id: Option<RequestId>,
+    request_time: Timestamp,
     backoff: Backoff,
 }
 
@@ -38,6 +40,8 @@ pub struct Exchange {
     /// When the oldest data arrived that has not been announced.
     fetch_time: Option<Timestamp>,
     earliest_announcement_time: Timestamp,
+    /// Of the last two peers that answered a request, so that one peer cannot raise the estimate.
+    round_trips: [(Option<PeerId>, Duration); 2],
     /// A node that is not current exchanges a status with every peer in every slot.
     pub is_current: bool,
 }
@@ -51,6 +55,7 @@ impl Exchange {
             new_peer_count: 0,
             fetch_time: None,
             earliest_announcement_time: Timestamp::ZERO,
+            round_trips: Default::default(),
             is_current: false,
         }
     }
@@ -84,23 +89,31 @@ impl Exchange {
         }
     }
 
-    /// Returns whether `id` is the status request to `peer`. If that failed, the peer may be behind
-    /// a partition, and is asked until it answers.
+    /// Returns the round trip to assume for a peer that has not just answered a request.
+    pub fn estimate_round_trip(&self) -> Duration {
+        self.round_trips[0].1.min(self.round_trips[1].1)
+    }
+
+    /// Returns the round trip if `id` is the status request to `peer`, and is answered. If that failed,
+    /// the peer may be behind a partition, and is asked until it answers.
     pub fn finish_request(
         &mut self,
         (id, peer): (RequestId, PeerId),
         is_answered: bool,
         requester: &mut Requester,
         now: Timestamp,
-    ) -> bool {
-        let partner = self.partners.get_mut(&peer);
-        let Some(partner) = partner.filter(|it| it.request_id == Some(id)) else { return false };
+    ) -> Option<Duration> {
+        let partner = self.partners.get_mut(&peer).filter(|it| it.request_id == Some(id))?;
         partner.request_id = None;
         if !is_answered {
             requester.record_failure(&mut partner.backoff, now);
             partner.due_time = Some(partner.backoff.get_retry_time());
+            return None;
         }
-        true
+        let round_trip = now.saturating_sub(partner.request_time);
+        let other = self.round_trips[usize::from(self.round_trips[0].0 == Some(peer))];
+        self.round_trips = [(Some(peer), round_trip), other];
+        Some(round_trip)
     }
 
     /// Makes the `count` idle peers due whose last exchange is the oldest.
@@ -146,7 +159,7 @@ impl Exchange {
                 let request = (Service::Chain, body, MAX_STATUS_BYTES);
                 partner.request_id =
                     Some(requester.send_request(*peer, "status", request, context));
-                partner.last_exchange_time = now;
+                (partner.last_exchange_time, partner.request_time) = (now, now);
             }
         }
     }

@@ -18,6 +18,7 @@ mod step_size;
 mod tests;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use bytes::Bytes;
 use cassowary_storage::{DiskJob, StorageError};
@@ -39,6 +40,9 @@ use crate::import::{Context, Importer, Missing};
 /// Until this time, the relay is delivering the slot's votes. A node does not forward what it has
 /// fetched, so an earlier repair would also make its peers miss them.
 const VOTE_REPAIR_TWELFTHS: u32 = 7;
+/// Peers beside a block's sender that are asked, without a claim, for a payload that it builds on. In a
+/// heal, blocks spread before their payloads, so most peers would answer with nothing.
+const PAYLOAD_SEARCH_PEER_COUNT: usize = 3;
 
 pub(crate) struct Sync {
     claims: BTreeMap<PeerId, Claims>,
@@ -165,7 +169,7 @@ impl Sync {
         if let Some(fetch) = self.scheduler.finish_fetch(id, result.as_ref().err(), context.now) {
             return self.handle_fetch_response(fetch, result, importer, context);
         }
-        if self.exchange.finish_request(
+        if let Some(round_trip) = self.exchange.finish_request(
             (id, peer),
             result.is_ok(),
             &mut self.requester,
@@ -173,7 +177,7 @@ impl Sync {
         ) && let Ok(body) = result
         {
             match Status::from_ssz_bytes(&body).ok().filter(Status::is_within_limits) {
-                Some(status) => self.handle_status(peer, status, importer, context),
+                Some(status) => self.handle_status(peer, status, round_trip, importer, context),
                 None => context.report_peer(peer, Offense::InvalidData, "invalid status".into()),
             }
         }
@@ -184,6 +188,7 @@ impl Sync {
         &mut self,
         peer: PeerId,
         mut status: Status,
+        round_trip: Duration,
         importer: &Importer,
         context: &mut Context,
     ) {
@@ -207,7 +212,9 @@ impl Sync {
             self.clock_offset_slots = offsets.min_by_key(|offset| offset.unsigned_abs());
             claims.set_status(status, &importer.chain);
             self.exchange.record_status(peer, context.now);
-            FetchClass::ALL.into_iter().for_each(|class| self.scheduler.add_offer(peer, class));
+            FetchClass::ALL
+                .into_iter()
+                .for_each(|class| self.scheduler.add_offer(peer, class, round_trip));
         }
     }
 
@@ -224,7 +231,8 @@ impl Sync {
     ) {
         let result = match &request.body {
             ChainRequest::Status(status) => {
-                self.handle_status(request.peer, status.clone(), importer, context);
+                let round_trip = self.exchange.estimate_round_trip();
+                self.handle_status(request.peer, status.clone(), round_trip, importer, context);
                 Ok(build_status(importer, self.exchange.is_current, context.now)
                     .as_ssz_bytes()
                     .into())
@@ -246,18 +254,23 @@ impl Sync {
 
     /// Adds the claims that gossip implies.
     fn add_missing_data(&mut self, importer: &mut Importer) {
+        let round_trip = self.exchange.estimate_round_trip();
         for missing in importer.take_missing() {
             match missing {
                 Missing::Block { root, holder } => {
                     if let Some(claims) = self.claims.get_mut(&holder) {
                         claims.add_block_target(Leaf { slot: Slot::MAX, root }, &importer.chain);
-                        self.scheduler.add_offer(holder, FetchClass::OtherBlocks);
+                        self.scheduler.add_offer(holder, FetchClass::OtherBlocks, round_trip);
                     }
                 }
-                Missing::Payload => {
-                    for (peer, claims) in &mut self.claims {
+                Missing::Payload { sender } => {
+                    let peers = self
+                        .requester
+                        .sample_peers(self.claims.keys().copied(), PAYLOAD_SEARCH_PEER_COUNT);
+                    for peer in sender.into_iter().chain(peers) {
+                        let Some(claims) = self.claims.get_mut(&peer) else { continue };
                         claims.resume_payload_search();
-                        self.scheduler.add_offer(*peer, FetchClass::OtherPayloads);
+                        self.scheduler.add_offer(peer, FetchClass::OtherPayloads, round_trip);
                     }
                 }
             }

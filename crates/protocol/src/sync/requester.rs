@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use cassowary_types::p2p::{NetworkCommand, OutboundRequest, PeerId, RequestId, Service};
 use cassowary_types::{Backoff, Timestamp};
+use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
@@ -36,6 +37,14 @@ impl Requester {
 
     pub fn draw_jitter(&mut self, max_value: usize) -> usize {
         self.random.random_range(0..=max_value)
+    }
+
+    pub fn sample_peers(
+        &mut self,
+        peers: impl Iterator<Item = PeerId>,
+        count: usize,
+    ) -> Vec<PeerId> {
+        peers.sample(&mut self.random, count)
     }
 
     pub fn send_request(

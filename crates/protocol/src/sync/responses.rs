@@ -244,7 +244,11 @@ impl Sync {
             }
             if class == FetchClass::HeadPayloads {
                 // The peer may still have the rest.
-                self.scheduler.add_offer(peer, FetchClass::OtherPayloads);
+                self.scheduler.add_offer(
+                    peer,
+                    FetchClass::OtherPayloads,
+                    self.exchange.estimate_round_trip(),
+                );
             }
             match (subject, &failure) {
                 (_, Failure::Request(RequestError::Refused(Refusal::Busy))) => {}

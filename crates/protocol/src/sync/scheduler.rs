@@ -24,6 +24,11 @@ const TARGET_RESPONSE_TIME: Duration = Duration::from_millis(600);
 /// A faster response counts as taking this long.
 const MIN_RESPONSE_TIME: Duration = Duration::from_millis(10);
 
+/// A first response takes up to this many round trips, as the congestion window opens.
+const ROUND_TRIPS_PER_FETCH: u32 = 8;
+/// Slow round trips lengthen `min_delay` by at most this factor.
+const MAX_DELAY_FACTOR: u32 = 4;
+
 /// What a peer can be asked for in one class.
 #[derive(Debug)]
 pub enum Offer {
@@ -62,6 +67,8 @@ pub struct Fetch {
 #[derive(Clone, Copy, Debug, Default)]
 struct Source {
     response_time: Duration,
+    /// The time of a status exchange when the peer made its offer. It rises with the load of both hosts.
+    round_trip: Duration,
     /// New items per `TARGET_RESPONSE_TIME`, in the last response that had any.
     item_rate: usize,
     standing: Standing,
@@ -76,6 +83,8 @@ impl Source {
         if fetch.previous_outcome == Outcome::Failure && self.last_outcome != Outcome::Failure {
             return fetch.sent_at;
         }
+        let min_delay = (ROUND_TRIPS_PER_FETCH * self.round_trip)
+            .clamp(min_delay, MAX_DELAY_FACTOR * min_delay);
         fetch.sent_at + (2 * self.response_time).max(min_delay)
     }
 
@@ -131,8 +140,8 @@ impl Scheduler {
     }
 
     /// Gives the connected `peer` turns in `class` until its offer is `Offer::Exhausted`.
-    pub fn add_offer(&mut self, peer: PeerId, class: FetchClass) {
-        self.sources.entry((peer, class)).or_default();
+    pub fn add_offer(&mut self, peer: PeerId, class: FetchClass, round_trip: Duration) {
+        self.sources.entry((peer, class)).or_default().round_trip = round_trip;
         for fetch in self.fetches.values_mut() {
             fetch.has_later_offer |= (fetch.peer, fetch.class) == (peer, class);
         }

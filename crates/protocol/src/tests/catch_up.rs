@@ -296,3 +296,18 @@ fn endless_other_leaves_delay_neither_the_head_chain_nor_the_votes() {
     assert_eq!(requests[1..3], [payloads, ChainRequest::Votes(vec![2])]);
     assert!(matches!(requests[3], ChainRequest::Blocks(_)), "{requests:?}");
 }
+
+#[test]
+fn search_for_an_unclaimed_payload_asks_the_sender_and_few_others() {
+    let mut harness = Harness::new(0, 40);
+    harness.answer_statuses(&harness.build_status(&[]));
+    for built in [(); 2].map(|()| harness.build_block()) {
+        harness.send_gossip(Topic::Block, &built.block);
+    }
+    let mut asked_peers = Vec::new();
+    while let Some((request, _)) = harness.take_fetch() {
+        asked_peers.push(request.peer);
+        harness.send_response(&request, Vec::new());
+    }
+    assert!(asked_peers.contains(&get_peer(0)) && asked_peers.len() <= 4, "{asked_peers:?}");
+}

@@ -215,3 +215,13 @@ fn votes_of_the_current_slot_are_left_to_the_relay_at_first() {
     });
     assert_eq!(view_slots, [1, 2]);
 }
+
+#[test]
+fn overloaded_peers_are_not_asked_for_the_same_data() {
+    let blocks = build_unfinalized_chain(4, 100_000);
+    let mut network = Network::new(&blocks, FAST_BYTES_PER_SECOND);
+    network.add_peers(12, Behaviour::Overloaded);
+    network.run_until_synced();
+    (0..500).for_each(|_| network.run_step());
+    assert!(network.received_bytes < 1.02 * count_bytes(&blocks), "{}", network.received_bytes);
+}

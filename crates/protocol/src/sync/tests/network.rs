@@ -100,6 +100,8 @@ pub enum Behaviour {
     Refusing,
     /// It answers with one item, just before the request is overdue.
     Delaying,
+    /// Its host is saturated, so each of its round trips is slow.
+    Overloaded,
 }
 
 struct Transfer {
@@ -150,6 +152,7 @@ impl Network {
         let is_status = request.max_response_bytes == MAX_STATUS_BYTES;
         let result = self.server.answer_request(&request).map_err(RequestError::from);
         let (result, delay) = match self.peers[usize::from(request.peer.0[0])] {
+            Behaviour::Overloaded => (result, ROUND_TRIP * if is_status { 5 } else { 30 }),
             _ if is_status => (result, ROUND_TRIP),
             Behaviour::Honest => (result, ROUND_TRIP),
             Behaviour::Silent => (Err(RequestError::Timeout), request.timeout),
