@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use cassowary_fork_choice::MAX_BLOCKS_PER_PROPOSER_SLOT;
 use cassowary_state::{BeaconState, apply_block, verify_blocks};
 use cassowary_storage::StorageError;
 use cassowary_types::constants::SLOTS_PER_EPOCH;
@@ -144,7 +143,7 @@ impl Chain {
         if self.get_checkpoint(parent.root, finalized.epoch) != Some(finalized) {
             return Err(ImportOutcome::Ignored(IgnoreReason::Finalized));
         }
-        if !is_requested && self.iter_proposals(header).count() >= MAX_BLOCKS_PER_PROPOSER_SLOT {
+        if !is_requested && self.is_at_proposal_limit(header) {
             return Err(ImportOutcome::Ignored(IgnoreReason::ProposalLimit));
         }
         Ok(())

@@ -45,6 +45,10 @@ impl Chain {
         let shuffling = parent.and_then(|parent| parent.get_shuffling(get_epoch(header.slot)));
         let is_on_schedule = header.parent_root == self.get_head().root
             || shuffling.is_some_and(|shuffling| self.is_head_shuffling(&shuffling));
-        !is_on_schedule || self.iter_proposals(header).count() >= MAX_BLOCKS_PER_PROPOSER_SLOT
+        !is_on_schedule || self.is_at_proposal_limit(header)
+    }
+
+    pub(super) fn is_at_proposal_limit(&self, header: &BeaconBlockHeader) -> bool {
+        self.iter_proposals(header).nth(MAX_BLOCKS_PER_PROPOSER_SLOT - 1).is_some()
     }
 }
