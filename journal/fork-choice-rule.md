@@ -48,3 +48,22 @@ votes.
   previous slot affect no head, and the digest now leaves them out.
 
 The Rust implementation matches all 17,880 checks of the model's 212 traces.
+
+## A justification that a slashing undoes
+
+In one simulated run of 400 (`mixed` 9200362, on the build of that day), finality never returned. A fifth of the stake was paused, and Byzantine validators with 22% cast
+surround votes. Epoch 23 counted as justified, but the chain's tip, which had slashed 26 of them, had only epoch 22 as its source. Two epochs later no leaf was viable, and the
+head fell back to the justified block, as the rule says. Each proposer then built on that block. One block cannot include two thirds of an epoch's votes, so no child became viable,
+and the head stayed at slot 736 for the remaining 220 slots.
+
+A test builds the case directly: one block reaches the justification, and the next slashes a quarter of the validators. Its first version passed without a fix, because
+the unused branch of a block with a payload is a viable leaf. The halt also needs the payloads of the justifying blocks to be withheld.
+
+| Option | Verdict |
+| --- | --- |
+| Keep a slashed validator's vote in the epoch's target weight | Not built: it changes the state transition of existing chains. |
+| Count only leaves' sources for the justified checkpoint, or let an inner block be the head | Not built: either changes the rule. With the first, the justified checkpoint could go back. |
+| Honest proposers postpone such a slashing | Not built: a Byzantine proposer would include it. |
+| The proposer builds on the newest block that has the justification (chosen) | Its child is in a later epoch, so it realizes the justification and is viable. No head changes its definition. |
+
+The blocks from the slashing on are orphaned, as the rule had already decided.

@@ -1,6 +1,6 @@
 //! Head selection: the descent from the justified block, the boost and the rules for the tip.
 
-use cassowary_types::{Checkpoint, Gwei, Head, PayloadStatus, Root, Slot};
+use cassowary_types::{Checkpoint, Epoch, Gwei, Head, PayloadStatus, Root, Slot};
 
 use crate::block_tree::{BlockIndex, Filter, NodeKind, get_node, split_node};
 use crate::path_tree::NodeIndex;
@@ -35,6 +35,11 @@ struct Evaluation {
     boost_weight: Gwei,
 }
 
+/// No voting source exceeds the justified one, so one lower bound expresses viability in `epoch`.
+fn get_min_source_epoch(justified: Checkpoint, epoch: Epoch) -> Epoch {
+    justified.epoch.min(epoch.saturating_sub(2))
+}
+
 impl ForkChoice {
     /// Returns the reported head, evaluated at the view slot.
     ///
@@ -62,6 +67,29 @@ impl ForkChoice {
         undo_log.into_iter().for_each(|undo_log| self.votes.latest.revert(undo_log));
         self.spill.check_reads()?;
         Ok(head)
+    }
+
+    /// Returns the parent for a block of `slot`, whose duty head is `head`. That is `head`, unless a
+    /// slashing has undone the justification in every leaf. A child of `head` would then never be
+    /// viable, and only a child of a block that still has the justification continues the chain.
+    pub fn select_parent(&self, slot: Slot, head: Head) -> Head {
+        let (justified, epoch) = (self.get_justified_at(slot), self.parameters.get_epoch(slot));
+        let is_viable = |index| {
+            let source = self.tree.get_block(index).unrealized_justified;
+            source.epoch >= get_min_source_epoch(justified, epoch)
+        };
+        if head.root != justified.root || self.tree.get_index(head.root).is_none_or(is_viable) {
+            return head;
+        }
+        let blocks = self.tree.iter_blocks().filter(|it| it.0.unrealized_justified == justified);
+        blocks.max_by_key(|(block, _)| (block.slot, block.root)).map_or(
+            head,
+            |(block, has_payload)| {
+                let payload_status =
+                    if has_payload { PayloadStatus::Full } else { PayloadStatus::Empty };
+                Head { root: block.root, slot: block.slot, payload_status }
+            },
+        )
     }
 
     /// Returns every live block from the horizon on with its weights, in slot order. See [`Self::get_head`].
@@ -121,8 +149,7 @@ impl ForkChoice {
         let committee_weight = u128::from(balances.total / self.parameters.slots_per_epoch);
         self.votes.latest.set_balances(balances);
         self.votes.latest.apply_deferred_votes();
-        // No voting source exceeds the justified one, so one lower bound expresses viability.
-        let min_source_epoch = justified.epoch.min(epoch.saturating_sub(2));
+        let min_source_epoch = get_min_source_epoch(justified, epoch);
         self.tree.set_filter(Filter { epoch, min_source_epoch });
         Ok(Evaluation {
             slot,

@@ -30,6 +30,7 @@ pub fn get_bid_parents(
     slot: Slot,
 ) -> Result<Vec<BidParent>, cassowary_storage::StorageError> {
     let head = chain.get_duty_head(slot)?;
+    let head = chain.get_fork_choice().select_parent(slot, head);
     let Some(block) = chain.get_block(head.root).filter(|_| head.slot < slot) else {
         return Ok(Vec::new());
     };

@@ -55,6 +55,35 @@ fn nodes_finalize_with_every_vote_in_one_attestation() {
 }
 
 #[test]
+fn chain_continues_after_a_slashing_undoes_a_justification() {
+    let mut cluster = Cluster::new(2, 256);
+    let mut builder = cluster.builder.clone();
+    // `builder` signs with the keys of the nodes.
+    cluster.nodes.iter_mut().for_each(|node| node.duties.allow_duplicate_keys());
+    cluster.time = builder.get_config().get_slot_start(96);
+    let justified_epochs = Vec::from_iter((1..96).map(|slot| {
+        let slashing =
+            (slot == 95).then(|| builder.build_attester_slashing(&Vec::from_iter(0..64)));
+        let options = BlockOptions {
+            participation: if slot > 64 { 0.8 } else { 0.0 },
+            // With a payload, the justifying block's unused branch would be a viable leaf.
+            parent_status: PayloadStatus::Empty,
+            attester_slashings: slashing.into_iter().collect(),
+            ..Default::default()
+        };
+        let built = builder.build_block(&options).unwrap();
+        for node in &mut cluster.nodes {
+            node.handle_message(Topic::Block, &built.block.as_ssz_bytes(), cluster.time);
+        }
+        built.state.get_unrealized_justified_checkpoint().epoch
+    }));
+    assert_eq!(justified_epochs[93..], [2, 0]);
+    cluster.run_until(162);
+    assert_eq!(get_finalized_epoch(&cluster), 3);
+    cluster.assert_views_are_equal();
+}
+
+#[test]
 fn blocks_and_votes_are_valid_under_bls() {
     let options = GenesisOptions { signature_scheme: SignatureScheme::Bls, ..Default::default() };
     let mut cluster = Cluster::with_options(2, options);
