@@ -34,6 +34,11 @@ const TIMEOUT_MARGINS_PER_SLOT: u32 = 120;
 /// A collector does not wait for more PTC votes once it holds this many seats.
 const FULL_AGGREGATE_SEAT_COUNT: usize = PTC_SIZE / 4;
 
+/// Limits the frames that only change a route. Each timeout changes routes, so an overloaded network
+/// would otherwise send ever more of them.
+const ROUTE_FRAMES_PER_SLOT: u32 = 12;
+const ROUTE_BURST_SLOTS: u32 = 3;
+
 /// The way to a collector.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct CollectorRoute {
@@ -150,6 +155,9 @@ pub(super) struct Collection {
     pub route: CollectorRoute,
     /// The next hop of `route`. Without one, this node is a collector.
     pub parent: Option<PeerIndex>,
+    next_route_frame_at: Timestamp,
+    /// Whether `admit_route_frame` has refused a frame since the last heartbeat.
+    pub has_unsent_route: bool,
     rounds: BTreeMap<Subject, Round>,
     /// No contribution is due before it.
     pub deadline: Option<Timestamp>,
@@ -158,7 +166,26 @@ pub(super) struct Collection {
 impl Collection {
     pub fn new(priority: u64) -> Self {
         let route = CollectorRoute { priority, delay_ms: 0 };
-        Self { priority, route, parent: None, rounds: BTreeMap::new(), deadline: None }
+        Self {
+            priority,
+            route,
+            parent: None,
+            next_route_frame_at: Timestamp::ZERO,
+            has_unsent_route: false,
+            rounds: BTreeMap::new(),
+            deadline: None,
+        }
+    }
+
+    /// Charges one frame to `ROUTE_FRAMES_PER_SLOT`, and returns whether it may be sent.
+    pub fn admit_route_frame(&mut self, slot_duration: Duration, now: Timestamp) -> bool {
+        let is_admitted = self.next_route_frame_at < now + slot_duration * ROUTE_BURST_SLOTS;
+        if is_admitted {
+            self.next_route_frame_at =
+                self.next_route_frame_at.max(now) + slot_duration / ROUTE_FRAMES_PER_SLOT;
+        }
+        self.has_unsent_route |= !is_admitted;
+        is_admitted
     }
 
     /// Returns `None` if the limits leave no space for a vote on `subject`.

@@ -197,6 +197,7 @@ impl Relay {
         let cutoff = now.saturating_sub(self.get_cache_duration());
         self.messages.remove_before(cutoff);
         self.collection.remove_before(cutoff);
+        self.is_selection_due |= std::mem::take(&mut self.collection.has_unsent_route);
         self.review_transfers(cutoff, now);
         self.send_announcements(now);
         self.announce_backlog(now);

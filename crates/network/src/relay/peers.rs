@@ -286,13 +286,19 @@ impl Relay {
                 (peer.is_reconnected || peer.preferred.get_topics(now) & group != 0).then_some(0)
             });
         }
-        let subscribed = self.subscribed;
+        let (subscribed, slot_duration) = (self.subscribed, self.config.slot_duration);
         let mut frames = Vec::new();
         for (index, peer) in &mut self.peers {
             let pushed = provided.get(index).copied().unwrap_or(0);
             let collector = peer
                 .select_offered_route(peer.notified.unwrap_or_default().1, self.collection.route);
-            if (peer.provided, peer.notified) != (pushed, Some((subscribed, collector))) {
+            if peer.provided != pushed
+                || peer.notified.is_none_or(|(topics, route)| {
+                    topics != subscribed
+                        || (route != collector
+                            && self.collection.admit_route_frame(slot_duration, now))
+                })
+            {
                 (peer.provided, peer.notified) = (pushed, Some((subscribed, collector)));
                 peer.reviewed &= pushed;
                 peer.sent_sequence += 1;

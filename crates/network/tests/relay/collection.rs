@@ -179,3 +179,28 @@ fn vote_that_arrives_as_a_contribution_and_flooded_is_delivered_once_and_forward
         assert!(fixture.advance_time().0.contains(&(PEERS[0], create_flood(0..2))));
     }
 }
+
+#[test]
+fn changing_route_costs_limited_frames_and_its_last_value_is_sent() {
+    let mut fixture = Fixture::with_parent();
+    let create_interest = |sequence, priority| {
+        let collector = CollectorRoute { priority, delay_ms: 0 };
+        Frame::Interest { sequence, subscribed: u128::MAX, pushed: 0, collector }
+    };
+    fixture.send_frame(PEERS[1], create_interest(3, 0));
+    let mut priorities = Vec::new();
+    // Five changes a second for ten slots, and then none.
+    for step in 0..620 {
+        fixture
+            .send_frame(PEERS[0], create_interest(3 + step, u64::MAX - u64::from(step.min(600))));
+        fixture.now += Duration::from_millis(200);
+        priorities.extend(fixture.run_timers().0.into_iter().filter_map(|frame| match frame {
+            (peer, Frame::Interest { collector, .. }) if peer == PEERS[1] => {
+                Some(collector.priority)
+            }
+            _ => None,
+        }));
+    }
+    assert!(priorities.len() <= 14 * 12, "{} frames", priorities.len());
+    assert_eq!(priorities.last(), Some(&(u64::MAX - 600)));
+}
