@@ -269,6 +269,7 @@ impl NetworkCore {
             self.manager.set_provider(peer, is_provider);
             self.manager.set_child(peer, is_child);
         }
+        let mut excess_delays = Vec::new();
         for (&peer, state) in &mut self.peers {
             let Some(path) = self.transport.get_path_state(state.connection) else { continue };
             // QUIC doubles its probe timeout without end, and would notice a healed link late.
@@ -285,6 +286,8 @@ impl NetworkCore {
             }
             self.relay.set_reconnected(peer, self.manager.is_reconnected(peer, now));
             self.relay.set_round_trip(peer, path.min_round_trip);
+            excess_delays.push(path.excess_delay);
         }
+        self.relay.set_excess_delays(excess_delays);
     }
 }

@@ -102,6 +102,8 @@ pub enum TransportEvent {
 pub struct PathState {
     pub remote_address: SocketAddr,
     pub min_round_trip: Duration,
+    /// A decaying maximum of the round trip above its minimum.
+    pub excess_delay: Duration,
     /// How long packets have been in flight without any acknowledgement.
     pub unacknowledged_duration: Duration,
 }
@@ -485,6 +487,7 @@ impl Transport {
         Some(PathState {
             remote_address: connection.quic.remote_address(),
             min_round_trip: connection.quic.min_rtt(),
+            excess_delay: connection.path.round_trip.saturating_sub(connection.quic.min_rtt()),
             unacknowledged_duration: self.now
                 - connection.path.unacknowledged_since.unwrap_or(self.now),
         })

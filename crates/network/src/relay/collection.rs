@@ -267,7 +267,8 @@ impl Relay {
         // A third of the route's delay is slack, so that the node next to a fault times out first.
         let timeout = Duration::from_millis(3 * u64::from(self.collection.route.delay_ms))
             + slot_duration / TIMEOUT_MARGINS_PER_SLOT;
-        let due_at = now + window + timeout * u32::from(receiver.is_some());
+        let due_at =
+            now + window + self.slack / 4 + (timeout + self.slack) * u32::from(receiver.is_some());
         let Some(round) = self.collection.open_round(subject, now).filter(|it| !it.has_overlap)
         else {
             return self.flood_message(topic, body, now);

@@ -9,6 +9,7 @@ mod collection;
 mod counters;
 mod peers;
 mod repair;
+mod slack;
 mod stripes;
 mod wire;
 
@@ -112,6 +113,7 @@ pub struct Relay {
     transfers: Transfers,
     forest: Forest,
     repair: Repair,
+    slack: Duration,
     next_heartbeat_at: Timestamp,
     next_review_at: Timestamp,
     actions: VecDeque<RelayAction>,
@@ -139,6 +141,7 @@ impl Relay {
             transfers: Transfers::default(),
             forest: Forest::new(),
             repair: Repair::default(),
+            slack: Duration::ZERO,
             // The core's tick starts now too, so both share their wake-ups.
             next_heartbeat_at: now,
             next_review_at: now + phase,
@@ -178,7 +181,7 @@ impl Relay {
         }
         if self.is_selection_due && now >= self.next_selection_at {
             self.is_selection_due = false;
-            self.next_selection_at = now + self.get_heartbeat_interval() / 8;
+            self.next_selection_at = now + self.get_heartbeat_interval() / 8 + self.slack;
             self.select_collector(now);
             self.select_providers(now);
             self.retry_unpublished(now);

@@ -211,7 +211,8 @@ impl Relay {
 
     /// Runs once a slot. Marks the providers that delivered nothing, and varies the others.
     pub(super) fn review_providers(&mut self, now: Timestamp) {
-        let active = self.peers.values().fold(0, |topics, peer| topics | peer.delivered);
+        let peers = self.peers.values().filter(|_| self.can_rate_peers());
+        let active = peers.fold(0, |topics, peer| topics | peer.delivered);
         for peer in self.peers.values_mut() {
             let mut silent = peer.get_silent_topics(now);
             for group in iter_groups(self.subscribed) {

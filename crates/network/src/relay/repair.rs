@@ -56,7 +56,8 @@ impl Relay {
         let delay = (class.get_delay(&self.config) * 6).clamp(slot_duration / 8, slot_duration / 2);
         let queue = &mut self.repair.unannounced[class as usize];
         if queue.len() < MAX_CACHED_MESSAGES {
-            queue.push_back((now + delay, id));
+            let previous_time = queue.back().map_or(now, |(time, _)| *time);
+            queue.push_back((previous_time.max(now + delay + self.slack), id));
         }
     }
 
@@ -137,7 +138,7 @@ impl Relay {
         mut ids: Vec<ContentId>,
         now: Timestamp,
     ) {
-        let retry_at = now + self.get_heartbeat_interval();
+        let retry_at = now + self.get_heartbeat_interval() + self.slack;
         let Repair { pulls, pull_counts, .. } = &mut self.repair;
         let pull_count = pull_counts.entry(index).or_default();
         ids.retain(|id| {
@@ -165,7 +166,7 @@ impl Relay {
 
     /// Asks the next announcer for each message that the last one did not send.
     pub(super) fn retry_pulls(&mut self, now: Timestamp) {
-        let retry_at = now + self.get_heartbeat_interval();
+        let retry_at = now + self.get_heartbeat_interval() + self.slack;
         let Repair { pulls, pull_counts, .. } = &mut self.repair;
         let mut requests: BTreeMap<PeerIndex, Vec<ContentId>> = BTreeMap::new();
         pull_counts.clear();

@@ -85,6 +85,20 @@ fn uncovered_vote_is_flooded_and_the_next_one_avoids_its_parent() {
 }
 
 #[test]
+fn timeout_grows_only_while_most_peers_answer_late() {
+    for (delays_ms, is_flooded) in [([0, 20, 900, 900], true), ([0, 900, 900, 900], false)] {
+        let mut fixture = Fixture::with_parent();
+        fixture.relay.set_excess_delays(delays_ms.map(Duration::from_millis).into());
+        fixture.relay.publish_message(Topic::PtcVote, create_vote(0..2), fixture.now);
+        let mut votes = fixture.collect_votes(Verdict::Accept, PEERS[0]);
+        assert_eq!(votes.contains(&create_flood(0..2)), is_flooded);
+        // The slack has a limit, so the vote is flooded within the slot in any case.
+        votes.extend((0..4).flat_map(|_| fixture.collect_votes(Verdict::Accept, PEERS[0])));
+        assert!(votes.contains(&create_flood(0..2)));
+    }
+}
+
+#[test]
 fn uncovered_sync_vote_returns_to_its_sender_at_the_timeout() {
     let mut fixture = Fixture::with_parent();
     let vote = create_seat_vote(Topic::SyncVote, 1, 0..2);

@@ -217,7 +217,9 @@ impl Relay {
     }
 
     pub(super) fn penalize_peer(&mut self, index: PeerIndex) {
-        if let Some(peer) = self.peers.get_mut(&index) {
+        if self.can_rate_peers()
+            && let Some(peer) = self.peers.get_mut(&index)
+        {
             peer.penalty = (peer.penalty + FAILURE_PENALTY).min(MAX_PENALTY);
             metrics::counter!("cassowary_relay_source_changes_total").increment(1);
             self.forest.request_round();
@@ -250,7 +252,8 @@ impl Relay {
             return;
         }
         let round_interval = (self.config.slot_duration / ROUNDS_PER_SLOT).max(MIN_ROUND_INTERVAL);
-        (forest.is_round_due, forest.next_round_at) = (false, now + round_interval);
+        (forest.is_round_due, forest.next_round_at) =
+            (false, now + round_interval + self.slack / 2);
         forest.sequence += 1;
         let (sequence, has_budget) = (forest.sequence, forest.frame_budget > 0);
         let is_broadcast = forest.broadcast_at.take_if(|time| *time <= now).is_some();
@@ -285,7 +288,9 @@ impl Relay {
             }
         }
         if needs_broadcast {
-            self.forest.broadcast_at.get_or_insert(now + round_interval * ROUNDS_PER_BROADCAST);
+            self.forest
+                .broadcast_at
+                .get_or_insert(now + round_interval * ROUNDS_PER_BROADCAST + self.slack);
         }
     }
 

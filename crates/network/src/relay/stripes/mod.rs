@@ -231,6 +231,7 @@ impl Relay {
         let transfer = self.transfers.entries.get_mut(&id)?;
         let holders = self.messages.get(id).into_iter().flat_map(|message| message.iter_holders());
         holders.for_each(|index| transfer.mark_header_held(index));
+        transfer.set_slack(self.slack);
         let output = update(transfer);
         transfer.run_step(now, || list_nearest_subscribers(&self.peers), &mut self.random);
         for (index, frame) in std::mem::take(&mut transfer.outbox) {

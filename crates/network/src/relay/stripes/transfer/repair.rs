@@ -64,6 +64,7 @@ pub struct Progress {
     /// The usual time between two shards of a stripe.
     row_time: Duration,
     timeout: Duration,
+    slack: Duration,
     header_at: Timestamp,
     has_started: bool,
     is_reviewed: bool,
@@ -121,6 +122,7 @@ impl Progress {
             stripes,
             row_time,
             timeout,
+            slack: Duration::ZERO,
             header_at: now,
             has_started: false,
             is_reviewed: false,
@@ -169,10 +171,14 @@ impl Transfer {
         self.progress.stripes.iter_mut().for_each(|it| it.expected_at = it.expected_at.max(now));
     }
 
+    pub fn set_slack(&mut self, slack: Duration) {
+        self.progress.slack = slack;
+    }
+
     fn get_timeout(&self) -> Duration {
         let exponent = self.progress.duplicate_count * DOUBLINGS_PER_COPY
             / self.frames.len().max(STRIPE_COUNT);
-        self.progress.timeout * (1 << exponent.min(MAX_TIMEOUT_EXPONENT))
+        self.progress.timeout * (1 << exponent.min(MAX_TIMEOUT_EXPONENT)) + self.progress.slack
     }
 
     /// Counts a further copy of the shard `index`, if it is due to a repair.
