@@ -3,7 +3,7 @@
 The simulator and the devnet checker share their authors' assumptions: the simulator excuses a restore that they exclude. A model that had written none of the node therefore
 checked it from outside, and treated each stated assumption as a suspected defect. All results and reviews here are model-labelled. The same model then wrote the two fixes below.
 
-It found two avoidable ways to revert finality and get honest validators slashed. Both are fixed. Three cases still give wrong answers, and [promises.md](../docs/promises.md) states them.
+It found two avoidable ways to revert finality and get honest validators slashed. Both are fixed. Three cases still gave wrong answers. [Two were removed later](quick-restart.md), and [promises.md](../docs/promises.md) states the third.
 
 ## Method
 

@@ -19,6 +19,12 @@ the value that the transition of 0.3.0 computes. Outages of 4,190, 6,000 and 30,
 What it costs: validators still lose half of their balance. Those that reach the threshold more than about three epochs before the
 richest exit at the churn limit, 4 an epoch, until it does. A working chain can have such states, so they had to stay.
 
+## Starting after the outage has ended
+
+Only a node with evidence could skip the empty slots of an outage without using its regeneration budget. A node that started later needed the blocks behind the gap as evidence, so it took 144,000 / 1,024 = 140 slots.
+Without evidence, one key can fake such a gap in every slot. Those crossings are therefore allowed while their sum is at most the length of the next one. An attacker can waste twice the node's distance to the clock in empty slots,
+after which the budget applies as before. In a test with a gap of 20,000 slots, the node is current within one slot.
+
 ## An empty disk and an unavailable floor
 
 A node with an empty data directory asked for the state of its finality floor for ever. Peers refuse it if it is over 256 epochs old, or if

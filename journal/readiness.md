@@ -86,6 +86,16 @@ Removing the rule of a row marked * makes a test in `protocol/tests/readiness` f
 | A backup from a partition is restored two slots after the heal, cut off again. The restart is quick; finality reverts and 7 validators are slashed. * | [Real processes](independent-check.md) | While its checkpoints lag, a quick restart needs a third of the stake. Half would silence every node that restarts in an even partition. |
 | Five of eight nodes are restored from their key files, and take each other's presence for evidence. They report the genesis block; 38 validators are slashed. * | Real processes | Keys without a record are no evidence until their node has imported a block. |
 
+The two rules for recent backups have since been replaced by [limits](quick-restart.md).
+
+## Peers' clocks
+
+The age limit did not replace every guard against a wrong clock. A node with over half of the stake is its own evidence, and signed under a fast clock, which release 0.3.0 had prevented. A restored node
+on a slow clock took a stale peer's last votes for new ones, or its own backup for recent. In all three cases the peer's status showed the right time.
+
+A waiting node now stays silent while its clock differs from that of every peer that has answered. A majority of peers would be no better, since identities are free. With "every", only an eclipse can
+delay a start, which it can anyway. A nonce that peers sign would also cover a stale peer that shares the error, but not a machine that is restored together with its clock: that is a quick restart.
+
 ## Wrong guesses
 
 - Any advance of a head below the start slot prolonged the search. The first block of a restarted network then doubled the wait of the last node: 2.4 s against 1.2 s
@@ -97,8 +107,7 @@ Removing the rule of a row marked * makes a test in `protocol/tests/readiness` f
 
 ## What it costs
 
-A node that was down or paused for four slots stays silent in a partition that has at most half of the stake, where the gate let it continue. A node with over half of the stake is
-its own evidence, so peers' clocks no longer stop it from signing under a fast clock.
+A node that was down or paused for four slots stays silent in a partition that has at most half of the stake, where the gate let it continue.
 
 If six of eight nodes are cut off and restored together from backups that are 112 slots old, they see what a majority sees after an outage, and continue. On real processes their
 finality went back 3 epochs, and the other two nodes did not rejoin them. Refusing to continue would stop every network that loses a quarter of its stake in an outage.
