@@ -37,7 +37,7 @@ any head that it has lost. In an even partition that takes two slots on average.
 **Hidden votes in other committees.** A quick restart voted in its start epoch if its *new* chain had justified the previous epoch. A node that is restored into the other side of a long partition has voted in other committees.
 The condition is now on the recorded limit. This was found by reading; five such restores on real processes did not trigger it.
 
-Real processes, 8 nodes with 250 ms slots on one 8-core VM. Three nodes are restored from backups that hide a heal and are cut off, four times in a run, one run each:
+Real processes, 8 nodes with 250 ms slots on one 8-core VM. Three nodes are restored from backups that hide a heal and are cut off, several times in one run of each build:
 
 | Build | Finality | Slashed | First heads older than the node's last |
 | --- | --- | --- | --- |
