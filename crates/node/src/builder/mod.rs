@@ -28,7 +28,7 @@ use futures::{FutureExt, StreamExt};
 pub use key::BuilderKey;
 pub use policy::{BuilderPolicy, LogNormalPolicy, PayloadPlan, RevealDecision, RevealMode};
 use queue::PayloadQueue;
-use signer::PayloadSigner;
+pub use signer::PayloadSigner;
 use tokio::sync::mpsc;
 
 /// Twelfths of the previous slot at which the builder bids. The second round covers a head that

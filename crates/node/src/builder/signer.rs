@@ -19,13 +19,13 @@ use super::{BuilderKey, PayloadPlan};
 /// In a compressible payload, the first half of each segment is random and the second is zero.
 const SEGMENT_BYTES: usize = 256;
 
-pub(super) struct SealedPayload {
+pub struct SealedPayload {
     /// The seal and the ciphertext.
     pub body: Bytes,
     pub key: SealKey,
 }
 
-pub(super) struct PayloadSigner {
+pub struct PayloadSigner {
     pub config: NetworkConfig,
     pub key: BuilderKey,
 }

@@ -4,6 +4,7 @@
 use std::io::Write;
 
 use anyhow::{Context, bail, ensure};
+use bytes::{Buf, Bytes};
 use cassowary_api::limits::{DEFAULT_CLIENT_TIMEOUT, MAX_CLIENT_RESPONSE_BYTES};
 use cassowary_api::schema::Data;
 use serde::de::DeserializeOwned;
@@ -12,6 +13,11 @@ use tokio::net::TcpStream;
 
 const INITIAL_BUFFER_BYTES: usize = 8 * 1024;
 const MAX_HEADER_COUNT: usize = 16;
+
+pub(super) struct Upload {
+    pub media_type: &'static str,
+    pub body: Bytes,
+}
 
 /// One keep-alive connection, with one request in flight.
 pub(super) struct LoadConnection {
@@ -45,27 +51,28 @@ impl LoadConnection {
         Ok(body)
     }
 
-    /// Sends a `POST` if there is a `json_body`, or else a `GET`. Returns the status and the body.
+    /// Sends a `POST` if there is an `upload`, or else a `GET`. Returns the status and the body.
     pub async fn send_request(
         &mut self,
         path: impl std::fmt::Display,
-        json_body: Option<&str>,
+        upload: Option<Upload>,
     ) -> anyhow::Result<(u16, &[u8])> {
         self.buffer.clear();
         let output: &mut (dyn Write + Send) = &mut self.buffer;
-        match json_body {
+        match &upload {
             None => write!(output, "GET {path} HTTP/1.1\r\nhost: node\r\n\r\n")?,
-            Some(body) => {
+            Some(Upload { media_type, body }) => {
                 write!(
                     output,
                     "POST {path} HTTP/1.1\r\nhost: node\r\ncontent-length: {}\r\n",
                     body.len()
                 )?;
-                write!(output, "content-type: application/json\r\n\r\n{body}")?;
+                write!(output, "content-type: {media_type}\r\n\r\n")?;
             }
         }
         let exchange = async {
-            self.stream.write_all(&self.buffer).await?;
+            let body = upload.map(|upload| upload.body).unwrap_or_default();
+            self.stream.write_all_buf(&mut Buf::chain(&self.buffer[..], body)).await?;
             self.buffer.clear();
             while self.stream.read_buf(&mut self.buffer).await? > 0 {
                 match parse_head(&self.buffer)? {

@@ -133,8 +133,13 @@ impl ObservedNode {
         Ok(Self { process, client, event_times_us })
     }
 
-    /// Returns this node's head latency for each block of `network` in `slots`.
-    pub async fn measure_head_ms(&self, network: &LiveNetwork, slots: &Range<Slot>) -> Vec<f64> {
+    /// Returns this node's head latency for each block of `network` in `slots`: from the start of the
+    /// slot, and from the proposer's import, which follows its fsync.
+    pub async fn measure_head_ms(
+        &self,
+        network: &LiveNetwork,
+        slots: &Range<Slot>,
+    ) -> (Vec<f64>, Vec<f64>) {
         let find_time_us = |slot| Some(*self.event_times_us.lock().range(slot..).next()?.1);
         let wait_for_last_slot = async {
             while find_time_us(slots.end).is_none() {
@@ -143,13 +148,16 @@ impl ObservedNode {
         };
         _ = tokio::time::timeout(HEAD_TIMEOUT, wait_for_last_slot).await;
         let publications = network.proposer.event_times_us.lock().clone();
-        let measure_block = |(slot, _): (&Slot, _)| match find_time_us(*slot) {
-            Some(time_us) => {
-                time_us.saturating_sub(network.config.get_slot_start(*slot).as_micros() as u64)
-                    as f64
-                    / 1e3
-            }
-            None => f64::INFINITY,
+        let measure_block = |(&slot, &import_time_us): (&Slot, &u64)| {
+            let measure_ms = |start_time_us| {
+                find_time_us(slot).map_or(f64::INFINITY, |time_us| {
+                    time_us.saturating_sub(start_time_us) as f64 / 1e3
+                })
+            };
+            (
+                measure_ms(network.config.get_slot_start(slot).as_micros() as u64),
+                measure_ms(import_time_us),
+            )
         };
         publications.range(slots.clone()).map(measure_block).collect()
     }
@@ -168,7 +176,10 @@ impl LiveNetwork {
 
     /// Returns the head latencies of `joiner` and of the holder.
     async fn measure_heads_ms(&self, joiner: &ObservedNode, slots: &Range<Slot>) -> [Vec<f64>; 2] {
-        [joiner.measure_head_ms(self, slots).await, self.holder.measure_head_ms(self, slots).await]
+        [
+            joiner.measure_head_ms(self, slots).await.0,
+            self.holder.measure_head_ms(self, slots).await.0,
+        ]
     }
 }
 

@@ -1,27 +1,33 @@
-//! Times each route at a fixed arrival rate, on a node that follows a live chain.
+//! Times each route at a fixed arrival rate, and each command, beside a node that follows a live chain.
 
+mod commands;
+mod load;
 mod requests;
+mod streams;
+mod submissions;
 
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use cassowary_api::limits::MAX_CONNECTION_COUNT;
 use cassowary_api::schema::EventTopic;
+use cassowary_node::builder::{BuilderKey, PayloadSigner};
+use cassowary_state::derive_builder_secret_key;
 use cassowary_types::read_system_time;
-use rand::{RngExt, SeedableRng};
 use rand_distr::Zipf;
-use rand_xoshiro::Xoshiro256PlusPlus;
 use rustix::thread::CpuSet;
 use serde::Serialize;
-use tokio::task::JoinSet;
+use tokio::sync::watch;
 use tokio::time::Instant;
 
+use self::commands::{COMMANDS, STOPPED_DIRECTORY, VERIFY_HISTORY, time_command};
+use self::load::Load;
 use self::requests::{PROBE_ROUTES, ROUTES, RequestSource};
+use self::streams::{EVENTS_ROUTE, Subscribers};
+use self::submissions::{Builder, SUBMISSION_ROUTES};
 use super::backfill::{BackfillOptions, spawn_on_cores, split_cores, start_on_cores};
-use super::connection::LoadConnection;
 use super::head::{LiveNetwork, ObservedNode, PREPARATION_TIME};
 use super::light_clients::sleep_until;
 use super::serve::{ServeOptions, build_client_runtime};
@@ -33,16 +39,18 @@ use crate::devnet::scenario::{NodeClass, Role, Scenario};
 use crate::devnet::setup::Setup;
 use crate::devnet::{find_free_ports, obtain_history};
 
+const IDLE_ROUTE: &str = "idle";
+const FIRST_MESSAGE_TIMEOUT_SLOTS: u32 = 64;
 const PROBES_PER_S: u32 = 60;
 const PROBE_CONNECTION_COUNT: usize = 32;
-/// A request that finds no free connection until this long after the load's end is not sent.
-const SEND_TIMEOUT: Duration = Duration::from_millis(500);
 /// Too few for finality.
 const UNFINALIZED_VALIDATOR_PERCENT: usize = 60;
 
 pub struct RouteOptions {
     pub slot_ms: u64,
     pub requests_per_s: u32,
+    /// The size of each submitted payload.
+    pub payload_bytes: usize,
     /// Selects the routes that contain any of these strings, or all if it is empty.
     pub route_filters: Vec<String>,
     /// Whether the node's files leave the page cache before each route.
@@ -61,77 +69,17 @@ pub struct RouteFigures {
     /// From each request's scheduled time. A refused or unsent request counts as infinite.
     pub latency_ms: Distribution,
     pub answers_per_s: f64,
+    pub cpu_ms_per_s: f64,
     /// The node's CPU time above that of `idle`.
     pub cpu_us_per_answer: f64,
     /// The latency of status, bootstrap and envelope requests beside the load.
     pub probe_ms: Distribution,
     /// From the start of a block's slot until the node's head is that block or a later one.
     pub head_ms: Distribution,
+    /// The same from the proposer's import, so without the proposer's own work and fsync.
+    pub block_to_head_ms: Distribution,
     /// Since the node's start.
     pub peak_rss_mib: f64,
-}
-
-/// Requests `routes` in turn, at a rate that does not depend on the answers.
-struct Load {
-    source: Arc<RequestSource>,
-    routes: Vec<&'static str>,
-    ranks: Zipf<f64>,
-    requests_per_s: u32,
-    start_time: Instant,
-    duration: Duration,
-    next_request_index: AtomicU64,
-}
-
-impl Load {
-    /// Returns the latency in milliseconds of each request that this connection took.
-    async fn run_connection(self: Arc<Self>) -> anyhow::Result<Vec<f64>> {
-        let mut connection = LoadConnection::connect(&self.source.url).await?;
-        let mut latencies_ms = Vec::new();
-        loop {
-            let index = self.next_request_index.fetch_add(1, Ordering::Relaxed);
-            let offset = Duration::from_secs(index) / self.requests_per_s;
-            let mut due_time = self.start_time + offset;
-            if offset >= self.duration {
-                return Ok(latencies_ms);
-            } else if self.start_time.elapsed() > self.duration + SEND_TIMEOUT {
-                latencies_ms.push(f64::INFINITY);
-                continue;
-            } else if Instant::now() < due_time {
-                tokio::time::sleep_until(due_time).await;
-                // The timer's rounding is not the node's latency.
-                due_time = Instant::now();
-            }
-            let route = self.routes[index as usize % self.routes.len()];
-            let rank = Xoshiro256PlusPlus::seed_from_u64(index).sample(self.ranks) as u64 - 1;
-            let (path, body) = self.source.build_request(route, rank);
-            let Ok((code, body)) = connection.send_request(&path, body.as_deref()).await else {
-                latencies_ms.push(f64::INFINITY);
-                connection = LoadConnection::connect(&self.source.url).await?;
-                continue;
-            };
-            let latency_ms = due_time.elapsed().as_secs_f64() * 1e3;
-            match code {
-                200 | 206 => self.source.check_answer(route, rank, body).context(path)?,
-                // A skipped slot, or a payload that was not included.
-                404 if route.contains("slot}") && route.starts_with("/eth") => {}
-                503 => {}
-                _ => bail!("{path} answered {code}: {}", String::from_utf8_lossy(body)),
-            }
-            latencies_ms.push(if code == 503 { f64::INFINITY } else { latency_ms });
-        }
-    }
-
-    /// Returns the latencies, and the answers a second.
-    async fn run_connections(self, connection_count: usize) -> anyhow::Result<(Distribution, f64)> {
-        let load = Arc::new(self);
-        let tasks =
-            JoinSet::from_iter((0..connection_count).map(|_| Arc::clone(&load).run_connection()));
-        let results = tasks.join_all().await;
-        let elapsed = load.start_time.elapsed().max(load.duration);
-        let latencies_ms = results.into_iter().collect::<anyhow::Result<Vec<_>>>()?.concat();
-        let answer_count = latencies_ms.iter().filter(|latency| latency.is_finite()).count();
-        Ok((Distribution::new(latencies_ms), answer_count as f64 / elapsed.as_secs_f64()))
-    }
 }
 
 fn evict_cached_pages(directory: &Path) -> std::io::Result<()> {
@@ -146,6 +94,110 @@ fn evict_cached_pages(directory: &Path) -> std::io::Result<()> {
     Ok(())
 }
 
+struct Benchmark<'a> {
+    network: LiveNetwork,
+    source: Arc<RequestSource>,
+    ranks: Zipf<f64>,
+    signer: PayloadSigner,
+    /// The executable of the measured node and of the commands.
+    program: &'a Path,
+    work_directory: &'a Path,
+    options: &'a RouteOptions,
+}
+
+impl Benchmark<'_> {
+    fn create_load(&self, routes: &[&'static str]) -> Load {
+        Load {
+            source: Arc::clone(&self.source),
+            routes: routes.into(),
+            message: None,
+            ranks: self.ranks,
+            requests_per_s: self.options.requests_per_s,
+            start_time: Instant::now(),
+            duration: self.options.serve.duration,
+            next_request_index: Default::default(),
+        }
+    }
+
+    async fn run_route(&self, route: &'static str) -> anyhow::Result<RouteFigures> {
+        let ServeOptions { duration, connection_count, .. } = self.options.serve;
+        if route == IDLE_ROUTE {
+            self.observe_load(route, async { Ok(Vec::new()) }).await
+        } else if route == EVENTS_ROUTE {
+            let subscribers =
+                Subscribers::open_streams(&self.network.holder.client, connection_count).await?;
+            self.observe_load(route, async { Ok(subscribers.measure_latencies_ms(duration).await) })
+                .await
+        } else if COMMANDS.contains(&route) {
+            self.observe_load(
+                route,
+                time_command(self.program, route, &self.source, self.work_directory),
+            )
+            .await
+        } else if SUBMISSION_ROUTES.contains(&route) {
+            self.run_submissions(route).await
+        } else {
+            self.observe_load(route, self.create_load(&[route]).run_connections(connection_count))
+                .await
+        }
+    }
+
+    async fn run_submissions(&self, route: &'static str) -> anyhow::Result<RouteFigures> {
+        let (messages, mut message) = watch::channel(Default::default());
+        let builder = Builder {
+            client: &self.network.holder.client,
+            signer: &self.signer,
+            payload_bytes: self.options.payload_bytes,
+            timed_route: route,
+            messages,
+        };
+        let submit_messages = async {
+            let timeout = self.network.config.get_slot_duration() * FIRST_MESSAGE_TIMEOUT_SLOTS;
+            tokio::time::timeout(timeout, message.changed())
+                .await
+                .context("no block has the builder's bid")??;
+            let load = Load { message: Some(message), ..self.create_load(&[route]) };
+            self.observe_load(route, load.run_connections(self.options.serve.connection_count))
+                .await
+        };
+        Ok(tokio::try_join!(submit_messages, builder.run_slots())?.0)
+    }
+
+    /// Measures the node while `load`, which returns latencies in milliseconds, runs.
+    async fn observe_load(
+        &self,
+        route: &'static str,
+        load: impl Future<Output = anyhow::Result<Vec<f64>>>,
+    ) -> anyhow::Result<RouteFigures> {
+        let network = &self.network;
+        let read_slot_and_usage = || {
+            let usage =
+                read_usage(network.holder.process.get_pid()).context("the node has exited")?;
+            anyhow::Ok((network.get_slot_after(Duration::ZERO), usage))
+        };
+        let ((start_slot, start_usage), start_time) = (read_slot_and_usage()?, Instant::now());
+        let probes = Load { requests_per_s: PROBES_PER_S, ..self.create_load(&PROBE_ROUTES) };
+        let (latencies_ms, probe_ms) =
+            tokio::try_join!(load, probes.run_connections(PROBE_CONNECTION_COUNT))?;
+        let elapsed_s = start_time.elapsed().max(self.options.serve.duration).as_secs_f64();
+        let (end_slot, usage) = read_slot_and_usage()?;
+        let (head_ms, block_to_head_ms) =
+            network.holder.measure_head_ms(network, &(start_slot..end_slot)).await;
+        Ok(RouteFigures {
+            route,
+            answers_per_s: latencies_ms.iter().filter(|it| it.is_finite()).count() as f64
+                / elapsed_s,
+            latency_ms: Distribution::new(latencies_ms),
+            cpu_ms_per_s: (usage.cpu_ms - start_usage.cpu_ms) as f64 / elapsed_s,
+            cpu_us_per_answer: 0.0,
+            probe_ms: Distribution::new(probe_ms),
+            head_ms: Distribution::new(head_ms),
+            block_to_head_ms: Distribution::new(block_to_head_ms),
+            peak_rss_mib: usage.peak_rss_kib as f64 / 1024.0,
+        })
+    }
+}
+
 async fn run_routes(
     setup: &Setup<'_>,
     [node_cores, other_cores]: [CpuSet; 2],
@@ -156,8 +208,7 @@ async fn run_routes(
     let [proposer, holder] = &setup.plan.processes[..] else {
         bail!("the plan has {} processes, expected 2", setup.plan.processes.len())
     };
-    let (scenario, data_directory) =
-        (&setup.plan.scenario, setup.layout.get_data_directory(holder));
+    let scenario = &setup.plan.scenario;
     let config =
         setup.history.create_config(options.slot_ms, read_system_time() + PREPARATION_TIME)?;
     setup.history.write_network_directory(&config, setup.layout.get_root())?;
@@ -185,48 +236,29 @@ async fn run_routes(
         scenario.payload_retention,
     );
     let source = Arc::new(source.await?);
-    let ServeOptions { duration, connection_count, zipf_exponent, .. } = options.serve;
-    let ranks =
-        Zipf::new(source.slot_count as f64, zipf_exponent).context("invalid zipf_exponent")?;
-    let create_load = |routes, requests_per_s| Load {
-        source: Arc::clone(&source),
-        routes,
-        ranks,
-        requests_per_s,
-        start_time: Instant::now(),
-        duration,
-        next_request_index: AtomicU64::new(0),
+    let ranks = Zipf::new(source.slot_count as f64, options.serve.zipf_exponent);
+    let key =
+        BuilderKey { builder_index: 0, secret_key: derive_builder_secret_key(scenario.seed, 0) };
+    let benchmark = Benchmark {
+        signer: PayloadSigner { config: network.config.clone(), key },
+        network,
+        source,
+        options,
+        ranks: ranks.context("invalid zipf_exponent")?,
+        program: &std::path::absolute(&argv[0])?,
+        work_directory: setup.layout.get_root(),
     };
-    let read_node_usage =
-        || read_usage(network.holder.process.get_pid()).context("the node has exited");
-
     let mut idle_cpu_ms_per_s = None;
-    for route in [None].into_iter().chain(routes.into_iter().map(Some)) {
+    for route in [IDLE_ROUTE].into_iter().chain(routes) {
         if options.is_cache_cold {
-            evict_cached_pages(&data_directory)?;
+            evict_cached_pages(setup.layout.get_root())?;
         }
-        let (start_slot, start_usage) =
-            (network.get_slot_after(Duration::ZERO), read_node_usage()?);
-        let load = create_load(Vec::from_iter(route), options.requests_per_s);
-        let start_time = load.start_time;
-        let ((latency_ms, answers_per_s), (probe_ms, _)) = tokio::try_join!(
-            load.run_connections(route.map_or(0, |_| connection_count)),
-            create_load(PROBE_ROUTES.into(), PROBES_PER_S).run_connections(PROBE_CONNECTION_COUNT),
-        )?;
-        let (end_slot, usage) = (network.get_slot_after(Duration::ZERO), read_node_usage()?);
-        let cpu_ms_per_s =
-            (usage.cpu_ms - start_usage.cpu_ms) as f64 / start_time.elapsed().as_secs_f64();
-        let added_cpu_ms_per_s = cpu_ms_per_s - *idle_cpu_ms_per_s.get_or_insert(cpu_ms_per_s);
-        let head_ms = network.holder.measure_head_ms(&network, &(start_slot..end_slot)).await;
-        report_route(RouteFigures {
-            route: route.unwrap_or("idle"),
-            latency_ms,
-            answers_per_s,
-            cpu_us_per_answer: added_cpu_ms_per_s.max(0.0) * 1e3 / answers_per_s.max(1.0),
-            probe_ms,
-            head_ms: Distribution::new(head_ms),
-            peak_rss_mib: usage.peak_rss_kib as f64 / 1024.0,
-        })?;
+        let figures =
+            benchmark.run_route(route).await.with_context(|| format!("cannot time {route}"))?;
+        let added_cpu_ms_per_s =
+            figures.cpu_ms_per_s - *idle_cpu_ms_per_s.get_or_insert(figures.cpu_ms_per_s);
+        let cpu_us_per_answer = added_cpu_ms_per_s.max(0.0) * 1e3 / figures.answers_per_s.max(1.0);
+        report_route(RouteFigures { cpu_us_per_answer, ..figures })?;
     }
     Ok(())
 }
@@ -238,7 +270,7 @@ pub fn measure_routes(
     report_route: impl FnMut(RouteFigures) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
     let filters = &options.route_filters;
-    let mut routes = ROUTES.to_vec();
+    let mut routes = [ROUTES, &[EVENTS_ROUTE], &SUBMISSION_ROUTES, &COMMANDS].concat();
     routes.retain(|route| filters.is_empty() || filters.iter().any(|text| route.contains(text)));
     ensure!(!routes.is_empty(), "no route contains any of {filters:?}");
     let create_class =
@@ -257,6 +289,9 @@ pub fn measure_routes(
     let lock = layout.reset()?;
     let setup = Setup { plan: &plan, layout: &layout, history: &history };
     plan.processes.iter().try_for_each(|process| setup.create_directories(process))?;
+    if routes.contains(&VERIFY_HISTORY) {
+        history.copy_data_directory(&layout.get_root().join(STOPPED_DIRECTORY))?;
+    }
     rustix::fs::syncfs(&lock)?;
 
     rlimit::increase_nofile_limit(2 * MAX_CONNECTION_COUNT as u64)?;

@@ -1,19 +1,26 @@
 //! The routes that the benchmark times, and the parameters of their requests.
 
+use std::sync::OnceLock;
+
 use anyhow::{Context, ensure};
 use cassowary_api::client::ApiClient;
+use cassowary_api::schema::JSON_MEDIA_TYPE;
 use cassowary_light_client::HistoryRecord;
+use cassowary_types::constants::SLOTS_PER_PERIOD;
 use cassowary_types::{NetworkConfig, Root, Slot, get_epoch, get_period, read_system_time};
 use serde_json::Value;
 
-use crate::bench::connection::parse_data;
+use crate::bench::connection::{Upload, parse_data};
 
 const SAMPLED_VALIDATOR_COUNT: u64 = 512;
+const MAX_VERIFIED_RECORD_COUNT: usize = 32_768;
 const RANGE_SLOTS: u64 = 256;
 /// A prime above every count, so that multiplying by it scatters ranks without collisions.
 const SCATTER_FACTOR: u64 = 2_654_435_761;
 const RECORD_ROUTE: &str = "/cassowary/v1/history/{slot}?trusted_root={root}";
 const RANGE_ROUTE: &str = "/cassowary/v1/history?start_slot={slot}&count=256&trusted_root={root}";
+/// Its answer is 503.
+pub const UNVERIFIED_ROUTE: &str = "/cassowary/v1/history/{bid_slot}";
 const KEY_ROUTE: &str = "/eth/v1/beacon/states/head/validators/{pubkey}";
 const STATUS_ROUTE: &str = "/cassowary/v1/status";
 const BOOTSTRAP_ROUTE: &str = "/eth/v1/beacon/light_client/bootstrap/{root}";
@@ -26,6 +33,7 @@ pub const PROBE_ROUTES: [&str; 3] = [STATUS_ROUTE, BOOTSTRAP_ROUTE, ENVELOPE_ROU
 pub const ROUTES: &[&str] = &[
     RECORD_ROUTE,
     RANGE_ROUTE,
+    UNVERIFIED_ROUTE,
     STATUS_ROUTE,
     "/",
     "/metrics",
@@ -56,6 +64,7 @@ pub const ROUTES: &[&str] = &[
     "/eth/v1/beacon/states/head/validators?start_index={index}&count=2048",
     "/eth/v1/beacon/states/head/validators/{index}",
     KEY_ROUTE,
+    "/eth/v1/validator/duties/proposer/{epoch}",
     "/eth/v2/validator/duties/proposer/{epoch}",
     "POST /eth/v1/validator/duties/attester/{epoch}",
     "POST /eth/v1/validator/duties/sync/{epoch}",
@@ -80,6 +89,8 @@ pub struct RequestSource {
     validator_count: u64,
     /// By rank.
     validator_keys: Vec<String>,
+    /// By rank.
+    verified_records: Vec<OnceLock<Box<[u8]>>>,
 }
 
 fn scatter_rank(rank: u64, count: u64) -> u64 {
@@ -113,6 +124,7 @@ impl RequestSource {
             payload_slot_count: (payload_retention / 2).clamp(1, slot_count),
             validator_count,
             validator_keys,
+            verified_records: vec![OnceLock::new(); MAX_VERIFIED_RECORD_COUNT],
         })
     }
 
@@ -127,6 +139,9 @@ impl RequestSource {
             "pubkey" => {
                 return self.validator_keys[(rank % SAMPLED_VALIDATOR_COUNT) as usize].clone();
             }
+            "url" => return self.url.clone(),
+            "validator_count" => self.validator_count,
+            "last_slot_of_period" => self.slot_count.min(SLOTS_PER_PERIOD - 1),
             "slot" => self.get_slot(rank),
             "period" => get_period(self.get_slot(rank)),
             "payload_slot" => self.slot_count - scatter_rank(rank, self.payload_slot_count),
@@ -138,25 +153,41 @@ impl RequestSource {
         number.to_string()
     }
 
-    /// Returns the path, and the body of a `POST`.
-    pub fn build_request(&self, route: &str, rank: u64) -> (String, Option<String>) {
-        let mut path = String::new();
-        for (index, part) in route.trim_start_matches("POST ").split(['{', '}']).enumerate() {
+    /// Replaces each parameter in braces.
+    pub fn expand_parameters(&self, template: &str, rank: u64) -> String {
+        let mut text = String::new();
+        for (index, part) in template.split(['{', '}']).enumerate() {
             match index % 2 {
-                0 => path += part,
-                _ => path += &self.format_parameter(part, rank),
+                0 => text += part,
+                _ => text += &self.format_parameter(part, rank),
             }
         }
+        text
+    }
+
+    /// Returns the body of a `POST` of `ROUTES`.
+    pub fn build_index_list(&self, rank: u64) -> Upload {
         let indices =
             (rank..rank + SAMPLED_VALIDATOR_COUNT).map(|rank| self.format_parameter("index", rank));
-        (path, route.starts_with("POST ").then(|| Value::from_iter(indices).to_string()))
+        Upload { media_type: JSON_MEDIA_TYPE, body: Value::from_iter(indices).to_string().into() }
+    }
+
+    /// An answer that equals a verified one needs no second verification, which would cost the client
+    /// more CPU time than the request costs the node.
+    fn verify_record(&self, rank: u64, body: &[u8]) -> anyhow::Result<()> {
+        let entry = self.verified_records.get(rank as usize);
+        if entry.and_then(OnceLock::get).is_none_or(|verified| **verified != *body) {
+            parse_data::<HistoryRecord>(body)?.verify(self.get_slot(rank), self.trusted_root)?;
+            entry.inspect(|entry| _ = entry.set(body.into()));
+        }
+        Ok(())
     }
 
     /// Verifies records and key lookups. Other answers are checked only for their status.
     pub fn check_answer(&self, route: &str, rank: u64, body: &[u8]) -> anyhow::Result<()> {
         let slot = self.get_slot(rank);
         match route {
-            RECORD_ROUTE => parse_data::<HistoryRecord>(body)?.verify(slot, self.trusted_root)?,
+            RECORD_ROUTE => self.verify_record(rank, body)?,
             RANGE_ROUTE => {
                 let records: Vec<HistoryRecord> = parse_data(body)?;
                 ensure!(records.len() as u64 == RANGE_SLOTS, "got {} records", records.len());

@@ -19,7 +19,7 @@ pub enum Command {
     Serve(serve::Arguments),
     /// Times the head of a live chain beside backfill, history requests and 10,000 light clients.
     Head(head::Arguments),
-    /// Times each route at a fixed arrival rate, with its effect on other routes and on the head.
+    /// Times each route and command, with its effect on other routes and on the head.
     Routes(routes::Arguments),
 }
 

@@ -13,9 +13,12 @@ pub struct Arguments {
     /// Requests a second, whether or not earlier ones were answered.
     #[arg(long, default_value_t = 200, value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
     rate: u32,
-    /// Times only the routes that contain this text. May be repeated.
+    /// Times only the routes that contain this text. Commands start with `$`. May be repeated.
     #[arg(long, value_name = "TEXT")]
     route: Vec<String>,
+    /// The size of each submitted payload.
+    #[arg(long, value_name = "KIB", default_value_t = 128, value_parser = clap::value_parser!(u16).range(..=10_240))]
+    payload_kib: u16,
     /// Removes the node's files from the page cache before each route.
     #[arg(long)]
     cold: bool,
@@ -32,12 +35,13 @@ pub struct Arguments {
 
 fn print_route(figures: &RouteFigures) {
     println!(
-        "{:>9.0} {:>13} {:>7.0} {:>13} {:>11} {:>4.0} {}",
+        "{:>9.0} {:>13} {:>7.0} {:>13} {:>11} {:>13} {:>4.0} {}",
         figures.answers_per_s,
         format_percentiles(&figures.latency_ms),
         figures.cpu_us_per_answer,
         format_percentiles(&figures.probe_ms),
         format_percentiles(&figures.head_ms),
+        format_percentiles(&figures.block_to_head_ms),
         figures.peak_rss_mib,
         figures.route
     );
@@ -50,6 +54,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let options = RouteOptions {
         slot_ms: arguments.slot_ms,
         requests_per_s: arguments.rate,
+        payload_bytes: usize::from(arguments.payload_kib) * 1024,
         route_filters: arguments.route,
         is_cache_cold: arguments.cold,
         unfinalized_slots: arguments.unfinalized_slots.into(),
@@ -58,7 +63,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     };
     if !backfill.json {
         println!("Latencies are p50/p99 in ms. A refused or unsent request counts as infinite.");
-        println!("answers/s       latency  CPU µs  other routes        head  MiB route");
+        println!(
+            "answers/s       latency  CPU µs  other routes        head block to head  MiB route"
+        );
     }
     measure_routes(backfill_options, &options, |figures| {
         match backfill.json {
