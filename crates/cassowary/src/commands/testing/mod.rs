@@ -8,6 +8,7 @@ mod generate;
 mod hostile_peer;
 mod simulate;
 mod simulate_network;
+mod test_peer;
 
 use cassowary_testnet::simulator::{
     JoinOptions, PropagationOptions, measure_join, measure_propagation,
