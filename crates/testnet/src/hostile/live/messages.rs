@@ -18,6 +18,9 @@ use super::Flood;
 
 /// Post-states that forks and votes start from.
 const MAX_BRANCH_COUNT: usize = 64;
+/// The network thread splits payloads more slowly than they are built. This many keep it busy,
+/// and exceed the two that it retains while it has no peer.
+const MAX_QUEUED_PAYLOAD_COUNT: usize = 16;
 const VOTES_PER_BATCH: usize = 64;
 const SIBLINGS_PER_BATCH: usize = 4;
 const MAX_SLASHING_INDEX_COUNT: u64 = 32_768;
@@ -30,6 +33,8 @@ pub struct MessageSource {
     validators: Range<ValidatorIndex>,
     branches: Vec<Arc<BeaconState>>,
     sampled_slot: Slot,
+    /// Large payloads of which the network may still hold a clone.
+    queued_payloads: Vec<Bytes>,
 }
 
 fn draw_root() -> Root {
@@ -95,7 +100,13 @@ pub fn build_large_request(chain: &Chain) -> ChainRequest {
 
 impl MessageSource {
     pub fn new(builder: ChainBuilder, validators: Range<ValidatorIndex>) -> Self {
-        Self { builder, validators, branches: Vec::new(), sampled_slot: 0 }
+        Self {
+            builder,
+            validators,
+            branches: Vec::new(),
+            sampled_slot: 0,
+            queued_payloads: Vec::new(),
+        }
     }
 
     /// Returns the next gossip messages of `flood`, or `None` if the chain allows none now.
@@ -123,6 +134,10 @@ impl MessageSource {
             }
             Flood::UnknownParents => Some(vec![self.build_orphan_block(slot)?]),
             Flood::LargePayloads => {
+                self.queued_payloads.retain(|body| !body.is_unique());
+                if self.queued_payloads.len() >= MAX_QUEUED_PAYLOAD_COUNT {
+                    return None;
+                }
                 let transactions = VariableList::new(vec![0; MAX_PAYLOAD_BYTES]).ok()?;
                 let payload = ExecutionPayload { parent_hash: draw_root(), slot, transactions };
                 let message = ExecutionPayloadEnvelope {
@@ -132,7 +147,9 @@ impl MessageSource {
                 };
                 let envelope =
                     SignedExecutionPayloadEnvelope { message, signature: Signature::default() };
-                Some(vec![(Topic::Payload, envelope.encode().into())])
+                let body = Bytes::from(envelope.encode());
+                self.queued_payloads.push(body.clone());
+                Some(vec![(Topic::Payload, body)])
             }
             Flood::FutureMessages => {
                 let draw_slot = || Some(slot + [1, 2, 2, 1 << 40].choose(&mut rand::rng())?);
