@@ -87,7 +87,13 @@ impl<'a> BlockReader<'a> {
             return convert_root_error(error, root);
         }
         let explain_absence = || {
-            let block = self.locate_root(root)?;
+            let block = self.locate_root(root).map_err(|error| match error {
+                ApiError::NotHeld { .. } => ApiError::NotHeld {
+                    subject: format!("checkpoint {root}"),
+                    cause: UNKNOWN_CHECKPOINT_CAUSE,
+                },
+                error => error,
+            })?;
             let boundary_slot = block.slot.next_multiple_of(SLOTS_PER_EPOCH);
             Ok(match self.locate_canonical_child(block)? {
                 Some(child) if child.is_finalized && child.slot <= boundary_slot => {
@@ -286,6 +292,9 @@ impl<'a> BlockReader<'a> {
 
 /// No node can prove that a root names no block: it may be an old block's, or one on another side
 /// of a partition.
+const UNKNOWN_CHECKPOINT_CAUSE: &str = "it holds no checkpoint with this block root. The root may be mistyped, \
+    of another network, of a block that is no checkpoint, or outside the node's history";
+
 fn convert_root_error(error: HistoryError, root: Root) -> ApiError {
     match error {
         _ if root.is_zero() => ApiError::NotFound("no block has the zero root".into()),
