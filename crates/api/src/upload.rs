@@ -67,6 +67,12 @@ fn report_invalid_body(cause: String) -> ApiError {
     ApiError::BadRequest(format!("invalid body: {cause:.200}"))
 }
 
+impl From<ssz::DecodeError> for ApiError {
+    fn from(error: ssz::DecodeError) -> Self {
+        report_invalid_body(format!("{error:?}"))
+    }
+}
+
 /// Reads a JSON body that selects validators, and passes it to `convert` while it is charged.
 pub(crate) async fn read_filter<Body: DeserializeOwned + Default, T>(
     request: axum::extract::Request,
@@ -112,8 +118,7 @@ pub(crate) fn decode_body<T: Decode + Encode + DeserializeOwned>(
     format: Format,
 ) -> ApiResult<(T, Bytes)> {
     if format == Format::Ssz {
-        let message = T::from_ssz_bytes(&body);
-        return Ok((message.map_err(|error| report_invalid_body(format!("{error:?}")))?, body));
+        return Ok((T::from_ssz_bytes(&body)?, body));
     }
     let message: T = parse_json(&body)?;
     drop(body);

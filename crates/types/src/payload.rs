@@ -125,6 +125,19 @@ impl SignedExecutionPayloadEnvelope {
         [&head_bytes[..], &transactions[..]].concat()
     }
 
+    /// Decodes an envelope without its transactions, which are not copied.
+    pub fn decode_prefix(bytes: &[u8]) -> Result<Self, ssz::DecodeError> {
+        match bytes.split_at_checked(crate::ENVELOPE_PREFIX_BYTES) {
+            Some((prefix, transactions)) if transactions.len() <= MAX_PAYLOAD_BYTES => {
+                ssz::Decode::from_ssz_bytes(prefix)
+            }
+            _ => Err(ssz::DecodeError::BytesInvalid(format!(
+                "no envelope has {} bytes",
+                bytes.len()
+            ))),
+        }
+    }
+
     /// Checks every byte of the envelope against the block `block_root` with `bid`. `signer` is the
     /// builder's key, or the proposer's for a self-built payload.
     pub fn verify(

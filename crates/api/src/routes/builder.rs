@@ -7,10 +7,9 @@ use axum::extract::{Request, State};
 use bytes::Bytes;
 use cassowary_types::p2p::Topic;
 use cassowary_types::{
-    Decode, Domain, Encode, ExecutionPayloadBid, PublicKey, Root, SignedExecutionPayloadBid,
-    SignedExecutionPayloadEnvelope, Slot, TreeHash, read_system_time,
+    Domain, EnvelopeError, ExecutionPayloadBid, PayloadHeader, PublicKey, Root,
+    SignedExecutionPayloadBid, SignedExecutionPayloadEnvelope, Slot, TreeHash, read_system_time,
 };
-use serde::de::DeserializeOwned;
 use tokio::sync::oneshot;
 
 use super::{RequestAccount, SharedServer};
@@ -64,8 +63,13 @@ pub async fn submit_envelope(
     const NAME: &str = "broadcast_validation";
     let level = query.parse_optional::<String>(NAME)?;
     let level = level.map(|level| parse_choice(NAME, &level, &VALIDATION_LEVELS)).transpose()?;
-    let check_envelope = move |server: &Server, envelope: &SignedExecutionPayloadEnvelope| {
-        let novelty = check_envelope(server, envelope)?;
+    let check_envelope = move |server: &Server, body, format| {
+        let body = match format {
+            Format::Ssz => body,
+            Format::Json => decode_body::<SignedExecutionPayloadEnvelope>(body, format)?.1,
+        };
+        let envelope = SignedExecutionPayloadEnvelope::decode_prefix(&body)?;
+        let novelty = check_envelope(server, &envelope, body)?;
         if level == Some(EQUIVOCATION_LEVEL) {
             check_sole_proposal(server, envelope.message.beacon_block_root)?;
         }
@@ -78,11 +82,13 @@ pub async fn submit_envelope(
 
 /// Whether a valid message needs the head thread.
 enum Novelty {
-    New,
+    /// Holds the message in SSZ.
+    New(Bytes),
     Known,
 }
 
-fn check_bid(server: &Server, bid: &SignedExecutionPayloadBid) -> ApiResult<Novelty> {
+fn check_bid(server: &Server, body: Bytes, format: Format) -> ApiResult<Novelty> {
+    let (bid, body) = decode_body::<SignedExecutionPayloadBid>(body, format)?;
     let snapshot = server.require_snapshot()?;
     let builder_index = bid.message.builder_index;
     let key = snapshot.head_state.get_registry().get_builder_keys().get(builder_index as usize);
@@ -92,7 +98,7 @@ fn check_bid(server: &Server, bid: &SignedExecutionPayloadBid) -> ApiResult<Nove
     if !server.config.signature_scheme.verify(key, message, &bid.signature) {
         return Err(ApiError::BadRequest("bid signature is invalid".into()));
     }
-    Ok(Novelty::New)
+    Ok(Novelty::New(body))
 }
 
 /// Returns the bid of the block `root`, and the key that signs its payload.
@@ -110,15 +116,20 @@ pub(super) fn read_bid_and_signer(
     Ok((*bid, *signer))
 }
 
+/// `envelope` is the decoded prefix of `body`.
 fn check_envelope(
     server: &Server,
     envelope: &SignedExecutionPayloadEnvelope,
+    body: Bytes,
 ) -> ApiResult<Novelty> {
     let root = envelope.message.beacon_block_root;
     let (bid, signer) = read_bid_and_signer(server, root)?;
-    let result = envelope.verify(root, &bid, &signer, &server.config);
+    let hash = PayloadHeader::from_envelope_bytes(&body).and_then(|it| it.compute_payload_hash());
+    let result = hash
+        .ok_or(EnvelopeError::FieldMismatch("transactions"))
+        .and_then(|hash| envelope.verify_with_hash(hash, root, &bid, &signer, &server.config));
     result.map_err(|error| ApiError::BadRequest(error.to_string()))?;
-    Ok(if server.chain_store.has_payload(root) { Novelty::Known } else { Novelty::New })
+    Ok(if server.chain_store.has_payload(root) { Novelty::Known } else { Novelty::New(body) })
 }
 
 /// Fails if the node holds another block of the slot and proposer of the block `root`.
@@ -138,32 +149,31 @@ fn check_sole_proposal(server: &Server, root: Root) -> ApiResult<()> {
     Ok(())
 }
 
-async fn submit_message<T: Decode + Encode + DeserializeOwned + 'static>(
+async fn submit_message<
+    Check: FnOnce(&Server, Bytes, Format) -> ApiResult<Novelty> + Send + 'static,
+>(
     server: Arc<Server>,
     account: &Arc<Account>,
     request: Request,
     max_body_bytes: usize,
-    check_message: impl FnOnce(&Server, &T) -> ApiResult<Novelty> + Send + 'static,
+    check_message: Check,
     build_query: fn(Bytes, oneshot::Sender<Result<(), String>>) -> Query,
 ) -> ApiResult<()> {
     let format = parse_content_type(request.headers())?;
     let Upload { body, charges } =
         read_upload(request.into_body(), max_body_bytes, account).await?;
-    let task_permit = server.submission_tasks.reserve_task::<T>().await?;
-    // The message, and its hashes or a second encoding.
-    let working_bytes = if format == Format::Json { body.len() } else { 2 * body.len() };
+    let task_permit = server.submission_tasks.reserve_task::<Check>().await?;
+    // The decoded message and its SSZ, or the hashes of one piece.
+    let working_bytes = if format == Format::Json { body.len() } else { body.len() / 8 };
     account.renew_deadline();
     let working_charge = account.charge_input(working_bytes).await?;
     let task_server = Arc::clone(&server);
-    let task = move || {
-        let (message, ssz_bytes) = decode_body(body, format)?;
-        ApiResult::Ok((check_message(&task_server, &message)?, ssz_bytes))
-    };
+    let task = move || check_message(&task_server, body, format);
     // These last until the answer, which bounds the head thread's share too.
     let (result, _guards) = run_blocking((task_permit, charges, working_charge), task).await?;
     match result? {
-        (Novelty::Known, _) => Ok(()),
-        (Novelty::New, body) => {
+        Novelty::Known => Ok(()),
+        Novelty::New(body) => {
             let answer = send_query(&server.queries, |reply| build_query(body, reply)).await?;
             answer.map_err(ApiError::BadRequest)
         }

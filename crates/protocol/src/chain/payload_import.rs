@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use cassowary_storage::StorageError;
 use cassowary_types::{
-    Decode, ENVELOPE_PREFIX_BYTES, EnvelopeError, ExecutionPayloadBid, PayloadHeader, PublicKey,
-    Root, SignedExecutionPayloadEnvelope, SignedPayloadSeal, Slot, get_start_slot,
+    EnvelopeError, ExecutionPayloadBid, PayloadHeader, PublicKey, Root,
+    SignedExecutionPayloadEnvelope, SignedPayloadSeal, Slot, get_start_slot,
 };
 
 use super::{Chain, IgnoreReason, ImportOutcome, InvalidReason, SyncMode};
@@ -56,9 +56,8 @@ impl Chain {
     /// The first half of `import_payload`. It changes nothing, and does not copy the
     /// transactions out of the envelope's `encoding`.
     pub fn verify_payload(&self, encoding: Bytes) -> Result<VerifiedPayload, ImportOutcome> {
-        let envelope = (encoding.get(..ENVELOPE_PREFIX_BYTES))
-            .and_then(|prefix| SignedExecutionPayloadEnvelope::from_ssz_bytes(prefix).ok())
-            .ok_or(ImportOutcome::Invalid(InvalidReason::EnvelopeEncoding))?;
+        let envelope = SignedExecutionPayloadEnvelope::decode_prefix(&encoding)
+            .map_err(|_| ImportOutcome::Invalid(InvalidReason::EnvelopeEncoding))?;
         let compute_hash = || PayloadHeader::from_envelope_bytes(&encoding)?.compute_payload_hash();
         let bid = self.check_envelope(&envelope, compute_hash)?;
         Ok(VerifiedPayload { block_root: envelope.message.beacon_block_root, bid, encoding })

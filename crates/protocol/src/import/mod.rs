@@ -187,9 +187,9 @@ impl Importer {
                 Ok(block) => self.import_block(block.into(), source, false, context)?.admission,
                 Err(error) => error.into(),
             },
-            Topic::Payload => match SignedExecutionPayloadEnvelope::from_ssz_bytes(&body) {
+            Topic::Payload => match SignedExecutionPayloadEnvelope::decode_prefix(&body) {
                 Ok(envelope) => {
-                    let outcome = self.chain.import_payload(&envelope)?;
+                    let outcome = self.chain.import_payloads([body.clone()])?.swap_remove(0);
                     Admission::from_import(outcome, envelope.message.payload.slot)
                 }
                 Err(error) => error.into(),
