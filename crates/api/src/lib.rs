@@ -10,7 +10,6 @@ mod encoding;
 mod error;
 mod event_topics;
 mod events;
-mod heap;
 mod idle;
 pub mod limits;
 mod listener;
