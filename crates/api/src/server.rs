@@ -46,7 +46,7 @@ pub(crate) struct Server {
     pub finality_update: EncodingCache<LightClientFinalityUpdate>,
     pub optimistic_update: EncodingCache<LightClientOptimisticUpdate>,
     /// Built by the first request that names a public key. The registry is fixed at genesis.
-    pub indices_in_key_order: OnceLock<Vec<ValidatorIndex>>,
+    pub indices_by_key_hash: OnceLock<Vec<ValidatorIndex>>,
     pub bid_cache: BidCache,
     pub record_cache: RecordCache,
     pub fork_choice_query: PacedQuery<(), ForkChoiceDump>,
@@ -80,7 +80,7 @@ pub async fn serve(listener: TcpListener, context: ApiContext) {
         events: EventHub::new(max_connection_count * MAX_SUBSCRIBER_COUNT / MAX_CONNECTION_COUNT),
         finality_update: EncodingCache::default(),
         optimistic_update: EncodingCache::default(),
-        indices_in_key_order: OnceLock::new(),
+        indices_by_key_hash: OnceLock::new(),
         bid_cache: BidCache::new(MAX_FORK_CHOICE_BLOCK_COUNT),
         record_cache: create_record_cache(),
         fork_choice_query: PacedQuery::new(MAX_FORK_CHOICE_QUERY_INTERVAL),

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fmt::Display;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::ops::Range;
 use std::str::FromStr;
 use std::sync::Arc;
@@ -9,9 +10,9 @@ use std::sync::Arc;
 use axum::Extension;
 use axum::extract::{Request, State};
 use cassowary_state::BeaconState;
-use cassowary_types::{Epoch, PublicKey, Root, ValidatorIndex};
-use serde::Deserialize;
-use serde_json::{Value, json};
+use cassowary_types::{Epoch, Gwei, PublicKey, Root, ValidatorIndex};
+use serde::{Deserialize, Serialize};
+use serde_utils::quoted_u64;
 
 use super::states::{SelectedState, require_state};
 use super::{RequestAccount, SharedServer};
@@ -23,8 +24,8 @@ use crate::parameters::{PathText, QueryString, parse_choice, parse_parameter};
 use crate::server::Server;
 use crate::upload::read_filter;
 
-/// A validator's `Value` and its JSON.
-const VALIDATOR_WORKING_BYTES: usize = 3 * 1024;
+/// A validator's entry and its JSON.
+const VALIDATOR_WORKING_BYTES: usize = 1024;
 const STATUS_NAMES: [&str; 13] = [
     "pending",
     "pending_initialized",
@@ -58,11 +59,16 @@ impl FromStr for ValidatorId {
     }
 }
 
-/// Returns the indices of `keys` in key order.
+fn hash_key(key: &PublicKey) -> u32 {
+    BuildHasherDefault::<DefaultHasher>::new().hash_one(key.0) as u32
+}
+
+/// Returns the indices of `keys` in the order of their hashes. Comparing the keys themselves would
+/// miss the CPU's cache each time.
 fn sort_indices(keys: &[PublicKey]) -> Vec<ValidatorIndex> {
-    let mut indices = Vec::from_iter(0..keys.len() as ValidatorIndex);
-    indices.sort_unstable_by_key(|index| &keys[*index as usize].0);
-    indices
+    let mut entries = Vec::from_iter(keys.iter().map(hash_key).zip(0..));
+    entries.sort_unstable_by_key(|(hash, _)| *hash);
+    entries.iter().map(|(_, index)| *index).collect()
 }
 
 fn resolve_indices(server: &Server, state: &BeaconState, ids: Vec<ValidatorId>) -> BTreeSet<u64> {
@@ -72,9 +78,13 @@ fn resolve_indices(server: &Server, state: &BeaconState, ids: Vec<ValidatorId>) 
         match id {
             ValidatorId::Index(index) => _ = indices.insert(index),
             ValidatorId::Key(key) => {
-                let sorted = server.indices_in_key_order.get_or_init(|| sort_indices(keys));
-                let start = sorted.partition_point(|index| keys[*index as usize].0 < key.0);
-                let matches = sorted[start..].iter().take_while(|it| keys[**it as usize] == key);
+                let sorted = server.indices_by_key_hash.get_or_init(|| sort_indices(keys));
+                let (hash, get_key) =
+                    (hash_key(&key), |index: &ValidatorIndex| &keys[*index as usize]);
+                let start = sorted.partition_point(|it| hash_key(get_key(it)) < hash);
+                let candidates =
+                    sorted[start..].iter().take_while(|it| hash_key(get_key(it)) == hash);
+                let matches = candidates.filter(|it| *get_key(it) == key);
                 indices.extend(matches.map(|index| u64::from(*index)));
             }
         }
@@ -82,8 +92,41 @@ fn resolve_indices(server: &Server, state: &BeaconState, ids: Vec<ValidatorId>) 
     indices
 }
 
-/// Returns a validator's status and JSON form. Every validator is active from genesis.
-fn describe_validator(state: &BeaconState, index: u64) -> Option<(&'static str, Value)> {
+#[derive(Serialize)]
+struct BalanceEntry {
+    #[serde(with = "quoted_u64")]
+    index: u64,
+    #[serde(with = "quoted_u64")]
+    balance: Gwei,
+}
+
+#[derive(Serialize)]
+struct ValidatorEntry {
+    #[serde(flatten)]
+    balance: BalanceEntry,
+    status: &'static str,
+    validator: ValidatorFields,
+}
+
+#[derive(Serialize)]
+struct ValidatorFields {
+    pubkey: PublicKey,
+    withdrawal_credentials: Root,
+    #[serde(with = "quoted_u64")]
+    effective_balance: Gwei,
+    slashed: bool,
+    #[serde(with = "quoted_u64")]
+    activation_eligibility_epoch: Epoch,
+    #[serde(with = "quoted_u64")]
+    activation_epoch: Epoch,
+    #[serde(with = "quoted_u64")]
+    exit_epoch: Epoch,
+    #[serde(with = "quoted_u64")]
+    withdrawable_epoch: Epoch,
+}
+
+/// Every validator is active from genesis.
+fn describe_validator(state: &BeaconState, index: u64) -> Option<ValidatorEntry> {
     let validator = state.get_validator(index)?;
     let exit_epoch = validator.exit_epoch.unwrap_or(Epoch::MAX);
     let status = match (exit_epoch <= state.get_epoch(), validator.is_slashed) {
@@ -93,22 +136,20 @@ fn describe_validator(state: &BeaconState, index: u64) -> Option<(&'static str, 
         (false, false) if validator.exit_epoch.is_some() => "active_exiting",
         (false, false) => "active_ongoing",
     };
-    let description = json!({
-        "index": index.to_string(),
-        "balance": validator.balance.to_string(),
-        "status": status,
-        "validator": {
-            "pubkey": validator.key,
-            "withdrawal_credentials": Root::ZERO,
-            "effective_balance": validator.effective_balance.to_string(),
-            "slashed": validator.is_slashed,
-            "activation_eligibility_epoch": "0",
-            "activation_epoch": "0",
-            "exit_epoch": exit_epoch.to_string(),
-            "withdrawable_epoch": Epoch::MAX.to_string(),
+    Some(ValidatorEntry {
+        balance: BalanceEntry { index, balance: validator.balance },
+        status,
+        validator: ValidatorFields {
+            pubkey: validator.key,
+            withdrawal_credentials: Root::ZERO,
+            effective_balance: validator.effective_balance,
+            slashed: validator.is_slashed,
+            activation_eligibility_epoch: 0,
+            activation_epoch: 0,
+            exit_epoch,
+            withdrawable_epoch: Epoch::MAX,
         },
-    });
-    Some((status, description))
+    })
 }
 
 pub async fn get_validator(
@@ -119,7 +160,7 @@ pub async fn get_validator(
     let SelectedState { state, is_finalized } = require_state(&server, &state_id)?;
     let encode = move |server: &Server| {
         let index = resolve_indices(server, &state, vec![id]).pop_first();
-        let (_, data) = index
+        let data = index
             .and_then(|index| describe_validator(&state, index))
             .ok_or_else(|| ApiError::NotFound("no such validator".into()))?;
         Ok(encode_json(&Annotated::new(data).with_finality(is_finalized)))
@@ -225,18 +266,19 @@ async fn list_validators(
     let encode = move |server: &Server| {
         let mut indices = resolve_indices(server, &state, ids);
         indices.extend(page);
-        let data: Vec<Value> = indices
-            .into_iter()
-            .filter_map(|index| describe_validator(&state, index))
-            .filter(|(status, _)| {
-                statuses.is_empty() || statuses.iter().any(|prefix| status.starts_with(prefix))
-            })
-            .map(|(_, entry)| match detail {
-                Detail::Everything => entry,
-                Detail::Balance => json!({ "index": entry["index"], "balance": entry["balance"] }),
-            })
-            .collect();
-        Ok(encode_json(&Annotated::new(data).with_finality(is_finalized)))
+        let entries = indices.into_iter().filter_map(|index| describe_validator(&state, index));
+        let entries = entries.filter(|entry| {
+            statuses.is_empty() || statuses.iter().any(|prefix| entry.status.starts_with(prefix))
+        });
+        Ok(match detail {
+            Detail::Everything => {
+                encode_json(&Annotated::new(Vec::from_iter(entries)).with_finality(is_finalized))
+            }
+            Detail::Balance => {
+                let balances = Vec::from_iter(entries.map(|entry| entry.balance));
+                encode_json(&Annotated::new(balances).with_finality(is_finalized))
+            }
+        })
     };
     server.run_large_read_task(account, working_bytes, encode).await
 }

@@ -35,6 +35,11 @@ async fn partitioned_node_denies_nothing_that_the_other_side_has() {
     }
     assert_not_yet_verified(&node, &format!("/cassowary/v1/history/5?trusted_root={unseen_root}"))
         .await;
+    let message = node.client.get_bootstrap(unseen_root).await.unwrap_err().to_string();
+    assert!(
+        message.contains("no checkpoint with this block root") && !message.contains("slot"),
+        "{message}"
+    );
 }
 
 #[tokio::test]
