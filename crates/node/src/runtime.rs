@@ -25,7 +25,7 @@ use crate::history::{HistoryDriverOptions, HistoryHandle, HistoryStores};
 use crate::join::Join;
 use crate::key_cache::start_caching_keys;
 use crate::memory::start_memory_budget;
-use crate::priority::{API_NICENESS, create_priority_hook};
+use crate::priority::{API_NICENESS, create_priority_hook, prioritize_head_threads};
 use crate::status_line::log_status_lines;
 use crate::vote_metrics::record_vote_metrics;
 use crate::{Environment, NodeError, NodeOptions};
@@ -195,6 +195,7 @@ async fn wait_for_anchor(
 pub async fn run_node(options: NodeOptions, environment: Environment) -> Result<(), NodeError> {
     let config = options.config.clone();
     options.check_directories()?;
+    prioritize_head_threads();
     let metrics = PrometheusBuilder::new().install_recorder()?;
     let stores = open_stores(&options, &environment)?;
     let (chain_store, history_reader) = (stores.chain.clone(), stores.history.get_reader());
