@@ -6,6 +6,7 @@ use arc_swap::ArcSwap;
 use cassowary_network::Network;
 use cassowary_protocol::ChainSnapshot;
 use cassowary_storage::{ChainStore, HistoryError, HistoryReader};
+use cassowary_types::memory::is_over_budget;
 use cassowary_types::{
     LightClientFinalityUpdate, LightClientOptimisticUpdate, NetworkConfig, Slot, ValidatorIndex,
     read_system_time,
@@ -19,10 +20,10 @@ use crate::encoding::{Encoded, EncodingCache};
 use crate::error::{ApiError, ApiResult};
 use crate::events::EventHub;
 use crate::limits::{
-    MAX_BID_QUERY_INTERVAL, MAX_BID_SLOT_DISTANCE, MAX_BLOCKING_TASK_COUNT, MAX_CONNECTION_COUNT,
-    MAX_DISK_TASK_COUNT, MAX_FORK_CHOICE_BLOCK_COUNT, MAX_FORK_CHOICE_QUERY_INTERVAL,
-    MAX_LARGE_READ_TASK_COUNT, MAX_REQUEST_MEMORY_BYTES, MAX_SUBSCRIBER_COUNT, READ_TASK_BYTES,
-    RESERVED_DESCRIPTOR_COUNT,
+    GUARANTEED_READ_TASK_BYTES, MAX_BID_QUERY_INTERVAL, MAX_BID_SLOT_DISTANCE,
+    MAX_BLOCKING_TASK_COUNT, MAX_CONNECTION_COUNT, MAX_DISK_TASK_COUNT,
+    MAX_FORK_CHOICE_BLOCK_COUNT, MAX_FORK_CHOICE_QUERY_INTERVAL, MAX_LARGE_READ_TASK_COUNT,
+    MAX_REQUEST_MEMORY_BYTES, MAX_SUBSCRIBER_COUNT, READ_TASK_BYTES, RESERVED_DESCRIPTOR_COUNT,
 };
 use crate::listener::accept_connections;
 use crate::memory::{Account, MemoryBudget};
@@ -141,6 +142,9 @@ impl Server {
             return self.run_read_task(encode).await;
         }
         let task_permit = self.large_read_tasks.reserve_task::<Encode>().await?;
+        if working_bytes > GUARANTEED_READ_TASK_BYTES && is_over_budget() {
+            return Err(ApiError::Busy("memory for a JSON response of this size"));
+        }
         let charge = account.charge_output(working_bytes).await?;
         run_blocking((task_permit, charge), move || encode(&self)).await?.0
     }

@@ -60,8 +60,8 @@ pub fn check_shards(input: &mut Input) {
     let (byte_count, factor) = (1 + input.draw_index(max_bytes) as u64, input.draw::<u64>());
     envelope.extend((0..byte_count).map(|index| (index.pow(2).wrapping_mul(factor) >> 56) as u8));
     let ciphertext = encrypt_envelope(&envelope, SEAL_KEY).unwrap();
-    assert!(decrypt_envelope(&ciphertext, SEAL_KEY).as_ref() == Some(&envelope));
-    let decrypted = decrypt_envelope(&input.edit(&ciphertext), SEAL_KEY).unwrap_or_default();
+    assert!(decrypt_envelope(&ciphertext[..], SEAL_KEY).as_ref() == Some(&envelope));
+    let decrypted = decrypt_envelope(input.edit(&ciphertext), SEAL_KEY).unwrap_or_default();
     assert!(decrypted.len() <= Topic::Payload.get_max_message_bytes());
 
     let payload = draw_payload(input, envelope, 0);

@@ -21,8 +21,8 @@ pub fn encrypt_envelope(envelope: &[u8], key: Root) -> std::io::Result<Vec<u8>> 
 
 /// Returns `None` unless `ciphertext` decrypts to a zstd frame that states a size within the limit
 /// of an envelope.
-pub fn decrypt_envelope(ciphertext: &[u8], key: Root) -> Option<Vec<u8>> {
-    let mut bytes = ciphertext.to_vec();
+pub fn decrypt_envelope(ciphertext: impl Into<Vec<u8>>, key: Root) -> Option<Vec<u8>> {
+    let mut bytes = ciphertext.into();
     apply_cipher(key, &mut bytes);
     let length = zstd::zstd_safe::get_frame_content_size(&bytes).ok()??;
     let length = (length <= Topic::Payload.get_max_message_bytes() as u64).then_some(length)?;

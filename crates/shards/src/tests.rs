@@ -101,8 +101,8 @@ fn only_the_key_decrypts_and_the_result_is_bounded() {
     let envelope = create_envelope(20_000, 1);
     let ciphertext = encrypt_envelope(&envelope, KEY).unwrap();
     assert!(!ciphertext.windows(8).any(|window| window == &envelope[10_000..10_008]));
-    assert_eq!(decrypt_envelope(&ciphertext, KEY), Some(envelope));
-    assert_eq!(decrypt_envelope(&ciphertext, Root::ZERO), None);
+    assert_eq!(decrypt_envelope(&ciphertext[..], KEY), Some(envelope));
+    assert_eq!(decrypt_envelope(ciphertext, Root::ZERO), None);
     let oversized = encrypt_envelope(&vec![0; 2 * MAX_PAYLOAD_BYTES], KEY).unwrap();
-    assert_eq!(decrypt_envelope(&oversized, KEY), None);
+    assert_eq!(decrypt_envelope(oversized, KEY), None);
 }

@@ -109,7 +109,7 @@ impl Importer {
             if ciphertext.is_empty() {
                 continue;
             }
-            let envelope = decrypt_envelope(&std::mem::take(ciphertext), key);
+            let envelope = decrypt_envelope(std::mem::take(ciphertext), key);
             let outcome = match envelope.map(|envelope| self.chain.verify_payload(envelope.into()))
             {
                 Some(Ok(payload)) => self.chain.store_payload(&payload).map(|()| "stored")?,
