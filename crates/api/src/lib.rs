@@ -10,6 +10,7 @@ mod encoding;
 mod error;
 mod event_topics;
 mod events;
+mod heap;
 mod idle;
 pub mod limits;
 mod listener;
