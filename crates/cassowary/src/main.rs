@@ -56,9 +56,6 @@ fn format_error(error: &anyhow::Error) -> String {
     })
 }
 
-#[global_allocator]
-static ALLOCATOR: cassowary_node::BudgetAllocator = cassowary_node::BudgetAllocator;
-
 fn main() -> ExitCode {
     cassowary_node::configure_allocator();
     let (last_text, exit_code) = match run_command_line() {

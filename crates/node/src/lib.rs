@@ -1,6 +1,5 @@
 //! Threads and channels that connect the protocol to the network, the disk and the API.
 
-mod allocator;
 pub mod builder;
 mod checkpoint_source;
 mod error;
@@ -16,8 +15,8 @@ mod runtime;
 mod status_line;
 mod vote_metrics;
 
-pub use allocator::{BudgetAllocator, configure_allocator};
 pub use checkpoint_source::CheckpointSource;
 pub use error::NodeError;
+pub use memory::configure_allocator;
 pub use options::{Clock, Environment, NodeOptions};
 pub use runtime::run_node;

@@ -1,7 +1,8 @@
-//! Measures the process for the budget of `cassowary_types::memory`.
+//! Configures the allocator, and measures the process for the budget of `cassowary_types::memory`.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use cassowary_types::memory::install_memory_budget;
 
@@ -12,6 +13,41 @@ const BUDGET_BYTES: usize = 160 * 1024 * 1024;
 const INCLUDED_VALIDATOR_COUNT: usize = 300_000;
 /// A further validator's key, its latest vote, and its part of the states that a node always holds.
 const VALIDATOR_BYTES: usize = 192;
+/// Above nearly all payloads and history chunks, which would otherwise fault their pages in.
+const MMAP_THRESHOLD_BYTES: i32 = 1024 * 1024;
+/// Above the budget, page faults cost less than the free pages that each thread's arena keeps.
+const OVER_BUDGET_MMAP_THRESHOLD_BYTES: i32 = 64 * 1024;
+
+/// Makes glibc return large buffers to the system. By default, freeing one raises both thresholds to
+/// its size, and each thread's arena then keeps up to twice that much.
+pub fn configure_allocator() {
+    set_mmap_threshold(MMAP_THRESHOLD_BYTES);
+}
+
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+#[allow(unsafe_code)]
+fn set_mmap_threshold(byte_count: i32) {
+    // SAFETY: `mallopt` takes no pointer. A concurrent allocation is valid with either threshold.
+    unsafe {
+        libc::mallopt(libc::M_MMAP_THRESHOLD, byte_count);
+        libc::mallopt(libc::M_TRIM_THRESHOLD, 2 * byte_count);
+    }
+}
+
+#[cfg(not(all(target_os = "linux", target_env = "gnu")))]
+fn set_mmap_threshold(_: i32) {}
+
+fn read_free_bytes(statm: &File, budget_bytes: usize) -> isize {
+    static IS_OVER_BUDGET: AtomicBool = AtomicBool::new(false);
+    let free_bytes =
+        budget_bytes as isize - read_resident_bytes(statm).unwrap_or(budget_bytes) as isize;
+    match (IS_OVER_BUDGET.swap(free_bytes < 0, Ordering::Relaxed), free_bytes < 0) {
+        (false, true) => set_mmap_threshold(OVER_BUDGET_MMAP_THRESHOLD_BYTES),
+        (true, false) => set_mmap_threshold(MMAP_THRESHOLD_BYTES),
+        _ => {}
+    }
+    free_bytes
+}
 
 fn read_resident_bytes(statm: &File) -> Option<usize> {
     let mut buffer = [0; 128];
@@ -24,9 +60,7 @@ pub fn start_memory_budget(validator_count: usize) {
     let budget_bytes =
         BUDGET_BYTES + validator_count.saturating_sub(INCLUDED_VALIDATOR_COUNT) * VALIDATOR_BYTES;
     match File::open("/proc/self/statm") {
-        Ok(statm) => install_memory_budget(move || {
-            budget_bytes as isize - read_resident_bytes(&statm).unwrap_or(budget_bytes) as isize
-        }),
+        Ok(statm) => install_memory_budget(move || read_free_bytes(&statm, budget_bytes)),
         Err(error) => {
             tracing::warn!(%error, "cannot open /proc/self/statm, so memory limits apply only separately")
         }

@@ -16,7 +16,6 @@ pub fn install_memory_budget(read_free_bytes: impl Fn() -> isize + Send + Sync +
     _ = READ_FREE_BYTES.set(Box::new(read_free_bytes));
 }
 
-/// The allocator calls this, so `read_free_bytes` must not free a large block.
 pub fn is_over_budget() -> bool {
     READ_FREE_BYTES.get().is_some_and(|read_free_bytes| read_free_bytes() < 0)
 }
