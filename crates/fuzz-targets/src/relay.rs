@@ -60,7 +60,7 @@ pub fn check_frames(input: &mut Input) {
             relays[0].publish_message(Topic::Bid, bid.as_ssz_bytes().into(), now);
         }
         if round == 5 || input.draw_rare() {
-            let (topic, body) = match *input.choose(&TOPICS) {
+            let (topic, mut body) = match *input.choose(&TOPICS) {
                 _ if round == 5 => payload.clone(),
                 Topic::PtcVote => (
                     Topic::PtcVote,
@@ -73,9 +73,11 @@ pub fn check_frames(input: &mut Input) {
                 topic => {
                     let bytes =
                         input.draw_bytes(8).iter().flat_map(|byte| (0..=*byte).chain(0..=*byte));
-                    (topic, bytes.take(topic.get_max_message_bytes()).collect())
+                    (topic, bytes.collect())
                 }
             };
+            // A node publishes only messages within the limit.
+            body.truncate(topic.get_max_message_bytes());
             relays[input.draw_index(RELAY_COUNT)].publish_message(topic, body.into(), now);
         }
         for index in 0..RELAY_COUNT {
