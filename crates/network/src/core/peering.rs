@@ -273,7 +273,7 @@ impl NetworkCore {
         for (&peer, state) in &mut self.peers {
             let Some(path) = self.transport.get_path_state(state.connection) else { continue };
             // QUIC doubles its probe timeout without end, and would notice a healed link late.
-            if path.unacknowledged_duration >= tick_interval + path.min_round_trip {
+            if path.overdue_duration >= tick_interval {
                 self.transport.send_ping(state.connection);
             }
             let frame_count = self.transport.count_received_frames(state.connection);

@@ -96,3 +96,65 @@ impl Inbox {
         self.arrivals.pop_front_if(|arrival| arrival.time <= self.complete_until)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::net::UdpSocket;
+    use std::task::Waker;
+
+    use super::*;
+
+    fn bind_sockets() -> (Sockets, UdpSocket) {
+        let (mut sockets, sender) = (Sockets::new(), UdpSocket::bind("127.0.0.1:0").unwrap());
+        let address = sockets.listen(([127, 0, 0, 1], 0).into()).unwrap();
+        assert!(Sockets::new().listen(address).is_err());
+        sender.connect(address).unwrap();
+        (sockets, sender)
+    }
+
+    #[tokio::test]
+    async fn kernel_queues_deferrable_datagrams_apart() {
+        let (sockets, sender) = bind_sockets();
+        let context = &mut Context::from_waker(Waker::noop());
+        for datagram in [&[64, 0, 0, 1][..], &[64, 0, 3, 1], &[64, 0, 4, 1], &[64, 1, 0, 1], &[64]]
+        {
+            sender.send(datagram).unwrap();
+            let (mut buffer, mut messages) = ([0; 4], [RecvMeta::default()]);
+            let queue_index = (0..2).cycle().find(|index| {
+                sockets.read_queue(
+                    *index,
+                    context,
+                    &mut [IoSliceMut::new(&mut buffer)],
+                    &mut messages,
+                ) > 0
+            });
+            assert_eq!(queue_index == Some(0), crate::is_deferrable(datagram));
+        }
+    }
+
+    #[tokio::test]
+    async fn datagrams_of_both_queues_keep_their_order() {
+        let ((sockets, sender), mut inbox, mut clock) =
+            (bind_sockets(), Inbox::new(), Clock::new());
+        let context = &mut Context::from_waker(Waker::noop());
+        // The kernel starts to stamp datagrams a moment after the first socket has asked for it.
+        let mut sent_at = Timestamp::ZERO;
+        while std::iter::from_fn(|| inbox.pop_arrival()).last().is_none_or(|it| it.time > sent_at) {
+            sender.send(&[64]).unwrap();
+            sent_at = clock.read_time();
+            while inbox.read_sockets(&sockets, &mut clock, context) {}
+        }
+        for index in 0..200 {
+            sender.send(&[64, (index % 5).min(1), 0, index]).unwrap();
+        }
+        let mut indices = Vec::new();
+        while indices.len() < 200 {
+            inbox.read_sockets(&sockets, &mut clock, context);
+            indices.extend(
+                std::iter::from_fn(|| inbox.pop_arrival())
+                    .filter_map(|it| it.bytes.get(3).copied()),
+            );
+        }
+        assert!(indices.into_iter().eq(0..200));
+    }
+}

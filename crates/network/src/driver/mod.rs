@@ -28,6 +28,8 @@ use crate::{
     NetworkOptions, Transmit, defer_wakeups,
 };
 
+/// After a long wait for the CPU, the driver reads this many before it acknowledges or times out anything.
+const MAX_DATAGRAMS_PER_ROUND: usize = 512;
 /// Batches of packets after which the driver looks for new input, which may be more urgent.
 const MAX_TRANSMITS_PER_ROUND: usize = 32;
 /// The resolution of the timers while a socket's send buffer is full.
@@ -147,14 +149,19 @@ impl Driver {
 
     /// Returns whether more datagrams may be waiting.
     fn receive_datagrams(&mut self, core: &mut NetworkCore, context: &mut Context<'_>) -> bool {
-        let has_more = self.inbox.read_sockets(&self.sockets, &mut self.clock, context);
-        while let Some(Arrival { source, local_ip, bytes, time, .. }) = self.inbox.pop_arrival() {
-            #[cfg(feature = "testing")]
-            if let Some(link) = &self.link {
-                link.push_inbound(source, local_ip, bytes, time);
-                continue;
+        let (mut has_more, mut count) = (true, 0);
+        while has_more && count < MAX_DATAGRAMS_PER_ROUND {
+            has_more = self.inbox.read_sockets(&self.sockets, &mut self.clock, context);
+            while let Some(Arrival { source, local_ip, bytes, time, .. }) = self.inbox.pop_arrival()
+            {
+                count += 1;
+                #[cfg(feature = "testing")]
+                if let Some(link) = &self.link {
+                    link.push_inbound(source, local_ip, bytes, time);
+                    continue;
+                }
+                core.handle_datagram(source, local_ip, bytes, time);
             }
-            core.handle_datagram(source, local_ip, bytes, time);
         }
         #[cfg(feature = "testing")]
         self.link.iter_mut().for_each(|link| link.deliver_inbound(core, self.clock.read_time()));

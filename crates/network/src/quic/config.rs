@@ -22,8 +22,6 @@ use crate::limits::*;
 
 /// The version of the wire protocol. A change that older nodes cannot ignore needs a new one.
 pub const PROTOCOL_VERSION: u32 = 1;
-/// The TLS alert for a peer of another network or protocol version.
-pub const NO_APPLICATION_PROTOCOL_ALERT: u8 = 120;
 const CONNECTION_ID_BYTES: usize = HINT_BYTES + 6;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

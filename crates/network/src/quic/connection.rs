@@ -1,6 +1,6 @@
 //! One QUIC connection: its handshake, its received records and its timeouts.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 use std::time::{Duration, Instant};
 
@@ -10,17 +10,15 @@ use quinn_proto::{
     TransportErrorCode,
 };
 
-use super::config::NO_APPLICATION_PROTOCOL_ALERT;
+use super::events::{CloseCause, ConnectionId, Events, Transmit, TransportEvent};
 use super::feedback::Path;
 use super::pacer::Pacer;
 use super::record::RecordReader;
 use super::requests::Requests;
 use super::sender::{Queue, Sender, Urgency};
+use super::tls::{self, NO_APPLICATION_PROTOCOL_ALERT};
 use super::uplink::Uplink;
-use super::{CloseCause, ConnectionId, Transmit, TransportEvent, tls};
 use crate::limits::*;
-
-pub type Events = VecDeque<(ConnectionId, TransportEvent)>;
 
 pub struct Connection {
     pub id: ConnectionId,

@@ -1,10 +1,11 @@
-//! Frames and requests over QUIC, without I/O. See `docs/network.md`.
+//! Frames and requests over QUIC, without I/O. See `docs/transport.md`.
 
 mod buffers;
 mod config;
 mod connection;
 mod controller;
 mod delay;
+mod events;
 mod feedback;
 mod hints;
 mod load;
@@ -30,7 +31,6 @@ use std::time::{Duration, Instant};
 
 use bytes::{Bytes, BytesMut};
 use cassowary_types::Timestamp;
-use cassowary_types::p2p::{PeerId, RequestError, RequestId};
 use metrics::{counter, gauge};
 use quinn_proto::{
     ClientConfig, ConnectionHandle, DatagramEvent, Endpoint, EndpointEvent, Incoming, StreamId,
@@ -38,74 +38,25 @@ use quinn_proto::{
 
 use self::config::TokenClock;
 pub use self::config::{Config, Crypto};
-use self::connection::{Connection, Events};
+use self::connection::Connection;
+use self::events::Events;
+pub use self::events::{CloseCause, ConnectionId, Transmit, TransportEvent};
 pub use self::hints::{MARK_RANGE, is_deferrable};
 use self::pacer::Pacer;
 pub use self::record::Record;
 pub use self::requests::Request;
 use self::scheduler::Scheduler;
-pub use self::scheduler::Transmit;
 pub use self::sender::{Queue, Urgency};
 use self::uplink::Uplink;
-use crate::channel::ChannelId;
 use crate::limits::*;
-
-/// Never reused.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct ConnectionId(u64);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum CloseCause {
-    #[error("no UDP packet came back")]
-    NoReply,
-    #[error("the peer stopped answering")]
-    Timeout,
-    #[error("the peer has another genesis root or protocol version")]
-    OtherNetwork,
-    #[error("the peer has another identity")]
-    OtherIdentity,
-    #[error("the address cannot be dialled")]
-    InvalidAddress,
-    #[error("the peer violated the protocol")]
-    ProtocolError,
-    #[error("the connection exceeded a buffer limit")]
-    BufferLimit,
-    #[error("the peer closed the connection")]
-    ClosedByPeer,
-    #[error("this node closed the connection")]
-    ClosedLocally,
-}
-
-pub enum TransportEvent {
-    Authenticated(PeerId),
-    Frame(Record),
-    /// Expects `send_response` or `cancel_response`.
-    Request {
-        stream: StreamId,
-        record: Record,
-    },
-    /// The peer has acknowledged the whole response, or has cancelled the request.
-    ResponseEnded {
-        stream: StreamId,
-        is_delivered: bool,
-    },
-    Response {
-        peer: PeerId,
-        channel: ChannelId,
-        id: RequestId,
-        result: Result<Record, RequestError>,
-    },
-    /// The last event of every connection.
-    Closed(CloseCause),
-}
 
 pub struct PathState {
     pub remote_address: SocketAddr,
     pub min_round_trip: Duration,
     /// A decaying maximum of the round trip above its minimum.
     pub excess_delay: Duration,
-    /// How long packets have been in flight without any acknowledgement.
-    pub unacknowledged_duration: Duration,
+    /// How long any acknowledgement has been overdue.
+    pub overdue_duration: Duration,
 }
 
 pub struct Transport {
@@ -484,12 +435,14 @@ impl Transport {
 
     pub fn get_path_state(&self, id: ConnectionId) -> Option<PathState> {
         let connection = self.connections.get(&id)?;
+        let sent_at = connection.path.unacknowledged_since.unwrap_or(self.now);
+        let min_round_trip = connection.quic.min_rtt();
         Some(PathState {
             remote_address: connection.quic.remote_address(),
-            min_round_trip: connection.quic.min_rtt(),
-            excess_delay: connection.path.round_trip.saturating_sub(connection.quic.min_rtt()),
-            unacknowledged_duration: self.now
-                - connection.path.unacknowledged_since.unwrap_or(self.now),
+            min_round_trip,
+            excess_delay: connection.path.round_trip.saturating_sub(min_round_trip),
+            overdue_duration: self.now
+                - (sent_at + min_round_trip + self.uplink.get_acknowledgement_slack()),
         })
     }
 

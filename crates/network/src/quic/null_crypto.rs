@@ -11,8 +11,7 @@ use quinn_proto::crypto::{self, CryptoError, HeaderKey, KeyPair, Keys, PacketKey
 use quinn_proto::transport_parameters::TransportParameters;
 use quinn_proto::{ConnectError, ConnectionId, Side, TransportError, TransportErrorCode};
 
-use super::config::NO_APPLICATION_PROTOCOL_ALERT;
-use super::tls::{CryptoConfigs, encode_public_key};
+use super::tls::{CryptoConfigs, NO_APPLICATION_PROTOCOL_ALERT, encode_public_key};
 
 const TAG_BYTES: usize = 16;
 /// A side's first flight: its key, two lengths, the protocol name, transport parameters and padding.

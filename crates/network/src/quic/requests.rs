@@ -6,10 +6,11 @@ use std::time::{Duration, Instant};
 use cassowary_types::p2p::{Refusal, RequestError, RequestId};
 use quinn_proto::{Dir, StreamId};
 
-use super::connection::{Connection, Events, ReadEnd, read_stream};
+use super::Transport;
+use super::connection::{Connection, ReadEnd, read_stream};
+use super::events::{ConnectionId, Events, TransportEvent};
 use super::record::{Record, RecordReader};
 use super::sender::{Queue, Urgency};
-use super::{ConnectionId, Transport, TransportEvent};
 use crate::channel::ChannelId;
 use crate::limits::*;
 

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use super::ConnectionId;
 use super::controller::Outcome;
 use super::delay::DelaySample;
+use super::events::ConnectionId;
 use crate::limits::{PACKET_BYTES, WIRE_PACKET_BYTES};
 
 /// A round is evaluated after this time even if acknowledgements are missing.
@@ -71,7 +71,6 @@ impl Round {
         now < self.ends_at && self.batches.len() < MAX_BATCHES
     }
 
-    /// `round_trip` is the connection's smoothed one.
     pub fn record_sent(
         &mut self,
         connection: ConnectionId,
@@ -123,9 +122,9 @@ impl Round {
         }
     }
 
-    pub fn is_settled(&self, now: Instant) -> bool {
+    pub fn is_settled(&self, slack: Duration, now: Instant) -> bool {
         let is_resolved = (self.acknowledged_bytes + self.lost_bytes) * 100 >= self.data_bytes * 97;
-        (is_resolved && now >= self.settles_at) || now >= self.ends_at + MAX_FEEDBACK_DELAY
+        (is_resolved && now >= self.settles_at) || now >= self.ends_at + MAX_FEEDBACK_DELAY + slack
     }
 
     /// In bytes a second.

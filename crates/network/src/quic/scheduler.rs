@@ -4,7 +4,6 @@
 //! hands quinn a quantum of one connection's queue and collects the resulting packets.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::net::{IpAddr, SocketAddr};
 use std::time::{Duration, Instant};
 
 use cassowary_types::{FairBudget, Timestamp};
@@ -12,7 +11,7 @@ use cassowary_types::{FairBudget, Timestamp};
 use super::connection::Connection;
 use super::hints::PacketTimes;
 use super::sender::{Queue, Urgency, Written};
-use super::{ConnectionId, Transport, hints};
+use super::{ConnectionId, Transmit, Transport, hints};
 use crate::limits::*;
 
 /// A turn lasts this long at the slowest rate that applies to it.
@@ -29,23 +28,6 @@ const SPARE_PACKET_COUNT: usize = 3;
 const MAX_SKIPPED_TURNS: usize = 19;
 /// Urgent frames may lengthen the link's queue by this much.
 const URGENT_BURST: Duration = Duration::from_millis(3);
-
-/// UDP payloads for one address. They are in the buffer that `poll_transmit` was given.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Transmit {
-    pub destination: SocketAddr,
-    /// The length of each payload but the last, which may be shorter.
-    pub segment_size: usize,
-    /// The local address that the peer dialled.
-    pub source_ip: Option<IpAddr>,
-}
-
-impl From<quinn_proto::Transmit> for Transmit {
-    fn from(transmit: quinn_proto::Transmit) -> Self {
-        let segment_size = transmit.segment_size.unwrap_or(transmit.size);
-        Self { destination: transmit.destination, segment_size, source_ip: transmit.src_ip }
-    }
-}
 
 struct Turn {
     id: ConnectionId,

@@ -1,10 +1,11 @@
 //! Two transports on a perfect link. The client misbehaves through quinn's own interface.
 
 use cassowary_types::Root;
-use cassowary_types::p2p::Refusal;
+use cassowary_types::p2p::{Refusal, RequestId};
 use quinn_proto::Dir;
 
 use super::*;
+use crate::ChannelId;
 
 const TIMEOUT: Duration = Duration::from_secs(24);
 
@@ -13,15 +14,20 @@ fn get_address(index: usize) -> SocketAddr {
 }
 
 /// Transport 0 is the server.
+#[derive(Default)]
 struct Star {
     now: Timestamp,
     transports: Vec<Transport>,
+    /// The sender of each datagram, and whether it wakes its receiver.
+    datagrams: Vec<(usize, bool)>,
+    /// The datagram with this index in `datagrams` is lost.
+    lost_index: Option<usize>,
     events: Vec<Vec<(ConnectionId, TransportEvent)>>,
 }
 
 impl Star {
     fn new() -> Self {
-        let mut star = Self { now: Timestamp::ZERO, transports: Vec::new(), events: Vec::new() };
+        let mut star = Self::default();
         star.add_transport();
         star
     }
@@ -74,6 +80,10 @@ impl Star {
                 {
                     is_idle = false;
                     for bytes in buffer.chunks(transmit.segment_size) {
+                        self.datagrams.push((index, !is_deferrable(bytes)));
+                        if self.lost_index == Some(self.datagrams.len() - 1) {
+                            continue;
+                        }
                         let receiver =
                             &mut self.transports[usize::from(transmit.destination.port()) - 1];
                         receiver.handle_datagram(get_address(index), None, bytes.into(), self.now);
@@ -130,6 +140,40 @@ fn burst_beyond_the_stream_limit_arrives_whole() {
     records.sort_by_key(|record| record.body.len());
     assert!(records.into_iter().eq(lengths.map(create_record)));
     assert_eq!(star.transports[1].connections[&client_id].sender.count_frame_bytes(), 0);
+}
+
+#[test]
+fn urgent_frame_causes_one_wakeup_and_a_deferrable_frame_none() {
+    for urgency in [Urgency::Urgent, Urgency::Deferrable] {
+        let mut star = Star::new();
+        let [client_id, _] = star.connect_client();
+        star.datagrams.clear();
+        star.transports[1].send_frame(client_id, Queue::Vote, urgency, create_record(3000));
+        star.exchange_packets(10 * MAX_DEFERRAL);
+        assert_eq!(
+            star.datagrams,
+            [(1, false), (1, false), (1, urgency == Urgency::Urgent), (0, false)]
+        );
+    }
+}
+
+#[test]
+fn any_lost_packet_of_a_frame_is_sent_again_and_wakes_the_receiver() {
+    for (urgency, timeout) in
+        [(Urgency::Urgent, MAX_DEFERRAL / 10), (Urgency::Deferrable, MAX_DEFERRAL * 3)]
+    {
+        for index in 0..3 {
+            let mut star = Star::new();
+            let [client_id, _] = star.connect_client();
+            (star.datagrams, star.lost_index) = (Vec::new(), Some(index));
+            star.transports[1].send_frame(client_id, Queue::Vote, urgency, create_record(3000));
+            star.exchange_packets(timeout);
+            assert!(
+                matches!(&star.events[0][..], [(_, TransportEvent::Frame(record))] if *record == create_record(3000))
+            );
+            assert_eq!(star.datagrams.iter().rfind(|(sender, _)| *sender == 1), Some(&(1, true)));
+        }
+    }
 }
 
 #[test]

@@ -17,6 +17,8 @@ use rustls::server::{AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage};
 use rustls::sign::CertifiedKey;
 use rustls::{CertificateError, DigitallySignedStruct, DistinguishedName, Error, SignatureScheme};
 
+/// The TLS alert for a peer of another network or protocol version.
+pub const NO_APPLICATION_PROTOCOL_ALERT: u8 = 120;
 /// The DER encodings of RFC 8410 up to the 32 bytes of the key.
 const PUBLIC_KEY_PREFIX: [u8; 12] = [0x30, 0x2a, 0x30, 5, 6, 3, 0x2b, 0x65, 0x70, 3, 0x21, 0];
 const PRIVATE_KEY_PREFIX: [u8; 16] =

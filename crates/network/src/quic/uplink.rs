@@ -35,6 +35,7 @@ const MIN_PEAK_SHARE: f64 = 0.4;
 const MAX_SHARED_QUEUE_LOSS: f64 = 0.7;
 /// A round that uses this share of the rate had enough data.
 const SATURATION: f64 = 0.6;
+const MAX_ACKNOWLEDGEMENT_SLACK: Duration = Duration::from_secs(3);
 const MIN_PEER_DELAY_CAP: Duration = Duration::from_millis(30);
 /// After this time without a busy round, a rate that was lowered to drain a queue is restored.
 const IDLE_DURATION: Duration = Duration::from_secs(3);
@@ -92,12 +93,12 @@ impl Uplink {
     /// Each sample is capped, so that one peer among many cannot raise the average far.
     pub fn record_peer_delay(&mut self, delay: Duration) {
         self.peer_delay =
-            (self.peer_delay * 31 + delay.min(self.peer_delay * 8 + MIN_PEER_DELAY_CAP)) / 32;
+            (self.peer_delay * 31 + delay.min(self.peer_delay * 3 + MIN_PEER_DELAY_CAP)) / 32;
     }
 
     /// Returns the further wait for any acknowledgement. Without it, overloaded hosts would probe each other.
     pub fn get_acknowledgement_slack(&self) -> Duration {
-        self.peer_delay * 6
+        MAX_ACKNOWLEDGEMENT_SLACK.min(self.peer_delay * 6)
     }
 
     pub fn get_burst(&self) -> Duration {
@@ -128,7 +129,8 @@ impl Uplink {
 
     /// Evaluates the rounds whose acknowledgements have arrived.
     pub fn update_rate(&mut self, connection_count: usize, now: Instant) {
-        while let Some(round) = self.rounds.pop_front_if(|round| round.is_settled(now)) {
+        let slack = self.get_acknowledgement_slack();
+        while let Some(round) = self.rounds.pop_front_if(|round| round.is_settled(slack, now)) {
             // A slow link drops all but a few packets of a burst, which are too few to time.
             let mean_bound = || round.is_loss_widespread().then(|| round.get_delivered_rate());
             if let Some(bound) = round.compute_rate_bound(connection_count).or_else(mean_bound) {
