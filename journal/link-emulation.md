@@ -11,8 +11,8 @@ Every figure of 0.3.0 came from links without loss or a rate limit, and on home 
 | --- | --- |
 | A network namespace for each process, with `tc` or a forwarder | Not built. It needs root, and routes between the machines. |
 | A UDP proxy on each host | Not built. Each datagram would cross the kernel twice more, and peers would learn the proxy's addresses. |
-| A header with the arrival time, and the receiver holds the datagram | Not built. It saves the sender's timer, but changes the wire format, so that a plain `node` could not join. |
-| **A hook between the network core and its socket** | Chosen. The sender applies its uplink, the loss and the delay; the receiver applies its downlink. |
+| A header with the arrival time, and the receiver holds the datagram | Added to the hook later, as a trailer between emulating processes only: see [wakeups.md](wakeups.md). |
+| **A hook between the network core and its socket** | Chosen. At first the sender applied its uplink, the loss and the delay, and the receiver its downlink. |
 
 The queues, the loss and the delays are one crate, `links`, which the network's tests and the simulator run on virtual time. A pair's delay is a
 hash of the seed and the pair, so no process holds a table of 18 million pairs. The same hook replaced the separate code for sites and partitions.

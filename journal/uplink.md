@@ -15,7 +15,7 @@ three seeds, with queues of 50 ms.
 | --- | --- |
 | quinn's Cubic or BBR for each connection | Not built. Neither sees the shared link, so neither gives priorities, and BBR is not seeded. |
 | Additive increase on the sum of all connections | Not built. One burst a slot would be one step every 12 s. |
-| Timestamps from the receiver, for one-way delays | Not built. It would separate the node's downlink queue from its uplink's, but needs frames that elicit acknowledgements. It is the next thing to try. |
+| Timestamps from the receiver, for one-way delays | Added later, as hints in the connection id: see the second round. |
 | Lower bounds from round trips, with a pacer that allows 8 ms of burst | Chosen. Noise can only lower a bound, and every burst is a probe. |
 
 quinn's own controller only records callbacks. The scheduler hands quinn what may leave at once.
@@ -67,8 +67,31 @@ A block to 8 peers takes 5.5 ms on the idle link, and at most 17 ms beside histo
 The real runs are one each: `bench backfill --history-slots 163840 --validators 8192` beside one TCP flow, on a loopback device with
 `tbf rate 100mbit burst 16k latency 50ms`. The backfill took 14.3 s alone, 23.6 s beside Cubic and 18.4 s beside BBR.
 
+## Second round: an early and stable estimate
+
+The first large payload still measured the link by overflowing it, and the test beside TCP had been loosened from "neither side gets under 0.4 times the other".
+
+| Change | Before | After |
+| --- | --- | --- |
+| Two bursts of padding at the start, with the next three rows. `simulate-network --nodes 200 --unsealed --slots 6` | Queues drop 0.45% of all datagrams; 727 KiB p99 281 ms | 0.01%; 254 ms. A first burst of 720 KB takes 121 ms, like later ones. |
+| Padding as QUIC datagrams | As reliable frames it was retransmitted at 1 Gbit/s: 0 of 32 requests finished at 0.5 Mbit/s | 32 |
+| Delays in one direction only. Peers' padding had filled the node's downlink and delayed the acknowledgements. | 25 Mbit/s read as 12.6 | 23.8 |
+| One rule for the capacity, the highest bound of two bursts, in place of three ways to lower it | Beside TCP the node fell to 2.1 to 3.3 of 25 Mbit/s in 4 of 18 uploads | 10.4 to 11.5 in all |
+| Bulk transfers never lower the capacity, and two rounds of one burst count once | 0.6 and 6.4 Mbit/s in single seeds: TCP's slow start had dropped 77% | None below 0.4 times TCP in 72 uploads |
+| Transfers on one link share TCP's increase of one packet a round trip | 4 servers took 17.8 to 19.0, and TCP 4.7 to 5.9 | 10.9 to 17.1 in 12 seeds |
+| The increase grows with round trips above 100 ms, as Cubic's does | 6.9 to 9.6 in a 300 ms queue | 9.9 to 12.5 |
+| A turn allows for the 8 bytes that quinn reserves for a frame's length | At 1 Mbit/s each packet spilled into a second: goodput 0.81 | 0.85 to 0.89 |
+
+Dividing the increase by the number of transfers left TCP under the limit in 6 of 15 seeds. Dividing by its square left the node under it in 1 of 12.
+Their mean is used, and misses in 1 of 12 (17.1 against 6.6). The restored test runs seeds 1 to 3, as before. In 1 of 12 seeds, a link that
+falls from 200 to 10 Mbit/s still reads 14 after two bursts.
+
+Wrong guess: that quinn's round trips would do once the kernel's arrival times are used. quinn subtracts at most 25 ms of a peer's delay, and nothing
+if the result would be below its minimum, which itself includes such a delay. Among 130 processes on 8 cores, five links of 50 Mbit/s read 50 to 63.
+Packets now carry the peer's delay.
+
 ## Left open
 
-- The estimate is too high while most of a node's connections have an inflated minimum round trip.
-- Shards have no window until they overflow a path, so a data centre's first burst of a 10 MiB payload still does.
+- The estimate is too high if most of a node's connections opened behind a queue.
+- Shards have no window until they overflow a path. With unsealed 10 MiB payloads on 120 nodes, queues still drop 2.1% of the run's datagrams (5.7% before), and the p99 is 3,150 ms against a bound of 1,720.
 - Shapers that allow large bursts, Wi-Fi and cellular links are not tested.

@@ -14,9 +14,9 @@ use cassowary_types::Timestamp;
 use super::plan::{Plan, ProcessPlan};
 use super::schedule::ScheduledFault;
 
-/// Times of release are rounded to a multiple of this, so that a burst needs few wake-ups.
-const RESOLUTION: Duration = Duration::from_millis(1);
-
+/// A timer fires this late, so that a datagram has usually passed the downlink too. An early release
+/// would shorten the round trips that the node measures.
+const TIMER_SLACK: Duration = Duration::from_micros(200);
 const TRAILER_UNIT_US: u64 = 64;
 
 /// The index of the host that has each address.
@@ -148,15 +148,14 @@ impl DatagramHook for EmulatedLinks {
         if let Some(datagram) = self.unheld.pop_front() {
             return Some(datagram);
         }
-        let (time, datagram) = self.endpoint.poll_datagram(now + RESOLUTION / 2)?;
+        let (time, datagram) = self.endpoint.poll_datagram(now)?;
         Some(Datagram { time, ..datagram })
     }
 
     fn get_next_deadline(&self) -> Option<Timestamp> {
         let is_urgent =
             |it: &Datagram| !is_deferrable(&it.bytes) || it.direction == Direction::Outbound;
-        let time = self.endpoint.get_deadline(is_urgent)? + RESOLUTION / 2;
-        Some(time - Duration::from_nanos((time.as_nanos() % RESOLUTION.as_nanos()) as u64))
+        Some(self.endpoint.get_deadline(is_urgent)? + TIMER_SLACK)
     }
 }
 
@@ -205,7 +204,7 @@ mod tests {
             });
             if let Some(deadline) = links.endpoint.get_deadline(|_| true) {
                 now = deadline;
-                assert!(links.get_next_deadline()?.abs_diff(now) <= RESOLUTION / 2);
+                assert!(links.get_next_deadline()?.abs_diff(now) <= TIMER_SLACK);
             }
             bytes = links.poll_datagram(now)?.bytes;
         }

@@ -1,0 +1,39 @@
+# Packets that wake nobody
+
+## Problem
+
+A following node may use 60 ms of CPU a slot. On QUIC it used 69 to 99, and on TCP 38 to 50. Among 40 processes behind packet-level links, with
+300,000 validators, one slot of a follower took 70 ms: 58 in the network thread, 9 in the head thread and 2 in the API's.
+
+The network thread woke 630 times for 585 packets and 230 frames, about 90 µs each time. Its profile was flat, with 31% in the kernel, so the cost is
+cold caches. A frame caused up to three wake-ups: its arrival, the acknowledgement timer, and the acknowledgement at its sender. Most frames then waited
+300 ms for their batch anyway.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Sleep for a fixed time after each read | It delays blocks. For incomplete frames only, it had gained nothing: see [quic.md](quic.md). |
+| Acknowledge less often | quinn caps the delay at the round trip, and a connection's frames are further apart. |
+| A second port for slow traffic | Not built. Operators would have to open it, and NATs map it. |
+| **Two sockets on one port, and a kernel filter that selects by a mark** | Chosen. It needs no privileges. Arrival times from the kernel keep the round trips exact. |
+
+The mark is a length and not a bit, because the kernel may join datagrams and shows the filter only the first. A joined batch that holds a waking packet
+is longer than its mark. The mark lies in the connection id, the only part of a packet that is neither masked nor encrypted.
+
+quinn's smoothed round trip now includes the waits of deferred packets, so its loss timers are late. The transport probes urgent packets by itself, with three
+pings, which make quinn detect a loss by packet numbers. A loss in the last three packets of a burst, other than the very last, thus takes up to one more round trip to repair.
+
+## What each change gained
+
+Medians of followers on an 8-core virtual machine, 9 slots, one run each. CPU time varies by about 10% between runs.
+
+| Change | Network | CPU ms a slot | Network thread's wake-ups | Block to head, p99 ms |
+| --- | --- | --- | --- | --- |
+| Deferrable packets and immediate acknowledgements | 40 processes, packet-level links | 93 to 57 | 646 to 273 | 128 to 112 |
+| The same, and the built-in emulation holds datagrams in their receiver | 130 processes, built-in links | 108 to 61 | 913 to 306 | 169 to 139 |
+
+What failed:
+
+- Deferring sync votes. Their sums also confirm contributions, so nodes timed out and flooded single votes. 200 virtual nodes received 28 sums in place of 13, and the full head's p99 rose from 217 to 229 ms.
+- Releasing emulated datagrams up to 0.5 ms early. With exact round trips, links of 50 Mbit/s then read 43 to 45.
