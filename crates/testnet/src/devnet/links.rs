@@ -202,11 +202,10 @@ mod tests {
                 bytes: std::mem::take(&mut bytes),
                 time: now,
             });
-            if let Some(deadline) = links.endpoint.get_deadline(|_| true) {
-                now = deadline;
-                assert!(links.get_next_deadline()?.abs_diff(now) <= TIMER_SLACK);
-            }
-            bytes = links.poll_datagram(now)?.bytes;
+            let deadline = links.get_next_deadline().unwrap_or(now);
+            let datagram = links.poll_datagram(deadline)?;
+            assert!(deadline - datagram.time <= TIMER_SLACK);
+            (now, bytes) = (datagram.time, datagram.bytes);
         }
         Some(Duration::from_micros((now - start_time).as_micros() as u64))
     }
