@@ -27,17 +27,13 @@ const MAX_PENALTY: u32 = 16 * FAILURE_PENALTY;
 const ROUNDS_PER_SLOT: u32 = 120;
 const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(10);
 /// Offers go to all peers at most this often.
-const ROUNDS_PER_BROADCAST: u32 = 4;
+const ROUNDS_PER_BROADCAST: u32 = 6;
 /// The budget of route frames: its refill, its size, and its value when trees are created.
 const FRAMES_PER_SLOT: i32 = 24;
 const MAX_SAVED_FRAMES: i32 = 72;
 const NEW_TREES_FRAME_BUDGET: i32 = 600;
 /// At this budget a node asks for no parent at all, since a search for an unreachable root would not end.
 const MIN_FRAME_BUDGET: i32 = 1 - FRAMES_PER_SLOT;
-/// New trees grow like Dijkstra's: a node accepts a cost that rises to `GROWTH_COST` over this many
-/// rounds, so cheap links are made first and few are replaced later.
-const GROWTH_ROUND_COUNT: u32 = 30;
-const GROWTH_COST: f64 = 300.0;
 
 struct Entry {
     trees: Trees,
@@ -256,24 +252,17 @@ impl Relay {
             (false, now + round_interval + self.slack / 2);
         forest.sequence += 1;
         let (sequence, has_budget) = (forest.sequence, forest.frame_budget > 0);
+        let round =
+            Round { sequence, may_request: forest.frame_budget > MIN_FRAME_BUDGET, has_budget };
         let is_broadcast = forest.broadcast_at.take_if(|time| *time <= now).is_some();
         let mut needs_broadcast = false;
         let mut frames: BTreeMap<PeerIndex, (Urgency, Vec<RouteUpdate>)> = BTreeMap::new();
-        for Entry { trees, root_until, created_at, .. } in forest.entries.values_mut() {
+        for Entry { trees, root_until, .. } in forest.entries.values_mut() {
             trees.is_root = now < *root_until;
             // All children of a root have large subtrees, and would pay for overloading it.
             trees.capacity =
                 if trees.is_root { forest.capacity * 70 / 100 } else { forest.capacity };
             self.peers.iter().for_each(|(index, peer)| trees.set_link(*index, get_link_cost(peer)));
-            let age = now.saturating_sub(*created_at);
-            let growth = age.div_duration_f64(round_interval * GROWTH_ROUND_COUNT);
-            let max_cost = match growth {
-                _ if forest.frame_budget == MIN_FRAME_BUDGET => 0,
-                ..1.0 => (growth * GROWTH_COST) as u32,
-                _ => u32::MAX,
-            };
-            needs_broadcast |= growth < 1.0;
-            let round = Round { sequence, max_cost, has_budget };
             for (index, urgency, update) in trees.run_round(round, &mut self.random) {
                 let (max_urgency, updates) = frames.entry(index).or_insert((urgency, Vec::new()));
                 *max_urgency = urgency.max(*max_urgency);

@@ -33,8 +33,7 @@ const DETECTION_DELAY: u32 = 40;
 pub struct Round {
     /// Of the round's updates.
     pub sequence: u32,
-    /// The highest cost of a new parent.
-    pub max_cost: u32,
+    pub may_request: bool,
     /// Working parents may be replaced by better ones.
     pub has_budget: bool,
 }
@@ -243,9 +242,9 @@ impl Trees {
         link.received = update;
     }
 
-    /// Asks the cheapest peer for each stripe, if it costs less than `max_cost` and than the parent.
+    /// Asks the cheapest peer for each stripe, if it costs less than the parent.
     fn select_candidates(&mut self, round: Round, random: &mut impl Rng) {
-        let Round { sequence, max_cost, has_budget } = round;
+        let Round { sequence, has_budget, .. } = round;
         let min_gain = if has_budget { MIN_GAIN } else { MIN_URGENT_GAIN };
         let mut quotes = Vec::from_iter(
             self.links.iter().map(|(index, link)| Quote::new(*index, link, &self.stripes)),
@@ -258,12 +257,12 @@ impl Trees {
             // A delay affects the whole subtree and a price only this link, so leaves give way to
             // nodes with children. Without this weight the trees never settle.
             let weight = 1 + self.count_stripe_children(stripe) as u32;
-            let (mut limit, mut best) = (max_cost.saturating_mul(weight), (u32::MAX, 0, 0));
+            let (mut limit, mut best) = (u32::MAX, (u32::MAX, 0, 0));
             for (position, quote) in quotes.iter().enumerate() {
                 let Some(route) = self.extend_route(quote.link, stripe) else { continue };
                 let cost = (u32::from(route.delay) + quote.surcharge) * weight;
                 if parent == Some(quote.index) {
-                    limit = limit.min((cost + quote.price).saturating_sub(min_gain * weight));
+                    limit = (cost + quote.price).saturating_sub(min_gain * weight);
                 } else {
                     best = best.min((cost + quote.next_price, position, route.delay));
                 }
@@ -294,7 +293,8 @@ impl Trees {
     ) -> Vec<(PeerIndex, Urgency, RouteUpdate)> {
         match self.is_root {
             true => self.stripes.iter_mut().for_each(|it| (it.parent, it.candidate) = (None, None)),
-            false => self.select_candidates(round, random),
+            false if round.may_request => self.select_candidates(round, random),
+            false => {}
         }
         let routes = std::array::from_fn(|stripe| self.get_route(stripe));
         let load = self.count_children() as u16;
@@ -337,10 +337,9 @@ impl Link {
                 (Some(old), Some(new)) => {
                     let old_cost = u32::from(old.delay) + old_price;
                     let new_cost = u32::from(new.delay) + new_price;
-                    let change = MIN_ANNOUNCED_CHANGE;
                     match is_child {
-                        true => old.path != new.path || new_cost > old_cost + change,
-                        false => new_cost + change < old_cost,
+                        true => old.path != new.path || new_cost > old_cost + MIN_ANNOUNCED_CHANGE,
+                        false => new_cost + MIN_ANNOUNCED_CHANGE < old_cost,
                     }
                 }
                 (Some(_), None) => is_child,

@@ -24,12 +24,15 @@ const MIN_TIMEOUT: Duration = Duration::from_millis(15);
 const MAX_TIMEOUT: Duration = Duration::from_millis(30);
 /// A header takes the shortest path, and so arrives this long before the first shard.
 const HEADER_LEAD: Duration = Duration::from_millis(60);
-/// The time that a parent gets for its repair. It is less for a small payload, whose duplicates are cheap.
+/// The limit of `Progress::repair_duration`. A small payload waits less, since its duplicates are cheap.
 const MAX_REPAIR_DURATION: Duration = Duration::from_millis(120);
 /// A stripe that is this many times slower than `REFERENCE_RATE` on average also stalls.
 const MAX_SLOWDOWN: u32 = 5;
 /// Peers that are asked at a stripe's first stall. Each further stall doubles it.
 const FIRST_QUERY_PEER_COUNT: usize = 8;
+/// Stripes with a parent that are repaired at a time. If more are late, the network is slow, and
+/// further requests would add a copy to its load.
+const MAX_OPEN_REPAIRS: u32 = 6;
 /// Timeouts double for each such part of the payload that arrives twice, so that a slow link adds
 /// little load to itself.
 const DOUBLINGS_PER_COPY: usize = 4;
@@ -65,6 +68,8 @@ pub struct Progress {
     row_time: Duration,
     timeout: Duration,
     slack: Duration,
+    /// The time that a parent gets for its repair.
+    repair_duration: Duration,
     header_at: Timestamp,
     has_started: bool,
     is_reviewed: bool,
@@ -123,6 +128,10 @@ impl Progress {
             row_time,
             timeout,
             slack: Duration::ZERO,
+            repair_duration: (compute_upload_time(layout.get_byte_count())
+                .saturating_sub(MIN_TIMEOUT)
+                * 4)
+            .min(MAX_REPAIR_DURATION),
             header_at: now,
             has_started: false,
             is_reviewed: false,
@@ -199,10 +208,7 @@ impl Transfer {
         let stripes = stripes
             & collect_stripes(self.layout, self.missing.ones())
             & self.progress.select_stripes(|it| it.parent == Some(peer) && !it.is_late_at_parent);
-        let upload_time = compute_upload_time(self.layout.get_byte_count());
-        let repair_duration = (upload_time.saturating_sub(MIN_TIMEOUT) * 4)
-            .min(MAX_REPAIR_DURATION)
-            .max(self.progress.timeout);
+        let repair_duration = self.progress.repair_duration.max(self.progress.timeout);
         for stripe in iter_stripes(stripes) {
             let stripe = &mut self.progress.stripes[stripe];
             (stripe.is_late_at_parent, stripe.status) = (true, Status::Awaited);
@@ -243,6 +249,14 @@ impl Transfer {
             }
     }
 
+    /// Returns those of the `needed` stripes that are `late` and exceed `MAX_OPEN_REPAIRS`.
+    fn find_postponed_stripes(&self, needed: StripeMask, late: StripeMask) -> StripeMask {
+        let with_parent = needed & self.progress.select_stripes(|it| it.parent.is_some());
+        let open = with_parent & self.progress.select_stripes(|it| it.stall_count > 0);
+        let free_count = MAX_OPEN_REPAIRS.saturating_sub(open.count_ones());
+        iter_stripes(with_parent & late & !open).skip(free_count as usize).map(|it| 1 << it).sum()
+    }
+
     /// Sends the queries and requests that are due. Returns when the next stripe stalls.
     pub(super) fn repair_stripes(
         &mut self,
@@ -256,8 +270,9 @@ impl Transfer {
         let timeout = self.get_timeout();
         let late = self.progress.select_stripes(|it| it.expected_at + timeout <= now);
         let queried = self.progress.select_stripes(|it| it.status == Status::Queried);
-        let needed = self.find_needed_stripes(late | queried);
+        let mut needed = self.find_needed_stripes(late | queried);
         if !self.is_complete() {
+            needed &= !self.find_postponed_stripes(needed, late);
             // Stripes that are about to stall again share the frames of those that stall now.
             let nearly_late =
                 self.progress.select_stripes(|it| it.expected_at + timeout / 2 <= now);
