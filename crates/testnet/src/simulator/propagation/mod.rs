@@ -125,8 +125,8 @@ pub fn measure_propagation(options: &PropagationOptions) -> Result<PropagationRe
     let (topology, mut random) = (options.create_topology(), Random::seed_from_u64(options.seed));
     let mut honest_hosts: Vec<_> = (0..options.node_count).collect();
     honest_hosts.shuffle(&mut random);
-    let [silent_hosts, lying_hosts, killed_hosts] =
-        [options.silent_percent, options.lying_percent, options.killed_percent].map(|percent| {
+    let [silent_hosts, lying_hosts] =
+        [options.silent_percent, options.lying_percent].map(|percent| {
             honest_hosts.split_off(honest_hosts.len() - options.node_count * percent / 100)
         });
     let get_uplink = |host: &usize| topology.hosts[*host].link.up_mbit;
@@ -139,39 +139,50 @@ pub fn measure_propagation(options: &PropagationOptions) -> Result<PropagationRe
         (false, true) => RevealMode::Unsealed,
         (false, false) => RevealMode::Sealed,
     };
-    let voters = Voters::draw(&honest_hosts, &mut random);
+    let killed_count = options.node_count * options.killed_percent / 100;
+    let voters = Voters::draw(&honest_hosts[..honest_hosts.len() - killed_count], &mut random);
+    let mut killable_hosts = honest_hosts.clone();
+    killable_hosts.retain(|host| !voters.0.contains_key(host) && !builders.contains(host));
 
     let mut cluster = Cluster::new(&topology);
     cluster.set_behaviour(&silent_hosts, RelayBehaviour::Silent);
     cluster.set_behaviour(&lying_hosts, RelayBehaviour::Lying);
     cluster.start_nodes()?;
-    let (kill_offset, [killed_before_slot, killed_in_slot]) = match options.kill_at_reveal {
-        true => (REVEAL_OFFSET - KILL_LEAD_TIME, [&[][..], &killed_hosts]),
-        false => (SLOT_DURATION - KILL_LEAD_TIME, [&killed_hosts[..], &[]]),
-    };
-    let mut run_slot = |cluster: &mut Cluster, payload_bytes, killed_hosts: &[usize]| {
-        let proposer = honest_hosts.choose(&mut random).copied().unwrap_or_default();
-        builders.rotate_left(1);
-        let hosts = [proposer, builders[0], builders[1 % builders.len()]];
-        let plan = SlotPlan::new(cluster.now, hosts, payload_bytes, mode, &voters, &mut random)?;
-        let plan = Arc::new(plan);
-        cluster.start_slot(&plan, options.bls_delays);
-        cluster.run_for(kill_offset)?;
-        cluster.kill_nodes(killed_hosts);
-        cluster.run_for(SLOT_DURATION - kill_offset).map(|()| plan)
-    };
-    let mut samples = Samples::new(&topology, &honest_hosts, &voters);
+    let kill_offset =
+        if options.kill_at_reveal { REVEAL_OFFSET } else { SLOT_DURATION } - KILL_LEAD_TIME;
+    let mut run_slot =
+        |cluster: &mut Cluster, payload_bytes, proposers: &[usize], killed_hosts: &[usize]| {
+            let proposer = proposers.choose(&mut random).copied().unwrap_or_default();
+            builders.rotate_left(1);
+            let hosts = [proposer, builders[0], builders[1 % builders.len()]];
+            let plan =
+                SlotPlan::new(cluster.now, hosts, payload_bytes, mode, &voters, &mut random)?;
+            let plan = Arc::new(plan);
+            cluster.start_slot(&plan, options.bls_delays);
+            cluster.run_for(kill_offset)?;
+            cluster.kill_nodes(killed_hosts);
+            cluster.run_for(SLOT_DURATION - kill_offset).map(|()| plan)
+        };
+    let mut samples = Samples::new(&topology, &voters);
+    let mut kill_random = Random::seed_from_u64(!options.seed);
     let mut sizes = Vec::new();
     for payload_bytes in options.payload_kib.iter().map(|kib| kib * 1024) {
         for slot_index in 0..options.slot_count {
+            // Nodes that have just restarted are leaves of the trees, so each slot kills others.
+            let killed_hosts =
+                Vec::from_iter(killable_hosts.sample(&mut kill_random, killed_count).copied());
+            let (killed_before_slot, killed_in_slot) =
+                killed_hosts.split_at(if options.kill_at_reveal { 0 } else { killed_hosts.len() });
+            samples.hosts.clone_from(&honest_hosts);
+            samples.hosts.retain(|host| !killed_hosts.contains(host));
             if (sizes.is_empty() && slot_index == 0) || !killed_hosts.is_empty() {
                 for _ in 1..options.warm_up_slot_count {
-                    run_slot(&mut cluster, 0, &[])?;
+                    run_slot(&mut cluster, 0, &samples.hosts, &[])?;
                 }
-                run_slot(&mut cluster, 0, killed_before_slot)?;
+                run_slot(&mut cluster, 0, &samples.hosts, killed_before_slot)?;
                 samples.record_empty_slot(&cluster);
             }
-            let plan = run_slot(&mut cluster, payload_bytes, killed_in_slot)?;
+            let plan = run_slot(&mut cluster, payload_bytes, &samples.hosts, killed_in_slot)?;
             samples.record_slot(&cluster, &plan);
             killed_hosts.iter().for_each(|host| cluster.start_node(*host));
         }

@@ -56,7 +56,8 @@ pub struct PropagationReport {
 
 pub struct Samples<'a> {
     topology: &'a Topology,
-    hosts: &'a [HostIndex],
+    /// The honest nodes that run throughout the current slot.
+    pub hosts: Vec<HostIndex>,
     /// Each PTC voter with its seat count and its shortest delay to each host.
     voters: Vec<(HostIndex, usize, Vec<Duration>)>,
     /// For the block, the payload and the full head: pairs of a latency and its bound.
@@ -83,7 +84,7 @@ fn summarize_latencies(samples: &[(Option<Duration>, Duration)]) -> Latency {
 }
 
 impl<'a> Samples<'a> {
-    pub fn new(topology: &'a Topology, hosts: &'a [HostIndex], voters: &Voters) -> Self {
+    pub fn new(topology: &'a Topology, voters: &Voters) -> Self {
         let voters = voters.0.par_iter().map(|(host, seats)| {
             (*host, seats.num_set_bits(), topology.get_shortest_delays(*host))
         });
@@ -91,7 +92,7 @@ impl<'a> Samples<'a> {
         let voters = voters.collect();
         Self {
             topology,
-            hosts,
+            hosts: Vec::new(),
             voters,
             latencies,
             extra_bytes,
@@ -125,7 +126,7 @@ impl<'a> Samples<'a> {
         let block_bounds = compute_bounds(plan.proposer, BLOCK_BYTES);
         let payload_bounds = compute_bounds(plan.builder, plan.reveal_bytes);
         let reveal_time = plan.start_time + REVEAL_OFFSET;
-        for &host in self.hosts {
+        for &host in &self.hosts {
             let seat_bounds = self.voters.iter().flat_map(|(voter, seat_count, delays)| {
                 std::iter::repeat_n(payload_bounds[*voter] + delays[host], *seat_count)
             });
