@@ -116,28 +116,40 @@ fn restart_from_a_summary_changes_no_head_or_digest() {
 
 #[test]
 fn only_viable_leaf_stays_when_a_descendant_loses_its_unrealized_justification() {
+    [9, 10].into_iter().for_each(check_only_viable_leaf);
+}
+
+fn check_only_viable_leaf(leaf_slot: Slot) {
     let anchor = make_genesis_anchor(make_root(0));
     let (genesis, justified) = (anchor.checkpoint, Checkpoint { epoch: 2, root: make_root(8) });
     let balances = HashMap::from([(genesis, vec![1]), (justified, vec![1])]);
     let network =
         Network { parameters: Parameters { slots_per_epoch: 4, ptc_size: 4 }, anchor, balances };
     let mut fork_choice = start_spilling(&network, &Default::default(), 1);
-    fork_choice.add_payload(make_root(9));
+    fork_choice.add_payload(make_root(leaf_slot));
     for slot in 1..60 {
         let block = Block {
             root: make_root(slot),
             parent_root: make_root(slot - 1),
             slot,
-            parent_payload: if slot == 10 { PayloadStatus::Full } else { PayloadStatus::Empty },
+            parent_payload: if slot == leaf_slot + 1 {
+                PayloadStatus::Full
+            } else {
+                PayloadStatus::Empty
+            },
             justified: genesis,
             finalized: genesis,
-            unrealized_justified: if (9..=10).contains(&slot) { justified } else { genesis },
+            unrealized_justified: if (9..=leaf_slot + 1).contains(&slot) {
+                justified
+            } else {
+                genesis
+            },
         };
         fork_choice.add_block(block, &[]).unwrap();
     }
     fork_choice.fold_old_blocks(0);
     assert!(fork_choice.get_statistics().folded_block_count > 30);
-    assert_eq!(network.get_head(&mut fork_choice, 0).root, make_root(9));
+    assert_eq!(network.get_head(&mut fork_choice, 0).root, make_root(leaf_slot));
 }
 
 #[test]
