@@ -144,16 +144,28 @@ fn print_samples(samples: BTreeMap<&str, Vec<Duration>>) {
 fn open_stalled_chain(directory: &Path) -> Result<(Chain, ChainBuilder)> {
     let config = NetworkConfig::load(&directory.join("network.toml"))?;
     let mut chain = Chain::open(config.clone(), open_store(&directory.join("input"), &config)?)?;
+    chain.set_sync_mode(SyncMode::Background { floor_epoch: u64::MAX });
     let is_tip = |(_, root): &(_, Root)| chain.is_connected(*root) && chain.has_payload(*root);
     let tip = chain.get_leaves(1000).into_iter().find(is_tip);
     let state = chain.get_state(tip.map_or(chain.get_head().root, |(_, root)| root), 0)?;
     Ok((chain, create_builder(state.get_validator_count()).fork_at(state)))
 }
 
+/// Stands for the rest of a slot, which lasts only until the payload of `root` is durable. Returns the
+/// longest head update.
+fn run_jobs_until_stored(chain: &mut Chain, root: Root) -> Result<Duration> {
+    let mut max_duration = Duration::ZERO;
+    while chain.is_payload_unsynced(root) {
+        chain.get_store().take_jobs().for_each(|job| _ = std::thread::spawn(move || job.run()));
+        let start = Instant::now();
+        chain.update_head()?;
+        max_duration = max_duration.max(start.elapsed());
+    }
+    Ok(max_duration)
+}
+
 fn extend_stall(directory: &Path, block_count: usize, orphan_interval: usize) -> Result<()> {
     let (mut chain, mut builder) = open_stalled_chain(directory)?;
-    chain.set_sync_mode(SyncMode::Background { floor_epoch: 0 });
-    let store = chain.get_store().clone();
     for _ in 0..10 {
         let mut samples = BTreeMap::<&str, Vec<Duration>>::new();
         let mut record =
@@ -172,17 +184,13 @@ fn extend_stall(directory: &Path, block_count: usize, orphan_interval: usize) ->
             if !is_payload_withheld(&built) {
                 chain.import_payload(&built.envelope)?;
             }
-            // The rest of the slot lasts only until the payload is durable.
-            while chain.is_payload_unsynced(built.root) {
-                store.take_jobs().for_each(|job| _ = std::thread::spawn(move || job.run()));
-                chain.update_head()?;
-            }
+            run_jobs_until_stored(&mut chain, built.root)?;
         }
         println!("slot {}: {:?}", chain.get_head().slot, chain.get_fork_choice().get_statistics());
         print_samples(samples);
         print_memory("VmRSS")?;
     }
-    Ok(store.finish_jobs()?)
+    Ok(chain.get_store().finish_jobs()?)
 }
 
 /// Adds blocks with all votes to an input of `generate_stall` until it finalizes.
@@ -197,8 +205,9 @@ fn end_stall(directory: &Path) -> Result<()> {
         chain.update_head()?;
         times.push(start.elapsed());
         chain.import_payload(&built.envelope)?;
+        times.push(run_jobs_until_stored(&mut chain, built.root)?);
     }
-    print_samples([("block to head and finality", times)].into());
+    print_samples([("import or head update", times)].into());
     print_memory("VmHWM")
 }
 

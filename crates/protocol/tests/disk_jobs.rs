@@ -225,18 +225,31 @@ fn a_failed_log_sync_stops_the_node_before_it_reports_the_payload() {
 #[test]
 fn no_step_uses_a_disk_during_a_long_stall_and_the_return_of_finality() {
     let mut harness = Harness::new(0);
+    let mut orphan_roots = Vec::new();
     for (block_count, participation) in [(9000, 0.0), (150, 1.0)] {
         for _ in 0..block_count {
             let options = BlockOptions { participation, payload_bytes: 1000, ..Default::default() };
+            let fork = harness.builder.clone();
             let built = harness.receive_block(&options);
             harness.receive_gossip(Topic::Payload, &built.envelope);
+            if participation == 0.0 && built.header.slot % 50 == 7 {
+                // Without votes, the higher root wins.
+                let orphan = (1..).find_map(|number| {
+                    let graffiti = Root::left_padding_from(&u64::to_be_bytes(number));
+                    let orphan =
+                        fork.clone().build_block(&BlockOptions { graffiti, ..options.clone() });
+                    orphan.ok().filter(|orphan| orphan.root < built.root)
+                });
+                harness.receive_gossip(Topic::Block, &orphan.as_ref().unwrap().block);
+                orphan_roots.extend(orphan.map(|orphan| orphan.root));
+            }
             harness.now = harness.config.get_slot_time(built.header.slot, 11);
             harness.run_jobs().unwrap();
             harness.run_jobs().unwrap();
             // These are the lookups of a status.
             let (chain, call_count) =
                 (harness.node.get_chain(), harness.chain_disk.get_call_count());
-            assert_eq!((chain.get_leaves(2).len(), chain.iter_missing_payloads().count()), (1, 0));
+            assert_eq!(chain.get_leaves(256).len(), chain.iter_missing_payloads().count() + 1);
             assert_eq!(harness.chain_disk.get_call_count(), call_count);
         }
         let names = harness.chain_disk.list_files().unwrap();
@@ -244,6 +257,10 @@ fn no_step_uses_a_disk_during_a_long_stall_and_the_return_of_finality() {
         let snapshot = harness.check_snapshot();
         assert_eq!(snapshot.head.root, harness.builder.get_head_root());
         assert_eq!(snapshot.finalized.checkpoint.epoch > 0, participation == 1.0);
+        let store = harness.node.get_chain().get_store();
+        assert!(orphan_roots.iter().all(|root| store.has_block(*root) == (participation == 0.0)));
+        let finalized_count = store.get_finalized_roots(0..Slot::MAX, usize::MAX).len() as u64;
+        assert_eq!(finalized_count, snapshot.finalized.block.message.slot + 1);
     }
 }
 

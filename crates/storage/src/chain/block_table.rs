@@ -14,6 +14,9 @@ pub const SKIP_INTERVAL_SLOTS: Slot = 256;
 /// The blocks whose descent one `remove_orphans` remembers.
 const MAX_CHECKED_BLOCK_COUNT: usize = 4096;
 
+/// The leaves whose branches one `OldOrphans` holds.
+const MAX_OLD_ORPHAN_LEAF_COUNT: usize = 16_384;
+
 /// The store's columns whose keys are those of stored blocks.
 const STORE_COLUMNS: [Column; 5] =
     [Column::Block, Column::Children, Column::Leaf, Column::Payload, Column::State];
@@ -37,6 +40,15 @@ impl Entry {
     fn get_parent_key(&self) -> Option<BlockKey> {
         Some((self.parent_slot?, self.parent_root))
     }
+}
+
+/// The branches that end before `end_slot`, which is at most that of a finalized block.
+#[derive(Default)]
+pub struct OldOrphans {
+    end_slot: Slot,
+    entries: Vec<(Column, BlockKey)>,
+    /// The remaining children of each block at which such a branch starts.
+    children: BTreeMap<BlockKey, Vec<BlockKey>>,
 }
 
 #[derive(Debug)]
@@ -146,11 +158,43 @@ impl BlockTable {
         !self.detached_blocks.lock().is_empty()
     }
 
+    /// Does the reads for most of `remove_orphans`, on any thread. No block may be added before
+    /// `finalized_slot` afterwards.
+    pub fn find_old_orphans(&self, finalized_slot: Slot) -> OldOrphans {
+        let (mut entries, mut children) = (Vec::new(), BTreeMap::new());
+        let mut leaf_keys = self.table.iter_keys(Column::Leaf, 0..finalized_slot);
+        for leaf_key in leaf_keys.by_ref().take(MAX_OLD_ORPHAN_LEAF_COUNT) {
+            let mut next = self.get_entry(leaf_key);
+            while let Some((key, entry)) = next {
+                children.remove(&key);
+                let columns = STORE_COLUMNS.into_iter().filter(|it| self.table.has_key(*it, key));
+                entries.extend(columns.map(|column| (column, key)));
+                next = entry.get_parent_key().and_then(|it| self.get_entry(it)).filter(
+                    |(parent_key, _)| {
+                        let keys: &mut Vec<_> = children
+                            .entry(*parent_key)
+                            .or_insert_with(|| self.get_children(*parent_key));
+                        keys.retain(|child_key| *child_key != key);
+                        keys.is_empty()
+                    },
+                );
+            }
+        }
+        OldOrphans {
+            end_slot: leaf_keys.next().map_or(finalized_slot, |it| it.0),
+            entries,
+            children,
+        }
+    }
+
     /// Keeps only the block `root`, its ancestors, and the blocks whose ancestor at `slot` it is. The
     /// time depends on the leaves and the removed blocks, and hardly on the kept ones.
-    pub fn remove_orphans(&self, root: Root, slot: Slot) {
+    pub fn remove_orphans(&self, root: Root, slot: Slot, old: OldOrphans) {
+        // The chain removes its own entries before the finalized block.
+        old.entries.into_iter().for_each(|(column, key)| self.table.remove(column, key));
+        old.children.iter().for_each(|(key, keys)| self.table.insert(Column::Children, *key, keys));
         let mut checked_keys = BTreeSet::new();
-        for leaf_key in self.table.iter_keys(Column::Leaf, 0..Slot::MAX) {
+        for leaf_key in self.table.iter_keys(Column::Leaf, old.end_slot..Slot::MAX) {
             let mut path = Vec::new();
             let mut search_path =
                 self.iter_search_path(leaf_key.1, slot).inspect(|it| path.push(*it));

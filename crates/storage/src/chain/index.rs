@@ -7,6 +7,7 @@ use std::sync::{Arc, Weak};
 use cassowary_types::{Checkpoint, Root, Slot, get_epoch, get_start_slot};
 
 use super::ChainStore;
+use super::block_table::OldOrphans;
 use super::log::Location;
 use super::summary::SummaryFiles;
 use super::table::{BlockKey, Column};
@@ -79,11 +80,11 @@ impl ChainStore {
     }
 
     /// Finalizes the ancestors of the checkpoint and drops every block that conflicts with it.
-    pub(super) fn apply_finality(&self, finality: Finality) {
+    pub(super) fn apply_finality(&self, finality: Finality, old_orphans: OldOrphans) {
         let (blocks, Checkpoint { epoch, root }) = (&self.0.blocks, finality.checkpoint);
         let is_new = self.get_finalized() != Some(finality.checkpoint);
         if is_new || blocks.has_detached_blocks() {
-            blocks.remove_orphans(root, get_start_slot(epoch));
+            blocks.remove_orphans(root, get_start_slot(epoch), old_orphans);
         }
         self.0.summary.lock().take_if(|_| is_new);
         let [key, base_key] =

@@ -8,11 +8,12 @@ use cassowary_state::BeaconState;
 use cassowary_types::{Checkpoint, Root, Slot};
 
 use super::anchor::write_state_file;
+use super::block_table::{Entry, OldOrphans};
 use super::index::Finality;
 use super::log::{Location, get_segment_name};
 use super::record_file::{RecordKey, RecordKind};
 use super::summary::{LogPosition, SummaryDraft};
-use super::{ChainStore, describe_damage};
+use super::{ChainStore, Column, describe_damage};
 use crate::disk::JobQueue;
 use crate::{DiskFile, DiskJob, StorageError};
 
@@ -25,8 +26,8 @@ enum NewFile {
 #[derive(Default)]
 pub struct Jobs {
     /// Syncs the log. Yields the number of the last record that the sync covers, and the result of
-    /// reading the block of `finality`.
-    log_queue: JobQueue<(u64, Result<(), StorageError>)>,
+    /// `prepare_finality` if that record is among the new ones.
+    log_queue: JobQueue<(u64, Option<Result<OldOrphans, StorageError>>)>,
     /// Writes the records that no job of `log_queue` covers yet, so that they survive the process.
     append_queue: JobQueue<()>,
     file_queue: JobQueue<NewFile>,
@@ -42,6 +43,7 @@ pub struct Jobs {
     unsynced_payloads: Vec<(u64, Root, Location)>,
     /// The record of `begin_finality`, with its number.
     finality: Option<(u64, Finality)>,
+    old_orphans: OldOrphans,
     /// It becomes the tail once the current tail is durable.
     next_segment: Option<(u64, Arc<dyn DiskFile>)>,
     /// With the number of the last log record that it covers.
@@ -104,7 +106,7 @@ impl ChainStore {
     pub fn commit_finality(&self) {
         let jobs = &mut *self.0.jobs.lock();
         if let Some((_, finality)) = jobs.finality.take_if(|it| it.0 <= jobs.durable_number) {
-            self.apply_finality(finality);
+            self.apply_finality(finality, std::mem::take(&mut jobs.old_orphans));
         }
     }
 
@@ -222,18 +224,23 @@ impl ChainStore {
     }
 
     fn add_log_job(&self, jobs: &mut Jobs) {
-        // Damage to an anchor must be found before its finality is reported.
         let finality = jobs.finality.filter(|(number, _)| *number > jobs.durable_number);
-        let root = finality.map(|(_, finality)| finality.checkpoint.root);
-        let anchor = root.and_then(|root| Some((root, self.find_block_location(root)?)));
-        let (directory, log) = (self.0.directory.clone(), self.0.log.lock());
-        let check_anchor = move |(root, Location { segment, offset })| {
-            let file = directory.open_required_file(&get_segment_name(segment))?;
-            file.read(offset, RecordKind::Block, root).map(drop)
-        };
+        let (shared, log) = (Arc::downgrade(&self.0), self.0.log.lock());
+        let prepare_finality =
+            move || Some(Self(shared.upgrade()?).prepare_finality(finality?.1.checkpoint.root));
         let sync = log.prepare_sync();
         jobs.submitted_number = log.get_last_number();
-        jobs.log_queue.add_job(move || Ok((sync()?, anchor.map_or(Ok(()), &check_anchor))));
+        jobs.log_queue.add_job(move || Ok((sync()?, prepare_finality())));
+    }
+
+    /// Does the reads that finalizing the written block `root` needs. Damage to that block must be found
+    /// before its finality is reported.
+    fn prepare_finality(&self, root: Root) -> Result<OldOrphans, StorageError> {
+        let ((slot, _), Entry { location, .. }) = (self.find_value(Column::Block, root))
+            .ok_or_else(|| describe_damage("the finalized block", "it is missing"))?;
+        let file = self.0.directory.open_required_file(&get_segment_name(location.segment))?;
+        file.read(location.offset, RecordKind::Block, root)?;
+        Ok(self.0.blocks.find_old_orphans(slot))
     }
 
     /// Indexes what the ended jobs have made durable, without waiting for the others.
@@ -241,12 +248,14 @@ impl ChainStore {
         let jobs = &mut *self.0.jobs.lock();
         jobs.append_queue.take_result()?;
         jobs.summary_queue.take_result()?;
-        if let Some((number, anchor_result)) = jobs.log_queue.take_result()? {
+        if let Some((number, finality_result)) = jobs.log_queue.take_result()? {
             jobs.durable_number = number;
             for (_, root, location) in jobs.unsynced_payloads.extract_if(.., |it| it.0 <= number) {
                 self.0.blocks.set_payload_location(root, location);
             }
-            anchor_result.inspect_err(|_| jobs.finality = None)?;
+            if let Some(result) = finality_result {
+                jobs.old_orphans = result.inspect_err(|_| jobs.finality = None)?;
+            }
         }
         match jobs.file_queue.take_result()? {
             Some(NewFile::State(root)) => self.index_state(root),

@@ -91,9 +91,9 @@ impl ChainStore {
             registry: None.into(),
         }));
         match finality {
-            Some(finality) => store.apply_finality(finality),
+            Some(finality) => store.apply_finality(finality, Default::default()),
             // No block has this root, so none is kept.
-            None => store.0.blocks.remove_orphans(Default::default(), 0),
+            None => store.0.blocks.remove_orphans(Default::default(), 0, Default::default()),
         }
         store.release_files();
         Ok(store)
