@@ -52,7 +52,21 @@ has arrived by the deadline, and no payload of the three runs was self-built.
 Creating the next segment ahead of time would have broken recovery, which synced only the last file. After a kill that can be the empty
 new segment, while the one before it has unsynced payloads. Recovery now syncs the last file with a preamble.
 
+## The remaining calls
+
+Summaries, appends, `last_current`, the removal of files and the reads for peers first stayed on the head thread. Only summaries need an fsync, but the kernel can block
+any of them on a saturated device, which the added delay does not model. All are now jobs. The check is a count, not a time: `MemoryDisk` counts its calls, and
+`tests/disk_jobs.rs` fails if a step of a current node makes one, over 9,000 blocks without finality and its return. It found two that reading had missed: the first steps
+read blocks from before the node was current, and finality looked up the oldest stored block. Nothing was measured on a saturated device.
+
+A block in memory would have hidden damage to its record, so finality's job reads the finalized block back before it is reported.
+
+A vote that was signed during another write of the signing record waited for both. With a third copy, two writes can overlap. The first version rotated through all three
+copies, and the fuzz target for damaged files failed: with two damaged copies it used a record that was two writes old. The third is now emptied after an overlap.
+With 300 ms fsyncs and 500 ms slots, 548 votes of four processes waited 301 ms at the median and 310 at most. A run with the second queue switched off had no longer wait
+either (544 votes, 308 ms), so only the unit test shows the gain.
+
 ## Left
 
-A summary is still written and synced on the head thread, once in 1,024 blocks without finality. Appends, `last_current` and the removal
-of files also stay there. They need no fsync, but the kernel can block them on a saturated device, which the added delay does not model.
+A message that names an old block makes the head thread read: pages of the table, and the blocks and state file for a regeneration. Moving that needs
+every lookup to be able to suspend its message.

@@ -133,3 +133,50 @@ Left: a repair, or a start between the return of finality and the end of archivi
 
 A node process without peers loaded the same chain in 4.3, 4.6 and 4.1 s. Sizing the two hash tables before the load made that 3.3 s in three runs, on a
 quieter machine, with a peak of 180 MiB. Its first start, without a summary, took 158 s and 197 MiB.
+
+## A fixed bound
+
+The design above (commit f5a2168) still grew by 50 bytes a block, and its figures had no forks. With an orphan in every 100 slots, fork choice kept 77,493 of
+1,010,001 blocks, and a start without a summary peaked at 301 MiB. The growth had seven sources: two hash tables, two slot orders, the page tables, a context for each
+epoch, and the blocks that each 256 slots and each fork left in fork choice. Every summary rewrote all of it.
+
+| Option | Why not |
+| --- | --- |
+| Write the old summary from a copy-on-write snapshot | It frees the head thread, and bounds nothing. |
+| An embedded B-tree database | A commit must not run on the head thread, so it needs the same layer of changed entries. It would also have to run on `MemoryDisk` and check every page that it reads. None was tried. |
+| Hash tables in the scratch file | Each block would write a random page, and a start would still rebuild them. |
+| One log-structured table for the store, the tree and fork choice (chosen) | A summary is then a flush, and the scratch file, the paged list and the block list go. |
+
+Fork choice needed three changes. Intervals fold again in levels. A side branch without weight reduces to its first block and its best leaf, and goes
+if a descent could not reach it. Only the justified checkpoint pins a block, because an old block is viable only while its unrealized justification has the justified
+epoch. The property test passes 5,000 seeds, with several levels. Of five rules removed in turn it noticed four; the rule for the last viable side has its own test.
+
+`chain_timing stall DIR 1000000 300000 100`, in the dev profile on an 8-core VM that ran other work. Both builds give the same head and view digest.
+
+| | Before | After |
+| --- | --- | --- |
+| `restart`, three alternating runs | 2.8, 2.7, 3.0 s; 191 MiB | 1.0, 1.1, 1.0 s; 126 MiB |
+| The same after a kill during `extend DIR 100000 10`, eight runs | not measured | 1.1 to 1.6 s |
+| The same with the files out of the page cache | not measured | 2.0 s |
+| A node process after such a kill | not measured | 1.9 s; 132 MiB |
+| After finality has returned, before any archiving | reads the whole chain | 3.1 s |
+| Without a summary | 553 s; 301 MiB | 748 s; 204 MiB |
+| Blocks in fork choice | 77,493 | 31,445 |
+| Head thread for a summary | 1,240 ms in every 1,024 blocks | at most 17 ms in every 256 |
+
+Most of the 31,445 blocks are presumably there for a latest vote, since the leak ejects validators throughout this chain. With 8,192 validators and an orphan in every 10 slots,
+`extend` had 55, 59, 59, 65, 54, 55, 64 and 63 MiB after each 100,000 blocks. On a chain that finalizes (`follow`, 600 blocks, three alternating runs), the median
+from block to head is unchanged within the noise: 0.95, 1.02, 0.62 ms before and 1.06, 0.92, 0.61 after. An epoch's first block takes 0.2 ms more, and memory 1 MiB.
+
+The first version kept only the newest slots in memory. Reading it showed that the live path would still read runs: the ancestor search for the finalized checkpoint, a status's list of
+leaves, and a fold that appended to its record. Entries in use and the newest members of sets now stay, and a fold adds a record.
+
+The return of finality then blocked the head thread for 1.3 s, reading 10,000 orphans. Finality's job now finds them, and the head thread only applies the result. On 100,000 blocks
+with 10,000 orphans (`finalize`), the longest step fell from 364, 379 and 342 ms to 21, 20 and 19.
+
+Left:
+
+- A fold of 31,000 blocks takes the head thread 93 to 119 ms of CPU time, late in a slot and once in 1,024 blocks.
+- A fork whose parent is in a much older interval stays in memory until one interval holds both.
+- A start without a summary, and a repair, are slower than before. Most of that time replays the states at forks.
+- Listing the directory takes memory for each file's name.
