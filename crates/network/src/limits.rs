@@ -39,7 +39,8 @@ pub const PACKET_BYTES: usize = 1232;
 pub const WIRE_PACKET_BYTES: usize = PACKET_BYTES + 28;
 /// The packets of one `Transmit`. Linux segments at most 64 KiB.
 pub const MAX_BATCH_PACKETS: usize = 52;
-pub const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(100);
+/// With long slots, a dial assumes `MAX_DEFERRAL`, and so repeats its first packet less often.
+pub const MIN_INITIAL_ROUND_TRIP: Duration = Duration::from_millis(100);
 /// In a burst, one of this many packets wakes the peer, which then acknowledges all.
 pub const MAX_PACKETS_PER_WAKEUP: usize = 10;
 /// A deferrable packet is read within a slot divided by this, and within `MAX_DEFERRAL`.
@@ -68,6 +69,9 @@ pub const UNCHECKED_BUFFER_BYTES: usize = 32 * KIB;
 /// The burst that measures the uplink at the start, and the peers that share it.
 pub const UPLINK_PROBE_PACKETS: usize = 64;
 pub const MAX_UPLINK_PROBE_PEERS: usize = 8;
+/// Further unresponsive peers, as in a partition, are pinged at the first tick after a fifth of a slot.
+pub const MAX_PINGS_PER_TICK: usize = 3;
+pub const DEFERRALS_PER_PING: u32 = MIN_READS_PER_SLOT / 5;
 pub const MAX_UNPACED_PACKETS: usize = 256;
 pub const STATELESS_RESET_INTERVAL: Duration = Duration::from_millis(1);
 /// Unacknowledged batches of one connection whose send time is kept.

@@ -101,6 +101,7 @@ struct Peer {
     received_frame_count: u64,
     /// Exchanges that the peer has not answered.
     exchange_count: u8,
+    next_ping_at: Timestamp,
 }
 
 pub struct NetworkCore {

@@ -203,8 +203,13 @@ impl NetworkCore {
         self.remove_peer(peer);
         tracing::debug!(%peer, address = %path.remote_address, ?direction, "peer connected");
         self.phases.insert(connection, Phase::Admitted(peer));
-        let state =
-            Peer { connection, message_count: 0, received_frame_count: 0, exchange_count: 0 };
+        let state = Peer {
+            connection,
+            message_count: 0,
+            received_frame_count: 0,
+            exchange_count: 0,
+            next_ping_at: self.now,
+        };
         self.peers.insert(peer, state);
         self.transport.admit_connection(connection);
         self.broadcast_event(&NetworkEvent::PeerConnected(peer));
@@ -269,12 +274,16 @@ impl NetworkCore {
             self.manager.set_provider(peer, is_provider);
             self.manager.set_child(peer, is_child);
         }
-        let mut excess_delays = Vec::new();
+        let (mut excess_delays, mut overdue_count) = (Vec::new(), 0);
         for (&peer, state) in &mut self.peers {
             let Some(path) = self.transport.get_path_state(state.connection) else { continue };
             // QUIC doubles its probe timeout without end, and would notice a healed link late.
             if path.overdue_duration >= tick_interval {
-                self.transport.send_ping(state.connection);
+                overdue_count += 1;
+                if overdue_count <= MAX_PINGS_PER_TICK || now >= state.next_ping_at {
+                    state.next_ping_at = now + self.max_deferral * DEFERRALS_PER_PING;
+                    self.transport.send_ping(state.connection);
+                }
             }
             let frame_count = self.transport.count_received_frames(state.connection);
             if std::mem::replace(&mut state.received_frame_count, frame_count) != frame_count {

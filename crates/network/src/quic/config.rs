@@ -145,7 +145,7 @@ impl Config {
             .datagram_send_buffer_size(UPLINK_PROBE_PACKETS * PACKET_BYTES)
             // The peer manager decides when a silent peer is dead.
             .max_idle_timeout(None)
-            .initial_rtt(INITIAL_ROUND_TRIP)
+            .initial_rtt(MIN_INITIAL_ROUND_TRIP.max(self.max_deferral))
             .packet_threshold(REORDERING_THRESHOLD)
             .initial_mtu(PACKET_BYTES as u16)
             .min_mtu(PACKET_BYTES as u16)

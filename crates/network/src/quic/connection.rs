@@ -191,6 +191,10 @@ impl Connection {
             return None;
         };
         let transmit = Transmit::from(transmit);
+        if self.reply_deadline.is_some() {
+            // quinn repeats the first packet in pairs. One is enough, since most such dials reach nobody.
+            _ = self.quic.poll_transmit(now, 1, &mut Vec::new());
+        }
         let urgency = if self.is_admitted { self.urgency } else { Urgency::Waking };
         if urgency == Urgency::Urgent && self.path.unacknowledged_since.is_some() {
             self.path.record_sent(buffer.len().div_ceil(transmit.segment_size), buffer.len(), now);

@@ -177,6 +177,23 @@ fn any_lost_packet_of_a_frame_is_sent_again_and_wakes_the_receiver() {
 }
 
 #[test]
+fn unanswered_dial_sends_three_packets_in_a_third_of_a_slot() {
+    let mut star = Star::new();
+    let transport = star.add_transport();
+    transport.dial_address(get_address(0), TIMEOUT);
+    let (mut buffer, mut byte_count) = (Vec::new(), 0);
+    for now in (0..4000).map(Timestamp::from_millis) {
+        transport.set_time(now);
+        transport.run_timers();
+        assert!(transport.poll_event().is_none());
+        while transport.poll_transmit(now, &mut buffer).is_some() {
+            byte_count += buffer.len();
+        }
+    }
+    assert_eq!(byte_count, 3 * PACKET_BYTES);
+}
+
+#[test]
 fn oversized_or_truncated_record_closes_the_connection() {
     for (direction, limit) in
         [(Dir::Uni, MAX_RECORD_BYTES), (Dir::Bi, cassowary_types::p2p::MAX_REQUEST_BYTES)]
