@@ -90,6 +90,36 @@ The bound is measured and not proven: gossip that awaits a verdict, queued frame
 The margin is about 4 MiB. The flood's uploads declare 20 MiB and are now refused early; a flood of 11 MiB uploads
 was not tried, and would probably use up that margin.
 
+### Margin
+
+A sampling `malloc` hook, which unlike `heaptrack` does not slow the head thread, listed the live blocks at each peak. At 258 MiB they had about 150.
+The steady part is near 190 MiB resident: 140 in use, over 20 of code, and partly used pages. Copies of 10 MiB payloads make the peaks.
+
+| Copy | Change |
+| --- | --- |
+| The API decoded a submitted envelope and hashed it in one piece (17.5 MiB) | It verifies the body in place, piece by piece. |
+| The head thread decoded the same envelope and encoded it again (20 MiB, by reading) | It imports the bytes. |
+| A ciphertext was copied before its decryption (5 MiB) | Its buffer is reused unless it is shared. |
+| A client's download in JSON (30 MiB, by reading) was exempt as the largest request | Over the budget it gets 503. SSZ is served. |
+
+Each figure is one run on 8 vCPUs. The first is a release build, and the others have about 4 MiB more code.
+
+| | Median, MiB | Peak, MiB |
+| --- | --- | --- |
+| Before; the same with the hook | | 235; 258 |
+| The first two changes, and instead of `malloc_trim` an allocator that returns the pages of each freed block of 16 KiB or more | | 250 |
+| All four, that allocator, and `malloc_trim` when over the budget | 187 | 217 |
+| All four, with the system's allocator and `malloc_trim` when over the budget (kept) | 194, 195 | 228, 230 |
+
+My guess that large free blocks were the waste was mostly wrong. The allocator (25b652d) gains 11 MiB for 60 lines of unsafe code. The light clients' median
+p99 was 1,262 and 1,288 ms with it and 538 without, but 2,560 in a later run without it on a busier host, so that cost is uncertain.
+The last two changes were measured only together with a smaller page of validators.
+
+The flood peer that sends large payloads reached 5.6 to 9.5 GB, because it built them faster than its network thread split them, and the channel
+between the two holds 1,024 commands. It now queues 16 and peaks at 364 MiB. Its network thread was runnable for 129 of 129 s, so it still sends all that it
+can. Its count of published payloads fell from 63 to 27 a second. The old count included those that were queued or discarded, and the
+bytes that reached the attacked node were not compared.
+
 ## Fork blocks
 
 These options were compared on paper; only the last was built.

@@ -44,4 +44,51 @@ the proposer shared the other four.
 - The slowest routes remain an epoch's `committees` (24 ms of CPU, or 74 with 1,000,000 validators) and a page of
   2,048 `validators` (13 ms). The pacing of `debug/*` gives them a p99 of up to 1.8 s.
 
-Submissions and event streams are not in the benchmark.
+## Records at a fixed rate
+
+The rest of this entry was measured in the optimized dev profile, with 1,080,000 slots unless stated. The virtual machine shared its host:
+between runs, the idle head latency varied by a factor of two, and the CPU time of a record from 30 to 57 µs.
+
+I expected the node to limit the rate. At 69,375 records a second (release, 150,016 slots) it used 2.3 of its 4 cores, and its profile was flat: 46% kernel,
+and no function of its own above 3%. The clients, which parsed and hashed every answer, were the limit. They now compare a repeated
+record with the one that they verified. That alone gave 79,954 of 80,000; it is a correction of the benchmark and no gain of the node.
+
+Six runs on the last build gave 76,350, 79,973, 78,897, 60,688, 79,965 and 57,223. The rate holds while a record costs up to about 40 µs.
+The p99 target of 10 ms is missed: it was 34 to 294 ms in the three best of these runs, and 9 to 41 ms in five earlier ones.
+
+## Time slices
+
+A load that filled the cores added about 6 ms to the p99 of block to head. Niceness sets only a share. Under Linux's
+scheduler, a woken thread preempts a running one only if its time slice is shorter, and the tick here is 4 ms. A block wakes two threads in turn.
+Each cell is the worst of 100 blocks in ms, in one run; idle, it was 1.6 to 3.4.
+
+| Slice of the head and network threads; of the API's | 80,000 records a second | `sync_committees` at saturation |
+| --- | --- | --- |
+| 2.8; 2.8 ms, the default | 8.3 | 6.4 |
+| 0.6; 2.8 | 4.3 | 5.4 |
+| 2; 2.8 | 4.9 | 2.6 |
+| 2.8; 10 | 6.9 | 6.7 |
+| 75% of the default; the default (kept) | 3.6, 2.8, 6.5, 5.2 | 2.7 |
+
+A share of the default works with any number of cores. Two runs of 300 blocks had a p99 of 5.3 and 9.1 ms, against 4.9 and 1.9 idle,
+so the limit of 5 ms more is not always met. I had also suspected `malloc_trim`, which locked the head thread's arena every 200 ms, but the first row
+was already without it. `SCHED_IDLE` was not tried: it would starve a reveal on a busy host.
+
+## Submissions, streams and commands
+
+p50/p99 in ms, one run each. Submissions arrive at 100 a second with payloads of 128 KiB. The second column has 8,704 slots.
+
+| | 300,000 validators | 1,000,000 |
+| --- | --- | --- |
+| Bid; envelope | 1.1/5.7; 1.3/4.0 | 1.1/23; 1.3/4.5 |
+| Sealed payload; key | 1.2/2.6; 1.3/8.2 | 1.2/8.6; 1.4/20 |
+| With 10 MiB, 4 a second: envelope; sealed payload; key | 44/103; 16/23; 0.8/64 | |
+| A head event to 128 streams; to 10,000 | ; 44/95 | 1.4/2.4; |
+| `checkpoint export` | 17/21 | 45/48 |
+| `light-client --slot`; 8,192 records | 6/9; 387/415 | 7/7; 501/514 |
+| `history verify` | 2,620/2,884 | 324/338 |
+| `genesis`; `keys generate`; `keys install`, medians | 912; 478; 1,114 | 4,520; 1,515; 5,165 |
+
+Two reads were improved, against the figures above. A page of 2,048 `validators` is serialized without JSON trees: 4.6 ms of CPU time, from 13.
+The index by key sorts 32-bit hashes: the first lookup among 1,000,000 takes 100 ms, from 317 on this machine. An epoch's `committees` still takes 16 to 75 ms.
+Removing the copies of a submitted envelope saved 19 MiB of peak memory, and no measurable time.
