@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cassowary_types::p2p::{PeerId, RequestId, Service};
+use cassowary_types::p2p::{NetworkCommand, PeerId, RequestId, Service};
 use cassowary_types::{Backoff, NetworkConfig, Timestamp};
 
 use super::limits::MAX_STATUS_BYTES;
@@ -20,6 +20,8 @@ const NEW_PEER_COUNT: usize = 4;
 /// Peers that are told about fetched data, which gossip does not forward.
 const ANNOUNCEMENT_PEER_COUNT: usize = 4;
 const MAX_ANNOUNCEMENTS_PER_SLOT: u32 = 6;
+/// With short slots, a busy node can take this long to receive any status.
+const MIN_SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Default)]
 struct Partner {
@@ -35,6 +37,8 @@ pub struct Exchange {
     config: NetworkConfig,
     partners: BTreeMap<PeerId, Partner>,
     regular_time: Timestamp,
+    /// When a current peer last sent a status, or the node last searched for one.
+    pub current_peer_time: Timestamp,
     /// The peers that have connected since the last regular exchange.
     new_peer_count: usize,
     /// When the oldest data arrived that has not been announced.
@@ -47,11 +51,12 @@ pub struct Exchange {
 }
 
 impl Exchange {
-    pub fn new(config: NetworkConfig) -> Self {
+    pub fn new(config: NetworkConfig, now: Timestamp) -> Self {
         Self {
             config,
             partners: BTreeMap::new(),
             regular_time: Timestamp::ZERO,
+            current_peer_time: now,
             new_peer_count: 0,
             fetch_time: None,
             earliest_announcement_time: Timestamp::ZERO,
@@ -145,6 +150,12 @@ impl Exchange {
             let time = self.config.get_slot_time(self.config.get_slot_at(now), STATUS_TWELFTHS);
             self.regular_time = if time > now { time } else { time + slot_duration };
             self.new_peer_count = 0;
+            // Dead peers take two slots to time out, and waiting ones never do.
+            let silence = now.saturating_sub(self.current_peer_time);
+            if self.is_current && silence > slot_duration.max(MIN_SILENCE_TIMEOUT) {
+                self.current_peer_time = now;
+                context.commands.push(NetworkCommand::FindHistoryPeers);
+            }
             self.select_peers(if self.is_current { REGULAR_PEER_COUNT } else { usize::MAX }, now);
         }
         if self.get_announcement_time(idle_time).is_some_and(|time| time <= now) {

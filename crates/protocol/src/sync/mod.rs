@@ -69,7 +69,7 @@ impl Sync {
         let requester = Requester::new(config.get_slot_duration(), now);
         Self {
             claims: BTreeMap::new(),
-            exchange: Exchange::new(config),
+            exchange: Exchange::new(config, now),
             scheduler: Scheduler::new(requester.get_retry_delay()),
             requester,
             server: Server::new(),
@@ -210,6 +210,9 @@ impl Sync {
             let offset = clock_slot.checked_signed_diff(status.clock_slot).unwrap_or(i64::MIN);
             let offsets = self.clock_offset_slots.into_iter().chain([offset]);
             self.clock_offset_slots = offsets.min_by_key(|offset| offset.unsigned_abs());
+            if status.is_current {
+                self.exchange.current_peer_time = context.now;
+            }
             claims.set_status(status, &importer.chain);
             self.exchange.record_status(peer, context.now);
             FetchClass::ALL

@@ -144,3 +144,15 @@ fn stored_chain_proves_a_slow_clock_without_any_peer() {
     network.run_slots(1);
     assert_eq!(network.get_snapshot(0).head.slot, 21);
 }
+
+#[test]
+fn node_searches_for_peers_only_while_none_of_them_is_current() {
+    let mut network = Network::new(&[100, 0]);
+    network.run_slots(2);
+    network.hosts[0].peer_search_count = 0;
+    network.run_slots(8);
+    assert_eq!(network.hosts[0].peer_search_count, 0);
+    network.hosts[1].clock_offset_slots = 900;
+    network.run_slots(2);
+    assert_eq!(network.hosts[0].peer_search_count, 1);
+}

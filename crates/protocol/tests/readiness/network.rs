@@ -42,6 +42,7 @@ pub struct Host {
     /// The topics of the published messages, other than presence.
     pub published: Vec<Topic>,
     pub presence_count: usize,
+    pub peer_search_count: usize,
     /// The committee votes that its processes have published, with their signers.
     pub votes: Vec<(AttestationData, Vec<ValidatorIndex>)>,
     /// What the node reported first since its start.
@@ -314,6 +315,7 @@ impl Network {
                 let result = result.map_err(Into::into);
                 self.events.push_back((receiver, NetworkEvent::Response { id, peer, result }));
             }
+            NetworkCommand::FindHistoryPeers => host.peer_search_count += 1,
             NetworkCommand::ReportVerdict { verdict, .. } => assert_ne!(verdict, Verdict::Reject),
             _ => {}
         }
