@@ -230,8 +230,9 @@ impl ReadinessMachine {
                 may_vote_in_start_epoch: std::mem::replace(&mut self.may_vote_in_start_epoch, true),
                 current_since_slot: clock_slot,
             };
-            self.awaited_head_slot =
-                Some(wait.start_slot).filter(|_| !wait.has_evidence() && !self.is_evidence_waived);
+            self.awaited_head_slot = Some(wait.start_slot).filter(|slot| {
+                chain.get_head().slot < *slot && wait.is_quick() && !self.is_evidence_waived
+            });
             let readiness = match self.awaited_head_slot {
                 Some(_) => {
                     Readiness::Waiting { reason: WaitReason::NewBlock, stake: wait.get_stake() }

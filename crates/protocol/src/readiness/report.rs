@@ -42,7 +42,7 @@ pub enum WaitReason {
     FinalityFloor(Checkpoint),
     /// A backup that still allows a quick restart rules out the chain's finality.
     FinalityLimit,
-    /// After a quick restart without evidence, the head can be older than one that the node has
+    /// After a quick restart, the head can be older than one that the node has
     /// reported. Its validators already sign, since the next block may be theirs.
     NewBlock,
 }

@@ -100,9 +100,8 @@ impl Wait {
         self.evidence.get_signer_share()
     }
 
-    pub fn has_evidence(&self) -> bool {
-        let StakeShare { seen, total } = self.get_stake();
-        self.evidence.find_majority_slot().is_some() || seen > total / 2
+    pub fn is_quick(&self) -> bool {
+        self.quick_record.is_some()
     }
 
     /// Counts the new signatures, and returns the first condition that does not hold.
@@ -129,7 +128,8 @@ impl Wait {
         }
         let majority_slot = self.evidence.find_majority_slot();
         if !majority_slot.is_some_and(|slot| self.is_at_tip(chain, slot)) {
-            if !(self.has_evidence() || is_intact || is_evidence_waived) {
+            let StakeShare { seen, total } = self.get_stake();
+            if !(majority_slot.is_some() || seen > total / 2 || is_intact || is_evidence_waived) {
                 self.evidence_time = None;
                 return Some(WaitReason::Evidence);
             }

@@ -75,6 +75,21 @@ fn recent_backup_reports_no_head_before_a_new_block() {
 }
 
 #[test]
+fn votes_of_the_slot_before_the_start_do_not_replace_a_new_block() {
+    let mut network = Network::new(&[0, 0, 100]);
+    network.run_slots(10);
+    network.run_steps(11);
+    let backup = network.create_backup(0);
+    network.hosts[1].side = 1;
+    network.run_steps(4);
+    assert_eq!(network.get_snapshot(0).head.slot, 11);
+    network.hosts[0].side = 1;
+    network.restore_node(0, backup);
+    network.run_slots(4);
+    assert_silent(&network, 0, "new_block");
+}
+
+#[test]
 fn recent_backup_that_hides_a_heal_loses_no_reported_finality_and_no_source() {
     for healed_slots in 1..=4 {
         let mut network = create_partitioned_network(100);
