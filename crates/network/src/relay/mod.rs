@@ -33,7 +33,7 @@ use self::counters::Counters;
 pub use self::peers::RelayFailures;
 use self::peers::{Peer, PeerIndex};
 use self::repair::Repair;
-use self::stripes::{Forest, Transfers};
+use self::stripes::{Forest, TransferFrame, Transfers};
 pub use self::stripes::{Route, RouteUpdate, ShardSet};
 use self::wire::{ContentId, FRAME_KINDS, TopicMask, get_topic_mask, get_traffic_class};
 pub use self::wire::{Frame, compute_content_id, is_deferrable};
@@ -382,21 +382,19 @@ impl Relay {
             }
             Frame::Announce(ids) => self.handle_announcement(index, ids, now),
             Frame::Request(ids) => self.handle_request(index, ids),
-            Frame::RequestShards { id, shards } => {
-                self.update_transfer(id, now, |transfer| transfer.handle_request(index, &shards));
-            }
-            Frame::Shard { id, index: shard_index, .. } => {
-                self.counters.received_shard_bytes.increment(bytes.len() as u64);
-                self.handle_shard(index, (id, shard_index.into()), bytes, now)?;
-            }
-            Frame::QueryShards { id, shards } => {
-                self.update_transfer(id, now, |transfer| transfer.handle_query(index, &shards));
-            }
-            Frame::OfferShards { id, shards } => {
-                self.update_transfer(id, now, |transfer| transfer.handle_offer(index, &shards));
-            }
-            Frame::LateStripes { id, stripes } => {
-                self.update_transfer(id, now, |it| it.handle_late_stripes(index, stripes, now));
+            Frame::Shard { id, .. }
+            | Frame::RequestShards { id, .. }
+            | Frame::QueryShards { id, .. }
+            | Frame::OfferShards { id, .. }
+            | Frame::LateStripes { id, .. } => {
+                if matches!(frame, Frame::Shard { .. }) {
+                    self.counters.received_shard_bytes.increment(bytes.len() as u64);
+                }
+                self.handle_transfer_frame(
+                    index,
+                    TransferFrame { id, frame, bytes, received_at: now },
+                    now,
+                )?
             }
             Frame::Routes(updates) => self.handle_routes(index, updates, now),
         }

@@ -30,8 +30,8 @@ const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(10);
 const ROUNDS_PER_BROADCAST: u32 = 6;
 /// The budget of route frames: its refill, its size, and its value when trees are created.
 const FRAMES_PER_SLOT: i32 = 24;
-const MAX_SAVED_FRAMES: i32 = 72;
-const NEW_TREES_FRAME_BUDGET: i32 = 600;
+const MAX_SAVED_FRAMES: i32 = 48;
+const NEW_TREES_FRAME_BUDGET: i32 = 1000;
 /// At this budget a node asks for no parent at all, since a search for an unreachable root would not end.
 const MIN_FRAME_BUDGET: i32 = 1 - FRAMES_PER_SLOT;
 

@@ -27,7 +27,7 @@ use self::transfer::{Review, Transfer};
 use self::tree::Trees;
 use super::peers::{Peer, PeerIndex};
 use super::wire::{ContentId, compute_content_id, get_topic_mask};
-use super::{Relay, Violation};
+use super::{Frame, Relay, Violation};
 use crate::limits::*;
 
 /// A ciphertext whose key is not out waits for retransmissions and busy parents, for this part of a slot.
@@ -37,19 +37,19 @@ const OVERLOAD_TIMEOUTS_PER_SLOT: u32 = 8;
 /// A publisher sends all shards within this part of a slot, which ends before a usual reveal.
 const PUBLICATIONS_PER_SLOT: f64 = 6.0;
 
-/// A shard whose header has not been accepted.
-struct EarlyShard {
-    id: ContentId,
-    index: usize,
-    frame: Bytes,
-    received_at: Timestamp,
+/// A frame about the payload `id`, with its encoding.
+pub(super) struct TransferFrame {
+    pub id: ContentId,
+    pub frame: Frame,
+    pub bytes: Bytes,
+    pub received_at: Timestamp,
 }
 
 #[derive(Default)]
 pub(super) struct Transfers {
     entries: BTreeMap<ContentId, Transfer>,
-    /// By sender, oldest first.
-    early_shards: BTreeMap<PeerIndex, VecDeque<EarlyShard>>,
+    /// Frames whose header has not been accepted, by sender and oldest first.
+    early_frames: BTreeMap<PeerIndex, VecDeque<TransferFrame>>,
     /// The seal of the last valid key.
     revealed_id: Option<ContentId>,
     /// Twice the time by which most parents of recent payloads were late. Such a delay is an
@@ -67,10 +67,10 @@ impl Transfers {
     }
 
     /// The sender of the most loses its oldest. Repair fetches a dropped shard again.
-    fn push_early_shard(&mut self, sender: PeerIndex, shard: EarlyShard) {
-        self.early_shards.entry(sender).or_default().push_back(shard);
-        if self.early_shards.values().map(VecDeque::len).sum::<usize>() > MAX_EARLY_SHARDS {
-            self.early_shards.values_mut().max_by_key(|it| it.len()).map(VecDeque::pop_front);
+    fn push_early_frame(&mut self, sender: PeerIndex, frame: TransferFrame) {
+        self.early_frames.entry(sender).or_default().push_back(frame);
+        if self.early_frames.values().map(VecDeque::len).sum::<usize>() > MAX_EARLY_SHARDS {
+            self.early_frames.values_mut().max_by_key(|it| it.len()).map(VecDeque::pop_front);
         }
     }
 }
@@ -200,15 +200,15 @@ impl Relay {
         {
             self.finish_transfer(id, sender, now);
         }
-        let mut shards = Vec::new();
-        for (sender, queue) in &mut self.transfers.early_shards {
-            let matching = queue.iter().filter(|shard| shard.id == id);
-            shards.extend(matching.map(|shard| (*sender, shard.index, shard.frame.clone())));
-            queue.retain(|shard| shard.id != id);
+        let mut frames = Vec::new();
+        for (sender, queue) in &mut self.transfers.early_frames {
+            let (matching, others) = queue.drain(..).partition(|frame| frame.id == id);
+            *queue = others;
+            frames.extend(matching.into_iter().map(|frame| (*sender, frame)));
         }
-        for (sender, index, frame) in shards {
-            // The sender of an invalid one is reported at its next.
-            _ = self.handle_shard(sender, (id, index), frame, now);
+        for (sender, frame) in frames {
+            // The sender of an invalid shard is reported at its next.
+            _ = self.handle_transfer_frame(sender, frame, now);
         }
     }
 
@@ -222,7 +222,7 @@ impl Relay {
     }
 
     /// Applies `update` to the transfer `id`, if it exists, and sends what follows from it.
-    pub(super) fn update_transfer<Output>(
+    fn update_transfer<Output>(
         &mut self,
         id: ContentId,
         now: Timestamp,
@@ -240,18 +240,40 @@ impl Relay {
         Some(output)
     }
 
-    pub(super) fn handle_shard(
+    pub(super) fn handle_transfer_frame(
+        &mut self,
+        sender: PeerIndex,
+        frame: TransferFrame,
+        now: Timestamp,
+    ) -> Result<(), Violation> {
+        if !self.transfers.entries.contains_key(&frame.id) {
+            self.transfers.push_early_frame(sender, frame);
+            return Ok(());
+        }
+        let TransferFrame { id, frame, bytes, .. } = frame;
+        if let Frame::Shard { index, .. } = frame {
+            return self.handle_shard(sender, (id, index.into()), bytes, now);
+        }
+        self.update_transfer(id, now, |transfer| match frame {
+            Frame::RequestShards { shards, .. } => transfer.handle_request(sender, &shards),
+            Frame::QueryShards { shards, .. } => transfer.handle_query(sender, &shards),
+            Frame::OfferShards { shards, .. } => transfer.handle_offer(sender, &shards),
+            Frame::LateStripes { stripes, .. } => {
+                transfer.handle_late_stripes(sender, stripes, now)
+            }
+            _ => {}
+        });
+        Ok(())
+    }
+
+    fn handle_shard(
         &mut self,
         sender: PeerIndex,
         (id, index): (ContentId, usize),
         frame: Bytes,
         now: Timestamp,
     ) -> Result<(), Violation> {
-        let Some(transfer) = self.transfers.entries.get_mut(&id) else {
-            self.transfers
-                .push_early_shard(sender, EarlyShard { id, index, frame, received_at: now });
-            return Ok(());
-        };
+        let Some(transfer) = self.transfers.entries.get_mut(&id) else { return Ok(()) };
         let was_complete = transfer.is_complete();
         if !transfer.add_shard(sender, index, frame, now)? {
             metrics::counter!("cassowary_relay_duplicate_pieces_total").increment(1);
@@ -267,7 +289,7 @@ impl Relay {
 
     pub(super) fn remove_stripe_peer(&mut self, index: PeerIndex) {
         self.forest.remove_peer(index);
-        self.transfers.early_shards.remove(&index);
+        self.transfers.early_frames.remove(&index);
         self.transfers.entries.values_mut().for_each(|transfer| transfer.remove_peer(index));
     }
 
@@ -292,7 +314,7 @@ impl Relay {
                 timeout.min(self.config.slot_duration / OVERLOAD_TIMEOUTS_PER_SLOT);
         }
         self.transfers.entries.retain(|_, transfer| transfer.updated_at >= cutoff);
-        self.transfers.early_shards.retain(|_, queue| {
+        self.transfers.early_frames.retain(|_, queue| {
             queue.retain(|shard| shard.received_at >= cutoff);
             !queue.is_empty()
         });

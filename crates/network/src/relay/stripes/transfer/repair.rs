@@ -30,6 +30,8 @@ const MAX_REPAIR_DURATION: Duration = Duration::from_millis(120);
 const MAX_SLOWDOWN: u32 = 5;
 /// Peers that are asked at a stripe's first stall. Each further stall doubles it.
 const FIRST_QUERY_PEER_COUNT: usize = 8;
+/// Peers can drop queries and stop answering them, so they are repeated, ever more rarely.
+const MIN_REPEAT_INTERVAL: Duration = Duration::from_millis(500);
 /// Stripes with a parent that are repaired at a time. If more are late, the network is slow, and
 /// further requests would add a copy to its load.
 const MAX_OPEN_REPAIRS: u32 = 6;
@@ -135,7 +137,7 @@ impl Progress {
             header_at: now,
             has_started: false,
             is_reviewed: false,
-            repeats_at: now,
+            repeats_at: now + MIN_REPEAT_INTERVAL,
             duplicate_count: 0,
             reported: 0,
             is_stopped: false,
@@ -301,7 +303,7 @@ impl Transfer {
         None
     }
 
-    /// A peer that has not accepted the header drops a query, so it is repeated ever more rarely.
+    /// Requests each of `stripes` from its backup, or else queries peers for it.
     fn query_stripes(
         &mut self,
         mut stripes: StripeMask,
@@ -313,8 +315,10 @@ impl Transfer {
         for index in iter_stripes(stripes) {
             let stripe = &mut self.progress.stripes[index];
             stripe.stall_count += 1;
+            // Without trees, peers have to ask for the stripe as well.
+            let wait = if stripe.parent.is_some() { Duration::ZERO } else { MAX_TIMEOUT };
             (stripe.status, stripe.expected_at) =
-                (Status::Queried, now + timeout * (stripe.stall_count / 4).pow(2));
+                (Status::Queried, now + wait + timeout * (stripe.stall_count / 4).pow(2));
             if let Some((peer, delay)) = stripe.backup.take() {
                 self.request_stripe(index, peer, Duration::from_millis(delay.into()) * 2, now);
                 stripes &= !(1 << index);
@@ -324,7 +328,7 @@ impl Transfer {
             .progress
             .select_stripes(|it| it.stall_count > 3 && now >= self.progress.repeats_at);
         if repeated & stripes != 0 {
-            self.progress.repeats_at = now + now.saturating_sub(self.progress.header_at);
+            self.progress.repeats_at = now + now.saturating_sub(self.progress.header_at) * 3;
             stripes |= repeated & collect_stripes(self.layout, self.missing.ones());
         }
         for (rank, (peer, round_trip)) in list_peers().into_iter().enumerate() {
