@@ -1,5 +1,7 @@
 //! What trees cost to keep, and what a failed relay costs.
 
+use cassowary_shards::STRIPE_COUNT;
+
 use super::*;
 
 /// Runs `slot_count` slots, and returns the mean number of route frames that a node receives in each.
@@ -35,19 +37,86 @@ fn partition_and_heal_cost_a_bounded_number_of_route_frames() {
     assert!(request_count < NETWORK_SIZE, "{request_count} stripes were repaired");
 }
 
-#[test]
-fn late_stripe_reports_spare_descendants_their_own_repair() {
-    let [with_count, without_count] = [false, true].map(|drops_late_stripes| {
-        let mut model = create_settled_model();
-        check_slot(&mut model);
-        let revealed_at = model.nodes.iter().filter_map(|node| node.record.payload_at).min();
-        let relays = model.nodes.iter_mut().filter(|node| node.record.payload_at != revealed_at);
-        relays.step_by(10).for_each(|node| node.behaviour = Some(RelayBehaviour::Silent));
-        model.drops_late_stripes = drops_late_stripes;
-        check_slot(&mut model);
-        model.iter_honest_records().map(|record| record.shard_request_count).sum::<usize>()
+/// Returns a relay whose parent in every stripe is `PEERS[0]`, and whose backup is `PEERS[1]`. It has
+/// seen no bid.
+fn create_child() -> Fixture {
+    let mut fixture = Fixture::new();
+    let create_offer = |delay, path| RouteUpdate {
+        sequence: 1,
+        capacity: 72,
+        routes: std::array::from_fn(|_| Some(Route { delay, path })),
+        ..RouteUpdate::default()
+    };
+    fixture.send_frame(PEERS[1], Frame::Routes(vec![create_offer(300, 2)]));
+    let mut offer = create_offer(10, 1);
+    for _ in 0..STRIPE_COUNT {
+        fixture.send_frame(PEERS[0], Frame::Routes(vec![offer.clone()]));
+        for (peer, frame) in fixture.advance_time().0 {
+            if let (true, Frame::Routes(updates)) = (peer == PEERS[0], frame) {
+                let stripes = (0..STRIPE_COUNT).filter(|stripe| updates[0].limits[*stripe] > 0);
+                offer.pushed = stripes.map(|stripe| 1 << stripe).sum();
+                (offer.sequence, offer.acknowledged) = (offer.sequence + 1, updates[0].sequence);
+            }
+        }
+    }
+    assert_eq!(offer.pushed.count_ones() as usize, STRIPE_COUNT);
+    fixture
+}
+
+/// Has the relay accept the header of a new payload, and returns the payload's id and shards.
+fn start_transfer(fixture: &mut Fixture) -> (u128, Vec<Frame>) {
+    let mut frames = Fixture::split_envelope(&create_envelope(1_000_000, &mut fixture.random));
+    fixture.accept_header(frames.remove(0));
+    let Frame::Shard { id, .. } = frames[0] else { panic!("no shard") };
+    (id, frames)
+}
+
+/// Returns the receiver of each request for shards within `duration_ms`.
+fn list_requested_peers(fixture: &mut Fixture, duration_ms: u32) -> Vec<PeerId> {
+    let frames = (0..duration_ms).flat_map(|_| {
+        fixture.now += Duration::from_millis(1);
+        fixture.run_timers().0
     });
-    assert!(with_count * 5 < without_count * 4, "{with_count} and {without_count} requests");
+    frames.filter(|it| matches!(it.1, Frame::RequestShards { .. })).map(|it| it.0).collect()
+}
+
+#[test]
+fn six_late_stripes_are_requested_from_the_backup_unless_the_parent_is_repairing_them() {
+    let mut fixture = create_child();
+    start_transfer(&mut fixture);
+    assert_eq!(list_requested_peers(&mut fixture, 100), [PEERS[1]; 6]);
+
+    let mut fixture = create_child();
+    let report = Frame::LateStripes { id: start_transfer(&mut fixture).0, stripes: u32::MAX };
+    fixture.send_frame(PEERS[0], report.clone());
+    assert_eq!(list_requested_peers(&mut fixture, 100), []);
+    // A second report gains the parent no time.
+    fixture.send_frame(PEERS[0], report);
+    assert_eq!(list_requested_peers(&mut fixture, 100), [PEERS[1]; 6]);
+}
+
+#[test]
+fn repair_waits_longer_after_a_payload_whose_stripes_were_all_late() {
+    let mut fixture = create_child();
+    let (_, shards) = start_transfer(&mut fixture);
+    assert_ne!(list_requested_peers(&mut fixture, 500), []);
+    shards.into_iter().for_each(|shard| fixture.send_frame(PEERS[0], shard));
+    list_requested_peers(&mut fixture, 5000);
+    start_transfer(&mut fixture);
+    assert_eq!(list_requested_peers(&mut fixture, 500), []);
+    assert_ne!(list_requested_peers(&mut fixture, 1000), []);
+}
+
+#[test]
+fn query_that_overtakes_its_header_is_answered() {
+    let mut fixture = Fixture::new();
+    let frames = Fixture::split_envelope(&create_envelope(PAYLOAD_BYTES, &mut fixture.random));
+    let Frame::Shard { id, .. } = frames[1] else { panic!("no shard") };
+    fixture.send_frame(PEERS[1], Frame::QueryShards { id, shards: (0..1).collect() });
+    fixture.accept_header(frames[0].clone());
+    fixture.send_frame(PEERS[0], frames[1].clone());
+    let offer = Frame::OfferShards { id, shards: (0..1).collect() };
+    assert!(fixture.run_timers().0.contains(&(PEERS[1], offer)));
 }
 
 #[test]

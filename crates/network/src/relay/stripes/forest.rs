@@ -260,8 +260,7 @@ impl Relay {
         for Entry { trees, root_until, .. } in forest.entries.values_mut() {
             trees.is_root = now < *root_until;
             // All children of a root have large subtrees, and would pay for overloading it.
-            trees.capacity =
-                if trees.is_root { forest.capacity * 70 / 100 } else { forest.capacity };
+            trees.capacity = if trees.is_root { forest.capacity * 7 / 10 } else { forest.capacity };
             self.peers.iter().for_each(|(index, peer)| trees.set_link(*index, get_link_cost(peer)));
             for (index, urgency, update) in trees.run_round(round, &mut self.random) {
                 let (max_urgency, updates) = frames.entry(index).or_insert((urgency, Vec::new()));
