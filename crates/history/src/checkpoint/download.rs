@@ -162,6 +162,8 @@ impl CheckpointDownload {
             // The next request may start the replay.
             Ok(CheckpointStatus::NeedsReplay) if previous_answer.is_none() => Duration::ZERO,
             Ok(CheckpointStatus::NeedsReplay) => MIN_ANNOUNCEMENT_INTERVAL,
+            // A peer that has just started may still be loading its anchor.
+            Err(_) if previous_answer.is_none() => MIN_ANNOUNCEMENT_INTERVAL,
             // A peer that refuses may be joining from an earlier checkpoint, and then soon serves it.
             _ => POLL_RETRY_INTERVAL,
         };

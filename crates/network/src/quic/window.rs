@@ -127,7 +127,9 @@ impl Window {
         } else if is_used {
             let scale = (now - round.started_at).div_duration_f64(CUBIC_ROUND_TRIP).clamp(1.0, 3.0);
             // A share grows with the increase if all flows lose together, and otherwise with its square root.
-            let divisor = self.flow_count.midpoint(self.flow_count.pow(2));
+            // Without a queue, no flow competes for the link.
+            let flow_count = if round.min_delay > TARGET_DELAY { self.flow_count } else { 1 };
+            let divisor = flow_count.midpoint(flow_count.pow(2));
             self.tcp_bytes += scale.powi(3) / divisor as f64 * PACKET_BYTES as f64;
         }
         let previous_bytes = self.bytes;
