@@ -34,6 +34,11 @@ const TIMEOUT_MARGINS_PER_SLOT: u32 = 120;
 /// A collector does not wait for more PTC votes once it holds this many seats.
 const FULL_AGGREGATE_SEAT_COUNT: usize = PTC_SIZE / 4;
 
+/// A sync vote is needed only by the next block, so its timeout allows more.
+const SYNC_MARGIN_FACTOR: u32 = 5;
+/// The range of the backoff of a next hop after a timeout. The first is short, because the fault may
+/// be further along the path.
+const PARENT_BACKOFF_SLOTS: [u32; 2] = [2, 128];
 /// Limits the frames that only change a route. Each timeout changes routes, so an overloaded network
 /// would otherwise send ever more of them.
 const ROUTE_FRAMES_PER_SLOT: u32 = 12;
@@ -265,10 +270,11 @@ impl Relay {
         let window = slot_duration
             / if topic == Topic::PtcVote { PTC_WINDOWS_PER_SLOT } else { SYNC_WINDOWS_PER_SLOT };
         // A third of the route's delay is slack, so that the node next to a fault times out first.
+        let margin_factor = if topic == Topic::PtcVote { 1 } else { SYNC_MARGIN_FACTOR };
         let timeout = Duration::from_millis(3 * u64::from(self.collection.route.delay_ms))
             + slot_duration / TIMEOUT_MARGINS_PER_SLOT;
-        let due_at =
-            now + window + self.slack / 4 + (timeout + self.slack) * u32::from(receiver.is_some());
+        let timeout = (timeout * margin_factor + self.slack) * u32::from(receiver.is_some());
+        let due_at = now + window + self.slack / 4 + timeout;
         let Some(round) = self.collection.open_round(subject, now).filter(|it| !it.has_overlap)
         else {
             return self.flood_message(topic, body, now);
@@ -303,9 +309,14 @@ impl Relay {
         round.flooded_seats.insert_all(&seats);
         round.flooded.push(seats);
         let (mut senders, mut own_votes) = (Vec::new(), Vec::new());
-        for Contribution { vote, sender, due_at, .. } in &mut round.contributions {
-            if due_at.take_if(|_| vote.seats.is_subset(&round.flooded_seats)).is_some() {
+        for Contribution { vote, sender, receiver, due_at } in &mut round.contributions {
+            if let Some(due_at) = due_at.take_if(|_| vote.seats.is_subset(&round.flooded_seats)) {
                 senders.extend(*sender);
+                let is_timely_ptc_vote = now < due_at && vote.subject.payload_present.is_some();
+                let parent = receiver.and_then(|index| self.peers.get_mut(&index));
+                if let Some(parent) = parent.filter(|_| is_timely_ptc_vote) {
+                    parent.parent_backoff.reset();
+                }
             }
             // A faulty node has given a vote to two collectors, so a block needs the single votes.
             if is_first_overlap && sender.is_none() {
@@ -348,14 +359,13 @@ impl Relay {
         for ((topic, body), receiver) in Vec::from_iter(uncovered) {
             metrics::counter!("cassowary_relay_uncollected_votes_total").increment(1);
             self.flood_message(topic, body, now);
-            if let Some(peer) = receiver.and_then(|index| self.peers.get_mut(&index))
+            if self.can_rate_peers()
+                && let Some(peer) = receiver.and_then(|index| self.peers.get_mut(&index))
                 && peer.parent_backoff.is_due(now)
             {
-                peer.parent_backoff.record_failure(
-                    self.config.get_retry_delays(),
-                    now,
-                    &mut self.random,
-                );
+                let [min, max] =
+                    PARENT_BACKOFF_SLOTS.map(|count| self.config.slot_duration * count);
+                peer.parent_backoff.record_failure(min..=max, now, &mut self.random);
                 self.is_selection_due = true;
             }
         }

@@ -14,7 +14,6 @@ mod stripes;
 mod wire;
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -49,13 +48,6 @@ pub struct RelayConfig {
     pub slot_duration: Duration,
     pub signature_scheme: SignatureScheme,
     pub seed: u64,
-}
-
-impl RelayConfig {
-    /// Returns for how long a peer that has failed in a role is avoided.
-    fn get_retry_delays(&self) -> RangeInclusive<Duration> {
-        self.slot_duration * 16..=self.slot_duration * 128
-    }
 }
 
 #[derive(Clone, Debug)]
@@ -283,7 +275,8 @@ impl Relay {
             }
         }
         // Pushed background votes are slow enough for an announcement to overtake them.
-        if let Some(index) = announcer.filter(|_| class != Class::Background) {
+        let is_push_overdue = class != Class::Background && self.can_rate_peers();
+        if let Some(index) = announcer.filter(|_| is_push_overdue) {
             self.mark_preferred(index, topic, now);
         }
         self.observe_message(topic, id, &body, is_own, now);

@@ -27,6 +27,8 @@ const PTC_PROVIDER_COUNTS: (usize, usize) = (3, 1);
 /// The same for bids, aggregates and sync votes.
 const VOTE_PROVIDER_COUNTS: (usize, usize) = (2, 1);
 const SUBNET_PROVIDER_COUNTS: (usize, usize) = (0, 3);
+/// The range of the backoff of a provider that has delivered nothing.
+const SILENCE_SLOTS: [u32; 2] = [16, 128];
 const PREFERENCE_SLOTS: u32 = 8;
 /// Additional providers that reconnected, or that delivered what the others did not.
 const PREFERRED_PROVIDER_COUNT: usize = 2;
@@ -223,8 +225,8 @@ impl Relay {
                 }
             }
             if silent != 0 && peer.provider_backoff.is_due(now) {
-                let delays = self.config.get_retry_delays();
-                peer.provider_backoff.record_failure(delays, now, &mut self.random);
+                let [min, max] = SILENCE_SLOTS.map(|count| self.config.slot_duration * count);
+                peer.provider_backoff.record_failure(min..=max, now, &mut self.random);
             }
             peer.silent = silent;
             (peer.reviewed, peer.delivered) = (peer.provided, 0);
@@ -277,15 +279,25 @@ impl Relay {
                 for (index, _) in candidates.drain(..count) {
                     *provided.entry(*index).or_default() |= group;
                 }
+                count
             };
             // An attacker can be near and can dial in, but does not choose whom this node dials.
             select(random_count, &|peer| {
                 Some(2 * u8::from(peer.direction == Direction::Inbound) + u8::from(is_near(peer)))
             });
-            select(near_count, &|peer| Some(u8::from(!is_near(peer))));
-            select(PREFERRED_PROVIDER_COUNT, &|peer| {
+            let get_near_cost = |peer: &Peer| Some(u8::from(!is_near(peer)));
+            let get_preferred_cost = |peer: &Peer| {
                 (peer.is_reconnected || peer.preferred.get_topics(now) & group != 0).then_some(0)
-            });
+            };
+            if near_count == 0 || group & get_block_group() != 0 {
+                select(near_count, &get_near_cost);
+                select(PREFERRED_PROVIDER_COUNT, &get_preferred_cost);
+            } else {
+                // These groups have most of the frames, so a preferred provider replaces a near one.
+                select(near_count - 1, &get_near_cost);
+                let preferred_count = select(1, &get_preferred_cost);
+                select(1 - preferred_count, &get_near_cost);
+            }
         }
         let (subscribed, slot_duration) = (self.subscribed, self.config.slot_duration);
         let mut frames = Vec::new();

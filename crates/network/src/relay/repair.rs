@@ -85,6 +85,7 @@ impl Relay {
         let mut peers: Vec<_> =
             self.peers.iter().map(|(index, peer)| (*index, peer.subscribed, Vec::new())).collect();
         peers.shuffle(&mut self.random);
+        let can_widen = self.can_rate_peers();
         for (queue, class) in self.repair.unannounced.iter_mut().zip(Class::ALL) {
             let due_count = queue.partition_point(|(time, _)| *time <= now);
             for (_, id) in queue.drain(..due_count) {
@@ -96,7 +97,7 @@ impl Relay {
                 let has_failed_provider = (self.peers.iter())
                     .any(|(index, peer)| peer.provided & mask != 0 && !message.is_held_by(*index));
                 let is_at_risk = class.affects_head() && has_failed_provider;
-                let peer_count = match is_at_risk || message.senders.is_empty() {
+                let peer_count = match can_widen && (is_at_risk || message.senders.is_empty()) {
                     true => WIDE_ANNOUNCEMENT_PEER_COUNT,
                     false => ANNOUNCEMENT_PEER_COUNT,
                 };
