@@ -96,15 +96,26 @@ fn six_late_stripes_are_requested_from_the_backup_unless_the_parent_is_repairing
 }
 
 #[test]
-fn repair_waits_longer_after_a_payload_whose_stripes_were_all_late() {
+fn late_payload_does_not_delay_the_repair_of_the_next() {
     let mut fixture = create_child();
     let (_, shards) = start_transfer(&mut fixture);
     assert_ne!(list_requested_peers(&mut fixture, 500), []);
     shards.into_iter().for_each(|shard| fixture.send_frame(PEERS[0], shard));
     list_requested_peers(&mut fixture, 5000);
     start_transfer(&mut fixture);
-    assert_eq!(list_requested_peers(&mut fixture, 500), []);
-    assert_ne!(list_requested_peers(&mut fixture, 1000), []);
+    assert_eq!(list_requested_peers(&mut fixture, 100), [PEERS[1]; 6]);
+}
+
+#[test]
+fn parent_that_has_sent_no_frame_of_a_payload_is_replaced() {
+    let mut fixture = create_child();
+    let frames = Fixture::split_envelope(&create_envelope(10_000, &mut fixture.random));
+    frames.into_iter().for_each(|frame| fixture.send_frame(PEERS[1], frame));
+    let header_id = fixture.run_timers().1[0].0;
+    fixture.relay.apply_verdict(header_id, Verdict::Accept, fixture.now);
+    assert!((0..6).flat_map(|_| fixture.advance_time().0).any(|(peer, frame)| {
+        peer == PEERS[1] && matches!(frame, Frame::Routes(it) if it[0].limits != [0; STRIPE_COUNT])
+    }));
 }
 
 #[test]

@@ -23,7 +23,7 @@ use self::forest::{BID_LIFETIME_SLOTS, PAYLOAD_LIFETIME_SLOTS};
 use self::routes::{REFERENCE_RATE, compute_uplink_rate};
 pub use self::routes::{Route, RouteUpdate, StripeMask};
 pub use self::transfer::ShardSet;
-use self::transfer::{Review, Transfer};
+use self::transfer::Transfer;
 use self::tree::Trees;
 use super::peers::{Peer, PeerIndex};
 use super::wire::{ContentId, compute_content_id, get_topic_mask};
@@ -32,8 +32,6 @@ use crate::limits::*;
 
 /// A ciphertext whose key is not out waits for retransmissions and busy parents, for this part of a slot.
 const SEALED_TIMEOUTS_PER_SLOT: u32 = 80;
-/// The limit of `Transfers::overload_timeout`.
-const OVERLOAD_TIMEOUTS_PER_SLOT: u32 = 8;
 /// A publisher sends all shards within this part of a slot, which ends before a usual reveal.
 const PUBLICATIONS_PER_SLOT: f64 = 6.0;
 
@@ -52,9 +50,6 @@ pub(super) struct Transfers {
     early_frames: BTreeMap<PeerIndex, VecDeque<TransferFrame>>,
     /// The seal of the last valid key.
     revealed_id: Option<ContentId>,
-    /// Twice the time by which most parents of recent payloads were late. Such a delay is an
-    /// overload, which repairs would only increase.
-    overload_timeout: Duration,
 }
 
 impl Transfers {
@@ -88,11 +83,10 @@ fn list_nearest_subscribers(peers: &BTreeMap<PeerIndex, Peer>) -> Vec<(PeerIndex
 impl Relay {
     /// Returns how late a shard of the transfer `id` may be at least.
     fn get_min_timeout(&self, id: ContentId, header: &ShardHeader) -> Duration {
-        let timeout = match header.is_sealed() && self.transfers.revealed_id != Some(id) {
+        match header.is_sealed() && self.transfers.revealed_id != Some(id) {
             true => self.config.slot_duration / SEALED_TIMEOUTS_PER_SLOT,
             false => Duration::ZERO,
-        };
-        timeout.max(self.transfers.overload_timeout)
+        }
     }
 
     /// Applies what a valid message means for trees and transfers.
@@ -116,8 +110,7 @@ impl Relay {
         {
             let id = compute_content_id(Topic::Seal, seal);
             self.transfers.revealed_id = Some(id);
-            let min_timeout = self.transfers.overload_timeout;
-            self.update_transfer(id, now, |transfer| transfer.set_min_timeout(min_timeout, now));
+            self.update_transfer(id, now, |transfer| transfer.handle_reveal(now));
         } else if let Some(header) = ShardHeader::decode(topic, body) {
             self.start_download(id, header, now);
         }
@@ -305,13 +298,8 @@ impl Relay {
     pub(super) fn review_transfers(&mut self, cutoff: Timestamp, now: Timestamp) {
         let transfers = self.transfers.entries.values_mut();
         let settled = transfers.filter(|it| it.updated_at < now - (now - cutoff) / 4);
-        for Review { failed_sources, lateness } in
-            Vec::from_iter(settled.filter_map(Transfer::take_review))
-        {
-            failed_sources.into_iter().for_each(|index| self.penalize_peer(index));
-            let timeout = (self.transfers.overload_timeout / 4).max(lateness * 2);
-            self.transfers.overload_timeout =
-                timeout.min(self.config.slot_duration / OVERLOAD_TIMEOUTS_PER_SLOT);
+        for index in Vec::from_iter(settled.flat_map(Transfer::take_failed_sources)) {
+            self.penalize_peer(index);
         }
         self.transfers.entries.retain(|_, transfer| transfer.updated_at >= cutoff);
         self.transfers.early_frames.retain(|_, queue| {

@@ -13,7 +13,6 @@ use fixedbitset::FixedBitSet;
 use rand::Rng;
 
 use self::repair::Progress;
-pub use self::repair::Review;
 use super::routes::{REFERENCE_RATE, StripeMask, iter_stripes};
 use super::tree::Trees;
 use crate::relay::Violation;
@@ -155,7 +154,6 @@ impl Transfer {
         exchange.has_header = true;
         let is_repeated = exchange.shared.contains(index);
         exchange.shared.grow_and_insert(index);
-        self.progress.record_source(self.layout.get_stripe(index), sender, now);
         if is_new {
             self.updated_at = now;
             self.progress.record_shard(self.layout.get_stripe(index), frame.len(), now);

@@ -58,8 +58,6 @@ struct Stripe {
     expected_at: Timestamp,
     stall_count: u32,
     is_late_at_parent: bool,
-    /// How late the parent's first shard was.
-    parent_lateness: Option<Duration>,
     /// The peer that is asked at the first stall, with its link's delay.
     backup: Option<(PeerIndex, Cost)>,
 }
@@ -82,14 +80,6 @@ pub struct Progress {
     reported: StripeMask,
     /// This node has computed the missing shards.
     pub is_stopped: bool,
-}
-
-/// What a complete transfer has shown about its sources.
-pub struct Review {
-    /// Parents that have not delivered a stripe, and peers that have sent nothing of one that they offered.
-    pub failed_sources: Vec<PeerIndex>,
-    /// Three quarters of the stripes that parents did deliver were at least this late.
-    pub lateness: Duration,
 }
 
 fn compute_timeout(layout: Layout) -> Duration {
@@ -120,7 +110,6 @@ impl Progress {
                     .map_or(now.saturating_sub(timeout), |_| now + HEADER_LEAD + delay),
                 stall_count: 0,
                 is_late_at_parent: false,
-                parent_lateness: None,
                 backup: backups[stripe],
             }
         });
@@ -141,15 +130,6 @@ impl Progress {
             duplicate_count: 0,
             reported: 0,
             is_stopped: false,
-        }
-    }
-
-    pub fn record_source(&mut self, stripe: usize, sender: PeerIndex, now: Timestamp) {
-        let Stripe { parent, delay, parent_lateness, .. } = &mut self.stripes[stripe];
-        if *parent == Some(sender) {
-            parent_lateness.get_or_insert(
-                now.saturating_sub(self.header_at + HEADER_LEAD + self.row_time + *delay),
-            );
         }
     }
 
@@ -176,9 +156,9 @@ impl Progress {
 }
 
 impl Transfer {
-    /// Shards that are late by now get all of the new timeout.
-    pub fn set_min_timeout(&mut self, min_timeout: Duration, now: Timestamp) {
-        self.progress.timeout = compute_timeout(self.layout).max(min_timeout);
+    /// Ends the long timeout of a ciphertext. Shards that are late by now get all of the short one.
+    pub fn handle_reveal(&mut self, now: Timestamp) {
+        self.progress.timeout = compute_timeout(self.layout);
         self.progress.stripes.iter_mut().for_each(|it| it.expected_at = it.expected_at.max(now));
     }
 
@@ -391,12 +371,16 @@ impl Transfer {
         self.outbox.push((peer, Frame::RequestShards { id: self.id, shards }.encode()));
     }
 
-    /// Returns a review once, if the payload was available.
-    pub fn take_review(&mut self) -> Option<Review> {
+    /// Returns, once, the parents that have not delivered their stripes of a payload that was
+    /// available, and the peers that have sent nothing of a stripe that they had offered.
+    pub fn take_failed_sources(&mut self) -> Vec<PeerIndex> {
         if !self.is_complete() || std::mem::replace(&mut self.progress.is_reviewed, true) {
-            return None;
+            return Vec::new();
         }
         let layout = self.layout;
+        for parent in self.progress.stripes.iter().filter_map(|stripe| stripe.parent) {
+            self.exchanges.entry(parent).or_default();
+        }
         let failed = self.exchanges.iter().filter(|(peer, exchange)| {
             let pushed = self.progress.select_stripes(|it| it.parent == Some(**peer));
             let mut expected = iter_stripes(pushed).flat_map(|stripe| layout.iter_stripe(stripe));
@@ -405,12 +389,6 @@ impl Transfer {
             expected.any(|index| !exchange.shared.contains(index))
                 || promised & !collect_stripes(layout, exchange.shared.ones()) != 0
         });
-        let mut latenesses =
-            Vec::from_iter(self.progress.stripes.iter().filter_map(|it| it.parent_lateness));
-        latenesses.sort_unstable();
-        Some(Review {
-            failed_sources: failed.map(|(peer, _)| *peer).collect(),
-            lateness: latenesses.get(latenesses.len() / 4).copied().unwrap_or_default(),
-        })
+        failed.map(|(peer, _)| *peer).collect()
     }
 }
