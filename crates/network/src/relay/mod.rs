@@ -389,7 +389,7 @@ impl Relay {
                     now,
                 )?
             }
-            Frame::Routes(updates) => self.handle_routes(index, updates, now),
+            Frame::Routes(updates) => self.handle_routes(index, updates),
         }
         Ok(item_count)
     }

@@ -49,6 +49,10 @@ fn create_child() -> Fixture {
     };
     fixture.send_frame(PEERS[1], Frame::Routes(vec![create_offer(300, 2)]));
     let mut offer = create_offer(10, 1);
+    fixture.send_frame(PEERS[0], Frame::Routes(vec![offer.clone()]));
+    // A node that has verified no block might forward nothing, so it joins no tree.
+    assert!(!fixture.advance_time().0.iter().any(|it| matches!(it.1, Frame::Routes(_))));
+    fixture.accept_header(Frame::Messages(vec![(Topic::Block, "block".into())]));
     for _ in 0..STRIPE_COUNT {
         fixture.send_frame(PEERS[0], Frame::Routes(vec![offer.clone()]));
         for (peer, frame) in fixture.advance_time().0 {

@@ -91,14 +91,6 @@ impl Forest {
         self.request_round();
     }
 
-    /// Returns the number of peers that offer a route to a builder without trees.
-    fn count_early_routes(&self, builder_index: u64) -> usize {
-        let updates = self.early_updates.values().flatten();
-        updates
-            .filter(|it| it.builder_index == builder_index && it.routes != [None; STRIPE_COUNT])
-            .count()
-    }
-
     fn push_early_update(&mut self, index: PeerIndex, update: RouteUpdate) {
         let updates = self.early_updates.entry(index).or_default();
         match updates.iter_mut().find(|it| it.builder_index == update.builder_index) {
@@ -161,7 +153,7 @@ impl Relay {
         self.forest.entries.insert(builder_index, entry);
         self.forest.request_round();
         for (index, updates) in std::mem::take(&mut self.forest.early_updates) {
-            self.handle_routes(index, updates.into(), now);
+            self.handle_routes(index, updates.into());
         }
     }
 
@@ -187,12 +179,7 @@ impl Relay {
         }
     }
 
-    pub(in crate::relay) fn handle_routes(
-        &mut self,
-        index: PeerIndex,
-        updates: Vec<RouteUpdate>,
-        now: Timestamp,
-    ) {
+    pub(in crate::relay) fn handle_routes(&mut self, index: PeerIndex, updates: Vec<RouteUpdate>) {
         let Some(cost) = self.peers.get(&index).map(get_link_cost) else { return };
         for update in updates {
             if let Some(entry) = self.forest.entries.get_mut(&update.builder_index) {
@@ -200,14 +187,24 @@ impl Relay {
                 entry.trees.handle_update(index, update);
                 self.forest.request_round();
             } else {
-                let builder_index = update.builder_index;
                 self.forest.push_early_update(index, update);
-                // This node has missed the bid, as before it was current.
-                if self.forest.entries.len() < MAX_BUILDERS_WITH_TREES
-                    && self.forest.count_early_routes(builder_index) > self.peers.len() / 4 + 1
-                {
-                    self.keep_trees(builder_index, BID_LIFETIME_SLOTS, false, now);
-                }
+            }
+        }
+    }
+
+    /// Joins the trees of builders whose bid this node has missed, as before it was current. Call it
+    /// only after a valid block: a node that cannot verify headers would forward nothing.
+    pub(super) fn join_offered_trees(&mut self, now: Timestamp) {
+        let mut offer_counts = BTreeMap::<u64, usize>::new();
+        for update in self.forest.early_updates.values().flatten() {
+            *offer_counts.entry(update.builder_index).or_default() +=
+                usize::from(update.routes != [None; STRIPE_COUNT]);
+        }
+        for (builder_index, offer_count) in offer_counts {
+            if offer_count > self.peers.len() / 4
+                && self.forest.entries.len() < MAX_BUILDERS_WITH_TREES
+            {
+                self.keep_trees(builder_index, BID_LIFETIME_SLOTS, false, now);
             }
         }
     }

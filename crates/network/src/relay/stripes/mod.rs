@@ -105,6 +105,8 @@ impl Relay {
             if is_own {
                 prepare_parity_tables();
             }
+        } else if topic == Topic::Block {
+            self.join_offered_trees(now);
         } else if topic == Topic::SealKey
             && let Some(seal) = body.get(..SIGNED_SEAL_BYTES)
         {
