@@ -15,12 +15,15 @@ use cassowary_types::p2p::{NetworkCommand, PeerId, RequestError, RequestId};
 use cassowary_types::{Backoff, FairBudget, Standing, Timestamp};
 
 use super::fetch_class::{FetchClass, Subject};
-use super::limits::{FETCH_POOL, MAX_FETCH_COUNT, MAX_RESPONSE_BYTES};
+use super::limits::{FETCH_POOL, MAX_BLOCKS_PER_REQUEST, MAX_FETCH_COUNT, MAX_RESPONSE_BYTES};
 use super::requester::Requester;
 use crate::import::Context;
 
 /// A request names as many items as its peer has delivered in this time.
 const TARGET_RESPONSE_TIME: Duration = Duration::from_millis(600);
+/// Finalized blocks come one response after another, and from busy peers each takes a long time
+/// whatever its size. Their requests name at least what any peer has lately delivered in this time.
+const FINALIZED_RESPONSE_TIME: Duration = Duration::from_millis(900);
 /// A faster response counts as taking this long.
 const MIN_RESPONSE_TIME: Duration = Duration::from_millis(10);
 
@@ -112,6 +115,8 @@ pub struct Scheduler {
     fetches: BTreeMap<RequestId, Fetch>,
     /// The responses that the memory budget could hold at the last `send_fetches`.
     max_fetch_count: usize,
+    /// The least size of a request for head blocks. It is 0 unless the last new ones were finalized.
+    finalized_block_count: usize,
     /// Until this time, `send_fetches` has nothing to do.
     deadline: Option<Timestamp>,
 }
@@ -126,6 +131,7 @@ impl Scheduler {
             sources,
             fetches,
             max_fetch_count: MAX_FETCH_COUNT,
+            finalized_block_count: 0,
             deadline: None,
         }
     }
@@ -227,7 +233,10 @@ impl Scheduler {
                 && source.backoff.is_due(now)
                 && active_count < class.get_max_fetch_count()
             {
-                let item_count = source.select_item_count(class, active_count, requester);
+                let mut item_count = source.select_item_count(class, active_count, requester);
+                if class == FetchClass::HeadBlocks {
+                    item_count = item_count.max(self.finalized_block_count);
+                }
                 let reserved: Vec<&Subject> = (self.fetches.values())
                     .filter(|fetch| fetch.class <= class && get_overdue_time(fetch) > now)
                     .map(|fetch| &fetch.subject)
@@ -354,6 +363,17 @@ impl Scheduler {
                 source.backoff.reset();
                 let factor = TARGET_RESPONSE_TIME.div_duration_f64(fetch.duration);
                 source.item_rate = (item_count as f64 * factor) as usize;
+                if fetch.class == FetchClass::HeadBlocks {
+                    let is_finalized = matches!(fetch.subject, Subject::FinalizedBlocks(_));
+                    let count = item_count as f64
+                        * FINALIZED_RESPONSE_TIME.div_duration_f64(fetch.duration);
+                    self.finalized_block_count = if is_finalized {
+                        (count as usize)
+                            .clamp(self.finalized_block_count * 7 / 8, MAX_BLOCKS_PER_REQUEST)
+                    } else {
+                        0
+                    };
+                }
                 // Being the best so far is not enough, or slow peers would delay the first request to others.
                 let is_fast =
                     factor >= 2.0 || source.item_rate >= 2 * fetch.class.get_item_counts().start();

@@ -100,6 +100,16 @@ fn finalized_blocks_arrive_once_from_several_peers_and_without_payloads() {
 }
 
 #[test]
+fn requests_for_finalized_blocks_grow_although_many_busy_peers_take_turns() {
+    let blocks = create_builder().build_blocks(2048).unwrap();
+    let mut network = Network::new(&blocks, FAST_BYTES_PER_SECOND);
+    network.add_peers(48, Behaviour::Busy);
+    // Requests for 32 blocks would take 32 s.
+    let seconds = network.run_until_synced();
+    assert!(seconds < 12.0, "{seconds}");
+}
+
+#[test]
 fn requests_of_a_heal_do_not_grow_with_the_number_of_returning_peers() {
     let blocks = build_unfinalized_chain(4, 1000);
     let request_counts = [12, 48].map(|peer_count| {

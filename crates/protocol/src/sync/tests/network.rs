@@ -102,6 +102,8 @@ pub enum Behaviour {
     Delaying,
     /// Its host is saturated, so each of its round trips is slow.
     Overloaded,
+    /// It answers statuses at once, and fetches after half a second.
+    Busy,
 }
 
 struct Transfer {
@@ -155,6 +157,7 @@ impl Network {
             Behaviour::Overloaded => (result, ROUND_TRIP * if is_status { 5 } else { 30 }),
             _ if is_status => (result, ROUND_TRIP),
             Behaviour::Honest => (result, ROUND_TRIP),
+            Behaviour::Busy => (result, Duration::from_millis(500)),
             Behaviour::Silent => (Err(RequestError::Timeout), request.timeout),
             Behaviour::Trickling => (result, Duration::from_secs(1 << 30)),
             Behaviour::Refusing => (Err(Refusal::Unavailable.into()), ROUND_TRIP),
