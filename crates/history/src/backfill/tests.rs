@@ -90,10 +90,10 @@ fn window_follows_the_queueing_delay_and_excludes_stragglers() {
     let mut get_last_count =
         |rounds, delay| count_sources(&mut scheduler, rounds, delay, |_| 1_000_000).pop();
     let long_delay = limits::TARGET_QUEUEING_DELAY * 2;
-    assert_eq!(get_last_count(0..20, long_delay), Some(limits::MIN_WINDOW));
-    assert_eq!(get_last_count(20..120, Duration::ZERO), Some(40));
-    assert_eq!(get_last_count(120..140, long_delay), Some(limits::MIN_WINDOW));
-    let now = Duration::from_secs(14);
+    assert_eq!(get_last_count(0..60, long_delay), Some(limits::MIN_WINDOW));
+    assert_eq!(get_last_count(60..160, Duration::ZERO), Some(40));
+    assert_eq!(get_last_count(160..180, long_delay), Some(limits::MIN_WINDOW));
+    let now = Duration::from_secs(18);
     let counts = [now, now, now + limits::BASE_REQUEST_TIMEOUT]
         .map(|now| poll_requests(&mut scheduler, now).len());
     assert_eq!(counts, [limits::MIN_WINDOW, 0, limits::MIN_WINDOW]);
@@ -104,6 +104,20 @@ fn delay_that_the_download_does_not_cause_leaves_most_sources_in_use() {
     let (mut scheduler, delay) = (create_scheduler_with_many_sources(), Duration::from_millis(100));
     let counts = count_sources(&mut scheduler, 0..300, delay, |peer_count| peer_count * 25_000);
     assert!(counts.iter().sum::<usize>() >= 300 * 40 * 6 / 10, "{counts:?}");
+}
+
+#[test]
+fn delay_does_not_keep_a_node_from_using_the_peers_that_it_finds() {
+    let (mut scheduler, delay) = (create_scheduler_with_many_sources(), Duration::from_millis(100));
+    let get_peer = |index| PeerId(Root::repeat_byte(index));
+    let claims = Claims { items: scheduler.get_missing().clone(), ..Claims::default() };
+    (0..40).for_each(|index| scheduler.set_claims(get_peer(index), Claims::default()));
+    let counts = (0..40).flat_map(|index| {
+        scheduler.set_claims(get_peer(index), claims.clone());
+        let round = 3 * u32::from(index);
+        count_sources(&mut scheduler, round..round + 3, delay, |peer_count| peer_count * 25_000)
+    });
+    assert_eq!(counts.max(), Some(40));
 }
 
 #[test]
