@@ -31,6 +31,8 @@ pub struct Path {
     batches: VecDeque<SentBatch>,
     /// A decaying maximum of the time until an urgent packet is acknowledged.
     pub round_trip: Duration,
+    /// When `round_trip` was last sampled.
+    pub sampled_at: Instant,
     pub delay_meter: DelayMeter,
     acknowledged_at: Instant,
     probed_at: Instant,
@@ -51,6 +53,7 @@ impl Path {
             controller: get_controller(quic),
             batches: VecDeque::new(),
             round_trip: Duration::ZERO,
+            sampled_at: now,
             delay_meter: DelayMeter::default(),
             acknowledged_at: now,
             probed_at: now,
@@ -150,6 +153,7 @@ impl Path {
             let elapsed = now - sent_at;
             uplink.record_peer_delay(self.delay_meter.peer_delay);
             self.round_trip = elapsed.max((self.round_trip * 7 + elapsed) / 8);
+            self.sampled_at = now;
             self.unreported_delay = Some(sample.max_delay);
             self.window.record_sample(&sample, quic.min_rtt(), now);
             uplink.find_round(sent_at).into_iter().for_each(|round| round.record_sample(sample));

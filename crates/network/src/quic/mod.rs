@@ -50,10 +50,12 @@ pub use self::sender::{Queue, Urgency};
 use self::uplink::Uplink;
 use crate::limits::*;
 
+const MAX_DELAY_SAMPLE_AGE: Duration = Duration::from_secs(24);
+
 pub struct PathState {
     pub remote_address: SocketAddr,
     pub min_round_trip: Duration,
-    /// A decaying maximum of the round trip above its minimum.
+    /// A decaying maximum of the round trip above its minimum. It is zero without a recent sample.
     pub excess_delay: Duration,
     /// How long any acknowledgement has been overdue.
     pub overdue_duration: Duration,
@@ -440,7 +442,10 @@ impl Transport {
         Some(PathState {
             remote_address: connection.quic.remote_address(),
             min_round_trip,
-            excess_delay: connection.path.round_trip.saturating_sub(min_round_trip),
+            excess_delay: match self.now - connection.path.sampled_at < MAX_DELAY_SAMPLE_AGE {
+                true => connection.path.round_trip.saturating_sub(min_round_trip),
+                false => Duration::ZERO,
+            },
             overdue_duration: self.now
                 - (sent_at + min_round_trip + self.uplink.get_acknowledgement_slack()),
         })
