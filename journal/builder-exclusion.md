@@ -31,3 +31,22 @@ One run of each scenario, on an 8-core machine with four runs side by side:
 | `late-messages` | 30% late and 10% withheld | Proposers built 39 of 184 payloads themselves |
 
 The last two rows bound the cost: a self-built payload is empty, and those builders miss a quarter of their payloads.
+
+## Credit for timely payloads
+
+The last row was too high a price. Two misses in a row caused an exclusion whatever came before, and at a miss rate of a third, that is frequent. With both
+builders excluded, proposers replaced payloads that had two chances in three by empty ones.
+
+| Option | Verdict |
+| --- | --- |
+| Take an excluded builder's bid if there is no other | Not built: a lone builder that never reveals would win every slot again. |
+| Up to 8 credits for timely payloads, each of which cancels a miss (chosen) | An attacker gains 8 slots once. It could already withhold every second payload without an exclusion. |
+
+One run of `late-messages` each, with the same seed:
+
+| Build | Self-built payloads | Builders' payloads on time; late; withheld |
+| --- | --- | --- |
+| Before | 28 of 184 | 98; 43; 15 |
+| After | 0 | 112; 54; 18 |
+
+More branches end empty (70 against 56), since a self-built payload is never late.

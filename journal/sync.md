@@ -219,3 +219,57 @@ vote flood would then delay a heal. The two changes were measured only together.
 | --- | --- | --- |
 | Before | One pause ends with three digests on four nodes | 94 ms, release profile |
 | After | 0.2 in each | 103 ms, dev profile |
+
+## A heal whose setup failed
+
+A reproduction runs an even partition with slots of 100 ms, kills all nodes, and restarts them with long slots before it heals. Once, under load, they never became current.
+A delay of 0.5 s between the kills and the restart repeats that, and the same run without it passes. The restart is then more than four slots after the last record,
+so it is not quick, and each side logs that it waits for more than half of the stake. That is the intended answer: exactly half cannot tell this from a restore. Nothing was changed.
+
+## What a heal costs above the network
+
+`scenarios/one-machine/heal.toml` on an 8-core AMD EPYC VM, with each thread's CPU time and a sample of 17 nodes' counters read in every slot. Each row is one run. Counts are per node in the heal's slot,
+for the minority; the majority.
+
+| Build | Status requests | Vote fetches | Head thread, ms | Status requests in the partition's last slot |
+| --- | --- | --- | --- | --- |
+| Before | 13.8; 16.5 | 4.6; 4.8 | 25.1; 21.9 | 22.4; 16.2 |
+| Fetched votes are announced only if they change the head | 9.0; 11.1 | 3.8; 3.6 | 19.6; 17.7 | 7.2; 3.0 |
+| Also no repair of a slot's votes before 7/12 of it | 9.2; 10.5 | 2.6; 3.0 | 20.0; 17.4 | |
+
+The first row's counts are from the dev profile, and its times from a release build under `perf`. The network changed between the first two rows as well. The last row is that change alone; it also lowered the
+network thread from 123 to 115 and from 78 to 69 ms, and the requests for announced gossip from 7 or 8 to 3.
+
+The guess had been duplicate fetches and state regeneration. An unloaded heal has neither: one block request, one to three payload requests, no regeneration. The cost was a feedback loop.
+A few lost votes were fetched and announced to four peers, whose statuses showed other small differences.
+
+Announcing blocks and payloads only if they change the head would save the majority about four more requests. It was not built: those announcements also reach the minority, which decides the heal's time.
+
+### On saturated cores
+
+With 100 nodes pinned to each core, one site a core, the heal's slot needs more than the core has. Responses then took longer than the fixed second after which a fetch was overdue.
+
+| Build | Minority's payload requests; cancelled | Received in that slot | Heads equal after |
+| --- | --- | --- | --- |
+| Second row above | 10; 5.2 | 1.88 MB | 2.49 slots, which violates P5 |
+| Third row, and the two changes below | 2.8; 0 | 1.17 MB | 0.9 slots |
+
+That build also reconnects more slowly, so only the requests are these changes' own gain.
+
+- A fetch is overdue after 8 round trips of a status, at most a third of a slot. A status is small, so its time shows the hosts' load and not the data's size. Doubling the delay with each repeat was
+  rejected, because silent peers would then cost exponential time. A peer that has just answered is judged by its own round trip. For the others, the lower of the last two peers' counts.
+  Two hostile peers can therefore raise what a false claim costs a current node from 1 s to 4 s.
+- A block whose parent's payload was missing made the node ask every peer in turn. In a heal the blocks spread first, so that grew with the number of peers. It now asks the sender and three others.
+
+### An ordinary slot
+
+The head thread takes 8.5 to 9.7 ms in about 42 wake-ups, with cold caches. Its profile is flat, and nothing in it was changed.
+
+| Work | ms |
+| --- | --- |
+| About 130 gossip messages: decoding, signatures, pools | 2.2 |
+| Preparing the next slot | 1.0 |
+| Importing the block and the payload | 0.8 |
+| Selecting the head | 0.8 |
+| Waking the network thread; waiting and timers | 0.6; 0.9 |
+| Participation, duties, statuses | 1.3 |
