@@ -51,3 +51,15 @@ A step now starts at one block, at most doubles, and aims at 200 ms of measured 
 With the stand-in scheme the head thread is the limit: 0.3 ms a block, or 3,300 blocks a second. It goes to counting votes (28%), the epoch
 transition (18%), and storing the block and adding it to the tree (18%). Under BLS the cores are: a block takes about 17 ms of CPU time, mostly
 field arithmetic for the key sums and six or more pairings. The first seconds of a process also fill the key cache, so 2,943 blocks take 16 to 17 s in all.
+
+## The cold key cache
+
+From the process's start, the rate was under 200 blocks a second. Most of a key's 80 µs was its subgroup check. [signatures.md](signatures.md) had kept that for a crafted genesis, but such a genesis can
+also hold keys that cancel each other, since nodes verify no proof of possession. `genesis` and `keys install` check both, so the cache now only decompresses.
+
+Checking each sum of keys instead was written and dropped: by estimate it adds 60 µs to every gossip vote, which costs 140 µs in a batch.
+
+| Build, three alternating runs | 2,943 blocks from the start, s | Blocks a second | CPU s |
+| --- | --- | --- | --- |
+| Before | 16.0; 17.5; 17.4 | 184; 168; 169 | 60; 66; 65 |
+| After | 12.4; 13.5; 13.0 | 237; 218; 226 | 46; 50; 48 |

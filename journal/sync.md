@@ -261,6 +261,11 @@ That build also reconnects more slowly, so only the requests are these changes' 
   Two hostile peers can therefore raise what a false claim costs a current node from 1 s to 4 s.
 - A block whose parent's payload was missing made the node ask every peer in turn. In a heal the blocks spread first, so that grew with the number of peers. It now asks the sender and three others.
 
+### Announcements before the fsync
+
+In `links` 14641599, a builder revealed each payload to a few nodes, and digests differed for four slots. A trace showed payloads moving one hop a slot, with the regular exchange. Since fsyncs
+had become jobs, a node announced a fetched payload before it was durable, in a status that still listed it as missing. The announcement now waits for the fsync, as it does for other fetches.
+
 ### An ordinary slot
 
 The head thread takes 8.5 to 9.7 ms in about 42 wake-ups, with cold caches. Its profile is flat, and nothing in it was changed.

@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use cassowary_protocol::sync::messages::ChainRequest;
+use cassowary_protocol::sync::messages::{ChainRequest, Status};
 use cassowary_protocol::{ChainEvent, ChainSnapshot, Driver, Node, ProtocolError};
 use cassowary_state::{BlockOptions, BuiltBlock, ChainBuilder};
 use cassowary_storage::{ChainStore, Disk, DiskJob, KeyStore, MemoryDisk, ValidatorKey};
@@ -20,6 +20,7 @@ struct Recorder {
     event: Option<NetworkEvent>,
     published: Vec<Topic>,
     response_count: usize,
+    requests: Vec<OutboundRequest>,
     jobs: Vec<DiskJob>,
 }
 
@@ -38,8 +39,10 @@ impl Driver for Recorder {
         for command in commands {
             self.response_count +=
                 usize::from(matches!(command, NetworkCommand::Respond { result: Ok(_), .. }));
-            if let NetworkCommand::Publish { topic, .. } = command {
-                self.published.push(topic);
+            match command {
+                NetworkCommand::Publish { topic, .. } => self.published.push(topic),
+                NetworkCommand::Request(request) => self.requests.push(request),
+                _ => {}
             }
         }
         Ok(())
@@ -306,4 +309,28 @@ fn finality_of_a_damaged_block_is_not_reported_although_the_block_is_in_memory()
     assert_eq!(harness.node.get_chain().get_finalized().epoch, 0);
     let node = harness.node.repair(error.unwrap(), harness.now).unwrap();
     assert_eq!(node.get_chain().get_head().slot, SLOTS_PER_EPOCH - 1);
+}
+
+#[test]
+fn a_fetched_payload_is_announced_once_it_is_durable() {
+    let mut harness = Harness::new(0);
+    let built = harness.receive_block(&BlockOptions::default());
+    harness.recorder.event = Some(NetworkEvent::PeerConnected(PeerId(Root::ZERO)));
+    harness.run_steps().unwrap();
+    let read_status = |request: &OutboundRequest| match Decode::from_ssz_bytes(&request.body) {
+        Ok(ChainRequest::Status(status)) => status,
+        other => panic!("expected a status, got {other:?}"),
+    };
+    let status =
+        Status { missing_payloads: Vec::new(), ..read_status(&harness.recorder.requests[0]) };
+    for body in [status.as_ssz_bytes(), vec![built.envelope.as_ssz_bytes()].as_ssz_bytes()] {
+        let OutboundRequest { id, peer, .. } = harness.recorder.requests.pop().unwrap();
+        harness.recorder.event = Some(NetworkEvent::Response { id, peer, result: Ok(body.into()) });
+        harness.run_steps().unwrap();
+    }
+    assert!(harness.recorder.requests.is_empty());
+    while !harness.recorder.jobs.is_empty() {
+        harness.run_jobs().unwrap();
+    }
+    assert!(read_status(&harness.recorder.requests[0]).missing_payloads.is_empty());
 }

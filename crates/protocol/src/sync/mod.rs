@@ -60,6 +60,8 @@ pub(crate) struct Sync {
     head: Option<Head>,
     /// Whether new votes were fetched since the last `poll`.
     has_fetched_votes: bool,
+    /// At the last `poll`. A status lists such a payload as missing, so an announcement waits for it.
+    has_unsynced_payload: bool,
     /// Whether the last `poll` left work, or imported blocks that messages may wait for.
     is_poll_due: bool,
 }
@@ -80,6 +82,7 @@ impl Sync {
             last_blocks: Default::default(),
             head: None,
             has_fetched_votes: false,
+            has_unsynced_payload: false,
             is_poll_due: false,
         }
     }
@@ -316,6 +319,7 @@ impl Sync {
         };
         self.scheduler.send_fetches(find_offer, &mut self.requester, context);
         let (now, is_current) = (context.now, self.exchange.is_current);
+        self.has_unsynced_payload = importer.chain.get_last_payload_number() > 0;
         let encode =
             || ChainRequest::Status(build_status(importer, is_current, now)).as_ssz_bytes();
         self.exchange.send_statuses(encode, self.get_idle_time(), &mut self.requester, context);
@@ -323,7 +327,7 @@ impl Sync {
     }
 
     fn get_idle_time(&self) -> Timestamp {
-        if self.block_responses.is_empty() {
+        if self.block_responses.is_empty() && !self.has_unsynced_payload {
             self.scheduler.get_idle_time()
         } else {
             Timestamp::MAX
