@@ -87,3 +87,29 @@ All are on the real network core, in the dev profile, which has overflow checks.
 - It failed a duplicate-key stop of a restored node that was cut off with a slow clock. That node cannot tell its old
   signatures from new ones, and it resumes once the clock is corrected.
 - It failed a wiped node whose clock was before genesis. Nothing distinguishes that from a new network.
+
+## Making the checker strict again
+
+The last five entries above had each loosened a rule after it failed. The model also excused 1,074 of 7,939 restores, and an excused host stayed excused for the rest of its run. I expected
+that to explain the failures that only real processes had found. The main cause was another: a simulated backup had only synced writes, and `last_current` is never synced, so no restore had ever been quick.
+
+| Rule | Now |
+| --- | --- |
+| What a restored node owes | Also all that a reachable peer holds, and after a quick restart without a majority, everything |
+| An excused host | Only the lost signatures are excused, by their time, source and slot |
+| Signers from before the start | Only hosts that published a vote in the start slot, and the adversary |
+| No sparse networks with clocks or pauses | They are back. Only P5 pauses, and only while disturbed hosts are the sole connection between two others |
+| Ejected validators need not vote | Only from their exit epoch on |
+| A wiped node before genesis | Only if its directories equal those of a new node |
+| A duplicate-key stop | Only for a slot after the start, in which the lost process had run |
+| A signature before its record | Checked at publication, against the synced contents of the keys directory |
+
+I read the scenarios of the six runs with an excused restore among 240 seeds of `site-restore` and `clock-restore`. Four restore over half of the stake behind a partition, and two a cut-off machine together with its clock.
+
+About 6,000 seeds then gave four violations:
+
+| Seeds | Cause | Fix |
+| --- | --- | --- |
+| `mixed-restore` 14651487, `stale-peers` 14641800 | A quick restart took the votes of the slot before its start for evidence, from a peer that had just been cut off. Its first head was one slot too old. | Every quick restart waits for a block of its start slot or later. |
+| `quick-restart` 14640395 | All three peers of a node died. It dialled others only when their connections timed out, after two slots. | It dials after one slot without a status from a current peer. With that enabled only from the crash on, so that the run is the same, heads differ for 10.3 s instead of over 24. |
+| `links` 14641599 | With three peers each and a hostile builder, half of the nodes lacked a payload, and digests differed for over four slots. Heads were equal. | None |
