@@ -30,6 +30,11 @@ pub fn get_source_epoch(chain: &Chain, slot: Slot) -> Epoch {
     predict_checkpoints(chain, slot, 0).source_epoch.min(get_epoch(slot).saturating_sub(1))
 }
 
+/// Returns the epoch that the head's chain finalizes by `slot`, with one more block if it needs one.
+pub fn predict_finalized_epoch(chain: &Chain, slot: Slot) -> Epoch {
+    predict_checkpoints(chain, slot, 0).finalized_epoch
+}
+
 /// Returns the record of a node that is current in `slot`. Its limits allow for the votes that the
 /// epoch's remaining blocks can include, so that only the import of another chain exceeds them.
 pub fn build_last_current(chain: &Chain, slot: Slot) -> LastCurrent {

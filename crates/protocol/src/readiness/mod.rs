@@ -21,7 +21,7 @@ use self::evidence::{Evidence, are_own_keys_evidence};
 pub(crate) use self::future_chain::FutureChain;
 use self::future_chain::find_stored_majority_slot;
 pub(crate) use self::last_current::build_last_current;
-use self::last_current::{get_source_epoch, may_report_finality};
+use self::last_current::{get_source_epoch, may_report_finality, predict_finalized_epoch};
 use self::limits::*;
 pub use self::report::{Readiness, StakeShare, WaitReason};
 use self::wait::Wait;
@@ -230,8 +230,13 @@ impl ReadinessMachine {
                 may_vote_in_start_epoch: std::mem::replace(&mut self.may_vote_in_start_epoch, true),
                 current_since_slot: clock_slot,
             };
+            // A lost block can have finalized what the head's state is about to.
+            let known_epoch =
+                chain.get_finalized().epoch.max(keys.get_finality_floor().map_or(0, |it| it.epoch));
+            let may_lack_block =
+                wait.is_quick() || predict_finalized_epoch(chain, wait.start_slot) > known_epoch;
             self.awaited_head_slot = Some(wait.start_slot).filter(|slot| {
-                chain.get_head().slot < *slot && wait.is_quick() && !self.is_evidence_waived
+                chain.get_head().slot < *slot && may_lack_block && !self.is_evidence_waived
             });
             let readiness = match self.awaited_head_slot {
                 Some(_) => {
@@ -252,7 +257,10 @@ impl ReadinessMachine {
         sync.take_source_head_slot();
         sync.take_clock_offset_slots();
         self.proven_slot = self.proven_slot.max(clock_slot);
-        self.awaited_head_slot.take_if(|slot| chain.get_head().slot >= *slot);
+        self.awaited_head_slot.take_if(|slot| {
+            chain.get_head().slot >= *slot
+                && chain.get_finalized().epoch >= predict_finalized_epoch(chain, *slot)
+        });
         if !self.may_report() && self.awaited_head_slot.is_none() {
             self.set_readiness(Readiness::Current);
         }

@@ -42,8 +42,8 @@ pub enum WaitReason {
     FinalityFloor(Checkpoint),
     /// A backup that still allows a quick restart rules out the chain's finality.
     FinalityLimit,
-    /// After a quick restart, the head can be older than one that the node has
-    /// reported. Its validators already sign, since the next block may be theirs.
+    /// The node can have reported a newer head, or the finality that the next block will record. Its
+    /// validators already sign, since that block may be theirs.
     NewBlock,
 }
 

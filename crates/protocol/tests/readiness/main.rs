@@ -256,6 +256,19 @@ fn floor_whose_finalizing_block_is_lost_becomes_the_finalized_checkpoint() {
 }
 
 #[test]
+fn finality_of_a_block_that_no_node_has_kept_is_not_reverted() {
+    let mut network = Network::new(&[40, 60]);
+    network.run_slots(127);
+    network.stop_node(1);
+    network.run_slots(10);
+    assert_eq!(get_finalized_epoch(&network, 0), 2);
+    network.restore_node(0, Directories::default());
+    network.start_node(1);
+    network.run_slots(20);
+    assert_eq!(get_first_report(&network, 0).1, 2);
+}
+
+#[test]
 fn floor_is_not_reached_on_a_branch_that_has_not_justified_it() {
     let mut network = Network::new(&[80, 20, 0]);
     network.run_slots(66);

@@ -99,7 +99,7 @@ fn damaged_files_are_never_served_and_are_fetched_again() {
 
 #[test]
 fn network_resumes_after_every_node_has_stopped() {
-    check_seeds(Family::Outage, 0..3, "kills power_losses empty_data_directories");
+    check_seeds(Family::Outage, [0, 1, 2, 15_003_583], "kills power_losses empty_data_directories");
 }
 
 #[test]

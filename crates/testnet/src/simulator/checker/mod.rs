@@ -276,7 +276,7 @@ impl Checker {
         }
         bounds::check_usage(node, driver, &mut network.counters)?;
 
-        // A node that signs before it reports must pass the same checks, except that of its head's slot.
+        // A node that signs before it reports must pass the same checks, except those of what clients see.
         let is_head_withheld =
             matches!(node.get_readiness(), Readiness::Waiting { reason: WaitReason::NewBlock, .. });
         let snapshot = node.get_snapshot().or(held.filter(|_| is_head_withheld));
@@ -296,8 +296,10 @@ impl Checker {
                 "P6: stopped signing for duplicate keys in slot {slot}, which no other host has"
             );
         }
-        self.finality.check_report(host, &snapshot, &self.ledger)?;
-        self.finality.check_light_client_updates(host, events, &snapshot)?;
+        if !is_head_withheld {
+            self.finality.check_report(host, &snapshot, &self.ledger)?;
+            self.finality.check_light_client_updates(host, events, &snapshot)?;
+        }
         let reported_head = node.get_snapshot().map(|snapshot| snapshot.head);
         self.restarts.check_head(host, reported_head, known.map(|known| known.head_slot))?;
         self.restarts.check_report(node, &snapshot, clock, driver, &self.convergence, network)?;
