@@ -180,3 +180,25 @@ Left:
 - A fork whose parent is in a much older interval stays in memory until one interval holds both.
 - A start without a summary, and a repair, are slower than before. Most of that time replays the states at forks.
 - Listing the directory takes memory for each file's name.
+
+## Forks of old blocks
+
+A block whose parent is in another interval stays in memory with that parent. `tests/rule/old_forks.rs` adds one block and one fork in each slot, and counts what a fold keeps.
+
+| The fork's parent | 15,000 slots | 30,000 | 60,000 |
+| --- | --- | --- | --- |
+| The previous block | 1,410 | 1,198 | 1,383 |
+| Genesis | 11,594 | 26,488 | 56,560 |
+| The block at half the slot | 17,049 | 39,439 | 84,503 |
+
+The test process had 68 MiB with 120,000 blocks, so a block takes about 550 bytes. No bound was built, and P7 keeps its assumption.
+
+| Option | Why not |
+| --- | --- |
+| Fold a fork with its parent's interval, or define intervals by depth | All forks can have one parent. A message that names it then unfolds them all, so the peak remains. |
+| One more interval that covers everything before the horizon | The same, for any old message. |
+| Refuse forks of old blocks beyond a fixed number | Which ones a node holds would depend on their order, for the rest of the stall. |
+| Keep each node's children without weight in the table, ordered by viability and root, and load only the best | It would give a bound, but replaces the fold records and unfolding by interval. Not tried. |
+
+A fold of 26,488 blocks took a median of 70, 70 and 74 ms on a loaded 8-core VM, and an unfolding 75, 84 and 62 ms, since both rebuild the tree. The profile is flat: no function has over 8%.
+Without the rebuild's unused digest, with reserved tables and with one parent lookup fewer, alternating runs took 59, 53 and 67 ms, and 70, 74 and 81 ms. That change was dropped: small steps need a tree that changes in place.

@@ -5,6 +5,7 @@
 mod folding;
 mod generator;
 mod harness;
+mod old_forks;
 mod oracle;
 mod properties;
 mod scenarios;

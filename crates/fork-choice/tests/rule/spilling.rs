@@ -57,13 +57,17 @@ impl SpilledBytes for MemoryBytes {
     }
 }
 
+pub fn create_memory_store(controls: &Arc<Controls>) -> Arc<dyn SpillStore> {
+    Arc::new(MemoryStore(controls.clone()))
+}
+
 pub fn start_spilling(
     network: &Network,
     controls: &Arc<Controls>,
     resident_count: usize,
 ) -> ForkChoice {
     let options = SpillOptions {
-        store: Arc::new(MemoryStore(controls.clone())),
+        store: create_memory_store(controls),
         resident_epoch_count: resident_count,
         interval_epochs: 3,
         interval_fanout: 2,
