@@ -95,6 +95,40 @@ which also keeps a wrong first guess for longer, or the shorter warm-up caused t
 
 Building four builders' trees costs a node 1,000 frames on home links and 2,300 on uniform ones, once. A heal costs about 250 for each builder.
 
+[route-frames.md](route-frames.md) and [stripe-repair.md](stripe-repair.md) describe what replaced those rules.
+
+## Where an unsealed payload's time goes
+
+For 727 KiB on uniform links, whose bound is about 203 ms:
+
+| Stage | ms | Source |
+| --- | --- | --- |
+| The shortest path to the most distant region | 84 | Bound |
+| The payload on the builder's uplink | 119 | Bound |
+| Merkle branches (7%), packet headers (7%), and the pacer's margin (3%) | 21 | Calculated |
+| Parity, which is sent last and replaces the slowest trees | Up to 17 | Calculated |
+| About three further hops: their round trips, and a shard's copies to 10 or more children at each | About 80 | The remainder to 320 |
+| On processes: check the root 1.4, encode 1.3, verify 0.7, decode 1.3, decrypt 1.1, hash 1.0 | 7 | One core |
+| The tables of the Reed-Solomon library, at the builder's node and again at a receiver, once | 24 | One core. Now computed ahead, on another thread. |
+
+A builder's first payload took 400 to 600 ms because its node sent at 1 Gbit/s into its own queue. With a right first guess it took 299 to 353,
+and the transport now measures the uplink at the start. The estimates then lie within 92 to 98% of the rate, so the capacity's hysteresis was not a cause.
+
+The hops are the bottleneck: uniform links have no spare capacity, so the trees cannot be flatter. Options, as the mean p99 of the frame model:
+
+| Option | 91 KiB | 727 KiB | Cost |
+| --- | --- | --- | --- |
+| The defaults | 153 | 302 | |
+| Shards of 2 KiB | 150 | 307 | 5 to 8% more bytes |
+| A hop counts 7 ms instead of 3 | 152 | 305 | |
+| Change a parent for 5 ms instead of 10 | 150 | 299 | 13% more route frames |
+| A price of 90 ms at the capacity instead of 50 | 157 | 294 | 18% more route frames |
+| Children that are relays or distant get a shard first (another graph) | -2 | +2 | A field in each route |
+| A price of 80 and a gain of 6, on the real core, two seeds | -13; -2 | -13; -7 | 35 to 40% more route frames |
+| A pacer 4% faster, on the real core | -1 | -3 | Queues |
+
+None was kept. The best gains 3% on equal links and still misses on those seeds, whereas route frames are what overloads a host with many nodes.
+
 ## Known weakness
 
 Delays and capacities are claims. A peer that claims no delay attracts its region's trees and delays one

@@ -126,8 +126,8 @@ pub const MAX_CACHED_MESSAGE_BYTES: usize = 8 * MIB;
 pub const MAX_PAYLOAD_TRANSFERS: usize = 64;
 /// Shards count with their uncompressed size. Two of the largest payloads fit, with parity.
 pub const MAX_CACHED_PAYLOAD_BYTES: usize = 26 * MIB;
-/// Shards that wait for their header's verdict, about 4 MiB.
-pub const MAX_EARLY_SHARDS: usize = 512;
+/// Shards, queries and requests that wait for their header's verdict, about 4 MiB.
+pub const MAX_EARLY_SHARDS: usize = 256;
 pub const MAX_BUILDERS_WITH_TREES: usize = 8;
 /// Route updates for builders without trees.
 pub const MAX_EARLY_ROUTE_UPDATES_PER_PEER: usize = 2 * MAX_BUILDERS_WITH_TREES;

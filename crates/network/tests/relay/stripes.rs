@@ -1,6 +1,6 @@
 //! What trees cost to keep, and what a failed relay costs.
 
-use cassowary_shards::STRIPE_COUNT;
+use cassowary_shards::{STRIPE_COUNT, split_with_wrong_parity};
 
 use super::*;
 
@@ -110,16 +110,37 @@ fn late_payload_does_not_delay_the_repair_of_the_next() {
     assert_eq!(list_requested_peers(&mut fixture, 100), [PEERS[1]; 6]);
 }
 
+/// Returns whether the relay leaves its parent after the backup alone has sent the payload's `frames`.
+fn is_parent_replaced(mut fixture: Fixture, frames: Vec<Frame>) -> bool {
+    frames.into_iter().for_each(|frame| fixture.send_frame(PEERS[1], frame));
+    let header_id = fixture.run_timers().1[0].0;
+    fixture.relay.apply_verdict(header_id, Verdict::Accept, fixture.now);
+    (0..6).flat_map(|_| fixture.advance_time().0).any(|(peer, frame)| {
+        peer == PEERS[1] && matches!(frame, Frame::Routes(it) if it[0].limits != [0; STRIPE_COUNT])
+    })
+}
+
 #[test]
 fn parent_that_has_sent_no_frame_of_a_payload_is_replaced() {
     let mut fixture = create_child();
     let frames = Fixture::split_envelope(&create_envelope(10_000, &mut fixture.random));
-    frames.into_iter().for_each(|frame| fixture.send_frame(PEERS[1], frame));
-    let header_id = fixture.run_timers().1[0].0;
-    fixture.relay.apply_verdict(header_id, Verdict::Accept, fixture.now);
-    assert!((0..6).flat_map(|_| fixture.advance_time().0).any(|(peer, frame)| {
-        peer == PEERS[1] && matches!(frame, Frame::Routes(it) if it[0].limits != [0; STRIPE_COUNT])
-    }));
+    assert!(is_parent_replaced(fixture, frames));
+}
+
+#[test]
+fn inconsistent_parity_is_not_held_against_a_parent() {
+    let (shard_root, shards) = split_with_wrong_parity(&[7; 20_000], 2).unwrap();
+    let message = PayloadSeal {
+        ciphertext_bytes: 20_000,
+        parity_stripe_count: 2,
+        shard_root,
+        ..Default::default()
+    };
+    let seal = SignedPayloadSeal { message, ..Default::default() }.as_ssz_bytes();
+    let id = compute_content_id(Topic::Seal, &seal);
+    let shards = (0..).zip(shards).map(|(index, it)| Frame::Shard { id, index, shard: it.into() });
+    let frames = [Frame::Messages(vec![(Topic::Seal, seal.into())])].into_iter().chain(shards);
+    assert!(!is_parent_replaced(create_child(), frames.collect()));
 }
 
 #[test]

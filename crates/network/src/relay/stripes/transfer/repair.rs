@@ -28,7 +28,7 @@ const HEADER_LEAD: Duration = Duration::from_millis(60);
 const MAX_REPAIR_DURATION: Duration = Duration::from_millis(120);
 /// A stripe that is this many times slower than `REFERENCE_RATE` on average also stalls.
 const MAX_SLOWDOWN: u32 = 5;
-/// Peers that are asked at a stripe's first stall. Each further stall doubles it.
+/// Peers that are queried at the first stall of a stripe without a backup. Each stall doubles it.
 const FIRST_QUERY_PEER_COUNT: usize = 8;
 /// Peers can drop queries and stop answering them, so they are repeated, ever more rarely.
 const MIN_REPEAT_INTERVAL: Duration = Duration::from_millis(500);
@@ -274,13 +274,14 @@ impl Transfer {
         if now < encodes_at {
             return Some(encodes_at);
         }
-        let shards = self.join_shards().and_then(|it| ShardHeader::split_payload(it.0, &it.1));
-        if shards.is_none() {
-            // The builder's parity is inconsistent, so no parent can compute its stripe either.
-            self.progress.stripes.iter_mut().for_each(|stripe| stripe.parent = None);
-        }
-        self.add_local_shards(shards.map(|it| it.1).unwrap_or_default(), f64::INFINITY, now);
+        self.add_local_shards(self.compute_shards().unwrap_or_default(), f64::INFINITY, now);
         None
+    }
+
+    /// Returns all shards of the complete payload, or `None` if its parity is inconsistent.
+    fn compute_shards(&self) -> Option<Vec<Vec<u8>>> {
+        let (topic, body) = self.join_shards()?;
+        Some(ShardHeader::split_payload(topic, &body)?.1)
     }
 
     /// Requests each of `stripes` from its backup, or else queries peers for it.
@@ -389,6 +390,10 @@ impl Transfer {
             expected.any(|index| !exchange.shared.contains(index))
                 || promised & !collect_stripes(layout, exchange.shared.ones()) != 0
         });
-        failed.map(|(peer, _)| *peer).collect()
+        let failed = Vec::from_iter(failed.map(|(peer, _)| *peer));
+        // With inconsistent parity, a parent cannot compute the shards that it has not received.
+        let is_builder_at_fault =
+            !failed.is_empty() && self.header.has_parity() && self.compute_shards().is_none();
+        if is_builder_at_fault { Vec::new() } else { failed }
     }
 }
