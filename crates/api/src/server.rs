@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock};
 use arc_swap::ArcSwap;
 use cassowary_network::Network;
 use cassowary_protocol::ChainSnapshot;
+use cassowary_protocol::readiness::limits::{MAX_UNPROVEN_LAG_SLOTS, get_max_clock_offset_slots};
 use cassowary_storage::{ChainStore, HistoryError, HistoryReader};
 use cassowary_types::memory::is_over_budget;
 use cassowary_types::{
@@ -170,9 +171,10 @@ impl Server {
         ApiError::from_history(error, format_args!("slot {slot}"))
     }
 
-    /// Returns whether no node can have accepted a block of `slot` yet, with a clock that is at
-    /// most one slot ahead of this node's.
+    /// Returns whether no node can have accepted a block of `slot` yet. A current node's clock can be
+    /// behind by `max_lag_slots`, and another node's ahead by one slot.
     pub fn is_future_slot(&self, slot: Slot) -> bool {
-        slot > self.config.get_slot_at(read_system_time() + self.config.get_slot_duration())
+        let max_lag_slots = get_max_clock_offset_slots(&self.config).max(MAX_UNPROVEN_LAG_SLOTS);
+        slot > self.config.get_slot_at(read_system_time()) + max_lag_slots + 1
     }
 }

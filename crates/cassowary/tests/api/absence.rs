@@ -2,7 +2,7 @@
 
 use cassowary_state::BlockOptions;
 use cassowary_types::constants::SLOTS_PER_PERIOD;
-use cassowary_types::{PayloadStatus, Root};
+use cassowary_types::{PayloadStatus, Root, read_system_time};
 use serde_json::json;
 
 use crate::fixture::{TestNode, create_chain_builder};
@@ -40,6 +40,19 @@ async fn partitioned_node_denies_nothing_that_the_other_side_has() {
         message.contains("no checkpoint with this block root") && !message.contains("slot"),
         "{message}"
     );
+}
+
+#[tokio::test]
+async fn node_with_a_slow_clock_denies_no_slot_that_may_have_begun() {
+    let mut builder = create_chain_builder(2);
+    let mut node = TestNode::start(builder.get_config(), builder.get_anchor(), true).await;
+    node.extend_chain(&mut builder, 1..=2);
+    for route in ["headers/", "headers?slot=", "execution_payload_envelopes/"] {
+        // Readiness accepts a clock that is 5 s, and therefore 5 slots, behind.
+        let slot = node.config.get_slot_at(read_system_time()) + 6;
+        assert_not_yet_verified(&node, &format!("/eth/v1/beacon/{route}{slot}")).await;
+    }
+    assert_eq!(node.get_error("/eth/v1/beacon/headers/100000").await.0, 404);
 }
 
 #[tokio::test]
