@@ -32,6 +32,14 @@ fn copy_directory(source: &Path, destination: &Path) -> std::io::Result<()> {
     })
 }
 
+/// Syncs the file or directory at `path`, with everything below it.
+fn sync_recursively(path: &Path) -> std::io::Result<()> {
+    if path.is_dir() {
+        fs::read_dir(path)?.try_for_each(|entry| sync_recursively(&entry?.path()))?;
+    }
+    fs::File::open(path)?.sync_all()
+}
+
 /// Calls `change` on each file of `directory` whose name starts with `prefix`.
 fn change_files(
     directory: &Path,
@@ -76,6 +84,12 @@ impl FaultedDirectories<'_> {
             copy_directory(&self.layout.get_keys_directory(self.process), &snapshot.join("keys"))?;
         }
         Ok(())
+    }
+
+    /// Makes the snapshot durable, since a node never syncs a file that it only reads, like its keys.
+    pub fn sync_snapshot(&self) -> std::io::Result<()> {
+        let snapshot = self.layout.get_snapshot_directory(self.process, self.fault_index);
+        if snapshot.exists() { sync_recursively(&snapshot) } else { Ok(()) }
     }
 
     pub fn apply_fault(&self) -> anyhow::Result<()> {

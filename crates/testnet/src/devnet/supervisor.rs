@@ -241,7 +241,8 @@ impl Supervisor {
             .process
             .iter_mut()
             .for_each(|process| process.send_signal(Signal::CONT));
-        result
+        result?;
+        Ok(self.get_directories(index, fault_index).sync_snapshot()?)
     }
 
     fn begin_fault(&mut self, index: usize, fault_index: usize) -> anyhow::Result<()> {
