@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use super::record::Observation;
 use super::timeline::RECOVERY_SLOTS;
 use super::{Analysis, Promise, Report};
+use crate::devnet::scenario::FaultKind;
 use crate::hostile::builder::BuilderBehaviour;
 
 pub(super) fn check_builders(analysis: &Analysis, report: &mut Report) {
@@ -46,8 +47,11 @@ pub(super) fn check_builders(analysis: &Analysis, report: &mut Report) {
             format!("no {behaviour:?} attack of a builder took effect")
         });
     }
-    let times_us =
-        timeline.find_longest_disagreement(&(run.start_time_us..analysis.get_end_time_us()));
+    // From the first partition on, `check_convergence` applies the same limit.
+    let partitions = run.plan.faults.iter().filter(|it| it.settings.kind == FaultKind::Partition);
+    let start_times_us = partitions.map(|fault| run.get_time_us(fault.slots.start));
+    let end_time_us = start_times_us.fold(analysis.get_end_time_us(), u64::min);
+    let times_us = timeline.find_longest_disagreement(&(run.start_time_us..end_time_us));
     let slot_count = (times_us.end - times_us.start) as f64 / run.get_slot_us() as f64;
     report.add_figure("longest_disagreement_slots", [slot_count]);
     analysis.require_if_undisturbed(report, slot_count <= RECOVERY_SLOTS, Promise::P5, || {

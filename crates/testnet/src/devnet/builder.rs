@@ -144,9 +144,14 @@ pub async fn run_scenario_builder(directory: &Path, name: &str) -> anyhow::Resul
     let builder = run_builder(config.clone(), key.clone(), clients, policy);
     let peer = async {
         let log = ObservationLog::open(&layout.get_observation_file(process))?;
-        let boot_nodes = plan.iter_boot_nodes(process).map(|node| plan.get_address(node).parse());
-        let addresses =
-            (&plan.hosts[process.host_index][..], boot_nodes.collect::<Result<_, _>>()?);
+        // The peer has no network driver, which would resolve host names.
+        let mut boot_nodes = Vec::new();
+        for node in plan.iter_boot_nodes(process) {
+            for address in tokio::net::lookup_host(plan.get_address(node)).await? {
+                boot_nodes.push(address.to_string().parse()?);
+            }
+        }
+        let addresses = (&plan.hosts[process.host_index][..], boot_nodes);
         run_builder_peer(&config, &key.secret_key, addresses, receiver, |seal| {
             log.append(Observation::SealRelayed(seal.beacon_block_root))
         })

@@ -8,7 +8,10 @@ const BUILDER: usize = 4;
 
 /// The builder attacks the block of run slot 9, and nodes relay `seal_count` of its seals.
 fn create_fixture(behaviour: BuilderBehaviour, seal_count: usize) -> Fixture {
-    let mut fixture = Fixture::new("");
+    add_attack(Fixture::new(""), behaviour, seal_count)
+}
+
+fn add_attack(mut fixture: Fixture, behaviour: BuilderBehaviour, seal_count: usize) -> Fixture {
     let mut scenario = fixture.plan.scenario.clone();
     let mut class = NodeClass::new(Role::Builder, 1);
     class.builder_behaviours.push(behaviour);
@@ -50,5 +53,14 @@ fn stored_withheld_payload_and_lasting_split_are_violations() {
     fixture.assert_violates(Promise::P1, "a node stored a payload");
     let mut fixture = create_fixture(BuilderBehaviour::WithheldKey, 1);
     fixture.remove_records(1, 10..13);
+    fixture.assert_violates(Promise::P5, "heads differed for 3.");
+}
+
+#[test]
+fn only_a_partition_excuses_a_split() {
+    let mut fixture = add_attack(Fixture::with_fault(PARTITION), BuilderBehaviour::WithheldKey, 1);
+    fixture.remove_records(1, 10..16);
+    fixture.assert_passes();
+    fixture.remove_records(1, 3..6);
     fixture.assert_violates(Promise::P5, "heads differed for 3.");
 }
