@@ -278,3 +278,15 @@ The head thread takes 8.5 to 9.7 ms in about 42 wake-ups, with cold caches. Its 
 | Selecting the head | 0.8 |
 | Waking the network thread; waiting and timers | 0.6; 0.9 |
 | Participation, duties, statuses | 1.3 |
+
+### Result, with the network's changes
+
+CPU time of a whole node in `heal.toml`, as means over a side, in one run of the release build. The limits are 60 ms, and 120 ms in a heal.
+
+| Slot | Minority | Majority |
+| --- | --- | --- |
+| Ordinary | 46 | 46 |
+| The one in which connections time out | 91 | 81 |
+| The heal's; its head thread | 121; 21 | 85; 19 |
+
+With 100 nodes on each core, the last three builds had equal heads after 0.9, 1.6 and 0.7 slots.
