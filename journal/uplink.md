@@ -79,6 +79,7 @@ The first large payload still measured the link by overflowing it, and the test 
 | One rule for the capacity, the highest bound of two bursts, in place of three ways to lower it | Beside TCP the node fell to 2.1 to 3.3 of 25 Mbit/s in 4 of 18 uploads | 10.4 to 11.5 in all |
 | Bulk transfers never lower the capacity, and two rounds of one burst count once | 0.6 and 6.4 Mbit/s in single seeds: TCP's slow start had dropped 77% | None below 0.4 times TCP in 72 uploads |
 | Transfers on one link share TCP's increase of one packet a round trip | 4 servers took 17.8 to 19.0, and TCP 4.7 to 5.9 | 10.9 to 17.1 in 12 seeds |
+| They share it only while the path has a queue. In a swarm, 17 transfers had each grown by a 153rd of a packet. | `small-join`: slowest joiner 43.1 s | 39.3 s; see [history-credit.md](history-credit.md) |
 | The increase grows with round trips above 100 ms, as Cubic's does | 6.9 to 9.6 in a 300 ms queue | 9.9 to 12.5 |
 | A turn allows for the 8 bytes that quinn reserves for a frame's length | At 1 Mbit/s each packet spilled into a second: goodput 0.81 | 0.85 to 0.89 |
 

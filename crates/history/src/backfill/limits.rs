@@ -16,7 +16,10 @@ pub const MAX_RESPONSE_BYTES: usize = crate::MAX_CHUNK_BYTES;
 pub const LARGE_RESPONSE_BYTES: usize = 4 * MIB;
 /// Requests in flight, and the upper bound of the window.
 pub const MAX_REQUESTS: usize = 56;
-pub const MIN_WINDOW: usize = 1;
+/// Fewer senders on home links may not fill a downlink, and each one that rejoins starts with a burst.
+pub const MIN_WINDOW: usize = 4;
+/// A source with this many responses a second is fast. One in a swarm on home links sends about one.
+pub const FAST_RESPONSE_RATE: f64 = 2.7;
 /// The window shrinks while round trips exceed their minimum by more than the senders' own target,
 /// and grows while the excess is below `IDLE_QUEUEING_DELAY`.
 pub const TARGET_QUEUEING_DELAY: Duration = Duration::from_millis(12);

@@ -155,7 +155,12 @@ impl Scheduler {
 
     pub fn handle_link_load(&mut self, load: LinkLoad, now: Timestamp) {
         if let Some(delay) = load.queueing_delay.filter(|_| !self.requests.is_empty()) {
-            self.window.record_delay(delay, self.sum_requests(now).source_count, now);
+            let loads = self.sum_requests(now);
+            let has_fast_source = self.peers.iter().any(|(id, peer)| {
+                loads.get_peer_load(*id).window_count > 0
+                    && peer.response_rate >= FAST_RESPONSE_RATE
+            });
+            self.window.record_delay(delay, loads.source_count, has_fast_source, now);
         }
     }
 

@@ -55,17 +55,20 @@ fn poll_requests(scheduler: &mut Scheduler, now: Duration) -> Vec<(Ticket, Item,
     }))
 }
 
-/// Runs rounds of 100 ms under `delay`, in which `peer_count` peers deliver `get_bytes(peer_count)`
+const SHORT_ROUND: Duration = Duration::from_millis(100);
+
+/// Runs `rounds` under `delay`, in which `peer_count` peers deliver `get_bytes(peer_count)`
 /// together. Returns each round's `peer_count`.
 fn count_sources(
     scheduler: &mut Scheduler,
     rounds: std::ops::Range<u32>,
+    round_duration: Duration,
     delay: Duration,
     get_bytes: fn(usize) -> usize,
 ) -> Vec<usize> {
-    const ROUND: Duration = Duration::from_millis(100);
     Vec::from_iter(rounds.map(|round| {
-        let (requests, now) = (poll_requests(scheduler, ROUND * round), ROUND * (round + 1));
+        let (requests, now) =
+            (poll_requests(scheduler, round_duration * round), round_duration * (round + 1));
         let peer_count = BTreeSet::from_iter(requests.iter().map(|(.., peer)| peer)).len();
         let load =
             LinkLoad { upload_rate: None, queued_upload_bytes: 0, queueing_delay: Some(delay) };
@@ -87,8 +90,9 @@ fn create_scheduler_with_many_sources() -> Scheduler {
 #[test]
 fn window_follows_the_queueing_delay_and_excludes_stragglers() {
     let mut scheduler = create_scheduler_with_many_sources();
-    let mut get_last_count =
-        |rounds, delay| count_sources(&mut scheduler, rounds, delay, |_| 1_000_000).pop();
+    let mut get_last_count = |rounds, delay| {
+        count_sources(&mut scheduler, rounds, SHORT_ROUND, delay, |_| 1_000_000).pop()
+    };
     let long_delay = limits::TARGET_QUEUEING_DELAY * 2;
     assert_eq!(get_last_count(0..60, long_delay), Some(limits::MIN_WINDOW));
     assert_eq!(get_last_count(60..160, Duration::ZERO), Some(40));
@@ -102,12 +106,13 @@ fn window_follows_the_queueing_delay_and_excludes_stragglers() {
 #[test]
 fn delay_that_the_download_does_not_cause_leaves_most_sources_in_use() {
     let (mut scheduler, delay) = (create_scheduler_with_many_sources(), Duration::from_millis(100));
-    let counts = count_sources(&mut scheduler, 0..300, delay, |peer_count| peer_count * 25_000);
+    let counts =
+        count_sources(&mut scheduler, 0..300, SHORT_ROUND, delay, |peer_count| peer_count * 25_000);
     assert!(counts.iter().sum::<usize>() >= 300 * 40 * 6 / 10, "{counts:?}");
 }
 
 #[test]
-fn delay_does_not_keep_a_node_from_using_the_peers_that_it_finds() {
+fn delay_does_not_keep_a_node_from_using_the_slow_peers_that_it_finds() {
     let (mut scheduler, delay) = (create_scheduler_with_many_sources(), Duration::from_millis(100));
     let get_peer = |index| PeerId(Root::repeat_byte(index));
     let claims = Claims { items: scheduler.get_missing().clone(), ..Claims::default() };
@@ -115,7 +120,13 @@ fn delay_does_not_keep_a_node_from_using_the_peers_that_it_finds() {
     let counts = (0..40).flat_map(|index| {
         scheduler.set_claims(get_peer(index), claims.clone());
         let round = 3 * u32::from(index);
-        count_sources(&mut scheduler, round..round + 3, delay, |peer_count| peer_count * 25_000)
+        count_sources(
+            &mut scheduler,
+            round..round + 3,
+            Duration::from_secs(1),
+            delay,
+            |peer_count| peer_count * 25_000,
+        )
     });
     assert_eq!(counts.max(), Some(40));
 }

@@ -17,17 +17,14 @@ const INCREASE_FACTOR: f64 = 1.05;
 const DECREASE_FACTOR: f64 = 0.85;
 /// If fewer senders lower the rate below this share of its peak, they did not cause the delay.
 const MIN_PEAK_SHARE: f64 = 0.8;
-/// The peak counts as known once it has stayed within `MIN_PEAK_SHARE` for this time. A window that
-/// shrank while the node was still finding peers would keep the peak low for good.
-const PEAK_SETTLING_TIME: Duration = Duration::from_secs(3);
 
 #[derive(Debug)]
 pub(super) struct SourceWindow {
     size: f64,
     received: RecentBytes,
+    /// `received`, smoothed. Responses that end together would otherwise set the peak.
+    mean_bytes: usize,
     peak_bytes: usize,
-    /// The peak after its last large rise, and the time of that rise.
-    last_rise: (usize, Timestamp),
 }
 
 impl Default for SourceWindow {
@@ -35,8 +32,8 @@ impl Default for SourceWindow {
         Self {
             size: MAX_REQUESTS as f64,
             received: RecentBytes::default(),
+            mean_bytes: 0,
             peak_bytes: 0,
-            last_rise: Default::default(),
         }
     }
 }
@@ -47,21 +44,25 @@ impl SourceWindow {
     }
 
     pub fn record_response(&mut self, byte_count: usize, now: Timestamp) {
-        // The value before a response is the lowest of its cycle, however slow the link is.
-        self.peak_bytes = self.peak_bytes.max(self.received.get_bytes(now));
-        if self.peak_bytes as f64 * MIN_PEAK_SHARE > self.last_rise.0 as f64 {
-            self.last_rise = (self.peak_bytes, now);
-        }
         self.received.add_bytes(byte_count, now);
     }
 
-    pub fn record_delay(&mut self, delay: Duration, source_count: usize, now: Timestamp) {
+    /// Without a fast source, as in a swarm, none could take over the share of another.
+    pub fn record_delay(
+        &mut self,
+        delay: Duration,
+        source_count: usize,
+        has_fast_source: bool,
+        now: Timestamp,
+    ) {
+        let recent_bytes = self.received.get_bytes(now);
+        self.mean_bytes = (self.mean_bytes * 7 + recent_bytes) / 8;
+        self.peak_bytes = self.peak_bytes.max(self.mean_bytes);
+        let is_peak_rising = recent_bytes > self.peak_bytes + self.peak_bytes / 8;
         let is_full = source_count >= self.get_size();
-        if now < self.last_rise.1 + PEAK_SETTLING_TIME
-            || self.received.get_bytes(now) as f64 <= self.peak_bytes as f64 * MIN_PEAK_SHARE
-        {
+        if !has_fast_source || recent_bytes as f64 <= self.peak_bytes as f64 * MIN_PEAK_SHARE {
             self.size *= if is_full { RECOVERY_FACTOR } else { 1.0 };
-        } else if delay > TARGET_QUEUEING_DELAY {
+        } else if delay > TARGET_QUEUEING_DELAY && !is_peak_rising {
             self.size = self.size.min(source_count as f64 * DECREASE_FACTOR);
         } else if is_full && delay < IDLE_QUEUEING_DELAY {
             self.size *= INCREASE_FACTOR;
