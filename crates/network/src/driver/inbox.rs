@@ -142,7 +142,7 @@ mod tests {
         while std::iter::from_fn(|| inbox.pop_arrival()).last().is_none_or(|it| it.time > sent_at) {
             sender.send(&[64]).unwrap();
             sent_at = clock.read_time();
-            while inbox.read_sockets(&sockets, &mut clock, context) {}
+            inbox.read_sockets(&sockets, &mut clock, context);
         }
         for index in 0..200 {
             sender.send(&[64, (index % 5).min(1), 0, index]).unwrap();
