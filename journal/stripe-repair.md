@@ -42,6 +42,17 @@ to wait 120 ms, queries 8 peers, and has a holder offer a stripe to one peer at 
 The price is duplicates in the slot of the failure: about 1.5 copies of 727 KiB and 2 of 91 KiB. The worst seeds are those in which three or
 more children of the root die. Parity covers two, and each further stripe must leave the root again and find its subtree.
 
+On the real core, `simulate-network --nodes 500 --links uniform --unsealed` gives these p99s over four slots, against limits of 255 and 480:
+
+| Fault | 91 KiB | 727 KiB |
+| --- | --- | --- |
+| A tenth killed at the reveal, seeds 115; 116 | 222 | 480 |
+| A fifth lying, seed 118: the first four payloads; the next four | 337 | 382 |
+| A fifth silent, seed 117: the next four payloads; the first four | 210 | 486 |
+
+The first payloads miss. Only a shard shows that a parent withholds, and the empty payloads of the warm-up test 3 stripes of 18. Probing every tree would cost
+about as many frames as a payload.
+
 ## Overload
 
 Repairs add load, and load makes stripes late.

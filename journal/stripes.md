@@ -128,6 +128,17 @@ The hops are the bottleneck: uniform links have no spare capacity, so the trees 
 | A pacer 4% faster, on the real core | -1 | -3 | Queues |
 
 None was kept. The best gains 3% on equal links and still misses on those seeds, whereas route frames are what overloads a host with many nodes.
+On home links it raised the frames for building from 370 to 502.
+
+With the defaults, `simulate-network --nodes 500 --unsealed --payload-kib 91,364,727,1454` gives these p99s:
+
+| Links, seed | 91 KiB | 364 | 727 | 1,454 |
+| --- | --- | --- | --- | --- |
+| Target | 170 | 240 | 320 | 500 |
+| `uniform`, 111 | 180 | 242 | 325 | 498 |
+| `uniform`, 112 | 190 | 253 | 339 | 546 |
+| `uniform`, 113 | 181 | 245 | 332 | 510 |
+| `uniform-lossy`, 114; 120, whose target is 1.25 times as high | 192; 172 | 254; 245 | 343; 331 | 519; 511 |
 
 ## Known weakness
 
