@@ -47,7 +47,10 @@ Real processes, 8 nodes with 250 ms slots on one 8-core VM. Three nodes are rest
 
 A first comparison ran at a load of 80, where the old build did not fail either, and was discarded.
 
-## What remains
+## Two restores within four slots
 
-A process that has lost the record does not know its limits. If it reports unexpected finality at once, and the recent backup is then restored within the same four slots, finality reverts. Closing that would
-delay every joiner by four slots.
+A process that has lost the record does not know its limits. If it reports unexpected finality at once, and the recent backup is then restored, finality reverts. I first stated that as an assumption, because closing it
+seemed to delay every joiner. An independent check then reproduced it on real processes, in 1 of 16 tries. But a node that has a floor, or keys without a record, knows that it is no joiner. It now assumes the lowest limits
+for its first four slots. A restart across an advance of finality therefore takes up to four slots instead of under one. Only a directory that has never been used is still exempt.
+
+One gap is left by reasoning. If two recent backups differ in whether an epoch can still be justified, a restart from the older one keeps the forecast that the newer one has withdrawn.

@@ -95,10 +95,10 @@ impl Node {
     ) -> Result<Self, ProtocolError> {
         let chain = Chain::open(config.clone(), store)?;
         let mut pools = Pools::new();
-        let duties = Duties::new(&chain, &mut pools, keys, now)?;
+        let mut duties = Duties::new(&chain, &mut pools, keys, now)?;
         let topics = GLOBAL_TOPICS.into_iter().chain(duties.get_subnet_topics(&chain));
         Ok(Self {
-            readiness: ReadinessMachine::new(&chain, duties.get_key_store(), options, now),
+            readiness: ReadinessMachine::new(&chain, duties.get_key_store_mut(), options, now),
             sync: Sync::new(config.clone(), now),
             config,
             importer: Importer::new(chain, pools),

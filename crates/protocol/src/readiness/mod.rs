@@ -96,7 +96,7 @@ fn has_fixed_committees(keys: &KeyStore, start_slot: Slot) -> bool {
 }
 
 impl ReadinessMachine {
-    pub fn new(chain: &Chain, keys: &KeyStore, options: StartOptions, now: Timestamp) -> Self {
+    pub fn new(chain: &Chain, keys: &mut KeyStore, options: StartOptions, now: Timestamp) -> Self {
         let (config, start_time) = (chain.get_config(), now.saturating_sub(options.uptime));
         let (start_slot, proven_slot) =
             (config.get_slot_at(start_time), find_recorded_slot(chain, keys));
@@ -106,6 +106,11 @@ impl ReadinessMachine {
             && keys.get_last_signed_slot().is_none()
             && keys.has_complete_records();
         let is_quick = proven_slot <= start_slot && is_quick_restart(keys, start_slot);
+        // Only a node that has run before can have a backup that is newer than its directory.
+        if !is_new_network && (keys.get_finality_floor().is_some() || !keys.has_complete_records())
+        {
+            keys.assume_lost_limits(start_slot);
+        }
         if options.is_evidence_waived {
             tracing::warn!(
                 "--waive-evidence is set: after a restore from a backup, finality can revert and validators can be slashed"

@@ -137,6 +137,25 @@ fn next_process_keeps_the_limits_of_the_previous_one() {
 }
 
 #[test]
+fn process_without_the_latest_record_keeps_the_limits_of_a_newer_backup() {
+    // The first restore has no directories, old ones, or ones that allow a quick restart.
+    for age_slots in [None, Some(10), Some(3)] {
+        let mut network = create_partitioned_network(100);
+        let older_backup = age_slots.map(|_| network.create_backup(0)).unwrap_or_default();
+        network.run_slots(age_slots.unwrap_or(0));
+        let newer_backup = network.create_backup(0);
+        network.hosts[0].side = 0;
+        network.restore_node(0, older_backup);
+        network.run_slots(3);
+        assert_silent(&network, 0, "finality_limit");
+        network.hosts[0].side = 1;
+        network.restore_node(0, newer_backup);
+        network.run_slots(30);
+        assert_eq!(get_first_report(&network, 0).1, 0);
+    }
+}
+
+#[test]
 fn justification_in_the_last_slots_of_an_epoch_delays_nothing() {
     let mut network = Network::new(&[73, 27]);
     network.stop_node(1);

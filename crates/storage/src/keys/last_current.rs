@@ -56,6 +56,8 @@ impl LastCurrent {
 pub struct LastCurrentFile {
     file: Arc<dyn DiskFile>,
     pub value: Option<LastCurrent>,
+    /// The start slot, and the limit of the slots from it on that a lost value can cover.
+    assumed_limit: (Slot, CheckpointLimit),
     /// `value`, unless a job writes or has written it.
     unwritten_value: Option<LastCurrent>,
     pub job_queue: JobQueue<()>,
@@ -79,7 +81,28 @@ impl LastCurrentFile {
             Err(error) if error.kind() != ErrorKind::InvalidData => return Err(error.into()),
             Ok(None) | Err(_) => None,
         };
-        Ok(Self { file, value, unwritten_value: None, job_queue: JobQueue::default() })
+        Ok(Self {
+            file,
+            value,
+            assumed_limit: Default::default(),
+            unwritten_value: None,
+            job_queue: JobQueue::default(),
+        })
+    }
+
+    /// A value that was written after `self.value` has no limit below that one's first.
+    pub fn assume_lost_values(&mut self, last_slot: Slot) {
+        let limit = self.value.map(|value| value.limits[0]).unwrap_or_default();
+        self.assumed_limit = (last_slot, limit);
+    }
+
+    pub fn get_limit(&self, slot: Slot) -> Option<CheckpointLimit> {
+        let (start_slot, assumed_limit) = self.assumed_limit;
+        // A start slot in the future was read from a fast clock.
+        let is_assumed =
+            slot.checked_sub(start_slot).is_some_and(|age| age < LastCurrent::LIMIT_COUNT as Slot);
+        let limit = self.value.and_then(|value| value.get_limit(slot));
+        limit.or(is_assumed.then_some(assumed_limit))
     }
 
     /// A backup can hold the previous value, so no limit of `value` may exceed that one's.
@@ -88,7 +111,7 @@ impl LastCurrentFile {
             return;
         }
         for (slot, limit) in (value.slot..).zip(&mut value.limits) {
-            if let Some(previous) = self.value.and_then(|previous| previous.get_limit(slot)) {
+            if let Some(previous) = self.get_limit(slot) {
                 limit.source_epoch = limit.source_epoch.min(previous.source_epoch);
                 limit.finalized_epoch = limit.finalized_epoch.min(previous.finalized_epoch);
             }

@@ -251,7 +251,12 @@ impl KeyStore {
 
     /// Returns the highest checkpoints that the node may use in `slot`, or `None` if it may use any.
     pub fn get_checkpoint_limit(&self, slot: Slot) -> Option<CheckpointLimit> {
-        self.last_current.value?.get_limit(slot)
+        self.last_current.get_limit(slot)
+    }
+
+    /// Keeps the limits of any record up to `last_slot` that a backup has and this directory lacks.
+    pub fn assume_lost_limits(&mut self, last_slot: Slot) {
+        self.last_current.assume_lost_values(last_slot);
     }
 
     /// Records that the node is current, without waiting for the disk. A slot's limit never rises.
