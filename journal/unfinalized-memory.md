@@ -202,3 +202,14 @@ The test process had 68 MiB with 120,000 blocks, so a block takes about 550 byte
 
 A fold of 26,488 blocks took a median of 70, 70 and 74 ms on a loaded 8-core VM, and an unfolding 75, 84 and 62 ms, since both rebuild the tree. The profile is flat: no function has over 8%.
 Without the rebuild's unused digest, with reserved tables and with one parent lookup fewer, alternating runs took 59, 53 and 67 ms, and 70, 74 and 81 ms. That change was dropped: small steps need a tree that changes in place.
+
+## The peak of `floods/without-finality`
+
+It rose from 145 MiB in release 0.3.0 to 184, in one run each, side by side on an 8-core VM. `floods/combined` peaked at 228 MiB. No heap profile was taken, and nothing was changed.
+
+| Suspect | Evidence |
+| --- | --- |
+| The allocator arenas of the new disk threads | A wrong guess: they held 19 to 23 MiB in both builds, and with `MALLOC_ARENA_MAX=1` the peak was 181 MiB. |
+| The Reed-Solomon tables, which are now computed ahead of use | One more mapping of their size, 8 MiB. |
+| The Bloom filter | One more mapping of its size, 2 MiB. |
+| The table's entries, and more fork blocks | The rest is in the main heap. Near the end a node held 5,400 to 5,500 blocks, against 3,400 to 3,600. The runs had 5.5 MiB, and up to 8 MiB of written entries and 4 MiB of changed ones stay in memory. |
