@@ -22,7 +22,7 @@ The mark is a length and not a bit, because the kernel may join datagrams and sh
 is longer than its mark. The mark lies in the connection id, the only part of a packet that is neither masked nor encrypted.
 
 quinn's smoothed round trip now includes the waits of deferred packets, so its loss timers are late. The transport probes urgent packets by itself, with three
-pings, which make quinn detect a loss by packet numbers. A loss in the last three packets of a burst, other than the very last, thus takes up to one more round trip to repair.
+pings, which make quinn detect a loss by packet numbers. If a later packet is already acknowledged, it fires quinn's loss timer early instead, which saves the probe's round trip.
 
 ## What each change gained
 
@@ -33,7 +33,20 @@ Medians of followers on an 8-core virtual machine, 9 slots, one run each. CPU ti
 | Deferrable packets and immediate acknowledgements | 40 processes, packet-level links | 93 to 57 | 646 to 273 | 128 to 112 |
 | The same, and the built-in emulation holds datagrams in their receiver | 130 processes, built-in links | 108 to 61 | 913 to 306 | 169 to 139 |
 
-What failed:
+## Overloaded hosts
+
+Fixed probe delays add packets exactly when hosts are late, and late peers looked like a slow uplink. Probes now wait for six times the peers' mean
+delay, packets carry that delay, a node reads up to 512 datagrams before any timer, and an emulated uplink's queue travels as a trailer and needs no timer in its sender.
+With 130 processes on two cores, the p99 from reveal to stored fell from 3,221 to 697 ms and CPU time from 76 to 55 ms a slot, with one probe a slot. That is one run each, the four
+changes were not timed separately, and the builds also differ in the relay.
+
+In a partition, an unanswered dial now sends 3 packets in its 4 s, and all but three unresponsive peers are pinged every 3 s and not every second.
+
+## What failed
+
 
 - Deferring sync votes. Their sums also confirm contributions, so nodes timed out and flooded single votes. 200 virtual nodes received 28 sums in place of 13, and the full head's p99 rose from 217 to 229 ms.
 - Releasing emulated datagrams up to 0.5 ms early. With exact round trips, links of 50 Mbit/s then read 43 to 45.
+- Fat link-time optimization with one code generation unit: 76 to 72 ms a slot, within the noise, for a build of 6 minutes. Not kept.
+
+The profile is still flat. Of all CPU time, the network thread's system calls take 24%, allocation 10%, quinn 9%, the transport 6% and the runtime 4%.

@@ -175,6 +175,22 @@ impl Connection {
         }
     }
 
+    pub fn detect_losses(&mut self, uplink: &mut Uplink, max_deferral: Duration, now: Instant) {
+        let slack = uplink.get_acknowledgement_slack();
+        if self.get_loss_deadline(max_deferral, slack).is_none_or(|deadline| deadline > now) {
+            return;
+        }
+        // quinn would wait for a reordered packet by a round trip that deferred packets have inflated.
+        let loss_time = self.quic.poll_timeout().filter(|_| self.path.has_gap());
+        self.quic.handle_timeout(loss_time.map_or(now, |time| time.max(now)));
+        self.process_feedback(uplink, now);
+        if self.path.get_probe_deadline(slack).is_some_and(|deadline| deadline <= now) {
+            metrics::counter!("cassowary_network_loss_probes_total").increment(1);
+            let ping_count = self.path.start_probe(now);
+            self.send_pings(ping_count, now);
+        }
+    }
+
     /// Writes up to `packet_count` packets to `buffer`. Returns them and their urgency.
     pub fn write_packets(
         &mut self,

@@ -34,6 +34,7 @@ pub struct Path {
     /// When `round_trip` was last sampled.
     pub sampled_at: Instant,
     pub delay_meter: DelayMeter,
+    largest_acknowledged_number: u64,
     acknowledged_at: Instant,
     probed_at: Instant,
     /// Since `acknowledged_at`.
@@ -55,6 +56,7 @@ impl Path {
             round_trip: Duration::ZERO,
             sampled_at: now,
             delay_meter: DelayMeter::default(),
+            largest_acknowledged_number: 0,
             acknowledged_at: now,
             probed_at: now,
             probe_count: 0,
@@ -94,6 +96,13 @@ impl Path {
                 + slack
                 + *PROBE_DELAYS.get(self.probe_count)?,
         )
+    }
+
+    /// Returns whether the peer has acknowledged a packet after an urgent one that it lacks.
+    pub fn has_gap(&self) -> bool {
+        self.batches
+            .front()
+            .is_some_and(|batch| batch.last_number <= self.largest_acknowledged_number)
     }
 
     /// Returns the number of pings after which any acknowledgement shows which packets are lost.
@@ -145,6 +154,7 @@ impl Path {
         }
 
         let Some((number, _)) = acknowledgement else { return has_loss };
+        self.largest_acknowledged_number = number;
         let batch = self.batches.iter().find(|batch| batch.last_number >= number);
         if let Some(&SentBatch { sent_at, .. }) = batch
             .filter(|batch| packet_count > 0 && batch.last_number - number < batch.packet_count)

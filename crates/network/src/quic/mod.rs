@@ -319,19 +319,7 @@ impl Transport {
         {
             return self.close_connection(id, cause);
         }
-        let slack = self.uplink.get_acknowledgement_slack();
-        if connection
-            .get_loss_deadline(self.max_deferral, slack)
-            .is_some_and(|time| time <= self.now)
-        {
-            connection.quic.handle_timeout(self.now);
-            connection.process_feedback(&mut self.uplink, self.now);
-        }
-        if connection.path.get_probe_deadline(slack).is_some_and(|deadline| deadline <= self.now) {
-            counter!("cassowary_network_loss_probes_total").increment(1);
-            let ping_count = connection.path.start_probe(self.now);
-            connection.send_pings(ping_count, self.now);
-        }
+        connection.detect_losses(&mut self.uplink, self.max_deferral, self.now);
         connection.expire_incomplete_requests(self.now);
         if connection.requests.get_deadline().is_some_and(|deadline| deadline <= self.now) {
             connection.expire_requests(&mut self.events, self.now);

@@ -194,6 +194,25 @@ fn unanswered_dial_sends_three_packets_in_a_third_of_a_slot() {
 }
 
 #[test]
+fn gap_needs_no_probe_after_late_acknowledgements() {
+    let (mut star, mut packet) = (Star::new(), Vec::new());
+    let [client_id, _] = star.connect_client();
+    let client = &mut star.transports[1];
+    client.send_frame(client_id, Queue::Vote, Urgency::Deferrable, create_record(10));
+    assert!(client.poll_event().is_none());
+    client.poll_transmit(star.now, &mut packet).unwrap();
+    star.transports[0].handle_datagram(get_address(1), None, packet[..].into(), star.now);
+    star.now += MAX_DEFERRAL;
+    star.exchange_packets(Duration::ZERO);
+
+    (star.datagrams, star.lost_index) = (Vec::new(), Some(1));
+    star.transports[1].send_frame(client_id, Queue::Urgent, Urgency::Urgent, create_record(3000));
+    star.exchange_packets(MAX_DEFERRAL / 10);
+    assert_eq!(star.events[0].len(), 2);
+    assert_eq!(star.transports[1].connections[&client_id].quic.stats().frame_tx.ping, 0);
+}
+
+#[test]
 fn oversized_or_truncated_record_closes_the_connection() {
     for (direction, limit) in
         [(Dir::Uni, MAX_RECORD_BYTES), (Dir::Bi, cassowary_types::p2p::MAX_REQUEST_BYTES)]
