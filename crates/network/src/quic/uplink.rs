@@ -178,7 +178,8 @@ impl Uplink {
                 (self.pacer.rate, self.lowered_at) = (rate, now);
             }
         } else if is_saturated
-            && common_delay.or(round.get_min_delay()) < Some(burst / 4)
+            && common_delay.or(round.get_min_delay())
+                < Some(burst / 4 + self.pacer.get_duration(WIRE_PACKET_BYTES))
             && round.started_at >= self.probed_at
         {
             // Without an idle moment there is no burst, and the bound cannot exceed the rate.
