@@ -57,6 +57,7 @@ pub struct Uplink {
     peer_delay: Duration,
     measured_at: Instant,
     lowered_at: Instant,
+    is_probe_due: bool,
     probed_at: Instant,
     /// The time at which the last busy round was evaluated.
     busy_at: Instant,
@@ -74,6 +75,7 @@ impl Uplink {
             peer_delay: Duration::ZERO,
             measured_at: now,
             lowered_at: now,
+            is_probe_due: false,
             probed_at: now,
             busy_at: now,
         }
@@ -111,6 +113,11 @@ impl Uplink {
             self.witness_bytes = previous_bytes.max(BUSY_ROUND_BYTES) * 2 / 3;
             let duration = ROUND_DURATION.max(self.pacer.get_duration(MIN_ROUND_BYTES));
             self.rounds.push_back(Round::new(now, duration));
+            if std::mem::take(&mut self.is_probe_due) {
+                // Without an idle moment there is no burst, and the bound cannot exceed the rate.
+                self.pacer.forgive_debt(self.get_burst());
+                self.probed_at = now;
+            }
         }
         let index = self.rounds.len() - 1;
         &mut self.rounds[index]
@@ -182,9 +189,7 @@ impl Uplink {
                 < Some(burst / 4 + self.pacer.get_duration(WIRE_PACKET_BYTES))
             && round.started_at >= self.probed_at
         {
-            // Without an idle moment there is no burst, and the bound cannot exceed the rate.
-            self.pacer.forgive_debt(burst);
-            self.probed_at = now;
+            self.is_probe_due = true;
         }
     }
 }
