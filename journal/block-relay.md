@@ -45,6 +45,25 @@ With the measured block size and seeds 1 and 2, whose bounds are 89 and 87 ms:
 The target of 110 ms is missed by 5 to 8 ms. The limit is the peer graph: even flooding 30 peers misses it, and the bound assumes a link
 between every two nodes. A proposer could dial more distant peers before its slot, but would thereby announce its address in advance.
 
+## Hosts that run many nodes
+
+At 1,000 processes on loss-free links the p99 was 140 ms, against 91 on release 0.3.0. Virtual time has no CPU, and cannot show why. 240 processes on 8 cores
+reproduced it: 142 and 151 ms against 116, with shortest paths of 70. The scheduler's statistics showed the cause. In a slot's first 200 ms a follower's network thread ran for 3.6 ms instead
+of 1.0, on all nodes at once, and so waited 90 ms for a core instead of 14. The head thread and the API thread, which writes the event, waited too.
+
+Each row is one run of 13 blocks, with 160 nodes on 8 cores and the dev profile. Times are in ms.
+
+| Change by itself | p50 | p99 | Median of the blocks' p99 |
+| --- | --- | --- | --- |
+| None | 73 | 156 | 127 |
+| The builder sends its ciphertext 250 ms later (chosen) | 68 | 114 | 101 |
+| No sync votes, which bounds the gain of sending them later | 70 | 122 | 115 |
+| API threads at normal priority | 72 | 132 | 123 |
+| Only the publisher sends to all its peers | 70 | 137 | 116 |
+
+The shards of a sealed payload started while the block was still spreading. A builder now waits for a 48th of the slot, unless the ciphertext needs that time.
+An earlier comparison of sealed with unsealed payloads at 240 nodes had shown no difference in the p99 (142 and 149), and nearly ended this guess: there the block alone saturated the cores.
+
 ## Removed
 
 QUIC measures round trips, so the relay's pings are gone. A peer on the same host has the shortest round trip and needs no rule of

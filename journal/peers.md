@@ -18,6 +18,7 @@ Release 0.3.0 kept a peer's state in five tables: connections, addresses, lost p
 | Dead or partitioned peers, which look alike | Exponential backoff, which delays the heal of a long partition. Three dials a slot each, as before: 24 a slot for ever. | A shared budget: 11.3 dials a slot in the model. |
 | The table's quota | A fixed quota for each host: a test network has all its nodes on one. Equal weight for each source: an inbound peer would weigh as much as a boot node's whole reply. | The largest source shrinks when the table is full, and samples prefer distinct hosts. Only hints have a fixed quota. |
 | Liveness | Two ping intervals, a mode that switches between them, and a timeout beside the transport's | One ping after two idle slots; the transport times out. |
+| The relay's penalties and backoffs | Leaving them with the connection, so that a redial cleared them. Folding them into the score: a failed parent is often not at fault, and would be evicted. | The record holds them between connections. |
 | Peers on the same host | Three dials by IP address, which only test networks use | They are near peers. The effect on dense hosts is not measured. |
 
 ## Near and random peers
@@ -54,5 +55,6 @@ After an even partition of 6,000 nodes for 16 slots, 4,101 have a peer on the ot
   lost 4 of 137 links across a healed partition. A repaired link now counts only if it is at least a slot old.
 - Every heal added links. After seven partitions, 128 nodes with a target of 8 and room for 24 had 20 peers each, even with surplus random peers closed: a redial of a
   peer that had dialled first belonged to neither side. Closing whenever a node had twice its target caused churn at every start, so both conditions are required.
-- An IPv6 connection died when its NAT lost the mapping. The first guess was quinn's new congestion controller after a migration. The transport refuses that migration on
-  purpose, so a change of address costs a timeout and a redial.
+- An IPv6 connection died when its NAT lost the mapping. The transport refused that migration, and quinn replaces the congestion controller in it. The transport now
+  takes the new controller, so only a change of the IP address costs a timeout and a redial.
+- A starting network closed up to five surplus links, because the dials that fill a new node's table counted as its own. They now count only once they have been repaired.
