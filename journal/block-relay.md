@@ -62,7 +62,8 @@ Each row is one run of 13 blocks, with 160 nodes on 8 cores and the dev profile.
 | Only the publisher sends to all its peers | 70 | 137 | 116 |
 
 The shards of a sealed payload started while the block was still spreading. A builder now waits for a 48th of the slot, unless the ciphertext needs that time.
-An earlier comparison of sealed with unsealed payloads at 240 nodes had shown no difference in the p99 (142 and 149), and nearly ended this guess: there the block alone saturated the cores.
+An earlier comparison of sealed with unsealed payloads at 240 nodes had shown no difference in the p99 (142 and 149), and nearly ended this guess: there the block alone probably saturated the cores.
+At those 240 nodes, the release build with the wait takes 131 ms, which is still 15 more than release 0.3.0.
 
 ## Removed
 

@@ -23,3 +23,20 @@ and vote inclusion was 100%. Heads differed for at most 0.8 slots, while some no
 
 `nothing_readable_leaves_the_builder_before_the_reveal` records every byte that a builder sends while its reveal is an hour away. No 16 bytes of the transactions,
 the key or the envelope's signature are among them, and the key of a restarted builder later opens the recorded ciphertext.
+
+## The tail
+
+The scenarios in `links/` ran twice on the release build of commit 3c2bd69, three at a time on 8 cores: first with simultaneous slots, then 4 s apart. Cells are the p99 in ms of each run, from
+slot 3 on. Every payload was voted present, and no head flipped.
+
+| Scenario, 60 nodes | Stored (limit 225) | Full head (limit 420) | Vote inclusion: median; least |
+| --- | --- | --- | --- |
+| `silent-relays` | **271**; 157 | 366; 413 | 100%; 96.7% |
+| `lying-relays` | **254**; 181 | 343; 289 | 99.8%; 97.1% |
+| `killed-at-reveal` | 169; **277** | 250; 316 | 98.3%; 92.3%, counting the killed validators as missing |
+
+Each scenario missed the limit for storing in one run of two. The cause was not found; with 17 payloads, one slow payload decides the p99. An earlier dev build gave 163 and 247 ms
+among liars, and 150 and 257 with kills.
+
+In `largest-payloads`, all 12 incompressible payloads of 10 MiB were voted present, with a p99 of 480 ms to stored and 515 to the full head. On that earlier build the first payload
+of the new network took 5 s and was voted missing.

@@ -12,7 +12,7 @@ At 240 nodes a follower received 118 frames of messages and 24 announcements. Ab
 | Change | Its own gain |
 | --- | --- |
 | A block, key or PTC vote is announced to 8 peers only if a provider has failed to send it | 24 to 14 announcements. Narrow announcements for all had failed the test with half of the nodes hostile; these pass it. |
-| Sync votes and late PTC votes wait 1.5 s instead of 0.6, and so travel with the aggregates | SYNC_GAIN |
+| Sync votes and late PTC votes wait 1.5 s instead of 0.6, and so travel with the aggregates | 7.7 to 5.5 batches with such votes, on a build that also had the other changes |
 | The relay's heartbeat starts with the peer manager's tick | 12 timer wake-ups, by count |
 | A sum of verified contributions skips the validator | Not measured. It also ends the double delivery of a vote. |
 
@@ -20,6 +20,8 @@ Announcements of sync votes first came after a third of a slot, overtook the slo
 
 Rejected on paper: a longer wait for aggregates, since a wave needs one batch for each hop whatever the wait, and voters publish their own vote after 2 s; and two
 providers instead of three, which leaves 4% of the nodes without an honest one among a fifth of faulty relays. The transport's deferral of packets gained more than all of this.
+
+With every change of that time, the transport's and the stripes' too, the follower receives 100 frames of messages and 12 announcements, and uses 34 ms instead of 65. Release 0.3.0 uses 33.
 
 ## A heal, and overload
 
@@ -34,5 +36,5 @@ The scenario is `one-machine/heal` with 180 nodes, pinned to two cores.
 The last row has a price on virtual time (500 nodes, seed 61): with a tenth killed a node verifies 27 votes instead of 18, and the full head's p99 is 4 to 13 ms higher in
 each of four runs.
 
-Two savings were reverted because tests of the peer graph failed: no hints in the reply to a redial, after which joiners found no holder, and no first
+Two savings were reverted because tests of the peer graph failed: no hints in the reply to a redial, after which some joiners found no holder in time, and no first
 redial of a peer that has just timed out, after which 134 of 137 links across a healed partition remained.
