@@ -44,7 +44,7 @@ took 32 in both, of which 13 answer the test network's polls.
 
 The kernel acknowledges TCP segments without waking the process. With QUIC, each packet, each acknowledgement timer and each
 acknowledgement wakes the thread: about 950 times a slot, for 50 to 75 µs each. Encryption is not among the first 25 functions, and none
-takes over 1.5 ms, which points to cold caches and not to any one piece of code. Only fewer packets will close the gap.
+takes over 1.5 ms, which points to cold caches and not to any one piece of code. The guess then was that only fewer packets would close the gap; [wakeups.md](wakeups.md) closed most of it otherwise.
 
 | Tried | Result | Kept |
 | --- | --- | --- |

@@ -82,6 +82,7 @@ The first large payload still measured the link by overflowing it, and the test 
 | They share it only while the path has a queue. In a swarm, 17 transfers had each grown by a 153rd of a packet. | `small-join`: slowest joiner 43.1 s | 39.3 s; see [history-credit.md](history-credit.md) |
 | The increase grows with round trips above 100 ms, as Cubic's does | 6.9 to 9.6 in a 300 ms queue | 9.9 to 12.5 |
 | A turn allows for the 8 bytes that quinn reserves for a frame's length | At 1 Mbit/s each packet spilled into a second: goodput 0.81 | 0.85 to 0.89 |
+| A probe for a higher rate starts with its round. A larger probe gained nothing. | Goodput of 0.85 to 0.91 at 1 Mbit/s: the probe was split between two rounds | 0.87 to 0.91 in 8 seeds |
 
 Dividing the increase by the number of transfers left TCP under the limit in 6 of 15 seeds. Dividing by its square left the node under it in 1 of 12.
 Their mean is used, and misses in 1 of 12 (17.1 against 6.6). The restored test runs seeds 1 to 3, as before. In 1 of 12 seeds, a link that
@@ -89,7 +90,9 @@ falls from 200 to 10 Mbit/s still reads 14 after two bursts.
 
 Wrong guess: that quinn's round trips would do once the kernel's arrival times are used. quinn subtracts at most 25 ms of a peer's delay, and nothing
 if the result would be below its minimum, which itself includes such a delay. Among 130 processes on 8 cores, five links of 50 Mbit/s read 50 to 63.
-Packets now carry the peer's delay.
+Packets now carry the peer's delay. Eight processes behind packet-level links of 50 Mbit/s then read 46 to 57 in two runs, and up to 69 while that emulator was overloaded.
+
+The runs beside Linux's own TCP were not repeated.
 
 ## Left open
 

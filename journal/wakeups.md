@@ -50,3 +50,18 @@ In a partition, an unanswered dial now sends 3 packets in its 4 s, and all but t
 - Fat link-time optimization with one code generation unit: 76 to 72 ms a slot, within the noise, for a build of 6 minutes. Not kept.
 
 The profile is still flat. Of all CPU time, the network thread's system calls take 24%, allocation 10%, quinn 9%, the transport 6% and the runtime 4%.
+
+## Result
+
+40 processes behind packet-level links on 8 cores, 300,000 validators, 9 slots, 15% large payloads. The new build also has the relay's changes of the same period.
+The link emulator forwarded over 1% of the packets late in every run but the one with 48 ms, so the other latencies are only indicative.
+
+| Runs | Build | Follower's CPU ms a slot | Network thread's wake-ups | Block to head, p99 ms | Reveal to stored, p99 ms |
+| --- | --- | --- | --- | --- | --- |
+| One at a time, alternating | New | 57, 48 | 222, 224 | 108, 105 | 102, 101 |
+| | Before | 127 | 631 | 120 | 168 |
+| Three builds side by side | New | 67, 61, 62 | 274, 242, 259 | 123, 112, 117 | 189, 129, 187 |
+| | Before | 124, 119, 104 | 880, 939, 802 | 108, 102, 111 | 194, 191, 168 |
+| | 0.3.0, TCP | 45, 47, 43 | 333, 350, 357 | 123, 117, 125 | 1,080, 1,102, 1,142 |
+
+TCP still takes less CPU time, although it now wakes more often. The new build's higher block p99 in the side-by-side runs is not explained. There, 11 to 16% of its packets were late.
