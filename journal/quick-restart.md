@@ -51,6 +51,7 @@ A first comparison ran at a load of 80, where the old build did not fail either,
 
 A process that has lost the record does not know its limits. If it reports unexpected finality at once, and the recent backup is then restored, finality reverts. I first stated that as an assumption, because closing it
 seemed to delay every joiner. An independent check then reproduced it on real processes, in 1 of 16 tries. But a node that has a floor, or keys without a record, knows that it is no joiner. It now assumes the lowest limits
-for its first four slots. A restart across an advance of finality therefore takes up to four slots instead of under one. Only a directory that has never been used is still exempt.
+for its first four slots. A restart across an advance of finality therefore takes up to four slots instead of under one. Only a directory that has never been used is still exempt. The first version applied those limits to every slot before the
+fourth, so a start on a fast clock silenced the node until the real time had caught up; a fixed seed of `clock-restore` caught that.
 
 One gap is left by reasoning. If two recent backups differ in whether an epoch can still be justified, a restart from the older one keeps the forecast that the newer one has withdrawn.

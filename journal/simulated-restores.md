@@ -112,7 +112,15 @@ About 6,000 seeds then gave four violations:
 | --- | --- | --- |
 | `mixed-restore` 14651487, `stale-peers` 14641800 | A quick restart took the votes of the slot before its start for evidence, from a peer that had just been cut off. Its first head was one slot too old. | Every quick restart waits for a block of its start slot or later. |
 | `quick-restart` 14640395 | All three peers of a node died. It dialled others only when their connections timed out, after two slots. | It dials after one slot without a status from a current peer. With that enabled only from the crash on, so that the run is the same, heads differ for 10.3 s instead of over 24. |
-| `links` 14641599 | With three peers each and a hostile builder, half of the nodes lacked a payload, and digests differed for over four slots. Heads were equal. | None |
+| `links` 14641599 | With three peers each and a hostile builder, half of the nodes lacked a payload, and digests differed for over four slots. Heads were equal. | A fetched payload was announced before its fsync, so it moved one hop a slot. Fixed in cb57537. |
 
 The next 10,000 found one more, `outage` 15003583. A node proposed the block that finalized an epoch, and lost both directories before any peer had it. That is outside the stated assumptions, but the head's state showed
 what the next block would finalize. A node now waits for that block. The checker had held a node that signs without reporting to its unreported finality; it now checks only what clients see.
+
+On the node of commit cb999c6, seeds 19000000 to 19009999 gave one violation. They excused 132 of 7,982 restores, and 19 runs ended at an excused signature. These failures are open:
+
+| Seed | Build | Failure |
+| --- | --- | --- |
+| `long-partition` 19005758 | That one | After the heal, one node's digest differed for over four slots. Heads were equal. The cause is not known; the node had not yet committed the finality that its limits delayed. |
+| `join` 17000768, `hostile-seals` 17003929 | Before cb57537 | Digests differed for over four slots. Not examined. |
+| `mixed-restore` 17000211 | Before cb57537 | A restored node whose clock, like one peer's, was a slot behind at an epoch boundary voted twice in that slot. The clock condition of P6 excludes this, and the checker does not. The seed now passes only because the node waits four slots for another reason. |
