@@ -1,5 +1,7 @@
 # Pacing history on real links
 
+The upload order and the window have since changed; see [history-credit](history-credit.md).
+
 ## Problem
 
 Release 0.3.0 needed 192 to 198 s for 20 joiners of 235 MB on home links, where the bandwidth allows 31.3 s. The QUIC
