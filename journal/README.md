@@ -15,7 +15,9 @@ Its figures are those of the code at the time. [performance.md](../docs/performa
 - [vote-aggregation](vote-aggregation.md): Vote aggregation and the pools
 - [signing-record](signing-record.md): Slashing protection with one small record
 - [sync](sync.md): One mechanism for repair and catching up; the start-up gate
+- [fork-allowance](fork-allowance.md): Fork blocks that votes endorse
 - [readiness](readiness.md): Readiness from evidence of stake
+- [quick-restart](quick-restart.md): A quick restart from a backup
 - [forward-sync](forward-sync.md): Forward sync on all cores
 - [network-outage](network-outage.md): Surviving a long outage
 - [builder-exclusion](builder-exclusion.md): Builders that never reveal
@@ -29,6 +31,7 @@ Its figures are those of the code at the time. [performance.md](../docs/performa
 - [history-store](history-store.md): Durable history that is provable against any checkpoint
 - [checkpoint-serving](checkpoint-serving.md): Serving old checkpoint states
 - [swarm](swarm.md): Backfill as a swarm, among hostile peers
+- [history-credit](history-credit.md): Equal progress in a mass join
 - [backfill-speed](backfill-speed.md): One joiner's CPU time
 - [history-pacing](history-pacing.md): Pacing history on real links
 - [disk-jobs](disk-jobs.md): Fsyncs off the head thread
@@ -44,10 +47,15 @@ Its figures are those of the code at the time. [performance.md](../docs/performa
 - [bounds](bounds.md): Bounds under floods; the fuzzing runs
 - [quic](quic.md): QUIC in place of TCP
 - [uplink](uplink.md): Finding the uplink's rate
+- [wakeups](wakeups.md): Packets that wake nobody
 - [peers](peers.md): One record for each peer
 - [block-relay](block-relay.md): Blocks and keys on home links
 - [stripes](stripes.md): Striped and sealed payloads
+- [stripe-repair](stripe-repair.md): Repairing late stripes
+- [route-frames](route-frames.md): The cost of keeping trees
 - [vote-collection](vote-collection.md): Collecting PTC votes and sync votes
+- [relay-load](relay-load.md): The relay's load, in a quiet slot and in a heal
+- [overload](overload.md): Timeouts under overload
 - [client-answers](client-answers.md): What a node may tell clients and operators
 - [routes](routes.md): Routes that delayed the head or each other
 - [public-clients](public-clients.md): Light clients and builders outside loopback
@@ -58,6 +66,7 @@ Its figures are those of the code at the time. [performance.md](../docs/performa
 - [scale-runs](scale-runs.md): From 200 to 6,000 nodes on separate machines
 - [simulator](simulator.md): The simulator, its long runs and the bugs that it found
 - [fault-testing](fault-testing.md): Fault testing on real processes
+- [hostile-builders](hostile-builders.md): Hostile builders and the tail, on processes
 - [outside-clients](outside-clients.md): Testing with Lodestar and other outside clients
 - [independent-check](independent-check.md): A check of the promises with a separate client
 - [review](review.md): Assumptions about libraries and the file system; the code's structure

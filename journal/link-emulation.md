@@ -59,3 +59,17 @@ on the machine, the p99 to stored was 203 ms.
 The emulation's timers count as the node's CPU time, which was 30 to 70% higher than behind the forwarder. The first version released whatever was due
 within 250 µs. Rounding to the nearest millisecond gave 120 instead of 130 ms a slot in one pair of simultaneous runs, with equal latencies. The same
 binary used 161 ms when it ran alone, so only simultaneous runs compare. Measure a node's own CPU time without links.
+
+## One node on each of 100 machines
+
+`scenarios/links/separate-hosts.toml` ran twice on the same one-core machines, on commit a06cef5. The first run emulated the links. In the
+second, the machines' network delayed and dropped the packets, and only the rates were emulated, since that network's own rate limit
+gave plain TCP a fifth of its setting. Cells are p50 / p99 in ms, over slots 2 to 17.
+
+| | Emulated | The network's delay and loss |
+| --- | --- | --- |
+| Block to head | 75 / 123 | 77 / 123 |
+| Sealed: stored; full head | 55 / 124; 155 / 233 | 59 / 122; 159 / 220 |
+| Unsealed, up to 2 MB: stored; full head | 170 / 445; 250 / 486 | 178 / 435; 235 / 493 |
+
+In the second run, over 1% of the nodes gave no sample in slots 0 and 1. We did not find out why.
