@@ -5,6 +5,8 @@ checked it from outside, and treated each stated assumption as a suspected defec
 
 It found two avoidable ways to revert finality and get honest validators slashed. Both are fixed. Three cases still gave wrong answers. [Two were removed later](quick-restart.md), and [promises.md](../docs/promises.md) states the third.
 
+A [second check](#the-second-check-on-separate-machines) ran on ten machines, with power loss. It has the current results.
+
 ## Method
 
 A Python driver, which shares no code with the project and is not in the repository, creates a network with `cassowary genesis`. It runs 8 nodes with equal stake, each in its own network
@@ -85,3 +87,73 @@ Three differences remain:
 - After a fetch times out, the node asks for a new status even if a newer one has arrived. That costs a round trip, which 0.3.0 saved.
 - The history server counts a discarded response as read, and a peer that reconnects gets a joiner's weight again. This was read, not reproduced.
 - A PTC vote can be delivered twice, as a contribution and as an aggregate of one.
+
+## The second check, on separate machines
+
+Another model that had written none of the node repeated the check. It wrote the fixes below, except the first. Each of ten virtual machines ran one node of each network and that node's clients,
+and applied a fixed schedule by its clock. Routing rules dropped a network's datagrams. A power loss discarded all unsynced writes. Up to five networks shared the machines, which had 2 or 3 cores.
+
+Networks of 8 honest nodes had all checks of the [table above](#method). Byzantine processes ran under `cassowary devnet`, with both checkers; there the separate one covered
+P1, P2, P4, false 404s and honest validators' signatures, and only the product's covered the rest.
+
+### Defects found on commit ee850d4
+
+| Steps | Result | Fix |
+| --- | --- | --- |
+| Two cut-off nodes are backed up. After the heal they start from an older backup, or without a record. Three slots later they are cut off, and restored from the newer backup. The docs excluded this. | **P2**: finality reverts in 3 of 3 rounds. The first schedule showed it for only 1 of 16 restores. | cb999c6. The same seeds then passed. |
+| A current node's clock is 1.9 slots behind. | 404 for the header and payload of a slot whose block exists | b21388d |
+| `devnet` restores a keys directory, and the host loses power. | The copy was never synced, so the node cannot start. | 3dd1588. Only a real power loss tests it. |
+| A hostile builder runs on named hosts, or with a partition. | No attack arrives. The checker takes the partition for a violation. | 01a1dbf |
+
+### Results on commit d81a638
+
+15 networks: 3.2 million requests, 520,000 events, and six power losses of all machines. Seeds were new; three runs repeat one to explain a violation. Peak memory was 73 MiB.
+
+| Faults | Networks | Result |
+| --- | --- | --- |
+| BLS; a sixth of the stake equivocates; 54 misused seals; forged history; faulty relays; restores in partitions; power loss | 1 | No violation |
+| Restores, wipes, stale peers and quick restarts around heals, with BLS or slow fsyncs; two power losses | 2 | Only the older first heads below |
+| 4,800 slots without finality, with the block table on disk; 24 kills; a power loss in the stall, and one in the catch-up | 1 | The same |
+| Power losses, with fsyncs delayed by up to 250 ms | 4 | The same. In three, 491 payloads that had been reported full were requested afterwards, and all were served. |
+| Partitions on the reference links, with 500 ms slots (seed 881151) | 3 | **P5**: all five heals after 70 slots took 2.3 to 3.2 slots. The six shorter partitions kept it. |
+| The same with 1 s slots and a flood of forks | 1 | No violation: at most 1.3 slots |
+| Restores with slow clocks; an unused keys directory and then a recent backup; two backups of an epoch's last slots | 1 | **P5**: nodes whose clocks are 1.9 slots behind stay current, and their heads trail by one or two slots. The other two cases are excluded by the docs, and did not fail in the few rounds tried. |
+| Excluded: three of 8 nodes are restored, and cut off with two stale ones | 1 | **P2, P6**: finality goes from 2 to 0, and 190 of 512 validators are slashed. |
+| Excluded: two nodes are restored and cut off, with clocks set back by the backup's 40 slots | 1 | **P6**: they report the old head and 71 false 404s. Three validators propose twice and are slashed. |
+
+**The slow heals** break the promise at the slot length that it allowed. I first blamed the flood and then the shared machines. The heal took 3.2 slots with the flood, 2.3 and 2.6 without it,
+and 2.3 and 2.4 on otherwise idle machines. In the slowest, reconnecting took about 0.5 s, the first fetched block 0.8 s more, and the import 0.3 s. The duration was similar with 1 s slots, which suggests
+round trips and not a timer in slots. The cause of the 0.8 s was not traced. Another seed, and so other regions, gave at most 1.7 slots on ee850d4.
+
+**Older first heads.** A node reports a block as its head before the block is synced. When all nodes lost power at once, 16 of 302 first heads were one block older than the node's last. In the cases read, that block had been reported only as empty, just
+before the loss. Its parent can also go from full to empty. P6 assumes that some peer still holds the chain. No finality was lost, and nobody was slashed.
+
+Three reports of differing heads were the client's error: it stopped polling while it fetched the chain again, and the nodes' logs show them following the chain. The checker now ignores a node during that time.
+
+Not tested: one signing record on two ordinary nodes; a winning branch without votes under a flood; a flood of forks through a long stall. In one run of the last, finality returned within 1,650 slots, and memory stayed at 71 MiB.
+No network had over 1,024 validators or reached the end of a period.
+
+### Review of the tests changed since f5a2168
+
+`builder_that_misuses_seals_splits_no_heads` had reported withheld payloads as full. The test was wrong. Commit 90163bc enlarged shards and rotated stripes, so "all stripes but one" was
+usually every shard of a small payload. Four such attacks on 8 nodes give exactly the 36 logged violations. Since ec0cd38 the builder withholds a shard by its index, and no check was changed. This was read from the diffs and the log.
+
+| Weaker after the first check | Now |
+| --- | --- |
+| A timed-out fetch; discarded responses and a joiner's weight; a majority with a fast clock; a PTC vote twice; trickled requests; `pauses/old-votes`; two peer tests | Restored |
+| The TCP share; two sync tests | Restored from descriptions, since their first forms were never committed |
+| The peer test of leases | It needs 500 identities again, but runs 900 s instead of 300 |
+| Five simulator rules | [Narrowed](simulated-restores.md#making-the-checker-strict-again), but each keeps an exemption |
+
+Of the shipped scenarios, only `links/reference` also changed: it gained unsealed slots. Other changed tests are as strict as before, except these.
+
+| Test | What was lost | Judgement |
+| --- | --- | --- |
+| The simulator's P5 | After a failure, it pauses while only paused hosts or wrong clocks connect two hosts | That is a partition, but it pauses the check for all hosts |
+| The simulator's finality | After a failure, it is unchecked while a node signs without reporting | Right: no client sees it, and signatures are still checked |
+| `window_follows_the_queueing_delay_…` | 60 rounds to shrink and 100 to grow, instead of 20 | Weaker, with a replaced mechanism |
+| `late_stripe_reports_…` | After four failures, an exact test of one relay replaced it | No test shows the saving in a network |
+| `clock_that_is_hours_ahead_…` | The vote may take 38 slots instead of 10 | Weaker: a lost epoch would pass |
+| `restart_without_peers_…`, `quick_restart_reports_and_votes_…` | The first report may come 16 or 32 slots later | Intended: a quick restart now waits for a new block |
+| `disk_jobs` | 9 jobs at once instead of 3 | Intended: more writes are jobs |
+| The fuzz property of the peer limit | After a failure, it is checked only once leases have ended | Unit tests bound the excess |
