@@ -87,7 +87,7 @@ class Builder:
         """Returns the encoded `SealKey`."""
         key = secrets.token_bytes(32)
         ciphertext = ChaCha20.new(key=key, nonce=bytes(12)).encrypt(zstandard.compress(envelope))
-        shard_count = 16 * divide_up(len(ciphertext), 65536)
+        shard_count = divide_up(len(ciphertext), 16384)
         shard_bytes = max(1024, 64 * divide_up(len(ciphertext), 64 * shard_count))
         root = merkleize([sha256(it).digest() for it in split_padded(ciphertext, shard_bytes)])
         key_hash = sha256(key).digest()
