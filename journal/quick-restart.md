@@ -54,4 +54,6 @@ seemed to delay every joiner. An independent check then reproduced it on real pr
 for its first four slots. A restart across an advance of finality therefore takes up to four slots instead of under one. Only a directory that has never been used is still exempt. The first version applied those limits to every slot before the
 fourth, so a start on a fast clock silenced the node until the real time had caught up; a fixed seed of `clock-restore` caught that.
 
-One gap is left by reasoning. If two recent backups differ in whether an epoch can still be justified, a restart from the older one keeps the forecast that the newer one has withdrawn.
+That left one gap, found by reasoning. If two recent backups differ in whether an epoch can still be justified, a restart from the older one kept the forecast that the newer one had withdrawn.
+The lowest limits now also apply to the slots that the record covers (`older_backup_does_not_use_a_forecast_that_a_newer_one_has_withdrawn`). After a restart in an epoch's last three slots, or across its end,
+the new finality and the new epoch's votes wait until the fourth slot after the start. Whether the validators vote in the start epoch still depends on the recorded limit, since the lowest one would cost them that epoch.

@@ -35,6 +35,14 @@ pub fn predict_finalized_epoch(chain: &Chain, slot: Slot) -> Epoch {
     predict_checkpoints(chain, slot, 0).finalized_epoch
 }
 
+/// Returns the highest epoch that the head's chain can finalize by `slot`, if every block until then
+/// includes a whole committee's votes.
+pub fn predict_max_finalized_epoch(chain: &Chain, slot: Slot) -> Epoch {
+    let head_slot = chain.get_head().slot;
+    let vote_slot_count = (head_slot | (SLOTS_PER_EPOCH - 1)) - head_slot;
+    predict_checkpoints(chain, slot, vote_slot_count).finalized_epoch
+}
+
 /// Returns the record of a node that is current in `slot`. Its limits allow for the votes that the
 /// epoch's remaining blocks can include, so that only the import of another chain exceeds them.
 pub fn build_last_current(chain: &Chain, slot: Slot) -> LastCurrent {

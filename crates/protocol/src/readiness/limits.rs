@@ -12,6 +12,8 @@ pub const MIN_SAMPLE_SIZE: usize = 512;
 pub const QUICK_RESTART_SLOTS: Slot = LastCurrent::LIMIT_COUNT as Slot;
 /// A clock can be this many slots behind before a chain from its future proves that.
 pub const MAX_UNPROVEN_LAG_SLOTS: Slot = 3;
+/// A start assumes that the clock of the previous process was this many slots ahead.
+pub const ASSUMED_LAG_SLOTS: Slot = 2;
 /// The slots in which a quarter of the stake must have signed for a node not to be isolated.
 pub const ISOLATION_SLOTS: Slot = SLOTS_PER_EPOCH;
 /// The multiple of the search duration for which a head that the node lacks is awaited.
@@ -35,6 +37,11 @@ pub fn get_max_call_gap(config: &NetworkConfig) -> Duration {
 /// Returns the largest difference between two right clocks in a status, which takes time to arrive.
 pub fn get_max_clock_offset_slots(config: &NetworkConfig) -> Slot {
     get_max_call_gap(config).as_millis() as u64 / config.slot_duration_ms
+}
+
+/// Returns the largest lag of the clock for which a peer's claim alone delays a start.
+pub fn get_max_claimed_lag_slots(config: &NetworkConfig) -> Slot {
+    get_max_clock_offset_slots(config).max(MAX_UNPROVEN_LAG_SLOTS)
 }
 
 /// Returns the oldest slot whose signatures are evidence in `clock_slot`.

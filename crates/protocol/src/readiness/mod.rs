@@ -4,6 +4,7 @@
 //! After a start, a pause or a clock jump, a node therefore waits for signatures of a majority of
 //! the stake that are newer than anything that it can have lost.
 
+mod clock_lag;
 mod evidence;
 mod future_chain;
 mod last_current;
@@ -17,11 +18,14 @@ use cassowary_storage::KeyStore;
 use cassowary_types::p2p::{NetworkCommand, Topic};
 use cassowary_types::{Checkpoint, Slot, Timestamp, get_epoch, get_start_slot};
 
+use self::clock_lag::ClockLag;
 use self::evidence::{Evidence, are_own_keys_evidence};
 pub(crate) use self::future_chain::FutureChain;
 use self::future_chain::find_stored_majority_slot;
 pub(crate) use self::last_current::build_last_current;
-use self::last_current::{get_source_epoch, may_report_finality, predict_finalized_epoch};
+use self::last_current::{
+    get_source_epoch, may_report_finality, predict_finalized_epoch, predict_max_finalized_epoch,
+};
 use self::limits::*;
 pub use self::report::{Readiness, StakeShare, WaitReason};
 use self::wait::Wait;
@@ -43,7 +47,7 @@ pub struct StartOptions {
 
 #[derive(Debug)]
 enum Phase {
-    Waiting(Wait),
+    Waiting(Box<Wait>),
     /// `recent_votes` are those of the last epoch.
     Current {
         permit: SigningPermit,
@@ -58,6 +62,8 @@ pub(crate) struct ReadinessMachine {
     readiness: Readiness,
     /// The highest slot that the node's records, or a majority's signatures, show to have begun.
     proven_slot: Slot,
+    /// `None` for a node without keys that has never reported, and once its slots have passed.
+    clock_lag: Option<ClockLag>,
     /// The `SigningPermit::may_vote_in_start_epoch` of the next permit.
     may_vote_in_start_epoch: bool,
     /// The slot that the head of a current node must reach before it is reported.
@@ -91,7 +97,7 @@ fn is_quick_restart(keys: &KeyStore, start_slot: Slot) -> bool {
 /// Returns whether the votes that a backup can hide were cast in the committees that every viable fork
 /// has in the epoch of `start_slot`. A justified previous epoch fixes them.
 fn has_fixed_committees(keys: &KeyStore, start_slot: Slot) -> bool {
-    let limit = keys.get_checkpoint_limit(start_slot);
+    let limit = keys.get_last_current().and_then(|record| record.get_limit(start_slot));
     limit.is_some_and(|limit| limit.source_epoch + 1 >= get_epoch(start_slot))
 }
 
@@ -122,13 +128,16 @@ impl ReadinessMachine {
             let first_slot = start_slot.max(proven_slot);
             let start_slot =
                 chain.get_head().slot.clamp(first_slot, first_slot + MAX_UNPROVEN_LAG_SLOTS);
-            Phase::Waiting(Wait::new(chain, keys, start_slot, is_quick, now))
+            Phase::Waiting(Wait::new(chain, keys, start_slot, is_quick, now).into())
         };
+        let may_have_run =
+            !is_new_network && (keys.get_finality_floor().is_some() || !keys.get_keys().is_empty());
         Self {
             is_evidence_waived: options.is_evidence_waived,
             phase,
             readiness: Readiness::default(),
             proven_slot,
+            clock_lag: may_have_run.then(|| ClockLag::new(chain, start_slot)),
             may_vote_in_start_epoch: is_new_network
                 || (is_quick && has_fixed_committees(keys, start_slot)),
             awaited_head_slot: None,
@@ -171,7 +180,7 @@ impl ReadinessMachine {
             }
             Phase::Current { .. } => self.readiness = Readiness::default(),
         }
-        self.phase = Phase::Waiting(wait);
+        self.phase = Phase::Waiting(wait.into());
     }
 
     /// Takes the time of a call, and returns whether the clock has jumped or the process was paused.
@@ -216,10 +225,16 @@ impl ReadinessMachine {
             self.may_vote_in_start_epoch = false;
             self.restart_wait(chain, keys);
         }
+        let lag_slots = sync.take_clock_lag_slots();
+        if let Phase::Current { permit, .. } = &self.phase {
+            // A claim never stops validators that have begun to sign.
+            self.clock_lag.take_if(|_| permit.start_slot < Some(clock_slot));
+        }
+        self.clock_lag.iter_mut().for_each(|lag| lag.record_claim(lag_slots, clock_slot));
 
         if let Phase::Waiting(wait) = &mut self.phase {
             wait.assume_clock_lag(future_chain.unproven_lag_slots);
-            wait.record_claims(sync);
+            wait.record_claims(sync, clock_slot + get_max_claimed_lag_slots(chain.get_config()));
             let reason = wait.find_reason(chain, pools, keys, self.is_evidence_waived, now);
             let clock_reason = WaitReason::ClockBehind { slot: self.proven_slot };
             if let Some(reason) = is_clock_behind.then_some(clock_reason).or(reason) {
@@ -240,9 +255,14 @@ impl ReadinessMachine {
                 chain.get_finalized().epoch.max(keys.get_finality_floor().map_or(0, |it| it.epoch));
             let may_lack_block =
                 wait.is_quick() || predict_finalized_epoch(chain, wait.start_slot) > known_epoch;
-            self.awaited_head_slot = Some(wait.start_slot).filter(|slot| {
-                chain.get_head().slot < *slot && may_lack_block && !self.is_evidence_waived
+            let lagged_slot = self.clock_lag.and_then(|lag| {
+                let epoch_slot = get_start_slot(get_epoch(lag.get_last_lost_slot()));
+                let may_finalize = epoch_slot > wait.start_slot
+                    && predict_max_finalized_epoch(chain, epoch_slot) > known_epoch;
+                lag.get_claimed_slot().max(may_finalize.then_some(epoch_slot))
             });
+            self.awaited_head_slot = (may_lack_block.then_some(wait.start_slot).max(lagged_slot))
+                .filter(|slot| chain.get_head().slot < *slot && !self.is_evidence_waived);
             let readiness = match self.awaited_head_slot {
                 Some(_) => {
                     Readiness::Waiting { reason: WaitReason::NewBlock, stake: wait.get_stake() }
@@ -252,7 +272,8 @@ impl ReadinessMachine {
             self.set_readiness(readiness);
             self.phase = Phase::Current { permit, recent_votes: Evidence::default() };
         }
-        let Phase::Current { permit, recent_votes } = &self.phase else { return None };
+        let Phase::Current { permit, recent_votes } = &mut self.phase else { return None };
+        self.clock_lag.inspect(|lag| lag.postpone_permit(permit, chain));
         let (permit, majority_slot) = (*permit, recent_votes.find_majority_slot());
         // Beside majority votes, a waiting node needs no presence.
         let first_slot = Some(get_first_recent_slot(chain.get_config(), clock_slot))

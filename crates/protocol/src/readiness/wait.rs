@@ -46,6 +46,10 @@ pub struct Wait {
     /// The record of when the node was last current, if that makes the restart quick.
     quick_record: Option<LastCurrent>,
     evidence: Evidence,
+    /// The part of `evidence` that no peer stores: presence and the node's own keys.
+    presence: Evidence,
+    /// Whether a peer's clock has been so far ahead that stored votes can pass for new ones.
+    is_clock_disputed: bool,
     /// The highest results of `measure_progress`.
     progress: [Slot; 2],
     /// When the wait began or `progress` last increased.
@@ -73,6 +77,8 @@ impl Wait {
             clock_offset_slots: None,
             lag_slots: 0,
             evidence: Evidence::default(),
+            presence: Evidence::default(),
+            is_clock_disputed: false,
             progress: measure_progress(chain, start_slot),
             progress_time: now,
             evidence_time: None,
@@ -84,20 +90,23 @@ impl Wait {
     pub fn assume_clock_lag(&mut self, lag_slots: Slot) {
         if lag_slots > self.lag_slots {
             self.start_slot += lag_slots - std::mem::replace(&mut self.lag_slots, lag_slots);
-            self.evidence = Evidence::default();
+            (self.evidence, self.presence) = Default::default();
         }
     }
 
     /// A claim is never evidence. It can only make the node wait.
-    pub fn record_claims(&mut self, sync: &mut Sync) {
+    pub fn record_claims(&mut self, sync: &mut Sync, last_plausible_slot: Slot) {
+        self.is_clock_disputed |= sync.has_status_after(last_plausible_slot);
         self.source_head_slot = self.source_head_slot.max(sync.take_source_head_slot());
         self.lowest_peer_head_slot = sync.find_lowest_current_head_slot(self.start_slot);
         let offsets = self.clock_offset_slots.into_iter().chain(sync.take_clock_offset_slots());
         self.clock_offset_slots = offsets.min_by_key(|offset| offset.unsigned_abs());
     }
 
+    /// A false dispute costs no evidence, since signers that lack majority votes answer with presence.
     pub fn get_stake(&self) -> StakeShare {
-        self.evidence.get_signer_share()
+        let evidence = if self.is_clock_disputed { &self.presence } else { &self.evidence };
+        evidence.get_signer_share()
     }
 
     pub fn is_quick(&self) -> bool {
@@ -116,6 +125,7 @@ impl Wait {
         let is_intact =
             self.quick_record.is_some_and(|record| covers_record(chain, &record, self.start_slot));
         self.evidence.count_own_keys(chain, keys);
+        self.presence.count_own_keys(chain, keys);
         self.count_signatures(chain, pools, is_intact, now);
         self.record_progress(chain, now);
         // On a wrong clock, the node's own keys, its record and old votes can all pass for evidence.
@@ -170,6 +180,7 @@ impl Wait {
                 && has_reached(chain, data.finalized)
             {
                 self.evidence.add_signers(chain, &signers);
+                self.presence.add_signers(chain, &signers);
             } else if !chain.is_connected(data.head_root) {
                 self.awaited_head_slot = self.awaited_head_slot.max(data.head_slot);
             }

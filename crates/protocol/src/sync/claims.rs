@@ -56,7 +56,11 @@ pub struct Claims {
 
 impl Claims {
     pub fn set_status(&mut self, status: Status, chain: &Chain) {
-        status.leaves.iter().skip(1).rev().for_each(|leaf| self.add_block_target(*leaf, chain));
+        // The leaves go before older claims, each of which can cost a failed request and its backoff.
+        for leaf in status.leaves.iter().skip(1).rev() {
+            self.block_targets.retain(|target| target.root != leaf.root);
+            self.add_block_target(*leaf, chain);
+        }
         self.status = status;
         self.failed_classes.clear();
         if !self.is_payload_search_unfinished
@@ -86,6 +90,10 @@ impl Claims {
 
     pub fn is_current_in(&self, first_slot: Slot) -> bool {
         self.status.is_current && self.status.clock_slot >= first_slot
+    }
+
+    pub fn get_clock_slot(&self) -> Slot {
+        self.status.clock_slot
     }
 
     pub fn get_head_slot(&self) -> Slot {

@@ -36,6 +36,7 @@ use self::server::{InboundRequest, Server};
 use self::step_size::StepSize;
 use crate::chain::FinalityRelation;
 use crate::import::{Context, Importer, Missing};
+use crate::readiness::limits::get_max_claimed_lag_slots;
 
 /// Until this time, the relay is delivering the slot's votes. A node does not forward what it has
 /// fetched, so an earlier repair would also make its peers miss them.
@@ -54,6 +55,7 @@ pub(crate) struct Sync {
     step_size: StepSize,
     source_head_slot: Slot,
     clock_offset_slots: Option<i64>,
+    clock_lag_slots: Slot,
     /// See `Query::last_block`. By `FetchClass`.
     last_blocks: [Option<Leaf>; FetchClass::ALL.len()],
     /// The head at the last `poll`.
@@ -79,6 +81,7 @@ impl Sync {
             step_size: StepSize::new(),
             source_head_slot: 0,
             clock_offset_slots: None,
+            clock_lag_slots: 0,
             last_blocks: Default::default(),
             head: None,
             has_fetched_votes: false,
@@ -112,6 +115,17 @@ impl Sync {
     /// Returns by how much this node's clock was ahead of the nearest status since the last call.
     pub fn take_clock_offset_slots(&mut self) -> Option<i64> {
         self.clock_offset_slots.take()
+    }
+
+    /// Returns by how much this node's clock was behind the latest status since the last call, among
+    /// those within `get_max_claimed_lag_slots`.
+    pub fn take_clock_lag_slots(&mut self) -> Slot {
+        std::mem::take(&mut self.clock_lag_slots)
+    }
+
+    /// Returns whether a peer's status is of a slot after `last_slot`.
+    pub fn has_status_after(&self, last_slot: Slot) -> bool {
+        self.claims.values().any(|claims| claims.get_clock_slot() > last_slot)
     }
 
     /// Returns the lowest head of the peers that have claimed to be current in `first_slot` or later.
@@ -213,6 +227,10 @@ impl Sync {
             let offset = clock_slot.checked_signed_diff(status.clock_slot).unwrap_or(i64::MIN);
             let offsets = self.clock_offset_slots.into_iter().chain([offset]);
             self.clock_offset_slots = offsets.min_by_key(|offset| offset.unsigned_abs());
+            let lag_slots = status.clock_slot.saturating_sub(clock_slot);
+            if lag_slots <= get_max_claimed_lag_slots(config) {
+                self.clock_lag_slots = self.clock_lag_slots.max(lag_slots);
+            }
             if status.is_current {
                 self.exchange.current_peer_time = context.now;
             }

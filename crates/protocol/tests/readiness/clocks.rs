@@ -5,7 +5,8 @@ use cassowary_types::p2p::Topic;
 
 use crate::network::{Directories, Network};
 use crate::{
-    EQUAL_STAKES, assert_silent, create_network_with_backups, get_first_report, has_voted,
+    EQUAL_STAKES, assert_silent, create_network_with_backups, get_finalized_epoch,
+    get_first_report, has_voted,
 };
 
 #[test]
@@ -69,6 +70,117 @@ fn clock_that_is_behind_by_less_than_a_chain_can_prove_reports_no_older_head() {
     network.run_slots(4);
     assert_eq!(network.get_readiness(1), Readiness::Current);
     assert!(get_first_report(&network, 1).0 >= 10);
+}
+
+#[test]
+fn clock_lag_of_two_slots_that_every_peer_shares_repeats_no_vote() {
+    // The restart needs evidence with the first backup, and is quick with the others.
+    for (backup_slot, lost_slot, lag_slots) in [(50, 64, 1), (50, 65, 2), (63, 65, 2), (40, 42, 2)]
+    {
+        let mut network = Network::new(&[30, 30, 40]);
+        network.run_slots(backup_slot);
+        let backup = network.create_backup(0);
+        network.run_slots(lost_slot - lag_slots - backup_slot);
+        // Only host 2 receives the votes that host 0 loses.
+        network.stop_node(1);
+        network.run_slots(lag_slots);
+        network.run_steps(6);
+        assert_eq!(network.hosts[0].votes.last().unwrap().0.slot, lost_slot);
+        let lost_vote_count = network.hosts[0].votes.len();
+        for host in &mut network.hosts[..2] {
+            (host.side, host.clock_offset_slots) = (1, -(lag_slots as i64));
+        }
+        network.restore_node(0, backup);
+        network.start_node(1);
+        network.run_slots(40);
+        assert!(network.hosts[0].votes[lost_vote_count].0.slot > lost_slot, "{backup_slot}");
+    }
+}
+
+#[test]
+fn peer_with_the_same_clock_lag_causes_no_repeated_vote_and_no_older_finality() {
+    for (backup_slot, lag_slots) in [(100, 1), (100, 2), (126, 1), (126, 2)] {
+        let mut network = Network::new(&[20, 0, 80]);
+        network.hosts[1].clock_offset_slots = -lag_slots;
+        network.run_slots(backup_slot);
+        let backup = network.create_backup(0);
+        network.run_slots(127 - backup_slot);
+        network.run_steps(11);
+        network.hosts[1].side = 1;
+        network.run_steps(1);
+        assert_eq!(get_finalized_epoch(&network, 0), 2);
+        assert_eq!(network.hosts[0].votes.last().unwrap().0.slot, 128);
+        let lost_vote_count = network.hosts[0].votes.len();
+        (network.hosts[0].side, network.hosts[0].clock_offset_slots) = (1, -lag_slots);
+        network.restore_node(0, backup);
+        network.run_slots(40);
+        assert!(network.hosts[0].votes[lost_vote_count].0.slot > 128, "{backup_slot} {lag_slots}");
+        assert_eq!(get_first_report(&network, 0).1, 2, "{backup_slot} {lag_slots}");
+    }
+}
+
+#[test]
+fn one_stale_peer_with_the_right_clock_reveals_a_lag_of_three_slots() {
+    let mut network = Network::new(&[100, 0, 0]);
+    network.run_slots(10);
+    let backup = network.create_backup(0);
+    network.stop_node(1);
+    network.hosts[2].side = 1;
+    network.run_slots(3);
+    let lost_vote_count = network.hosts[0].votes.len();
+    network.stop_node(0);
+    network.hosts[..2].iter_mut().for_each(|host| (host.side, host.clock_offset_slots) = (1, -3));
+    network.start_node(1);
+    network.restore_node(0, backup);
+    network.run_slots(8);
+    assert!(network.hosts[0].votes[lost_vote_count].0.slot > 13);
+    assert!(get_first_report(&network, 0).0 >= 13);
+}
+
+#[test]
+fn peer_that_claims_a_later_time_delays_a_restart_by_a_bounded_time() {
+    for (claimed_slots, max_head_slot, vote_slot) in [(0, 10, 13), (3, 15, 15), (900, 10, 13)] {
+        let mut network = Network::new(&[30, 70, 0]);
+        network.run_slots(10);
+        let vote_count = network.hosts[0].votes.len();
+        network.hosts[2].clock_offset_slots = claimed_slots;
+        network.start_node(0);
+        network.run_slots(5);
+        // The claim of a running node's peer has no effect.
+        network.hosts[2].clock_offset_slots = 3;
+        network.run_slots(5);
+        assert!(get_first_report(&network, 0).0 <= max_head_slot, "{claimed_slots}");
+        let slots = network.hosts[0].votes[vote_count..].iter().map(|(data, _)| data.slot);
+        assert_eq!(Vec::from_iter(slots), Vec::from_iter(vote_slot..=20));
+    }
+}
+
+#[test]
+fn stored_votes_of_a_peer_with_the_right_clock_are_no_evidence_beside_a_peer_with_the_same_lag() {
+    let mut network = Network::new(&[35, 0, 35, 30]);
+    network.run_slots(10);
+    let backup = network.create_backup(0);
+    network.stop_node(1);
+    network.hosts[2].side = 1;
+    network.run_slots(80);
+    network.stop_node(0);
+    network.hosts[..2].iter_mut().for_each(|host| (host.side, host.clock_offset_slots) = (1, -70));
+    network.start_node(1);
+    network.restore_node(0, backup);
+    network.run_slots(60);
+    assert_silent(&network, 0, "evidence");
+}
+
+#[test]
+fn peer_that_claims_a_much_later_time_does_not_delay_a_start_without_majority_votes() {
+    let mut network = Network::new(&[20, 40, 40, 0]);
+    network.run_slots(10);
+    [0, 2].into_iter().for_each(|index| network.stop_node(index));
+    network.hosts[3].clock_offset_slots = 900;
+    network.run_slots(10);
+    network.start_node(0);
+    network.run_slots(3);
+    assert_eq!(network.get_readiness(0), Readiness::Current);
 }
 
 #[test]

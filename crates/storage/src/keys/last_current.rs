@@ -26,6 +26,15 @@ pub struct CheckpointLimit {
     pub finalized_epoch: Epoch,
 }
 
+impl CheckpointLimit {
+    fn min_fields(self, other: Self) -> Self {
+        Self {
+            source_epoch: self.source_epoch.min(other.source_epoch),
+            finalized_epoch: self.finalized_epoch.min(other.finalized_epoch),
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LastCurrent {
     /// The slot of the node's clock.
@@ -102,7 +111,11 @@ impl LastCurrentFile {
         let is_assumed =
             slot.checked_sub(start_slot).is_some_and(|age| age < LastCurrent::LIMIT_COUNT as Slot);
         let limit = self.value.and_then(|value| value.get_limit(slot));
-        limit.or(is_assumed.then_some(assumed_limit))
+        // A lost value can have withdrawn a forecast of `value`.
+        limit
+            .into_iter()
+            .chain(is_assumed.then_some(assumed_limit))
+            .reduce(CheckpointLimit::min_fields)
     }
 
     /// A backup can hold the previous value, so no limit of `value` may exceed that one's.
@@ -112,8 +125,7 @@ impl LastCurrentFile {
         }
         for (slot, limit) in (value.slot..).zip(&mut value.limits) {
             if let Some(previous) = self.get_limit(slot) {
-                limit.source_epoch = limit.source_epoch.min(previous.source_epoch);
-                limit.finalized_epoch = limit.finalized_epoch.min(previous.finalized_epoch);
+                *limit = limit.min_fields(previous);
             }
         }
         if self.value.replace(value) != Some(value) {
