@@ -117,10 +117,36 @@ About 6,000 seeds then gave four violations:
 The next 10,000 found one more, `outage` 15003583. A node proposed the block that finalized an epoch, and lost both directories before any peer had it. That is outside the stated assumptions, but the head's state showed
 what the next block would finalize. A node now waits for that block. The checker had held a node that signs without reporting to its unreported finality; it now checks only what clients see.
 
-On the node of commit cb999c6, seeds 19000000 to 19009999 gave one violation. They excused 132 of 7,982 restores, and 19 runs ended at an excused signature. These failures are open:
+On the node of commit cb999c6, seeds 19000000 to 19009999 gave one violation. They excused 132 of 7,982 restores, and 19 runs ended at an excused signature. That failure and three earlier ones
+no longer occurred on later builds, whose timing differs. I rebuilt the failing commits with a log of each element of the view digest, and applied each fix to them alone.
 
-| Seed | Build | Failure |
+| Seed | Failure | Cause |
 | --- | --- | --- |
-| `long-partition` 19005758 | That one | After the heal, one node's digest differed for over four slots. Heads were equal. The cause is not known; the node had not yet committed the finality that its limits delayed. |
-| `join` 17000768, `hostile-seals` 17003929 | Before cb57537 | Digests differed for over four slots. Not examined. |
-| `mixed-restore` 17000211 | Before cb57537 | A restored node whose clock, like one peer's, was a slot behind at an epoch boundary voted twice in that slot. The clock condition of P6 excludes this, and the checker does not. The seed now passes only because the node waits four slots for another reason. |
+| `long-partition` 19005758 | After the heal, one node's digest differed for over four slots. Heads were equal. | Its peers never requested one of its blocks; see below. |
+| `join` 17000768, `hostile-seals` 17003929 | Digests differed for over four slots. | A payload that one node held spread only with the regular status exchange, once a slot. Both pass with cb57537 alone. |
+| `mixed-restore` 17000211 | A restored node whose clock, like one peer's, was a slot behind at an epoch boundary voted twice in that slot. | A start trusted [its clock](clock-lag.md). |
+
+## A block behind a dead fork
+
+My first guess was that the healed node lacked votes, because those of its own dead fork made its counts look complete. The log showed the opposite: the node had one block *more*.
+It had proposed it on the winning chain in the middle of its import. While its [limits](quick-restart.md) delayed finality, it still offered the votes and leaves of its dead fork. Peers fetched those votes after each status and
+requested the blocks that they name, newest claim first. Each such request failed and lengthened the backoff, to about a slot, so none of the three peers reached the real leaf in 24 failed requests.
+
+| Change, on cb999c6 | A peer holds the block after |
+| --- | --- |
+| None | Over 47 s |
+| A status and vote repair omit what the finality of fork choice has ended | 1.2 s |
+| A status moves its leaves to the front of the peer's claims, also those that are already listed | 0.8 s |
+| Both, chosen | 0.8 s |
+
+The first removes the useless requests, and the second protects a leaf from failing claims of any origin.
+
+## 10,002 seeds of d81a638
+
+| Seed | Failure | Cause |
+| --- | --- | --- |
+| `join` 23182328 | Digests differed for over four slots | One node held a payload that gossip had not forwarded. Banned forgers returned with new identities, and got all 30 regular status exchanges of three slots. Peers that have never sent a status now displace at most half of the others. With that enabled only from the next slot on, the payload is fetched in that slot. |
+| `stale-peers` 23183130 | A wiped node without keys reported a lower finalized epoch | A restored majority had lost the block that finalized it. One peer had adopted it from its floor, and the checker demands all that a reachable peer reports. That peer has no proof, so no node can tell its status from a lie. |
+| `clock-restore` 23180275 | A stop for duplicate keys | The node and all its peers were ten slots behind, and it saw its lost process sign seven slots after its start. The stop is right. The checker excuses it only for slots after the first reported head, instead of after the start. |
+
+The last two are errors of the checker, which is unchanged.

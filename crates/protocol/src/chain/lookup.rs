@@ -55,6 +55,14 @@ impl Chain {
         self.tree.get(root).is_some()
     }
 
+    /// Returns whether the block `root` is held, and will be once the finality of fork choice is reported.
+    pub fn has_retained_block(&self, root: Root) -> bool {
+        match self.fork_choice.get_finalized() {
+            finalized if finalized == self.get_finalized() => self.has_block(root),
+            finalized => self.get_checkpoint(root, finalized.epoch) == Some(finalized),
+        }
+    }
+
     pub fn has_payload(&self, root: Root) -> bool {
         self.store.has_payload(root)
     }

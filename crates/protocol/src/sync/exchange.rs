@@ -27,6 +27,7 @@ const MIN_SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 struct Partner {
     /// When the peer connected, or either side last sent a status.
     last_exchange_time: Timestamp,
+    has_sent_status: bool,
     due_time: Option<Timestamp>,
     request_id: Option<RequestId>,
     request_time: Timestamp,
@@ -89,7 +90,7 @@ impl Exchange {
 
     pub fn record_status(&mut self, peer: PeerId, now: Timestamp) {
         if let Some(partner) = self.partners.get_mut(&peer) {
-            partner.last_exchange_time = now;
+            (partner.last_exchange_time, partner.has_sent_status) = (now, true);
             partner.backoff.reset();
         }
     }
@@ -121,13 +122,23 @@ impl Exchange {
         Some(round_trip)
     }
 
-    /// Makes the `count` idle peers due whose last exchange is the oldest.
+    /// Makes the `count` idle peers due whose last exchange is the oldest. Peers that have never sent a
+    /// status displace at most half of the others, so that a burst of connections cannot suspend repair.
     fn select_peers(&mut self, count: usize, now: Timestamp) {
         let mut partners: Vec<&mut Partner> = (self.partners.values_mut())
             .filter(|partner| partner.request_id.is_none() && partner.due_time.is_none())
             .collect();
         partners.sort_by_key(|partner| partner.last_exchange_time);
-        partners.into_iter().take(count).for_each(|partner| partner.due_time = Some(now));
+        let mut unknown_count = 0;
+        let (preferred, deferred): (Vec<_>, Vec<_>) = partners.into_iter().partition(|partner| {
+            unknown_count += usize::from(!partner.has_sent_status);
+            partner.has_sent_status || unknown_count <= count / 2
+        });
+        preferred
+            .into_iter()
+            .chain(deferred)
+            .take(count)
+            .for_each(|partner| partner.due_time = Some(now));
     }
 
     /// An announcement waits up to one interval for `idle_time`, so that it covers blocks, payloads

@@ -88,8 +88,9 @@ impl Status {
     pub fn new(chain: &Chain, pools: &mut Pools, is_current: bool, clock_slot: Slot) -> Self {
         let head = chain.get_head();
         let other_leaves = chain.get_leaves(MAX_STATUS_LEAF_COUNT - 1).into_iter();
-        let leaves = std::iter::once((head.slot, head.root))
-            .chain(other_leaves.filter(|(_, root)| *root != head.root));
+        let leaves = std::iter::once((head.slot, head.root)).chain(
+            other_leaves.filter(|(_, root)| *root != head.root && chain.has_retained_block(*root)),
+        );
         let missing_payloads =
             chain.iter_missing_payloads().rev().take(MAX_STATUS_MISSING_PAYLOAD_COUNT);
         Self {

@@ -81,6 +81,8 @@ pub struct Pools {
     attester_slashings: SlashingPool<AttesterSlashing>,
     /// The digests of unchanged slots.
     digests: BTreeMap<Slot, SlotDigest>,
+    /// The finalized checkpoint of fork choice for which `digests` were computed.
+    digest_finalized: Checkpoint,
     /// The number of distinct votes ever added.
     vote_count: u64,
 }
@@ -297,7 +299,6 @@ impl Pools {
         if self.finalized != chain.get_finalized() {
             self.finalized = chain.get_finalized();
             self.contexts.clear();
-            self.digests.clear();
             self.proposer_slashings.prune(&chain.get_finalized_anchor().state);
             self.attester_slashings.prune(&chain.get_finalized_anchor().state);
         }

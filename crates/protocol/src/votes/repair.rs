@@ -25,6 +25,12 @@ impl Pools {
     /// before, in slot order. Only changed slots are hashed.
     pub fn get_digests(&mut self, chain: &Chain) -> Vec<SlotDigest> {
         self.update_window(chain);
+        // Peers refuse the votes of a fork that finality has ended, although this node keeps the fork
+        // until it reports that finality. Counting them would hide the votes that this node lacks.
+        let finalized = chain.get_fork_choice().get_finalized();
+        if std::mem::replace(&mut self.digest_finalized, finalized) != finalized {
+            self.digests.clear();
+        }
         let mut digests = Vec::new();
         for slot in self.get_first_counted_slot()..=self.view_slot {
             let cached = self.digests.get(&slot).copied();
@@ -92,10 +98,10 @@ impl Pools {
         chain: &Chain,
         slot: Slot,
     ) -> impl Iterator<Item = (&AttestationData, &AggregateSet)> {
-        let finalized_epoch = chain.get_finalized().epoch;
+        let finalized_epoch = chain.get_fork_choice().get_finalized().epoch;
         let groups = self.attestations.iter_groups(slot..=slot);
         groups.map(|(data, group)| (data, &group.aggregates)).filter(move |(data, _)| {
-            data.target.epoch >= finalized_epoch && chain.has_block(data.beacon_block_root)
+            data.target.epoch >= finalized_epoch && chain.has_retained_block(data.beacon_block_root)
         })
     }
 
@@ -105,6 +111,6 @@ impl Pools {
         slot: Slot,
     ) -> impl Iterator<Item = (&PayloadAttestationData, &AggregateSet)> {
         let groups = self.ptc_votes.iter_groups(slot..=slot);
-        groups.filter(|(data, _)| chain.has_block(data.beacon_block_root))
+        groups.filter(|(data, _)| chain.has_retained_block(data.beacon_block_root))
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cassowary_protocol::sync::messages::ChainRequest;
+use cassowary_protocol::sync::messages::{ChainRequest, Status};
 use cassowary_protocol::votes::is_presence;
 use cassowary_protocol::{
     ChainEvent, ChainSnapshot, Driver, Node, ProtocolError, Readiness, StartOptions,
@@ -41,6 +41,8 @@ pub struct Host {
     peers: BTreeSet<usize>,
     /// The topics of the published messages, other than presence.
     pub published: Vec<Topic>,
+    /// Of the last exchange that the node has started.
+    pub last_status: Status,
     pub presence_count: usize,
     pub peer_search_count: usize,
     /// The committee votes that its processes have published, with their signers.
@@ -288,6 +290,11 @@ impl Network {
                     return self
                         .events
                         .push_back((sender, NetworkEvent::Response { id, peer, result }));
+                }
+                if let Ok(ChainRequest::Status(status)) =
+                    ChainRequest::from_ssz_bytes(&request.body)
+                {
+                    host.last_status = status;
                 }
                 self.next_inbound_id += 1;
                 let (id, service, body) =

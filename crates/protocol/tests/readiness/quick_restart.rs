@@ -125,6 +125,16 @@ fn finality_and_votes_of_another_chain_are_delayed_by_four_slots_at_most() {
 }
 
 #[test]
+fn status_omits_a_dead_fork_while_the_limits_delay_finality() {
+    let mut network = create_partitioned_network(40);
+    network.hosts[0].side = 0;
+    network.run_slots(2);
+    assert_eq!(get_finalized_epoch(&network, 0), 0);
+    let [status, expected] = [0, 2].map(|index| &network.hosts[index].last_status);
+    assert_eq!((&status.leaves, &status.votes), (&expected.leaves, &expected.votes));
+}
+
+#[test]
 fn next_process_keeps_the_limits_of_the_previous_one() {
     let mut network = create_partitioned_network(100);
     network.stop_node(0);
@@ -164,6 +174,42 @@ fn justification_in_the_last_slots_of_an_epoch_delays_nothing() {
     assert_eq!(state.get_unrealized_justified_checkpoint().epoch, 2);
     network.run_slots(3);
     assert_eq!((get_finalized_epoch(&network, 0), get_highest_source_epoch(&network, 0)), (2, 3));
+}
+
+#[test]
+fn older_backup_does_not_use_a_forecast_that_a_newer_one_has_withdrawn() {
+    let mut network = Network::new(&[0, 73, 27]);
+    network.stop_node(2);
+    network.run_slots(125);
+    let older_backup = network.create_backup(0);
+    network.hosts[0].side = 1;
+    network.run_slots(3);
+    let newer_backup = network.create_backup(0);
+    assert_eq!([0, 1].map(|index| get_finalized_epoch(&network, index)), [0, 2]);
+    network.hosts[0].side = 0;
+    network.restore_node(0, older_backup);
+    network.run_slots(3);
+    assert_silent(&network, 0, "finality_limit");
+    // This restart needs no evidence, although it lacks the finalized epoch 2.
+    network.hosts[0].side = 1;
+    network.restore_node(0, newer_backup);
+    network.run_slots(4);
+    assert_silent(&network, 0, "new_block");
+}
+
+#[test]
+fn quick_restart_near_an_epoch_boundary_costs_four_slots_at_most_and_not_the_epoch() {
+    for (stop_slot, start_slot) in [(123, 126), (127, 127), (127, 128)] {
+        let mut network = Network::new(&[20, 80]);
+        network.run_slots(stop_slot);
+        network.stop_node(0);
+        network.run_slots(start_slot - stop_slot);
+        network.start_node(0);
+        network.run_slots(4);
+        assert_eq!(get_first_report(&network, 0).1, 2, "{start_slot}");
+        network.run_slots(1);
+        assert!(has_voted(&network, 0), "{start_slot}");
+    }
 }
 
 #[test]

@@ -8,6 +8,7 @@ use cassowary_types::{PayloadStatus, SignedBeaconBlock};
 use super::*;
 use crate::chain::limits::ENDORSED_BLOCKS_PER_SLOT;
 use crate::chain::{Chain, IgnoreReason, ImportOutcome};
+use crate::sync::fetch_class::Subject;
 
 const HEAL_SLOT: Slot = 400;
 
@@ -126,4 +127,23 @@ fn copied_or_forged_votes_endorse_nothing_and_stay_unused() {
     child.message.body.attestations[0].data.beacon_block_root = fork.root;
     assert_eq!(endorse_blocks(chain, &[fork.block, child.into()]), 0);
     assert_eq!(endorse_blocks(chain, &blocks), 2);
+}
+
+#[test]
+fn leaf_of_the_latest_status_is_requested_before_blocks_that_earlier_votes_name() {
+    let importer = &mut Host::new(10, &[]).importer;
+    let leaf = Leaf { slot: 10, root: Root::repeat_byte(1) };
+    let mut status = Status::new(&importer.chain, &mut importer.pools, true, 10);
+    status.leaves.push(leaf);
+    let mut claims = Claims::default();
+    claims.set_status(status.clone(), &importer.chain);
+    claims.add_block_target(Leaf { slot: Slot::MAX, root: Root::repeat_byte(2) }, &importer.chain);
+    claims.set_status(status, &importer.chain);
+    let class = FetchClass::OtherBlocks;
+    let query = Query { class, max_count: 1, reserved: &[], last_block: None, queued_count: 0 };
+    let offer = claims.find_offer(&query, importer);
+    assert!(
+        matches!(&offer, Offer::Available(Subject::Blocks(it)) if it.target == leaf.root),
+        "{offer:?}"
+    );
 }

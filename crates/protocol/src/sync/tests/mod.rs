@@ -235,3 +235,21 @@ fn overloaded_peers_are_not_asked_for_the_same_data() {
     (0..500).for_each(|_| network.run_step());
     assert!(network.received_bytes < 1.02 * count_bytes(&blocks), "{}", network.received_bytes);
 }
+
+#[test]
+fn burst_of_new_peers_does_not_suspend_the_exchange_with_a_known_one() {
+    let (config, known_peer) = (create_builder().get_config().clone(), get_peer(0));
+    let start_time = config.get_slot_time(10, 11);
+    let mut exchange = Exchange::new(config.clone(), start_time);
+    let mut requester = Requester::new(config.get_slot_duration(), start_time);
+    exchange.is_current = true;
+    (0..20).rev().for_each(|index| exchange.add_peer(get_peer(index), start_time));
+    let now = config.get_slot_start(11);
+    exchange.record_status(known_peer, now);
+    let mut commands = Vec::new();
+    let context = &mut Context { now, commands: &mut commands };
+    exchange.send_statuses(Vec::new, now, &mut requester, context);
+    let is_asked =
+        |command: &_| matches!(command, NetworkCommand::Request(it) if it.peer == known_peer);
+    assert_eq!((commands.len(), commands.iter().any(is_asked)), (6, true));
+}
