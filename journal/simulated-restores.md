@@ -149,4 +149,7 @@ The first removes the useless requests, and the second protects a leaf from fail
 | `stale-peers` 23183130 | A wiped node without keys reported a lower finalized epoch | A restored majority had lost the block that finalized it. One peer had adopted it from its floor, and the checker demands all that a reachable peer reports. That peer has no proof, so no node can tell its status from a lie. |
 | `clock-restore` 23180275 | A stop for duplicate keys | The node and all its peers were ten slots behind, and it saw its lost process sign seven slots after its start. The stop is right. The checker excuses it only for slots after the first reported head, instead of after the start. |
 
-The last two are errors of the checker, which is unchanged.
+The last two are errors of the checker, which is unchanged. `clock-restore` 27000531 is another duplicate stop. In `blackout` 25280383, digests differ for over four slots while heads are equal. By the nodes' block counts,
+one of them has adopted its floor and the others have no block that finalizes it.
+
+With the changes of 0d8c81d, 5,400 new seeds gave one violation, 27000531. Of them, 3,400 were of `clock-restore`, `mixed-restore`, `clock`, `blackout`, `long-partition` and `join`.
