@@ -17,6 +17,7 @@ Its figures are those of the code at the time. [performance.md](../docs/performa
 - [sync](sync.md): One mechanism for repair and catching up; the start-up gate
 - [fork-allowance](fork-allowance.md): Fork blocks that votes endorse
 - [readiness](readiness.md): Readiness from evidence of stake
+- [clock-lag](clock-lag.md): A restore on a slightly slow clock
 - [quick-restart](quick-restart.md): A quick restart from a backup
 - [forward-sync](forward-sync.md): Forward sync on all cores
 - [network-outage](network-outage.md): Surviving a long outage

@@ -73,3 +73,16 @@ gave plain TCP a fifth of its setting. Cells are p50 / p99 in ms, over slots 2 t
 | Unsealed, up to 2 MB: stored; full head | 170 / 445; 250 / 486 | 178 / 435; 235 / 493 |
 
 In the second run, over 1% of the nodes gave no sample in slots 0 and 1. We did not find out why.
+
+## 120 nodes
+
+`scenarios/links/home-join.toml` on commit d81a638, once each, p50 / p99. The machines differ: `devnet` ran on four hosts of 8 cores, whose own round trip of about 1.5 ms adds to every hop.
+
+| | Packet level, one machine of 32 cores | `devnet` |
+| --- | --- | --- |
+| Block to head, ms | 65 / 108 | 68 / 126 |
+| Reveal to stored; to full head, ms | 45 / 102; 145 / 196 | 75 / 144; 169 / 261 |
+| Join to head; to verified, s | 4.0 / 8.8; 35.2 / 38.7 | 4.1 / 18.8; 37.6 / 44.4 |
+| A home node's CPU time a slot, ms | 49 / 69 | 72 / 96 |
+
+`devnet` is the more pessimistic of the two. Each draws its own regions, and the median to stored follows the builders' regions.

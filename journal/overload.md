@@ -41,3 +41,8 @@ The slack ended the collapse, but the slowest host has only 2.3 times the capaci
 | Also no extra vote providers, a short backoff for collectors, and fewer packets for a failed dial (a06cef5; one host lost) | 0.5 | 55% |
 
 One node kept a slack of 1.07 s for ten slots, probably because a round trip only decays with new samples. Samples older than 24 s now count as zero.
+
+## The full size still fails
+
+A twelfth of the scenario was too small a rehearsal. At 6,000 nodes, on 0a3f802, the median host was 40% busy in a steady slot instead of 25%, and the heal took
+[3.6 slots](../docs/performance.md#24-nodes-on-a-core). Of the last 13 nodes, 11 were on one host. We have no profile of that run.

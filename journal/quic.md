@@ -59,3 +59,18 @@ The first two ran four at a time, which overloaded the link emulator, so they gi
 
 `testing/check-upgrade` ran four BLS nodes under 0.3.0 until they had finalized, and restarted them on the same files with the new build.
 They reported the finalized epoch after 2 s, finalized a new one after 93 s, and kept their identities. No validator was slashed.
+
+## Three versions, alternately
+
+Thirty hosts behind the packet-level emulator on 8 cores: 5 in data centres, 20 on home links and 5 on slow ones, with 5 joiners, 3 holders and 24 slots. Six machines each ran
+77794e4, 0.3.0 and d81a638 one after another, in rotating order and with link seeds 31 to 33. [The runs with loss](../docs/performance.md#against-earlier-versions) are in the manual. Without loss:
+
+| p99, for each link seed | 77794e4 | 0.3.0 | d81a638 |
+| --- | --- | --- | --- |
+| Block to head, ms | 133, 119, 121 | 118, 111, 109 | 106, 103, 101 |
+| Reveal to full head, ms | 668, 779, 756 | 665, 651, 653 | 221, 168, 204 |
+| Start to verified, s | 44, 38, 46 | 55, 55, 55 | 30, 27, 28 |
+| Median CPU time a slot, ms | 162, 136, 121 | 40, 35, 29 | 57, 42, 41 |
+
+TCP still wins CPU time, by 7 to 17 ms a slot. Its acknowledgements stay in the kernel, while ours pass through the network thread
+([wakeups.md](wakeups.md)). Under loss, 0.3.0 joined four times slower than the first version.
