@@ -65,3 +65,8 @@ The link emulator forwarded over 1% of the packets late in every run but the one
 | | 0.3.0, TCP | 45, 47, 43 | 333, 350, 357 | 123, 117, 125 | 1,080, 1,102, 1,142 |
 
 TCP still takes less CPU time, although it now wakes more often. The new build's higher block p99 in the side-by-side runs is not explained. There, 11 to 16% of its packets were late.
+
+## A preemption that looked like a clock step
+
+The test of the inbox's order failed once in a full test run. A thread that was preempted between reading the two clocks took the difference for a step of the system
+clock, and dropped the kernel's timestamps. Forty copies of the inbox tests, looping for 25 s, failed four times; with a third reading that detects the preemption, never.

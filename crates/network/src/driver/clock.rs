@@ -30,7 +30,9 @@ impl Clock {
     /// Returns the time, and whether the system clock has stepped since the last call.
     pub fn synchronize_time(&mut self) -> (Timestamp, bool) {
         let (now, system_time) = (self.read_time(), read_system_time());
-        let has_stepped = self.convert_system_time(system_time).abs_diff(now) > MAX_JITTER;
+        // A thread that was preempted between the two readings has not seen a step.
+        let has_stepped = self.convert_system_time(system_time).abs_diff(now) > MAX_JITTER
+            && self.read_time() - now < MAX_JITTER / 4;
         if has_stepped {
             self.reference = (now, system_time);
         }
