@@ -5,7 +5,7 @@ mod forwarding;
 mod pending;
 mod seals;
 
-use std::collections::VecDeque;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -23,6 +23,12 @@ use self::seals::Seals;
 use crate::chain::{Chain, IgnoreReason, ImportOutcome};
 use crate::readiness::FutureChain;
 use crate::votes::{GossipOutcome, Pools};
+
+/// Waiting messages that one `Importer::import_ready` imports. Each can cost a signature check, of
+/// 1.2 ms under BLS.
+const MAX_READY_MESSAGES_PER_CALL: usize = 64;
+/// A block counts as this many of them.
+const MESSAGES_PER_BLOCK: usize = 16;
 
 /// The time of an event, and the commands that handling it yields.
 pub struct Context<'a> {
@@ -133,8 +139,9 @@ pub struct Importer {
     pub pools: Pools,
     pub future_chain: FutureChain,
     pending: PendingQueue,
-    /// Messages whose dependency has arrived.
-    ready: VecDeque<PendingMessage>,
+    /// The peers that have sent an invalid message in this slot. The network bans them, but may
+    /// already have queued thousands of their messages.
+    rejected_peers: BTreeSet<PeerId>,
     missing: Vec<Missing>,
     forwarding: Forwarding,
     seals: Seals,
@@ -148,14 +155,14 @@ pub struct Importer {
 
 impl Importer {
     pub fn new(chain: Chain, pools: Pools) -> Self {
-        let (future_chain, pending, ready, missing, forwarding, unpooled_block) =
+        let (future_chain, pending, rejected_peers, missing, forwarding, unpooled_block) =
             Default::default();
         Self {
             chain,
             pools,
             future_chain,
             pending,
-            ready,
+            rejected_peers,
             missing,
             forwarding,
             unpooled_block,
@@ -167,6 +174,16 @@ impl Importer {
 
     pub fn get_pending_bytes(&self) -> usize {
         self.pending.get_byte_count()
+    }
+
+    pub fn get_rejected_peers(&self) -> &BTreeSet<PeerId> {
+        &self.rejected_peers
+    }
+
+    /// Drops the waiting messages of `peer`, which has sent an invalid one.
+    pub fn reject_peer(&mut self, peer: PeerId) {
+        self.rejected_peers.insert(peer);
+        self.pending.remove_peer(peer);
     }
 
     pub fn take_missing(&mut self) -> Vec<Missing> {
@@ -245,7 +262,7 @@ impl Importer {
         let root = import.root;
         if import.outcome == ImportOutcome::Imported {
             self.unpooled_block = Some(block.clone());
-            self.ready.extend(self.pending.take_for_block(root));
+            self.pending.release_for_block(root);
             if !has_child && self.chain.get_block(root).is_some_and(|block| !block.is_connected) {
                 self.missing.push(Missing::Payload { sender: source.get_peer() });
             }
@@ -304,21 +321,39 @@ impl Importer {
         self.unpooled_roots.extend(self.unpooled_block.take().map(|_| root));
     }
 
-    /// Imports the waiting messages whose block has arrived or whose slot has started.
+    /// Returns whether `import_ready` has work without a further event or slot.
+    pub fn has_ready_messages(&self) -> bool {
+        self.pending.iter_ready().next().is_some()
+    }
+
+    /// Imports a bounded number of the waiting messages whose block has arrived or whose slot has
+    /// started. Call it once in each turn of the head thread.
     pub fn import_ready(&mut self, context: &mut Context) -> Result<(), StorageError> {
         let current_slot = self.chain.get_config().get_slot_at(context.now);
         if std::mem::replace(&mut self.current_slot, current_slot) != current_slot {
             self.seals.advance_to(current_slot);
-            self.ready.extend(self.pending.advance_to(current_slot));
+            self.pending.advance_to(current_slot);
+            self.rejected_peers.clear();
         }
-        let messages = self.ready.iter().map(|message| (message.topic, &message.body[..]));
-        self.pools.verify_ahead(&mut self.chain, messages, context.now);
-        while let Some(PendingMessage { topic, body, source }) = self.ready.pop_front() {
+        let (mut allowance, mut needs_batch) = (MAX_READY_MESSAGES_PER_CALL, true);
+        while allowance > 0 {
+            if needs_batch {
+                let messages = self.pending.iter_ready().take(allowance);
+                let messages = messages.map(|message| (message.topic, &message.body[..]));
+                self.pools.verify_ahead(&mut self.chain, messages, context.now);
+            }
+            let Some(PendingMessage { topic, body, source }) = self.pending.pop_ready() else {
+                break;
+            };
+            // A block makes further votes ready.
+            needs_batch = topic == Topic::Block;
+            allowance = allowance.saturating_sub(if needs_batch { MESSAGES_PER_BLOCK } else { 1 });
             match (self.import(topic, body.clone(), source, context)?, source.get_peer()) {
                 (Admission::Accepted, _) if !matches!(source, Source::Response(_)) => {
                     context.commands.push(NetworkCommand::Publish { topic, body });
                 }
                 (Admission::Invalid(reason), Some(peer)) => {
+                    self.reject_peer(peer);
                     context.report_peer(peer, Offense::InvalidData, reason);
                 }
                 _ => {}

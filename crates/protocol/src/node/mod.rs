@@ -181,8 +181,17 @@ impl Node {
         read_clock: impl Fn() -> Timestamp,
     ) -> Result<(), ProtocolError> {
         self.detect_time_jump(read_clock());
-        let mut votes = Vec::new();
+        let (mut votes, rejected_peers) = (Vec::new(), self.importer.get_rejected_peers().clone());
         for event in events.take(MAX_BATCH_EVENT_COUNT) {
+            // The relay drops other peers' copies, so a block or a payload is still judged.
+            if let NetworkEvent::Gossip { id, peer, topic, .. } = event
+                && rejected_peers.contains(&peer)
+                && !ends_batch(&event)
+                && !matches!(topic, Topic::Payload | Topic::SealedPayload)
+            {
+                self.commands.push(NetworkCommand::ReportVerdict { id, verdict: Verdict::Ignore });
+                continue;
+            }
             let scheme = self.config.signature_scheme;
             if get_gossip(&event).is_some_and(|(topic, _)| is_batched(scheme, topic)) {
                 votes.push(event);
@@ -230,6 +239,7 @@ impl Node {
                         Admission::Ignored | Admission::Deferred(_) => Verdict::Ignore,
                         Admission::Invalid(reason) => {
                             tracing::warn!(%peer, ?topic, reason, "rejected a gossip message");
+                            self.importer.reject_peer(peer);
                             Verdict::Reject
                         }
                     };
@@ -251,14 +261,6 @@ impl Node {
             NetworkEvent::LinkLoad(_) => {}
             NetworkEvent::ResponseFinished { id, .. } => self.sync.handle_response_finished(id),
         }
-        self.import_ready_unless_staged(now)
-    }
-
-    /// A staged message goes first. The next `poll` imports the waiting ones.
-    fn import_ready_unless_staged(&mut self, now: Timestamp) -> Result<(), ProtocolError> {
-        if !self.importer.has_staged_message() {
-            self.importer.import_ready(&mut Context { now, commands: &mut self.commands })?;
-        }
         Ok(())
     }
 
@@ -276,7 +278,6 @@ impl Node {
         if admission == Admission::Accepted {
             context.commands.push(NetworkCommand::Publish { topic, body });
         }
-        self.import_ready_unless_staged(now)?;
         Ok(admission)
     }
 
@@ -422,7 +423,7 @@ impl Node {
     /// Returns when to call `poll` if no event comes first.
     pub fn get_next_deadline(&self) -> Timestamp {
         let now = self.last_poll_time;
-        if self.is_poll_unfinished {
+        if self.is_poll_unfinished || self.importer.has_ready_messages() {
             return now;
         }
         let precompute_time = Some(self.get_precompute_time(now)).filter(|time| *time > now);

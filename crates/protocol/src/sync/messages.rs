@@ -1,6 +1,8 @@
 //! The SSZ messages of `Service::Chain`.
 #![cfg_attr(not(test), deny(clippy::arithmetic_side_effects, clippy::indexing_slicing))]
 
+use std::collections::BTreeSet;
+
 use cassowary_types::{Checkpoint, Root, Slot, VariableList};
 use ssz_derive::{Decode, Encode};
 
@@ -22,7 +24,7 @@ pub enum ChainRequest {
     Blocks(BlocksRequest),
     /// Block roots. Answered with a list of those payloads that the server stores.
     Payloads(Vec<Root>),
-    /// Slots. Answered with a list of `SlotVotes` for a prefix of them.
+    /// Distinct slots. Answered with a list of `SlotVotes` for a prefix of them.
     Votes(Vec<Slot>),
 }
 
@@ -119,7 +121,11 @@ impl ChainRequest {
                     && request.max_count <= MAX_BLOCKS_PER_REQUEST as u64
             }
             Self::Payloads(roots) => roots.len() <= MAX_PAYLOADS_PER_REQUEST,
-            Self::Votes(slots) => slots.len() <= MAX_VOTE_SLOTS_PER_REQUEST,
+            // Each recent slot costs the head thread a merge of its aggregates.
+            Self::Votes(slots) => {
+                slots.len() <= MAX_VOTE_SLOTS_PER_REQUEST
+                    && BTreeSet::from_iter(slots).len() == slots.len()
+            }
         }
     }
 }

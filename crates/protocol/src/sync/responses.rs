@@ -18,6 +18,9 @@ use crate::chain::{ImportOutcome, Origin};
 use crate::import::{Admission, Context, Dependency, Importer, Source};
 use crate::votes::MAX_SIGNATURE_BATCH_COUNT;
 
+/// The votes of a response whose signatures are verified together before any has proved valid.
+const MIN_VOTE_BATCH_COUNT: usize = 16;
+
 /// Why a response did not fulfil its request.
 #[derive(Debug)]
 enum Failure {
@@ -153,17 +156,21 @@ impl Sync {
             ptc_votes.extend(votes.ptc_votes);
         }
         let groups = aggregates.values().map(|bodies| (Topic::Aggregate, bodies));
-        let batches = groups.chain([(Topic::PtcVote, &ptc_votes)]).flat_map(|(topic, bodies)| {
-            bodies.chunks(MAX_SIGNATURE_BATCH_COUNT).map(move |batch| (topic, batch))
-        });
         let mut new_count = 0;
-        for (topic, bodies) in batches {
-            let encodings = bodies.iter().map(|body| (topic, &body[..]));
-            importer.pools.verify_ahead(&mut importer.chain, encodings, context.now);
-            for body in bodies.iter().map(|body| &body.0) {
-                match importer.import(topic, body.clone(), Source::Response(fetch.peer), context)? {
-                    Admission::Invalid(reason) => return Err(Failure::Invalid(reason)),
-                    admission => new_count += usize::from(admission == Admission::Accepted),
+        for (topic, bodies) in groups.chain([(Topic::PtcVote, &ptc_votes)]) {
+            let mut bodies = &bodies[..];
+            while !bodies.is_empty() {
+                // A forged batch thus costs no more than the new votes before it.
+                let count = new_count.clamp(MIN_VOTE_BATCH_COUNT, MAX_SIGNATURE_BATCH_COUNT);
+                let (batch, remaining_bodies) = bodies.split_at(count.min(bodies.len()));
+                bodies = remaining_bodies;
+                let encodings = batch.iter().map(|body| (topic, &body[..]));
+                importer.pools.verify_ahead(&mut importer.chain, encodings, context.now);
+                for body in batch.iter().map(|body| body.0.clone()) {
+                    match importer.import(topic, body, Source::Response(fetch.peer), context)? {
+                        Admission::Invalid(reason) => return Err(Failure::Invalid(reason)),
+                        admission => new_count += usize::from(admission == Admission::Accepted),
+                    }
                 }
             }
         }

@@ -3,13 +3,16 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use cassowary_types::{Domain, PayloadStatus, Root, SignedExecutionPayloadBid, Slot, TreeHash};
+use cassowary_types::{
+    Domain, PayloadStatus, Root, SignedExecutionPayloadBid, Slot, Timestamp, TreeHash,
+};
 
 use super::builder_scores::BuilderScores;
 use super::limits::{MAX_BIDDERS, MAX_BIDS, MAX_BIDS_PER_BUILDER};
 use super::outcome::{
     GossipOutcome, Validation, check_limit, count_limit_drop, ignore_unless, reject_unless,
 };
+use super::verify::check_due;
 use crate::chain::Chain;
 
 /// The branch that a block extends.
@@ -51,7 +54,12 @@ impl BidPool {
     }
 
     /// Verifies `signed_bid` and keeps it if it is among the best.
-    pub fn insert(&mut self, chain: &Chain, signed_bid: SignedExecutionPayloadBid) -> Validation {
+    pub fn insert(
+        &mut self,
+        chain: &Chain,
+        signed_bid: SignedExecutionPayloadBid,
+        now: Timestamp,
+    ) -> Validation {
         let (config, bid) = (chain.get_config(), &signed_bid.message);
         let (parent_block_root, parent_payload_hash) =
             (bid.parent_block_root, bid.parent_payload_hash);
@@ -74,6 +82,8 @@ impl BidPool {
         reject_unless(is_signed, "the bid's signature is invalid")?;
         let is_new_hash = bid.payload_hash != parent_payload_hash;
         reject_unless(is_new_hash, "payload_hash equals parent_payload_hash")?;
+        // The signature needs no block or state, so a forged bid never waits.
+        check_due(chain, bid.slot.saturating_sub(1), now)?;
 
         let parent = chain.get_block(parent_block_root);
         let parent = parent.ok_or(GossipOutcome::UnknownBlock(parent_block_root))?;

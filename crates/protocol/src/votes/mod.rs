@@ -188,9 +188,8 @@ impl Pools {
             }
             Topic::Bid => {
                 let bid = SignedExecutionPayloadBid::from_ssz_bytes(bytes)?;
-                check_due(chain, bid.message.slot.saturating_sub(1), now)?;
                 ignore_unless(bid.message.slot >= first_proposal_input_slot)?;
-                self.bids.insert(chain, bid)
+                self.bids.insert(chain, bid, now)
             }
             Topic::ProposerSlashing => {
                 self.proposer_slashings.insert(chain, Decode::from_ssz_bytes(bytes)?, false)

@@ -65,7 +65,9 @@ impl Host {
             self.importer.chain.update_head().unwrap();
             self.sync.poll(&mut self.importer, context).unwrap();
             self.importer.chain.update_head().unwrap();
-            if self.sync.get_next_deadline(self.now) > self.now {
+            if self.sync.get_next_deadline(self.now) > self.now
+                && !self.importer.has_ready_messages()
+            {
                 return std::mem::take(&mut self.commands);
             }
         }

@@ -1,0 +1,138 @@
+//! Peers and clients that flood the node with messages that it cannot judge at once.
+
+use cassowary_state::derive_builder_secret_key;
+use cassowary_types::{
+    Attestation, Domain, ExecutionPayloadBid, SignedExecutionPayloadBid, TreeHash,
+};
+
+use super::*;
+use crate::Admission;
+
+const FLOOD_COUNT: u64 = 2000;
+
+/// Returns a harness in slot 10 that holds a block of that slot.
+fn start_with_block() -> Harness {
+    let mut harness = Harness::new(0, 2);
+    let options = BlockOptions { slot: Some(10), ..Default::default() };
+    let built = harness.builder.build_block(&options).unwrap();
+    harness.send_gossip(Topic::Block, &built.block);
+    harness.send_gossip(Topic::Payload, &built.envelope);
+    harness.published.clear();
+    harness
+}
+
+fn build_gossip(peer_index: u8, topic: Topic, message: &impl Encode) -> NetworkEvent {
+    let (peer, body) = (get_peer(peer_index), message.as_ssz_bytes().into());
+    NetworkEvent::Gossip { id: MessageId(0), peer, topic, body }
+}
+
+/// Returns a signed bid on the head of `builder`, which is due in slot 11.
+fn build_early_bid(builder: &ChainBuilder, value: u64) -> SignedExecutionPayloadBid {
+    let message = ExecutionPayloadBid {
+        parent_block_root: builder.get_head_root(),
+        parent_payload_hash: builder.get_state().get_latest_bid().payload_hash,
+        payload_hash: Root::repeat_byte(7),
+        slot: 12,
+        builder_index: 0,
+        value,
+    };
+    let config = builder.get_config();
+    let root = config.get_signing_root(Domain::Builder, message.tree_hash_root());
+    let signature = config.signature_scheme.sign(&derive_builder_secret_key(1, 0), root);
+    SignedExecutionPayloadBid { message, signature }
+}
+
+/// Yields distinct votes of `slot` in which only the signature is wrong.
+fn iter_forged_votes(
+    builder: &ChainBuilder,
+    slot: Slot,
+) -> impl Iterator<Item = Attestation> + use<> {
+    let vote = builder.build_attestation(slot, false, |_| true).unwrap();
+    (0..FLOOD_COUNT).map(move |index| {
+        let mut forged = vote.clone();
+        forged.data.source.root = index.tree_hash_root();
+        forged
+    })
+}
+
+fn get_pending_bytes(harness: &Harness) -> usize {
+    harness.node.get_resource_usage().pending_message_bytes
+}
+
+#[test]
+fn first_invalid_early_message_discards_the_others_of_its_sender() {
+    let mut harness = start_with_block();
+    for vote in iter_forged_votes(&harness.builder, 11) {
+        harness.node.handle_event(build_gossip(0, Topic::Aggregate, &vote), harness.now).unwrap();
+    }
+    let vote = harness.builder.build_attestation(11, false, |_| true).unwrap();
+    harness.handle_event(build_gossip(1, Topic::Aggregate, &vote));
+    harness.advance_time(SLOT_DURATION);
+    assert_eq!(harness.reports.len(), 1, "each report follows one signature check");
+    assert_eq!(harness.reports[0], (get_peer(0), Offense::InvalidData));
+    assert_eq!((&harness.published[..], get_pending_bytes(&harness)), (&[Topic::Aggregate][..], 0));
+}
+
+#[test]
+fn one_poll_imports_few_early_messages_and_some_of_each_sender() {
+    let mut harness = start_with_block();
+    for value in 0..FLOOD_COUNT {
+        let event = build_gossip(0, Topic::Bid, &build_early_bid(&harness.builder, value));
+        harness.node.handle_event(event, harness.now).unwrap();
+    }
+    let flood_bytes = get_pending_bytes(&harness);
+    let built = harness.build_block();
+    harness.handle_event(build_gossip(1, Topic::Block, &built.block));
+
+    harness.now += SLOT_DURATION;
+    harness.node.poll(harness.now).unwrap();
+    assert_eq!(harness.node.get_chain().get_head().root, built.root);
+    assert!(get_pending_bytes(&harness) > flood_bytes * 9 / 10, "one poll took the whole flood");
+    assert_eq!(harness.node.get_next_deadline(), harness.now);
+    harness.poll_node();
+    assert_eq!(get_pending_bytes(&harness), 0);
+}
+
+#[test]
+fn copies_of_an_early_bid_wait_once_and_a_forged_one_not_at_all() {
+    let mut harness = start_with_block();
+    let mut bid = build_early_bid(&harness.builder, 1);
+    let mut submit_bid = |bid: &SignedExecutionPayloadBid| {
+        let admission = harness.node.submit(Topic::Bid, bid.as_ssz_bytes().into(), harness.now);
+        (admission.unwrap(), get_pending_bytes(&harness))
+    };
+    let first_result = submit_bid(&bid);
+    assert!(matches!(first_result, (Admission::Deferred(_), 1..)));
+    assert_eq!(submit_bid(&bid), first_result);
+    bid.message.value += 1;
+    assert!(matches!(submit_bid(&bid), (Admission::Invalid(_), bytes) if bytes == first_result.1));
+}
+
+#[test]
+fn queued_votes_of_a_rejected_peer_are_not_verified() {
+    let mut harness = start_with_block();
+    let vote = harness.builder.build_attestation(10, false, |_| true).unwrap();
+    let mut events = iter_forged_votes(&harness.builder, 10)
+        .map(|forged| build_gossip(0, Topic::Aggregate, &forged))
+        .chain([build_gossip(1, Topic::Aggregate, &vote)])
+        .peekable();
+    while events.peek().is_some() {
+        harness.node.handle_batch(&mut events, || harness.now).unwrap();
+    }
+    let verdicts =
+        Vec::from_iter(harness.node.take_commands().into_iter().filter_map(
+            |command| match command {
+                NetworkCommand::ReportVerdict { verdict, .. } => Some(verdict),
+                _ => None,
+            },
+        ));
+    let rejected_count = verdicts.iter().filter(|verdict| **verdict == Verdict::Reject).count();
+    assert!((1..=256).contains(&rejected_count), "{rejected_count} signatures were checked");
+    assert_eq!((verdicts.len() as u64, verdicts.last()), (FLOOD_COUNT + 1, Some(&Verdict::Accept)));
+}
+
+#[test]
+fn request_that_repeats_a_vote_slot_is_refused() {
+    assert!(ChainRequest::Votes(vec![3, 1, 2]).is_within_limits());
+    assert!(!ChainRequest::Votes(vec![3, 1, 3]).is_within_limits());
+}
