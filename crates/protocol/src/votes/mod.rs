@@ -22,6 +22,8 @@ mod slasher;
 mod slashings;
 mod subnet;
 #[cfg(test)]
+mod sync_vote_tests;
+#[cfg(test)]
 pub(crate) mod tests;
 mod verify;
 

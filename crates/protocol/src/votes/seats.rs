@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
+use cassowary_types::constants::SLOTS_PER_PERIOD;
 use cassowary_types::{
     Domain, PayloadAttestation, PayloadAttestationData, PositionSet, Root, SeatBits, Signature,
     SignatureScheme, Slot, SyncVote, TreeHash, get_period,
@@ -125,7 +126,15 @@ impl PtcPool {
     }
 }
 
-/// Sync votes verify without their block, so they wait for it only under a flood.
+/// Returns whether the chains of the head and of the held block `root` have one sync committee in
+/// `slot`. The blocks before the previous period select it.
+fn has_head_sync_committee(chain: &Chain, root: Root, slot: Slot) -> bool {
+    let selection_slot = (get_period(slot).saturating_sub(1) * SLOTS_PER_PERIOD).saturating_sub(1);
+    chain.get_ancestor(root, selection_slot)
+        == chain.get_ancestor(chain.get_head().root, selection_slot)
+}
+
+/// Holds only votes for blocks whose chain has the sync committee of the head.
 #[derive(Debug, Default)]
 pub struct SyncPool {
     slots: BTreeMap<Slot, SlotGroups<Root>>,
@@ -151,6 +160,10 @@ impl SyncPool {
         let groups = self.slots.get(&vote.slot);
         let group = groups.and_then(|groups| groups.get(&root));
         let aggregate = read_new_seats(&vote.aggregation_bits, vote.signature, group)?;
+        // Forks can have different committees, so only the vote's block tells who may sign.
+        let block = chain.get_block(root).ok_or(GossipOutcome::UnknownBlock(root))?;
+        let inclusion_slot = vote.slot.saturating_add(1);
+        ignore_unless(has_head_sync_committee(chain, root, inclusion_slot))?;
         let count_votes = |seat| {
             let groups = groups.into_iter().flat_map(BTreeMap::values);
             groups.filter(|group| group.aggregates.get_signers().contains(seat)).count()
@@ -160,7 +173,6 @@ impl SyncPool {
         if !is_below_cap || (group.is_none() && self.count_groups() >= MAX_SYNC_GROUPS) {
             // The signature does not cover the slot, so anyone can reach these limits by replaying
             // old votes. Votes that the next block can include are exempt.
-            let block = chain.get_block(root).ok_or(GossipOutcome::UnknownBlock(root))?;
             let is_current = block.header.slot == vote.slot || root == chain.get_head().root;
             check_limit(is_current, "sync_votes")?;
         }
@@ -169,18 +181,11 @@ impl SyncPool {
             || chain.get_config().get_signing_root(Domain::SyncCommittee, root),
             |group| group.signing_root,
         );
-        let inclusion_slot = vote.slot.saturating_add(1);
         let members = chain.get_head_state().get_sync_committee_indices(inclusion_slot)?;
-        if !verifier.check_signature(chain, members, signing_root, &aggregate) {
-            // Forks agree only on the committees that the finalized state names.
-            let finalized_period = get_period(chain.get_finalized_anchor().state.get_slot());
-            ignore_unless(get_period(inclusion_slot) <= finalized_period + 1)?;
-            return Err(GossipOutcome::Reject("the sync vote's signature is invalid").into());
-        }
-        if let Some(block) = chain.get_block(root) {
-            let signers = aggregate.signers.iter().map(|seat| members[seat]);
-            local_signatures.add_signers(block.header.slot, DutyMessage::SyncVote(root), signers);
-        }
+        let is_signed = verifier.check_signature(chain, members, signing_root, &aggregate);
+        reject_unless(is_signed, "the sync vote's signature is invalid")?;
+        let signers = aggregate.signers.iter().map(|seat| members[seat]);
+        local_signatures.add_signers(block.header.slot, DutyMessage::SyncVote(root), signers);
         insert_aggregate(self.slots.entry(vote.slot).or_default(), root, signing_root, aggregate);
         Ok(())
     }
