@@ -223,7 +223,8 @@ impl ForkChoice {
         }
         // The justified checkpoint is the maximum over the blocks in memory.
         let justified = self.get_justified();
-        let source = self.tree.iter_blocks().find(|it| it.0.unrealized_justified == justified);
+        let highest = self.tree.get_highest_source(self.parameters.get_epoch(self.get_view_slot()));
+        let source = self.tree.iter_blocks().find(|it| it.0.unrealized_justified == highest);
         roots.extend(source.map(|it| it.0.root));
         roots.extend([justified.root, self.finalized.root]);
         roots
@@ -248,7 +249,7 @@ impl ForkChoice {
             candidates.push(Candidate { block, has_payload, parent_index, is_pinned });
         }
         let view_epoch = self.parameters.get_epoch(self.get_view_slot());
-        let min_source_epoch = self.get_justified().epoch.min(view_epoch.saturating_sub(2));
+        let min_source_epoch = self.get_min_source_epoch(view_epoch);
         let are_kept = select_kept_blocks(candidates, min_source_epoch);
 
         // An interval's record has its removed blocks, and the kept ones with their previous parent.

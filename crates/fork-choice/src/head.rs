@@ -35,11 +35,6 @@ struct Evaluation {
     boost_weight: Gwei,
 }
 
-/// No voting source exceeds the justified one, so one lower bound expresses viability in `epoch`.
-fn get_min_source_epoch(justified: Checkpoint, epoch: Epoch) -> Epoch {
-    justified.epoch.min(epoch.saturating_sub(2))
-}
-
 impl ForkChoice {
     /// Returns the reported head, evaluated at the view slot.
     ///
@@ -76,12 +71,13 @@ impl ForkChoice {
         let (justified, epoch) = (self.get_justified_at(slot), self.parameters.get_epoch(slot));
         let is_viable = |index| {
             let source = self.tree.get_block(index).unrealized_justified;
-            source.epoch >= get_min_source_epoch(justified, epoch)
+            source.epoch >= self.get_min_source_epoch(epoch)
         };
         if head.root != justified.root || self.tree.get_index(head.root).is_none_or(is_viable) {
             return head;
         }
-        let blocks = self.tree.iter_blocks().filter(|it| it.0.unrealized_justified == justified);
+        let source = self.tree.get_highest_source(epoch);
+        let blocks = self.tree.iter_blocks().filter(|it| it.0.unrealized_justified == source);
         blocks.max_by_key(|(block, _)| (block.slot, block.root)).map_or(
             head,
             |(block, has_payload)| {
@@ -137,6 +133,17 @@ impl ForkChoice {
         Ok((omitted_count, blocks))
     }
 
+    /// Returns the lowest voting source of a viable leaf in `epoch`. The highest source is below the
+    /// justified checkpoint while the blocks that justify the anchor are not live, and no descendant
+    /// of the anchor could then reach that checkpoint.
+    pub(crate) fn get_min_source_epoch(&self, epoch: Epoch) -> Epoch {
+        let mut source = self.tree.get_highest_source(epoch);
+        if self.tree.iter_blocks().nth(1).is_none() {
+            source = source.max(self.finalized);
+        }
+        source.epoch.min(epoch.saturating_sub(2))
+    }
+
     fn prepare_evaluation<E: From<ForkChoiceError>>(
         &mut self,
         slot: Slot,
@@ -149,7 +156,7 @@ impl ForkChoice {
         let committee_weight = u128::from(balances.total / self.parameters.slots_per_epoch);
         self.votes.latest.set_balances(balances);
         self.votes.latest.apply_deferred_votes();
-        let min_source_epoch = get_min_source_epoch(justified, epoch);
+        let min_source_epoch = self.get_min_source_epoch(epoch);
         self.tree.set_filter(Filter { epoch, min_source_epoch });
         Ok(Evaluation {
             slot,

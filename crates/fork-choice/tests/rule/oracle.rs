@@ -246,9 +246,11 @@ impl<'a> Evaluation<'a> {
             return children.into_iter().any(|child| self.is_viable(child));
         }
         let source = self.get_voting_source(&self.view.live[&node.0]);
+        let is_highest = |other| self.get_voting_source(other).epoch <= source.epoch;
         self.justified.epoch == 0
             || source.epoch == self.justified.epoch
             || source.epoch + 2 >= self.view.get_epoch(self.slot)
+            || (self.view.live.len() > 1 && self.view.live.values().all(is_highest))
     }
 
     fn prefers_full(&self, block: &Block, boosted: Option<&Block>) -> bool {

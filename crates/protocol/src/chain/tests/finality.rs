@@ -101,3 +101,44 @@ fn joiner_at_a_skipped_slot_with_an_unused_payload_reaches_the_view_of_a_followe
     joiner.chain.update_head().unwrap();
     assert_eq!(joiner.get_view(), follower.get_view());
 }
+
+/// Extends the finalized block of `node` with late blocks that justify nothing, as its own proposers do.
+fn assert_head_follows_own_blocks(
+    node: &mut Harness,
+    builder: &ChainBuilder,
+    finalized: &BuiltBlock,
+) {
+    assert_eq!(node.update_head().0, finalized.root);
+    let mut fork = builder.fork_at(finalized.state.clone());
+    for slot in [400, 401, 500] {
+        let parent = crate::get_bid_parents(&mut node.chain, slot).unwrap()[0];
+        assert_eq!(parent.parent_block_root, fork.get_head_root());
+        let (participation, parent_status) = (0.0, PayloadStatus::Empty);
+        let options =
+            BlockOptions { slot: Some(slot), participation, parent_status, ..Default::default() };
+        let built = build(&mut fork, options);
+        node.import_block(&built);
+        assert_eq!(node.update_head().0, built.root, "the head in slot {slot}");
+    }
+}
+
+#[test]
+fn head_advances_while_the_payloads_after_the_finalized_block_are_missing() {
+    let mut builder = create_builder();
+    let mut node = Harness::new(&builder);
+    let blocks = builder.build_blocks(200).unwrap();
+    blocks.iter().for_each(|built| node.import_block(built));
+    assert_head_follows_own_blocks(&mut node, &builder, &blocks[127]);
+
+    blocks[127..].iter().for_each(|built| node.import_payload(built));
+    assert_eq!(node.update_head().0, blocks[199].root, "the justified branch wins");
+}
+
+#[test]
+fn head_advances_from_a_checkpoint_whose_descendants_are_lost() {
+    let mut builder = create_builder();
+    let finalized = builder.build_blocks(128).unwrap().remove(127);
+    let config = builder.get_config().clone();
+    let mut node = Harness::new(&ChainBuilder::from_anchor(7, config, &finalized.to_anchor()));
+    assert_head_follows_own_blocks(&mut node, &builder, &finalized);
+}
