@@ -105,8 +105,6 @@ pub struct Follower {
     optimistic_header: BeaconBlockHeader,
     current_committee: SyncCommittee,
     next_committee: Option<SyncCommittee>,
-    previous_max_signer_count: usize,
-    current_max_signer_count: usize,
 }
 
 impl Follower {
@@ -126,8 +124,6 @@ impl Follower {
             optimistic_header: bootstrap.header.beacon,
             current_committee: bootstrap.current_sync_committee,
             next_committee: None,
-            previous_max_signer_count: 0,
-            current_max_signer_count: 0,
         })
     }
 
@@ -160,9 +156,10 @@ impl Follower {
         let attested_header = update.attested_header.beacon;
         let finalized_slot = update.finalized_header.beacon.slot;
 
-        self.current_max_signer_count = self.current_max_signer_count.max(signer_count);
-        let threshold = self.previous_max_signer_count.max(self.current_max_signer_count) / 2;
-        if signer_count > threshold && attested_header.slot > self.optimistic_header.slot {
+        // Altair requires half of the highest participation seen, which at the start is one seat.
+        if signer_count > SYNC_COMMITTEE_SIZE / 2
+            && attested_header.slot > self.optimistic_header.slot
+        {
             self.optimistic_header = attested_header;
         }
 
@@ -263,7 +260,6 @@ impl Follower {
             None => update_committee,
             Some(next_committee) if enters_next_period => {
                 self.current_committee = next_committee;
-                self.previous_max_signer_count = std::mem::take(&mut self.current_max_signer_count);
                 update_committee
             }
             next_committee => next_committee,

@@ -112,7 +112,7 @@ fn follows_across_periods_under_both_schemes() {
 }
 
 #[test]
-fn finality_needs_two_thirds_and_the_optimistic_header_half_of_the_maximum() {
+fn finality_needs_two_thirds_and_the_optimistic_header_a_majority() {
     let chain = MockChain::new(SignatureScheme::StandIn);
     let mut follower = chain.start_follower(32);
     let mut process = |slot, signer_count| {
@@ -121,8 +121,18 @@ fn finality_needs_two_thirds_and_the_optimistic_header_half_of_the_maximum() {
     };
     assert_eq!(process(200, 341), (32, 200));
     assert_eq!(process(201, 342), (137, 201));
-    assert_eq!(process(202, 171), (137, 201));
-    assert_eq!(process(203, 172), (137, 203));
+    assert_eq!(process(202, 256), (137, 201));
+    assert_eq!(process(203, 257), (137, 203));
+}
+
+#[test]
+fn first_update_of_a_minority_moves_no_header() {
+    let chain = MockChain::new(SignatureScheme::Bls);
+    for signer_count in [1, 256] {
+        let mut follower = chain.start_follower(32);
+        follower.process_update(chain.build_update(200, signer_count), CURRENT_SLOT).unwrap();
+        assert_eq!(follower.get_optimistic_header().slot, 32, "{signer_count} signers");
+    }
 }
 
 #[test]
