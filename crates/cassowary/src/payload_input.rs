@@ -21,9 +21,15 @@ fn check_length(length: usize) -> io::Result<usize> {
 }
 
 impl Framing {
-    /// Returns `None` at the end of `input`.
-    pub fn read_content(self, input: &mut impl BufRead) -> io::Result<Option<Vec<u8>>> {
-        if input.fill_buf()?.is_empty() {
+    /// Returns the contents of `input`. The caller stops at the first error.
+    pub fn split_input(self, mut input: impl BufRead) -> impl Iterator<Item = io::Result<Vec<u8>>> {
+        let max_count = if matches!(self, Self::Whole) { 1 } else { usize::MAX };
+        std::iter::from_fn(move || self.read_content(&mut input).transpose()).take(max_count)
+    }
+
+    /// Returns `None` at the end of `input`, except that a whole input may be empty.
+    fn read_content(self, input: &mut impl BufRead) -> io::Result<Option<Vec<u8>>> {
+        if !matches!(self, Self::Whole) && input.fill_buf()?.is_empty() {
             return Ok(None);
         }
         let (mut content, mut input) = (Vec::new(), input.take(MAX_PAYLOAD_BYTES as u64 + 4));
@@ -56,13 +62,15 @@ mod tests {
     use super::Framing::*;
     use super::*;
 
-    fn read_all(framing: Framing, mut input: &[u8]) -> io::Result<Vec<Vec<u8>>> {
-        std::iter::from_fn(|| framing.read_content(&mut input).transpose()).collect()
+    fn read_all(framing: Framing, input: &[u8]) -> io::Result<Vec<Vec<u8>>> {
+        framing.split_input(input).collect()
     }
 
     #[test]
     fn each_framing_yields_its_contents() {
         assert_eq!(read_all(Whole, b"a\nb").unwrap(), [b"a\nb"]);
+        assert_eq!(read_all(Whole, b"").unwrap(), [b""]);
+        assert!(read_all(Lines, b"").unwrap().is_empty());
         assert_eq!(read_all(Lines, b"a\r\n\nb").unwrap(), [&b"a"[..], b"", b"b"]);
         assert_eq!(read_all(LengthPrefixed, b"\x01\0\0\0\n\0\0\0\0").unwrap(), [&b"\n"[..], b""]);
     }

@@ -105,6 +105,8 @@ pub struct Follower {
     optimistic_header: BeaconBlockHeader,
     current_committee: SyncCommittee,
     next_committee: Option<SyncCommittee>,
+    /// The period after the bootstrap's, and the root of its committee.
+    second_committee_root: Option<(Period, Root)>,
 }
 
 impl Follower {
@@ -118,8 +120,13 @@ impl Follower {
         if proven != expected {
             return Err(BootstrapError::SchemeMismatch { proven, expected });
         }
+        // The two committees are siblings in the state's tree.
+        const { assert!(CURRENT_SYNC_COMMITTEE_FIELD ^ 1 == NEXT_SYNC_COMMITTEE_FIELD) };
+        let second_period = get_period(bootstrap.header.beacon.slot).saturating_add(1);
+        let sibling = bootstrap.current_sync_committee_branch.first();
         Ok(Self {
             config,
+            second_committee_root: sibling.map(|root| (second_period, *root)),
             finalized_header: bootstrap.header.beacon,
             optimistic_header: bootstrap.header.beacon,
             current_committee: bootstrap.current_sync_committee,
@@ -142,6 +149,15 @@ impl Follower {
         match self.next_committee {
             None => Some(store_period),
             Some(_) => (store_period < signature_period).then_some(store_period.saturating_add(1)),
+        }
+    }
+
+    /// Takes `committee`, which may come from anywhere, as the next one if the bootstrap proves it.
+    /// A follower thus leaves its first period without the update of that period.
+    pub fn offer_next_committee(&mut self, committee: SyncCommittee) {
+        let next_period = get_period(self.finalized_header.slot).saturating_add(1);
+        if self.second_committee_root == Some((next_period, committee.tree_hash_root())) {
+            self.next_committee = Some(committee);
         }
     }
 

@@ -12,6 +12,7 @@ mod memory;
 mod options;
 mod priority;
 mod runtime;
+pub mod state_file;
 mod status_line;
 mod vote_metrics;
 

@@ -1,6 +1,7 @@
 //! A typed HTTP client. It bounds each response in bytes and time, and verifies nothing.
 
 mod events;
+mod following;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -13,6 +14,7 @@ use cassowary_types::{
     SignedExecutionPayloadEnvelope, Slot,
 };
 pub use events::{Event, EventStream};
+pub use following::{FollowClock, FollowError};
 use reqwest::header::{ACCEPT, CONTENT_TYPE};
 use reqwest::{RequestBuilder, Response, StatusCode};
 use serde::de::DeserializeOwned;
@@ -155,6 +157,7 @@ impl ApiClient {
         self.get_data(&format!("/cassowary/v1/history/{slot}{query}")).await
     }
 
+    /// Returns exactly `count` records.
     pub async fn get_history_records(
         &self,
         start_slot: Slot,
@@ -162,8 +165,15 @@ impl ApiClient {
         trusted_root: Option<Root>,
     ) -> Result<Vec<HistoryRecord>, ClientError> {
         let root = trusted_root.map(|root| format!("&trusted_root={root}")).unwrap_or_default();
-        self.get_data(&format!("/cassowary/v1/history?start_slot={start_slot}&count={count}{root}"))
-            .await
+        let path = format!("/cassowary/v1/history?start_slot={start_slot}&count={count}{root}");
+        let records: Vec<HistoryRecord> = self.get_data(&path).await?;
+        if records.len() as u64 != count {
+            return Err(ClientError::Malformed(format!(
+                "{} records, expected {count}",
+                records.len()
+            )));
+        }
+        Ok(records)
     }
 
     pub async fn get_bootstrap(&self, root: Root) -> Result<LightClientBootstrap, ClientError> {

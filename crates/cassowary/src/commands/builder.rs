@@ -1,20 +1,22 @@
 //! `cassowary builder`.
 
-use std::io::BufReader;
+use std::io::{self, BufReader};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
+use bytes::Bytes;
 use cassowary_api::client::ApiClient;
 use cassowary_node::builder::{
-    BuilderKey, BuilderPolicy, LogNormalPolicy, PayloadPlan, RevealMode, publish_payloads,
-    run_builder,
+    BuilderKey, BuilderPolicy, LogNormalPolicy, PayloadPlan, PublishError, PublishOptions,
+    RevealMode, publish_payloads, run_builder,
 };
 use cassowary_types::constants::MAX_PAYLOAD_BYTES;
-use cassowary_types::{Gwei, NetworkConfig, Slot};
+use cassowary_types::{Gwei, NetworkConfig, Root, Slot};
 
 use crate::shutdown::{ignore_hangup_signal, wait_for_shutdown_signal};
 use tokio::sync::mpsc;
 
+use super::light_client::parse_root;
 use crate::payload_input::Framing;
 
 #[derive(clap::Args)]
@@ -35,6 +37,14 @@ pub struct Arguments {
     /// How --payloads separates its payloads.
     #[arg(long, default_value = "whole", requires = "payloads")]
     framing: Framing,
+    /// Keeps the progress of --payloads, from which a restart with the same input continues
+    /// [default: the key file's path with .state added].
+    #[arg(long, value_name = "DIR", requires = "payloads")]
+    state_dir: Option<PathBuf>,
+    /// The block root of a finalized checkpoint, from which the finality of --payloads is proven. A
+    /// node without the whole history needs a recent one [default: the genesis block].
+    #[arg(long, value_name = "ROOT", value_parser = parse_root, requires = "payloads")]
+    trusted_root: Option<Root>,
     /// The value of each bid. The highest wins, and nothing is paid [default: random, below 10^9].
     #[arg(long, value_name = "GWEI")]
     bid_value: Option<Gwei>,
@@ -66,27 +76,39 @@ impl BuilderPolicy for Policy {
     }
 }
 
+/// Returns once the input has ended, or the receiver is gone.
 fn read_contents(
     path: &Path,
     framing: Framing,
-    send_content: impl Fn(Vec<u8>) -> bool,
+    sender: &mpsc::Sender<io::Result<Bytes>>,
 ) -> anyhow::Result<()> {
-    let input: Box<dyn std::io::Read> = match path == "-" {
-        true => Box::new(std::io::stdin()),
+    let input: Box<dyn io::Read> = match path == "-" {
+        true => Box::new(io::stdin()),
         false => Box::new(
             std::fs::File::open(path).with_context(|| format!("cannot open {}", path.display()))?,
         ),
     };
-    let mut input = BufReader::new(input);
-    for number in 1_u64.. {
-        let content = framing.read_content(&mut input);
+    for (number, content) in (1_u64..).zip(framing.split_input(BufReader::new(input))) {
         let content = content
             .with_context(|| format!("cannot read payload {number} of {}", path.display()))?;
-        if !content.is_some_and(&send_content) {
+        if sender.blocking_send(Ok(content.into())).is_err() {
             break;
         }
     }
     Ok(())
+}
+
+/// Reads on a thread of its own, since the runtime would wait for a blocking task at its shutdown,
+/// and a pipe may never end.
+fn spawn_reader(path: PathBuf, framing: Framing) -> mpsc::Receiver<io::Result<Bytes>> {
+    let (sender, receiver) = mpsc::channel(1);
+    std::thread::spawn(move || {
+        if let Err(error) = read_contents(&path, framing, &sender) {
+            tracing::error!("{error:#}; exiting once the earlier ones are finalized");
+            _ = sender.blocking_send(Err(io::Error::other(error)));
+        }
+    });
+    receiver
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -113,25 +135,27 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     ignore_hangup_signal()?;
     tracing::info!(builder_index = key.builder_index, "started the builder");
     let policy = Policy { base, bid_value: arguments.bid_value };
-    let build = async {
-        let Some(path) = arguments.payloads else {
-            match run_builder(config, key, arguments.nodes, policy).await {}
-        };
-        let (sender, receiver) = mpsc::channel(1);
-        // The runtime would wait for a blocking task at its shutdown, and a pipe may never end.
-        let reader = std::thread::spawn(move || {
-            read_contents(&path, arguments.framing, |content| {
-                sender.blocking_send(content.into()).is_ok()
-            })
-            .inspect_err(|error| {
-                tracing::error!("{error:#}; exiting once the earlier ones are finalized")
-            })
-        });
-        publish_payloads(config, key, arguments.nodes, policy, receiver).await?;
-        reader.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    let Some(path) = arguments.payloads else {
+        tokio::select! {
+            result = wait_for_shutdown_signal() => return Ok(result?),
+            never = run_builder(config, key, arguments.nodes, policy) => match never {},
+        }
     };
+    let options = PublishOptions {
+        state_directory: arguments.state_dir.unwrap_or(arguments.key.with_added_extension("state")),
+        trusted_root: arguments.trusted_root,
+    };
+    let contents = spawn_reader(path, arguments.framing);
     tokio::select! {
-        result = wait_for_shutdown_signal() => Ok(result?),
-        result = build => result,
+        result = wait_for_shutdown_signal() => {
+            result?;
+            bail!("stopped by a signal before the whole input was finalized; run the same command with the same input to continue")
+        }
+        result = publish_payloads(config, key, arguments.nodes, policy, contents, options) => {
+            match result {
+                Err(error @ PublishError::StateDirectory(_)) => bail!("{error}; see --state-dir"),
+                result => Ok(result?),
+            }
+        }
     }
 }

@@ -125,7 +125,7 @@ async fn retries_unverified_data_until_it_is_verified_or_the_timeout_ends() {
     assert!(read_last_line(output).starts_with("verified slot=7 "));
 }
 
-async fn start_server(router: Router) -> String {
+pub async fn start_server(router: Router) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     tokio::spawn(axum::serve(listener, router).into_future());

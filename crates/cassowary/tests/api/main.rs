@@ -9,6 +9,7 @@ mod events;
 mod fixture;
 mod light_client;
 mod load;
+mod publishing;
 mod routes;
 mod specification;
 mod status;

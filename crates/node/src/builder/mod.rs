@@ -1,15 +1,20 @@
 //! A builder: an HTTP client that bids before each slot and reveals the payloads that win.
 //!
-//! It talks to all of its nodes at once, so a dead or paused node delays nothing. It stores
-//! nothing: a generated payload is a function of the key, the slot and the policy's plan.
+//! It talks to all of its nodes at once, so a dead or paused node delays nothing. A generated
+//! payload needs no storage: it is a function of the key, the slot and the policy's plan.
 
+mod finality;
 mod key;
 mod policy;
+mod publisher;
 mod queue;
+mod schedule;
 mod signer;
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::convert::Infallible;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,7 +22,6 @@ use bytes::Bytes;
 use cassowary_api::BlockId;
 use cassowary_api::client::{ApiClient, ClientError, Event};
 use cassowary_api::schema::{BidParent, EventTopic};
-use cassowary_types::constants::MAX_PAYLOAD_BYTES;
 use cassowary_types::{
     ENVELOPE_PREFIX_BYTES, ExecutionPayloadBid, NetworkConfig, Root, SignedExecutionPayloadBid,
     Slot, Timestamp, TreeHash, read_system_time,
@@ -27,19 +31,18 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 pub use key::BuilderKey;
 pub use policy::{BuilderPolicy, LogNormalPolicy, PayloadPlan, RevealDecision, RevealMode};
-use queue::PayloadQueue;
+pub use publisher::{PublishError, PublishOptions, publish_payloads};
+use queue::{BranchCache, PayloadQueue};
+use schedule::BidSchedule;
 pub use signer::PayloadSigner;
 use tokio::sync::mpsc;
 
-/// Twelfths of the previous slot at which the builder bids. The second round covers a head that
-/// changed after the first, and a node that missed it.
-const BID_TWELFTHS: [u32; 2] = [8, 11];
 /// Parents that the builder bids on per node and round.
 const MAX_BID_PARENT_COUNT: usize = 4;
 /// Slots after a reveal's planned time during which the builder keeps trying.
 const REVEAL_WINDOW_SLOTS: u32 = 4;
-/// Blocks with this builder's bid that are remembered, or whose reveal is in progress.
-const MAX_TRACKED_BLOCK_COUNT: usize = 64;
+/// Blocks of one slot that are revealed on one node's word, since a node can invent any number.
+const MAX_REVEALS_PER_NODE_AND_SLOT: usize = 4;
 /// The upper bound of the wait before a reconnection or another reveal attempt.
 const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -47,6 +50,8 @@ const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 struct WinningBlock {
     root: Root,
     bid: ExecutionPayloadBid,
+    /// The index of the node that reported it.
+    node_index: usize,
 }
 
 struct Builder {
@@ -56,10 +61,6 @@ struct Builder {
     /// `None` generates the payloads.
     queue: Option<Arc<PayloadQueue>>,
 }
-
-#[derive(Debug, thiserror::Error)]
-#[error("a payload has {0} bytes, expected at most {MAX_PAYLOAD_BYTES}")]
-pub struct OversizedPayload(pub usize);
 
 /// Bids generated payloads and reveals them through `nodes`, until the future is dropped.
 pub async fn run_builder(
@@ -72,54 +73,16 @@ pub async fn run_builder(
     Builder { signer, nodes, policy: Box::new(policy), queue: None }.run().await
 }
 
-/// Has the chain include each of `contents` once, in order, and ignores the sizes that `policy`
-/// plans. Returns once the channel is closed and all are finalized. An oversized one ends the input,
-/// and is reported once those before it are finalized.
-pub async fn publish_payloads(
-    config: NetworkConfig,
-    key: BuilderKey,
-    nodes: Vec<ApiClient>,
-    policy: impl BuilderPolicy,
-    mut contents: mpsc::Receiver<Bytes>,
-) -> Result<(), OversizedPayload> {
-    let queue = Arc::new(PayloadQueue::new(config.get_slot_at(read_system_time()) + 1));
-    let mut finality_checks = tokio::time::interval(config.get_slot_duration());
-    let signer = Arc::new(PayloadSigner { config, key });
-    let builder = Builder { signer, nodes, policy: Box::new(policy), queue: Some(queue.clone()) };
-    let fill_queue = async {
-        let mut outcome = None;
-        loop {
-            if let Some(outcome) = outcome.take_if(|_| queue.is_empty()) {
-                return outcome;
-            }
-            tokio::select! {
-                content = contents.recv(), if outcome.is_none() && queue.has_space() => match content {
-                    Some(content) if content.len() <= MAX_PAYLOAD_BYTES => queue.push_content(content),
-                    Some(content) => outcome = Some(Err(OversizedPayload(content.len()))),
-                    None => outcome = Some(Ok(())),
-                },
-                // The bidders report a node's failures.
-                _ = finality_checks.tick() => {
-                    join_all(builder.nodes.iter().map(|node| queue.remove_finalized(node))).await;
-                }
-            }
-        }
-    };
-    tokio::select! {
-        outcome = fill_queue => outcome,
-        never = builder.run() => match never {},
-    }
-}
-
 async fn sleep_until(time: Timestamp) {
     tokio::time::sleep(time.saturating_sub(read_system_time())).await;
 }
 
 impl Builder {
     async fn run(&self) -> Infallible {
-        let (sender, receiver) = mpsc::channel(MAX_TRACKED_BLOCK_COUNT);
+        let (sender, receiver) = mpsc::channel(1);
         let bidders = join_all(self.nodes.iter().map(|node| self.run_bidder(node)));
-        let watchers = join_all(self.nodes.iter().map(|node| self.run_watcher(node, &sender)));
+        let watchers =
+            join_all((0..self.nodes.len()).map(|index| self.run_watcher(index, &sender)));
         tokio::join!(self.run_revealer(receiver), bidders, watchers).0
     }
 
@@ -143,18 +106,15 @@ impl Builder {
     async fn run_bidder(&self, node: &ApiClient) {
         let config = self.get_config();
         let node = node.clone().with_timeout(config.get_slot_duration());
+        let (mut cache, mut submitted_bids) = (BranchCache::default(), HashSet::new());
+        let mut schedule = BidSchedule::default();
         loop {
-            let now = read_system_time();
-            let current_slot = config.get_slot_at(now);
-            let mut submitted_parents = HashSet::new();
-            for twelfths in BID_TWELFTHS {
-                sleep_until(config.get_slot_time(current_slot, twelfths)).await;
-                let slot = current_slot + 1;
-                if let Err(error) = self.submit_bids(&node, slot, &mut submitted_parents).await {
-                    tracing::warn!(slot, node = node.get_url(), %error, "cannot submit a bid");
-                }
+            let slot = schedule.wait_for_round(config, read_system_time).await;
+            submitted_bids.retain(|(bid_slot, _)| *bid_slot == slot);
+            let result = self.submit_bids(&node, slot, &mut submitted_bids, &mut cache).await;
+            if let Err(error) = result {
+                tracing::warn!(slot, node = node.get_url(), %error, "cannot submit a bid");
             }
-            sleep_until(config.get_slot_start(current_slot + 1)).await;
         }
     }
 
@@ -162,15 +122,16 @@ impl Builder {
         &self,
         node: &ApiClient,
         slot: Slot,
-        submitted_parents: &mut HashSet<BidParent>,
+        submitted_bids: &mut HashSet<(Slot, BidParent)>,
+        cache: &mut BranchCache,
     ) -> Result<(), ClientError> {
         let mut result = Ok(());
         for parent in node.get_bid_parents(slot).await?.into_iter().take(MAX_BID_PARENT_COUNT) {
-            if !submitted_parents.contains(&parent)
-                && let Some(bid) = self.create_bid(node, slot, parent).await?
+            if !submitted_bids.contains(&(slot, parent))
+                && let Some(bid) = self.create_bid(node, slot, parent, cache).await?
             {
                 match node.submit_bid(&bid).await {
-                    Ok(()) => drop(submitted_parents.insert(parent)),
+                    Ok(()) => drop(submitted_bids.insert((slot, parent))),
                     Err(error) => result = Err(error),
                 }
             }
@@ -184,6 +145,7 @@ impl Builder {
         node: &ApiClient,
         slot: Slot,
         parent: BidParent,
+        cache: &mut BranchCache,
     ) -> Result<Option<SignedExecutionPayloadBid>, ClientError> {
         let plan = self.policy.plan_payload(slot);
         let sign_bid = |content: Option<Bytes>| {
@@ -193,15 +155,15 @@ impl Builder {
             })
         };
         let Some(queue) = &self.queue else { return Ok(sign_bid(None).await.flatten()) };
-        let index = queue.count_included(node, parent).await?;
+        let index = queue.count_included(node, slot, parent, cache).await?;
         let content @ Some(_) = queue.get_content(index) else { return Ok(None) };
         Ok(sign_bid(content).await.flatten().inspect(|bid| queue.record_bid(&bid.message, index)))
     }
 
-    async fn run_watcher(&self, node: &ApiClient, sender: &mpsc::Sender<WinningBlock>) {
+    async fn run_watcher(&self, node_index: usize, sender: &mpsc::Sender<WinningBlock>) {
         loop {
-            if let Err(error) = self.watch_blocks(node, sender).await {
-                tracing::debug!(node = node.get_url(), %error, "block stream failed");
+            if let Err(error) = self.watch_blocks(node_index, sender).await {
+                tracing::debug!(node = self.nodes[node_index].get_url(), %error, "block stream failed");
             }
             tokio::time::sleep(self.get_retry_interval()).await;
         }
@@ -209,17 +171,17 @@ impl Builder {
 
     async fn watch_blocks(
         &self,
-        node: &ApiClient,
+        node_index: usize,
         sender: &mpsc::Sender<WinningBlock>,
     ) -> Result<(), ClientError> {
-        let mut events = node.subscribe(&[EventTopic::Block]).await?;
+        let mut events = self.nodes[node_index].subscribe(&[EventTopic::Block]).await?;
         // The head covers a block that arrived while this builder or the node was down.
-        self.check_block(node, BlockId::Head, sender).await?;
+        self.check_block(node_index, BlockId::Head, sender).await?;
         while let Some(event) = events.read_event().await? {
             if let Event::Block(event) = event
                 && event.builder_index == self.signer.key.builder_index
             {
-                self.check_block(node, BlockId::Root(event.block), sender).await?;
+                self.check_block(node_index, BlockId::Root(event.block), sender).await?;
             }
         }
         Ok(())
@@ -227,50 +189,68 @@ impl Builder {
 
     async fn check_block(
         &self,
-        node: &ApiClient,
+        node_index: usize,
         id: BlockId,
         sender: &mpsc::Sender<WinningBlock>,
     ) -> Result<(), ClientError> {
-        let block = node.get_block(id).await?.message;
+        let block = self.nodes[node_index].get_block(id).await?.message;
         let bid = *block.get_bid();
         if bid.builder_index == self.signer.key.builder_index {
             // The receiver lives as long as this future.
-            let _ = sender.send(WinningBlock { root: block.tree_hash_root(), bid }).await;
+            let _ =
+                sender.send(WinningBlock { root: block.tree_hash_root(), bid, node_index }).await;
         }
         Ok(())
     }
 
     async fn run_revealer(&self, mut receiver: mpsc::Receiver<WinningBlock>) -> Infallible {
-        let mut known_blocks = BTreeSet::new();
+        // By slot and root: the index of the node that reported the block first.
+        let mut known_blocks = BTreeMap::<Slot, HashMap<Root, usize>>::new();
         let mut reveals = FuturesUnordered::new();
         loop {
-            tokio::select! {
-                Some(block) = receiver.recv(), if reveals.len() < MAX_TRACKED_BLOCK_COUNT => {
-                    if known_blocks.insert((block.bid.slot, block.root)) {
-                        reveals.push(self.reveal_payload(block));
-                    }
-                    if known_blocks.len() > MAX_TRACKED_BLOCK_COUNT {
-                        known_blocks.pop_first();
-                    }
-                }
-                Some(()) = reveals.next() => {}
+            let block = tokio::select! {
+                Some(block) = receiver.recv() => block,
+                Some(()) = reveals.next() => continue,
+            };
+            let now = read_system_time();
+            let is_due = |slot| {
+                slot <= self.get_config().get_slot_at(now) + 1
+                    && now <= *self.get_reveal_window(slot).end()
+            };
+            known_blocks.retain(|slot, _| is_due(*slot));
+            if !is_due(block.bid.slot) {
+                continue;
+            }
+            let slot_blocks = known_blocks.entry(block.bid.slot).or_default();
+            let report_count = slot_blocks.values().filter(|it| **it == block.node_index).count();
+            if report_count < MAX_REVEALS_PER_NODE_AND_SLOT
+                && let Entry::Vacant(entry) = slot_blocks.entry(block.root)
+            {
+                entry.insert(block.node_index);
+                reveals.push(self.reveal_payload(block));
             }
         }
     }
 
-    async fn reveal_payload(&self, WinningBlock { root: block_root, bid }: WinningBlock) {
+    /// Returns the times from the planned reveal of `slot` to its last attempt.
+    fn get_reveal_window(&self, slot: Slot) -> RangeInclusive<Timestamp> {
+        let config = self.get_config();
+        let offset = self.policy.plan_payload(slot).reveal_offset.unwrap_or_default();
+        let reveal_time = config.get_slot_start(slot).saturating_add(offset);
+        reveal_time..=reveal_time.saturating_add(config.get_slot_duration() * REVEAL_WINDOW_SLOTS)
+    }
+
+    async fn reveal_payload(&self, WinningBlock { root: block_root, bid, .. }: WinningBlock) {
         let (config, slot) = (self.get_config(), bid.slot);
         let plan = self.policy.plan_payload(slot);
-        let reveal_time =
-            config.get_slot_start(slot).saturating_add(plan.reveal_offset.unwrap_or_default());
-        let deadline = reveal_time.saturating_add(config.get_slot_duration() * REVEAL_WINDOW_SLOTS);
-        let now = read_system_time();
-        if now > deadline || slot > config.get_slot_at(now) + 1 {
-            return;
-        }
-        let content = self.queue.as_ref().and_then(|queue| queue.find_bid_content(&bid));
+        let (reveal_time, deadline) = self.get_reveal_window(slot).into_inner();
+        let queued_content = match &self.queue {
+            Some(queue) => Some(queue.release_content(&bid).await),
+            None => None,
+        };
         let sign = move |signer: &PayloadSigner| {
-            let content = content.unwrap_or_else(|| signer.generate_content(slot, &plan));
+            let content =
+                queued_content.unwrap_or_else(|| Some(signer.generate_content(slot, &plan)))?;
             let envelope = signer.sign_envelope(block_root, &bid, content)?;
             let parity_stripe_count = plan.reveal_mode.get_parity_stripe_count();
             let sealed =

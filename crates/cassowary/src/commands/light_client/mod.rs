@@ -64,7 +64,7 @@ pub struct Arguments {
     timeout: Option<u32>,
 }
 
-fn parse_root(text: &str) -> anyhow::Result<Root> {
+pub(super) fn parse_root(text: &str) -> anyhow::Result<Root> {
     let root = text.split_once(':').map_or(text, |(root, _)| root);
     root.parse().context("expected 0x and 64 hexadecimal digits")
 }

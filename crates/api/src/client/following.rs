@@ -1,0 +1,125 @@
+//! Feeds a [`Follower`] with the light-client updates of one node.
+
+use cassowary_light_client::{Follower, UpdateError};
+use cassowary_types::{LightClientFinalityUpdate, Period, Slot, TreeHash, get_period};
+
+use super::{ApiClient, ClientError};
+
+/// Each has about 55 KB.
+const UPDATES_PER_REQUEST: u64 = 8;
+
+#[derive(Debug, thiserror::Error)]
+pub enum FollowError {
+    #[error(transparent)]
+    Request(#[from] ClientError),
+    /// No honest node sends the update.
+    #[error("forged update: {0}")]
+    Forgery(UpdateError),
+}
+
+/// The caller's clock.
+#[derive(Clone, Copy)]
+pub struct FollowClock {
+    /// Selects the periods to request.
+    pub current_slot: Slot,
+    /// An update with a later `signature_slot` is ignored.
+    pub max_signature_slot: Slot,
+}
+
+/// Maps 404, which means that the chain has no such update yet, to `None`.
+fn allow_absent<T>(result: Result<T, ClientError>) -> Result<Option<T>, ClientError> {
+    match result {
+        Err(error) if error.is_not_found() => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+impl ApiClient {
+    /// Applies one batch of period updates to `follower`, and the latest updates unless that batch
+    /// supplied a committee. Returns whether it did, so that the next call is due at once.
+    /// `observe_step` sees the follower after each period update.
+    pub async fn advance_follower(
+        &self,
+        follower: &mut Follower,
+        clock: FollowClock,
+        observe_step: impl FnMut(&Follower),
+    ) -> Result<bool, FollowError> {
+        let period_error = match self.apply_period_updates(follower, clock, observe_step).await {
+            Ok(true) => return Ok(true),
+            Ok(false) => None,
+            // A node without history may lack a period's update, and still have the latest ones.
+            Err(error @ FollowError::Request(ClientError::Status { .. })) => Some(error),
+            Err(error) => return Err(error),
+        };
+        if let Some(update) = allow_absent(self.get_finality_update().await)? {
+            let signature_period = get_period(update.signature_slot);
+            self.apply_finality_update(follower, clock, update).await?;
+            // The latest updates alone lead at most into the next period.
+            if signature_period > get_finalized_period(follower) + 1
+                && let Some(error) = period_error
+            {
+                return Err(error);
+            }
+        }
+        if let Some(update) = allow_absent(self.get_optimistic_update().await)? {
+            self.check_update(
+                follower.process_optimistic_update(update, clock.max_signature_slot),
+            )?;
+        }
+        Ok(false)
+    }
+
+    /// Returns whether the follower has learnt another committee.
+    async fn apply_period_updates(
+        &self,
+        follower: &mut Follower,
+        clock: FollowClock,
+        mut observe_step: impl FnMut(&Follower),
+    ) -> Result<bool, FollowError> {
+        let current_period = get_period(clock.current_slot);
+        let Some(period) = follower.get_next_required_period(current_period) else {
+            return Ok(false);
+        };
+        // A node refuses a range whose last period it has not reached, so that is asked for alone.
+        let count = current_period.saturating_sub(period).clamp(1, UPDATES_PER_REQUEST);
+        for update in self.get_updates(period, count).await?.into_iter().take(count as usize) {
+            self.check_update(follower.process_update(update, clock.max_signature_slot))?;
+            observe_step(follower);
+        }
+        Ok(follower.get_next_required_period(current_period) != Some(period))
+    }
+
+    /// If no period update has supplied the committee that signed `update`, takes it from the
+    /// bootstrap of the update's finalized block.
+    async fn apply_finality_update(
+        &self,
+        follower: &mut Follower,
+        clock: FollowClock,
+        update: LightClientFinalityUpdate,
+    ) -> Result<(), FollowError> {
+        let finalized_header = update.finalized_header.beacon;
+        let mut result = follower.process_finality_update(update.clone(), clock.max_signature_slot);
+        let next_period = get_finalized_period(follower) + 1;
+        if result == Err(UpdateError::UnknownCommittee(next_period))
+            && get_period(finalized_header.slot) == next_period
+        {
+            let bootstrap = self.get_bootstrap(finalized_header.tree_hash_root()).await?;
+            follower.offer_next_committee(bootstrap.current_sync_committee);
+            result = follower.process_finality_update(update, clock.max_signature_slot);
+        }
+        self.check_update(result)
+    }
+
+    fn check_update(&self, result: Result<(), UpdateError>) -> Result<(), FollowError> {
+        match result {
+            Err(error) if error.is_forgery() => return Err(FollowError::Forgery(error)),
+            Ok(()) | Err(UpdateError::Stale) => {}
+            Err(error) => tracing::warn!(node = self.get_url(), %error, "cannot use an update"),
+        }
+        Ok(())
+    }
+}
+
+fn get_finalized_period(follower: &Follower) -> Period {
+    get_period(follower.get_finalized_header().slot)
+}

@@ -1,0 +1,368 @@
+//! `cassowary builder --payloads`, against a chain that the test extends with the builder's bids.
+
+use std::path::PathBuf;
+use std::process::Stdio;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
+
+use axum::Router;
+use axum::extract::Request;
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use cassowary_api::BlockId;
+use cassowary_api::client::ApiClient;
+use cassowary_node::builder::BuilderKey;
+use cassowary_state::{
+    BlockOptions, ChainBuilder, GenesisOptions, complete_block, derive_builder_secret_key,
+};
+use cassowary_types::{
+    Decode, Domain, Encode, PayloadStatus, Root, SignedExecutionPayloadBid, Slot, read_system_time,
+};
+use parking_lot::Mutex;
+use serde_json::{Value, json};
+use tokio::net::TcpListener;
+use tokio::process::{Child, Command};
+use tokio::time::Instant;
+
+use crate::fixture::{SEED, TestNode};
+use crate::light_client::start_server;
+
+const BUILDER_INDEX: u64 = 1;
+const SLOT_MS: u64 = 100;
+/// A proposer builds its own payload after this many slots without a bid, or without a reveal.
+const MAX_WAIT_SLOTS: u64 = 5;
+/// Ends a test that would otherwise hang.
+const RUN_TIMEOUT: Duration = Duration::from_secs(120);
+
+fn create_chain(seed: u64, slot_duration_ms: u64, age_seconds: u64) -> ChainBuilder {
+    ChainBuilder::with_options(&GenesisOptions {
+        seed,
+        genesis_time: read_system_time().as_secs() - age_seconds,
+        slot_duration_ms,
+        ..GenesisOptions::default()
+    })
+}
+
+struct TestNetwork {
+    node: TestNode,
+    chain: ChainBuilder,
+    directory: tempfile::TempDir,
+    /// The slot and content of each of the builder's payloads that the chain includes.
+    included: Vec<(Slot, String)>,
+    /// The number of further bids that lose to an empty payload of the proposer.
+    losing_bid_count: usize,
+}
+
+impl TestNetwork {
+    async fn start(slot_duration_ms: u64) -> Self {
+        let mut chain = create_chain(SEED, slot_duration_ms, 1);
+        let mut node = TestNode::start(chain.get_config(), chain.get_anchor(), true).await;
+        node.extend_chain(&mut chain, [1]);
+        let directory = tempfile::tempdir().unwrap();
+        node.config.save(&directory.path().join("network.toml")).unwrap();
+        let secret_key = derive_builder_secret_key(SEED, BUILDER_INDEX);
+        let key = BuilderKey { builder_index: BUILDER_INDEX, secret_key };
+        key.save(&directory.path().join("key.json"), &node.config).unwrap();
+        Self { node, chain, directory, included: Vec::new(), losing_bid_count: 0 }
+    }
+
+    fn get_url(&self) -> String {
+        self.node.client.get_url().into()
+    }
+
+    fn get_path(&self, name: &str) -> PathBuf {
+        self.directory.path().join(name)
+    }
+
+    fn create_command(&self, urls: &[String], lines: &[&str]) -> Command {
+        let input = String::from_iter(lines.iter().map(|line| format!("{line}\n")));
+        std::fs::write(self.get_path("input"), input).unwrap();
+        let mut command = Command::new(env!("CARGO_BIN_EXE_cassowary"));
+        command
+            .args(["builder", "--network=network.toml", "--key=key.json"])
+            .args(["--payloads=input", "--framing=lines"])
+            .args(urls.iter().map(|url| format!("--api={url}")))
+            .current_dir(self.directory.path())
+            .stdin(Stdio::null())
+            .stderr(std::fs::File::create(self.get_path("log")).unwrap())
+            .kill_on_drop(true);
+        command
+    }
+
+    fn spawn_builder(&self, urls: &[String], lines: &[&str]) -> Child {
+        self.create_command(urls, lines).spawn().unwrap()
+    }
+
+    fn read_log(&self) -> String {
+        std::fs::read_to_string(self.get_path("log")).unwrap()
+    }
+
+    /// Returns the text of the progress files.
+    fn read_progress(&self) -> String {
+        let entries = std::fs::read_dir(self.get_path("key.json.state")).into_iter().flatten();
+        let paths = entries.map(|entry| entry.unwrap().path());
+        let paths = paths.filter(|path| path.extension().is_some_and(|it| it == "json"));
+        paths.filter_map(|path| std::fs::read_to_string(path).ok()).collect()
+    }
+
+    fn read_slot(&self) -> Slot {
+        self.node.config.get_slot_at(read_system_time())
+    }
+
+    fn get_finalized_slot(&self) -> Slot {
+        self.node.chain.get_finalized_anchor().block.message.slot
+    }
+
+    /// Answers queries until `find` succeeds, for at most `MAX_WAIT_SLOTS`.
+    async fn serve_until<T>(&mut self, find: impl Fn(&Self) -> Option<T>) -> Option<T> {
+        let end_slot = self.read_slot() + MAX_WAIT_SLOTS;
+        while find(self).is_none() && self.read_slot() < end_slot {
+            _ = tokio::time::timeout(Duration::from_millis(10), self.node.answer_query()).await;
+        }
+        find(self)
+    }
+
+    fn find_bid(&self) -> Option<SignedExecutionPayloadBid> {
+        self.node.bids.iter().copied().rfind(|bid| {
+            bid.message.parent_block_root == self.chain.get_head_root()
+                && (self.chain.get_state().get_slot() + 1..=self.read_slot() + 1)
+                    .contains(&bid.message.slot)
+        })
+    }
+
+    fn add_own_block(&mut self, slot: Slot, parent_status: PayloadStatus) {
+        let slot = Some(slot.max(self.chain.get_state().get_slot() + 1));
+        let options = BlockOptions { slot, parent_status, payload_bytes: 0, ..Default::default() };
+        self.node.add_block(&mut self.chain, &options);
+    }
+
+    fn add_block_with_bid(&mut self, bid: SignedExecutionPayloadBid) -> Root {
+        let options = BlockOptions { slot: Some(bid.message.slot), ..BlockOptions::default() };
+        let template = self.chain.clone().build_block(&options).unwrap();
+        let mut block = Arc::unwrap_or_clone(template.block);
+        block.message.body.signed_execution_payload_bid = bid;
+        let (mut state, config) = ((**self.chain.get_state()).clone(), &self.node.config);
+        let root = complete_block(&mut state, &mut block.message, config).unwrap().root;
+        let key = &self.chain.get_secret_keys()[block.message.proposer_index as usize];
+        block.signature =
+            config.signature_scheme.sign(key, config.get_signing_root(Domain::Proposer, root));
+        self.node.import_block(&block.into());
+        self.chain = self.chain.fork_at(state.into());
+        root
+    }
+
+    /// Includes the payload of the head if the builder reveals it in time.
+    async fn await_reveal(&mut self) {
+        let root = self.chain.get_head_root();
+        let read_payload = |it: &Self| it.node.chain.get_store().read_payload(root).unwrap();
+        match self.serve_until(read_payload).await {
+            Some(envelope) => {
+                let payload = envelope.message.payload;
+                let content = String::from_utf8(payload.transactions.to_vec()).unwrap();
+                self.included.push((payload.slot, content));
+            }
+            None => self.add_own_block(self.read_slot(), PayloadStatus::Empty),
+        }
+    }
+
+    async fn extend_chain(&mut self) {
+        match self.serve_until(Self::find_bid).await {
+            Some(bid) if self.losing_bid_count > 0 => {
+                self.losing_bid_count -= 1;
+                self.add_own_block(bid.message.slot, PayloadStatus::Full);
+            }
+            Some(bid) => {
+                self.add_block_with_bid(bid);
+                self.await_reveal().await;
+            }
+            None => self.add_own_block(self.read_slot(), PayloadStatus::Full),
+        }
+        self.node.archive();
+    }
+
+    async fn run_until(&mut self, mut is_done: impl FnMut(&Self) -> bool) {
+        let deadline = Instant::now() + RUN_TIMEOUT;
+        while !is_done(self) {
+            assert!(Instant::now() < deadline, "included {:?}\n{}", self.included, self.read_log());
+            self.extend_chain().await;
+        }
+    }
+
+    /// Requires exit code 0, and that the finalized chain has exactly `expected_lines` by then.
+    async fn expect_success(&mut self, mut builder: Child, expected_lines: &[&str]) {
+        let is_done = |network: &Self| {
+            builder.try_wait().unwrap().is_some() || network.included.len() > expected_lines.len()
+        };
+        self.run_until(is_done).await;
+        assert_eq!(Vec::from_iter(self.included.iter().map(|(_, line)| line)), expected_lines);
+        assert_eq!(builder.wait().await.unwrap().code(), Some(0), "{}", self.read_log());
+        assert!(self.included.iter().all(|(slot, _)| *slot < self.get_finalized_slot()));
+    }
+}
+
+async fn forward_request(url: &str, request: Request) -> Response {
+    let (parts, body) = request.into_parts();
+    let client = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
+    let body = axum::body::to_bytes(body, usize::MAX).await.unwrap_or_default();
+    let request = client.request(parts.method, format!("{url}{}", parts.uri));
+    match request.headers(parts.headers).body(body).send().await {
+        Ok(response) => (response.status(), axum::body::Body::from_stream(response.bytes_stream()))
+            .into_response(),
+        Err(_) => StatusCode::BAD_GATEWAY.into_response(),
+    }
+}
+
+#[tokio::test]
+async fn equal_payload_of_another_builder_is_not_counted() {
+    let (mut network, lines) = (TestNetwork::start(SLOT_MS).await, ["", "", "a", "a"]);
+    network.losing_bid_count = 2;
+    let builder = network.spawn_builder(&[network.get_url()], &lines);
+    network.expect_success(builder, &lines).await;
+}
+
+#[tokio::test]
+async fn finality_of_another_network_is_ignored() {
+    let mut chain = create_chain(SEED + 1, 1000, 2100);
+    let mut foreign_node = TestNode::start(chain.get_config(), chain.get_anchor(), true).await;
+    foreign_node.extend_chain(&mut chain, 1950..2100);
+    foreign_node.archive();
+    let (mut network, lines) = (TestNetwork::start(SLOT_MS).await, ["a", "b", "c"]);
+    let urls = [foreign_node.client.get_url().into(), network.get_url()];
+    let builder = network.spawn_builder(&urls, &lines);
+    network.expect_success(builder, &lines).await;
+}
+
+/// Starts a server that claims that each bid that it receives is included and finalized, that no
+/// block has the builder's bid, and that no record includes its payload.
+async fn start_lying_server(node: ApiClient) -> String {
+    let last_hash = Arc::new(Mutex::new(None));
+    let answer_request = async move |request: Request| {
+        let (path, payload_hash) = (request.uri().to_string(), *last_hash.lock());
+        if path.ends_with("payload_bids") {
+            let body = axum::body::to_bytes(request.into_body(), usize::MAX).await.ok()?;
+            let bid = SignedExecutionPayloadBid::from_ssz_bytes(&body).unwrap().message;
+            *last_hash.lock() = Some(bid.payload_hash);
+            return Some(Vec::new());
+        }
+        if let Some((_, id)) = path.split_once("/blocks/") {
+            let id = if id == "finalized" { BlockId::Head } else { id.parse().unwrap() };
+            let mut block = node.get_block(id).await.ok()?;
+            let bid = &mut block.message.body.signed_execution_payload_bid.message;
+            (bid.parent_payload_hash, bid.builder_index) = (payload_hash?, 0);
+            return Some(block.as_ssz_bytes());
+        }
+        let mut body: Value = node.get_json(&path).await.ok()?;
+        for entry in body.get_mut("data").and_then(Value::as_array_mut).into_iter().flatten() {
+            if let Some(is_included) = entry.get_mut("payload_included") {
+                *is_included = json!(false);
+            } else if let Some((hash, field)) =
+                payload_hash.zip(entry.get_mut("parent_payload_hash"))
+            {
+                *field = json!(hash);
+            }
+        }
+        Some(body.to_string().into_bytes())
+    };
+    let handler = async move |request| answer_request(request).await.ok_or(StatusCode::BAD_GATEWAY);
+    start_server(Router::new().fallback(handler)).await
+}
+
+#[tokio::test]
+async fn lying_server_causes_no_loss_and_no_duplicate() {
+    let (mut network, lines) = (TestNetwork::start(SLOT_MS).await, ["a", "b", "c", "d"]);
+    network.losing_bid_count = 6;
+    let urls = [start_lying_server(network.node.client.clone()).await, network.get_url()];
+    let builder = network.spawn_builder(&urls, &lines);
+    network.expect_success(builder, &lines).await;
+}
+
+#[tokio::test]
+async fn paused_node_does_not_delay_the_input() {
+    let paused_listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (mut network, lines) = (TestNetwork::start(SLOT_MS).await, ["line"; 30]);
+    let urls = [paused_listener.local_addr().unwrap().to_string(), network.get_url()];
+    let builder = network.spawn_builder(&urls, &lines);
+    network.expect_success(builder, &lines).await;
+}
+
+#[tokio::test]
+async fn builder_continues_after_an_outage_whose_blocks_no_root_finds() {
+    let (mut network, lines) = (TestNetwork::start(SLOT_MS).await, ["a", "b", "c", "d", "e"]);
+    let (is_down, first_slot) = (Arc::new(AtomicBool::new(false)), Arc::new(AtomicU64::new(0)));
+    let shared = (network.node.client.clone(), is_down.clone(), first_slot.clone());
+    let answer_request = async move |request: Request| {
+        let (node, is_down, first_slot) = shared;
+        let root = request.uri().path().split_once("/blocks/0x").map(|(_, root)| root.parse());
+        let header = match root {
+            Some(root) => node.get_header(BlockId::Root(root.unwrap())).await.ok(),
+            None => None,
+        };
+        let is_old =
+            header.is_some_and(|it| it.header.message.slot < first_slot.load(Ordering::SeqCst));
+        match is_old || is_down.load(Ordering::SeqCst) {
+            true => StatusCode::SERVICE_UNAVAILABLE.into_response(),
+            false => forward_request(node.get_url(), request).await,
+        }
+    };
+    let url = start_server(Router::new().fallback(answer_request)).await;
+    let builder = network.spawn_builder(&[url], &lines);
+    network.run_until(|network| network.included.len() == 2).await;
+    is_down.store(true, Ordering::SeqCst);
+    let outage_slot = network.read_slot();
+    network.run_until(|network| network.get_finalized_slot() > outage_slot + 16).await;
+    first_slot.store(network.get_finalized_slot(), Ordering::SeqCst);
+    is_down.store(false, Ordering::SeqCst);
+    network.expect_success(builder, &lines).await;
+}
+
+#[tokio::test]
+async fn restarts_continue_the_same_input_and_refuse_a_changed_one() {
+    let (mut network, lines) = (TestNetwork::start(SLOT_MS).await, ["a", "a", "b", "a", "c", "d"]);
+    let urls = [network.get_url()];
+    let mut builder = network.spawn_builder(&urls, &lines);
+    network.run_until(|network| network.included.len() == 2).await;
+    builder.kill().await.unwrap();
+
+    let mut builder = network.spawn_builder(&urls, &lines);
+    network.run_until(|network| network.included.len() == 3).await;
+    network.losing_bid_count = usize::MAX;
+    let contents = Vec::from_iter(network.included.iter().map(|(_, line)| line));
+    assert_eq!(contents, lines[..3]);
+    network.run_until(|network| network.read_log().contains("finalized_count=3")).await;
+    let process_id = rustix::process::Pid::from_raw(builder.id().unwrap() as i32).unwrap();
+    rustix::process::kill_process(process_id, rustix::process::Signal::TERM).unwrap();
+    assert_eq!(builder.wait().await.unwrap().code(), Some(1));
+
+    for changed_lines in [&["a", "x", "b", "a", "c", "d"][..], &["a"]] {
+        let status = network.spawn_builder(&urls, changed_lines).wait().await.unwrap();
+        assert!(status.code() == Some(1) && network.read_log().contains("unfinished run"));
+    }
+    network.losing_bid_count = 0;
+    let builder = network.spawn_builder(&urls, &lines);
+    network.expect_success(builder, &lines).await;
+
+    // A finished input is published again.
+    let _builder = network.spawn_builder(&urls, &lines);
+    network.run_until(|network| network.included.len() > lines.len()).await;
+    assert_eq!(network.included[lines.len()].1, "a");
+}
+
+#[tokio::test]
+async fn restarted_builder_reveals_its_earlier_bid_and_excludes_a_second_process() {
+    let (mut network, lines) = (TestNetwork::start(2000).await, ["a"]);
+    let urls = [network.get_url()];
+    let mut builder = network.spawn_builder(&urls, &lines);
+    let find_saved_bid = |network: &TestNetwork| {
+        let progress = network.read_progress();
+        network.find_bid().filter(|bid| progress.contains(&format!("\"{}\"", bid.message.slot)))
+    };
+    let bid = network.serve_until(find_saved_bid).await.unwrap();
+    let status = network.spawn_builder(&urls, &lines).wait().await.unwrap();
+    assert!(status.code() == Some(1) && network.read_log().contains("in use"));
+    builder.kill().await.unwrap();
+    network.add_block_with_bid(bid);
+    let _builder = network.spawn_builder(&urls, &lines);
+    network.await_reveal().await;
+    assert_eq!(network.included, [(bid.message.slot, "a".into())]);
+}

@@ -1,0 +1,123 @@
+//! Proves which of the queue's bids the finalized chain includes. It believes no node.
+
+use std::time::Duration;
+
+use cassowary_api::client::{ApiClient, ClientError, FollowClock, FollowError};
+use cassowary_light_client::{BootstrapError, Follower, HistoryRecordError};
+use cassowary_types::constants::SLOTS_PER_EPOCH;
+use cassowary_types::{BeaconBlockHeader, NetworkConfig, Root, Slot, TreeHash, read_system_time};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use super::queue::PayloadQueue;
+
+const RECORDS_PER_REQUEST: u64 = 64;
+/// A node archives a checkpoint shortly after it has finalized it, so a failure is reported only
+/// after this many rounds in succession, and then once an epoch.
+const TOLERATED_FAILURE_COUNT: u64 = 3;
+/// Keeps a node that answers every request at once from occupying the builder's thread.
+const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(10);
+
+#[derive(Debug, thiserror::Error)]
+enum ProofError {
+    #[error(
+        "no bootstrap of the trusted root ({0}); a node without the whole history needs a recent \
+         --trusted-root"
+    )]
+    NoBootstrap(ClientError),
+    #[error(transparent)]
+    Bootstrap(#[from] BootstrapError),
+    #[error(transparent)]
+    Follow(#[from] FollowError),
+    #[error(transparent)]
+    Request(#[from] ClientError),
+    #[error(transparent)]
+    Record(#[from] HistoryRecordError),
+}
+
+pub(super) struct FinalityTracker<'a> {
+    config: &'a NetworkConfig,
+    queue: &'a PayloadQueue,
+    trusted_root: Root,
+    /// The follower with the newest finality that any node has proven.
+    follower: Mutex<Option<Follower>>,
+}
+
+impl<'a> FinalityTracker<'a> {
+    pub fn new(config: &'a NetworkConfig, queue: &'a PayloadQueue, trusted_root: Root) -> Self {
+        Self { config, queue, trusted_root, follower: Mutex::default() }
+    }
+
+    /// Asks `node` once a slot, until the future is dropped.
+    pub async fn track_node(&self, node: &ApiClient) {
+        let mut failure_count = 0;
+        loop {
+            let next_round_time = Instant::now() + self.config.get_slot_duration();
+            self.queue.wait_until(|state| !state.is_empty()).await;
+            let follow_result = self.follow_chain(node).await;
+            let result = self.settle_bids(node).await;
+            match follow_result.and(result) {
+                Ok(()) => failure_count = 0,
+                Err(error) => {
+                    if failure_count % SLOTS_PER_EPOCH == TOLERATED_FAILURE_COUNT {
+                        tracing::warn!(node = node.get_url(), %error, "cannot prove finality");
+                    }
+                    failure_count += 1;
+                }
+            }
+            tokio::time::sleep_until(next_round_time).await;
+        }
+    }
+
+    async fn follow_chain(&self, node: &ApiClient) -> Result<(), ProofError> {
+        let shared_follower = self.follower.lock().clone();
+        let mut follower = match shared_follower {
+            Some(follower) => follower,
+            None => {
+                let bootstrap = node.get_bootstrap(self.trusted_root).await;
+                let bootstrap = bootstrap.map_err(ProofError::NoBootstrap)?;
+                Follower::new(self.config.clone(), self.trusted_root, bootstrap)?
+            }
+        };
+        loop {
+            let current_slot = self.config.get_slot_at(read_system_time());
+            let clock =
+                FollowClock { current_slot, max_signature_slot: current_slot + SLOTS_PER_EPOCH };
+            let result = node.advance_follower(&mut follower, clock, |_| {}).await;
+            self.share_follower(&follower);
+            if !result? {
+                return Ok(());
+            }
+            tokio::time::sleep(MIN_ROUND_INTERVAL).await;
+        }
+    }
+
+    fn share_follower(&self, follower: &Follower) {
+        let measure_progress = |follower: &Follower| {
+            (follower.get_finalized_header().slot, follower.get_next_required_period(Slot::MAX))
+        };
+        let mut shared_follower = self.follower.lock();
+        if shared_follower.as_ref().map(measure_progress) < Some(measure_progress(follower)) {
+            *shared_follower = Some(follower.clone());
+        }
+    }
+
+    /// Applies the record of each finalized slot in which the queue has bid.
+    async fn settle_bids(&self, node: &ApiClient) -> Result<(), ProofError> {
+        let header = self.follower.lock().as_ref().map(Follower::get_finalized_header);
+        let Some(header @ BeaconBlockHeader { slot: end_slot, .. }) = header else { return Ok(()) };
+        let root = header.tree_hash_root();
+        while let Some(slots) = self.queue.get_bid_slots(end_slot, RECORDS_PER_REQUEST) {
+            let count = slots.end() - slots.start() + 1;
+            let records = node.get_history_records(*slots.start(), count, Some(root)).await?;
+            slots.zip(&records).try_for_each(|(slot, record)| record.verify(slot, root))?;
+            let previous_count = self.queue.get_finalized_count();
+            records.iter().for_each(|record| self.queue.apply_record(record));
+            let finalized_count = self.queue.get_finalized_count();
+            if finalized_count > previous_count {
+                tracing::info!(finalized_count, "payloads were finalized");
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,211 @@
+//! Publishes one input, and continues it after a restart.
+//!
+//! An unfinished input has a progress file, which its first payload names. The file is removed once
+//! the whole input is finalized, so the same input can then be published again.
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cassowary_api::client::ApiClient;
+use cassowary_storage::{OsDisk, sync_parent_directory};
+use cassowary_types::constants::MAX_PAYLOAD_BYTES;
+use cassowary_types::hash::hash_parts;
+use cassowary_types::{NetworkConfig, Root};
+use futures::future::join_all;
+use tokio::sync::{mpsc, watch};
+
+use super::finality::FinalityTracker;
+use super::queue::{PayloadQueue, Progress, QueueState, QueuedPayload};
+use super::{Builder, BuilderKey, BuilderPolicy, PayloadSigner};
+use crate::state_file::{read_state_file, write_state_file};
+
+const PROGRESS_FORMAT_VERSION: u32 = 1;
+
+pub struct PublishOptions {
+    /// Keeps the progress of unfinished inputs. It is locked, and belongs to one builder key.
+    pub state_directory: PathBuf,
+    /// The finalized checkpoint from which finality is proven. `None` is the genesis block.
+    pub trusted_root: Option<Root>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum PublishError {
+    #[error("a payload has {0} bytes, expected at most {MAX_PAYLOAD_BYTES}")]
+    OversizedPayload(usize),
+    #[error(transparent)]
+    Input(io::Error),
+    #[error("cannot use the state directory {0}")]
+    StateDirectory(io::Error),
+    #[error("cannot use the progress file {path}: {cause}")]
+    ProgressFile { path: PathBuf, cause: io::Error },
+    #[error(
+        "the input has the first payload of an unfinished run, but not all of its first \
+         {offered_count}; give the input of that run, or remove {path} to publish this one from \
+         its start"
+    )]
+    ChangedInput { path: PathBuf, offered_count: usize },
+}
+
+struct Input {
+    contents: mpsc::Receiver<io::Result<Bytes>>,
+    prefix_digest: Root,
+}
+
+impl Input {
+    async fn read_payload(&mut self) -> Result<Option<QueuedPayload>, PublishError> {
+        let content = self.contents.recv().await.transpose().map_err(PublishError::Input)?;
+        let Some(content) = content else { return Ok(None) };
+        if content.len() > MAX_PAYLOAD_BYTES {
+            return Err(PublishError::OversizedPayload(content.len()));
+        }
+        let previous_digest = self.prefix_digest;
+        let payload = run_blocking(move || {
+            let prefix_digest = hash_parts(&[previous_digest.as_slice(), &content]);
+            QueuedPayload { content, prefix_digest }
+        });
+        let payload = payload.await;
+        self.prefix_digest = payload.prefix_digest;
+        Ok(Some(payload))
+    }
+}
+
+async fn run_blocking<T: Send + 'static>(task: impl FnOnce() -> T + Send + 'static) -> T {
+    let result = tokio::task::spawn_blocking(task).await;
+    result.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+}
+
+#[derive(Clone)]
+struct ProgressFile {
+    path: PathBuf,
+    /// Holds the lock of the directory until the last write has ended.
+    _directory: Arc<OsDisk>,
+}
+
+impl ProgressFile {
+    async fn access<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce(&Path) -> io::Result<T> + Send + 'static,
+    ) -> Result<T, PublishError> {
+        let file = self.clone();
+        let result = run_blocking(move || {
+            let file = file;
+            operation(&file.path)
+        });
+        result.await.map_err(|cause| PublishError::ProgressFile { path: self.path.clone(), cause })
+    }
+
+    /// Writes each change of `queue`, and returns after the write that follows `is_finished`.
+    async fn save_changes(
+        &self,
+        queue: &PayloadQueue,
+        mut is_finished: watch::Receiver<bool>,
+    ) -> Result<(), PublishError> {
+        let mut saved_version = 0;
+        loop {
+            tokio::select! {
+                biased;
+                () = queue.wait_until(|state| state.version > saved_version) => {}
+                _ = is_finished.wait_for(|is_finished| *is_finished) => return Ok(()),
+            }
+            let (progress, version) = queue.copy_progress();
+            self.access(move |path| write_state_file(path, PROGRESS_FORMAT_VERSION, &progress))
+                .await?;
+            queue.confirm_save(version);
+            saved_version = version;
+        }
+    }
+}
+
+/// Reads `input` as far as earlier processes have offered it, and skips what they have finalized.
+async fn restore_queue(
+    file: &ProgressFile,
+    first_payload: QueuedPayload,
+    input: &mut Input,
+) -> Result<PayloadQueue, PublishError> {
+    let read_progress = |path: &Path| match read_state_file(path, PROGRESS_FORMAT_VERSION)? {
+        Some(progress) if !Progress::is_consistent(&progress) => {
+            Err(io::Error::other("finalized_count or a bid's index exceeds offered_count"))
+        }
+        progress => Ok(progress),
+    };
+    let progress = file.access(read_progress).await?;
+    let mut payloads = VecDeque::from([first_payload]);
+    let Some(progress @ Progress { finalized_count, offered_count, .. }) = progress else {
+        return Ok(PayloadQueue::new(Progress::default(), payloads));
+    };
+    let path = file.path.display();
+    tracing::info!(finalized_count, offered_count, %path, "resuming an unfinished input");
+    let report_change = || PublishError::ChangedInput { path: file.path.clone(), offered_count };
+    for index in 0..offered_count {
+        if index > 0 {
+            payloads.push_back(input.read_payload().await?.ok_or_else(report_change)?);
+        }
+        if index < finalized_count {
+            payloads.clear();
+        }
+    }
+    if input.prefix_digest != progress.offered_digest {
+        return Err(report_change());
+    }
+    Ok(PayloadQueue::new(progress, payloads))
+}
+
+/// Has the chain include each of `contents` once, in order, and ignores the sizes that `policy`
+/// plans. Returns `Ok` once the channel is closed and all are provably finalized. An error in the
+/// channel or an oversized content ends the input, and is reported once those before it are
+/// finalized.
+///
+/// If an earlier call with the same `options` did not return `Ok`, give its contents again from the
+/// first one. This call then continues where that one stopped.
+pub async fn publish_payloads(
+    config: NetworkConfig,
+    key: BuilderKey,
+    nodes: Vec<ApiClient>,
+    policy: impl BuilderPolicy,
+    contents: mpsc::Receiver<io::Result<Bytes>>,
+    options: PublishOptions,
+) -> Result<(), PublishError> {
+    let directory = OsDisk::open(&options.state_directory).map_err(PublishError::StateDirectory)?;
+    let prefix_digest =
+        hash_parts(&[config.genesis_block_root.as_slice(), &key.builder_index.to_le_bytes()]);
+    let mut input = Input { contents, prefix_digest };
+    let Some(first_payload) = input.read_payload().await? else { return Ok(()) };
+    let path = options.state_directory.join(format!("{:x}.json", first_payload.prefix_digest));
+    let file = ProgressFile { path, _directory: Arc::new(directory) };
+    let queue = Arc::new(restore_queue(&file, first_payload, &mut input).await?);
+
+    let trusted_root = options.trusted_root.unwrap_or(config.genesis_block_root);
+    let signer = Arc::new(PayloadSigner { config, key });
+    let builder = Builder { signer, nodes, policy: Box::new(policy), queue: Some(queue.clone()) };
+    let tracker = FinalityTracker::new(builder.get_config(), &queue, trusted_root);
+    let use_nodes = async {
+        let trackers = join_all(builder.nodes.iter().map(|node| tracker.track_node(node)));
+        let never: Infallible = tokio::join!(builder.run(), trackers).0;
+        never
+    };
+    let is_finished = watch::Sender::new(false);
+    let publish_input = async {
+        let input_result = fill_queue(&queue, &mut input).await;
+        queue.wait_until(QueueState::is_empty).await;
+        is_finished.send_replace(true);
+        Ok(input_result)
+    };
+    let save_changes = file.save_changes(&queue, is_finished.subscribe());
+    let (input_result, ()) = tokio::select! {
+        result = async { tokio::try_join!(publish_input, save_changes) } => result?,
+        never = use_nodes => match never {},
+    };
+    input_result?;
+    file.access(|path| std::fs::remove_file(path).and_then(|()| sync_parent_directory(path))).await
+}
+
+async fn fill_queue(queue: &PayloadQueue, input: &mut Input) -> Result<(), PublishError> {
+    while let Some(payload) = input.read_payload().await? {
+        queue.push_payload(payload).await;
+    }
+    Ok(())
+}

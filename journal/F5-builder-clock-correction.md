@@ -1,0 +1,11 @@
+# F5: A corrected clock made the builder publish payloads again, or stop
+
+An independent test of the clients found it: after a start with a clock an hour ahead, 104 payloads for 10 lines, or no further bid.
+
+**Cause.** The queue searched a branch only back to the slot of its start, and the bidder slept until a time of the old clock. Both stayed
+an hour in the future.
+
+**Fix.** The search ends at the oldest recorded bid, so the accounting reads no clock. `BidSchedule` reads the clock at least once a slot.
+
+**Test.** `rounds_follow_a_clock_that_steps_back` in `crates/node/src/builder/schedule.rs` covers the timer. The queue no longer has a clock
+that a test could step; a run of the builder under libfaketime included each of 10 lines once.
