@@ -115,7 +115,7 @@ impl<'a> BlockReader<'a> {
     fn locate_slot(&self, slot: Slot) -> ApiResult<BlockLocation> {
         match self.find_canonical_root(slot).and_then(|root| self.locate_stored_root(root)) {
             Some(location) if location.slot == slot => Ok(location),
-            Some(_) if self.is_finalized_slot(slot) || self.server.is_future_slot(slot) => {
+            Some(_) if self.is_finalized_slot(slot) => {
                 Err(ApiError::NotFound(format!("the chain has no block in slot {slot}")))
             }
             Some(_) => Err(ApiError::NotYetVerified(format!("slot {slot}"))),
@@ -152,20 +152,18 @@ impl<'a> BlockReader<'a> {
         }
     }
 
+    /// Also returns whether the finalized chain includes the payload.
     pub fn read_envelope(
         &self,
         location: BlockLocation,
-    ) -> ApiResult<SignedExecutionPayloadEnvelope> {
+    ) -> ApiResult<(SignedExecutionPayloadEnvelope, bool)> {
         self.read_payload(location, ChainStore::read_payload, HistoryReader::get_payload)
     }
 
     /// Returns the SSZ length of the result of `read_envelope`, without reading the envelope.
     pub fn read_envelope_length(&self, location: BlockLocation) -> ApiResult<usize> {
-        self.read_payload(
-            location,
-            ChainStore::read_payload_length,
-            HistoryReader::get_payload_length,
-        )
+        let read_archived = HistoryReader::get_payload_length;
+        Ok(self.read_payload(location, ChainStore::read_payload_length, read_archived)?.0)
     }
 
     fn read_payload<T>(
@@ -173,30 +171,39 @@ impl<'a> BlockReader<'a> {
         location: BlockLocation,
         read_stored: fn(&ChainStore, Root) -> Result<Option<T>, StorageError>,
         read_archived: fn(&HistoryReader, Slot) -> Result<T, HistoryError>,
-    ) -> ApiResult<T> {
+    ) -> ApiResult<(T, bool)> {
         let stored = location.stored_root.map(|root| read_stored(&self.server.chain_store, root));
-        match stored.transpose()?.flatten() {
-            Some(stored) => Ok(stored),
-            None if location.is_finalized && self.server.is_verified(location.slot) => {
-                self.read_history(location, |slot| read_archived(&self.server.history, slot))
-            }
-            None if self.is_payload_excluded(location)? => Err(ApiError::NotFound(format!(
+        let stored = stored.transpose()?.flatten();
+        if stored.is_none() && location.is_finalized && self.server.is_verified(location.slot) {
+            let read = |slot| read_archived(&self.server.history, slot);
+            return Ok((self.read_history(location, read)?, true));
+        }
+        match (self.find_final_payload_status(location)?, stored) {
+            (Some(PayloadStatus::Empty), _) => Err(ApiError::NotFound(format!(
                 "slot {}: the slot has no included payload",
                 location.slot
             ))),
-            None => Err(ApiError::NotYetVerified(format!("the payload of slot {}", location.slot))),
+            (status, Some(stored)) => Ok((stored, status.is_some())),
+            (_, None) => {
+                Err(ApiError::NotYetVerified(format!("the payload of slot {}", location.slot)))
+            }
         }
     }
 
-    /// Returns whether the block's child is finalized and does not build on its payload.
-    fn is_payload_excluded(&self, location: BlockLocation) -> ApiResult<bool> {
+    /// Returns the branch of the block that its child extends, if that child is finalized.
+    fn find_final_payload_status(
+        &self,
+        location: BlockLocation,
+    ) -> ApiResult<Option<PayloadStatus>> {
+        if !location.is_finalized {
+            return Ok(None);
+        }
         let bid = *self.read_block(location)?.message.get_bid();
         let child = self
             .locate_canonical_child(location)?
             .filter(|child| self.is_finalized_slot(child.slot));
-        let Some(child) = child else { return Ok(false) };
-        Ok(self.read_block(child)?.message.get_bid().get_parent_status(&bid)
-            == PayloadStatus::Empty)
+        let Some(child) = child else { return Ok(None) };
+        Ok(Some(self.read_block(child)?.message.get_bid().get_parent_status(&bid)))
     }
 
     pub fn read_header(&self, location: BlockLocation) -> ApiResult<HeaderEntry> {
@@ -278,11 +285,7 @@ impl<'a> BlockReader<'a> {
             }
         }
         // History, which needs no snapshot, has refused any slot that it has not verified.
-        let is_decided = |slot| {
-            self.snapshot.is_none()
-                || self.is_finalized_slot(slot)
-                || self.server.is_future_slot(slot)
-        };
+        let is_decided = |slot| self.snapshot.is_none() || self.is_finalized_slot(slot);
         if headers.is_empty() && !slot.is_some_and(is_decided) {
             return Err(ApiError::NotYetVerified("a matching block".into()));
         }

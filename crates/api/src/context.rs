@@ -6,7 +6,7 @@ use arc_swap::ArcSwap;
 use bytes::Bytes;
 use cassowary_fork_choice::BlockWeights;
 use cassowary_network::Network;
-use cassowary_protocol::duties::SigningStatus;
+use cassowary_protocol::duties::{NotSigningReason, SigningStatus};
 use cassowary_protocol::history::HistoryProgress;
 use cassowary_protocol::{Chain, ChainEvent, ChainSnapshot, Readiness};
 use cassowary_storage::{ChainStore, HistoryReader, StorageError};
@@ -15,9 +15,9 @@ use cassowary_types::{Checkpoint, NetworkConfig, Slot, Timestamp, read_system_ti
 use metrics_exporter_prometheus::PrometheusHandle;
 use tokio::sync::{mpsc, oneshot, watch};
 
-use crate::AllowedOrigin;
 use crate::limits::MAX_FORK_CHOICE_BLOCK_COUNT;
 use crate::schema::BidParent;
+use crate::{AllowedOrigin, QueuedEvent};
 
 #[derive(Clone, Debug, Default)]
 pub struct ChainStatus {
@@ -33,6 +33,13 @@ pub struct ChainStatus {
 }
 
 impl ChainStatus {
+    /// Returns the status of a node whose head thread has no chain yet, or is restoring it.
+    pub fn create_waiting(stored_finalized: Option<Checkpoint>, validator_count: usize) -> Self {
+        let reason = (validator_count > 0).then_some(NotSigningReason::NodeNotCurrent);
+        let signing = SigningStatus { validator_count, not_signing_count: validator_count, reason };
+        Self { stored_finalized, signing, ..Self::default() }
+    }
+
     /// Returns the snapshot that may be reported now.
     pub fn get_current_snapshot(&self) -> Option<&Arc<ChainSnapshot>> {
         self.snapshot.as_ref().filter(|_| read_system_time() < self.expiry_time)
@@ -103,8 +110,7 @@ pub struct ApiContext {
     /// Lock-free, so that no request can hold up the head thread. Store a status before sending
     /// its events: a client that reacts to an event then reads a status at least as new.
     pub chain_status: Arc<ArcSwap<ChainStatus>>,
-    /// Each event with the time at which it happened.
-    pub events: mpsc::Receiver<(NodeEvent, Timestamp)>,
+    pub events: mpsc::Receiver<QueuedEvent>,
     pub queries: mpsc::Sender<Query>,
     /// Receives unverified slots that clients asked for. A full channel drops them.
     pub requested_slots: mpsc::Sender<Slot>,

@@ -37,6 +37,9 @@ pub(crate) enum ApiError {
     NotHeld { subject: String, cause: &'static str },
     #[error("the node has not caught up, so its head and finality are not yet verified")]
     Syncing,
+    /// The answer of the health route, with the error code that the client has chosen.
+    #[error("the node is not synced: {cause}")]
+    Unhealthy { code: StatusCode, cause: String },
     /// Holds the name of the limit, which is also a metric label.
     #[error("the node is busy: it has reached its limit of {0}")]
     Busy(&'static str),
@@ -92,6 +95,7 @@ impl ApiError {
             Self::NotYetVerified(_) | Self::NotHeld { .. } | Self::Syncing | Self::Busy(_) => {
                 StatusCode::SERVICE_UNAVAILABLE
             }
+            Self::Unhealthy { code, .. } => *code,
             Self::Internal(_) => StatusCode::INTERNAL_SERVER_ERROR,
         }
     }

@@ -1,5 +1,7 @@
 //! Turns the node's events into those of the Beacon API's topics.
 
+use std::sync::atomic::Ordering;
+
 use cassowary_protocol::ChainEvent;
 use cassowary_protocol::chain::HeadEvent as HeadChange;
 use cassowary_types::p2p::Topic;
@@ -76,6 +78,11 @@ impl Server {
                 events.publish_data(EventTopic::LightClientFinalityUpdate, annotate);
             }
             ChainEvent::OptimisticUpdate(update) => {
+                // After a reorganization, the head can carry an older update than the previous head.
+                let next_slot = update.attested_header.beacon.slot + 1;
+                if self.next_attested_slot.fetch_max(next_slot, Ordering::Relaxed) >= next_slot {
+                    return;
+                }
                 let annotate = || Annotated::new(update).with_version(LIGHT_CLIENT_VERSION);
                 events.publish_data(EventTopic::LightClientOptimisticUpdate, annotate);
             }
@@ -84,7 +91,9 @@ impl Server {
 
     fn publish_block(&self, root: Root, slot: Slot, unix_time_us: u64) {
         // Finality may have pruned the block since its import.
-        let Ok(Some(block)) = self.chain_store.read_block(root) else { return };
+        let Ok(Some(block)) = self.chain_store.read_block(root) else {
+            return self.events.end_streams(&[EventTopic::BlockGossip, EventTopic::Block]);
+        };
         let bid = block.message.get_bid();
         self.events.publish_data(
             EventTopic::BlockGossip,

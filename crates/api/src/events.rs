@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 
 use bytes::Bytes;
-use cassowary_types::Timestamp;
 use futures::stream::Abortable;
 use futures::{Stream, StreamExt};
 use parking_lot::Mutex;
@@ -12,7 +11,7 @@ use serde::Serialize;
 use tokio::sync::broadcast::error::RecvError;
 use tokio::sync::{broadcast, mpsc};
 
-use crate::NodeEvent;
+use crate::QueuedEvent;
 use crate::encoding::serialize_json;
 use crate::error::ApiResult;
 use crate::limits::{EVENT_KEEP_ALIVE_INTERVAL, MAX_EVENT_CHANNEL_COUNT, MAX_SUBSCRIBER_LAG};
@@ -28,6 +27,10 @@ const ALL_TOPICS: TopicMask = TopicMask::MAX;
 
 fn get_topic_mask(topic: EventTopic) -> TopicMask {
     1 << topic as u32
+}
+
+fn combine_topics(topics: &[EventTopic]) -> TopicMask {
+    topics.iter().fold(0, |mask, topic| mask | get_topic_mask(*topic))
 }
 
 #[derive(Clone)]
@@ -56,14 +59,15 @@ impl EventHub {
         Self { senders: Mutex::default(), subscribers: Subscribers::new(max_subscriber_count) }
     }
 
-    /// Returns a response body. It ends, and never skips an event, if the subscriber lags or is evicted.
+    /// Returns a response body. It never skips an event: it ends if the subscriber lags or is evicted,
+    /// and at `end_streams`.
     pub fn subscribe(
         &self,
         address: ClientAddress,
         topics: &[EventTopic],
     ) -> ApiResult<impl Stream<Item = Result<Bytes, Infallible>> + use<>> {
         let (permit, eviction) = self.subscribers.admit_stream(address)?;
-        let topic_mask = topics.iter().fold(0, |mask, topic| mask | get_topic_mask(*topic));
+        let topic_mask = combine_topics(topics);
         let mut senders = self.senders.lock();
         let has_channel =
             senders.len() < MAX_EVENT_CHANNEL_COUNT || senders.contains_key(&topic_mask);
@@ -97,6 +101,12 @@ impl EventHub {
         subscriber_count
     }
 
+    /// Ends the streams of any of `topics` after the events that they already have.
+    pub fn end_streams(&self, topics: &[EventTopic]) {
+        let ended_mask = combine_topics(topics);
+        self.senders.lock().retain(|topic_mask, _| topic_mask & ended_mask == 0);
+    }
+
     /// Calls `build_data` only if `topic` has a subscriber.
     pub fn publish_data<T: Serialize>(&self, topic: EventTopic, build_data: impl FnOnce() -> T) {
         if self.senders.lock().keys().any(|topic_mask| topic_mask & get_topic_mask(topic) != 0) {
@@ -114,16 +124,19 @@ impl EventHub {
 }
 
 impl Server {
-    pub async fn publish_events(&self, mut events: mpsc::Receiver<(NodeEvent, Timestamp)>) {
+    pub async fn publish_events(&self, mut events: mpsc::Receiver<QueuedEvent>) {
         let mut keep_alive_timer = tokio::time::interval(EVENT_KEEP_ALIVE_INTERVAL);
         keep_alive_timer.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         loop {
             tokio::select! {
-                Some((event, time)) = events.recv() => {
-                    if self.events.count_subscribers() > 0 && self.find_snapshot().is_some() {
-                        self.publish_event(event, time);
+                Some(event) = events.recv() => match event {
+                    QueuedEvent::Event(event, time) if self.find_snapshot().is_some() => {
+                        if self.events.count_subscribers() > 0 {
+                            self.publish_event(event, time);
+                        }
                     }
-                }
+                    _ => self.events.senders.lock().clear(),
+                },
                 _ = keep_alive_timer.tick() => {
                     self.events.publish(Frame { topic_mask: ALL_TOPICS, bytes: COMMENT });
                 }

@@ -33,8 +33,9 @@ pub const MAX_REQUEST_HEAD_BYTES: usize = 16 * 1024;
 /// exceeds a 12 s slot so that a polling client keeps its connection.
 pub const REQUEST_HEAD_TIMEOUT: Duration = Duration::from_secs(30);
 pub const REQUEST_BODY_TIMEOUT: Duration = Duration::from_secs(15);
-/// For a client to drain a response once the socket's buffer is full.
+/// For a client to read `MIN_WRITE_PROGRESS_BYTES` of a response once the socket's buffer is full.
 pub const WRITE_TIMEOUT: Duration = Duration::from_secs(15);
+pub const MIN_WRITE_PROGRESS_BYTES: usize = 16 * 1024;
 pub const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 /// All memory that clients can make the server hold. The next five constants divide it.

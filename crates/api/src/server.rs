@@ -1,16 +1,15 @@
 //! The server's entry point, and the state that its routes share.
 
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
 
 use arc_swap::ArcSwap;
 use cassowary_network::Network;
 use cassowary_protocol::ChainSnapshot;
-use cassowary_protocol::readiness::limits::{MAX_UNPROVEN_LAG_SLOTS, get_max_clock_offset_slots};
 use cassowary_storage::{ChainStore, HistoryError, HistoryReader};
 use cassowary_types::memory::is_over_budget;
 use cassowary_types::{
     LightClientFinalityUpdate, LightClientOptimisticUpdate, NetworkConfig, Slot, ValidatorIndex,
-    read_system_time,
 };
 use metrics_exporter_prometheus::PrometheusHandle;
 use tokio::net::TcpListener;
@@ -50,6 +49,8 @@ pub(crate) struct Server {
     pub optimistic_update: EncodingCache<LightClientOptimisticUpdate>,
     /// Built by the first request that names a public key. The registry is fixed at genesis.
     pub indices_by_key_hash: OnceLock<Vec<ValidatorIndex>>,
+    /// The lowest attested slot of the next `light_client_optimistic_update` event.
+    pub next_attested_slot: AtomicU64,
     pub bid_cache: BidCache,
     pub record_cache: RecordCache,
     pub fork_choice_query: PacedQuery<(), ForkChoiceDump>,
@@ -84,6 +85,7 @@ pub async fn serve(listener: TcpListener, context: ApiContext) {
         finality_update: EncodingCache::default(),
         optimistic_update: EncodingCache::default(),
         indices_by_key_hash: OnceLock::new(),
+        next_attested_slot: AtomicU64::new(0),
         bid_cache: BidCache::new(MAX_FORK_CHOICE_BLOCK_COUNT),
         record_cache: create_record_cache(),
         fork_choice_query: PacedQuery::new(MAX_FORK_CHOICE_QUERY_INTERVAL),
@@ -169,12 +171,5 @@ impl Server {
             self.request_slot(slot);
         }
         ApiError::from_history(error, format_args!("slot {slot}"))
-    }
-
-    /// Returns whether no node can have accepted a block of `slot` yet. A current node's clock can be
-    /// behind by `max_lag_slots`, and another node's ahead by one slot.
-    pub fn is_future_slot(&self, slot: Slot) -> bool {
-        let max_lag_slots = get_max_clock_offset_slots(&self.config).max(MAX_UNPROVEN_LAG_SLOTS);
-        slot > self.config.get_slot_at(read_system_time()) + max_lag_slots + 1
     }
 }

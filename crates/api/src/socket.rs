@@ -10,11 +10,11 @@ use bytes::Bytes;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::Sleep;
 
-use crate::limits::WRITE_TIMEOUT;
+use crate::limits::{MIN_WRITE_PROGRESS_BYTES, WRITE_TIMEOUT};
 use crate::memory::Account;
 
-/// Fails a write that has been blocked for `WRITE_TIMEOUT` in total. Only a flush, which hyper
-/// issues once its buffer is empty, clears the deadline: reading a byte at a time does not.
+/// Fails a write that has been blocked for `WRITE_TIMEOUT` in total. `MIN_WRITE_PROGRESS_BYTES` of
+/// output clear the deadline, and so does a flush, which hyper issues once its buffer is empty.
 pub(crate) struct Socket<Stream> {
     pub stream: Stream,
     /// Input that is read again before that of `stream`.
@@ -24,12 +24,14 @@ pub(crate) struct Socket<Stream> {
     /// Set while a request is in progress.
     pub account: Option<Arc<Account>>,
     deadline: Option<Pin<Box<Sleep>>>,
+    /// The output since `deadline` was set.
+    progress_bytes: usize,
 }
 
 impl<Stream> Socket<Stream> {
     pub fn new(stream: Stream) -> Self {
         let (unparsed_bytes, is_blocked, account, deadline) = Default::default();
-        Self { stream, unparsed_bytes, is_blocked, account, deadline }
+        Self { stream, unparsed_bytes, is_blocked, account, deadline, progress_bytes: 0 }
     }
 
     fn record_transfer(&self, byte_count: usize) {
@@ -44,12 +46,19 @@ impl<Stream> Socket<Stream> {
         result: Poll<io::Result<usize>>,
     ) -> Poll<io::Result<usize>> {
         if let Poll::Ready(byte_count) = &result {
-            self.record_transfer(*byte_count.as_ref().unwrap_or(&0));
+            let byte_count = *byte_count.as_ref().unwrap_or(&0);
+            self.record_transfer(byte_count);
+            self.progress_bytes = self.progress_bytes.saturating_add(byte_count);
+            if self.progress_bytes >= MIN_WRITE_PROGRESS_BYTES {
+                self.deadline = None;
+            }
             return result;
         }
         self.is_blocked.store(true, Ordering::Relaxed);
-        let deadline =
-            self.deadline.get_or_insert_with(|| Box::pin(tokio::time::sleep(WRITE_TIMEOUT)));
+        let deadline = self.deadline.get_or_insert_with(|| {
+            self.progress_bytes = 0;
+            Box::pin(tokio::time::sleep(WRITE_TIMEOUT))
+        });
         deadline.as_mut().poll(context).map(|()| {
             metrics::counter!("cassowary_api_write_timeouts_total").increment(1);
             Err(io::ErrorKind::TimedOut.into())
@@ -113,6 +122,22 @@ mod tests {
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn largest_payload_reaches_a_reader_on_a_slow_link() {
+        let (stream, mut reader) = tokio::io::duplex(32 * 1024);
+        let reading = tokio::spawn(async move {
+            // 100 kbit/s.
+            let (mut buffer, mut total_bytes) = ([0; 12_500], 0);
+            while let Ok(byte_count @ 1..) = reader.read(&mut buffer).await {
+                total_bytes += byte_count;
+                tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+            }
+            total_bytes
+        });
+        Socket::new(stream).write_all(&vec![0; 10 << 20]).await.unwrap();
+        assert_eq!(reading.await.unwrap(), 10 << 20);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn trickling_reader_does_not_extend_the_write_timeout() {

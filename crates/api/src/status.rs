@@ -45,6 +45,13 @@ impl StatusReader {
         let snapshot = chain.get_current_snapshot().map(Arc::as_ref);
         let clock_slot = self.config.get_slot_at(read_system_time());
         let peer_count = self.network.get_peer_table().peers.len() as u64;
+        let signing = match (&chain.snapshot, snapshot) {
+            // A head thread that does not respond signs nothing.
+            (Some(_), None) => {
+                ChainStatus::create_waiting(None, chain.signing.validator_count).signing
+            }
+            _ => chain.signing,
+        };
         Status {
             synced: snapshot.is_some(),
             readiness: assess_readiness(&chain, snapshot, clock_slot, peer_count),
@@ -57,10 +64,10 @@ impl StatusReader {
             stored_finalized: chain.stored_finalized,
             history: self.read_history_status(),
             validators: ValidatorStatus {
-                count: chain.signing.validator_count as u64,
-                not_signing_count: chain.signing.not_signing_count as u64,
-                reason: chain.signing.reason.map(|reason| reason.get_name().into()),
-                description: chain.signing.reason.map(|reason| reason.to_string()),
+                count: signing.validator_count as u64,
+                not_signing_count: signing.not_signing_count as u64,
+                reason: signing.reason.map(|reason| reason.get_name().into()),
+                description: signing.reason.map(|reason| reason.to_string()),
             },
             signature_scheme: self.config.signature_scheme,
             signatures_forgeable: self.config.signature_scheme == SignatureScheme::StandIn,

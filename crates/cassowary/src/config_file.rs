@@ -1,15 +1,47 @@
 //! `--config FILE`: a TOML file whose keys are the subcommand's flags.
 //!
-//! The file becomes arguments in front of the command line's, so both have one parser, and a flag
-//! overrides its key.
+//! The file becomes arguments in front of the command line's, so both have one parser. A key that a
+//! flag overrides is checked and left out.
 
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, bail};
 use clap::error::ErrorKind;
-use clap::{ArgAction, Command};
+use clap::parser::ValueSource;
+use clap::{ArgAction, ArgMatches, Command};
 use toml::Value;
+
+use crate::redaction::redact_urls;
+
+/// The argument whose flags add to its key.
+const ADDITIVE_ID: &str = "peers";
+/// Pairs of a key, and another flag than its own that it would defeat or conflict with.
+const RIVAL_IDS: [(&str, &str); 3] = [
+    ("no_listen", "listen"),
+    ("checkpoint_url", "checkpoint_file"),
+    ("checkpoint_file", "checkpoint_url"),
+];
+
+/// Matches the arguments before the first error in `argv`.
+pub fn match_leniently(command: Command, argv: &[OsString]) -> ArgMatches {
+    command.ignore_errors(true).try_get_matches_from(argv).unwrap_or_default()
+}
+
+fn is_overridden(id: &str, flags: &ArgMatches) -> bool {
+    let has_flag = |id| flags.value_source(id) == Some(ValueSource::CommandLine);
+    (id != ADDITIVE_ID && has_flag(id))
+        || RIVAL_IDS.iter().any(|(key, rival)| *key == id && has_flag(rival))
+}
+
+/// The error has a line number and not the line, which can contain a password.
+fn parse_table(text: &str) -> anyhow::Result<toml::Table> {
+    text.parse().map_err(|error: toml::de::Error| {
+        let offset = error.span().map_or(0, |span| span.start);
+        let line_number = text.bytes().take(offset).filter(|byte| *byte == b'\n').count() + 1;
+        anyhow!("invalid TOML in line {line_number}: {}", error.message())
+    })
+}
 
 /// Returns the arguments that stand for `value` under the flag `argument`.
 fn convert_value(
@@ -43,8 +75,12 @@ fn convert_value(
     Ok(vec![[OsString::from(flag + "="), text].into_iter().collect()])
 }
 
-fn read_arguments(subcommand: &Command, path: &Path) -> anyhow::Result<Vec<OsString>> {
-    let table: toml::Table = std::fs::read_to_string(path)?.parse()?;
+fn read_arguments(
+    subcommand: &Command,
+    path: &Path,
+    matches: &ArgMatches,
+) -> anyhow::Result<Vec<OsString>> {
+    let table = parse_table(&std::fs::read_to_string(path)?)?;
     let flags = subcommand.get_arguments().filter(|argument| {
         argument.get_long().is_some_and(|name| !["config", "help"].contains(&name))
     });
@@ -65,14 +101,17 @@ fn read_arguments(subcommand: &Command, path: &Path) -> anyhow::Result<Vec<OsStr
             let converted = convert_value(argument, value, path.parent().unwrap_or(Path::new("")))?;
             match subcommand.clone().no_binary_name(true).try_get_matches_from(&converted) {
                 Err(error) if error.kind() != ErrorKind::MissingRequiredArgument => {
-                    let message = error.to_string();
+                    let message = redact_urls(error).to_string();
                     let first_paragraph = message.split("\n\n").next().unwrap_or_default();
                     Err(anyhow!("{}", first_paragraph.trim_start_matches("error: ")))
                 }
                 _ => Ok(converted),
             }
         };
-        arguments.extend(convert().with_context(|| format!("key {key:?}"))?);
+        let converted = convert().with_context(|| format!("key {key:?}"))?;
+        if !is_overridden(argument.get_id().as_str(), matches) {
+            arguments.extend(converted);
+        }
     }
     Ok(arguments)
 }
@@ -82,13 +121,12 @@ pub fn expand_arguments(
     mut command: Command,
     mut argv: Vec<OsString>,
 ) -> anyhow::Result<Vec<OsString>> {
-    let matches =
-        command.clone().ignore_errors(true).try_get_matches_from(&argv).unwrap_or_default();
+    let matches = match_leniently(command.clone(), &argv);
     let Some((name, matches)) = matches.subcommand() else { return Ok(argv) };
     let Ok(Some(path)) = matches.try_get_one::<PathBuf>("config") else { return Ok(argv) };
     command.build();
     let subcommand = command.find_subcommand(name).context("the subcommand is unknown")?;
-    let arguments = read_arguments(subcommand, path)
+    let arguments = read_arguments(subcommand, path, matches)
         .with_context(|| format!("config file {}", path.display()))?;
     let index = argv
         .iter()

@@ -4,8 +4,12 @@ use std::backtrace::{Backtrace, BacktraceStatus};
 use std::io::{IsTerminal, Write, stderr};
 use std::sync::{Arc, OnceLock};
 
+use parking_lot::Mutex;
+use tracing::dispatcher::{Dispatch, with_default};
 use tracing_subscriber::EnvFilter;
+use tracing_subscriber::fmt::MakeWriter;
 use tracing_subscriber::fmt::writer::BoxMakeWriter;
+use tracing_subscriber::util::SubscriberInitExt;
 
 use crate::log_queue::LogQueue;
 
@@ -13,51 +17,78 @@ const DEFAULT_FILTER: &str = "error,cassowary=info";
 
 /// Set in a process that must not wait for the reader of its log.
 static QUEUE: OnceLock<Arc<LogQueue>> = OnceLock::new();
+static FORMAT: Mutex<LogFormat> = Mutex::new(LogFormat::Text);
 
-#[derive(Clone, Copy, clap::ValueEnum)]
+#[derive(Clone, Copy, Default, clap::ValueEnum)]
 pub enum LogFormat {
+    #[default]
     Text,
     /// One JSON object per line.
     Json,
 }
 
-/// With `is_real_time`, a slow reader loses lines. Otherwise it slows the process.
-pub fn install_subscriber(format: LogFormat, is_real_time: bool) -> std::io::Result<()> {
-    let writer = if is_real_time { start_queue()? } else { BoxMakeWriter::new(stderr) };
-    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| DEFAULT_FILTER.into());
+/// Sets the format of the later `install_subscriber` and `finish_log`.
+pub fn set_format(format: LogFormat) {
+    *FORMAT.lock() = format;
+}
+
+fn get_format() -> LogFormat {
+    *FORMAT.lock()
+}
+
+fn create_writer() -> BoxMakeWriter {
+    QUEUE.get().map_or(BoxMakeWriter::new(stderr), |queue| BoxMakeWriter::new(Arc::clone(queue)))
+}
+
+fn create_subscriber(filter: EnvFilter) -> Dispatch {
     let builder = tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_target(false)
-        .with_writer(writer)
+        .with_writer(create_writer())
         .log_internal_errors(false);
-    match format {
-        LogFormat::Text => builder.with_ansi(stderr().is_terminal()).init(),
-        LogFormat::Json => builder.json().flatten_event(true).init(),
+    match get_format() {
+        LogFormat::Text => builder.with_ansi(stderr().is_terminal()).into(),
+        LogFormat::Json => builder.json().flatten_event(true).into(),
     }
+}
+
+/// With `is_real_time`, a slow reader loses lines. Otherwise it slows the process.
+pub fn install_subscriber(is_real_time: bool) -> std::io::Result<()> {
+    if is_real_time {
+        start_queue()?;
+    }
+    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| DEFAULT_FILTER.into());
+    create_subscriber(filter).init();
     Ok(())
 }
 
-fn start_queue() -> std::io::Result<BoxMakeWriter> {
-    let queue = LogQueue::start(stderr())?;
+fn start_queue() -> std::io::Result<()> {
+    _ = QUEUE.set(LogQueue::start(stderr())?);
     // The default hook writes to standard error, where it could block the abort.
     std::panic::set_hook(Box::new(|panic| {
         let (thread, backtrace) = (std::thread::current(), Backtrace::capture());
-        let mut text = format!("thread '{}' {panic}\n", thread.name().unwrap_or_default());
+        let mut text = format!("thread '{}' {panic}", thread.name().unwrap_or_default());
         if backtrace.status() == BacktraceStatus::Captured {
-            text += &backtrace.to_string();
+            text += &format!("\n{backtrace}");
         }
-        finish_log(&text);
+        finish_log(Some(&text));
     }));
-    Ok(BoxMakeWriter::new(Arc::clone(QUEUE.get_or_init(|| queue))))
+    Ok(())
 }
 
-/// Writes `last_text` after the queued lines. Call it before the process exits.
-pub fn finish_log(last_text: &str) {
-    match QUEUE.get() {
-        Some(queue) => {
-            _ = (&**queue).write_all(last_text.as_bytes());
-            queue.wait_until_drained();
+/// Writes `exit_cause` after the queued lines, whatever `RUST_LOG` selects. Call it before the
+/// process exits.
+pub fn finish_log(exit_cause: Option<&str>) {
+    match (exit_cause, get_format()) {
+        (None, _) => {}
+        (Some(cause), LogFormat::Text) => {
+            _ = create_writer().make_writer().write_all(format!("error: {cause}\n").as_bytes());
         }
-        None => _ = stderr().write_all(last_text.as_bytes()),
+        (Some(cause), LogFormat::Json) => {
+            with_default(&create_subscriber("error".into()), || tracing::error!("{cause}"));
+        }
+    }
+    if let Some(queue) = QUEUE.get() {
+        queue.wait_until_drained();
     }
 }

@@ -6,13 +6,15 @@ mod key_files;
 mod log_queue;
 mod logging;
 mod payload_input;
+mod redaction;
 mod shutdown;
 mod slot_count;
 
 use std::process::ExitCode;
 
-use clap::error::{ContextKind, ContextValue};
 use clap::{CommandFactory, Parser};
+
+use crate::redaction::redact_urls;
 
 /// A beacon-style chain node with separate payloads and provable history.
 #[derive(Parser)]
@@ -25,26 +27,18 @@ struct CommandLine {
     log_format: logging::LogFormat,
 }
 
-/// Hides what precedes an `@` in the arguments that `error` quotes, since it can be a password.
-fn redact_credentials(mut error: clap::Error) -> clap::Error {
-    for kind in [ContextKind::InvalidArg, ContextKind::InvalidValue, ContextKind::InvalidSubcommand]
-    {
-        if let Some(ContextValue::String(text)) = error.get(kind)
-            && let Some((_, address)) = text.rsplit_once('@')
-        {
-            error.insert(kind, ContextValue::String(format!("***@{address}")));
-            error.remove(ContextKind::Suggested);
-        }
-    }
-    error
-}
-
 fn run_command_line() -> anyhow::Result<()> {
-    let argv =
-        config_file::expand_arguments(CommandLine::command(), std::env::args_os().collect())?;
+    let argv: Vec<_> = std::env::args_os().collect();
+    // An error in the config file is logged in the format of the flag.
+    let matches = config_file::match_leniently(CommandLine::command(), &argv);
+    logging::set_format(
+        matches.try_get_one("log_format").ok().flatten().copied().unwrap_or_default(),
+    );
+    let argv = config_file::expand_arguments(CommandLine::command(), argv)?;
     let command_line =
-        CommandLine::try_parse_from(argv).unwrap_or_else(|error| redact_credentials(error).exit());
-    logging::install_subscriber(command_line.log_format, command_line.command.is_real_time())?;
+        CommandLine::try_parse_from(argv).unwrap_or_else(|error| redact_urls(error).exit());
+    logging::set_format(command_line.log_format);
+    logging::install_subscriber(command_line.command.is_real_time())?;
     commands::run(command_line.command)
 }
 
@@ -58,12 +52,9 @@ fn format_error(error: &anyhow::Error) -> String {
 
 fn main() -> ExitCode {
     cassowary_node::configure_allocator();
-    let (last_text, exit_code) = match run_command_line() {
-        Ok(()) => (String::new(), ExitCode::SUCCESS),
-        Err(error) => (format!("error: {}\n", format_error(&error)), ExitCode::FAILURE),
-    };
-    logging::finish_log(&last_text);
-    exit_code
+    let cause = run_command_line().err().map(|error| format_error(&error));
+    logging::finish_log(cause.as_deref());
+    if cause.is_some() { ExitCode::FAILURE } else { ExitCode::SUCCESS }
 }
 
 #[cfg(test)]

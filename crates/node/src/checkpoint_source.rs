@@ -1,12 +1,16 @@
 //! A checkpoint with its block and state, from a file or from another node's API.
 
+use std::ops::RangeInclusive;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use cassowary_api::client::ApiClient;
 use cassowary_state::Anchor;
-use cassowary_types::Checkpoint;
+use cassowary_types::{Backoff, Checkpoint, Timestamp};
 
 use crate::NodeError;
+
+const RETRY_DELAYS: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(10);
 
 #[derive(Clone, Debug)]
 pub enum CheckpointSource {
@@ -24,13 +28,30 @@ impl std::fmt::Display for CheckpointSource {
 }
 
 impl CheckpointSource {
-    /// Returns the unverified anchor file, and the checkpoint that it claims.
-    pub(crate) async fn read_anchor(&self) -> Result<(Checkpoint, Vec<u8>), NodeError> {
+    /// Returns the unverified anchor file, and the checkpoint that it claims. It asks an unreachable
+    /// or busy node again without end, and calls `notify_retry` before each wait.
+    pub(crate) async fn read_anchor(
+        &self,
+        notify_retry: impl Fn(),
+    ) -> Result<(Checkpoint, Vec<u8>), NodeError> {
+        let mut backoff = Backoff::default();
         let bytes = match self {
             Self::File(path) => std::fs::read(path).map_err(|cause| self.wrap_error(cause))?,
-            Self::Api(node) => {
-                node.get_checkpoint().await.map_err(|cause| self.wrap_error(cause))?
-            }
+            Self::Api(node) => loop {
+                match node.get_checkpoint().await {
+                    Err(cause) if cause.is_transient() => {
+                        let error: &dyn std::error::Error = &cause;
+                        tracing::warn!(
+                            error,
+                            "cannot get the checkpoint from {self}; asking again"
+                        );
+                    }
+                    result => break result.map_err(|cause| self.wrap_error(cause))?,
+                }
+                notify_retry();
+                let delay = backoff.record_failure(RETRY_DELAYS, Timestamp::ZERO, &mut rand::rng());
+                tokio::time::sleep(delay).await;
+            },
         };
         Ok((Anchor::read_checkpoint(&bytes).map_err(|cause| self.wrap_error(cause))?, bytes))
     }

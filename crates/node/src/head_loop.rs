@@ -8,10 +8,10 @@ use std::time::{Duration, Instant};
 
 use arc_swap::ArcSwap;
 use cassowary_api::schema::BidParent;
-use cassowary_api::{ChainStatus, ForkChoiceDump, NodeEvent, Query};
+use cassowary_api::{ChainStatus, EventSender, ForkChoiceDump, NodeEvent, Query};
 use cassowary_network::{Channel, DeadlineTimer, DeferrableWaker, defer_wakeups};
 use cassowary_protocol::duties::get_bid_parents;
-use cassowary_protocol::{Admission, ChainEvent, Driver, Node, ProtocolError, Readiness};
+use cassowary_protocol::{Admission, ChainEvent, Driver, Node, ProtocolError};
 use cassowary_storage::DiskJob;
 use cassowary_types::p2p::{NetworkCommand, NetworkEvent, Topic};
 use cassowary_types::{Timestamp, read_system_time};
@@ -38,7 +38,7 @@ pub struct HeadChannels {
     network: Channel,
     history: HistoryHandle,
     chain_status: Arc<ArcSwap<ChainStatus>>,
-    event_sender: mpsc::Sender<(NodeEvent, Timestamp)>,
+    event_sender: EventSender,
     gossip_events: GossipEvents,
     /// The `ChainStatus::expiry_time` to publish.
     expiry_time: Timestamp,
@@ -57,7 +57,7 @@ impl HeadChannels {
         network: Channel,
         history: HistoryHandle,
         chain_status: Arc<ArcSwap<ChainStatus>>,
-        event_sender: mpsc::Sender<(NodeEvent, Timestamp)>,
+        event_sender: EventSender,
     ) -> Self {
         let (expiry_time, received_event, unsent_commands) = Default::default();
         Self {
@@ -71,12 +71,6 @@ impl HeadChannels {
             unsent_commands,
             disk_job_ended: Arc::default(),
             payload_replies: Vec::new(),
-        }
-    }
-
-    fn send_event(&self, event: NodeEvent, time: Timestamp) {
-        if self.event_sender.try_send((event, time)).is_err() {
-            metrics::counter!("cassowary_api_events_dropped_total").increment(1);
         }
     }
 
@@ -101,12 +95,11 @@ impl HeadLoop {
             let Err(error) = self.run_until_error().await;
             let NodeError::Protocol(error) = error else { return Err(error) };
             // The repair can take seconds, during which the API must report no head.
-            let status = ChainStatus {
-                snapshot: None,
-                readiness: Readiness::default(),
-                ..**self.channels.chain_status.load()
-            };
+            let stored_finalized = self.channels.chain_status.load().stored_finalized;
+            let validator_count = self.node.get_signing_status().validator_count;
+            let status = ChainStatus::create_waiting(stored_finalized, validator_count);
             self.channels.chain_status.store(Arc::new(status));
+            self.channels.event_sender.set_current(false);
             self.node = self.node.repair(error, (self.clock)())?;
         }
     }
@@ -193,7 +186,7 @@ impl Driver for HeadChannels {
     fn send_commands(&mut self, _: &Node, commands: Vec<NetworkCommand>) -> Result<(), NodeError> {
         for command in commands {
             if let Some(event) = self.gossip_events.observe_command(&command) {
-                self.send_event(event, read_system_time());
+                self.event_sender.send_event(event, read_system_time());
             }
             self.unsent_commands.push_back(command);
         }
@@ -236,14 +229,13 @@ impl Driver for HeadChannels {
                 signing,
             }));
         }
+        self.event_sender.set_current(is_synced);
         let time = read_system_time();
         for event in events {
             if let ChainEvent::Finalized(anchor) = &event {
                 self.history.set_finalized(anchor.clone());
             }
-            if is_synced {
-                self.send_event(NodeEvent::Chain(event.into()), time);
-            }
+            self.event_sender.send_event(NodeEvent::Chain(event.into()), time);
         }
         let durable_number = node.get_chain().get_store().get_durable_number();
         let replies = &mut self.payload_replies;

@@ -1,11 +1,14 @@
 //! Gives the chain store the anchor that the node starts from.
 
+use std::future::pending;
 use std::path::Path;
+use std::sync::Arc;
 
 use cassowary_protocol::start::{Fallback, MissingAnchor};
-use cassowary_state::{Anchor, AnchorError, EncodingError};
+use cassowary_state::{Anchor, AnchorError, EncodingError, Registry};
 use cassowary_storage::{ChainStore, HistoryReader};
 use cassowary_types::Checkpoint;
+use tokio::sync::Notify;
 
 use crate::history::HistoryHandle;
 use crate::{CheckpointSource, NodeError, NodeOptions};
@@ -29,7 +32,7 @@ impl Join<'_> {
             && checkpoint.is_none()
             && [store.get_finalized(), finality_floor].iter().flatten().all(|it| it.epoch == 0)
         {
-            let (claimed, _) = anchor_file.insert(source.read_anchor().await?);
+            let (claimed, _) = anchor_file.insert(source.read_anchor(|| {}).await?);
             tracing::warn!(checkpoint = %claimed, "trusting {source} for the checkpoint, because --checkpoint is not given");
             checkpoint = Some(*claimed);
         }
@@ -41,8 +44,9 @@ impl Join<'_> {
             checkpoint,
         )?;
         let Some(mut missing) = missing else { return Ok(()) };
+        let is_operators_newest = checkpoint == Some(missing.checkpoint);
         loop {
-            let is_operators = checkpoint == Some(missing.checkpoint);
+            let is_operators = is_operators_newest && checkpoint == Some(missing.checkpoint);
             match self.obtain_anchor(missing.checkpoint, is_operators, anchor_file.take()).await {
                 Err(NodeError::Checkpoint(error)) => match missing.select_fallback(error)? {
                     Fallback::OpenStoredAnchor => return Ok(()),
@@ -53,6 +57,7 @@ impl Join<'_> {
         }
     }
 
+    /// `is_operators` says that the operator gave `checkpoint`, and that the node knows no newer one.
     async fn obtain_anchor(
         &self,
         checkpoint: Checkpoint,
@@ -69,36 +74,76 @@ impl Join<'_> {
             }
             registry = Some(anchor.state.get_registry().clone());
         }
-        if let Some(source) = options.checkpoint_source.as_ref().filter(|_| is_operators) {
-            let (claimed, bytes) = match anchor_file {
-                Some(anchor_file) => anchor_file,
-                None => source.read_anchor().await?,
+        let download = async {
+            let origin = match checkpoint {
+                _ if is_operators || options.checkpoint == Some(checkpoint) => "--checkpoint",
+                _ if checkpoint == genesis => "genesis",
+                _ => "finality floor",
             };
-            match Anchor::decode(&bytes, registry.as_ref()) {
-                _ if claimed.epoch > checkpoint.epoch
-                    && matches!(source, CheckpointSource::Api(_)) =>
-                {
-                    tracing::info!(%claimed, "{source} has finalized a later checkpoint");
-                }
-                Err(AnchorError::Encoding(EncodingError::MissingKeys)) => {
-                    tracing::info!(
-                        "the public keys have to come from peers, because genesis.ssz is absent"
-                    );
-                }
-                result => {
-                    let result =
-                        result.and_then(|it| it.verify(checkpoint, &options.config).map(|()| it));
-                    return result.map_err(|cause| source.wrap_error(cause));
-                }
-            }
-        }
-        let origin = match checkpoint {
-            _ if is_operators => "--checkpoint",
-            _ if checkpoint == genesis => "genesis",
-            _ => "finality floor",
+            tracing::info!(%checkpoint, origin, "downloading the checkpoint from peers");
+            Ok(self.history.download_checkpoint(checkpoint, registry.clone()).await?)
         };
-        tracing::info!(%checkpoint, origin, "downloading the checkpoint from peers");
-        Ok(self.history.download_checkpoint(checkpoint, registry).await?)
+        // A file may hold the node's own checkpoint too, which it then proves like any other.
+        let source = (options.checkpoint_source.as_ref())
+            .filter(|source| is_operators || matches!(source, CheckpointSource::File(_)));
+        let Some(source) = source else { return download.await };
+        // A wrong file is the operator's mistake, and so is a wrong source that nothing else checks.
+        let is_required = is_operators
+            && (options.checkpoint.is_none() || matches!(source, CheckpointSource::File(_)));
+        let source_failed = Notify::new();
+        let read_source = async {
+            let anchor_file = match anchor_file {
+                Some(anchor_file) => Ok(anchor_file),
+                None => source.read_anchor(|| source_failed.notify_one()).await,
+            };
+            let verify =
+                |file| self.verify_anchor_file(source, file, checkpoint, registry.as_ref());
+            match anchor_file.and_then(verify) {
+                Ok(Some(anchor)) => return Ok(anchor),
+                Ok(None) => {}
+                Err(error) if is_required => return Err(error),
+                Err(error) if is_operators => {
+                    let error: &dyn std::error::Error = &error;
+                    tracing::warn!(error, "the checkpoint has to come from peers");
+                }
+                Err(_) => {}
+            }
+            source_failed.notify_one();
+            pending().await
+        };
+        let download_after_failure = async {
+            source_failed.notified().await;
+            download.await
+        };
+        tokio::select! {
+            result = read_source => result,
+            result = download_after_failure => result,
+        }
+    }
+
+    /// Returns `None` if `source` is right and yet cannot give the anchor of `checkpoint`.
+    fn verify_anchor_file(
+        &self,
+        source: &CheckpointSource,
+        (claimed, bytes): (Checkpoint, Vec<u8>),
+        checkpoint: Checkpoint,
+        registry: Option<&Arc<Registry>>,
+    ) -> Result<Option<Anchor>, NodeError> {
+        if claimed.epoch > checkpoint.epoch && matches!(source, CheckpointSource::Api(_)) {
+            tracing::info!(%claimed, "{source} has finalized a later checkpoint");
+            return Ok(None);
+        }
+        match Anchor::decode(&bytes, registry) {
+            Err(AnchorError::Encoding(EncodingError::MissingKeys)) => {
+                tracing::info!(
+                    "the public keys have to come from peers, because genesis.ssz is absent"
+                );
+                Ok(None)
+            }
+            result => result
+                .and_then(|it| it.verify(checkpoint, &self.options.config).map(|()| Some(it)))
+                .map_err(|cause| source.wrap_error(cause)),
+        }
     }
 
     fn load_anchor_file(&self, path: &Path, checkpoint: Checkpoint) -> Result<Anchor, NodeError> {

@@ -1,5 +1,6 @@
 //! Threads and channels that connect the protocol to the network, the disk and the API.
 
+mod atomic_file;
 pub mod builder;
 mod checkpoint_source;
 mod error;
@@ -16,6 +17,7 @@ pub mod state_file;
 mod status_line;
 mod vote_metrics;
 
+pub use atomic_file::write_file_atomically;
 pub use checkpoint_source::CheckpointSource;
 pub use error::NodeError;
 pub use memory::configure_allocator;

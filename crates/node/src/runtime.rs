@@ -7,7 +7,9 @@ use std::time::{Duration, Instant};
 
 use arc_swap::ArcSwap;
 use cassowary_api::limits::{MAX_PENDING_EVENT_COUNT, MAX_PENDING_QUERY_COUNT};
-use cassowary_api::{ApiContext, ChainStatus, NodeEvent, Query, StatusReader};
+use cassowary_api::{
+    ApiContext, ChainStatus, EventSender, Query, StatusReader, create_event_queue,
+};
 use cassowary_network::limits::MAX_PEER_COUNT_FACTOR;
 use cassowary_network::{Channel, Network, NetworkOptions, PeerAddress};
 use cassowary_protocol::{Node, StartOptions};
@@ -16,7 +18,7 @@ use cassowary_storage::{
     KeysError, SnapshotStore,
 };
 use cassowary_types::p2p::{NetworkCommand, NetworkEvent, PeerId, Refusal};
-use cassowary_types::{NetworkConfig, SignatureScheme, Timestamp};
+use cassowary_types::{NetworkConfig, SignatureScheme};
 use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
 use tokio::sync::mpsc;
 
@@ -27,7 +29,7 @@ use crate::key_cache::start_caching_keys;
 use crate::memory::start_memory_budget;
 use crate::priority::{API_NICENESS, create_priority_hook, prioritize_head_threads};
 use crate::status_line::log_status_lines;
-use crate::vote_metrics::record_vote_metrics;
+use crate::vote_metrics::VoteMetrics;
 use crate::{Environment, NodeError, NodeOptions};
 
 const MAX_API_THREAD_COUNT: usize = 4;
@@ -92,7 +94,7 @@ fn log_start(config: &NetworkConfig, network: &Network, api_address: SocketAddr,
 /// The node's ends of the channels in an `ApiContext`.
 struct ApiChannels {
     chain_status: Arc<ArcSwap<ChainStatus>>,
-    event_sender: mpsc::Sender<(NodeEvent, Timestamp)>,
+    event_sender: EventSender,
     query_receiver: mpsc::Receiver<Query>,
 }
 
@@ -102,12 +104,12 @@ fn create_api_context(
     history_reader: &HistoryReader,
     history: &HistoryHandle,
     network: &Network,
+    keys: &KeyStore,
     metrics: PrometheusHandle,
 ) -> (ApiContext, ApiChannels) {
-    let stored_finalized = chain_store.get_finalized();
-    let chain_status =
-        Arc::new(ArcSwap::from_pointee(ChainStatus { stored_finalized, ..Default::default() }));
-    let (event_sender, events) = mpsc::channel(MAX_PENDING_EVENT_COUNT);
+    let status = ChainStatus::create_waiting(chain_store.get_finalized(), keys.get_keys().len());
+    let chain_status = Arc::new(ArcSwap::from_pointee(status));
+    let (event_sender, events) = create_event_queue(MAX_PENDING_EVENT_COUNT);
     let (queries, query_receiver) = mpsc::channel(MAX_PENDING_QUERY_COUNT);
     let context = ApiContext {
         config: options.config.clone(),
@@ -152,9 +154,13 @@ fn start_api(
         }
     });
     runtime.spawn(log_status_lines(context.config.clone(), StatusReader::new(&context)));
-    let validator_indices = keys.get_keys().iter().map(|key| key.index).collect();
-    let chain_status = context.chain_status.clone();
-    runtime.spawn(record_vote_metrics(context.config.clone(), chain_status, validator_indices));
+    let vote_metrics = VoteMetrics {
+        config: context.config.clone(),
+        chain_status: context.chain_status.clone(),
+        chain_store: context.chain_store.clone(),
+        history: context.history.clone(),
+    };
+    runtime.spawn(vote_metrics.record_votes(keys.get_keys().iter().map(|key| key.index).collect()));
     runtime.spawn(cassowary_api::serve(listener, context));
     // A runtime cannot be dropped inside another one.
     std::mem::forget(runtime);
@@ -223,8 +229,15 @@ pub async fn run_node(options: NodeOptions, environment: Environment) -> Result<
         channels.history,
     )?;
     log_start(&config, &network, listener.local_addr()?, &keys);
-    let (context, api) =
-        create_api_context(&options, &chain_store, &history_reader, &history, &network, metrics);
+    let (context, api) = create_api_context(
+        &options,
+        &chain_store,
+        &history_reader,
+        &history,
+        &network,
+        &keys,
+        metrics,
+    );
     start_api(listener, context, &keys)?;
     let ApiChannels { chain_status, event_sender, query_receiver } = api;
 

@@ -1,13 +1,12 @@
 //! Small JSON files in which a client keeps its progress. Each write replaces the whole file.
 
-use std::fs::Permissions;
-use std::io::{self, Write};
-use std::os::unix::fs::PermissionsExt;
+use std::io;
 use std::path::Path;
 
-use cassowary_storage::sync_parent_directory;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+
+use crate::write_file_atomically;
 
 #[derive(Serialize, Deserialize)]
 struct Versioned<Fields> {
@@ -38,14 +37,7 @@ pub fn write_state_file(
     format_version: u32,
     fields: &impl Serialize,
 ) -> io::Result<()> {
-    let path = std::path::absolute(path)?;
-    let mut file = tempfile::Builder::new()
-        .permissions(Permissions::from_mode(0o666))
-        .tempfile_in(path.parent().unwrap_or(&path))?;
-    file.write_all(&serde_json::to_vec(&Versioned { format_version, fields })?)?;
-    file.as_file().sync_all()?;
-    file.persist(&path)?;
-    sync_parent_directory(&path)
+    write_file_atomically(path, &serde_json::to_vec(&Versioned { format_version, fields })?)
 }
 
 #[cfg(test)]

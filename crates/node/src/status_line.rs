@@ -34,8 +34,7 @@ fn describe_backfill(history: &HistoryStatus) -> String {
 
 fn log_status(status: &Status) {
     let Status { readiness, validators, history, head, .. } = status;
-    // Without a head, `cause` already says why nothing is signed.
-    let signing_cause = validators.description.as_ref().filter(|_| head.is_some());
+    let signing_cause = validators.description.as_ref();
     // The level of an event must be a constant.
     macro_rules! log_at {
         ($level:expr) => {
@@ -66,8 +65,9 @@ fn log_status(status: &Status) {
             )
         };
     }
+    // It is normal that a starting node signs nothing.
     if matches!(readiness.state, NodeState::Isolated | NodeState::Stalled)
-        || signing_cause.is_some()
+        || (signing_cause.is_some() && head.is_some())
     {
         log_at!(Level::WARN);
     } else {

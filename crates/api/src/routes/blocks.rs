@@ -84,10 +84,10 @@ pub async fn get_envelope(
     };
     let (location, length) = Arc::clone(&server).run_read_task(locate_envelope).await?;
     let encode = move |server: &Server| {
-        let envelope = BlockReader::new(server).read_envelope(location)?;
+        let (envelope, is_finalized) = BlockReader::new(server).read_envelope(location)?;
         let body = Annotated::new(&envelope).with_version(BLOCK_VERSION);
         Ok(body
-            .with_finality(location.is_finalized)
+            .with_finality(is_finalized)
             .encode_with(format, SignedExecutionPayloadEnvelope::encode))
     };
     // The payload and its encoding.

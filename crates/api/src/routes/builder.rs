@@ -13,7 +13,7 @@ use cassowary_types::{
 use tokio::sync::oneshot;
 
 use super::{RequestAccount, SharedServer};
-use crate::Query;
+use crate::block_reader::BlockReader;
 use crate::encoding::{Encoded, encode_data};
 use crate::error::{ApiError, ApiResult};
 use crate::limits::{MAX_BID_BODY_BYTES, MAX_BID_SLOT_DISTANCE, MAX_ENVELOPE_BODY_BYTES};
@@ -24,6 +24,7 @@ use crate::query::send_query;
 use crate::server::Server;
 use crate::tasks::run_blocking;
 use crate::upload::{Upload, decode_body, read_upload};
+use crate::{BlockId, Query};
 
 /// Every level gets the full checks. The last one adds `check_sole_proposal`.
 const VALIDATION_LEVELS: [&str; 3] = ["gossip", "consensus", EQUIVOCATION_LEVEL];
@@ -107,8 +108,15 @@ pub(super) fn read_bid_and_signer(
     root: Root,
 ) -> ApiResult<(ExecutionPayloadBid, PublicKey)> {
     let snapshot = server.require_snapshot()?;
-    let block = server.chain_store.read_block(root)?;
-    let block = block.ok_or_else(|| ApiError::NotYetVerified(format!("block {root}")))?;
+    let block = match server.chain_store.read_block(root)? {
+        Some(block) => block,
+        None => {
+            let reader = BlockReader::new(server);
+            let location = reader.locate_block(BlockId::Root(root));
+            let unknown_error = ApiError::NotYetVerified(format!("block {root}"));
+            reader.read_block(location.map_err(|_| unknown_error)?)?
+        }
+    };
     let (bid, registry) = (block.message.get_bid(), snapshot.head_state.get_registry());
     let signer = registry.get_bid_signer(bid.builder_index, block.message.proposer_index);
     let signer =
@@ -129,7 +137,9 @@ fn check_envelope(
         .ok_or(EnvelopeError::FieldMismatch("transactions"))
         .and_then(|hash| envelope.verify_with_hash(hash, root, &bid, &signer, &server.config));
     result.map_err(|error| ApiError::BadRequest(error.to_string()))?;
-    Ok(if server.chain_store.has_payload(root) { Novelty::Known } else { Novelty::New(body) })
+    let store = &server.chain_store;
+    let is_archived = store.get_slot_and_parent(root).is_none();
+    Ok(if is_archived || store.has_payload(root) { Novelty::Known } else { Novelty::New(body) })
 }
 
 /// Fails if the node holds another block of the slot and proposer of the block `root`.

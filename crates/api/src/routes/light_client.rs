@@ -6,6 +6,7 @@ use std::sync::Arc;
 use axum::Extension;
 use axum::extract::State;
 use cassowary_protocol::ChainSnapshot;
+use cassowary_protocol::readiness::limits::get_max_claimed_lag_slots;
 use cassowary_storage::HistoryError;
 use cassowary_types::constants::SLOTS_PER_PERIOD;
 use cassowary_types::hash::hash_pair;
@@ -45,27 +46,26 @@ pub async fn get_bootstrap(
 
 pub async fn get_finality(State(server): SharedServer, accept: Accept) -> ApiResult<Encoded> {
     let snapshot = server.require_snapshot()?;
-    let update = snapshot.finality_update.as_ref().ok_or_else(|| report_absent_update(&server))?;
+    let update = snapshot.finality_update.as_ref().ok_or_else(report_absent_update)?;
     Ok(server.finality_update.encode(update, accept.get_preferred_format()))
 }
 
 pub async fn get_optimistic(State(server): SharedServer, accept: Accept) -> ApiResult<Encoded> {
     let snapshot = server.require_snapshot()?;
-    let update =
-        snapshot.optimistic_update.as_ref().ok_or_else(|| report_absent_update(&server))?;
+    let update = snapshot.optimistic_update.as_ref().ok_or_else(report_absent_update)?;
     Ok(server.optimistic_update.encode(update, accept.get_preferred_format()))
 }
 
-fn report_absent_update(server: &Server) -> ApiError {
-    match is_before_first_update(server, 0) {
-        true => ApiError::NotFound("the chain has no update before its first block".into()),
-        false => ApiError::NotYetVerified("the latest light-client update".into()),
-    }
+fn report_absent_update() -> ApiError {
+    ApiError::NotYetVerified("the latest light-client update".into())
 }
 
-/// Returns whether `period` can have no update yet. An update needs two blocks of its period.
-fn is_before_first_update(server: &Server, period: Period) -> bool {
-    server.is_future_slot(period.saturating_mul(SLOTS_PER_PERIOD).saturating_add(1))
+/// Returns the last period that can have an update, unless the node's clock is wrong. An update needs
+/// two blocks of its period. A current node's clock can be behind, and another's ahead by one slot.
+fn get_last_period(server: &Server) -> Period {
+    let Server { config, history, .. } = server;
+    let slot = config.get_slot_at(read_system_time()) + get_max_claimed_lag_slots(config);
+    get_period(history.get_coverage().get_anchor_header().map_or(slot, |it| slot.max(it.slot)))
 }
 
 pub async fn get_updates(
@@ -77,10 +77,15 @@ pub async fn get_updates(
     // The Beacon API caps the count instead of refusing it.
     let count = query.parse_required::<u64>("count")?.min(MAX_UPDATE_COUNT);
     let periods = query.parse_range_of("start_period", count, MAX_UPDATE_COUNT)?;
-    let current_period = get_period(server.config.get_slot_at(read_system_time()));
-    let update_count = periods.end.min(current_period + 1).saturating_sub(periods.start);
+    // Clients ask for more periods than the chain has, and expect the list to end with the chain.
+    let end_period = periods.end.min(get_last_period(&server) + 1);
+    let update_count = end_period.saturating_sub(periods.start);
     let encode = move |server: &Server| {
-        let updates = collect_updates(server, periods)?;
+        let updates = collect_updates(server, periods.start..end_period)?;
+        if updates.is_empty() && end_period < periods.end {
+            let period = periods.start.max(end_period);
+            return Err(ApiError::NotYetVerified(format!("period {period}")));
+        }
         // Lodestar cannot decode the SSZ form on a custom network, although it prefers it.
         if accept.allows_json() {
             let annotate = |update| Annotated::new(update).with_version(LIGHT_CLIENT_VERSION);
@@ -166,8 +171,7 @@ fn find_best_update(
         None => &SyncData::default(),
     };
     if sync_data.signature_slot == 0 {
-        let is_absent = period < get_period(snapshot.get_first_unfinalized_slot())
-            || is_before_first_update(server, period);
+        let is_absent = period < get_period(snapshot.get_first_unfinalized_slot());
         return if is_absent { Ok(None) } else { Err(HistoryError::NotYetVerified) };
     }
     // History can trail the chain, and then holds an update that is no longer the best.

@@ -51,10 +51,12 @@ pub async fn get_health(State(server): SharedServer, query: QueryString) -> ApiR
         let code = syncing_code.as_u16();
         return Err(ApiError::BadRequest(format!("syncing_status is {code}, expected 200 to 599")));
     }
-    match server.status.read_status().readiness.state {
+    let readiness = server.status.read_status().readiness;
+    match readiness.state {
         NodeState::Synced => Ok(StatusCode::OK),
-        NodeState::CatchingUp | NodeState::Isolated | NodeState::Stalled => Ok(syncing_code),
         NodeState::WaitingForCheckpoint => Err(ApiError::Syncing),
+        _ if syncing_code < StatusCode::BAD_REQUEST => Ok(syncing_code),
+        _ => Err(ApiError::Unhealthy { code: syncing_code, cause: readiness.description }),
     }
 }
 

@@ -194,7 +194,7 @@ pub async fn get_validators(
         return Err(ApiError::TooManyIds(ids.len()));
     }
     let statuses = query.parse_choices("status", &STATUS_NAMES)?.into_iter().collect();
-    let page = query.parse_optional::<u64>("start_index")?;
+    let page = query.parse_optional::<u64>("start_index")?.or(query.parse_optional("count")?);
     let page =
         page.map(|_| query.parse_range("start_index", MAX_VALIDATOR_PAGE_COUNT)).transpose()?;
     list_validators(server, &account, &state_id, Filter { ids, page, statuses }, detail).await
@@ -263,22 +263,29 @@ async fn list_validators(
         }
     };
     let working_bytes = (ids.len() + page.clone().count()) * VALIDATOR_WORKING_BYTES;
-    let encode = move |server: &Server| {
+    let select_entries = move |server: &Server| {
         let mut indices = resolve_indices(server, &state, ids);
         indices.extend(page);
         let entries = indices.into_iter().filter_map(|index| describe_validator(&state, index));
-        let entries = entries.filter(|entry| {
+        Vec::from_iter(entries.filter(|entry| {
             statuses.is_empty() || statuses.iter().any(|prefix| entry.status.starts_with(prefix))
-        });
-        Ok(match detail {
-            Detail::Everything => {
-                encode_json(&Annotated::new(Vec::from_iter(entries)).with_finality(is_finalized))
-            }
-            Detail::Balance => {
-                let balances = Vec::from_iter(entries.map(|entry| entry.balance));
-                encode_json(&Annotated::new(balances).with_finality(is_finalized))
-            }
-        })
+        }))
     };
-    server.run_large_read_task(account, working_bytes, encode).await
+    // The type of its closure gives each route a queue of its own.
+    match detail {
+        Detail::Everything => {
+            let encode = move |server: &Server| {
+                Ok(encode_json(&Annotated::new(select_entries(server)).with_finality(is_finalized)))
+            };
+            server.run_large_read_task(account, working_bytes, encode).await
+        }
+        Detail::Balance => {
+            let encode = move |server: &Server| {
+                let balances =
+                    Vec::from_iter(select_entries(server).into_iter().map(|it| it.balance));
+                Ok(encode_json(&Annotated::new(balances).with_finality(is_finalized)))
+            };
+            server.run_large_read_task(account, working_bytes, encode).await
+        }
+    }
 }

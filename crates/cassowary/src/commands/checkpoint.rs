@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use cassowary_api::client::ApiClient;
+use cassowary_node::write_file_atomically;
 use cassowary_state::Anchor;
 
 #[derive(clap::Subcommand)]
@@ -24,6 +25,7 @@ pub async fn run(Command::Export { node, output }: Command) -> anyhow::Result<()
     let describe_failure = || format!("cannot fetch the checkpoint from {}", node.get_url());
     let bytes = node.get_checkpoint().await.with_context(describe_failure)?;
     let checkpoint = Anchor::read_checkpoint(&bytes).with_context(describe_failure)?;
-    std::fs::write(&output, bytes).with_context(|| format!("cannot write {}", output.display()))?;
+    write_file_atomically(&output, &bytes)
+        .with_context(|| format!("cannot write {}", output.display()))?;
     Ok(writeln!(std::io::stdout(), "{checkpoint}")?)
 }

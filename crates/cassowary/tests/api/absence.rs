@@ -52,7 +52,40 @@ async fn node_with_a_slow_clock_denies_no_slot_that_may_have_begun() {
         let slot = node.config.get_slot_at(read_system_time()) + 6;
         assert_not_yet_verified(&node, &format!("/eth/v1/beacon/{route}{slot}")).await;
     }
-    assert_eq!(node.get_error("/eth/v1/beacon/headers/100000").await.0, 404);
+}
+
+#[tokio::test]
+async fn clock_proves_no_absence() {
+    let mut builder = create_chain_builder(2);
+    let mut node = TestNode::start(builder.get_config(), builder.get_anchor(), true).await;
+    node.extend_chain(&mut builder, 1..=2);
+    for path in [
+        "headers/100000",
+        "headers?slot=100000",
+        "execution_payload_envelopes/100000",
+        "light_client/updates?start_period=1&count=1",
+    ] {
+        assert_not_yet_verified(&node, &format!("/eth/v1/beacon/{path}")).await;
+    }
+}
+
+#[tokio::test]
+async fn stored_payload_is_finalized_only_if_the_finalized_chain_includes_it() {
+    let mut builder = create_chain_builder(HEAD_SLOT);
+    let mut node = TestNode::start(builder.get_config(), builder.get_anchor(), true).await;
+    for slot in 1..=HEAD_SLOT {
+        let is_excluding = [91, 97].contains(&slot);
+        let parent_status = if is_excluding { PayloadStatus::Empty } else { PayloadStatus::Full };
+        node.add_block(&mut builder, &BlockOptions { parent_status, ..Default::default() });
+    }
+    assert_eq!(node.chain.get_finalized_anchor().block.message.slot, 96);
+    let get_path = |slot| format!("/eth/v1/beacon/execution_payload_envelopes/{slot}");
+    for _ in ["before archiving", "after archiving"] {
+        assert_eq!(node.get_error(&get_path(90)).await.0, 404);
+        assert_eq!(node.get_json(&get_path(95)).await["finalized"], true);
+        assert_eq!(node.get_json(&get_path(96)).await["finalized"], false);
+        node.archive();
+    }
 }
 
 #[tokio::test]

@@ -6,7 +6,10 @@ use std::time::Duration;
 use arc_swap::ArcSwap;
 use cassowary_api::client::{ApiClient, ClientError};
 use cassowary_api::schema::BidParent;
-use cassowary_api::{ApiContext, ChainStatus, ForkChoiceDump, NodeEvent, Query, serve};
+use cassowary_api::{
+    ApiContext, ChainStatus, EventSender, ForkChoiceDump, NodeEvent, Query, create_event_queue,
+    serve,
+};
 use cassowary_history::HistoryAnchor;
 use cassowary_network::{Network, NetworkChannels, NetworkOptions};
 use cassowary_protocol::Chain;
@@ -58,7 +61,7 @@ struct RunningServer {
     /// Keeps the port across a restart, during which another test's client could take it.
     listener: std::net::TcpListener,
     task: JoinHandle<()>,
-    events: mpsc::Sender<(NodeEvent, Timestamp)>,
+    events: EventSender,
     queries: mpsc::Receiver<Query>,
 }
 
@@ -88,7 +91,8 @@ impl TestNode {
     }
 
     fn start_server(&mut self, listener: TcpListener) {
-        let (event_sender, events) = mpsc::channel(CHANNEL_CAPACITY);
+        let (mut event_sender, events) = create_event_queue(CHANNEL_CAPACITY);
+        event_sender.set_current(self.is_synced);
         let (query_sender, queries) = mpsc::channel(CHANNEL_CAPACITY);
         let (slot_sender, requested_slots) = mpsc::channel(CHANNEL_CAPACITY);
         let context = ApiContext {
@@ -148,13 +152,14 @@ impl TestNode {
                 Default::default()
             },
         }));
+        self.server.as_mut().unwrap().events.set_current(self.is_synced);
         for event in events {
             self.send_event(NodeEvent::Chain(event.into()));
         }
     }
 
-    pub fn send_event(&self, event: NodeEvent) {
-        self.server.as_ref().unwrap().events.try_send((event, read_system_time())).unwrap();
+    pub fn send_event(&mut self, event: NodeEvent) {
+        self.server.as_mut().unwrap().events.send_event(event, read_system_time());
     }
 
     /// Moves the finalized blocks from the chain store to history.

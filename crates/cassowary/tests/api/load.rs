@@ -4,7 +4,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 
-use crate::fixture::{TestNode, create_chain_builder};
+use crate::fixture::{TEST_TIMEOUT, TestNode, create_chain_builder};
 
 async fn start_node() -> TestNode {
     let mut builder = create_chain_builder(4);
@@ -47,4 +47,27 @@ async fn small_envelope_is_served_without_evicting_other_requests() {
     for stream in streams {
         assert_eq!(stream.try_read(&mut [0]).unwrap_err().kind(), std::io::ErrorKind::WouldBlock);
     }
+}
+
+#[test]
+fn flood_of_validators_leaves_the_queue_of_balances_free() {
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    builder.max_blocking_threads(1).enable_all().build().unwrap().block_on(async {
+        let node = start_node().await;
+        // No read task runs until `gate` is dropped.
+        let (gate, gate_receiver) = std::sync::mpsc::channel::<()>();
+        tokio::task::spawn_blocking(move || gate_receiver.recv());
+        let request = |route| {
+            let client = node.client.clone().with_timeout(TEST_TIMEOUT);
+            async move { client.get_bytes(&format!("/eth/v1/beacon/states/head/{route}")).await }
+        };
+        let mut flood = JoinSet::from_iter((0..300).map(|_| request("validators")));
+        let error = flood.join_next().await.unwrap().unwrap().unwrap_err();
+        assert!(error.to_string().contains("busy"), "{error}");
+        let open_gate = async move {
+            tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+            drop(gate);
+        };
+        tokio::join!(request("validator_balances"), open_gate).0.unwrap();
+    });
 }

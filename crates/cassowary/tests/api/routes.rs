@@ -28,6 +28,11 @@ pub async fn assert_not_yet_verified(node: &TestNode, path: &str) {
     assert!(response.text().await.unwrap().contains("not yet verified"), "{path}");
 }
 
+async fn assert_no_update_yet(node: &TestNode, start_period: u64, count: u64) {
+    let query = format!("start_period={start_period}&count={count}");
+    assert_not_yet_verified(node, &format!("/eth/v1/beacon/light_client/updates?{query}")).await;
+}
+
 #[tokio::test]
 async fn latest_updates_are_not_yet_verified_just_after_a_join() {
     let (holder, builder, _) = start_finalized_node(true).await;
@@ -177,7 +182,7 @@ async fn blocks_and_records_match_the_chain() {
             children["data"].as_array().unwrap().iter().map(|entry| &entry["root"]).collect();
         assert_eq!(json!(child_roots), json!([child.root]));
     }
-    for id in [SKIPPED_SLOT.to_string(), "99999".into(), Root::ZERO.to_string()] {
+    for id in [SKIPPED_SLOT.to_string(), Root::ZERO.to_string()] {
         assert_eq!(node.get_error(&format!("/eth/v2/beacon/blocks/{id}")).await.0, 404, "{id}");
     }
     assert_eq!(node.get_json("/eth/v1/beacon/headers?slot=10").await["data"], json!([]));
@@ -290,6 +295,9 @@ async fn malformed_parameters_get_400_that_names_them() {
         ("/eth/v1/beacon/headers?slot=1&slot=2", "slot"),
         ("/eth/v1/beacon/states/head/validators?id=0x00", "id"),
         ("/eth/v1/beacon/states/head/validators?status=asleep", "status"),
+        ("/eth/v1/beacon/states/head/validators?count=abc", "count"),
+        ("/eth/v1/beacon/states/head/validators?count=1&count=2", "count"),
+        ("/eth/v1/beacon/states/head/validators?count=1", "start_index"),
         ("/eth/v1/node/health?syncing_status=700", "syncing_status"),
         ("/eth/v1/node/peers?direction=up", "direction"),
         ("/eth/v1/events", "topics"),
@@ -301,9 +309,9 @@ async fn malformed_parameters_get_400_that_names_them() {
     let path = format!("/eth/v1/beacon/states/head/validators?id={}", ["1"; 65].join(","));
     assert_eq!(node.get_error(&path).await.0, 414);
     assert_eq!(node.get_error("/eth/v9").await, (404, "no such route".into()));
-    assert_eq!(node.get_error(&format!("/eth/v1/beacon/headers/{max}")).await.0, 404);
+    assert_not_yet_verified(&node, &format!("/eth/v1/beacon/headers/{max}")).await;
     assert_not_yet_verified(&node, &format!("/cassowary/v1/history/{}", max - 1)).await;
-    assert_eq!(node.client.get_updates(max - 1, 1).await.unwrap(), []);
+    assert_no_update_yet(&node, max - 1, 1).await;
 }
 
 #[tokio::test]
@@ -311,7 +319,7 @@ async fn period_numbers_beyond_one_byte_do_not_wrap_to_an_early_period() {
     let (node, ..) = start_finalized_node(true).await;
     assert_eq!(node.client.get_updates(0, 256).await.unwrap().len(), 1);
     for (start_period, count) in [(255, 1), (255, 2), (256, 1), (1 << 32, 1)] {
-        assert_eq!(node.client.get_updates(start_period, count).await.unwrap(), []);
+        assert_no_update_yet(&node, start_period, count).await;
     }
 }
 
@@ -405,4 +413,18 @@ async fn invalid_submissions_never_reach_the_head_thread() {
     assert_eq!(client.get_envelope(BlockId::Head).await.unwrap(), *built.envelope);
     // No query is answered here, so the API itself recognizes the duplicate.
     client.submit_envelope(built.envelope.as_ssz_bytes().into()).await.unwrap();
+}
+
+#[tokio::test]
+async fn envelope_of_an_archived_block_is_verified_and_dropped() {
+    let (holder, builder, blocks) = start_finalized_node(true).await;
+    let anchor = holder.chain.get_finalized_anchor();
+    let mut node = TestNode::start(builder.get_config(), anchor, true).await;
+    node.backfill_chunk(&holder, 0);
+    assert_eq!(node.chain.get_store().get_slot_and_parent(blocks[4].root), None);
+    let mut envelope = (*blocks[4].envelope).clone();
+    node.client.submit_envelope(envelope.as_ssz_bytes().into()).await.unwrap();
+    envelope.signature = blocks[5].envelope.signature;
+    let result = node.client.submit_envelope(envelope.as_ssz_bytes().into()).await;
+    assert!(matches!(result, Err(ClientError::Status { code: 400, .. })), "{result:?}");
 }

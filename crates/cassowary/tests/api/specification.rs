@@ -19,7 +19,7 @@ async fn accept_selects_the_format_or_gets_406() {
         ("/eth/v2/beacon/blocks/head", "text/html", 406, json),
         ("/eth/v2/beacon/blocks/head", &format!("{json};q=0,*/*"), 200, ssz),
         (
-            &format!("/eth/v1/beacon/light_client/updates?start_period=1&count={}", u64::MAX),
+            &format!("/eth/v1/beacon/light_client/updates?start_period=0&count={}", u64::MAX),
             "",
             200,
             json,

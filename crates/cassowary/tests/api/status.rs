@@ -52,3 +52,26 @@ async fn validators_that_are_not_signing_are_reported_with_their_reason() {
     let metrics = read_metrics(&node).await;
     assert!(metrics.contains("cassowary_local_validators_not_signing{reason=\"exited\"} 2\n"));
 }
+
+#[tokio::test]
+async fn validators_of_a_stalled_head_thread_are_not_signing() {
+    let builder = create_chain_builder(0);
+    let node = TestNode::start(builder.get_config(), builder.get_anchor(), true).await;
+    node.edit_status(|status| status.signing.validator_count = 5);
+    node.expire_snapshot();
+    let validators = node.client.get_status().await.unwrap().validators;
+    assert_eq!(
+        (validators.not_signing_count, validators.reason.unwrap().as_str()),
+        (5, "node_not_current")
+    );
+}
+
+#[tokio::test]
+async fn failed_readiness_probe_has_the_form_of_an_error() {
+    let builder = create_chain_builder(0);
+    let node = TestNode::start(builder.get_config(), builder.get_anchor(), false).await;
+    let url = format!("{}/eth/v1/node/health?syncing_status=503", node.client.get_url());
+    let response = reqwest::get(url).await.unwrap();
+    assert_eq!(response.headers().get("retry-after").unwrap(), "1");
+    assert_eq!(response.json::<serde_json::Value>().await.unwrap()["code"], 503);
+}

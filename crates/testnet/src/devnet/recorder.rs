@@ -122,8 +122,10 @@ impl Recorder {
         let new_roots = Mutex::default();
         let follow_events = async {
             loop {
-                _ = self.record_events(&new_roots).await;
-                tokio::time::sleep(RECONNECT_INTERVAL).await;
+                // A node ends the stream when it stops being current, which can be brief.
+                if self.record_events(&new_roots).await.is_err() {
+                    tokio::time::sleep(RECONNECT_INTERVAL).await;
+                }
             }
         };
         tokio::join!(follow_events, self.poll_status(&new_roots));

@@ -1,0 +1,101 @@
+//! Exports of a checkpoint, and joins from a source that fails.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use axum::http::StatusCode;
+use cassowary_api::schema::{NodeState, Status};
+use tokio::net::TcpListener;
+
+use crate::fixture::{DEAD_URL, RunningNode, Workspace};
+
+const EXPORT_FILE: &str = "export.ssz";
+
+/// Returns a node that has finalized, and the checkpoint that it has exported to `EXPORT_FILE`.
+async fn export_checkpoint(workspace: &Workspace) -> (RunningNode, String) {
+    let mut node = workspace.start_node("node-0", "").await;
+    node.wait_for_status(|status| status.finalized.is_some_and(|it| it.epoch > 0)).await;
+    let arguments =
+        format!("checkpoint export --api {} --output {EXPORT_FILE}", node.client.get_url());
+    let output = workspace.create_command(&arguments).output().await.unwrap();
+    assert!(output.status.success(), "{output:?}");
+    (node, String::from_utf8(output.stdout).unwrap())
+}
+
+/// Returns the URL of a server that is busy for its first `busy_count` requests, and its request count.
+async fn start_source(body: Vec<u8>, busy_count: usize) -> (String, Arc<AtomicUsize>) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (url, request_count) = (listener.local_addr().unwrap(), Arc::<AtomicUsize>::default());
+    let server_count = Arc::clone(&request_count);
+    let answer = async move || match server_count.fetch_add(1, Ordering::SeqCst) < busy_count {
+        true => Err(StatusCode::SERVICE_UNAVAILABLE),
+        false => Ok(body),
+    };
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
+    (url.to_string(), request_count)
+}
+
+fn has_finalized_anchor(status: &Status) -> bool {
+    status.stored_finalized.is_some_and(|checkpoint| checkpoint.epoch > 0)
+}
+
+#[tokio::test]
+async fn failed_export_keeps_the_previous_file() {
+    let workspace = Workspace::create().await;
+    let (url, _) =
+        start_source(std::fs::read(workspace.get_path("net/genesis.ssz")).unwrap(), 0).await;
+    let path = workspace.get_path(EXPORT_FILE);
+    std::fs::write(&path, "previous").unwrap();
+    // The limit on the size of files fails the write as a full disk does.
+    let script = format!(
+        "trap '' XFSZ; ulimit -f 1; exec \"$0\" checkpoint export --api {url} --output \"$1\""
+    );
+    let mut command = tokio::process::Command::new("sh");
+    command.args(["-c", &script, env!("CARGO_BIN_EXE_cassowary")]).arg(&path);
+    let log = String::from_utf8(command.output().await.unwrap().stderr).unwrap();
+    assert!(log.contains("cannot write"), "{log}");
+    assert!(std::fs::read(path).unwrap() == b"previous");
+}
+
+#[tokio::test]
+async fn joiner_outlasts_a_busy_dead_or_forging_source() {
+    let workspace = Workspace::create().await;
+    let (holder, checkpoint) = export_checkpoint(&workspace).await;
+    let bytes = std::fs::read(workspace.get_path(EXPORT_FILE)).unwrap();
+    let mut forged_bytes = bytes.clone();
+    *forged_bytes.last_mut().unwrap() ^= 1;
+    let with_peer = format!("--checkpoint {checkpoint} --peer {}", holder.address);
+    for (name, url, options) in [
+        ("busy", start_source(bytes.clone(), 2).await.0, ""),
+        (
+            "busy-without-peer",
+            start_source(bytes, 2).await.0,
+            &format!("--checkpoint {checkpoint}"),
+        ),
+        ("dead", DEAD_URL.into(), &with_peer),
+        ("forging", start_source(forged_bytes, 0).await.0, &with_peer),
+    ] {
+        let options = format!("--checkpoint-url {url} {options}");
+        workspace.start_node(name, &options).await.wait_for_status(has_finalized_anchor).await;
+    }
+}
+
+#[tokio::test]
+async fn wiped_node_reports_its_validators_and_takes_its_floor_from_the_file() {
+    let workspace = Workspace::create().await;
+    let (mut node, _) = export_checkpoint(&workspace).await;
+    node.process.kill().await.unwrap();
+    std::fs::remove_dir_all(workspace.get_path("node-0")).unwrap();
+
+    let (url, request_count) = start_source(Vec::new(), 0).await;
+    let mut node = workspace.start_node("node-0", &format!("--checkpoint-url {url}")).await;
+    let status = node.wait_for_status(|_| true).await;
+    assert_eq!(status.readiness.state, NodeState::WaitingForCheckpoint);
+    assert_eq!((status.validators.count, status.validators.not_signing_count), (64, 64));
+    node.process.kill().await.unwrap();
+    assert_eq!(request_count.load(Ordering::SeqCst), 0);
+
+    let mut node =
+        workspace.start_node("node-0", &format!("--checkpoint-file {EXPORT_FILE}")).await;
+    node.wait_for_status(has_finalized_anchor).await;
+}

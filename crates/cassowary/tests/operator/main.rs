@@ -1,0 +1,7 @@
+//! The operator's options, errors and checkpoint files, on real processes.
+
+#![allow(clippy::unwrap_used)]
+
+mod checkpoints;
+mod fixture;
+mod options;

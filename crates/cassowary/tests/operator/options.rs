@@ -1,0 +1,87 @@
+//! Flags override config keys, and errors keep their format and hide secrets.
+
+use serde_json::Value;
+
+use crate::fixture::{DEAD_URL, Workspace};
+
+const NODE: &str = "node --network net/network.toml --keys-dir net/keys/node-0 --data-dir data";
+
+#[tokio::test]
+async fn flags_replace_list_keys_global_keys_and_rival_keys() {
+    let workspace = Workspace::create().await;
+    let export = "checkpoint_file = 'absent.ssz'\nlog_format = 'text'\nno_listen = true\n";
+    std::fs::write(workspace.get_path("node.toml"), format!("{export}api_allow_origin = ['*']"))
+        .unwrap();
+    let options = format!(
+        "--config node.toml --api-allow-origin https://wallet.example --checkpoint-url {DEAD_URL}"
+    );
+    // The fixture requires a JSON log and a listen address.
+    let node = workspace.start_node("node-0", &options).await;
+    for (origin, expected) in [("https://wallet.example", true), ("https://other.example", false)] {
+        let url = format!("{}/cassowary/v1/status", node.client.get_url());
+        let response = reqwest::Client::new().get(url).header("origin", origin).send().await;
+        let is_allowed = response.unwrap().headers().contains_key("access-control-allow-origin");
+        assert_eq!(is_allowed, expected, "{origin}");
+    }
+}
+
+#[tokio::test]
+async fn usage_errors_hide_the_password_and_path_of_a_url() {
+    let workspace = Workspace::create().await;
+    for url in [
+        "http://127.0.0.1:99999/SECRET",
+        "127.0.0.1:99999/SECRET",
+        "http://127.0.0.1:0/?token=SECRET",
+        "http://user:SECRET@127.0.0.1:0/a@SECRET",
+    ] {
+        for command in [
+            "light-client --api",
+            "light-client",
+            "light-client --timeout",
+            "builder --api",
+            "checkpoint export --api",
+            "node --checkpoint-url",
+            "",
+        ] {
+            // Without a scheme, the value of another option is not known to be a URL.
+            if url.contains("://") || !command.ends_with("--timeout") {
+                let log = workspace.run_to_failure(&format!("{command} {url}")).await;
+                assert!(log.contains("'***'") && !log.contains("SECRET"), "{log}");
+            }
+        }
+    }
+    let log = workspace.run_to_failure("node --peer /ip4/none").await;
+    assert!(log.contains("/ip4/none"), "{log}");
+}
+
+#[tokio::test]
+async fn config_errors_name_the_key_or_line_and_hide_the_url() {
+    let workspace = Workspace::create().await;
+    for (value, expected) in [
+        ("'http://user:SECRET@127.0.0.1:99999'", "key \"checkpoint_url\""),
+        ("'http://127.0.0.1:0/SECRET?'", "key \"checkpoint_url\""),
+        ("'http://user:SECRET@127.0.0.1:0", "line 2"),
+        ("http://user:SECRET@127.0.0.1:0", "line 2"),
+    ] {
+        let text = format!("target_peers = 1\ncheckpoint_url = {value}\n");
+        std::fs::write(workspace.get_path("node.toml"), text).unwrap();
+        let log = workspace.run_to_failure(&format!("{NODE} --config node.toml")).await;
+        assert!(log.contains(expected) && !log.contains("SECRET"), "{log}");
+    }
+}
+
+#[tokio::test]
+async fn cause_of_an_exit_has_the_log_format() {
+    let workspace = Workspace::create().await;
+    std::fs::write(workspace.get_path("node.toml"), "log_format = 'json'").unwrap();
+    for (options, expected) in [
+        ("--log-format json --upload-limit 0", "--upload-limit is 0"),
+        ("--config node.toml --upload-limit 0", "--upload-limit is 0"),
+        ("--log-format json --config absent.toml", "absent.toml"),
+    ] {
+        let log = workspace.run_to_failure(&format!("{NODE} {options}")).await;
+        let line: Value = serde_json::from_str(&log).unwrap_or_else(|_| panic!("not JSON: {log}"));
+        assert_eq!(line["level"], "ERROR");
+        assert!(line["message"].as_str().unwrap().contains(expected), "{log}");
+    }
+}
