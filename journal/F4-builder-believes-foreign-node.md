@@ -7,3 +7,5 @@ An independent test of the clients found it: 177 payloads for 20 lines.
 **Fix.** A bid is forgotten only for a proven record of its slot; see [F51](F51-builder-believes-false-finality.md).
 
 **Test.** `finality_of_another_network_is_ignored` in `crates/cassowary/tests/api/publishing.rs`.
+
+**Rerun** on processes: 20 payloads for 20 lines.

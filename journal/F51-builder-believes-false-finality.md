@@ -16,3 +16,5 @@ unfinalized. Nodes without the history from genesis, and a chain that had a whol
 needs two thirds of the sync committee.
 
 **Test.** `lying_server_causes_no_loss_and_no_duplicate` in `crates/cassowary/tests/api/publishing.rs`.
+
+**Rerun** on processes: 20 of 20 lines.

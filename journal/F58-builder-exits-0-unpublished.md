@@ -8,3 +8,5 @@ An independent test of the clients found it: after SIGTERM with 93 of 100 lines 
 
 **Tests.** `restarts_continue_the_same_input_and_refuse_a_changed_one` in `crates/cassowary/tests/api/publishing.rs`, and
 `each_framing_yields_its_contents`.
+
+**Rerun** on processes: no success without the payloads.

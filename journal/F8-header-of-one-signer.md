@@ -12,3 +12,5 @@ maximum at 512 would have let a server lower the threshold to a third after two 
 **Cost.** No `optimistic` lines while half of the committee or more is absent. The client then warns that its head is stale.
 
 **Test.** `first_update_of_a_minority_moves_no_header` in `crates/light-client`.
+
+**Rerun** on processes: 0 of 30 optimistic lines named an invented header.

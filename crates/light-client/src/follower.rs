@@ -134,6 +134,11 @@ impl Follower {
         })
     }
 
+    /// Changes the signing domain of further updates. A wrong one only makes them fail.
+    pub fn set_genesis_validators_root(&mut self, root: Root) {
+        self.config.genesis_validators_root = root;
+    }
+
     pub fn get_finalized_header(&self) -> BeaconBlockHeader {
         self.finalized_header
     }

@@ -80,9 +80,13 @@ impl ApiClient {
         let Some(period) = follower.get_next_required_period(current_period) else {
             return Ok(false);
         };
-        // A node refuses a range whose last period it has not reached, so that is asked for alone.
+        // A node refuses a whole range for one period that it lacks, which is often the current one.
         let count = current_period.saturating_sub(period).clamp(1, UPDATES_PER_REQUEST);
-        for update in self.get_updates(period, count).await?.into_iter().take(count as usize) {
+        let updates = match self.get_updates(period, count).await {
+            Err(ClientError::Status { .. }) if count > 1 => self.get_updates(period, 1).await?,
+            result => result?,
+        };
+        for update in updates.into_iter().take(count as usize) {
             self.check_update(follower.process_update(update, clock.max_signature_slot))?;
             observe_step(follower);
         }

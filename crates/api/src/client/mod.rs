@@ -18,6 +18,7 @@ pub use following::{FollowClock, FollowError};
 use reqwest::header::{ACCEPT, CONTENT_TYPE};
 use reqwest::{RequestBuilder, Response, StatusCode};
 use serde::de::DeserializeOwned;
+use tokio::time::Instant;
 
 use crate::BlockId;
 use crate::limits::{CLIENT_IDLE_TIMEOUT, DEFAULT_CLIENT_TIMEOUT, MAX_CLIENT_RESPONSE_BYTES};
@@ -25,8 +26,10 @@ use crate::schema::{
     BidParent, Data, ErrorMessage, EventTopic, Genesis, HeaderEntry, SSZ_MEDIA_TYPE, Status,
 };
 
-/// The largest state takes this long at about 1 Mbit/s.
-const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(120);
+/// The progress timeout of a checkpoint, which the node has to encode before its first byte.
+const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(60);
+/// A response makes progress with each this many bytes.
+const PROGRESS_BYTES: usize = 1024;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ClientError {
@@ -35,7 +38,7 @@ pub enum ClientError {
     InvalidUrl(String),
     #[error("HTTP request failed")]
     Transport(#[source] reqwest::Error),
-    #[error("the event stream sent nothing within its timeout")]
+    #[error("the response made no progress within its timeout")]
     StreamTimeout,
     #[error("the node answered {code}: {message}")]
     Status { code: u16, message: String },
@@ -74,6 +77,8 @@ pub struct ApiClient {
     origin: String,
     http_client: reqwest::Client,
     timeout: Duration,
+    /// Whether `timeout` starts anew whenever the response makes progress.
+    is_progress_timeout: bool,
 }
 
 impl std::fmt::Debug for ApiClient {
@@ -107,12 +112,23 @@ impl ApiClient {
             .redirect(reqwest::redirect::Policy::none())
             .pool_idle_timeout(CLIENT_IDLE_TIMEOUT)
             .build()?;
-        Ok(Self { secret_url, origin, http_client, timeout: DEFAULT_CLIENT_TIMEOUT })
+        Ok(Self {
+            secret_url,
+            origin,
+            http_client,
+            timeout: DEFAULT_CLIENT_TIMEOUT,
+            is_progress_timeout: false,
+        })
     }
 
     /// Sets the timeout of each request, from connecting to the last byte of its response.
     pub fn with_timeout(self, timeout: Duration) -> Self {
-        Self { timeout, ..self }
+        Self { timeout, is_progress_timeout: false, ..self }
+    }
+
+    /// Sets the timeout for the headers of each response, and for each further KiB of its body.
+    pub fn with_progress_timeout(self, timeout: Duration) -> Self {
+        Self { timeout, is_progress_timeout: true, ..self }
     }
 
     /// Returns the URL without its credentials and path, so that it is safe to log.
@@ -202,7 +218,8 @@ impl ApiClient {
 
     /// Returns the anchor file of the finalized checkpoint.
     pub async fn get_checkpoint(&self) -> Result<Vec<u8>, ClientError> {
-        self.clone().with_timeout(CHECKPOINT_TIMEOUT).get_bytes("/cassowary/v1/checkpoint").await
+        let client = self.clone().with_progress_timeout(CHECKPOINT_TIMEOUT);
+        client.get_bytes("/cassowary/v1/checkpoint").await
     }
 
     pub async fn get_bid_parents(&self, slot: Slot) -> Result<Vec<BidParent>, ClientError> {
@@ -231,8 +248,7 @@ impl ApiClient {
     pub async fn subscribe(&self, topics: &[EventTopic]) -> Result<EventStream, ClientError> {
         let topics: Vec<String> = topics.iter().map(EventTopic::to_string).collect();
         let request = self.start_get(&format!("/eth/v1/events?topics={}", topics.join(",")));
-        let response = tokio::time::timeout(self.timeout, send_request(request)).await;
-        Ok(EventStream::new(response.map_err(|_| ClientError::StreamTimeout)??))
+        Ok(EventStream::new(self.send_request(request).await?))
     }
 
     /// Returns the `data` field of any JSON route. `path` starts with a slash.
@@ -264,31 +280,44 @@ impl ApiClient {
         self.http_client.get(format!("{}{path}", self.secret_url))
     }
 
-    async fn fetch_body(&self, request: RequestBuilder) -> Result<Vec<u8>, ClientError> {
-        read_body(send_request(request.timeout(self.timeout)).await?).await
-    }
-}
-
-async fn send_request(request: RequestBuilder) -> Result<Response, ClientError> {
-    let response = request.send().await?;
-    let status = response.status();
-    if status == StatusCode::OK {
-        return Ok(response);
-    }
-    let body = parse_json::<ErrorMessage>(&read_body(response).await?);
-    let message = body.map_or_else(|_| status.to_string(), |body| body.message);
-    Err(ClientError::Status { code: status.as_u16(), message })
-}
-
-async fn read_body(mut response: Response) -> Result<Vec<u8>, ClientError> {
-    let mut body = Vec::new();
-    while let Some(chunk) = response.chunk().await? {
-        if body.len() + chunk.len() > MAX_CLIENT_RESPONSE_BYTES {
-            return Err(ClientError::TooLarge(MAX_CLIENT_RESPONSE_BYTES));
+    async fn fetch_body(&self, mut request: RequestBuilder) -> Result<Vec<u8>, ClientError> {
+        if !self.is_progress_timeout {
+            request = request.timeout(self.timeout);
         }
-        body.extend_from_slice(&chunk);
+        self.read_body(self.send_request(request).await?).await
     }
-    Ok(body)
+
+    async fn send_request(&self, request: RequestBuilder) -> Result<Response, ClientError> {
+        let response = tokio::time::timeout(self.timeout, request.send()).await;
+        let response = response.map_err(|_| ClientError::StreamTimeout)??;
+        let status = response.status();
+        if status == StatusCode::OK {
+            return Ok(response);
+        }
+        let body = tokio::time::timeout(self.timeout, self.read_body(response)).await;
+        let body = parse_json::<ErrorMessage>(&body.map_err(|_| ClientError::StreamTimeout)??);
+        let message = body.map_or_else(|_| status.to_string(), |body| body.message);
+        Err(ClientError::Status { code: status.as_u16(), message })
+    }
+
+    async fn read_body(&self, mut response: Response) -> Result<Vec<u8>, ClientError> {
+        let (mut body, mut progress_time) = (Vec::new(), Instant::now());
+        loop {
+            let remaining_time = self.timeout.saturating_sub(progress_time.elapsed());
+            let chunk = tokio::time::timeout(remaining_time, response.chunk()).await;
+            let Some(chunk) = chunk.map_err(|_| ClientError::StreamTimeout)?? else {
+                return Ok(body);
+            };
+            let length = body.len() + chunk.len();
+            if length > MAX_CLIENT_RESPONSE_BYTES {
+                return Err(ClientError::TooLarge(MAX_CLIENT_RESPONSE_BYTES));
+            }
+            if length / PROGRESS_BYTES > body.len() / PROGRESS_BYTES {
+                progress_time = Instant::now();
+            }
+            body.extend_from_slice(&chunk);
+        }
+    }
 }
 
 fn parse_json<T: DeserializeOwned>(body: &[u8]) -> Result<T, ClientError> {

@@ -13,7 +13,7 @@ use crate::fixture::{TEST_TIMEOUT, TestNode, create_chain_builder};
 
 /// Returns a node whose periods start with 170 blocks and continue with one per 64 slots, and the
 /// block of slot 64.
-async fn start_node(period_count: u64) -> (TestNode, BuiltBlock) {
+pub async fn start_node(period_count: u64) -> (TestNode, BuiltBlock) {
     let mut builder = create_chain_builder((period_count - 1) * SLOTS_PER_PERIOD + 170);
     let mut node = TestNode::start(builder.get_config(), builder.get_anchor(), true).await;
     let slots = 1..=(period_count - 1) * SLOTS_PER_PERIOD + 170;
@@ -23,21 +23,26 @@ async fn start_node(period_count: u64) -> (TestNode, BuiltBlock) {
     (node, blocks.swap_remove(63))
 }
 
-async fn run_light_client(url: &str, trusted_root: Root, arguments: &[&str]) -> Output {
-    let output = Command::new(env!("CARGO_BIN_EXE_cassowary"))
+pub fn create_client_command(url: &str, trusted_root: Root, arguments: &[&str]) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_cassowary"));
+    command
         .args(["light-client", "--api", url, "--trusted-root", &trusted_root.to_string()])
         .args(arguments)
-        .kill_on_drop(true)
-        .output();
+        .kill_on_drop(true);
+    command
+}
+
+pub async fn run_light_client(url: &str, trusted_root: Root, arguments: &[&str]) -> Output {
+    let output = create_client_command(url, trusted_root, arguments).output();
     tokio::time::timeout(TEST_TIMEOUT, output).await.unwrap().unwrap()
 }
 
-fn read_last_line(output: Output) -> String {
+pub fn read_last_line(output: Output) -> String {
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     String::from_utf8(output.stdout).unwrap().lines().last().unwrap().into()
 }
 
-fn assert_failure(output: Output, expected_message: &str) {
+pub fn assert_failure(output: Output, expected_message: &str) {
     let message = String::from_utf8(output.stderr).unwrap();
     assert!(output.status.code() == Some(1) && message.contains(expected_message), "{message}");
 }

@@ -8,6 +8,7 @@ mod duties;
 mod events;
 mod fixture;
 mod light_client;
+mod light_client_faults;
 mod load;
 mod publishing;
 mod routes;

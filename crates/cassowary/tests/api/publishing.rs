@@ -201,7 +201,7 @@ impl TestNetwork {
     }
 }
 
-async fn forward_request(url: &str, request: Request) -> Response {
+pub async fn forward_request(url: &str, request: Request) -> Response {
     let (parts, body) = request.into_parts();
     let client = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
     let body = axum::body::to_bytes(body, usize::MAX).await.unwrap_or_default();

@@ -192,3 +192,20 @@ fn bootstrap_proves_the_committee_and_the_scheme() {
     bootstrap.current_sync_committee.pubkeys[0].0[1] ^= 1;
     assert_eq!(verify_bootstrap(root, &bootstrap), Err(BootstrapError::CommitteeBranch));
 }
+
+/// Period 1 has no finality, and only half of its committee signs.
+#[test]
+#[should_panic(expected = "UnknownCommittee(2)")]
+fn known_issue_follower_stops_after_a_period_without_finality() {
+    let chain = MockChain::new(SignatureScheme::StandIn);
+    let mut follower = chain.start_follower(32);
+    follower.process_update(chain.build_update(200, 512), CURRENT_SLOT).unwrap();
+    let update = LightClientUpdate {
+        finalized_header: Default::default(),
+        finality_branch: Default::default(),
+        ..chain.build_update(SLOTS_PER_PERIOD + 200, 256)
+    };
+    follower.process_update(update, CURRENT_SLOT).unwrap();
+    let update = chain.build_update(2 * SLOTS_PER_PERIOD + 200, 512);
+    follower.process_update(update, CURRENT_SLOT).unwrap();
+}

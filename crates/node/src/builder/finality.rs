@@ -12,11 +12,10 @@ use tokio::time::Instant;
 use super::queue::PayloadQueue;
 
 const RECORDS_PER_REQUEST: u64 = 64;
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(10);
 /// A node archives a checkpoint shortly after it has finalized it, so a failure is reported only
 /// after this many rounds in succession, and then once an epoch.
 const TOLERATED_FAILURE_COUNT: u64 = 3;
-/// Keeps a node that answers every request at once from occupying the builder's thread.
-const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(10);
 
 #[derive(Debug, thiserror::Error)]
 enum ProofError {
@@ -50,6 +49,7 @@ impl<'a> FinalityTracker<'a> {
 
     /// Asks `node` once a slot, until the future is dropped.
     pub async fn track_node(&self, node: &ApiClient) {
+        let node = &node.clone().with_progress_timeout(PROGRESS_TIMEOUT);
         let mut failure_count = 0;
         loop {
             let next_round_time = Instant::now() + self.config.get_slot_duration();
@@ -88,7 +88,6 @@ impl<'a> FinalityTracker<'a> {
             if !result? {
                 return Ok(());
             }
-            tokio::time::sleep(MIN_ROUND_INTERVAL).await;
         }
     }
 

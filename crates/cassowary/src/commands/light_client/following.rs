@@ -1,21 +1,19 @@
 //! Follows the chain with Altair's updates.
 
-use anyhow::Context;
-use cassowary_api::client::{ApiClient, ClientError};
-use cassowary_light_client::{Follower, UpdateError, verify_bootstrap};
+use cassowary_api::client::{ApiClient, FollowClock, FollowError};
+use cassowary_light_client::{BootstrapError, Follower, UpdateError, verify_bootstrap};
 use cassowary_types::constants::SLOTS_PER_EPOCH;
 use cassowary_types::{
-    BeaconBlockHeader, NETWORK_FORMAT_VERSION, NetworkConfig, Root, SignatureScheme, Slot,
-    TreeHash, get_period, read_system_time,
+    BeaconBlockHeader, LightClientBootstrap, NetworkConfig, Root, SignatureScheme, Slot, TreeHash,
+    read_system_time,
 };
 
 use super::Arguments;
 use super::output::print_header;
-use super::servers::{Failure, Servers};
+use super::server_config::{fetch_config, spawn_config_requests};
+use super::servers::{Failure, Server, Servers};
 use super::state_file::SavedState;
 
-/// Each has about 55 KB.
-const UPDATES_PER_REQUEST: u64 = 8;
 /// Headers beyond these ages are stale. They are usually 1 slot, and 2 to 3 epochs, old.
 const MAX_OPTIMISTIC_AGE_SLOTS: u64 = 6;
 const MAX_FINALIZED_AGE_SLOTS: u64 = 5 * SLOTS_PER_EPOCH;
@@ -24,51 +22,53 @@ pub struct LightClient<'a> {
     pub arguments: &'a Arguments,
     pub servers: Servers,
     pub follower: Follower,
-    config: NetworkConfig,
+    signature_scheme: SignatureScheme,
+    /// The contents of `--network`.
+    file_config: Option<NetworkConfig>,
+    /// The `genesis_validators_root` with which a signature has been valid.
+    proven_domain: Option<Root>,
     state: SavedState,
     /// The finalized and the optimistic header, if headers are printed.
     printed_headers: Option<[BeaconBlockHeader; 2]>,
     finalized_count: u64,
 }
 
-async fn fetch_config(
+/// Returns the bootstrap of `root`, and the scheme that it proves. Fails if that is not
+/// `expected_scheme`.
+pub async fn fetch_bootstrap(
     servers: &mut Servers,
-    signature_scheme: SignatureScheme,
-) -> anyhow::Result<NetworkConfig> {
-    let get_both = async |node: &ApiClient| Ok((node.get_genesis().await?, node.get_spec().await?));
-    let (genesis, spec) = servers.fetch("the genesis and the spec", get_both).await?;
-    let slot_duration_ms = spec.get("SLOT_DURATION_MS").and_then(|text| text.parse().ok());
-    let config = NetworkConfig {
-        format_version: NETWORK_FORMAT_VERSION,
-        signature_scheme,
-        genesis_time: genesis.genesis_time,
-        slot_duration_ms: slot_duration_ms.context("the spec has no valid SLOT_DURATION_MS")?,
-        // No light-client check reads it.
-        genesis_block_root: Root::ZERO,
-        genesis_validators_root: genesis.genesis_validators_root,
-        boot_nodes: Vec::new(),
+    root: Root,
+    expected_scheme: Option<SignatureScheme>,
+) -> anyhow::Result<(LightClientBootstrap, SignatureScheme)> {
+    let get_bootstrap = async |node: &ApiClient, _: &Server| {
+        let bootstrap = node.get_bootstrap(root).await?;
+        let result = verify_bootstrap(root, &bootstrap).map(|scheme| (bootstrap, scheme));
+        result.map_err(|error| Failure::Forgery("bootstrap", error.to_string()))
     };
-    config.validate().context("the server sent an invalid configuration")?;
-    Ok(config)
-}
-
-/// Maps 404, which means that the chain has no such update yet, to `None`.
-fn allow_absent<T>(result: Result<T, ClientError>) -> Result<Option<T>, ClientError> {
-    match result {
-        Err(error) if error.is_not_found() => Ok(None),
-        result => result.map(Some),
+    let (bootstrap, proven) = servers.fetch("the bootstrap", get_bootstrap).await?;
+    match expected_scheme.filter(|expected| *expected != proven) {
+        Some(expected) => Err(BootstrapError::SchemeMismatch { proven, expected }.into()),
+        None => Ok((bootstrap, proven)),
     }
 }
 
-fn check_update(result: Result<(), UpdateError>) -> Result<(), Failure> {
-    match result {
-        Err(error) if error.is_forgery() => {
-            return Err(Failure::Forgery("update", error.to_string()));
-        }
-        Ok(()) | Err(UpdateError::Stale) => {}
-        Err(error) => tracing::warn!(%error, "cannot use an update"),
+/// An invalid signature is no forgery if `node` signs for another network than that of `config`.
+async fn classify_error(node: &ApiClient, config: &NetworkConfig, error: FollowError) -> Failure {
+    let error = match error {
+        FollowError::Request(error) => return error.into(),
+        FollowError::Forgery(error) => error,
+    };
+    let expected = config.genesis_validators_root;
+    if error == UpdateError::Signature
+        && let Ok(genesis) = node.get_genesis().await
+        && genesis.genesis_validators_root != expected
+    {
+        let actual = genesis.genesis_validators_root;
+        return Failure::Mismatch(format!(
+            "its genesis_validators_root is {actual}, expected {expected}"
+        ));
     }
-    Ok(())
+    Failure::Forgery("update", error.to_string())
 }
 
 fn read_slot(config: &NetworkConfig) -> Slot {
@@ -80,22 +80,23 @@ impl<'a> LightClient<'a> {
         arguments: &'a Arguments,
         mut servers: Servers,
         state: SavedState,
+        file_config: Option<NetworkConfig>,
     ) -> anyhow::Result<Self> {
-        let file_config = arguments.network.as_deref().map(NetworkConfig::load).transpose()?;
-        let root = state.finalized_root;
-        let get_bootstrap = async |node: &ApiClient| {
-            let bootstrap = node.get_bootstrap(root).await?;
-            let result = verify_bootstrap(root, &bootstrap).map(|scheme| (scheme, bootstrap));
-            result.map_err(|error| Failure::Forgery("bootstrap", error.to_string()))
-        };
-        let (proven_scheme, bootstrap) = servers.fetch("the bootstrap", get_bootstrap).await?;
-        let config = match file_config {
-            Some(config) => config,
+        let (root, expected_scheme) =
+            (state.finalized_root, arguments.get_expected_scheme(file_config.as_ref()));
+        let (bootstrap, proven_scheme) =
+            fetch_bootstrap(&mut servers, root, expected_scheme).await?;
+        let config = match &file_config {
+            Some(config) => config.clone(),
             None => {
-                fetch_config(&mut servers, arguments.signatures.unwrap_or(proven_scheme)).await?
+                spawn_config_requests(&servers, proven_scheme);
+                let get_config = async |node: &ApiClient, server: &Server| {
+                    fetch_config(node, server, proven_scheme).await.cloned()
+                };
+                servers.fetch("the genesis and the spec", get_config).await?
             }
         };
-        let follower = Follower::new(config.clone(), root, bootstrap)?;
+        let follower = Follower::new(config, root, bootstrap)?;
         if proven_scheme == SignatureScheme::StandIn
             && arguments
                 .slot
@@ -109,7 +110,9 @@ impl<'a> LightClient<'a> {
             arguments,
             servers,
             follower,
-            config,
+            signature_scheme: proven_scheme,
+            file_config,
+            proven_domain: None,
             state,
             printed_headers: None,
             finalized_count: 0,
@@ -129,61 +132,61 @@ impl<'a> LightClient<'a> {
 
     pub async fn follow_until(&mut self, is_done: impl Fn(&Self) -> bool) -> anyhow::Result<()> {
         while !is_done(self) {
-            if self.fetch_period_updates().await? {
-                continue;
-            }
-            self.fetch_latest_updates().await?;
-            if !is_done(self) {
-                self.check_staleness();
+            if !self.fetch_updates().await? && !is_done(self) {
                 // The slot's block, which carries the new signature, has arrived by a third of it.
-                let poll_time = self.config.get_slot_time(read_slot(&self.config) + 1, 4);
-                let wait = poll_time.saturating_sub(read_system_time());
-                tokio::time::sleep(wait.min(self.config.get_slot_duration() * 2)).await;
+                let waits = self.list_clocks().map(|(_, config)| {
+                    let poll_time = config.get_slot_time(read_slot(config) + 1, 4);
+                    poll_time.saturating_sub(read_system_time()).min(config.get_slot_duration() * 2)
+                });
+                let wait = waits.min().unwrap_or_default();
+                self.check_staleness();
+                tokio::time::sleep(wait).await;
             }
         }
         Ok(())
     }
 
-    /// Returns whether the follower has learnt another committee.
-    async fn fetch_period_updates(&mut self) -> anyhow::Result<bool> {
-        let current_period = get_period(read_slot(&self.config));
-        let Some(period) = self.follower.get_next_required_period(current_period) else {
-            return Ok(false);
-        };
-        // A server refuses a range whose last period it has not reached, so that is asked for alone.
-        let count = current_period.saturating_sub(period).clamp(1, UPDATES_PER_REQUEST);
-        let mut steps = Vec::new();
-        let process_updates = async |node: &ApiClient| {
-            node.get_updates(period, count).await?.into_iter().take(count as usize).try_for_each(
-                |update| {
-                    check_update(self.follower.process_update(update, read_slot(&self.config)))?;
-                    steps.push([
-                        self.follower.get_finalized_header(),
-                        self.follower.get_optimistic_header(),
-                    ]);
-                    Ok(())
-                },
-            )
-        };
-        self.servers.fetch("period updates", process_updates).await?;
-        steps.into_iter().try_for_each(|headers| self.report_headers(headers))?;
-        Ok(self.follower.get_next_required_period(current_period) != Some(period))
+    /// Returns each known clock that can be this network's, with its source.
+    fn list_clocks(&self) -> impl Iterator<Item = (&str, &NetworkConfig)> {
+        let server_clocks =
+            self.servers.iter().filter_map(|it| Some((it.client.get_url(), it.config.get()?)));
+        let clocks = self.file_config.iter().map(|it| ("--network", it)).chain(server_clocks);
+        clocks.filter(|(_, config)| {
+            self.proven_domain.is_none_or(|root| root == config.genesis_validators_root)
+        })
     }
 
-    async fn fetch_latest_updates(&mut self) -> anyhow::Result<()> {
-        let (follower, config) = (&mut self.follower, &self.config);
-        let process_updates = async |node: &ApiClient| {
-            if let Some(update) = allow_absent(node.get_finality_update().await)? {
-                check_update(follower.process_finality_update(update, read_slot(config)))?;
+    /// Returns whether the follower has learnt another committee.
+    async fn fetch_updates(&mut self) -> anyhow::Result<bool> {
+        let process_updates = async |node: &ApiClient, server: &Server| {
+            let config = match &self.file_config {
+                Some(config) => config,
+                None => fetch_config(node, server, self.signature_scheme).await?,
+            };
+            let (mut follower, mut steps) = (self.follower.clone(), Vec::new());
+            follower.set_genesis_validators_root(config.genesis_validators_root);
+            // The signers' clocks outweigh the local one, so no signed header is of the future.
+            let clock =
+                FollowClock { current_slot: read_slot(config), max_signature_slot: Slot::MAX };
+            let mut record_step = |follower: &Follower| {
+                steps.push([follower.get_finalized_header(), follower.get_optimistic_header()]);
+            };
+            match node.advance_follower(&mut follower, clock, &mut record_step).await {
+                Ok(has_new_committee) => {
+                    record_step(&follower);
+                    Ok((follower, steps, has_new_committee, config.genesis_validators_root))
+                }
+                Err(error) => Err(classify_error(node, config, error).await),
             }
-            if let Some(update) = allow_absent(node.get_optimistic_update().await)? {
-                check_update(follower.process_optimistic_update(update, read_slot(config)))?;
-            }
-            Ok(())
         };
-        self.servers.fetch("the latest updates", process_updates).await?;
-        let headers = [follower.get_finalized_header(), follower.get_optimistic_header()];
-        self.report_headers(headers)
+        let (follower, steps, has_new_committee, domain) =
+            self.servers.fetch("updates", process_updates).await?;
+        if follower.get_optimistic_header() != self.follower.get_optimistic_header() {
+            self.proven_domain = Some(domain);
+        }
+        self.follower = follower;
+        steps.into_iter().try_for_each(|headers| self.report_headers(headers))?;
+        Ok(has_new_committee)
     }
 
     /// Saves and prints those of the finalized and the optimistic header that are new.
@@ -208,12 +211,15 @@ impl<'a> LightClient<'a> {
             ("optimistic", self.follower.get_optimistic_header().slot, MAX_OPTIMISTIC_AGE_SLOTS),
             ("finalized", self.follower.get_finalized_header().slot, MAX_FINALIZED_AGE_SLOTS),
         ];
+        let slots = self.list_clocks().map(|(source, config)| (read_slot(config), source));
+        let Some((current_slot, source)) = slots.max() else { return };
         for (name, slot, max_age) in limits {
-            let age = read_slot(&self.config).saturating_sub(slot);
+            let age = current_slot.saturating_sub(slot);
             if age > max_age {
-                return self.servers.switch_server(&format!(
-                    "its updates are stale: the {name} header is {age} slots old"
-                ));
+                let problem = format!(
+                    "its updates are stale: the {name} header is {age} slots old by the clock of {source}"
+                );
+                return self.servers.switch_server(&problem);
             }
         }
     }

@@ -3,6 +3,7 @@
 mod following;
 mod output;
 mod records;
+mod server_config;
 mod servers;
 mod state_file;
 
@@ -11,10 +12,10 @@ use std::time::Duration;
 
 use anyhow::Context;
 use cassowary_api::client::ApiClient;
-use cassowary_types::{Root, SignatureScheme, Slot};
+use cassowary_types::{NetworkConfig, Root, SignatureScheme, Slot};
 
-use self::following::LightClient;
-use self::records::print_earlier_record;
+use self::following::{LightClient, fetch_bootstrap};
+use self::records::{fetch_earlier_record, output_record};
 use self::servers::Servers;
 use self::state_file::SavedState;
 
@@ -36,15 +37,17 @@ pub struct Arguments {
     slot: Option<Slot>,
     /// Writes the verified payload of --slot to this file.
     #[arg(long, value_name = "FILE", requires = "slot")]
+    #[arg(conflicts_with_all = ["from_slot", "finalized_count", "payload_dir"])]
     payload_output: Option<PathBuf>,
     /// Verifies and prints the record of each slot from this one on, as they are finalized.
     #[arg(long, value_name = "SLOT", conflicts_with = "finalized_count")]
     from_slot: Option<Slot>,
     /// Exits after this slot.
     #[arg(long, value_name = "SLOT", requires = "from_slot")]
+    #[arg(conflicts_with_all = ["slot", "finalized_count"])]
     to_slot: Option<Slot>,
     /// Writes each included payload to SLOT.payload in this directory, before it prints the record.
-    #[arg(long, value_name = "DIR", requires = "from_slot")]
+    #[arg(long, value_name = "DIR", requires = "from_slot", conflicts_with = "finalized_count")]
     payload_dir: Option<PathBuf>,
     /// Exits after printing this many new finalized headers.
     #[arg(long, value_name = "COUNT")]
@@ -52,7 +55,7 @@ pub struct Arguments {
     /// Prints one JSON object on each line.
     #[arg(long)]
     json: bool,
-    /// The network file. Without it, a server supplies the clock and the signing domain.
+    /// The network file. Without it, the servers supply the clock and the signing domain.
     #[arg(long, value_name = "FILE")]
     network: Option<PathBuf>,
     /// The expected scheme, stand-in or bls [default: the one that the trusted root proves].
@@ -62,6 +65,12 @@ pub struct Arguments {
     /// command that does not exit by itself has started].
     #[arg(long, value_name = "SECONDS")]
     timeout: Option<u32>,
+}
+
+impl Arguments {
+    fn get_expected_scheme(&self, file_config: Option<&NetworkConfig>) -> Option<SignatureScheme> {
+        self.signatures.or(file_config.map(|config| config.signature_scheme))
+    }
 }
 
 pub(super) fn parse_root(text: &str) -> anyhow::Result<Root> {
@@ -84,12 +93,17 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let timeout = Duration::from_secs(arguments.timeout.unwrap_or(DEFAULT_TIMEOUT_SECONDS).into());
     let mut servers = Servers::new(arguments.nodes.clone(), timeout);
     let state = SavedState::load(arguments.state.as_deref(), arguments.trusted_root)?;
+    let file_config = arguments.network.as_deref().map(NetworkConfig::load).transpose()?;
     if let Some(slot) = arguments.slot
-        && print_earlier_record(&arguments, &mut servers, slot, state.finalized_root).await?
+        && let Some(record) = fetch_earlier_record(&mut servers, slot, state.finalized_root).await?
     {
-        return Ok(());
+        if let scheme @ Some(_) = arguments.get_expected_scheme(file_config.as_ref()) {
+            fetch_bootstrap(&mut servers, state.finalized_root, scheme).await?;
+        }
+        arguments.state.iter().try_for_each(|path| state.save(path))?;
+        return output_record(&arguments, &mut servers, &record).await;
     }
-    let mut client = LightClient::start(&arguments, servers, state).await?;
+    let mut client = LightClient::start(&arguments, servers, state, file_config).await?;
     if arguments.timeout.is_none()
         && arguments.slot.or(arguments.to_slot).or(arguments.finalized_count).is_none()
     {

@@ -9,27 +9,35 @@ use cassowary_types::{Root, Slot, TreeHash};
 use super::Arguments;
 use super::following::LightClient;
 use super::output::print_record;
-use super::servers::{Failure, Servers};
+use super::servers::{Failure, Server, Servers};
 
 const RECORDS_PER_REQUEST: u64 = 64;
 
-/// Prints the record of `slot` with one request, if it precedes the block `root`. Returns false if
+/// Returns the record of `slot` with one request, if it precedes the block `root`. Returns `None` if
 /// a server has that block's bootstrap but no such record.
-pub async fn print_earlier_record(
-    arguments: &Arguments,
+pub async fn fetch_earlier_record(
     servers: &mut Servers,
     slot: Slot,
     root: Root,
-) -> anyhow::Result<bool> {
-    let get_record = async |node: &ApiClient| match node.get_history_record(slot, Some(root)).await
+) -> anyhow::Result<Option<HistoryRecord>> {
+    let get_record = async |node: &ApiClient, _: &Server| match node
+        .get_history_record(slot, Some(root))
+        .await
     {
         Ok(record) => verify_record(&record, slot, root).map(|()| Some(record)),
         Err(error) => node.get_bootstrap(root).await.map(|_| None).map_err(|_| error.into()),
     };
-    let Some(record) = servers.fetch("the record", get_record).await? else { return Ok(false) };
-    write_payload(arguments, servers, &record).await?;
-    print_record(&record, arguments.json)?;
-    Ok(true)
+    servers.fetch("the record", get_record).await
+}
+
+/// Writes the payload of the verified `record` as `arguments` ask, and then prints the record.
+pub async fn output_record(
+    arguments: &Arguments,
+    servers: &mut Servers,
+    record: &HistoryRecord,
+) -> anyhow::Result<()> {
+    write_payload(arguments, servers, record).await?;
+    Ok(print_record(record, arguments.json)?)
 }
 
 fn verify_record(record: &HistoryRecord, slot: Slot, root: Root) -> Result<(), Failure> {
@@ -47,20 +55,13 @@ impl LightClient<'_> {
             let header = self.follower.get_finalized_header();
             let count = (last_slot.min(header.slot - 1) - slot + 1).min(RECORDS_PER_REQUEST);
             let root = header.tree_hash_root();
-            let get_records = async |node: &ApiClient| {
+            let get_records = async |node: &ApiClient, _: &Server| {
                 let records = node.get_history_records(slot, count, Some(root)).await?;
-                if records.len() as u64 != count {
-                    return Err(Failure::Forgery(
-                        "range",
-                        format!("{} records, expected {count}", records.len()),
-                    ));
-                }
                 (slot..).zip(&records).try_for_each(|(slot, it)| verify_record(it, slot, root))?;
                 Ok(records)
             };
             for record in self.servers.fetch("the record", get_records).await? {
-                write_payload(self.arguments, &mut self.servers, &record).await?;
-                print_record(&record, self.arguments.json)?;
+                output_record(self.arguments, &mut self.servers, &record).await?;
             }
             slot += count;
         }
@@ -83,10 +84,17 @@ async fn write_payload(
     }
     let path = arguments.payload_dir.as_ref().map(|it| it.join(format!("{slot}.payload")));
     let Some(path) = path.or_else(|| arguments.payload_output.clone()) else { return Ok(()) };
-    let get_payload = async |node: &ApiClient| {
-        let payload = node.get_envelope(BlockId::Slot(slot)).await?.message.payload;
-        let result = record.verify_payload(&payload).map(|()| payload);
-        result.map_err(|error| Failure::Forgery("payload", error.to_string()))
+    // A root finds only recent blocks, and a server on another fork has another block in the slot.
+    let get_payload = async |node: &ApiClient, _: &Server| {
+        let envelope = node.get_envelope(BlockId::Slot(slot)).await?.message;
+        let (actual, expected) = (envelope.beacon_block_root, record.header.tree_hash_root());
+        match record.verify_payload(&envelope.payload) {
+            Ok(()) => Ok(envelope.payload),
+            Err(_) if actual != expected => {
+                Err(Failure::Mismatch(format!("its block is {actual}, expected {expected}")))
+            }
+            Err(error) => Err(Failure::Forgery("payload", error.to_string())),
+        }
     };
     let payload = servers.fetch(&format!("the payload of slot {slot}"), get_payload).await?;
     std::fs::write(&path, &payload.transactions[..])

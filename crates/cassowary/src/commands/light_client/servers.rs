@@ -2,22 +2,29 @@
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use anyhow::{Context, anyhow};
+use anyhow::anyhow;
 use cassowary_api::client::{ApiClient, ClientError};
-use cassowary_types::Backoff;
-use tokio::time::Instant;
+use cassowary_types::{Backoff, NetworkConfig};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout_at};
 
 const RETRY_DELAYS: RangeInclusive<Duration> = Duration::from_millis(250)..=Duration::from_secs(4);
-/// A response's time doubles after each round in which every server has failed. A slow link thus
-/// gets what it needs, and a server that trickles does not hold up the others.
-const RESPONSE_TIMEOUTS: RangeInclusive<Duration> =
-    Duration::from_secs(10)..=Duration::from_secs(1280);
+/// After this time the next server is asked too. The slow request goes on, so a slow link gets the
+/// time that it needs, and a server that trickles does not hold up the others.
+const FAILOVER_DELAY: Duration = Duration::from_secs(10);
+/// The time for which a response may make no progress. It doubles whenever a server exceeds it.
+const PROGRESS_TIMEOUTS: RangeInclusive<Duration> = FAILOVER_DELAY..=Duration::from_secs(1280);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 pub enum Failure {
     Request(ClientError),
+    /// The answer is of no use, but an honest server can send it. Holds the cause.
+    Mismatch(String),
     /// No honest server sends it. Holds the kind of answer, and the check that it failed.
     Forgery(&'static str, String),
 }
@@ -28,88 +35,200 @@ impl From<ClientError> for Failure {
     }
 }
 
-struct Server {
-    client: ApiClient,
-    warned_at: Option<Instant>,
+pub struct Server {
+    pub client: ApiClient,
+    /// The clock and the signing domain that the server claims.
+    pub config: OnceLock<NetworkConfig>,
+    warned_at: Mutex<Option<Instant>>,
+}
+
+/// What one call of `fetch` knows about a server.
+struct Candidate {
+    server: Arc<Server>,
+    timeout: Duration,
+    is_in_flight: bool,
+    has_forged: bool,
 }
 
 pub struct Servers {
     /// The first is in use.
-    servers: VecDeque<Server>,
+    servers: VecDeque<Arc<Server>>,
     pub retry_timeout: Duration,
+    /// Until a server has answered, a refusal by all of them points to a wrong option, and is final.
+    has_answer: bool,
 }
 
 impl Servers {
     pub fn new(clients: Vec<ApiClient>, retry_timeout: Duration) -> Self {
-        let servers = clients.into_iter().map(|client| Server { client, warned_at: None });
-        Self { servers: servers.collect(), retry_timeout }
+        let create_server = |client| {
+            Arc::new(Server { client, config: OnceLock::new(), warned_at: Mutex::default() })
+        };
+        let servers = clients.into_iter().map(create_server).collect();
+        Self { servers, retry_timeout, has_answer: false }
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Arc<Server>> {
+        self.servers.iter()
     }
 
     /// Moves on to the next server because of `problem`.
     pub fn switch_server(&mut self, problem: &str) {
-        let Some(mut server) = self.servers.pop_front() else { return };
-        if server.warned_at.is_none_or(|time| time.elapsed() >= WARNING_INTERVAL) {
-            server.warned_at = Some(Instant::now());
-            let next_server = self.servers.front().map(|next| next.client.get_url());
-            tracing::warn!(
-                server = server.client.get_url(),
-                next_server,
-                problem,
-                "a server is not usable"
-            );
+        if let Some(server) = self.servers.front().cloned() {
+            self.demote_server(&server, problem);
         }
-        self.servers.push_back(server);
+    }
+
+    fn remove_server(&mut self, server: &Arc<Server>) {
+        self.servers.retain(|other| !Arc::ptr_eq(other, server));
+    }
+
+    fn demote_server(&mut self, server: &Arc<Server>, problem: &str) {
+        self.remove_server(server);
+        let mut warned_at = server.warned_at.lock();
+        if warned_at.is_none_or(|time| time.elapsed() >= WARNING_INTERVAL) {
+            *warned_at = Some(Instant::now());
+            let next_server = self.servers.front().map(|next| next.client.get_url());
+            let server = server.client.get_url();
+            tracing::warn!(server, next_server, problem, "a server is not usable");
+        }
+        self.servers.push_back(server.clone());
+    }
+
+    /// Demotes or drops the server of `candidate`. Returns the error, and whether it is transient.
+    fn record_failure(
+        &mut self,
+        name: &str,
+        candidate: &mut Candidate,
+        failure: Failure,
+    ) -> (anyhow::Error, bool) {
+        let url = candidate.server.client.get_url();
+        let (error, is_transient) = match failure {
+            Failure::Forgery(kind, check) => {
+                candidate.has_forged = true;
+                self.remove_server(&candidate.server);
+                tracing::warn!(server = url, check, "dropped a server that sent a forged {kind}");
+                return (anyhow!("{url} sent a forged {kind}: {check}"), false);
+            }
+            Failure::Mismatch(cause) => (anyhow!(cause), true),
+            Failure::Request(error) => {
+                if matches!(error, ClientError::StreamTimeout) {
+                    candidate.timeout = (candidate.timeout * 2).min(*PROGRESS_TIMEOUTS.end());
+                }
+                let is_transient = error.is_transient();
+                (anyhow!(error), is_transient)
+            }
+        };
+        let error = error.context(format!("cannot fetch {name} from {url}"));
+        self.demote_server(&candidate.server, &format!("{error:#}"));
+        (error, is_transient)
     }
 
     /// Repeats `request` until a server's answer passes it. A server that forges is not asked again.
     pub async fn fetch<Answer>(
         &mut self,
         name: &str,
-        mut request: impl AsyncFnMut(&ApiClient) -> Result<Answer, Failure>,
+        request: impl AsyncFn(&ApiClient, &Server) -> Result<Answer, Failure>,
     ) -> anyhow::Result<Answer> {
-        let (start_time, mut backoff, mut timeout) =
-            (Instant::now(), Backoff::default(), *RESPONSE_TIMEOUTS.start());
+        let mut candidates = Vec::from_iter(self.servers.iter().map(|server| Candidate {
+            server: server.clone(),
+            timeout: *PROGRESS_TIMEOUTS.start(),
+            is_in_flight: false,
+            has_forged: false,
+        }));
+        let send_request = async |index: usize, server: Arc<Server>, timeout| {
+            (index, request(&server.client.clone().with_progress_timeout(timeout), &server).await)
+        };
+        let (start_time, mut backoff) = (Instant::now(), Backoff::default());
+        let (mut attempts, mut last_error) =
+            (FuturesUnordered::new(), anyhow!("no server is left"));
+        let (mut may_send, mut may_recover) = (true, self.has_answer);
+        // A round has a turn for each server, and then a pause, which is `None`.
+        let mut turns = (0..candidates.len()).map(Some).chain([None]).cycle();
         loop {
-            let (mut last_error, mut is_transient, mut has_timed_out) = (None, false, false);
-            for _ in 0..self.servers.len() {
-                let client = self
-                    .servers
-                    .front()
-                    .context("no server is left")?
-                    .client
-                    .clone()
-                    .with_timeout(timeout);
-                let (url, send_time) = (client.get_url(), Instant::now());
-                last_error = Some(match request(&client).await {
-                    Ok(answer) => return Ok(answer),
-                    Err(Failure::Forgery(kind, check)) => {
-                        self.servers.pop_front();
-                        tracing::warn!(
-                            server = url,
-                            check,
-                            "dropped a server that sent a forged {kind}"
-                        );
-                        anyhow!("{url} sent a forged {kind}: {check}")
+            let turn = turns.next().flatten();
+            let duration = match turn.map(|index| (index, &mut candidates[index])) {
+                Some((_, it)) if it.is_in_flight || it.has_forged || !may_send => continue,
+                Some((index, candidate)) => {
+                    candidate.is_in_flight = true;
+                    attempts.push(send_request(index, candidate.server.clone(), candidate.timeout));
+                    FAILOVER_DELAY
+                }
+                None => {
+                    may_send = start_time.elapsed() < self.retry_timeout;
+                    let may_retry = may_send && may_recover && !self.servers.is_empty();
+                    if attempts.is_empty() && !may_retry {
+                        return Err(last_error);
                     }
-                    Err(Failure::Request(error)) => {
-                        is_transient |= error.is_transient();
-                        has_timed_out |= send_time.elapsed() >= timeout;
-                        let error =
-                            anyhow!(error).context(format!("cannot fetch {name} from {url}"));
-                        self.switch_server(&format!("{error:#}"));
-                        error
+                    backoff.record_failure(RETRY_DELAYS, start_time.elapsed(), &mut rand::rng())
+                }
+            };
+            let end_time = Instant::now() + duration;
+            while turn.is_none_or(|index| candidates[index].is_in_flight) {
+                let Ok(Some((index, result))) = timeout_at(end_time, attempts.next()).await else {
+                    tokio::time::sleep_until(end_time).await;
+                    break;
+                };
+                let candidate = &mut candidates[index];
+                candidate.is_in_flight = false;
+                match result {
+                    Ok(answer) => {
+                        self.remove_server(&candidate.server);
+                        self.servers.push_front(candidate.server.clone());
+                        self.has_answer = true;
+                        return Ok(answer);
                     }
-                });
+                    Err(failure) => {
+                        let is_transient;
+                        (last_error, is_transient) = self.record_failure(name, candidate, failure);
+                        may_recover |= is_transient;
+                    }
+                }
             }
-            if !is_transient || start_time.elapsed() >= self.retry_timeout {
-                return Err(last_error.context("no server is left")?);
+            if let Some(candidate) =
+                turn.map(|index| &candidates[index]).filter(|it| it.is_in_flight)
+            {
+                let problem = format!("{name} takes over {FAILOVER_DELAY:?}");
+                self.demote_server(&candidate.server, &problem);
             }
-            if has_timed_out {
-                timeout = (timeout * 2).min(*RESPONSE_TIMEOUTS.end());
-            }
-            let delay =
-                backoff.record_failure(RETRY_DELAYS, start_time.elapsed(), &mut rand::rng());
-            tokio::time::sleep(delay).await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::RefCell;
+
+    use super::*;
+
+    /// Fetches from servers that each succeed or fail after a number of seconds. Returns the index
+    /// of the one that answered, the seconds taken, and the number of requests to each.
+    async fn run_fetch(behaviours: &[(u64, bool)]) -> (Option<usize>, u64, Vec<usize>) {
+        let clients = (0..behaviours.len()).map(|index| format!("127.0.0.1:{}", index + 1));
+        let clients = Vec::from_iter(clients.map(|url| ApiClient::new(&url).unwrap()));
+        let (start_time, counts) = (Instant::now(), RefCell::new(vec![0; behaviours.len()]));
+        let request = async |node: &ApiClient, _: &Server| {
+            let index = clients.iter().position(|it| it.get_url() == node.get_url()).unwrap();
+            let (seconds, succeeds) = behaviours[index];
+            counts.borrow_mut()[index] += 1;
+            tokio::time::sleep(Duration::from_secs(seconds)).await;
+            succeeds.then_some(index).ok_or(Failure::Request(ClientError::StreamTimeout))
+        };
+        let mut servers = Servers::new(clients.clone(), Duration::from_secs(60));
+        let answer = servers.fetch("data", request).await.ok();
+        (answer, start_time.elapsed().as_secs(), counts.into_inner())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn slow_transfer_is_not_restarted_and_does_not_hold_up_another_server() {
+        assert_eq!(run_fetch(&[(500, true)]).await, (Some(0), 500, vec![1]));
+        assert_eq!(run_fetch(&[(500, true), (500, true)]).await, (Some(0), 500, vec![1, 1]));
+        assert_eq!(run_fetch(&[(9999, true), (1, true)]).await, (Some(1), 11, vec![1, 1]));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn retries_end_with_the_timeout() {
+        let (answer, seconds, counts) = run_fetch(&[(0, false), (15, false)]).await;
+        assert!(answer.is_none() && (60..100).contains(&seconds), "{seconds} s");
+        assert!(counts.iter().all(|count| (3..30).contains(count)), "{counts:?}");
     }
 }

@@ -1,0 +1,231 @@
+//! `cassowary light-client` with servers and clocks that are wrong, slow or incomplete.
+
+use std::convert::Infallible;
+use std::process::{Output, Stdio};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::Request;
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use axum::{Json, Router};
+use cassowary_api::client::{ApiClient, ClientError};
+use cassowary_types::{NetworkConfig, Root, SignatureScheme};
+use futures::StreamExt;
+use futures::future::join_all;
+use serde_json::{Value, json};
+use tokio::sync::watch;
+
+use crate::fixture::{TEST_TIMEOUT, TestNode, create_chain_builder};
+use crate::light_client::{
+    assert_failure, create_client_command, read_last_line, run_light_client, start_node,
+    start_server,
+};
+use crate::publishing::forward_request;
+
+const GENESIS_PATH: &str = "/eth/v1/beacon/genesis";
+
+/// Starts a proxy of `node` that forwards each request for whose path `intercept` has no response.
+async fn start_proxy(
+    node: &TestNode,
+    intercept: impl Fn(&str) -> Option<Response> + Send + Sync + 'static,
+) -> String {
+    let (url, intercept) = (node.client.get_url().to_owned(), Arc::new(intercept));
+    let answer_request = async move |request: Request| match intercept(&request.uri().to_string()) {
+        Some(response) => response,
+        None => forward_request(&url, request).await,
+    };
+    start_server(Router::new().fallback(answer_request)).await
+}
+
+async fn edit_genesis(node: &TestNode, field: &str, value: String) -> Json<Value> {
+    let mut genesis = node.get_json(GENESIS_PATH).await;
+    genesis["data"][field] = json!(value);
+    Json(genesis)
+}
+
+fn save_config(config: &NetworkConfig) -> tempfile::TempPath {
+    let path = tempfile::NamedTempFile::new().unwrap().into_temp_path();
+    config.save(&path).unwrap();
+    path
+}
+
+fn assert_success_without_forgery(output: Output, expected_prefix: &str) {
+    let log = String::from_utf8_lossy(&output.stderr).into_owned();
+    assert!(!log.contains("forged"), "{log}");
+    let line = read_last_line(output);
+    assert!(line.starts_with(expected_prefix), "{line}");
+}
+
+#[tokio::test]
+async fn earlier_slot_requires_the_expected_scheme() {
+    let (node, block) = start_node(1).await;
+    let url = node.client.get_url();
+    let config = NetworkConfig { signature_scheme: SignatureScheme::Bls, ..node.config.clone() };
+    let path = save_config(&config);
+    for option in ["--signatures=bls".into(), format!("--network={}", path.display())] {
+        let output = run_light_client(url, block.root, &["--slot=5", &option]).await;
+        assert!(output.stdout.is_empty());
+        assert_failure(output, "the expected scheme is bls");
+    }
+    let output = run_light_client(url, block.root, &["--slot=5", "--signatures=stand-in"]).await;
+    assert_success_without_forgery(output, "verified slot=5 ");
+}
+
+#[tokio::test]
+async fn payload_of_another_block_is_no_forgery() {
+    let (node, block) = start_node(1).await;
+    let (other_envelope, count) = (block.envelope.encode(), AtomicUsize::new(0));
+    let url = start_proxy(&node, move |path| {
+        (path.contains("envelopes/") && count.fetch_add(1, Ordering::SeqCst) == 0)
+            .then(|| other_envelope.clone().into_response())
+    });
+    let (url, path) = (url.await, tempfile::NamedTempFile::new().unwrap());
+    let arguments = ["--slot=5", "--payload-output", path.path().to_str().unwrap()];
+    let output = run_light_client(&url, block.root, &arguments).await;
+    assert_success_without_forgery(output, "verified slot=5 ");
+    let expected = node.client.get_envelope("5".parse().unwrap()).await.unwrap().message.payload;
+    assert_eq!(std::fs::read(path).unwrap(), expected.transactions[..]);
+}
+
+#[tokio::test]
+async fn false_signing_domain_does_not_drop_an_honest_server() {
+    let (node, block) = start_node(1).await;
+    let root = Root::repeat_byte(1).to_string();
+    let genesis = edit_genesis(&node, "genesis_validators_root", root).await;
+    let url = start_proxy(&node, move |path| match path {
+        GENESIS_PATH => Some(genesis.clone().into_response()),
+        _ => path.contains("update").then(|| StatusCode::SERVICE_UNAVAILABLE.into_response()),
+    });
+    let arguments = ["--api", node.client.get_url(), "--finalized-count=1"];
+    let output = run_light_client(&url.await, block.root, &arguments).await;
+    assert_success_without_forgery(output, "finalized ");
+}
+
+#[tokio::test]
+async fn slow_clock_does_not_reject_signed_updates() {
+    let (node, block) = start_node(1).await;
+    let genesis_time = node.config.genesis_time + 3600;
+    let path = save_config(&NetworkConfig { genesis_time, ..node.config.clone() });
+    let arguments = ["--network", path.to_str().unwrap(), "--finalized-count=1"];
+    let output = run_light_client(node.client.get_url(), block.root, &arguments).await;
+    assert_success_without_forgery(output, "finalized ");
+}
+
+#[tokio::test]
+async fn missing_period_updates_do_not_stop_the_client() {
+    // The first server has no period update. The second refuses a range, as a node that lags does.
+    for (period_count, refused_text) in [(2, "/updates?"), (3, "start_period=0&count=2")] {
+        let (node, block) = start_node(period_count).await;
+        let url = start_proxy(&node, move |path| {
+            path.contains(refused_text).then(|| StatusCode::SERVICE_UNAVAILABLE.into_response())
+        });
+        let arguments = ["--slot=8200", "--timeout=20"];
+        let output = run_light_client(&url.await, block.root, &arguments).await;
+        assert_success_without_forgery(output, "verified slot=8200 ");
+    }
+}
+
+#[tokio::test]
+async fn refusal_is_retried_unless_no_server_has_answered() {
+    let (node, block) = start_node(1).await;
+    let count = AtomicUsize::new(0);
+    let url = start_proxy(&node, move |path| {
+        (path.contains("update") && count.fetch_add(1, Ordering::SeqCst) < 3)
+            .then(|| StatusCode::FORBIDDEN.into_response())
+    });
+    let output = run_light_client(&url.await, block.root, &["--finalized-count=1"]).await;
+    assert_success_without_forgery(output, "finalized ");
+
+    let url = start_server(Router::new().fallback(StatusCode::FORBIDDEN)).await;
+    assert_failure(run_light_client(&url, block.root, &["--timeout=3600"]).await, "403");
+}
+
+#[tokio::test]
+async fn concurrent_clients_share_a_state_file() {
+    let (node, block) = start_node(1).await;
+    let directory = tempfile::tempdir().unwrap();
+    let option = format!("--state={}", directory.path().join("state").display());
+    let arguments = [option.as_str(), "--slot=5"];
+    let run_clients = async |_| {
+        for _ in 0..3 {
+            let output = run_light_client(node.client.get_url(), block.root, &arguments).await;
+            assert_success_without_forgery(output, "verified slot=5 ");
+        }
+    };
+    // A client of release 0.4.0 is about to rename this file.
+    let other_path = directory.path().join("state.tmp");
+    std::fs::write(&other_path, "other").unwrap();
+    join_all((0..4).map(run_clients)).await;
+    assert_eq!(std::fs::read_to_string(other_path).unwrap(), "other");
+}
+
+/// Returns a node that stays at slot 170 of a chain at slot 3,000, the URL of a proxy that claims a
+/// later `genesis_time` for it, the trusted root, and the number of polls of the proxy.
+async fn start_stale_server() -> (TestNode, String, Root, watch::Receiver<usize>) {
+    let mut builder = create_chain_builder(3000);
+    let mut node = TestNode::start(builder.get_config(), builder.get_anchor(), true).await;
+    let root = node.extend_chain(&mut builder, 1..=170)[63].root;
+    node.archive();
+    let genesis_time = node.config.genesis_time + 3000;
+    let genesis = edit_genesis(&node, "genesis_time", genesis_time.to_string()).await;
+    let (sender, poll_count) = watch::channel(0);
+    let url = start_proxy(&node, move |path| {
+        sender.send_modify(|count| *count += usize::from(path.contains("optimistic")));
+        (path == GENESIS_PATH).then(|| genesis.clone().into_response())
+    });
+    let url = url.await;
+    (node, url, root, poll_count)
+}
+
+#[tokio::test]
+async fn false_clock_does_not_hide_staleness_beside_an_honest_server() {
+    let (_stale_node, url, root, _) = start_stale_server().await;
+    let mut builder = create_chain_builder(3000);
+    let mut node = TestNode::start(builder.get_config(), builder.get_anchor(), true).await;
+    node.extend_chain(&mut builder, 1..=300);
+    node.archive();
+    let arguments = ["--api", node.client.get_url(), "--slot=200"];
+    let output = run_light_client(&url, root, &arguments).await;
+    assert_success_without_forgery(output, "verified slot=200 ");
+}
+
+#[tokio::test]
+#[should_panic(expected = "no warning of staleness")]
+async fn known_issue_only_server_hides_staleness_with_a_false_clock() {
+    let (_node, url, root, mut poll_count) = start_stale_server().await;
+    let mut command = create_client_command(&url, root, &[]);
+    let mut client = command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    let third_poll = poll_count.wait_for(|count| *count >= 3);
+    tokio::time::timeout(TEST_TIMEOUT, third_poll).await.unwrap().unwrap();
+    client.start_kill().unwrap();
+    let log = String::from_utf8(client.wait_with_output().await.unwrap().stderr).unwrap();
+    assert!(log.contains("stale"), "no warning of staleness: {log}");
+}
+
+/// Returns the checkpoint of a server that sends 40 chunks of `chunk_bytes`, one every 10 s.
+async fn download_checkpoint(chunk_bytes: usize) -> Result<Vec<u8>, ClientError> {
+    let create_body = async move || {
+        Body::from_stream(futures::stream::iter(0..40).then(move |_| async move {
+            tokio::time::sleep(Duration::from_secs(10)).await;
+            Ok::<_, Infallible>(vec![0; chunk_bytes])
+        }))
+    };
+    let url = start_server(Router::new().fallback(create_body)).await;
+    ApiClient::new(&url).unwrap().get_checkpoint().await
+}
+
+#[tokio::test(start_paused = true)]
+async fn download_times_out_only_without_progress() {
+    // The paused clock jumps to the next timer without waiting for sockets, so this limits its speed.
+    tokio::spawn(async {
+        loop {
+            std::thread::sleep(Duration::from_millis(1));
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+    });
+    assert_eq!(download_checkpoint(1024).await.unwrap().len(), 40 * 1024);
+    assert!(matches!(download_checkpoint(1).await, Err(ClientError::StreamTimeout)));
+}
