@@ -6,7 +6,8 @@ An independent test of the clients found it. Beside an honest node of a BLS netw
 **Cause.** The builder took any node's finalized block, and any block that it got for a root, unverified.
 
 **Fix.** `builder/finality.rs` follows the chain with the light client's `Follower`, from the genesis root of the network file. A payload is
-dropped only for a history record that verifies against the proven root and has a recorded bid. A node that invents blocks gets at most four
+dropped only for a history record that verifies against the proven root and has a recorded bid, or for a
+[proven count](F70-builder-needs-missing-records.md). A node that invents blocks gets at most four
 reveals a slot, so it cannot displace real ones.
 
 **Rejected.** A majority of nodes does not decide between one honest node and one liar. Unanimity stops at one dead node.

@@ -5,7 +5,8 @@ It was a documented limit. The builder stored nothing, so a restart included pay
 **Fix.** A progress file holds the finalized count, the bids of unfinalized slots and a hash of the offered payloads. It is written beside
 each bid, and a reveal waits until it is durable. Only a revealed payload can be included, so the bid itself need not wait for the disk.
 The first payload names the file, so another input can run in between. The directory is locked, because two processes with one key could
-sign the same bid and both count it. Success removes the file, so that a repeated command publishes again.
+sign the same bid and both count it. Success removes the file, so that a repeated command publishes again; see also
+[F69](F69-stopped-pipeline-republishes.md) and [F71](F71-two-inputs-count-one-payload.md).
 
 **Rejected.** Recovering the position from the chain cannot tell a restart from a deliberate second publication of equal bytes.
 

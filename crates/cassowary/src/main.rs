@@ -6,6 +6,7 @@ mod key_files;
 mod log_queue;
 mod logging;
 mod payload_input;
+mod payload_reader;
 mod redaction;
 mod shutdown;
 mod slot_count;

@@ -1,6 +1,6 @@
 //! The signals that ask a process to stop.
 
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::signal::unix::{Signal, SignalKind, signal};
 
 /// Resolves on SIGINT or SIGTERM.
 pub async fn wait_for_shutdown_signal() -> std::io::Result<()> {
@@ -19,15 +19,18 @@ pub fn ignore_hangup_signal() -> std::io::Result<()> {
     signal(SignalKind::hangup()).map(drop)
 }
 
+/// Handles SIGHUP, unless the process was started with that signal ignored, as by `nohup`.
+pub fn subscribe_to_hangup() -> std::io::Result<Option<Signal>> {
+    let status = procfs::process::Process::myself().and_then(|process| process.status());
+    let is_ignored = status.is_ok_and(|status| status.sigign & (1 << (libc::SIGHUP - 1)) != 0);
+    (!is_ignored).then(|| signal(SignalKind::hangup())).transpose()
+}
+
 /// Is `wait_for_shutdown_signal` for a foreground command with child processes to stop. It also
-/// resolves on SIGHUP, unless the process was started with that signal ignored, as by `nohup`.
+/// resolves on the SIGHUP of `subscribe_to_hangup`.
 #[cfg(feature = "testing")]
 pub async fn wait_for_shutdown_or_hangup() -> std::io::Result<()> {
-    let status = procfs::process::Process::myself().and_then(|process| process.status());
-    if status.is_ok_and(|status| status.sigign & (1 << (libc::SIGHUP - 1)) != 0) {
-        return wait_for_shutdown_signal().await;
-    }
-    let mut hangup = signal(SignalKind::hangup())?;
+    let Some(mut hangup) = subscribe_to_hangup()? else { return wait_for_shutdown_signal().await };
     tokio::select! {
         result = wait_for_shutdown_signal() => result,
         _ = hangup.recv() => Ok(()),

@@ -1,10 +1,8 @@
 //! `cassowary builder`.
 
-use std::io::{self, BufReader};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
-use anyhow::{Context, bail, ensure};
-use bytes::Bytes;
+use anyhow::{bail, ensure};
 use cassowary_api::client::ApiClient;
 use cassowary_node::builder::{
     BuilderKey, BuilderPolicy, LogNormalPolicy, PayloadPlan, PublishError, PublishOptions,
@@ -13,11 +11,10 @@ use cassowary_node::builder::{
 use cassowary_types::constants::MAX_PAYLOAD_BYTES;
 use cassowary_types::{Gwei, NetworkConfig, Root, Slot};
 
-use crate::shutdown::{ignore_hangup_signal, wait_for_shutdown_signal};
-use tokio::sync::mpsc;
-
 use super::light_client::parse_root;
 use crate::payload_input::Framing;
+use crate::payload_reader::spawn_reader;
+use crate::shutdown::{subscribe_to_hangup, wait_for_shutdown_signal};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -41,6 +38,10 @@ pub struct Arguments {
     /// [default: the key file's path with .state added].
     #[arg(long, value_name = "DIR", requires = "payloads")]
     state_dir: Option<PathBuf>,
+    /// Keeps the progress after the input has ended, so that a later run publishes only what has
+    /// been appended to it.
+    #[arg(long, requires = "payloads")]
+    keep_progress: bool,
     /// The block root of a finalized checkpoint, from which the finality of --payloads is proven. A
     /// node without the whole history needs a recent one [default: the genesis block].
     #[arg(long, value_name = "ROOT", value_parser = parse_root, requires = "payloads")]
@@ -76,41 +77,6 @@ impl BuilderPolicy for Policy {
     }
 }
 
-/// Returns once the input has ended, or the receiver is gone.
-fn read_contents(
-    path: &Path,
-    framing: Framing,
-    sender: &mpsc::Sender<io::Result<Bytes>>,
-) -> anyhow::Result<()> {
-    let input: Box<dyn io::Read> = match path == "-" {
-        true => Box::new(io::stdin()),
-        false => Box::new(
-            std::fs::File::open(path).with_context(|| format!("cannot open {}", path.display()))?,
-        ),
-    };
-    for (number, content) in (1_u64..).zip(framing.split_input(BufReader::new(input))) {
-        let content = content
-            .with_context(|| format!("cannot read payload {number} of {}", path.display()))?;
-        if sender.blocking_send(Ok(content.into())).is_err() {
-            break;
-        }
-    }
-    Ok(())
-}
-
-/// Reads on a thread of its own, since the runtime would wait for a blocking task at its shutdown,
-/// and a pipe may never end.
-fn spawn_reader(path: PathBuf, framing: Framing) -> mpsc::Receiver<io::Result<Bytes>> {
-    let (sender, receiver) = mpsc::channel(1);
-    std::thread::spawn(move || {
-        if let Err(error) = read_contents(&path, framing, &sender) {
-            tracing::error!("{error:#}; exiting once the earlier ones are finalized");
-            _ = sender.blocking_send(Err(io::Error::other(error)));
-        }
-    });
-    receiver
-}
-
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let median_bytes = arguments.payload_median_bytes;
@@ -132,7 +98,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         reveal_offset: config.get_slot_duration() * 3 / 12,
         reveal_mode: if arguments.unsealed { RevealMode::Unsealed } else { RevealMode::Sealed },
     };
-    ignore_hangup_signal()?;
+    let hangup = subscribe_to_hangup()?;
     tracing::info!(builder_index = key.builder_index, "started the builder");
     let policy = Policy { base, bid_value: arguments.bid_value };
     let Some(path) = arguments.payloads else {
@@ -145,8 +111,9 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         state_directory: arguments.state_dir.unwrap_or(arguments.key.with_added_extension("state")),
         trusted_root: arguments.trusted_root,
     };
-    let contents = spawn_reader(path, arguments.framing);
-    tokio::select! {
+    let contents = spawn_reader(path, arguments.framing, hangup);
+    let publication = tokio::select! {
+        biased;
         result = wait_for_shutdown_signal() => {
             result?;
             bail!("stopped by a signal before the whole input was finalized; run the same command with the same input to continue")
@@ -154,8 +121,12 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         result = publish_payloads(config, key, arguments.nodes, policy, contents, options) => {
             match result {
                 Err(error @ PublishError::StateDirectory(_)) => bail!("{error}; see --state-dir"),
-                result => Ok(result?),
+                result => result?,
             }
         }
+    };
+    if !arguments.keep_progress {
+        publication.remove_progress()?;
     }
+    Ok(())
 }

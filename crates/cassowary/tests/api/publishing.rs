@@ -20,7 +20,9 @@ use cassowary_types::{
     Decode, Domain, Encode, PayloadStatus, Root, SignedExecutionPayloadBid, Slot, read_system_time,
 };
 use parking_lot::Mutex;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
+use tokio::io::AsyncWriteExt;
 use tokio::net::TcpListener;
 use tokio::process::{Child, Command};
 use tokio::time::Instant;
@@ -78,13 +80,15 @@ impl TestNetwork {
     fn create_command(&self, urls: &[String], lines: &[&str]) -> Command {
         let input = String::from_iter(lines.iter().map(|line| format!("{line}\n")));
         std::fs::write(self.get_path("input"), input).unwrap();
-        let mut command = Command::new(env!("CARGO_BIN_EXE_cassowary"));
+        // A test runner can have been started with SIGHUP ignored.
+        let mut command = Command::new("env");
         command
+            .args(["--default-signal=HUP", env!("CARGO_BIN_EXE_cassowary")])
             .args(["builder", "--network=network.toml", "--key=key.json"])
-            .args(["--payloads=input", "--framing=lines"])
+            .args(["--payloads=-", "--framing=lines"])
             .args(urls.iter().map(|url| format!("--api={url}")))
             .current_dir(self.directory.path())
-            .stdin(Stdio::null())
+            .stdin(std::fs::File::open(self.get_path("input")).unwrap())
             .stderr(std::fs::File::create(self.get_path("log")).unwrap())
             .kill_on_drop(true);
         command
@@ -129,6 +133,11 @@ impl TestNetwork {
                 && (self.chain.get_state().get_slot() + 1..=self.read_slot() + 1)
                     .contains(&bid.message.slot)
         })
+    }
+
+    fn find_saved_bid(&self) -> Option<SignedExecutionPayloadBid> {
+        let progress = self.read_progress();
+        self.find_bid().filter(|bid| progress.contains(&format!("\"{}\"", bid.message.slot)))
     }
 
     fn add_own_block(&mut self, slot: Slot, parent_status: PayloadStatus) {
@@ -199,6 +208,10 @@ impl TestNetwork {
         assert_eq!(builder.wait().await.unwrap().code(), Some(0), "{}", self.read_log());
         assert!(self.included.iter().all(|(slot, _)| *slot < self.get_finalized_slot()));
     }
+}
+
+fn send_signal(process: &Child, signal: Signal) {
+    kill_process(Pid::from_raw(process.id().unwrap() as i32).unwrap(), signal).unwrap();
 }
 
 pub async fn forward_request(url: &str, request: Request) -> Response {
@@ -330,8 +343,7 @@ async fn restarts_continue_the_same_input_and_refuse_a_changed_one() {
     let contents = Vec::from_iter(network.included.iter().map(|(_, line)| line));
     assert_eq!(contents, lines[..3]);
     network.run_until(|network| network.read_log().contains("finalized_count=3")).await;
-    let process_id = rustix::process::Pid::from_raw(builder.id().unwrap() as i32).unwrap();
-    rustix::process::kill_process(process_id, rustix::process::Signal::TERM).unwrap();
+    send_signal(&builder, Signal::TERM);
     assert_eq!(builder.wait().await.unwrap().code(), Some(1));
 
     for changed_lines in [&["a", "x", "b", "a", "c", "d"][..], &["a"]] {
@@ -353,11 +365,7 @@ async fn restarted_builder_reveals_its_earlier_bid_and_excludes_a_second_process
     let (mut network, lines) = (TestNetwork::start(2000).await, ["a"]);
     let urls = [network.get_url()];
     let mut builder = network.spawn_builder(&urls, &lines);
-    let find_saved_bid = |network: &TestNetwork| {
-        let progress = network.read_progress();
-        network.find_bid().filter(|bid| progress.contains(&format!("\"{}\"", bid.message.slot)))
-    };
-    let bid = network.serve_until(find_saved_bid).await.unwrap();
+    let bid = network.serve_until(TestNetwork::find_saved_bid).await.unwrap();
     let status = network.spawn_builder(&urls, &lines).wait().await.unwrap();
     assert!(status.code() == Some(1) && network.read_log().contains("in use"));
     builder.kill().await.unwrap();
@@ -365,4 +373,50 @@ async fn restarted_builder_reveals_its_earlier_bid_and_excludes_a_second_process
     let _builder = network.spawn_builder(&urls, &lines);
     network.await_reveal().await;
     assert_eq!(network.included, [(bid.message.slot, "a".into())]);
+}
+
+#[tokio::test]
+async fn progress_outlives_a_pipe_that_ends_with_a_signal() {
+    let mut network = TestNetwork::start(SLOT_MS).await;
+    let urls = [network.get_url()];
+    let mut command = network.create_command(&urls, &[]);
+    let mut builder = command.stdin(Stdio::piped()).spawn().unwrap();
+    builder.stdin.as_mut().unwrap().write_all(b"a\nincomplete li").await.unwrap();
+    network.run_until(|network| network.read_progress().contains("\"finalized_count\":1")).await;
+    send_signal(&builder, Signal::HUP);
+    drop(builder.stdin.take());
+    network.run_until(|_| builder.try_wait().unwrap().is_some()).await;
+    assert_eq!(builder.wait().await.unwrap().code(), Some(1), "{}", network.read_log());
+
+    // The builder finds the end of the pipe and the signal at once.
+    for signal in [Signal::INT, Signal::TERM] {
+        let mut builder = network.create_command(&urls, &[]).stdin(Stdio::piped()).spawn().unwrap();
+        builder.stdin.as_mut().unwrap().write_all(b"a\n").await.unwrap();
+        network.run_until(|network| network.read_log().contains("resuming")).await;
+        send_signal(&builder, Signal::STOP);
+        drop(builder.stdin.take());
+        [signal, Signal::CONT].into_iter().for_each(|signal| send_signal(&builder, signal));
+        assert_eq!(builder.wait().await.unwrap().code(), Some(1));
+    }
+
+    let builder = network.create_command(&urls, &["a"]).arg("--keep-progress").spawn().unwrap();
+    network.expect_success(builder, &["a"]).await;
+    let mut builder = network.create_command(&urls, &[]).stdin(Stdio::piped()).spawn().unwrap();
+    builder.stdin.take().unwrap().write_all(b"a\n").await.unwrap();
+    network.expect_success(builder, &["a"]).await;
+    assert_eq!(network.read_progress(), "");
+}
+
+#[tokio::test]
+async fn builder_needs_no_history_record_of_the_blocks_that_it_has_seen() {
+    let (mut network, lines) = (TestNetwork::start(SLOT_MS).await, ["a", "b", "c"]);
+    let url = network.get_url();
+    let answer_request = async move |request: Request| match request.uri().path() {
+        "/cassowary/v1/history" => StatusCode::SERVICE_UNAVAILABLE.into_response(),
+        _ => forward_request(&url, request).await,
+    };
+    let url = start_server(Router::new().fallback(answer_request)).await;
+    network.losing_bid_count = 1;
+    let builder = network.spawn_builder(&[url], &lines);
+    network.expect_success(builder, &lines).await;
 }

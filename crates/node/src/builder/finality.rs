@@ -9,7 +9,7 @@ use cassowary_types::{BeaconBlockHeader, NetworkConfig, Root, Slot, TreeHash, re
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::queue::PayloadQueue;
+use super::queue::{BranchCache, PayloadQueue};
 
 const RECORDS_PER_REQUEST: u64 = 64;
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(10);
@@ -48,14 +48,14 @@ impl<'a> FinalityTracker<'a> {
     }
 
     /// Asks `node` once a slot, until the future is dropped.
-    pub async fn track_node(&self, node: &ApiClient) {
+    pub async fn track_node(&self, node: &ApiClient, cache: &BranchCache) {
         let node = &node.clone().with_progress_timeout(PROGRESS_TIMEOUT);
         let mut failure_count = 0;
         loop {
             let next_round_time = Instant::now() + self.config.get_slot_duration();
             self.queue.wait_until(|state| !state.is_empty()).await;
             let follow_result = self.follow_chain(node).await;
-            let result = self.settle_bids(node).await;
+            let result = self.settle_bids(node, cache).await;
             match follow_result.and(result) {
                 Ok(()) => failure_count = 0,
                 Err(error) => {
@@ -101,21 +101,20 @@ impl<'a> FinalityTracker<'a> {
         }
     }
 
-    /// Applies the record of each finalized slot in which the queue has bid.
-    async fn settle_bids(&self, node: &ApiClient) -> Result<(), ProofError> {
+    /// Settles the bids before the finalized block. Unless `cache` has that block's count, this takes
+    /// the history record of each bid's slot, which a node that has just joined can lack.
+    async fn settle_bids(&self, node: &ApiClient, cache: &BranchCache) -> Result<(), ProofError> {
         let header = self.follower.lock().as_ref().map(Follower::get_finalized_header);
         let Some(header @ BeaconBlockHeader { slot: end_slot, .. }) = header else { return Ok(()) };
         let root = header.tree_hash_root();
+        if let Some(count) = cache.find_count_before(root) {
+            self.queue.settle_slots(end_slot, count);
+        }
         while let Some(slots) = self.queue.get_bid_slots(end_slot, RECORDS_PER_REQUEST) {
             let count = slots.end() - slots.start() + 1;
             let records = node.get_history_records(*slots.start(), count, Some(root)).await?;
             slots.zip(&records).try_for_each(|(slot, record)| record.verify(slot, root))?;
-            let previous_count = self.queue.get_finalized_count();
-            records.iter().for_each(|record| self.queue.apply_record(record));
-            let finalized_count = self.queue.get_finalized_count();
-            if finalized_count > previous_count {
-                tracing::info!(finalized_count, "payloads were finalized");
-            }
+            self.queue.apply_records(&records);
         }
         Ok(())
     }

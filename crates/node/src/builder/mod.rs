@@ -31,7 +31,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 pub use key::BuilderKey;
 pub use policy::{BuilderPolicy, LogNormalPolicy, PayloadPlan, RevealDecision, RevealMode};
-pub use publisher::{PublishError, PublishOptions, publish_payloads};
+pub use publisher::{Publication, PublishError, PublishOptions, publish_payloads};
 use queue::{BranchCache, PayloadQueue};
 use schedule::BidSchedule;
 pub use signer::PayloadSigner;
@@ -60,6 +60,8 @@ struct Builder {
     policy: Box<dyn BuilderPolicy>,
     /// `None` generates the payloads.
     queue: Option<Arc<PayloadQueue>>,
+    /// One for each node, so that no node displaces the entries of another.
+    caches: Vec<BranchCache>,
 }
 
 /// Bids generated payloads and reveals them through `nodes`, until the future is dropped.
@@ -69,8 +71,7 @@ pub async fn run_builder(
     nodes: Vec<ApiClient>,
     policy: impl BuilderPolicy,
 ) -> Infallible {
-    let signer = Arc::new(PayloadSigner { config, key });
-    Builder { signer, nodes, policy: Box::new(policy), queue: None }.run().await
+    Builder::new(PayloadSigner { config, key }, nodes, policy, None).run().await
 }
 
 async fn sleep_until(time: Timestamp) {
@@ -78,9 +79,23 @@ async fn sleep_until(time: Timestamp) {
 }
 
 impl Builder {
+    fn new(
+        signer: PayloadSigner,
+        nodes: Vec<ApiClient>,
+        policy: impl BuilderPolicy,
+        queue: Option<Arc<PayloadQueue>>,
+    ) -> Self {
+        let caches = nodes.iter().map(|_| BranchCache::default()).collect();
+        Self { signer: Arc::new(signer), nodes, policy: Box::new(policy), queue, caches }
+    }
+
+    fn iter_nodes(&self) -> impl Iterator<Item = (&ApiClient, &BranchCache)> {
+        self.nodes.iter().zip(&self.caches)
+    }
+
     async fn run(&self) -> Infallible {
         let (sender, receiver) = mpsc::channel(1);
-        let bidders = join_all(self.nodes.iter().map(|node| self.run_bidder(node)));
+        let bidders = join_all(self.iter_nodes().map(|(node, cache)| self.run_bidder(node, cache)));
         let watchers =
             join_all((0..self.nodes.len()).map(|index| self.run_watcher(index, &sender)));
         tokio::join!(self.run_revealer(receiver), bidders, watchers).0
@@ -103,15 +118,15 @@ impl Builder {
         tokio::task::spawn_blocking(move || sign(&signer)).await.ok()
     }
 
-    async fn run_bidder(&self, node: &ApiClient) {
+    async fn run_bidder(&self, node: &ApiClient, cache: &BranchCache) {
         let config = self.get_config();
         let node = node.clone().with_timeout(config.get_slot_duration());
-        let (mut cache, mut submitted_bids) = (BranchCache::default(), HashSet::new());
+        let mut submitted_bids = HashSet::new();
         let mut schedule = BidSchedule::default();
         loop {
             let slot = schedule.wait_for_round(config, read_system_time).await;
             submitted_bids.retain(|(bid_slot, _)| *bid_slot == slot);
-            let result = self.submit_bids(&node, slot, &mut submitted_bids, &mut cache).await;
+            let result = self.submit_bids(&node, slot, &mut submitted_bids, cache).await;
             if let Err(error) = result {
                 tracing::warn!(slot, node = node.get_url(), %error, "cannot submit a bid");
             }
@@ -123,7 +138,7 @@ impl Builder {
         node: &ApiClient,
         slot: Slot,
         submitted_bids: &mut HashSet<(Slot, BidParent)>,
-        cache: &mut BranchCache,
+        cache: &BranchCache,
     ) -> Result<(), ClientError> {
         let mut result = Ok(());
         for parent in node.get_bid_parents(slot).await?.into_iter().take(MAX_BID_PARENT_COUNT) {
@@ -139,13 +154,13 @@ impl Builder {
         result
     }
 
-    /// Returns `None` if the branch `parent` has all of the queue's payloads.
+    /// Returns `None` if the branch `parent` has all of the queue's payloads, or the queue refuses the bid.
     async fn create_bid(
         &self,
         node: &ApiClient,
         slot: Slot,
         parent: BidParent,
-        cache: &mut BranchCache,
+        cache: &BranchCache,
     ) -> Result<Option<SignedExecutionPayloadBid>, ClientError> {
         let plan = self.policy.plan_payload(slot);
         let sign_bid = |content: Option<Bytes>| {
@@ -157,7 +172,7 @@ impl Builder {
         let Some(queue) = &self.queue else { return Ok(sign_bid(None).await.flatten()) };
         let index = queue.count_included(node, slot, parent, cache).await?;
         let content @ Some(_) = queue.get_content(index) else { return Ok(None) };
-        Ok(sign_bid(content).await.flatten().inspect(|bid| queue.record_bid(&bid.message, index)))
+        Ok(sign_bid(content).await.flatten().filter(|bid| queue.record_bid(&bid.message, index)))
     }
 
     async fn run_watcher(&self, node_index: usize, sender: &mpsc::Sender<WinningBlock>) {

@@ -1,9 +1,9 @@
 //! Publishes one input, and continues it after a restart.
 //!
-//! An unfinished input has a progress file, which its first payload names. The file is removed once
-//! the whole input is finalized, so the same input can then be published again.
+//! An unfinished input has a progress file, which its first payload names. The caller removes it
+//! once the whole input is finalized, so that the same input can be published again.
 
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
 use std::convert::Infallible;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -120,6 +120,38 @@ impl ProgressFile {
     }
 }
 
+/// An input that is wholly finalized. While its progress exists, it is continued and not repeated.
+#[must_use]
+pub struct Publication(Option<ProgressFile>);
+
+impl Publication {
+    /// Lets the same input be published again. Call it only once success is certain to be reported.
+    pub fn remove_progress(self) -> Result<(), PublishError> {
+        let Some(ProgressFile { path, _directory }) = self.0 else { return Ok(()) };
+        let result = std::fs::remove_file(&path).and_then(|()| sync_parent_directory(&path));
+        result.map_err(|cause| PublishError::ProgressFile { path, cause })
+    }
+}
+
+/// Returns the roots of the bids in the other progress files beside `own_path`.
+fn read_reserved_bids(own_path: &Path) -> io::Result<HashSet<Root>> {
+    let mut roots = HashSet::new();
+    for entry in own_path.with_file_name(".").read_dir()? {
+        let path = entry?.path();
+        if path != own_path && path.extension() == own_path.extension() {
+            match read_state_file(&path, PROGRESS_FORMAT_VERSION) {
+                Ok(progress) => {
+                    roots.extend(progress.into_iter().flat_map(Progress::into_bid_roots))
+                }
+                Err(error) => {
+                    tracing::warn!(path = %path.display(), %error, "cannot read a progress file")
+                }
+            }
+        }
+    }
+    Ok(roots)
+}
+
 /// Reads `input` as far as earlier processes have offered it, and skips what they have finalized.
 async fn restore_queue(
     file: &ProgressFile,
@@ -133,9 +165,10 @@ async fn restore_queue(
         progress => Ok(progress),
     };
     let progress = file.access(read_progress).await?;
+    let reserved_bids = file.access(read_reserved_bids).await?;
     let mut payloads = VecDeque::from([first_payload]);
     let Some(progress @ Progress { finalized_count, offered_count, .. }) = progress else {
-        return Ok(PayloadQueue::new(Progress::default(), payloads));
+        return Ok(PayloadQueue::new(Progress::default(), payloads, reserved_bids));
     };
     let path = file.path.display();
     tracing::info!(finalized_count, offered_count, %path, "resuming an unfinished input");
@@ -151,7 +184,7 @@ async fn restore_queue(
     if input.prefix_digest != progress.offered_digest {
         return Err(report_change());
     }
-    Ok(PayloadQueue::new(progress, payloads))
+    Ok(PayloadQueue::new(progress, payloads, reserved_bids))
 }
 
 /// Has the chain include each of `contents` once, in order, and ignores the sizes that `policy`
@@ -159,8 +192,8 @@ async fn restore_queue(
 /// channel or an oversized content ends the input, and is reported once those before it are
 /// finalized.
 ///
-/// If an earlier call with the same `options` did not return `Ok`, give its contents again from the
-/// first one. This call then continues where that one stopped.
+/// Until [`Publication::remove_progress`], a call with the same `options` and the same leading
+/// contents continues where this one stopped.
 pub async fn publish_payloads(
     config: NetworkConfig,
     key: BuilderKey,
@@ -168,22 +201,22 @@ pub async fn publish_payloads(
     policy: impl BuilderPolicy,
     contents: mpsc::Receiver<io::Result<Bytes>>,
     options: PublishOptions,
-) -> Result<(), PublishError> {
+) -> Result<Publication, PublishError> {
     let directory = OsDisk::open(&options.state_directory).map_err(PublishError::StateDirectory)?;
     let prefix_digest =
         hash_parts(&[config.genesis_block_root.as_slice(), &key.builder_index.to_le_bytes()]);
     let mut input = Input { contents, prefix_digest };
-    let Some(first_payload) = input.read_payload().await? else { return Ok(()) };
+    let Some(first_payload) = input.read_payload().await? else { return Ok(Publication(None)) };
     let path = options.state_directory.join(format!("{:x}.json", first_payload.prefix_digest));
     let file = ProgressFile { path, _directory: Arc::new(directory) };
     let queue = Arc::new(restore_queue(&file, first_payload, &mut input).await?);
 
     let trusted_root = options.trusted_root.unwrap_or(config.genesis_block_root);
-    let signer = Arc::new(PayloadSigner { config, key });
-    let builder = Builder { signer, nodes, policy: Box::new(policy), queue: Some(queue.clone()) };
+    let builder = Builder::new(PayloadSigner { config, key }, nodes, policy, Some(queue.clone()));
     let tracker = FinalityTracker::new(builder.get_config(), &queue, trusted_root);
     let use_nodes = async {
-        let trackers = join_all(builder.nodes.iter().map(|node| tracker.track_node(node)));
+        let trackers =
+            join_all(builder.iter_nodes().map(|(node, cache)| tracker.track_node(node, cache)));
         let never: Infallible = tokio::join!(builder.run(), trackers).0;
         never
     };
@@ -199,8 +232,7 @@ pub async fn publish_payloads(
         result = async { tokio::try_join!(publish_input, save_changes) } => result?,
         never = use_nodes => match never {},
     };
-    input_result?;
-    file.access(|path| std::fs::remove_file(path).and_then(|()| sync_parent_directory(path))).await
+    input_result.map(|()| Publication(Some(file)))
 }
 
 async fn fill_queue(queue: &PayloadQueue, input: &mut Input) -> Result<(), PublishError> {
@@ -208,4 +240,38 @@ async fn fill_queue(queue: &PayloadQueue, input: &mut Input) -> Result<(), Publi
         queue.push_payload(payload).await;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use cassowary_types::ExecutionPayloadBid;
+
+    use super::*;
+
+    /// Returns the queue of an input that has one payload, and the progress file `name`.
+    async fn open_queue(directory: &Path, name: &str) -> PayloadQueue {
+        let lock = Arc::new(OsDisk::open(directory).unwrap());
+        let file = ProgressFile { path: directory.join(name), _directory: lock };
+        let mut input = Input { contents: mpsc::channel(1).1, prefix_digest: Root::ZERO };
+        let payload = QueuedPayload { content: Bytes::new(), prefix_digest: Root::ZERO };
+        restore_queue(&file, payload, &mut input).await.unwrap()
+    }
+
+    #[tokio::test]
+    async fn bid_of_another_input_or_of_a_settled_slot_is_refused() {
+        let directory = tempfile::tempdir().unwrap();
+        let [bid, later_bid] =
+            [7, 8].map(|slot| ExecutionPayloadBid { slot, ..Default::default() });
+        let queue = open_queue(directory.path(), "a.json").await;
+        assert!(queue.record_bid(&bid, 0));
+        let path = directory.path().join("a.json");
+        write_state_file(&path, PROGRESS_FORMAT_VERSION, &queue.copy_progress().0).unwrap();
+
+        let queue = open_queue(directory.path(), "b.json").await;
+        assert!(!queue.record_bid(&bid, 0) && queue.record_bid(&later_bid, 0));
+        let queue = open_queue(directory.path(), "a.json").await;
+        assert!(queue.record_bid(&bid, 0));
+        queue.settle_slots(8, 0);
+        assert!(!queue.record_bid(&bid, 0) && queue.record_bid(&later_bid, 0));
+    }
 }

@@ -4,7 +4,7 @@
 //! with that index. A block's root commits to its ancestors' bids, so the count of a branch does not
 //! depend on the node that supplied the blocks, or on the clock. A reorg needs no handling.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
@@ -13,6 +13,7 @@ use cassowary_api::client::{ApiClient, ClientError};
 use cassowary_api::schema::BidParent;
 use cassowary_light_client::HistoryRecord;
 use cassowary_types::{ExecutionPayloadBid, Root, Slot, TreeHash};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
@@ -20,6 +21,8 @@ use tokio::sync::watch;
 const MAX_QUEUED_BYTES: usize = 256 * 1024 * 1024;
 const MAX_QUEUED_COUNT: usize = 4096;
 const MAX_CACHED_BRANCH_COUNT: usize = 64;
+/// A newly finalized block is at most four epochs old.
+const MAX_CACHED_BLOCK_COUNT: usize = 512;
 
 /// What a later process needs in order to continue the same input.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -37,6 +40,10 @@ impl Progress {
     pub fn is_consistent(&self) -> bool {
         let mut indices = self.bids.values().flat_map(BTreeMap::values);
         self.finalized_count <= self.offered_count && indices.all(|it| *it < self.offered_count)
+    }
+
+    pub fn into_bid_roots(self) -> impl Iterator<Item = Root> {
+        self.bids.into_values().flat_map(BTreeMap::into_keys)
     }
 
     fn find_index(&self, bid: &ExecutionPayloadBid) -> Option<usize> {
@@ -57,6 +64,8 @@ pub(super) struct QueueState {
     pub version: u64,
     /// The payloads from the index `progress.finalized_count` on.
     payloads: VecDeque<QueuedPayload>,
+    /// Every earlier slot is finalized and counted.
+    first_open_slot: Slot,
 }
 
 impl QueueState {
@@ -72,23 +81,70 @@ impl QueueState {
     fn get_payload(&self, index: usize) -> Option<&QueuedPayload> {
         self.payloads.get(index.checked_sub(self.progress.finalized_count)?)
     }
+
+    /// Drops the bids before `end_slot`, and the first `count` payloads, which the finalized chain
+    /// includes. Returns whether the progress has changed.
+    fn settle_slots(&mut self, end_slot: Slot, count: usize) -> bool {
+        let progress = &mut self.progress;
+        let new_count = count.saturating_sub(progress.finalized_count);
+        let has_changed = new_count > 0 || progress.bids.range(..end_slot).next().is_some();
+        self.payloads.drain(..new_count);
+        progress.finalized_count += new_count;
+        if new_count > 0 {
+            tracing::info!(finalized_count = count, "payloads were finalized");
+        }
+        progress.bids = progress.bids.split_off(&end_slot);
+        self.first_open_slot = self.first_open_slot.max(end_slot);
+        self.version += u64::from(has_changed);
+        has_changed
+    }
 }
 
-/// The counts of the branches that one node has named most recently.
+/// The newest counts that the blocks of one node have proven.
 #[derive(Default)]
-pub(super) struct BranchCache(VecDeque<(BidParent, usize)>);
+pub(super) struct BranchCache {
+    branches: Mutex<VecDeque<(BidParent, usize)>>,
+    /// The count of the branch that each block extends, by the block's root.
+    blocks: Mutex<VecDeque<(Root, usize)>>,
+}
+
+fn find_count<Key: PartialEq>(entries: &Mutex<VecDeque<(Key, usize)>>, key: Key) -> Option<usize> {
+    entries.lock().iter().find(|(cached, _)| *cached == key).map(|(_, count)| *count)
+}
+
+fn insert_count<Key>(entries: &Mutex<VecDeque<(Key, usize)>>, entry: (Key, usize), limit: usize) {
+    let mut entries = entries.lock();
+    entries.push_front(entry);
+    entries.truncate(limit);
+}
+
+impl BranchCache {
+    pub fn find_count_before(&self, block_root: Root) -> Option<usize> {
+        find_count(&self.blocks, block_root)
+    }
+}
 
 pub(super) struct PayloadQueue {
     state: watch::Sender<QueueState>,
     /// The newest `QueueState::version` that is durable.
     saved_version: watch::Sender<u64>,
+    /// The roots of the bids that other unfinished inputs count.
+    reserved_bids: HashSet<Root>,
 }
 
 impl PayloadQueue {
     /// `progress` is durable, and `payloads` include all that it has offered and not finalized.
-    pub fn new(progress: Progress, payloads: VecDeque<QueuedPayload>) -> Self {
-        let state = watch::Sender::new(QueueState { progress, version: 0, payloads });
-        Self { state, saved_version: watch::Sender::new(0) }
+    pub fn new(
+        progress: Progress,
+        payloads: VecDeque<QueuedPayload>,
+        reserved_bids: HashSet<Root>,
+    ) -> Self {
+        let state = QueueState { progress, version: 0, payloads, first_open_slot: 0 };
+        Self {
+            state: watch::Sender::new(state),
+            saved_version: watch::Sender::new(0),
+            reserved_bids,
+        }
     }
 
     pub async fn wait_until(&self, condition: impl FnMut(&QueueState) -> bool) {
@@ -116,20 +172,24 @@ impl PayloadQueue {
         Some(self.state.borrow().get_payload(index)?.content.clone())
     }
 
-    pub fn record_bid(&self, bid: &ExecutionPayloadBid, index: usize) {
+    /// Returns whether `bid` may be submitted. Equal contents can yield equal bids, so it may not if
+    /// another input or a settled slot can have counted it.
+    pub fn record_bid(&self, bid: &ExecutionPayloadBid, index: usize) -> bool {
+        let root = bid.tree_hash_root();
         self.state.send_if_modified(|state| {
-            let Some(digest) = state.get_payload(index).map(|it| it.prefix_digest) else {
-                return false;
-            };
+            let is_usable =
+                bid.slot >= state.first_open_slot && !self.reserved_bids.contains(&root);
+            let payload = state.get_payload(index).filter(|_| is_usable);
+            let Some(digest) = payload.map(|it| it.prefix_digest) else { return false };
             let progress = &mut state.progress;
             if index >= progress.offered_count {
                 (progress.offered_count, progress.offered_digest) = (index + 1, digest);
             }
             let slot_bids = progress.bids.entry(bid.slot).or_default();
-            let is_new = slot_bids.insert(bid.tree_hash_root(), index).is_none();
+            let is_new = slot_bids.insert(root, index).is_none();
             state.version += u64::from(is_new);
-            is_new
-        });
+            true
+        })
     }
 
     /// Returns the content of `bid` once the record of the bid is durable. Only a revealed payload
@@ -150,12 +210,12 @@ impl PayloadQueue {
         node: &ApiClient,
         mut slot: Slot,
         branch: BidParent,
-        cache: &mut BranchCache,
+        cache: &BranchCache,
     ) -> Result<usize, ClientError> {
-        let mut parent = branch;
+        let (mut parent, mut passed_roots) = (branch, Vec::new());
         let count = loop {
-            if let Some((_, count)) = cache.0.iter().find(|(cached, _)| *cached == parent) {
-                break *count;
+            if let Some(count) = find_count(&cache.branches, parent) {
+                break count;
             }
             if self.state.borrow().progress.bids.range(..slot).next().is_none() {
                 break 0;
@@ -170,8 +230,10 @@ impl PayloadQueue {
             if bid.payload_hash == parent.parent_payload_hash
                 && let Some(index) = self.state.borrow().progress.find_index(bid)
             {
+                insert_count(&cache.blocks, (root, index), MAX_CACHED_BLOCK_COUNT);
                 break index + 1;
             }
+            passed_roots.push(root);
             let ExecutionPayloadBid { parent_block_root, parent_payload_hash, .. } = *bid;
             (slot, parent) = (block.slot, BidParent { parent_block_root, parent_payload_hash });
         };
@@ -179,8 +241,10 @@ impl PayloadQueue {
         let count = count.max(self.state.borrow().progress.finalized_count);
         // Only a fetched block proves that `branch` precedes the slot at which the search ended.
         if parent != branch {
-            cache.0.push_front((branch, count));
-            cache.0.truncate(MAX_CACHED_BRANCH_COUNT);
+            insert_count(&cache.branches, (branch, count), MAX_CACHED_BRANCH_COUNT);
+        }
+        for root in passed_roots.into_iter().rev() {
+            insert_count(&cache.blocks, (root, count), MAX_CACHED_BLOCK_COUNT);
         }
         Ok(count)
     }
@@ -194,24 +258,19 @@ impl PayloadQueue {
         Some(first_slot..=*bids.range(..end_slot).next_back()?.0)
     }
 
-    /// Drops the bids of the slot of the verified `record`, and the payload if it includes one of
-    /// them. Records must come in the order of their slots.
-    pub fn apply_record(&self, record: &HistoryRecord) {
-        self.state.send_if_modified(|QueueState { progress, version, payloads }| {
-            let block = record.block.as_ref().filter(|_| record.payload_included == Some(true));
-            if let Some(index) = block.and_then(|block| progress.find_index(&block.bid))
-                && index >= progress.finalized_count
-            {
-                payloads.drain(..=index - progress.finalized_count);
-                progress.finalized_count = index + 1;
-            }
-            let has_changed = progress.bids.remove(&record.slot).is_some();
-            *version += u64::from(has_changed);
-            has_changed
-        });
+    /// Settles the slots of the verified `records`, which are consecutive and begin no later than
+    /// the oldest bid.
+    pub fn apply_records(&self, records: &[HistoryRecord]) {
+        let Some(last_record) = records.last() else { return };
+        let included = records.iter().filter(|record| record.payload_included == Some(true));
+        let blocks = included.filter_map(|record| record.block.as_ref());
+        let index = blocks.filter_map(|it| self.state.borrow().progress.find_index(&it.bid)).max();
+        self.settle_slots(last_record.slot + 1, index.map_or(0, |index| index + 1));
     }
 
-    pub fn get_finalized_count(&self) -> usize {
-        self.state.borrow().progress.finalized_count
+    /// Takes it as proven that the finalized chain includes `count` payloads, or those that are
+    /// already counted, before `end_slot`.
+    pub fn settle_slots(&self, end_slot: Slot, count: usize) {
+        self.state.send_if_modified(|state| state.settle_slots(end_slot, count));
     }
 }
