@@ -135,16 +135,20 @@ impl<'a> BlockReader<'a> {
         read(location.slot).map_err(|error| self.server.convert_slot_error(error, location.slot))
     }
 
-    fn read_stored_block(
+    /// Returns `None` if the chain store lacks the data or has a damaged copy. History may have it.
+    fn read_stored<T>(
         &self,
         location: BlockLocation,
-    ) -> ApiResult<Option<Arc<SignedBeaconBlock>>> {
-        let block = location.stored_root.map(|root| self.server.chain_store.read_block(root));
-        Ok(block.transpose()?.flatten())
+        read: fn(&ChainStore, Root) -> Result<Option<T>, StorageError>,
+    ) -> ApiResult<Option<T>> {
+        match location.stored_root.map(|root| read(&self.server.chain_store, root)) {
+            None | Some(Err(StorageError::Damaged(_))) => Ok(None),
+            Some(result) => Ok(result?),
+        }
     }
 
     pub fn read_block(&self, location: BlockLocation) -> ApiResult<Arc<SignedBeaconBlock>> {
-        match self.read_stored_block(location)? {
+        match self.read_stored(location, ChainStore::read_block)? {
             Some(block) => Ok(block),
             None => {
                 Ok(self.read_history(location, |slot| self.server.history.get_block(slot))?.into())
@@ -172,8 +176,7 @@ impl<'a> BlockReader<'a> {
         read_stored: fn(&ChainStore, Root) -> Result<Option<T>, StorageError>,
         read_archived: fn(&HistoryReader, Slot) -> Result<T, HistoryError>,
     ) -> ApiResult<(T, bool)> {
-        let stored = location.stored_root.map(|root| read_stored(&self.server.chain_store, root));
-        let stored = stored.transpose()?.flatten();
+        let stored = self.read_stored(location, read_stored)?;
         if stored.is_none() && location.is_finalized && self.server.is_verified(location.slot) {
             let read = |slot| read_archived(&self.server.history, slot);
             return Ok((self.read_history(location, read)?, true));
@@ -207,7 +210,7 @@ impl<'a> BlockReader<'a> {
     }
 
     pub fn read_header(&self, location: BlockLocation) -> ApiResult<HeaderEntry> {
-        let header = match self.read_stored_block(location)? {
+        let header = match self.read_stored(location, ChainStore::read_block)? {
             Some(block) => SignedBeaconBlockHeader {
                 message: block.message.compute_header(),
                 signature: block.signature,

@@ -13,6 +13,17 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 const MAX_QUEUED_LOG_BYTES: usize = 1 << 20;
 /// How long a process that exits waits for the reader of its log.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
+const WRITE_RETRY_INTERVAL: Duration = Duration::from_millis(10);
+
+/// Treats a failing output, such as a full disk or a non-blocking pipe, as a blocked one.
+fn write_with_retries(output: &mut impl Write, mut bytes: &[u8]) {
+    while !bytes.is_empty() {
+        match output.write(bytes) {
+            Ok(byte_count @ 1..) => bytes = &bytes[byte_count..],
+            _ => std::thread::sleep(WRITE_RETRY_INTERVAL),
+        }
+    }
+}
 
 #[derive(Default)]
 struct Backlog {
@@ -44,8 +55,7 @@ impl LogQueue {
             let Backlog { bytes, dropped_line_count, .. } = std::mem::take(&mut *backlog);
             backlog.is_writing = true;
             MutexGuard::unlocked(&mut backlog, || {
-                // A failed log has nowhere to report to.
-                _ = output.write_all(&bytes);
+                write_with_retries(&mut output, &bytes);
                 if dropped_line_count > 0 {
                     tracing::warn!(dropped_line_count, "standard error was not read in time");
                 }
@@ -83,9 +93,27 @@ impl Write for &LogQueue {
 
 #[cfg(test)]
 mod tests {
-    use std::io::{BufRead, BufReader};
+    use std::io::{BufRead, BufReader, Read};
 
     use super::*;
+
+    #[test]
+    fn non_blocking_output_loses_no_queued_line() {
+        let (reader, writer) = std::os::unix::net::UnixStream::pair().unwrap();
+        writer.set_nonblocking(true).unwrap();
+        reader.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
+        let mut filler_bytes = 0;
+        while let Ok(byte_count) = (&writer).write(&[b' '; 1024]) {
+            filler_bytes += byte_count;
+        }
+        let queue = LogQueue::start(writer).unwrap();
+        (&*queue).write_all(b"first\n").unwrap();
+        queue.wait_until_drained();
+        let mut reader = BufReader::new(reader);
+        reader.read_exact(&mut vec![0; filler_bytes]).unwrap();
+        (&*queue).write_all(b"second\n").unwrap();
+        assert_eq!(reader.lines().next().unwrap().unwrap(), "first");
+    }
 
     #[test]
     fn blocked_output_drops_whole_lines_and_resumes_in_order() {

@@ -6,8 +6,13 @@ use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
 
-use cassowary_types::Root;
+use cassowary_storage::{
+    CHAIN_DIRECTORY, ChainStore, HISTORY_DIRECTORY, HistoryOptions, HistoryStore, OsDisk,
+    SnapshotStore,
+};
+use cassowary_types::{NetworkConfig, Root};
 
 const NODE: &str = "node --listen 127.0.0.1:0 --api 127.0.0.1:0 --data-dir data";
 const FIRST_NETWORK: &str = "--network first/network.toml --keys-dir first/keys/node-0";
@@ -44,6 +49,15 @@ fn read_files(directory: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     files
 }
 
+fn recover_stores(directory: &Path) {
+    let config = NetworkConfig::load(&directory.join("first/network.toml")).unwrap();
+    let open_disk = |name| Arc::new(OsDisk::open(&directory.join("data").join(name)).unwrap());
+    let (disk, genesis_root) = (open_disk(HISTORY_DIRECTORY), config.genesis_block_root);
+    ChainStore::open(open_disk(CHAIN_DIRECTORY), &config).unwrap();
+    HistoryStore::open(disk.clone(), genesis_root, HistoryOptions::default()).unwrap();
+    SnapshotStore::open(disk, genesis_root).unwrap();
+}
+
 #[track_caller]
 fn assert_refused(directory: &Path, arguments: &str, cause: &str) {
     let (mut process, log) = run_until_line(directory, &format!("{NODE} {arguments}"), "head_slot");
@@ -76,6 +90,11 @@ fn second_process_other_network_and_conflicting_checkpoint_are_refused() {
         "--network second/network.toml --keys-dir second/keys/node-0",
         "belongs to the network",
     );
+    assert!(read_files(&path.join("data")) == files, "another network's node changed a file");
+
+    // Only open stores show a conflict, and opening them discards the killed node's unfinished writes.
+    recover_stores(path);
+    let files = read_files(&path.join("data"));
     let checkpoint = format!("{FIRST_NETWORK} --checkpoint {}:0", Root::repeat_byte(1));
     assert_refused(path, &checkpoint, "conflicts with checkpoint");
     assert!(read_files(&path.join("data")) == files, "a refused node changed the data directory");

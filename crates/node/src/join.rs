@@ -30,7 +30,7 @@ impl Join<'_> {
         // A source is trusted only by a node that knows no finality, so a restart does not ask it.
         if let Some(source) = &options.checkpoint_source
             && checkpoint.is_none()
-            && [store.get_finalized(), finality_floor].iter().flatten().all(|it| it.epoch == 0)
+            && !self.has_finality()
         {
             let (claimed, _) = anchor_file.insert(source.read_anchor(|| {}).await?);
             tracing::warn!(checkpoint = %claimed, "trusting {source} for the checkpoint, because --checkpoint is not given");
@@ -55,6 +55,10 @@ impl Join<'_> {
                 result => return Ok(missing.store_anchor(store, &result?)?),
             }
         }
+    }
+
+    fn has_finality(&self) -> bool {
+        [self.store.get_finalized(), self.finality_floor].iter().flatten().any(|it| it.epoch > 0)
     }
 
     /// `is_operators` says that the operator gave `checkpoint`, and that the node knows no newer one.
@@ -87,8 +91,10 @@ impl Join<'_> {
         let source = (options.checkpoint_source.as_ref())
             .filter(|source| is_operators || matches!(source, CheckpointSource::File(_)));
         let Some(source) = source else { return download.await };
-        // A wrong file is the operator's mistake, and so is a wrong source that nothing else checks.
+        // At the first join, a wrong file is the operator's mistake, and so is a wrong source that
+        // nothing else checks. Later, the option may be left over from that join.
         let is_required = is_operators
+            && !self.has_finality()
             && (options.checkpoint.is_none() || matches!(source, CheckpointSource::File(_)));
         let source_failed = Notify::new();
         let read_source = async {

@@ -14,8 +14,7 @@ use serde_utils::quoted_u64;
 use super::{RequestAccount, SharedServer};
 use crate::block_reader::BlockReader;
 use crate::encoding::{Encoded, encode_data};
-use crate::error::ApiResult;
-use crate::limits::MAX_FORK_CHOICE_BLOCK_COUNT;
+use crate::error::{ApiError, ApiResult};
 use crate::server::Server;
 use crate::{BlockId, ForkChoiceDump, Query};
 
@@ -169,6 +168,10 @@ pub async fn get_heads(
     Extension(account): RequestAccount,
 ) -> ApiResult<Encoded> {
     let (dump, working_bytes) = fetch_dump(&server).await?;
+    if dump.omitted_block_count > 0 {
+        let cause = "finality has stalled, and /eth/v2/debug/fork_choice has the newest blocks";
+        return Err(ApiError::NotHeld { subject: "the list of all heads".into(), cause });
+    }
     let encode = move |_: &Server| {
         let blocks = dump.blocks.iter();
         let extended_branches: HashSet<_> = blocks
@@ -181,7 +184,6 @@ pub async fn get_heads(
         });
         let leaves = branches
             .filter(|(block, status)| !extended_branches.contains(&(block.root, *status)))
-            .take(MAX_FORK_CHOICE_BLOCK_COUNT)
             .map(|(block, status)| {
                 json!({
                     "root": block.root,

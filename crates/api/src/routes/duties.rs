@@ -202,7 +202,9 @@ pub async fn get_liveness(request: DutyRequest) -> ApiResult<Encoded> {
     let duty_count = indices.len();
     let encode = |state: &BeaconState, epoch, indices: &[ValidatorIndex]| {
         let shuffling = state.get_shuffling(epoch)?;
-        let entries = indices.iter().map(|index| {
+        let indices =
+            indices.iter().filter(|index| state.get_validator((**index).into()).is_some());
+        let entries = indices.map(|index| {
             let is_live =
                 shuffling.find_assignment(*index).is_some_and(|(slot_offset, position)| {
                     state.has_included_vote(get_start_slot(epoch) + slot_offset, position)

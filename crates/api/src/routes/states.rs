@@ -69,6 +69,10 @@ pub async fn get_finality(
         BlockId::Head => (snapshot.justified, snapshot.finalized.checkpoint),
         _ => (state.get_justified_checkpoint(), state.get_finalized_checkpoint()),
     };
+    if !is_finalized && finalized.epoch < snapshot.finalized.checkpoint.epoch {
+        let cause = "the state records less than the node has finalized; use the state `head`";
+        return Err(ApiError::NotHeld { subject: format!("the finality of state {id}"), cause });
+    }
     // A new head is reported a moment before the finality that its state records is durable.
     if finalized.epoch > snapshot.finalized.checkpoint.epoch {
         return Err(ApiError::NotYetVerified(format!("the finality of state {id}")));

@@ -105,6 +105,8 @@ async fn liveness_follows_included_votes_and_needs_a_healthy_node() {
             assert_eq!(post_json(&node, "validator/liveness/4", &json!(["1"])).await.0, 503);
             continue;
         }
+        let (_, body) = post_json(&node, "validator/liveness/4", &json!(["1", "64"])).await;
+        assert_eq!(body["data"], json!([{ "index": "1", "is_live": true }]));
         for (epoch, expected_count) in [(4, 64), (5, 0)] {
             let entries = fetch_duties(&node, &format!("liveness/{epoch}")).await;
             assert_eq!(

@@ -46,6 +46,7 @@ pub fn create_chain_builder(current_slot: Slot) -> ChainBuilder {
 pub struct TestNode {
     pub client: ApiClient,
     pub chain: Chain,
+    pub chain_disk: Arc<MemoryDisk>,
     pub config: NetworkConfig,
     pub requested_slots: mpsc::Receiver<Slot>,
     pub bids: Vec<SignedExecutionPayloadBid>,
@@ -67,7 +68,8 @@ struct RunningServer {
 
 impl TestNode {
     pub async fn start(config: &NetworkConfig, anchor: &Anchor, is_synced: bool) -> Self {
-        let store = ChainStore::open(Arc::new(MemoryDisk::default()), config).unwrap();
+        let chain_disk = Arc::new(MemoryDisk::default());
+        let store = ChainStore::open(chain_disk.clone(), config).unwrap();
         store.initialize(anchor).unwrap();
         let (disk, genesis_root) = (Arc::new(MemoryDisk::default()), config.genesis_block_root);
         let options = NetworkOptions::new([1; 32], genesis_root, config.get_slot_duration());
@@ -75,6 +77,7 @@ impl TestNode {
         let mut node = Self {
             client: ApiClient::new(&listener.local_addr().unwrap().to_string()).unwrap(),
             chain: Chain::open(config.clone(), store).unwrap(),
+            chain_disk,
             config: config.clone(),
             requested_slots: mpsc::channel(1).1,
             bids: Vec::new(),

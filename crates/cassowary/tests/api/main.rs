@@ -4,6 +4,7 @@
 
 mod absence;
 mod builder;
+mod damage;
 mod duties;
 mod events;
 mod fixture;
@@ -11,6 +12,7 @@ mod light_client;
 mod light_client_faults;
 mod load;
 mod publishing;
+mod reorganization;
 mod routes;
 mod specification;
 mod status;

@@ -81,6 +81,22 @@ async fn joiner_outlasts_a_busy_dead_or_forging_source() {
 }
 
 #[tokio::test]
+async fn file_of_the_first_join_does_not_refuse_a_later_checkpoint() {
+    let workspace = Workspace::create().await;
+    let (mut holder, _) = export_checkpoint(&workspace).await;
+    let file_option = format!("--checkpoint-file {EXPORT_FILE}");
+    let mut joiner = workspace.start_node("joiner", &file_option).await;
+    let first = joiner.wait_for_status(has_finalized_anchor).await.stored_finalized;
+    joiner.process.kill().await.unwrap();
+
+    let later = holder.wait_for_status(|status| status.finalized > first).await.finalized;
+    let options =
+        format!("{file_option} --checkpoint {} --peer {}", later.unwrap(), holder.address);
+    let mut joiner = workspace.start_node("joiner", &options).await;
+    joiner.wait_for_status(|status| status.stored_finalized >= later).await;
+}
+
+#[tokio::test]
 async fn wiped_node_reports_its_validators_and_takes_its_floor_from_the_file() {
     let workspace = Workspace::create().await;
     let (mut node, _) = export_checkpoint(&workspace).await;

@@ -1,0 +1,61 @@
+//! Answers about a chain with forks.
+
+use cassowary_api::client::ClientError;
+use cassowary_state::BlockOptions;
+
+use crate::fixture::{TestNode, create_chain_builder};
+use crate::routes::assert_not_yet_verified;
+
+#[tokio::test]
+async fn list_of_heads_is_whole_or_refused() {
+    const SLOT_COUNT: u64 = 4200;
+    let mut builder = create_chain_builder(SLOT_COUNT);
+    let mut node = TestNode::start(builder.get_config(), builder.get_anchor(), true).await;
+    let options = BlockOptions { participation: 0.0, ..Default::default() };
+    (0..SLOT_COUNT).for_each(|_| _ = node.add_block(&mut builder, &options));
+    let client = node.client.clone();
+    let request = client.get_data::<Vec<serde_json::Value>>("/eth/v2/debug/beacon/heads");
+    let result = tokio::join!(request, node.answer_query()).0.map(|heads| heads.len());
+    assert!(matches!(result, Err(ClientError::Status { code: 503, .. })), "{result:?}");
+}
+
+#[tokio::test]
+async fn no_name_of_the_head_state_gives_lower_finality() {
+    let mut builder = create_chain_builder(190);
+    let mut node = TestNode::start(builder.get_config(), builder.get_anchor(), true).await;
+    node.extend_chain(&mut builder, 1..=140);
+    node.extend_chain(&mut builder.clone(), 141..=161);
+    let get_path = |id: String| format!("/eth/v1/beacon/states/{id}/finality_checkpoints");
+    assert_eq!(node.get_json(&get_path("161".into())).await["data"]["finalized"]["epoch"], "3");
+    // This branch includes the votes of epoch 4 too late to finalize epoch 3.
+    let header = node.extend_chain(&mut builder, 162..=190).pop().unwrap().header;
+    assert_eq!(node.chain.get_snapshot().head_header, header);
+    assert_eq!(node.get_json(&get_path("head".into())).await["data"]["finalized"]["epoch"], "3");
+    for id in [header.slot.to_string(), header.state_root.to_string()] {
+        assert_not_yet_verified(&node, &get_path(id)).await;
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "the finalized slot of the period's update went back")]
+async fn best_update_keeps_its_finality_across_a_reorganization() {
+    let mut builder = create_chain_builder(180);
+    let mut node = TestNode::start(builder.get_config(), builder.get_anchor(), true).await;
+    let create_options =
+        |sync_participation| BlockOptions { sync_participation, ..Default::default() };
+    for slot in 1..=163 {
+        node.add_block(&mut builder, &create_options(if slot == 135 { 0.9 } else { 0.7 }));
+    }
+    let read_finalized_slot = async |node: &TestNode| {
+        node.client.get_updates(0, 1).await.unwrap()[0].finalized_header.beacon.slot
+    };
+    node.add_block(&mut builder.clone(), &create_options(1.0));
+    let first_slot = read_finalized_slot(&node).await;
+    for slot in 165..170 {
+        node.add_block(&mut builder, &BlockOptions { slot: Some(slot), ..create_options(0.7) });
+    }
+    assert!(
+        read_finalized_slot(&node).await >= first_slot,
+        "the finalized slot of the period's update went back"
+    );
+}
