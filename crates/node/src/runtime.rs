@@ -43,7 +43,10 @@ fn open_stores(
     let open_disk = |name| environment.open_disk(&options.data_directory.join(name));
     let chain = ChainStore::open(open_disk(CHAIN_DIRECTORY)?, &options.config)?;
     let history_disk = open_disk(HISTORY_DIRECTORY)?;
-    let history = HistoryStore::open(history_disk.clone(), genesis_root, options.history)?;
+    let mut history = HistoryStore::open(history_disk.clone(), genesis_root, options.history)?;
+    if let Some(checkpoint) = options.checkpoint {
+        history.expect_checkpoint(checkpoint);
+    }
     let snapshots = SnapshotStore::open(history_disk, genesis_root)?;
     Ok(HistoryStores { history, snapshots, chain })
 }

@@ -37,14 +37,11 @@ fn verify_history(directory: &Path) -> anyhow::Result<()> {
         println!("verified slots: {} to {}", range.start(), range.end());
     }
     if report.unchecked_count > 0 {
-        println!(
-            "not checked: {} intact items that depend on missing history",
-            report.unchecked_count
-        );
+        println!("not checked: {} items that depend on missing history", report.unchecked_count);
     }
     ensure!(
         report.failed_count == 0,
-        "{} items were damaged and are withdrawn; the node fetches them at its next start",
+        "{} items were damaged or missing; the node fetches what is lost at its next start",
         report.failed_count
     );
     Ok(())

@@ -76,10 +76,16 @@ impl AnchorData {
         (slot > oldest_slot || slot == 0).then_some(slot)
     }
 
-    /// Returns the root of chunk `index`, if `get_recent_root` covers all its slots.
-    pub fn compute_chunk_root(&self, index: u64) -> Option<Root> {
+    /// Returns the root of chunk `index`, if `get_recent_root` or else `get_older_root` has the block
+    /// root of each of its slots.
+    pub fn compute_chunk_root(
+        &self,
+        index: u64,
+        get_older_root: impl Fn(Slot) -> Option<Root>,
+    ) -> Option<Root> {
         let slots = index * SLOTS_PER_CHUNK..(index + 1) * SLOTS_PER_CHUNK;
-        let roots: Option<Vec<Root>> = slots.map(|slot| self.get_recent_root(slot)).collect();
+        let roots: Option<Vec<Root>> =
+            slots.map(|slot| self.get_recent_root(slot).or_else(|| get_older_root(slot))).collect();
         Some(merkleize(&roots?, CHUNK_DEPTH))
     }
 
@@ -127,7 +133,8 @@ impl AnchorData {
         })
     }
 
-    /// Returns whether `self` shows that `older`, which is not newer, is on another chain.
+    /// Returns whether `self` shows that `older`, which is not newer, is on another chain. False
+    /// proves descent only if `get_recent_root` reaches the slot of `older`.
     pub fn conflicts_with(&self, older: &Self) -> bool {
         !self.summary_roots.starts_with(&older.summary_roots)
             || self.get_recent_root(older.header.slot).is_some_and(|root| root != older.root)

@@ -111,6 +111,11 @@ pub struct ChunkLayout {
 }
 
 impl ChunkLayout {
+    /// `body_start` is a chunk's body, or its first `MAX_CHUNK_LAYOUT_BYTES`.
+    pub fn decode(request: ChunkRequest, body_start: &[u8]) -> Result<Self, VerifyError> {
+        Self::read(request, &mut Input(body_start))
+    }
+
     pub(super) fn read(request: ChunkRequest, input: &mut Input) -> Result<Self, VerifyError> {
         require(request.is_well_formed(), "the request is malformed")?;
         require(input.read_array()? == [CHUNK_FORMAT_VERSION], "the format version is unknown")?;

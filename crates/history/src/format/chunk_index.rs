@@ -120,7 +120,7 @@ impl ChunkIndex {
 
     /// `bytes` starts with `get_layout_range()`.
     pub fn decode_layout(&self, bytes: &[u8]) -> Result<ChunkLayout, VerifyError> {
-        ChunkLayout::read(self.request, &mut Input(bytes))
+        ChunkLayout::decode(self.request, bytes)
     }
 
     /// Returns the bytes of the block roots at `positions`. Position 0 has none.

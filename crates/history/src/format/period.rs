@@ -14,7 +14,7 @@ use cassowary_types::{
     iter_set_bits,
 };
 
-use super::{HistoryAnchor, MAX_PERIOD_RECORD_BYTES, VerifyError, require};
+use super::{AnchorData, HistoryAnchor, MAX_PERIOD_RECORD_BYTES, VerifyError, require};
 
 /// Asks for the record of `period` whose update has `signature_slot`, or no update if that is 0.
 #[derive(
@@ -82,6 +82,64 @@ pub fn build_update(
     }
 }
 
+impl AnchorData {
+    /// Checks the parts of `record` that tie it to this anchor's chain. The update is checked only if
+    /// `request` is still the anchor's.
+    pub fn verify_period_roots(
+        &self,
+        request: PeriodRequest,
+        record: &PeriodRecord,
+    ) -> Result<(), VerifyError> {
+        let sync_data = self.get_best_sync_data(request.period).ok_or(VerifyError::StaleRequest)?;
+        match (&record.sync_committee, &record.update, &record.preceding_header) {
+            (Some(committee), _, None) => self.verify_committee(request.period, committee)?,
+            (None, None, Some(header)) => self.verify_empty_period(request.period, header)?,
+            _ => {
+                return Err(VerifyError::Invalid(
+                    "the record needs one of sync_committee and preceding_header",
+                ));
+            }
+        }
+        let is_best = |update: &LightClientUpdate| {
+            update.attested_header.beacon.tree_hash_root() == sync_data.attested_block_root
+                && update.sync_aggregate == sync_data.sync_aggregate
+                && update.signature_slot == sync_data.signature_slot
+        };
+        require(
+            request.signature_slot != sync_data.signature_slot
+                || record.update.as_ref().is_none_or(is_best),
+            "update is not the period's best",
+        )
+    }
+
+    fn verify_committee(
+        &self,
+        period: Period,
+        committee: &SyncCommittee,
+    ) -> Result<(), VerifyError> {
+        let expected_root = match self.get_summary(period) {
+            Some(summary) => summary.sync_committee_root,
+            None => self.get_field_roots()[CURRENT_SYNC_COMMITTEE_FIELD],
+        };
+        require(committee.tree_hash_root() == expected_root, "sync_committee is not the period's")
+    }
+
+    fn verify_empty_period(
+        &self,
+        period: Period,
+        header: &BeaconBlockHeader,
+    ) -> Result<(), VerifyError> {
+        let root = (0..SLOTS_PER_PERIOD.ilog2())
+            .fold(header.tree_hash_root(), |node, _| hash_pair(node, node));
+        let summary = self.get_summary(period);
+        require(
+            get_period(header.slot) < period
+                && summary.is_some_and(|summary| summary.block_summary_root == root),
+            "preceding_header does not prove a period without a block",
+        )
+    }
+}
+
 impl HistoryAnchor {
     pub fn verify_period(
         &self,
@@ -102,49 +160,11 @@ impl HistoryAnchor {
             record.update.is_some() == (request.signature_slot != 0),
             "the presence of an update contradicts best_sync_data",
         )?;
-        match (&record.sync_committee, &record.update, &record.preceding_header) {
-            (Some(committee), update, None) => {
-                self.verify_committee(request.period, committee)?;
-                update
-                    .iter()
-                    .try_for_each(|update| self.verify_update(update, committee, sync_data))?;
-            }
-            (None, None, Some(header)) => self.verify_empty_period(request.period, header)?,
-            _ => {
-                return Err(VerifyError::Invalid(
-                    "the record needs one of sync_committee and preceding_header",
-                ));
-            }
+        self.get_data().verify_period_roots(request, &record)?;
+        if let Some((committee, update)) = record.sync_committee.zip(record.update) {
+            self.verify_update(&update, &committee, sync_data)?;
         }
         Ok(VerifiedPeriod { request, bytes: response })
-    }
-
-    fn verify_committee(
-        &self,
-        period: Period,
-        committee: &SyncCommittee,
-    ) -> Result<(), VerifyError> {
-        let data = self.get_data();
-        let expected_root = match data.get_summary(period) {
-            Some(summary) => summary.sync_committee_root,
-            None => data.get_field_roots()[CURRENT_SYNC_COMMITTEE_FIELD],
-        };
-        require(committee.tree_hash_root() == expected_root, "sync_committee is not the period's")
-    }
-
-    fn verify_empty_period(
-        &self,
-        period: Period,
-        header: &BeaconBlockHeader,
-    ) -> Result<(), VerifyError> {
-        let root = (0..SLOTS_PER_PERIOD.ilog2())
-            .fold(header.tree_hash_root(), |node, _| hash_pair(node, node));
-        let summary = self.get_data().get_summary(period);
-        require(
-            get_period(header.slot) < period
-                && summary.is_some_and(|summary| summary.block_summary_root == root),
-            "preceding_header does not prove a period without a block",
-        )
     }
 
     fn verify_update(
@@ -154,12 +174,6 @@ impl HistoryAnchor {
         sync_data: &SyncData,
     ) -> Result<(), VerifyError> {
         let attested_header = &update.attested_header.beacon;
-        require(
-            attested_header.tree_hash_root() == sync_data.attested_block_root
-                && update.sync_aggregate == sync_data.sync_aggregate
-                && update.signature_slot == sync_data.signature_slot,
-            "update is not the period's best",
-        )?;
         let is_in_state = |leaf, branch: &[Root], index: usize| {
             fold_branch(leaf, branch, index as u64) == attested_header.state_root
         };

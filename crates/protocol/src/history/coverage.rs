@@ -37,12 +37,9 @@ pub fn build_availability(coverage: &HistoryCoverage, missing: &Inventory) -> Av
         u64::from(coverage.get_chunk_slot_count(*index)) == slot_count
             && !missing[ItemKind::Chunk].contains(*index)
     };
-    let is_period_held = |period: &u64| {
-        coverage.get_stored_period(*period).is_some()
-            && !missing[ItemKind::Period].contains(*period)
-    };
+    let is_period_held = |period: &u64| coverage.has_current_period(*period);
     let anchor_period = get_period(anchor_slot);
-    let recent_periods = anchor_period.saturating_sub(1)..=anchor_period;
+    let recent_periods = (anchor_period.saturating_sub(1)..=anchor_period).filter(is_period_held);
     let payload_ranges = coverage.get_payload_ranges();
     let skipped_range_count = payload_ranges.len().saturating_sub(MAX_ANNOUNCED_PAYLOAD_RANGES);
     Availability {

@@ -113,7 +113,11 @@ impl Archiver<'_> {
     fn build_chunk(&mut self, request: ChunkRequest) -> Result<ChunkContents, HistoryError> {
         let snapshot = self.store.get_staged_snapshot();
         let (mut contents, mut start_slot) = (ChunkContents::default(), request.get_slots().start);
-        if let Some(entry) = snapshot.coverage.get_chunk(request.index)
+        // An unlinked prefix is verified again with the rest, unless the source has its blocks too.
+        let has_all_blocks = self.source.get_first_slot()? <= Some(start_slot.saturating_sub(1));
+        let unlinked_entry =
+            snapshot.coverage.get_stored_chunk(request.index).filter(|_| !has_all_blocks);
+        if let Some(entry) = snapshot.coverage.get_chunk(request.index).or(unlinked_entry)
             && let Some(body) = accept_unavailable(snapshot.read_chunk_body(entry))?
         {
             contents = require_valid(ChunkContents::decode(entry.get_request(), &body))?;

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 
 use cassowary_history::{
     CHUNKS_PER_PERIOD, ChunkRequest, HistoryAnchor, PayloadRequest, PeriodRequest, VerifyError,
-    encode_payload_response,
+    encode_payload_response, write_roots,
 };
 use cassowary_types::{Encode, Period, Slot};
 use rayon::prelude::*;
@@ -25,9 +25,10 @@ pub struct AuditReport {
     pub chunk_count: u64,
     pub period_count: u64,
     pub payload_count: u64,
-    /// Items that were damaged or invalid. They are withdrawn, so the node fetches them again.
+    /// Items, manifests and anchor copies that were damaged, missing or invalid. The items are
+    /// withdrawn, so the node fetches them again.
     pub failed_count: u64,
-    /// Intact items that the stored anchor cannot check until backfill has delivered others.
+    /// Items that the stored anchor cannot check until backfill has delivered others.
     pub unchecked_count: u64,
 }
 
@@ -46,12 +47,11 @@ pub fn audit_history(disk: Arc<dyn Disk>) -> Result<AuditReport, StorageError> {
     let auditor = Auditor { anchor, reader: &reader, snapshot: &snapshot };
     let manifests = || (0..).zip(&coverage.manifests);
     let periods = manifests().filter_map(|(period, manifest)| Some((period, manifest.record?)));
-    let chunks = manifests().flat_map(|(_, manifest)| manifest.chunks.iter().flatten());
     let payload_slots = (0..coverage.manifests.len() as u64 * CHUNKS_PER_PERIOD)
         .flat_map(|index| Vec::from_iter(coverage.get_payloads(index).slots.iter_slots(index)));
     let counts = [
         check_items(periods, |(period, entry)| auditor.check_period(period, entry))?,
-        check_items(chunks, |entry| auditor.check_chunk(entry))?,
+        check_items(coverage.iter_stored_chunks(), |entry| auditor.check_chunk(entry))?,
         check_items(payload_slots, |slot| auditor.check_payload(slot))?,
     ];
     store.commit()?;
@@ -61,7 +61,7 @@ pub fn audit_history(disk: Arc<dyn Disk>) -> Result<AuditReport, StorageError> {
         chunk_count,
         period_count,
         payload_count,
-        failed_count: reader.0.withdrawn_count.load(Ordering::Relaxed),
+        failed_count: reader.0.withdrawn_count.load(Ordering::Relaxed) + store.damaged_copy_count,
         unchecked_count: counts.iter().map(|(_, unchecked_count)| unchecked_count).sum(),
     })
 }
@@ -101,25 +101,25 @@ impl Auditor<'_> {
     fn check_chunk(&self, entry: &ChunkEntry) -> Result<bool, HistoryError> {
         let row_table_range = entry.body_length as usize..entry.location.extent.length as usize;
         let row_table = self.snapshot.read_chunk_bytes(entry, row_table_range)?;
-        let manifest = self.snapshot.coverage.get_manifest(entry.index / CHUNKS_PER_PERIOD);
-        let branch_request = ChunkRequest { has_branch: true, ..entry.get_request() };
-        let has_branch = self.anchor.can_verify_chunk(branch_request)
-            && manifest.is_some_and(|manifest| manifest.tree.get_branch(entry.index).is_some());
-        let request = ChunkRequest { has_branch, ..branch_request };
-        let result = self
-            .anchor
-            .verify_chunk(request, self.reader.read_chunk_response(request)?)
-            .and_then(|chunk| {
-                let is_equal = *chunk.get_summary() == entry.summary
-                    && chunk.get_row_table().as_ssz_bytes() == row_table;
-                is_equal
-                    .then_some(())
-                    .ok_or(VerifyError::Invalid("the stored index is not the chunk's"))
-            });
+        let mut response = self.snapshot.read_chunk_body(entry)?;
+        let branch = self.snapshot.coverage.get_branch(entry.index);
+        let branch = branch.filter(|_| entry.get_request().is_whole());
+        branch.iter().for_each(|branch| write_roots(&mut response, branch));
+        let request = ChunkRequest { has_branch: branch.is_some(), ..entry.get_request() };
+        let result = self.anchor.verify_chunk(request, response.into()).and_then(|chunk| {
+            let is_equal = *chunk.get_summary() == entry.summary
+                && chunk.get_row_table().as_ssz_bytes() == row_table;
+            is_equal
+                .then_some(())
+                .ok_or(VerifyError::Invalid("the stored index is not the chunk's"))
+        });
         self.apply_result(entry.get_item(), result)
     }
 
     fn check_period(&self, period: Period, entry: PeriodEntry) -> Result<bool, HistoryError> {
+        if self.anchor.get_period_request(period).is_none() {
+            return Ok(false);
+        }
         let bytes = self.snapshot.read_period_bytes(period)?;
         let request = PeriodRequest { period, signature_slot: entry.signature_slot };
         self.apply_result(
@@ -129,6 +129,9 @@ impl Auditor<'_> {
     }
 
     fn check_payload(&self, slot: Slot) -> Result<bool, HistoryError> {
+        if self.snapshot.get_chunk_at(slot).is_err() {
+            return Ok(false);
+        }
         let envelope =
             self.snapshot.read_payload_bytes(&self.snapshot.open_payload_file(slot)?, slot)?;
         let commitments =

@@ -1,6 +1,6 @@
 //! What is verified, and what is still missing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
@@ -19,10 +19,14 @@ use crate::DiskFile;
 pub struct HistoryCoverage {
     pub(super) options: HistoryOptions,
     pub(super) anchor: Option<Arc<AnchorData>>,
-    /// Earlier anchors by slot, which prove the chunks that `anchor` does not yet.
+    /// Earlier anchors by slot, which hold the block roots of slots that no chunk has.
     pub(super) retained_anchors: BTreeMap<Slot, Arc<AnchorData>>,
     /// By period. A manifest is copied on write, so a changed one has a new address.
     pub(super) manifests: Vec<Arc<PeriodManifest>>,
+    /// The stored chunks that no proof links to `anchor`. They count as missing.
+    pub(super) unlinked_indices: BTreeSet<u64>,
+    /// Increases when a chunk loses its link, after which that of another chain can replace it.
+    pub(super) chunk_generation: u64,
     /// Data files by id. The handles keep a replaced file readable for this snapshot.
     pub(super) files: BTreeMap<u64, Arc<dyn DiskFile>>,
     version: u64,
@@ -52,6 +56,8 @@ impl HistoryCoverage {
             anchor: None,
             retained_anchors: BTreeMap::new(),
             manifests: Vec::new(),
+            unlinked_indices: BTreeSet::new(),
+            chunk_generation: 0,
             files: BTreeMap::new(),
             version: 0,
             verified_ranges: Vec::new(),
@@ -83,7 +89,7 @@ impl HistoryCoverage {
         self.are_blocks_complete
     }
 
-    /// Returns how many slots of chunk `index` are stored, from 0 to 256.
+    /// Returns how many slots of chunk `index` are stored and linked to the anchor, from 0 to 256.
     pub fn get_chunk_slot_count(&self, index: u64) -> u16 {
         self.get_chunk(index).map_or(0, |entry| entry.summary.slot_count)
     }
@@ -94,6 +100,12 @@ impl HistoryCoverage {
             period,
             signature_slot: self.get_manifest(period)?.record?.signature_slot,
         })
+    }
+
+    /// Returns whether the stored record of `period` has the anchor's best update.
+    pub fn has_current_period(&self, period: Period) -> bool {
+        let request = self.anchor.as_ref().and_then(|anchor| anchor.get_period_request(period));
+        request.is_some() && request == self.get_stored_period(period)
     }
 
     /// Returns the ranges in which every slot is verified and every included payload is stored.
@@ -112,24 +124,33 @@ impl HistoryCoverage {
 
     /// Returns at most one request for each chunk. Only verified slots are listed.
     pub fn get_missing_payloads(&self) -> Vec<PayloadRequest> {
-        self.iter_missing_payloads(0).collect()
+        self.iter_missing_payloads(self.get_start_slot()).collect()
     }
 
     /// With `history_slots` 0, not even the chunk and the period of the anchor are backfilled.
-    fn get_backfill_anchor(&self) -> Option<&AnchorData> {
-        self.anchor.as_deref().filter(|_| self.options.history_slots != Some(0))
+    fn is_backfill_enabled(&self) -> bool {
+        self.options.history_slots != Some(0)
+    }
+
+    /// Returns whether backfill fetches chunk `index`. A stored chunk is linked and completed at any
+    /// age, so that its slots are verified again after a jump of the anchor.
+    pub(super) fn is_chunk_needed(&self, index: u64) -> bool {
+        self.is_backfill_enabled() && index >= self.get_start_slot() / SLOTS_PER_CHUNK
+            || self.get_stored_chunk(index).is_some()
     }
 
     pub(super) fn iter_missing_chunks(&self) -> impl Iterator<Item = ChunkRequest> + '_ {
-        (self.get_start_slot() / SLOTS_PER_CHUNK..)
-            .map_while(|index| self.get_backfill_anchor()?.get_chunk_request(index))
-            .filter(|request| self.get_chunk_slot_count(request.index) < request.slot_count)
+        (0..).map_while(|index| self.anchor.as_ref()?.get_chunk_request(index)).filter(|request| {
+            self.get_chunk_slot_count(request.index) < request.slot_count
+                && self.is_chunk_needed(request.index)
+        })
     }
 
     fn iter_missing_periods(&self) -> impl Iterator<Item = PeriodRequest> + '_ {
+        let anchor = self.anchor.as_ref().filter(|_| self.is_backfill_enabled());
         (get_period(self.get_start_slot())..)
-            .map_while(|period| self.get_backfill_anchor()?.get_period_request(period))
-            .filter(|request| self.get_stored_period(request.period) != Some(*request))
+            .map_while(move |period| anchor?.get_period_request(period))
+            .filter(|request| !self.has_current_period(request.period))
     }
 
     /// Yields the missing payloads from `start_slot` on.
@@ -151,7 +172,7 @@ impl HistoryCoverage {
         self.anchor.as_ref().map_or(0, |anchor| anchor.header.slot)
     }
 
-    /// Returns the first slot whose block is needed.
+    /// Returns the first slot whose block and payload are backfilled.
     pub(super) fn get_start_slot(&self) -> Slot {
         self.get_anchor_slot().saturating_sub(self.options.history_slots.unwrap_or(u64::MAX))
     }
@@ -159,7 +180,7 @@ impl HistoryCoverage {
     /// Returns the first slot whose payload is retained.
     pub(super) fn get_payload_start_slot(&self) -> Slot {
         let retention = self.options.payload_retention.unwrap_or(u64::MAX);
-        self.get_anchor_slot().saturating_sub(retention).max(self.get_start_slot())
+        self.get_anchor_slot().saturating_sub(retention)
     }
 
     pub(super) fn is_verified(&self, slot: Slot) -> bool {
@@ -171,18 +192,33 @@ impl HistoryCoverage {
         self.manifests.get(usize::try_from(period).ok()?).map(Arc::as_ref)
     }
 
-    pub(super) fn edit_manifest(&mut self, period: Period) -> &mut PeriodManifest {
+    /// Adds empty manifests through `period`.
+    pub(super) fn extend_manifests(&mut self, period: Period) {
         let length = self.manifests.len().max(period as usize + 1);
         self.manifests.resize_with(length, Arc::default);
+    }
+
+    pub(super) fn edit_manifest(&mut self, period: Period) -> &mut PeriodManifest {
+        self.extend_manifests(period);
         Arc::make_mut(&mut self.manifests[period as usize])
     }
 
-    pub(super) fn get_chunk(&self, index: u64) -> Option<&ChunkEntry> {
+    /// Returns chunk `index` even if it is not linked to the anchor. No answer may come from it.
+    pub(super) fn get_stored_chunk(&self, index: u64) -> Option<&ChunkEntry> {
         let (period, position) = split_chunk_index(index);
         self.get_manifest(period)?.chunks[position].as_ref()
     }
 
-    /// Yields the stored chunks from `first_index` on.
+    pub(super) fn iter_stored_chunks(&self) -> impl Iterator<Item = &ChunkEntry> {
+        self.manifests.iter().flat_map(|manifest| manifest.chunks.iter().flatten())
+    }
+
+    /// Returns chunk `index` if it is stored and linked to the anchor.
+    pub(super) fn get_chunk(&self, index: u64) -> Option<&ChunkEntry> {
+        self.get_stored_chunk(index).filter(|_| !self.unlinked_indices.contains(&index))
+    }
+
+    /// Yields the linked chunks from `first_index` on.
     pub(super) fn iter_chunks(&self, first_index: u64) -> impl Iterator<Item = &ChunkEntry> {
         (first_index..self.manifests.len() as u64 * CHUNKS_PER_PERIOD)
             .filter_map(|index| self.get_chunk(index))
@@ -237,10 +273,7 @@ impl HistoryCoverage {
         for entry in self.iter_chunks(start_slot / SLOTS_PER_CHUNK) {
             let mut excluded_slots = get_excluded_slots(entry);
             if let Some(last_slot) = entry.summary.block_slots.get_last_slot(entry.index)
-                && (self.get_child_chunk(entry).is_none()
-                    || self
-                        .find_retained_anchor(entry)
-                        .is_some_and(|it| it.header.slot == last_slot))
+                && self.get_child_chunk(entry).is_none()
             {
                 excluded_slots.set(last_slot, true);
             }
@@ -261,10 +294,11 @@ impl HistoryCoverage {
     pub(super) fn withdraw(&mut self, item: Item) -> bool {
         match item {
             Item::Chunk(index, _)
-                if self.get_chunk(index).is_some_and(|entry| entry.get_item() == item) =>
+                if self.get_stored_chunk(index).is_some_and(|entry| entry.get_item() == item) =>
             {
                 let (period, position) = split_chunk_index(index);
                 self.edit_manifest(period).chunks[position] = None;
+                self.unlinked_indices.remove(&index);
             }
             Item::Period(period, location)
                 if self
@@ -287,7 +321,8 @@ impl HistoryCoverage {
         let are_blocks_complete = self.anchor.is_some()
             && self.iter_missing_chunks().next().is_none()
             && self.iter_missing_periods().next().is_none();
-        let is_complete = are_blocks_complete && self.iter_missing_payloads(0).next().is_none();
+        let is_complete = are_blocks_complete
+            && self.iter_missing_payloads(self.get_start_slot()).next().is_none();
         let verified_ranges = self.collect_ranges(0, |_| SlotSet::default());
         Arc::new(Self {
             version,

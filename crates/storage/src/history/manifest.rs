@@ -68,9 +68,10 @@ pub struct PayloadEntry {
     pub end_offset: u64,
 }
 
-/// The proven nodes of the tree above a period's chunks, by generalized index; zero is unknown.
+/// The known nodes of the tree above a period's chunks, by generalized index; zero is unknown.
 /// They come from the branches of peers and from the `block_roots` of each anchor, so a chunk that
-/// was verified without a branch gains one when its period ends.
+/// was verified without a branch gains one when its period ends. An earlier anchor may have been on
+/// another chain, so a node counts only once it hashes to a root of the current anchor.
 #[derive(Clone, Debug, ssz_derive::Encode, ssz_derive::Decode)]
 #[ssz(struct_behaviour = "transparent")]
 pub struct PeriodTree(Vec<Root>);
@@ -90,7 +91,9 @@ impl PeriodTree {
         let leaf_index = Self::get_leaf_index(chunk_index);
         self.0[leaf_index] = root;
         for (height, sibling) in branch.iter().enumerate() {
+            let parent_index = leaf_index >> (height + 1);
             self.0[(leaf_index >> height) ^ 1] = *sibling;
+            self.0[parent_index] = Root::ZERO;
         }
         (1..CHUNK_COUNT).rev().for_each(|index| self.compute_node(index));
     }

@@ -1,6 +1,6 @@
 //! Self-describing records, which hold the manifests, the anchor and the keys.
 //!
-//! A value that changes has two copies, written alternately, so a torn write leaves the older one.
+//! A value that changes has two copies, written one after the other, so a torn write leaves one.
 //! A file is truncated before it is rewritten, which frees any unreadable block.
 
 use std::sync::Arc;
@@ -12,8 +12,9 @@ use cassowary_types::{Decode, Encode, NetworkConfig, PublicKey, Root};
 use crate::{Disk, DiskFile, StorageError};
 
 pub const HISTORY_FORMAT_VERSION: u32 = 2;
+pub const COPY_COUNT: usize = 2;
 const STORE_NAME: &str = "the history store";
-const ANCHOR_FILES: [&str; 2] = ["anchor-0", "anchor-1"];
+const ANCHOR_FILES: [&str; COPY_COUNT] = ["anchor-0", "anchor-1"];
 const KEYS_FILE: &str = "keys";
 /// A `RecordHeader` and its CRC-32.
 const HEADER_BYTES: usize = 56;
@@ -35,6 +36,16 @@ struct StoredKeys {
     builder_keys: Vec<PublicKey>,
 }
 
+/// The newest intact copy of a value.
+pub struct StoredValue<T> {
+    pub sequence: u64,
+    pub value: T,
+    /// Whether both copies are intact and equal.
+    pub is_mirrored: bool,
+    /// Whether the other copy has been written and is not intact.
+    pub has_damaged_copy: bool,
+}
+
 /// Returns the header at `offset` if it is intact.
 fn read_header(file: &dyn DiskFile, offset: u64) -> Result<Option<RecordHeader>, StorageError> {
     let mut bytes = [0; HEADER_BYTES];
@@ -42,6 +53,14 @@ fn read_header(file: &dyn DiskFile, offset: u64) -> Result<Option<RecordHeader>,
     let (fields, checksum) = bytes.split_at(HEADER_BYTES - 4);
     let is_intact = is_present && checksum == crc32fast::hash(fields).to_le_bytes();
     Ok(RecordHeader::from_ssz_bytes(fields).ok().filter(|_| is_intact))
+}
+
+/// Returns whether `offset` holds a record, intact or not, rather than a hole or the end of `file`.
+pub fn is_record_written(file: &dyn DiskFile, offset: u64) -> Result<bool, StorageError> {
+    let mut header = [0; HEADER_BYTES];
+    let is_blank = file.get_length()? <= offset
+        || file.try_read_at(offset, &mut header)? && header == [0; HEADER_BYTES];
+    Ok(!is_blank)
 }
 
 /// Opens the file `name` only if it exists, so that a refused directory stays unchanged.
@@ -115,14 +134,26 @@ impl Metadata {
     pub fn read_newest<'a, T: Decode>(
         self,
         copies: impl IntoIterator<Item = (&'a dyn DiskFile, u64)>,
-    ) -> Result<Option<(u64, T)>, StorageError> {
-        let records = copies.into_iter().map(|(file, offset)| self.read_body(file, offset));
-        let records = records.collect::<Result<Vec<_>, _>>()?;
-        let newest = records.into_iter().flatten().max_by_key(|(sequence, _)| *sequence);
-        Ok(newest.and_then(|(sequence, body)| Some((sequence, T::from_ssz_bytes(&body).ok()?))))
+    ) -> Result<Option<StoredValue<T>>, StorageError> {
+        let (mut records, mut written_count) = (Vec::new(), 0);
+        for (file, offset) in copies {
+            records.extend(self.read_body(file, offset)?);
+            written_count += usize::from(is_record_written(file, offset)?);
+        }
+        records.sort_by_key(|(sequence, _)| *sequence);
+        let Some((sequence, body)) = records.pop() else { return Ok(None) };
+        Ok(T::from_ssz_bytes(&body).ok().map(|value| StoredValue {
+            sequence,
+            value,
+            is_mirrored: records.iter().any(|(_, other_body)| *other_body == body),
+            has_damaged_copy: records.is_empty() && (sequence > 1 || written_count > 1),
+        }))
     }
 
-    pub fn read_anchor(self, disk: &dyn Disk) -> Result<Option<(u64, AnchorData)>, StorageError> {
+    pub fn read_anchor(
+        self,
+        disk: &dyn Disk,
+    ) -> Result<Option<StoredValue<AnchorData>>, StorageError> {
         self.read_anchor_files(disk, &ANCHOR_FILES)
     }
 
@@ -131,7 +162,7 @@ impl Metadata {
         self,
         disk: &dyn Disk,
         names: &[&str],
-    ) -> Result<Option<(u64, AnchorData)>, StorageError> {
+    ) -> Result<Option<StoredValue<AnchorData>>, StorageError> {
         let mut files = Vec::new();
         for name in names {
             files.extend(open_existing(disk, name)?);
@@ -158,9 +189,9 @@ impl Metadata {
         sequence: u64,
         anchor: &AnchorData,
     ) -> Result<(), StorageError> {
-        let file = disk.open_file(name)?;
+        let (file, record) = (disk.open_file(name)?, self.encode_record(sequence, anchor));
         file.set_length(0)?;
-        file.write_at(0, &self.encode_record(sequence, anchor))?;
+        file.write_at(0, &record)?;
         Ok(file.sync()?)
     }
 
@@ -202,7 +233,7 @@ impl Metadata {
         disk: &dyn Disk,
         data: Arc<AnchorData>,
     ) -> Result<HistoryAnchor, StorageError> {
-        let restore = |(_, keys): (u64, StoredKeys)| {
+        let restore = |StoredValue { value: keys, .. }: StoredValue<StoredKeys>| {
             let config: NetworkConfig = serde_json::from_slice(&keys.config_json).ok()?;
             let registry = Registry::from_keys(keys.validator_keys, keys.builder_keys).ok()?;
             let is_proven = registry.get_root() == config.genesis_validators_root;

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use cassowary_history::MAX_PAYLOAD_RESPONSE_BYTES;
-use cassowary_types::{Decode, Encode, Slot};
+use cassowary_types::{Decode, Encode, Root, SignedExecutionPayloadEnvelope, Slot};
 
 use super::extent::Extent;
 use super::limits::SLOTS_PER_PAYLOAD_FILE;
@@ -28,6 +28,13 @@ pub fn parse_payload_file_name(name: &str) -> Option<Slot> {
 /// Returns the first slot of the file that holds `slot`.
 pub fn get_payload_file_start(slot: Slot) -> Slot {
     slot - slot % SLOTS_PER_PAYLOAD_FILE
+}
+
+/// Returns whether the stored `envelope` belongs to the block `block_root`. It was verified against
+/// the bid of the block that it names.
+pub fn is_envelope_of_block(envelope: &[u8], block_root: Root) -> bool {
+    SignedExecutionPayloadEnvelope::from_ssz_bytes(envelope)
+        .is_ok_and(|envelope| envelope.message.beacon_block_root == block_root)
 }
 
 fn get_entry_offset(slot: Slot) -> u64 {

@@ -21,6 +21,7 @@ pub struct TrustedState {
     pub header: BeaconBlockHeader,
     pub field_tree: MerkleTree,
     summaries_tree: MerkleTree,
+    block_roots_root: Root,
     /// Built on first use, because it can need chunks that other proofs do not.
     block_roots: OnceLock<BlockRootsTrees>,
 }
@@ -35,12 +36,14 @@ struct BlockRootsTrees {
 impl Snapshot<'_> {
     /// Returns the state of the finalized checkpoint block `root`.
     pub fn get_trusted_state(&self, root: Root) -> Result<Arc<TrustedState>, HistoryError> {
-        self.shared.trusted_states.get_or_load(get_root_prefix(root), root, || {
+        let key = [root, self.get_anchor()?.root];
+        self.shared.trusted_states.get_or_load(get_root_prefix(root), key, || {
             let (header, field_roots) = self.find_checkpoint(root)?;
             Ok(TrustedState {
                 header,
                 field_tree: MerkleTree::new(&field_roots, STATE_FIELD_COUNT.ilog2() as usize),
                 summaries_tree: self.get_anchor()?.compute_summaries_tree(header.slot),
+                block_roots_root: field_roots[BLOCK_ROOTS_FIELD],
                 block_roots: OnceLock::new(),
             })
         })
@@ -52,7 +55,13 @@ impl Snapshot<'_> {
         let is_old = |slot: &Slot| anchor.get_recent_root(*slot).is_none();
         let start_slot = slots.start;
         let old_roots = match slots.clone().rfind(is_old) {
-            Some(slot) => self.open_chunk_at(slot)?.read_slot_roots(start_slot..slot + 1)?,
+            Some(slot) => match self.open_chunk_at(slot) {
+                Ok(chunk) => chunk.read_slot_roots(start_slot..slot + 1)?,
+                Err(error) => {
+                    let roots = (start_slot..=slot).map(|it| self.coverage.get_retained_root(it));
+                    roots.collect::<Option<_>>().ok_or(error)?
+                }
+            },
             None => Vec::new(),
         };
         let get_old_root = |slot: Slot| old_roots.get((slot - start_slot) as usize).copied();
@@ -83,6 +92,10 @@ impl Snapshot<'_> {
                 root.ok_or_else(|| self.explain_absence(index * SLOTS_PER_CHUNK))?;
         }
         let chunk_roots = MerkleTree::new(&chunk_roots, CHUNKS_PER_PERIOD.ilog2() as usize);
+        // The manifests and the retained anchors can hold roots of another chain.
+        if chunk_roots.get_root() != state.block_roots_root {
+            return Err(NotYetVerified);
+        }
         Ok(state.block_roots.get_or_init(|| BlockRootsTrees { chunk_roots, mixed_chunk }))
     }
 
@@ -116,12 +129,7 @@ impl Snapshot<'_> {
             );
             branch.extend(state.field_tree.iter_branch(BLOCK_ROOTS_FIELD));
         } else if length > CHUNK_DEPTH {
-            let manifest = self.coverage.get_manifest(period);
-            branch.extend(
-                manifest
-                    .and_then(|manifest| manifest.tree.get_branch(index))
-                    .ok_or(NotYetVerified)?,
-            );
+            branch.extend(self.coverage.get_branch(index).ok_or(NotYetVerified)?);
             branch.extend(self.get_anchor()?.get_summary_branch(period).ok_or(NotYetVerified)?);
             branch.extend(state.summaries_tree.iter_branch(period as usize));
             branch.push(pack_u64(get_period(state.header.slot)));

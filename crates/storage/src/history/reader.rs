@@ -31,8 +31,7 @@ impl HistoryReader {
         self.0.get_snapshot().coverage
     }
 
-    /// Proves `slot` against the finalized checkpoint `trusted_root`. The default is the anchor, or
-    /// the earlier anchor that verified `slot` while backfill has not linked it to the current one.
+    /// Proves `slot` against the finalized checkpoint `trusted_root`, by default the anchor.
     pub fn get_record(
         &self,
         slot: Slot,
@@ -56,16 +55,7 @@ impl HistoryReader {
                 "cannot return {slot_count} slots from slot {start_slot}: expected 1 to {MAX_RECORD_RANGE_SLOTS} slots that end below 2^64"
             ))
         })?;
-        let snapshot = self.0.get_snapshot();
-        snapshot.prove_slots(start_slot..end_slot, trusted_root).or_else(|error| {
-            let mut views = snapshot.coverage.iter_retained_views(end_slot);
-            let prove_slots = |coverage| {
-                let snapshot = Snapshot { shared: &self.0, coverage };
-                let result = snapshot.prove_slots(start_slot..end_slot, trusted_root);
-                matches!(result, Ok(_) | Err(HistoryError::Storage(_))).then_some(result)
-            };
-            views.find_map(prove_slots).unwrap_or(Err(error))
-        })
+        self.0.get_snapshot().prove_slots(start_slot..end_slot, trusted_root)
     }
 
     /// Returns the slot of a finalized checkpoint block, or of a block of the last 8,192 slots.
@@ -103,11 +93,14 @@ impl HistoryReader {
         let chunk = snapshot.open_chunk(entry)?;
         let layout = chunk.read_layout()?;
         let first_row = layout.slots.partition_point(|slot| *slot < start_slot);
+        let anchor_slot = snapshot.coverage.get_anchor_slot();
         let (mut blocks, mut byte_count) = (Vec::new(), 0);
         for rows in layout.iter_groups().filter(|rows| rows.end > first_row) {
             for block in chunk.read_blocks(&layout, rows.start.max(first_row)..rows.end)? {
                 byte_count += BYTES_PER_LENGTH_OFFSET + block.ssz_bytes_len();
-                if byte_count > MAX_FINALIZED_BLOCKS_RESPONSE_BYTES {
+                if byte_count > MAX_FINALIZED_BLOCKS_RESPONSE_BYTES
+                    || block.message.slot > anchor_slot
+                {
                     return Ok(blocks);
                 }
                 blocks.push(block);
@@ -191,8 +184,7 @@ impl HistoryReader {
         }
         let snapshot = self.0.get_snapshot();
         let entry = snapshot.get_chunk_at(request.get_slots().end - 1)?;
-        let manifest = snapshot.coverage.get_manifest(request.get_period());
-        let branch = manifest.and_then(|manifest| manifest.tree.get_branch(request.index));
+        let branch = snapshot.coverage.get_branch(request.index);
         let branch =
             request.has_branch.then(|| branch.ok_or(HistoryError::NotYetVerified)).transpose()?;
         let mut response = snapshot.read_chunk_body(entry)?;
@@ -207,10 +199,10 @@ impl HistoryReader {
 
     pub fn read_period_response(&self, request: PeriodRequest) -> Result<Bytes, HistoryError> {
         let snapshot = self.0.get_snapshot();
-        if snapshot
-            .coverage
-            .get_stored_period(request.period)
-            .is_some_and(|stored| stored != request)
+        let coverage = &snapshot.coverage;
+        // An update that is no longer the best has no proof against the anchor.
+        if (coverage.get_stored_period(request.period))
+            .is_some_and(|stored| stored != request || !coverage.has_current_period(request.period))
         {
             return Err(HistoryError::NotYetVerified);
         }

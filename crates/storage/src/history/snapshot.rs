@@ -16,7 +16,7 @@ use super::cache::Cache;
 use super::limits::{CHUNK_INDEX_CACHE_SIZE, TRUSTED_STATE_CACHE_SIZE};
 use super::manifest::{ChunkEntry, Item, Location};
 use super::open_chunk::OpenChunk;
-use super::payload_file::PayloadFile;
+use super::payload_file::{PayloadFile, is_envelope_of_block};
 use super::proof::TrustedState;
 use super::{HistoryCoverage, HistoryError};
 use crate::{Disk, StorageError};
@@ -25,9 +25,11 @@ use crate::{Disk, StorageError};
 pub struct Shared {
     pub disk: Arc<dyn Disk>,
     pub published: RwLock<Published>,
-    /// A chunk has only one encoding, so an index stays valid wherever the chunk is stored.
-    chunk_indices: Cache<ChunkRequest, ChunkIndex>,
-    pub trusted_states: Cache<Root, TrustedState>,
+    /// By request and `chunk_generation`. On one chain a chunk has only one encoding, so an index
+    /// stays valid wherever the chunk is stored.
+    chunk_indices: Cache<(ChunkRequest, u64), ChunkIndex>,
+    /// By the roots of the checkpoint and of the anchor whose chain has it.
+    pub trusted_states: Cache<[Root; 2], TrustedState>,
     /// Damaged items found since the store was opened.
     pub withdrawn_count: AtomicU64,
 }
@@ -65,11 +67,22 @@ impl Shared {
         HistoryError::NotYetVerified
     }
 
-    pub fn report_damage(&self, item: Item) {
+    pub fn report_damage(&self, item: impl std::fmt::Debug) {
         self.withdrawn_count.fetch_add(1, Ordering::Relaxed);
-        tracing::warn!(?item, "stored history is damaged and will be fetched again");
+        tracing::warn!(?item, "stored history is damaged or of another chain, and is replaced");
         metrics::counter!("cassowary_history_damaged_items_total").increment(1);
     }
+}
+
+/// Returns `range` of the item at `location`, or `None` if it is damaged.
+pub fn read_location(
+    coverage: &HistoryCoverage,
+    location: Location,
+    tag: u64,
+    range: Range<usize>,
+) -> Result<Option<Vec<u8>>, StorageError> {
+    let Some(file) = coverage.files.get(&location.file_id) else { return Ok(None) };
+    Ok(location.extent.read(&**file, tag, range)?)
 }
 
 pub struct Snapshot<'a> {
@@ -84,7 +97,9 @@ impl Snapshot<'_> {
 
     /// Returns the error for absent data of `slot`, which backfill fetches unless it is too old.
     pub fn explain_absence(&self, slot: Slot) -> HistoryError {
-        let is_needed = slot / SLOTS_PER_CHUNK >= self.coverage.get_start_slot() / SLOTS_PER_CHUNK;
+        let index = slot / SLOTS_PER_CHUNK;
+        let is_needed = index >= self.coverage.get_start_slot() / SLOTS_PER_CHUNK
+            || self.coverage.is_chunk_needed(index);
         if is_needed { HistoryError::NotYetVerified } else { HistoryError::Pruned }
     }
 
@@ -95,9 +110,8 @@ impl Snapshot<'_> {
         tag: u64,
         range: Range<usize>,
     ) -> Result<Vec<u8>, HistoryError> {
-        let file = self.coverage.files.get(&location.file_id);
-        let bytes = file.map(|file| location.extent.read(&**file, tag, range)).transpose();
-        bytes.map_err(StorageError::from)?.flatten().ok_or_else(|| self.shared.withdraw(item))
+        read_location(&self.coverage, location, tag, range)?
+            .ok_or_else(|| self.shared.withdraw(item))
     }
 
     pub fn read_chunk_bytes(
@@ -112,30 +126,36 @@ impl Snapshot<'_> {
         self.read_chunk_bytes(entry, 0..entry.body_length as usize)
     }
 
-    /// Returns the stored chunk that covers `slot`.
+    /// Returns the linked chunk that covers `slot`, which is not after the anchor's.
     pub fn get_chunk_at(&self, slot: Slot) -> Result<&ChunkEntry, HistoryError> {
         let entry = self.coverage.get_chunk(slot / SLOTS_PER_CHUNK);
         entry
             .filter(|entry| entry.get_request().get_slots().contains(&slot))
+            .filter(|_| slot <= self.coverage.get_anchor_slot())
             .ok_or_else(|| self.explain_absence(slot))
     }
 
     pub fn open_chunk<'a>(&'a self, entry: &'a ChunkEntry) -> Result<OpenChunk<'a>, HistoryError> {
-        let index =
-            self.shared.chunk_indices.get_or_load(entry.index, entry.get_request(), || {
-                let body_length = entry.body_length as usize;
-                let body_start =
-                    self.read_chunk_bytes(entry, 0..body_length.min(MAX_CHUNK_LAYOUT_BYTES))?;
-                let row_table = self
-                    .read_chunk_bytes(entry, body_length..entry.location.extent.length as usize)?;
-                ChunkIndex::decode(entry.get_request(), &body_start, &row_table)
-                    .map_err(|_| self.shared.withdraw(entry.get_item()))
-            })?;
+        let key = (entry.get_request(), self.coverage.chunk_generation);
+        let index = self.shared.chunk_indices.get_or_load(entry.index, key, || {
+            let body_length = entry.body_length as usize;
+            let body_start =
+                self.read_chunk_bytes(entry, 0..body_length.min(MAX_CHUNK_LAYOUT_BYTES))?;
+            let row_table =
+                self.read_chunk_bytes(entry, body_length..entry.location.extent.length as usize)?;
+            ChunkIndex::decode(entry.get_request(), &body_start, &row_table)
+                .map_err(|_| self.shared.withdraw(entry.get_item()))
+        })?;
         Ok(OpenChunk::new(self, entry, index))
     }
 
     pub fn open_chunk_at(&self, slot: Slot) -> Result<OpenChunk<'_>, HistoryError> {
         self.open_chunk(self.get_chunk_at(slot)?)
+    }
+
+    /// Returns the root of the last block at or before `slot`, from its chunk.
+    pub fn read_slot_root(&self, slot: Slot) -> Result<Root, HistoryError> {
+        Ok(self.open_chunk_at(slot)?.read_slot_roots(slot..slot + 1)?[0])
     }
 
     /// Returns the header and post-state field roots of the finalized checkpoint block `root`.
@@ -144,7 +164,8 @@ impl Snapshot<'_> {
         root: Root,
     ) -> Result<(BeaconBlockHeader, FieldRoots), HistoryError> {
         let anchor = self.get_anchor()?;
-        let retained_anchors = self.coverage.retained_anchors.values().map(Arc::as_ref);
+        let retained_anchors = (self.coverage.retained_anchors.values().map(Arc::as_ref))
+            .filter(|retained| anchor.get_recent_root(retained.header.slot) == Some(retained.root));
         if let Some(anchor) = retained_anchors.chain([anchor]).find(|anchor| anchor.root == root) {
             return Ok((anchor.header, anchor.get_field_roots()));
         }
@@ -156,7 +177,7 @@ impl Snapshot<'_> {
             let Some((position, range)) = checkpoint else { continue };
             let header = chunk.read_header(position)?;
             let field_roots = ChunkIndex::decode_field_roots(&self.read_chunk_bytes(entry, range)?);
-            // After a fallback to the older anchor copy, a chunk can be newer than the anchor.
+            // After a crash during a commit, a chunk can be newer than the anchor.
             if header.slot <= anchor.header.slot {
                 return Ok((header, field_roots.map_err(|_| chunk.withdraw())?));
             }
@@ -168,6 +189,7 @@ impl Snapshot<'_> {
     }
 
     pub fn read_period_bytes(&self, period: Period) -> Result<Vec<u8>, HistoryError> {
+        self.get_anchor()?.get_period_request(period).ok_or(HistoryError::NotYetVerified)?;
         let entry = self.coverage.get_manifest(period).and_then(|manifest| manifest.record);
         let is_needed = period >= get_period(self.coverage.get_start_slot());
         let location = entry
@@ -181,21 +203,25 @@ impl Snapshot<'_> {
         decode_checked(&self.read_period_bytes(period)?)
     }
 
-    /// Returns the stored envelope of `slot`, from `file`.
+    /// Returns the stored envelope of `slot`, from `file`, if it is that of the linked block.
     pub fn read_payload_bytes(
         &self,
         file: &PayloadFile,
         slot: Slot,
     ) -> Result<Vec<u8>, HistoryError> {
+        let block_root = self.read_slot_root(slot)?;
         let bytes = file.read(slot).map_err(StorageError::from)?;
-        bytes.ok_or_else(|| self.shared.withdraw(Item::Payload(slot)))
+        bytes
+            .filter(|bytes| is_envelope_of_block(bytes, block_root))
+            .ok_or_else(|| self.shared.withdraw(Item::Payload(slot)))
     }
 
     /// Opens the file of the payload of `slot` if that payload is stored.
     pub fn open_payload_file(&self, slot: Slot) -> Result<PayloadFile, HistoryError> {
         if self.coverage.has_payload(slot) {
             Ok(PayloadFile::open(&*self.shared.disk, slot).map_err(StorageError::from)?)
-        } else if slot < self.coverage.get_payload_start_slot() {
+        } else if slot < self.coverage.get_payload_start_slot().max(self.coverage.get_start_slot())
+        {
             Err(HistoryError::Pruned)
         } else {
             Err(HistoryError::NotYetVerified)

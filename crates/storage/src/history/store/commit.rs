@@ -4,15 +4,17 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use cassowary_types::constants::SLOTS_PER_CHUNK;
+use cassowary_types::{Period, get_period};
 
 use super::{HistoryStore, get_manifest_offset, iter_items, parse_data_file_name};
 use crate::StorageError;
 use crate::disk::BLOCK_BYTES;
-use crate::history::accept_unavailable;
 use crate::history::limits::MANIFEST_RECORD_BYTES;
-use crate::history::manifest::{MAIN_FILE_ID, PayloadEntry};
+use crate::history::manifest::{MAIN_FILE_ID, PayloadEntry, PeriodManifest};
+use crate::history::metadata::COPY_COUNT;
 use crate::history::payload_file::{get_payload_file_start, parse_payload_file_name};
 use crate::history::retained::parse_retained_file_name;
+use crate::history::{HistoryCoverage, accept_unavailable};
 
 impl HistoryStore {
     /// Also removes the payload files that have left the retention.
@@ -23,9 +25,7 @@ impl HistoryStore {
         self.move_finished_periods()?;
         self.apply_withdrawals();
         let retained_anchor_count = self.staged.retained_anchors.len();
-        let unproven_items = self.staged.release_anchors();
-        unproven_items.iter().for_each(|item| self.shared.report_damage(*item));
-        self.withdraw_items(unproven_items);
+        self.staged.release_anchors();
         let pruned_slot = get_payload_file_start(self.staged.get_payload_start_slot());
         for index in self.pruned_slot / SLOTS_PER_CHUNK..pruned_slot / SLOTS_PER_CHUNK {
             if self.staged.get_payloads(index) != PayloadEntry::default() {
@@ -89,49 +89,58 @@ impl HistoryStore {
         Ok(())
     }
 
-    /// Writes the anchor if it changed, then each manifest that changed.
+    /// Writes each manifest that changed, and then the anchor: a chunk stays linked to an older anchor,
+    /// whereas a newer one can need the new manifests. Both copies are written, one after the other,
+    /// so neither a torn write nor later damage to one loses what was published.
     fn write_metadata(&mut self) -> Result<(), StorageError> {
+        if self.staged.anchor.is_some() {
+            self.staged.extend_manifests(get_period(self.staged.get_anchor_slot()));
+        }
+        let is_changed = |(period, manifest): &(Period, &Arc<PeriodManifest>)| {
+            let committed = self.committed.manifests.get(*period as usize);
+            committed.is_none_or(|committed| !Arc::ptr_eq(committed, manifest))
+        };
+        let manifests = Vec::from_iter((0..).zip(&self.staged.manifests).filter(is_changed));
+        for _ in (0..COPY_COUNT).filter(|_| !manifests.is_empty()) {
+            for (period, manifest) in &manifests {
+                let sequence = self.manifest_sequences.entry(*period).or_default();
+                *sequence += 1;
+                let mut record = self.metadata.encode_record(*sequence, manifest);
+                record.resize(record.len().next_multiple_of(BLOCK_BYTES), 0);
+                assert!(
+                    record.len() as u64 <= MANIFEST_RECORD_BYTES,
+                    "a manifest has a bounded size"
+                );
+                self.manifest_file.write_at(get_manifest_offset(*period, *sequence), &record)?;
+            }
+            self.manifest_file.sync()?;
+        }
         if let Some(anchor) = &self.staged.anchor
             && self.committed.anchor.as_ref().is_none_or(|committed| committed.root != anchor.root)
         {
-            self.anchor_sequence += 1;
-            self.metadata.write_anchor(&*self.shared.disk, self.anchor_sequence, anchor)?;
-        }
-        let mut is_changed = false;
-        for (period, manifest) in (0..).zip(&self.staged.manifests) {
-            if self
-                .committed
-                .manifests
-                .get(period as usize)
-                .is_some_and(|committed| Arc::ptr_eq(committed, manifest))
-            {
-                continue;
+            for _ in 0..COPY_COUNT {
+                self.anchor_sequence += 1;
+                self.metadata.write_anchor(&*self.shared.disk, self.anchor_sequence, anchor)?;
             }
-            let sequence = self.manifest_sequences.entry(period).or_default();
-            *sequence += 1;
-            let mut record = self.metadata.encode_record(*sequence, manifest);
-            record.resize(record.len().next_multiple_of(BLOCK_BYTES), 0);
-            assert!(record.len() as u64 <= MANIFEST_RECORD_BYTES, "a manifest has a bounded size");
-            self.manifest_file.write_at(get_manifest_offset(period, *sequence), &record)?;
-            is_changed = true;
-        }
-        if is_changed {
-            self.manifest_file.sync()?;
         }
         self.committed = self.staged.clone();
         Ok(())
     }
 
-    fn publish(&mut self) {
+    pub(super) fn publish(&mut self) {
         let shared = self.shared.clone();
         let mut published = shared.published.write();
         // Items that readers withdrew during the commit stay withdrawn.
         self.withdraw_items(std::mem::take(&mut published.withdrawn_items));
-        published.coverage = self.staged.build_snapshot(published.coverage.get_version() + 1);
+        let empty_coverage = HistoryCoverage::new(self.staged.options);
+        let coverage = if self.is_anchor_unproven { &empty_coverage } else { &self.staged };
+        published.coverage = coverage.build_snapshot(published.coverage.get_version() + 1);
         metrics::gauge!("cassowary_history_data_bytes")
             .set(self.free_space.get_end_offset() as f64);
         metrics::gauge!("cassowary_history_retained_anchors")
             .set(self.staged.retained_anchors.len() as f64);
+        metrics::gauge!("cassowary_history_unlinked_chunks")
+            .set(self.staged.unlinked_indices.len() as f64);
         metrics::counter!("cassowary_history_commits_total").increment(1);
     }
 }

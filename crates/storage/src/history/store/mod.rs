@@ -1,16 +1,17 @@
 //! The writer, and the staging of what it receives.
 
 mod commit;
+mod linking;
 mod recovery;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use cassowary_history::{
-    CHUNKS_PER_PERIOD, HistoryAnchor, VerifiedChunk, VerifiedPayloads, VerifiedPeriod,
+    AnchorData, CHUNKS_PER_PERIOD, HistoryAnchor, VerifiedChunk, VerifiedPayloads, VerifiedPeriod,
 };
-use cassowary_types::constants::SLOTS_PER_CHUNK;
-use cassowary_types::{Encode, Period, Slot};
+use cassowary_types::constants::{SLOTS_PER_CHUNK, SLOTS_PER_PERIOD};
+use cassowary_types::{Checkpoint, Encode, Period, Root, Slot, get_period, get_start_slot};
 
 use super::coverage::split_chunk_index;
 use super::extent::{Extent, add_checksum_bytes};
@@ -21,7 +22,7 @@ use super::metadata::Metadata;
 use super::payload_file::{PayloadFile, get_payload_file_start};
 use super::retained::get_retained_file_name;
 use super::snapshot::{Shared, Snapshot};
-use super::{HistoryCoverage, HistoryReader};
+use super::{HistoryCoverage, HistoryReader, accept_unavailable};
 use crate::{DiskFile, StorageError};
 
 const MANIFEST_FILE: &str = "manifest";
@@ -51,6 +52,10 @@ pub struct HistoryStore {
     pruned_slot: Slot,
     /// A sync that succeeds after a failed one proves nothing, so no later commit may report.
     has_failed_commit: bool,
+    /// Nothing proves that the stored anchor is on the chain that the node trusts, so nothing is served.
+    is_anchor_unproven: bool,
+    /// Copies of the anchor and of manifests that `open` found torn or damaged.
+    pub(super) damaged_copy_count: u64,
 }
 
 fn parse_data_file_name(name: &str) -> Option<u64> {
@@ -80,6 +85,19 @@ impl HistoryStore {
         }
     }
 
+    fn withdraw_damaged_items(&mut self, items: Vec<Item>) {
+        items.iter().for_each(|item| self.shared.report_damage(*item));
+        self.withdraw_items(items);
+    }
+
+    /// Tells the store of a trusted `checkpoint` whose state has not arrived. If it is too far ahead
+    /// to be compared with the stored anchor, nothing is served until the next anchor arrives.
+    pub fn expect_checkpoint(&mut self, checkpoint: Checkpoint) {
+        let max_slot = self.staged.get_anchor_slot() + SLOTS_PER_PERIOD;
+        self.is_anchor_unproven = get_start_slot(checkpoint.epoch) > max_slot;
+        self.publish();
+    }
+
     pub fn get_reader(&self) -> HistoryReader {
         HistoryReader(self.shared.clone())
     }
@@ -101,10 +119,19 @@ impl HistoryStore {
         &mut self,
         mut anchor: Arc<HistoryAnchor>,
     ) -> Result<Arc<HistoryAnchor>, StorageError> {
-        if let Some(stored) = &self.staged.anchor {
+        let stored = self.staged.anchor.clone();
+        let mut is_unproven = false;
+        if let Some(stored) = &stored {
             let given = anchor.get_data();
             let is_newer = given.header.slot > stored.header.slot;
-            if if is_newer { given.conflicts_with(stored) } else { stored.conflicts_with(given) } {
+            let is_conflicting = if is_newer {
+                given.conflicts_with(stored)
+            } else {
+                let root = self.find_stored_root(stored, given.header.slot)?;
+                is_unproven = root.is_none();
+                stored.conflicts_with(given) || root.is_some_and(|root| root != given.root)
+            };
+            if is_conflicting {
                 return Err(StorageError::ConflictingHistory {
                     stored: stored.root,
                     given: given.root,
@@ -114,35 +141,69 @@ impl HistoryStore {
                 let (registry, config) =
                     (anchor.get_registry().clone(), anchor.get_config().clone());
                 anchor = Arc::new(HistoryAnchor::from_parts(stored.clone(), registry, config));
-            } else if [&self.committed, &self.staged]
-                .iter()
-                .any(|coverage| coverage.is_anchor_needed_at(given.header.slot))
-            {
-                // A crash can leave the new anchor with the committed manifests.
-                let name = get_retained_file_name(stored.header.slot);
-                self.metadata.write_anchor_file(&*self.shared.disk, &name, 0, stored)?;
-                self.staged.retained_anchors.insert(stored.header.slot, stored.clone());
             }
         }
         if self.anchor.is_none() {
             self.metadata.ensure_keys(&*self.shared.disk, &anchor)?;
         }
-        self.anchor = Some(anchor.clone());
-        self.staged.anchor = Some(anchor.get_data().clone());
-        self.record_recent_chunk_roots();
+        (self.anchor, self.is_anchor_unproven) = (Some(anchor.clone()), is_unproven);
+        if stored.is_none_or(|stored| stored.root != anchor.get_data().root) {
+            self.move_anchor(anchor.get_data().clone())?;
+        }
         Ok(anchor)
     }
 
-    /// Keeps the chunk roots of the anchor's `block_roots`, which later anchors overwrite.
-    fn record_recent_chunk_roots(&mut self) {
+    /// Returns the block root of `slot` on the chain of the `stored` anchor, if the store has it.
+    fn find_stored_root(
+        &mut self,
+        stored: &AnchorData,
+        slot: Slot,
+    ) -> Result<Option<Root>, StorageError> {
+        match stored.get_recent_root(slot) {
+            None if slot == 0 => Ok(Some(self.metadata.genesis_block_root)),
+            None => accept_unavailable(self.get_staged_snapshot().read_slot_root(slot)),
+            root => Ok(root),
+        }
+    }
+
+    /// Stages the newer `anchor`, and links to it what only the previous one had proven. A branch
+    /// stays valid, because the summaries of `anchor` start with the previous ones.
+    fn move_anchor(&mut self, anchor: Arc<AnchorData>) -> Result<(), StorageError> {
+        let has_no_branch = |entry: &&ChunkEntry| {
+            !entry.get_request().is_whole() || self.staged.get_branch(entry.index).is_none()
+        };
+        let indices = self.staged.iter_chunks(0).filter(has_no_branch).map(|entry| entry.index);
+        let indices = Vec::from_iter(indices);
+        self.staged.unlinked_indices.extend(&indices);
+        let first_period = get_period(self.staged.get_anchor_slot());
+        let previous = self.staged.anchor.replace(anchor.clone());
+        if let Some(previous) = &previous
+            && self.staged.is_anchor_needed(previous, anchor.header.slot)
+        {
+            let name = get_retained_file_name(previous.header.slot);
+            self.metadata.write_anchor_file(&*self.shared.disk, &name, 0, previous)?;
+            self.staged.retained_anchors.insert(previous.header.slot, previous.clone());
+        }
+        self.record_recent_chunk_roots(previous.as_deref());
+        self.link_chunks(..)?;
+        if indices.iter().any(|index| self.staged.get_chunk(*index).is_none()) {
+            self.staged.chunk_generation += 1;
+        }
+        self.check_periods(first_period)
+    }
+
+    /// Keeps the chunk roots of the anchor's `block_roots`, which later anchors overwrite. The
+    /// `previous` anchor completes the oldest chunk if it is an ancestor.
+    fn record_recent_chunk_roots(&mut self, previous: Option<&AnchorData>) {
         let Some(anchor) = self.staged.anchor.clone() else { return };
+        let ancestor =
+            previous.filter(|it| anchor.get_recent_root(it.header.slot) == Some(it.root));
         let newest_index = anchor.header.slot / SLOTS_PER_CHUNK;
         for index in newest_index.saturating_sub(CHUNKS_PER_PERIOD)..=newest_index {
-            let manifest = self.staged.get_manifest(index / CHUNKS_PER_PERIOD);
-            if manifest.and_then(|manifest| manifest.tree.get_chunk_root(index)).is_none()
-                && let Some(root) = anchor.compute_chunk_root(index)
+            if let Some(root) =
+                anchor.compute_chunk_root(index, |slot| ancestor?.get_recent_root(slot))
             {
-                self.staged.edit_manifest(index / CHUNKS_PER_PERIOD).tree.insert(index, root, &[]);
+                self.staged.record_chunk_root(index, root);
             }
         }
     }
@@ -186,23 +247,29 @@ impl HistoryStore {
         Snapshot { shared: &self.shared, coverage: Arc::new(self.staged.clone()) }
     }
 
-    /// Stores `chunk`, unless as many of its slots are stored.
+    /// Stores `chunk`, unless as many of its slots are stored and linked. Its branch can link others.
     pub fn put_chunk(&mut self, chunk: &VerifiedChunk) -> Result<(), StorageError> {
         self.apply_withdrawals();
         let (request, body) = (chunk.get_request(), chunk.get_body());
-        if self.staged.get_chunk_slot_count(request.index) >= request.slot_count {
+        let (index, (period, position)) = (request.index, split_chunk_index(request.index));
+        if let Some((root, branch)) = chunk.get_proof() {
+            self.staged.edit_manifest(period).tree.insert(index, root, branch);
+            self.link_chunks(period * CHUNKS_PER_PERIOD..(period + 1) * CHUNKS_PER_PERIOD)?;
+        }
+        let linked_slot_count = self.staged.get_chunk_slot_count(index);
+        if linked_slot_count >= request.slot_count {
             return Ok(());
         }
         let bytes = [&body[..], &chunk.get_row_table().as_ssz_bytes()].concat();
-        let location =
-            self.write_item(request.is_whole(), Item::get_chunk_tag(request.index), &bytes)?;
-        let (period, position) = split_chunk_index(request.index);
-        let manifest = self.staged.edit_manifest(period);
+        let location = self.write_item(request.is_whole(), Item::get_chunk_tag(index), &bytes)?;
         let (body_length, summary) = (body.len() as u32, chunk.get_summary().clone());
-        manifest.chunks[position] =
-            Some(ChunkEntry { index: request.index, location, body_length, summary });
-        if let Some((root, branch)) = chunk.get_proof() {
-            manifest.tree.insert(request.index, root, branch);
+        let entry = ChunkEntry { index, location, body_length, summary };
+        self.staged.edit_manifest(period).chunks[position] = Some(entry.clone());
+        // The anchor may have moved since `chunk` was verified.
+        self.staged.unlinked_indices.insert(index);
+        self.link_chunks(index..=index)?;
+        if linked_slot_count == 0 {
+            self.check_payloads(&entry)?;
         }
         Ok(())
     }

@@ -1,11 +1,12 @@
 //! Opens the history store from whatever reached the disk.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
-use cassowary_history::CHUNKS_PER_PERIOD;
-use cassowary_types::Root;
+use cassowary_history::{AnchorData, CHUNKS_PER_PERIOD};
 use cassowary_types::constants::{MAX_PERIOD_COUNT, SLOTS_PER_CHUNK};
+use cassowary_types::{Period, Root, get_period};
 
 use super::{
     HistoryStore, MANIFEST_FILE, find_free_space, get_manifest_offset, iter_items,
@@ -13,12 +14,22 @@ use super::{
 };
 use crate::history::limits::MANIFEST_RECORD_BYTES;
 use crate::history::manifest::{Item, MAIN_FILE_ID, PeriodManifest};
-use crate::history::metadata::{Metadata, open_existing};
+use crate::history::metadata::{Metadata, StoredValue, is_record_written, open_existing};
 use crate::history::payload_file::PayloadFile;
 use crate::history::retained::parse_retained_file_name;
 use crate::history::snapshot::Shared;
 use crate::history::{HistoryCoverage, HistoryOptions};
 use crate::{Disk, StorageError};
+
+/// Returns the periods whose manifests were written before `anchor`. Releases up to 0.4.0, whose two
+/// copies of the anchor differ, wrote none for a period of which they knew no chunk root.
+fn get_required_periods(anchor: &StoredValue<AnchorData>) -> Range<Period> {
+    let slot = anchor.value.header.slot;
+    if anchor.is_mirrored {
+        return 0..get_period(slot) + 1;
+    }
+    slot.checked_sub(SLOTS_PER_CHUNK).map(get_period).map_or(0..0, |period| period..period + 1)
+}
 
 impl HistoryStore {
     /// Opens or creates the store. What it had verified can be read at once, without an anchor.
@@ -29,28 +40,50 @@ impl HistoryStore {
     ) -> Result<Self, StorageError> {
         let metadata = Metadata { genesis_block_root };
         let mut committed = HistoryCoverage::new(options);
-        let (anchor_sequence, anchor) = metadata.read_anchor(&*disk)?.unzip();
-        committed.anchor = anchor.map(Arc::new);
-        let mut manifest_sequences = BTreeMap::new();
-        if let Some(file) = open_existing(&*disk, MANIFEST_FILE)? {
-            let period_count = file.get_length()?.div_ceil(2 * MANIFEST_RECORD_BYTES);
-            for period in 0..period_count.min(MAX_PERIOD_COUNT as u64) {
-                let copies = [0, 1].map(|sequence| (&*file, get_manifest_offset(period, sequence)));
-                if let Some((sequence, manifest)) =
-                    metadata.read_newest::<PeriodManifest>(copies)?
-                {
-                    manifest_sequences.insert(period, sequence);
-                    *committed.edit_manifest(period) = manifest;
-                }
+        let anchor = metadata.read_anchor(&*disk)?;
+        let (anchor_sequence, is_anchor_mirrored) =
+            anchor.as_ref().map_or((0, true), |anchor| (anchor.sequence, anchor.is_mirrored));
+        let (mut damaged_copy_count, mut lost_periods) = (0, Vec::new());
+        damaged_copy_count += u64::from(anchor.as_ref().is_some_and(|it| it.has_damaged_copy));
+        let required_periods = anchor.as_ref().map_or(0..0, get_required_periods);
+        committed.anchor = anchor.map(|anchor| Arc::new(anchor.value));
+        let file = open_existing(&*disk, MANIFEST_FILE)?;
+        let length = file.as_ref().map_or(Ok(0), |file| file.get_length())?;
+        let period_count = length.div_ceil(2 * MANIFEST_RECORD_BYTES).min(MAX_PERIOD_COUNT as u64);
+        let (mut manifest_sequences, mut unmirrored_periods) = (BTreeMap::new(), Vec::new());
+        for period in 0..period_count.max(required_periods.end) {
+            let offsets = [0, 1].map(|sequence| get_manifest_offset(period, sequence));
+            let copies = file.iter().flat_map(|file| offsets.map(|offset| (&**file, offset)));
+            let manifest = metadata.read_newest::<PeriodManifest>(copies.clone())?;
+            if manifest.as_ref().is_none_or(|manifest| !manifest.is_mirrored) {
+                unmirrored_periods.push(period);
             }
-            // A killed process may have written a manifest without syncing it.
-            file.sync()?;
+            match manifest {
+                Some(StoredValue { sequence, value, has_damaged_copy, .. }) => {
+                    damaged_copy_count += u64::from(has_damaged_copy);
+                    manifest_sequences.insert(period, sequence);
+                    *committed.edit_manifest(period) = value;
+                }
+                None if required_periods.contains(&period) => lost_periods.push(period),
+                None if period < required_periods.start => {
+                    let mut is_written = false;
+                    for (file, offset) in copies {
+                        is_written |= is_record_written(file, offset)?;
+                    }
+                    lost_periods.extend(is_written.then_some(period));
+                }
+                None => {}
+            }
         }
+        // A killed process may have written a manifest without syncing it.
+        file.map_or(Ok(()), |file| file.sync())?;
+        committed.unlinked_indices = committed.iter_stored_chunks().map(|it| it.index).collect();
         for name in disk.list_files()? {
             if let Some(file_id) = parse_data_file_name(&name) {
                 committed.files.insert(file_id, disk.open_file(&name)?);
             } else if parse_retained_file_name(&name).is_some()
-                && let Some((_, anchor)) = metadata.read_anchor_files(&*disk, &[&name])?
+                && let Some(StoredValue { value: anchor, .. }) =
+                    metadata.read_anchor_files(&*disk, &[&name])?
             {
                 committed.retained_anchors.insert(anchor.header.slot, Arc::new(anchor));
             }
@@ -65,15 +98,31 @@ impl HistoryStore {
             free_space: find_free_space(&committed),
             committed,
             manifest_sequences,
-            anchor_sequence: anchor_sequence.unwrap_or(0),
+            anchor_sequence,
             next_file_id: last_file_id + 1,
             unsynced_file_ids: BTreeSet::new(),
             unsynced_payload_files: BTreeMap::new(),
             pruned_slot: 0,
             has_failed_commit: false,
+            is_anchor_unproven: false,
+            damaged_copy_count,
         };
+        for period in lost_periods {
+            store.shared.report_damage(format_args!("Manifest({period})"));
+        }
+        if damaged_copy_count > 0 {
+            tracing::warn!(
+                damaged_copy_count,
+                "restoring torn or damaged history metadata from its other copy"
+            );
+        }
+        // The commit writes whatever differs from `committed`, which restores both copies.
+        unmirrored_periods.into_iter().for_each(|period| _ = store.staged.edit_manifest(period));
+        store.committed.anchor.take_if(|_| !is_anchor_mirrored);
         store.withdraw_truncated_items()?;
-        store.record_recent_chunk_roots();
+        store.record_recent_chunk_roots(None);
+        store.link_chunks(..)?;
+        store.check_periods(0)?;
         store.commit()?;
         Ok(store)
     }
@@ -88,8 +137,7 @@ impl HistoryStore {
                 items.push(item);
             }
         }
-        items.iter().for_each(|item| self.shared.report_damage(*item));
-        self.withdraw_items(items);
+        self.withdraw_damaged_items(items);
         for index in 0..self.staged.manifests.len() as u64 * CHUNKS_PER_PERIOD {
             let entry = self.staged.get_payloads(index);
             if !entry.slots.is_empty() {
@@ -120,8 +168,7 @@ impl HistoryStore {
         if entry.end_offset > intact_length {
             self.staged.edit_payloads(index).end_offset = intact_length;
         }
-        items.iter().for_each(|item| self.shared.report_damage(*item));
-        self.withdraw_items(items);
+        self.withdraw_damaged_items(items);
         Ok(())
     }
 }

@@ -3,7 +3,6 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use super::*;
-use crate::Disk;
 use crate::history::payload_file::PayloadFile;
 
 fn iter_verified_slots(coverage: &HistoryCoverage) -> impl Iterator<Item = Slot> + '_ {
@@ -272,4 +271,75 @@ fn readers_get_proven_answers_while_the_anchor_advances() {
         is_done.store(true, Ordering::Relaxed);
         result.unwrap();
     });
+}
+
+fn flip_bit(disk: &MemoryDisk, name: &str, offset: u64) {
+    let (file, mut byte) = (disk.open_file(name).unwrap(), [0]);
+    file.read_at(offset, &mut byte).unwrap();
+    file.write_at(offset, &[byte[0] ^ 1]).unwrap();
+}
+
+#[test]
+fn damage_to_one_metadata_copy_loses_nothing_and_fails_one_audit() {
+    let (mut store, intact_disk) = CHAIN.create_holder(300);
+    CHAIN.archive(&mut store, 300, 700).unwrap();
+    let second_copy_offset = limits::MANIFEST_RECORD_BYTES + 100;
+    for (name, offset) in
+        [("anchor-0", 100), ("anchor-1", 100), ("manifest", 100), ("manifest", second_copy_offset)]
+    {
+        let disk = Arc::new(intact_disk.copy_synced());
+        flip_bit(&disk, name, offset);
+        for expected_count in [1, 0] {
+            let report = audit_history(disk.clone()).unwrap();
+            assert_eq!(report.coverage.get_payload_ranges(), [0..=699], "{name} at {offset}");
+            assert_eq!(report.failed_count, expected_count, "{name} at {offset}");
+        }
+    }
+}
+
+#[test]
+fn audit_fails_without_a_manifest() {
+    let (_, intact_disk) = CHAIN.create_holder(8300);
+    let faults: [fn(&MemoryDisk); 4] = [
+        |disk| disk.remove_file("manifest").unwrap(),
+        |disk| disk.open_file("manifest").unwrap().set_length(0).unwrap(),
+        |disk| {
+            let first_period_bytes = 2 * limits::MANIFEST_RECORD_BYTES;
+            disk.open_file("manifest").unwrap().set_length(first_period_bytes).unwrap()
+        },
+        |disk| {
+            flip_bit(disk, "manifest", 100);
+            flip_bit(disk, "manifest", limits::MANIFEST_RECORD_BYTES + 100);
+        },
+    ];
+    for (index, apply_fault) in faults.iter().enumerate() {
+        let disk = Arc::new(intact_disk.copy_synced());
+        apply_fault(&disk);
+        assert_ne!(audit_history(disk).unwrap().failed_count, 0, "fault {index}");
+    }
+}
+
+#[test]
+fn audit_accepts_the_manifests_that_earlier_releases_never_wrote() {
+    let (intact_disk, older_disk) = (Arc::<MemoryDisk>::default(), Arc::<MemoryDisk>::default());
+    for (disk, slot) in [(&intact_disk, LAST_SLOT), (&older_disk, 41_000)] {
+        CHAIN.open_store(disk.clone(), KEEP_ALL).set_anchor(CHAIN.get_anchor(slot)).unwrap();
+    }
+    // Those releases kept the previous anchor in the second file, and left holes in the manifest.
+    copy_files(&older_disk, &intact_disk, "anchor-1");
+    let hole = vec![0; 8 * limits::MANIFEST_RECORD_BYTES as usize];
+    intact_disk.open_file("manifest").unwrap().write_at(0, &hole).unwrap();
+    intact_disk.list_files().unwrap().iter().for_each(|it| {
+        intact_disk.open_file(it).unwrap().sync().unwrap();
+    });
+    let faults: [fn(&MemoryDisk); 3] = [
+        |_| (),
+        |disk| flip_bit(disk, "manifest", 0),
+        |disk| disk.remove_file("manifest").unwrap(),
+    ];
+    for (apply_fault, expected_count) in faults.into_iter().zip([0, 1, 1]) {
+        let disk = Arc::new(intact_disk.copy_synced());
+        apply_fault(&disk);
+        assert_eq!(audit_history(disk).unwrap().failed_count, expected_count);
+    }
 }

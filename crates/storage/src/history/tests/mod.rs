@@ -2,7 +2,8 @@
 
 mod durability;
 mod forgery;
-mod retained;
+mod linking;
+mod retention;
 mod serving;
 
 use std::sync::{Arc, LazyLock};
@@ -13,7 +14,7 @@ use cassowary_types::constants::SELF_BUILD_INDEX;
 use cassowary_types::{BlockRecord, PayloadStatus, Root, SignedExecutionPayloadEnvelope, Slot};
 
 use super::*;
-use crate::MemoryDisk;
+use crate::{Disk, MemoryDisk};
 
 const KEEP_ALL: HistoryOptions = HistoryOptions { history_slots: None, payload_retention: None };
 const LAST_SLOT: Slot = 41_100;
@@ -181,6 +182,16 @@ impl BlockSource for TestSource<'_> {
         record: &BlockRecord,
     ) -> Result<Option<Arc<SignedExecutionPayloadEnvelope>>, StorageError> {
         Ok(self.chain.get_block_at(record.block.message.slot).map(|block| block.envelope.clone()))
+    }
+}
+
+fn copy_files(source: &MemoryDisk, target: &MemoryDisk, prefix: &str) {
+    for name in source.list_files().unwrap().iter().filter(|name| name.starts_with(prefix)) {
+        let [source_file, target_file] = [source, target].map(|disk| disk.open_file(name).unwrap());
+        let mut bytes = vec![0; source_file.get_length().unwrap() as usize];
+        source_file.read_at(0, &mut bytes).unwrap();
+        target_file.set_length(0).unwrap();
+        target_file.write_at(0, &bytes).unwrap();
     }
 }
 

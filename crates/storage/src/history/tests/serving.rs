@@ -6,7 +6,6 @@ use cassowary_types::merkle::fold_branch;
 use cassowary_types::{TreeHash, get_period};
 
 use super::*;
-use crate::Disk;
 
 #[test]
 fn every_slot_is_proven_against_the_anchor() {
