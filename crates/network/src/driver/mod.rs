@@ -100,6 +100,9 @@ impl Driver {
     pub async fn run(mut self, mut shutdown: watch::Receiver<()>) {
         let core = self.core.clone();
         let run = std::future::poll_fn(|context| self.poll_core(&mut core.lock(), context));
+        // A round limits its own work. Commands would use up tokio's budget, and without one no
+        // packet is sent and no event is delivered.
+        let run = tokio::task::unconstrained(run);
         tokio::select! {
             _ = shutdown.changed() => {}
             cause = run => tracing::error!(%cause, "the network's timer failed"),

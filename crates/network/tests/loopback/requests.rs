@@ -158,3 +158,19 @@ async fn slow_response_outlasts_its_timeout_and_a_cancelled_one_ends() {
 fn skip_link_load(event: NetworkEvent) -> Option<NetworkEvent> {
     (!matches!(event, NetworkEvent::LinkLoad(_))).then_some(event)
 }
+
+#[tokio::test]
+async fn packets_and_events_pass_while_commands_never_stop() {
+    let (mut client, mut server) = start_pair().await;
+    let commands = client.history.commands.clone();
+    // On the network's own thread, it fills the channel before each of the driver's rounds.
+    let fill_channel = async move {
+        loop {
+            while commands.try_send(NetworkCommand::CancelRequest(RequestId(0))).is_ok() {}
+            tokio::task::yield_now().await;
+        }
+    };
+    client.network.call_in_runtime(|| drop(tokio::spawn(fill_channel)));
+    wait_until(|| client.history.commands.capacity() < COMMAND_CHANNEL_CAPACITY / 2).await;
+    check_round_trip(&mut client, &mut server).await;
+}
