@@ -137,24 +137,25 @@ mod tests {
         let ((sockets, sender), mut inbox, mut clock) =
             (bind_sockets(), Inbox::new(), Clock::new());
         let context = &mut Context::from_waker(Waker::noop());
-        // The kernel starts to stamp datagrams a moment after the first socket has asked for it.
-        let mut sent_at = Timestamp::ZERO;
-        while std::iter::from_fn(|| inbox.pop_arrival()).last().is_none_or(|it| it.time > sent_at) {
-            sender.send(&[64]).unwrap();
-            sent_at = clock.read_time();
-            inbox.read_sockets(&sockets, &mut clock, context);
-        }
-        for index in 0..200 {
-            sender.send(&[64, (index % 5).min(1), 0, index]).unwrap();
-        }
-        let mut indices = Vec::new();
-        while indices.len() < 200 {
-            inbox.read_sockets(&sockets, &mut clock, context);
-            indices.extend(
-                std::iter::from_fn(|| inbox.pop_arrival())
-                    .filter_map(|it| it.bytes.get(3).copied()),
-            );
-        }
-        assert!(indices.into_iter().eq(0..200));
+        // The kernel starts to stamp datagrams on arrival a moment after the first socket has asked for
+        // it. Until then it stamps them when they are read, and their order is unknown.
+        let deadline = clock.read_time() + Duration::from_secs(60);
+        let indices = loop {
+            for index in 0..200 {
+                sender.send(&[64, (index % 5).min(1), 0, index]).unwrap();
+            }
+            let sent_at = clock.read_time();
+            assert!(sent_at < deadline, "no datagram has its arrival time");
+            std::thread::sleep(Duration::from_millis(1));
+            let mut arrivals = Vec::new();
+            while arrivals.len() < 200 {
+                inbox.read_sockets(&sockets, &mut clock, context);
+                arrivals.extend(std::iter::from_fn(|| inbox.pop_arrival()));
+            }
+            if arrivals.iter().all(|arrival| arrival.time <= sent_at) {
+                break Vec::from_iter(arrivals.iter().map(|arrival| arrival.bytes[3]));
+            }
+        };
+        assert_eq!(indices, Vec::from_iter(0..200));
     }
 }
