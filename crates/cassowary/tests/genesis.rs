@@ -110,6 +110,32 @@ fn another_party_joins_without_revealing_its_secret_keys() {
 }
 
 #[test]
+fn keys_that_are_installed_after_genesis_have_no_signing_record() {
+    for (genesis_delay_s, has_record) in [(3600, true), (0, false)] {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path();
+        run_command(path, GENERATE_KEYS).unwrap();
+        let genesis =
+            "genesis --signatures bls --public-keys party/public_keys.json --output-dir net";
+        run_command(path, &format!("{genesis} --genesis-delay {genesis_delay_s}")).unwrap();
+        let install =
+            "keys install --network net/network.toml --secret-keys party/secret_keys.json";
+        run_command(path, &format!("{install} --output-dir installed")).unwrap();
+
+        let config = NetworkConfig::load(&path.join("net/network.toml")).unwrap();
+        let open_store =
+            || KeyStore::open_directory(&path.join("installed/node"), &config).unwrap();
+        assert_eq!(open_store().has_complete_records(), has_record);
+        assert_eq!(open_store().is_copied(), !has_record);
+        let options = "--network net/network.toml --keys-dir installed/node";
+        run_command(path, &format!("keys accept-copy {options}")).unwrap();
+        assert!(!open_store().is_copied());
+        assert_eq!(run_command(path, &format!("keys downgrade {options}")).is_ok(), has_record);
+        assert_eq!(open_store().has_complete_records(), has_record);
+    }
+}
+
+#[test]
 fn invalid_public_keys_are_named() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path();

@@ -14,13 +14,14 @@ pub use chain::{
 #[cfg(feature = "testing")]
 pub use disk::MemoryDisk;
 pub use disk::{
-    Disk, DiskFile, DiskJob, JobQueue, OsDisk, create_directory_durably, read_from_page_cache,
-    sync_parent_directory,
+    Disk, DiskFile, DiskJob, FileMetadata, JobQueue, OsDisk, create_directory_durably,
+    read_from_page_cache, sync_parent_directory,
 };
 pub use error::StorageError;
 pub use history::*;
 pub use keys::{
-    CheckpointLimit, KeyStore, KeysError, LastCurrent, ValidatorKey, VoteBounds, json_file,
+    BootClock, BootTime, CheckpointLimit, KeyStore, KeysError, LastCurrent, ManualBootClock,
+    ValidatorKey, VoteBounds, json_file,
 };
 pub use snapshots::*;
 

@@ -1,4 +1,5 @@
-//! `cassowary keys`: for a party that takes part in a genesis without revealing its secret keys.
+//! `cassowary keys`: for a party that takes part in a genesis without revealing its secret keys, and
+//! for the operator of a stopped node's keys directory.
 
 use std::collections::HashMap;
 use std::path::PathBuf;
@@ -7,7 +8,9 @@ use anyhow::{Context, ensure};
 use cassowary_node::builder::BuilderKey;
 use cassowary_state::{Anchor, GenesisParameters};
 use cassowary_storage::{KeyStore, ValidatorKey, create_directory_durably};
-use cassowary_types::{GENESIS_FILE, NetworkConfig, PublicKey, SecretKey, SignatureScheme};
+use cassowary_types::{
+    GENESIS_FILE, NetworkConfig, PublicKey, SecretKey, SignatureScheme, read_system_time,
+};
 
 use crate::key_files::{
     KeyWithProof, PUBLIC_KEYS_FILE, PublicKeys, SECRET_KEYS_FILE, SecretKeys,
@@ -19,8 +22,15 @@ pub enum Command {
     /// Creates secret keys, and public keys with proofs for `cassowary genesis --public-keys`.
     Generate(GenerateArguments),
     /// Verifies every proof of a new network, and writes the keys in the form that nodes and
-    /// builders read. Run it once, before the keys have signed: the signing record starts empty.
+    /// builders read. After genesis the keys may have signed, so they first wait for two whole epochs.
     Install(InstallArguments),
+    /// Declares that a stopped node's copied or lost signing record lacks nothing. The node then needs
+    /// only the evidence of an intact one, and obeys --waive-evidence. If the node has run since the copy
+    /// was made, finality can revert and its validators can be slashed.
+    AcceptCopy(DirectoryArguments),
+    /// Rewrites a stopped node's signing record and finality floor in the format of release 0.3.0.
+    /// Later releases read that format too.
+    Downgrade(DirectoryArguments),
 }
 
 #[derive(clap::Args)]
@@ -49,11 +59,55 @@ pub struct InstallArguments {
     output_dir: PathBuf,
 }
 
+#[derive(clap::Args)]
+pub struct DirectoryArguments {
+    /// The network's network.toml.
+    #[arg(long, value_name = "FILE")]
+    network: PathBuf,
+    /// The keys directory of a stopped node.
+    #[arg(long, value_name = "DIR")]
+    keys_dir: PathBuf,
+}
+
 pub fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Generate(arguments) => generate_keys(arguments),
         Command::Install(arguments) => install_keys(arguments),
+        Command::AcceptCopy(arguments) => accept_copy(arguments),
+        Command::Downgrade(arguments) => downgrade_record(arguments),
     }
+}
+
+fn open_keys_directory(arguments: &DirectoryArguments) -> anyhow::Result<KeyStore> {
+    let DirectoryArguments { network, keys_dir } = arguments;
+    ensure!(keys_dir.is_dir(), "--keys-dir {} is not a directory", keys_dir.display());
+    let config = NetworkConfig::load(network)?;
+    KeyStore::open_directory(keys_dir, &config)
+        .with_context(|| format!("cannot open --keys-dir {}", keys_dir.display()))
+}
+
+fn accept_copy(arguments: DirectoryArguments) -> anyhow::Result<()> {
+    let mut keys = open_keys_directory(&arguments)?;
+    if !keys.is_copied() {
+        println!("the signing record is not a copy");
+        return Ok(());
+    }
+    keys.accept_copy();
+    keys.commit_record()?;
+    println!("accepted the keys directory {}", arguments.keys_dir.display());
+    Ok(())
+}
+
+fn downgrade_record(arguments: DirectoryArguments) -> anyhow::Result<()> {
+    let (keys, path) = (open_keys_directory(&arguments)?, arguments.keys_dir.display());
+    // Release 0.3.0 waits for no evidence, and does not resume keys without a record by itself.
+    ensure!(
+        keys.has_complete_records() && !keys.may_have_lost_record(),
+        "the signing record in {path} is a copy or lacks a key; run the node until all its validators vote"
+    );
+    keys.downgrade_record()?;
+    println!("release 0.3.0 can now open the keys directory {path}");
+    Ok(())
 }
 
 fn generate_keys(arguments: GenerateArguments) -> anyhow::Result<()> {
@@ -101,7 +155,12 @@ fn install_keys(arguments: InstallArguments) -> anyhow::Result<()> {
 
     let keys_directory = output_dir.join("node");
     let keys = validators.into_iter().map(|(index, secret_key)| ValidatorKey { index, secret_key });
-    KeyStore::create_directory(&keys_directory, &config, keys.collect(), 0)?;
+    if read_system_time() < config.get_slot_start(0) {
+        KeyStore::create_directory(&keys_directory, &config, keys.collect(), 0)?;
+    } else {
+        KeyStore::create_directory_for_used_keys(&keys_directory, &config, keys.collect())?;
+        println!("genesis has passed, so the validators first wait for two whole epochs");
+    }
     println!("keys directory: {}", keys_directory.display());
     for (index, secret_key) in builders {
         let path = output_dir.join(format!("builder-{index}.json"));

@@ -350,20 +350,24 @@ impl Node {
             self.restore_lost_votes()?;
             self.events.extend(self.importer.chain.update_head()?);
         }
-        self.duties
-            .get_key_store_mut()
-            .raise_finality_floor(self.importer.chain.get_finalized())?;
+        let keys = self.duties.get_key_store_mut();
+        if keys.is_copied() && self.readiness.has_recovered_record(&self.importer.chain) {
+            keys.accept_copy();
+        }
+        keys.raise_finality_floor(self.importer.chain.get_finalized())?;
         Ok(self.duties.enable(permit)?)
     }
 
     /// Records the slot, the head and the checkpoint limits in the keys directory, for a quick restart.
-    fn record_current(&mut self, slot: Slot) -> Result<(), ProtocolError> {
+    fn record_current(&mut self, now: Timestamp) -> Result<(), ProtocolError> {
         if self.readiness.is_current() {
+            let slot = self.config.get_slot_at(now);
+            let slot_offset = now.saturating_sub(self.config.get_slot_start(slot));
             let record = build_last_current(&self.importer.chain, slot);
             let keys = self.duties.get_key_store_mut();
             match self.importer.chain.get_sync_mode() {
-                SyncMode::Inline => keys.record_current(record)?,
-                SyncMode::Background { .. } => keys.begin_current(record),
+                SyncMode::Inline => keys.record_current(record, slot_offset)?,
+                SyncMode::Background { .. } => keys.begin_current(record, slot_offset),
             }
         }
         Ok(())
@@ -404,7 +408,7 @@ impl Node {
         let context = &mut Context { now, commands: &mut self.commands };
         self.sync.poll(&mut self.importer, context)?;
         self.readiness.exchange_presence(&mut self.importer, self.duties.get_key_store(), context);
-        self.record_current(self.config.get_slot_at(now))?;
+        self.record_current(now)?;
 
         let next_slot = self.config.get_slot_at(now) + 1;
         if self.precomputed_slot != next_slot && now >= self.get_precompute_time(now) {

@@ -9,6 +9,7 @@ use cassowary_types::{Checkpoint, Gwei, PositionSet, Root, Slot};
 
 use super::StakeShare;
 use super::limits::MIN_SAMPLE_SIZE;
+use super::restore::SignerKind;
 use crate::chain::Chain;
 use crate::votes::{Pools, SlotSigners};
 
@@ -20,13 +21,7 @@ pub fn is_evidence(chain: &Chain, start_slot: Slot, slot: Slot, root: Root) -> b
             || chain.get_block(root).is_some_and(|block| block.header.slot >= start_slot))
 }
 
-/// Returns whether the node's keys can be evidence. Without signing records and without a block
-/// after its anchor, a node knows that it holds nothing of what those keys have signed.
-pub fn are_own_keys_evidence(chain: &Chain, keys: &KeyStore) -> bool {
-    chain.get_head().root != chain.get_finalized().root || keys.has_complete_records()
-}
-
-fn sum_stake(chain: &Chain, validators: impl Iterator<Item = usize>) -> Gwei {
+pub fn sum_stake(chain: &Chain, validators: impl Iterator<Item = usize>) -> Gwei {
     let state = &chain.get_finalized_anchor().state;
     validators.map(|index| state.get_vote_weight(index)).sum()
 }
@@ -41,37 +36,56 @@ struct SlotTally {
 }
 
 #[derive(Debug, Default)]
+struct SignerSet {
+    validators: PositionSet,
+    stake: Gwei,
+}
+
+impl SignerSet {
+    fn add_validators(&mut self, chain: &Chain, validators: &PositionSet) {
+        self.stake += sum_stake(chain, validators.iter_difference(&self.validators));
+        self.validators.insert_all(validators);
+    }
+}
+
+#[derive(Debug, Default)]
 pub struct Evidence {
     /// The checkpoint whose weights the sums have.
     finalized: Option<Checkpoint>,
     total_stake: Gwei,
-    /// The validators that have signed, and their stake.
-    signers: PositionSet,
-    signer_stake: Gwei,
-    has_own_keys: bool,
+    signers: SignerSet,
+    /// The `signers` of `SignerKind::Intact`.
+    intact_signers: SignerSet,
+    /// How the node's own keys have been counted.
+    own_kind: Option<SignerKind>,
     slots: BTreeMap<Slot, SlotTally>,
 }
 
 impl Evidence {
-    pub fn count_own_keys(&mut self, chain: &Chain, keys: &KeyStore) {
-        if !self.has_own_keys && are_own_keys_evidence(chain, keys) {
-            self.has_own_keys = true;
+    /// Counts the node's keys as signers of `kind`, or not at all.
+    pub fn count_own_keys(&mut self, chain: &Chain, keys: &KeyStore, kind: Option<SignerKind>) {
+        if let Some(kind) = kind.filter(|kind| self.own_kind < Some(*kind)) {
+            self.own_kind = Some(kind);
             let validators = keys.get_keys().iter().map(|key| key.index as usize);
-            self.add_signers(chain, &PositionSet::from_positions(validators));
+            self.add_signers(chain, &PositionSet::from_positions(validators), kind);
         }
     }
 
     fn update_weights(&mut self, chain: &Chain) {
         if self.finalized.replace(chain.get_finalized()) != Some(chain.get_finalized()) {
             self.total_stake = chain.get_finalized_anchor().state.compute_total_vote_weight();
-            self.signer_stake = sum_stake(chain, self.signers.iter());
+            for set in [&mut self.signers, &mut self.intact_signers] {
+                set.stake = sum_stake(chain, set.validators.iter());
+            }
         }
     }
 
-    pub fn add_signers(&mut self, chain: &Chain, validators: &PositionSet) {
+    pub fn add_signers(&mut self, chain: &Chain, validators: &PositionSet, kind: SignerKind) {
         self.update_weights(chain);
-        self.signer_stake += sum_stake(chain, validators.iter_difference(&self.signers));
-        self.signers.insert_all(validators);
+        self.signers.add_validators(chain, validators);
+        if kind == SignerKind::Intact {
+            self.intact_signers.add_validators(chain, validators);
+        }
     }
 
     /// Counts the pooled votes of `slots`, and forgets the samples of other slots. With a
@@ -126,7 +140,7 @@ impl Evidence {
                 tally.sampled_stake = tally.sampled_stake.max(scale_to_total(stake, whole));
             }
             if adds_signers {
-                self.add_signers(chain, &PositionSet::from_positions(voters()));
+                self.add_signers(chain, &PositionSet::from_positions(voters()), SignerKind::Intact);
             }
         }
         tally
@@ -141,7 +155,18 @@ impl Evidence {
 
     /// Returns the exact stake of all signers.
     pub fn get_signer_share(&self) -> StakeShare {
-        StakeShare { seen: self.signer_stake, total: self.total_stake }
+        StakeShare { seen: self.signers.stake, total: self.total_stake }
+    }
+
+    pub fn get_intact_share(&self) -> StakeShare {
+        StakeShare { seen: self.intact_signers.stake, total: self.total_stake }
+    }
+
+    /// Returns whether the signers hold every checkpoint that has been finalized, whichever of them
+    /// were restored. Any two thirds of the stake include one of over a third, and if all have signed,
+    /// no other validator can hold more.
+    pub fn covers_every_quorum(&self) -> bool {
+        self.intact_signers.stake > self.total_stake / 3 || self.signers.stake == self.total_stake
     }
 
     /// Estimates the stake that is voting, from the counted slots if they span an epoch.

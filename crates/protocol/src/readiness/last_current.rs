@@ -4,9 +4,11 @@
 //! uses in each slot in which that record allows a quick restart. A limit never rises, so it holds for
 //! every backup, and a node whose chain has the limit's checkpoints has lost no finality and no source.
 
+use std::time::Duration;
+
 use cassowary_storage::{CheckpointLimit, KeyStore, LastCurrent};
 use cassowary_types::constants::SLOTS_PER_EPOCH;
-use cassowary_types::{Epoch, Slot, get_epoch};
+use cassowary_types::{Epoch, NetworkConfig, Slot, get_epoch};
 
 use super::limits::QUICK_RESTART_SLOTS;
 use crate::chain::Chain;
@@ -59,11 +61,48 @@ pub fn build_last_current(chain: &Chain, slot: Slot) -> LastCurrent {
     }
 }
 
+/// Returns the start slot of a process that starts in `clock_slot` and has run for `uptime`, if its
+/// restart is quick. That is the later of `clock_slot` and the slot on the previous process's clock.
+pub fn find_quick_start_slot(
+    config: &NetworkConfig,
+    keys: &KeyStore,
+    clock_slot: Slot,
+    uptime: Duration,
+) -> Option<Slot> {
+    let record = keys.get_last_current().filter(|it| it.slot <= clock_slot && !keys.is_copied())?;
+    let age_slots = measure_age_slots(config, keys, uptime)?.max(clock_slot - record.slot);
+    (age_slots < QUICK_RESTART_SLOTS).then_some(record.slot + age_slots)
+}
+
+/// Returns the slot on the previous process's clock, if that ran in this boot and after genesis.
+pub fn find_previous_clock_slot(
+    config: &NetworkConfig,
+    keys: &KeyStore,
+    uptime: Duration,
+) -> Option<Slot> {
+    // A record of slot 0 can be from any time before genesis.
+    let record = keys.get_last_current().filter(|record| record.slot > 0)?;
+    Some(record.slot + measure_age_slots(config, keys, uptime)?)
+}
+
+fn measure_age_slots(config: &NetworkConfig, keys: &KeyStore, uptime: Duration) -> Option<Slot> {
+    let age = keys.measure_last_current_age()?.saturating_sub(uptime);
+    Some(age.as_millis() as u64 / config.slot_duration_ms)
+}
+
+fn has_head_of(chain: &Chain, record: &LastCurrent) -> bool {
+    chain.get_head().slot > record.slot || chain.is_connected(record.head_root)
+}
+
+/// Returns false if the keys directory names a last head that the data directory has lost.
+pub fn has_recorded_head(chain: &Chain, keys: &KeyStore) -> bool {
+    keys.get_last_current().is_none_or(|record| has_head_of(chain, &record))
+}
+
 /// Returns whether `chain` has the head of `record`, and every checkpoint that the node can have used
 /// up to `start_slot`.
 pub fn covers_record(chain: &Chain, record: &LastCurrent, start_slot: Slot) -> bool {
-    let has_last_head = chain.get_head().slot > record.slot || chain.is_connected(record.head_root);
-    has_last_head
+    has_head_of(chain, record)
         && record.get_limit(start_slot).is_some_and(|limit| {
             limit.finalized_epoch <= chain.get_finalized().epoch
                 && limit.source_epoch <= predict_checkpoints(chain, start_slot, 0).source_epoch

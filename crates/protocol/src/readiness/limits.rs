@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use cassowary_storage::LastCurrent;
 use cassowary_types::constants::SLOTS_PER_EPOCH;
-use cassowary_types::{NetworkConfig, Slot};
+use cassowary_types::{Epoch, NetworkConfig, Slot, get_epoch};
 
 /// The smallest committee whose votes stand for the whole stake.
 pub const MIN_SAMPLE_SIZE: usize = 512;
@@ -14,9 +14,13 @@ pub const QUICK_RESTART_SLOTS: Slot = LastCurrent::LIMIT_COUNT as Slot;
 pub const MAX_UNPROVEN_LAG_SLOTS: Slot = 3;
 /// A start assumes that the clock of the previous process was this many slots ahead.
 pub const ASSUMED_LAG_SLOTS: Slot = 2;
+/// No checkpoint that a new network's validators vote for is finalized within this many slots.
+pub const LAUNCH_SLOTS: Slot = 2 * SLOTS_PER_EPOCH;
+/// A data directory whose head is further behind the recorded one was restored or lost.
+pub const MAX_UNSYNCED_SLOTS: Slot = 8;
 /// The slots in which a quarter of the stake must have signed for a node not to be isolated.
 pub const ISOLATION_SLOTS: Slot = SLOTS_PER_EPOCH;
-/// The multiple of the search duration for which a head that the node lacks is awaited.
+/// The multiple of the search duration for which a head or finality that the node lacks is awaited.
 pub const MISSING_HEAD_SEARCH_FACTOR: u32 = 8;
 
 /// Dialling, fetching and verifying take a time that does not shrink with the slot.
@@ -47,4 +51,9 @@ pub fn get_max_claimed_lag_slots(config: &NetworkConfig) -> Slot {
 /// Returns the oldest slot whose signatures are evidence in `clock_slot`.
 pub fn get_first_recent_slot(config: &NetworkConfig, clock_slot: Slot) -> Slot {
     clock_slot.saturating_sub((MIN_STALL.as_millis() as u64 / config.slot_duration_ms).max(4))
+}
+
+/// Returns the highest epoch that a block of `slot` can finalize.
+pub fn get_max_finalized_epoch(slot: Slot) -> Epoch {
+    get_epoch(slot).saturating_sub(2)
 }

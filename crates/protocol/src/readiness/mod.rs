@@ -1,15 +1,17 @@
 //! Decides whether the node may report a head and sign. See `journal/readiness.md`.
 //!
-//! Both directories can be rolled back without a trace, and peers' claims or silence prove nothing.
+//! Both directories can be rolled back, not always with a trace, and peers' claims or silence prove nothing.
 //! After a start, a pause or a clock jump, a node therefore waits for signatures of a majority of
 //! the stake that are newer than anything that it can have lost.
 
 mod clock_lag;
 mod evidence;
+mod first_report;
 mod future_chain;
 mod last_current;
 pub mod limits;
 mod report;
+mod restore;
 mod wait;
 
 use std::time::Duration;
@@ -19,15 +21,17 @@ use cassowary_types::p2p::{NetworkCommand, Topic};
 use cassowary_types::{Checkpoint, Slot, Timestamp, get_epoch, get_start_slot};
 
 use self::clock_lag::ClockLag;
-use self::evidence::{Evidence, are_own_keys_evidence};
+use self::evidence::Evidence;
+use self::first_report::FirstReport;
 pub(crate) use self::future_chain::FutureChain;
 use self::future_chain::find_stored_majority_slot;
 pub(crate) use self::last_current::build_last_current;
 use self::last_current::{
-    get_source_epoch, may_report_finality, predict_finalized_epoch, predict_max_finalized_epoch,
+    find_previous_clock_slot, find_quick_start_slot, get_source_epoch, may_report_finality,
 };
 use self::limits::*;
 pub use self::report::{Readiness, StakeShare, WaitReason};
+use self::restore::{SignerKind, classify_own_keys, find_lost_source_epoch, is_unused_at_launch};
 use self::wait::Wait;
 use crate::chain::Chain;
 use crate::duties::SigningPermit;
@@ -40,8 +44,8 @@ pub struct StartOptions {
     /// How long the process has been running, on a monotonic clock.
     pub uptime: Duration,
     /// Lets the node become current without evidence, which restarts a network that has lost half of
-    /// its stake for good. It is off because a node that was restored from a backup can then revert
-    /// finality and get its validators slashed. See `journal/readiness.md`.
+    /// its stake for good. It is off because that stake may still run elsewhere, and two chains then
+    /// finalize. It has no effect while the signing record is a copy or lost. See `journal/readiness.md`.
     pub is_evidence_waived: bool,
 }
 
@@ -66,10 +70,14 @@ pub(crate) struct ReadinessMachine {
     clock_lag: Option<ClockLag>,
     /// The `SigningPermit::may_vote_in_start_epoch` of the next permit.
     may_vote_in_start_epoch: bool,
-    /// The slot that the head of a current node must reach before it is reported.
-    awaited_head_slot: Option<Slot>,
+    /// The `SigningPermit::is_launch` of the next permit.
+    is_launch: bool,
+    /// What a current node must reach before it reports.
+    first_report: FirstReport,
     /// The time of the last call of any kind.
     last_time: Timestamp,
+    /// A lower bound of the time since the process started, which no step of the clock changes.
+    uptime: Duration,
 }
 
 /// Returns the highest slot that the node's directories show to have begun. The head is no proof,
@@ -88,12 +96,6 @@ fn find_recorded_slot(chain: &Chain, keys: &KeyStore) -> Slot {
         .fold(get_start_slot(chain.get_snapshot().justified.epoch), Slot::max)
 }
 
-/// Returns whether the node was current in one of the `QUICK_RESTART_SLOTS` up to `start_slot`.
-fn is_quick_restart(keys: &KeyStore, start_slot: Slot) -> bool {
-    let age = keys.get_last_current().and_then(|record| start_slot.checked_sub(record.slot));
-    age.is_some_and(|age| age < QUICK_RESTART_SLOTS)
-}
-
 /// Returns whether the votes that a backup can hide were cast in the committees that every viable fork
 /// has in the epoch of `start_slot`. A justified previous epoch fixes them.
 fn has_fixed_committees(keys: &KeyStore, start_slot: Slot) -> bool {
@@ -106,24 +108,39 @@ impl ReadinessMachine {
         let (config, start_time) = (chain.get_config(), now.saturating_sub(options.uptime));
         let (start_slot, proven_slot) =
             (config.get_slot_at(start_time), find_recorded_slot(chain, keys));
-        let is_new_network = start_time < config.get_slot_start(0)
+        let is_launch = start_time < config.get_slot_start(0)
             && proven_slot == 0
             && chain.iter_blocks(1).next().is_none()
-            && keys.get_last_signed_slot().is_none()
-            && keys.has_complete_records();
-        let is_quick = proven_slot <= start_slot && is_quick_restart(keys, start_slot);
+            && keys.get_last_signed_slot().is_none();
+        // Without a record, only evidence tells a launch from a wiped node on a slow clock.
+        let is_new_network = is_launch && keys.has_record() && keys.has_complete_records();
+        if is_new_network || is_unused_at_launch(keys, start_slot.max(proven_slot)) {
+            keys.accept_copy();
+        }
+        let quick_slot = find_quick_start_slot(config, keys, start_slot, options.uptime)
+            .filter(|_| proven_slot <= start_slot);
+        let (is_quick, start_slot) = (quick_slot.is_some(), quick_slot.unwrap_or(start_slot));
+        // The previous process can have run until now, so a clock that has been set back hides no slot.
+        let previous_clock_slot = find_previous_clock_slot(config, keys, options.uptime);
+        let proven_slot = proven_slot.max(previous_clock_slot.filter(|_| !is_quick).unwrap_or(0));
         // Only a node that has run before can have a backup that is newer than its directory.
-        if !is_new_network && (keys.get_finality_floor().is_some() || !keys.has_complete_records())
-        {
+        let has_run = keys.get_finality_floor().is_some() || keys.may_have_lost_record();
+        if !is_launch && (has_run || !keys.has_complete_records()) {
             keys.assume_lost_limits(start_slot);
         }
-        if options.is_evidence_waived {
-            tracing::warn!(
-                "--waive-evidence is set: after a restore from a backup, finality can revert and validators can be slashed"
-            );
+        match (options.is_evidence_waived, keys.may_have_lost_record()) {
+            (true, true) => tracing::warn!(
+                "--waive-evidence is ignored, because the signing record was copied or lost; see `cassowary keys accept-copy --help`"
+            ),
+            (true, false) => tracing::warn!(
+                "--waive-evidence is set: if the missing stake runs elsewhere, two chains can be finalized"
+            ),
+            (false, true) => tracing::info!("the signing record was copied or lost"),
+            (false, false) => {}
         }
         let phase = if is_new_network {
-            Phase::Current { permit: SigningPermit::default(), recent_votes: Evidence::default() }
+            let permit = SigningPermit { is_launch, ..SigningPermit::default() };
+            Phase::Current { permit, recent_votes: Evidence::default() }
         } else {
             let first_slot = start_slot.max(proven_slot);
             let start_slot =
@@ -138,10 +155,12 @@ impl ReadinessMachine {
             readiness: Readiness::default(),
             proven_slot,
             clock_lag: may_have_run.then(|| ClockLag::new(chain, start_slot)),
-            may_vote_in_start_epoch: is_new_network
+            may_vote_in_start_epoch: is_launch
                 || (is_quick && has_fixed_committees(keys, start_slot)),
-            awaited_head_slot: None,
+            is_launch,
+            first_report: FirstReport::default(),
             last_time: now,
+            uptime: options.uptime,
         }
     }
 
@@ -150,14 +169,22 @@ impl ReadinessMachine {
         self.readiness
     }
 
-    /// Returns whether the node may sign. It may report unless it waits for `WaitReason::NewBlock`.
+    /// Returns whether the node may sign. It may not yet report if `WaitReason::allows_signing`.
     pub fn is_current(&self) -> bool {
-        self.may_report()
-            || matches!(self.readiness, Readiness::Waiting { reason: WaitReason::NewBlock, .. })
+        !matches!(self.readiness, Readiness::Waiting { reason, .. } if !reason.allows_signing())
     }
 
     pub fn may_report(&self) -> bool {
         !matches!(self.readiness, Readiness::Waiting { .. })
+    }
+
+    /// Returns whether the node has made up for all that a copy of its signing record can lack.
+    pub fn has_recovered_record(&self, chain: &Chain) -> bool {
+        let Phase::Current { permit, .. } = &self.phase else { return false };
+        let slot = chain.get_config().get_slot_at(self.last_time);
+        self.may_report()
+            && (chain.get_snapshot().justified.epoch >= permit.lost_source_epoch
+                || get_epoch(slot) >= permit.get_resume_epoch())
     }
 
     /// Returns the chain's next finalized checkpoint, once it is stored and may become the floor.
@@ -170,8 +197,11 @@ impl ReadinessMachine {
     /// Discards all evidence, as a start at the time of the last `set_time` would.
     pub fn restart_wait(&mut self, chain: &Chain, keys: &KeyStore) {
         let clock_slot = chain.get_config().get_slot_at(self.last_time);
-        let is_quick = self.proven_slot <= clock_slot && is_quick_restart(keys, clock_slot);
-        let start_slot = clock_slot.max(self.proven_slot);
+        let quick_slot =
+            find_quick_start_slot(chain.get_config(), keys, clock_slot, Duration::ZERO)
+                .filter(|_| self.proven_slot <= clock_slot);
+        let (is_quick, start_slot) =
+            (quick_slot.is_some(), quick_slot.unwrap_or(clock_slot.max(self.proven_slot)));
         let wait = Wait::new(chain, keys, start_slot, is_quick, self.last_time);
         match self.phase {
             // The restart may have looked quick only on a slow clock.
@@ -180,7 +210,7 @@ impl ReadinessMachine {
             }
             Phase::Current { .. } => self.readiness = Readiness::default(),
         }
-        self.phase = Phase::Waiting(wait.into());
+        (self.phase, self.is_launch) = (Phase::Waiting(wait.into()), false);
     }
 
     /// Takes the time of a call, and returns whether the clock has jumped or the process was paused.
@@ -196,11 +226,18 @@ impl ReadinessMachine {
         // Such a start slot was read from a fast clock, which has been corrected.
         let last_plausible_slot =
             self.proven_slot.max(config.get_slot_at(now)) + MAX_UNPROVEN_LAG_SLOTS;
-        if has_paused
-            || matches!(&self.phase, Phase::Waiting(wait) if wait.start_slot > last_plausible_slot)
-        {
+        let is_corrected =
+            matches!(&self.phase, Phase::Waiting(wait) if wait.start_slot > last_plausible_slot);
+        if has_paused || is_corrected {
             self.restart_wait(chain, keys);
+        } else {
+            self.uptime += gap;
         }
+        // The previous process signed nothing in an epoch that began after this one had started.
+        let last_lost_slot =
+            config.get_slot_at(now.saturating_sub(self.uptime)) + ASSUMED_LAG_SLOTS;
+        self.may_vote_in_start_epoch |= is_corrected
+            && get_epoch(last_lost_slot.max(self.proven_slot)) < get_epoch(config.get_slot_at(now));
         has_paused || now < previous_time
     }
 
@@ -221,7 +258,11 @@ impl ReadinessMachine {
             Phase::Waiting(wait) => wait.start_slot < self.proven_slot,
             Phase::Current { .. } => true,
         };
-        if is_clock_behind && is_wait_outdated {
+        // One validator's block shows that a network is not new, and so that the clock is wrong.
+        let is_past_launch = now < chain.get_config().get_slot_start(0)
+            && future_chain.unproven_lag_slots > 0
+            && self.is_current();
+        if (is_clock_behind && is_wait_outdated) || is_past_launch {
             self.may_vote_in_start_epoch = false;
             self.restart_wait(chain, keys);
         }
@@ -235,7 +276,8 @@ impl ReadinessMachine {
         if let Phase::Waiting(wait) = &mut self.phase {
             wait.assume_clock_lag(future_chain.unproven_lag_slots);
             wait.record_claims(sync, clock_slot + get_max_claimed_lag_slots(chain.get_config()));
-            let reason = wait.find_reason(chain, pools, keys, self.is_evidence_waived, now);
+            let is_waived = self.is_evidence_waived && !keys.may_have_lost_record();
+            let reason = wait.find_reason(chain, pools, keys, is_waived, now);
             let clock_reason = WaitReason::ClockBehind { slot: self.proven_slot };
             if let Some(reason) = is_clock_behind.then_some(clock_reason).or(reason) {
                 let stake = wait.get_stake();
@@ -247,29 +289,22 @@ impl ReadinessMachine {
             let permit = SigningPermit {
                 start_slot: Some(wait.start_slot),
                 min_source_epoch: get_source_epoch(chain, wait.start_slot),
+                lost_source_epoch: find_lost_source_epoch(
+                    chain,
+                    keys,
+                    wait.get_last_lost_slot(self.clock_lag),
+                ),
                 may_vote_in_start_epoch: std::mem::replace(&mut self.may_vote_in_start_epoch, true),
+                is_launch: self.is_launch && wait.start_slot == 0,
                 current_since_slot: clock_slot,
             };
-            // A lost block can have finalized what the head's state is about to.
-            let known_epoch =
-                chain.get_finalized().epoch.max(keys.get_finality_floor().map_or(0, |it| it.epoch));
-            let may_lack_block =
-                wait.is_quick() || predict_finalized_epoch(chain, wait.start_slot) > known_epoch;
-            let lagged_slot = self.clock_lag.and_then(|lag| {
-                let epoch_slot = get_start_slot(get_epoch(lag.get_last_lost_slot()));
-                let may_finalize = epoch_slot > wait.start_slot
-                    && predict_max_finalized_epoch(chain, epoch_slot) > known_epoch;
-                lag.get_claimed_slot().max(may_finalize.then_some(epoch_slot))
-            });
-            self.awaited_head_slot = (may_lack_block.then_some(wait.start_slot).max(lagged_slot))
-                .filter(|slot| chain.get_head().slot < *slot && !self.is_evidence_waived);
-            let readiness = match self.awaited_head_slot {
-                Some(_) => {
-                    Readiness::Waiting { reason: WaitReason::NewBlock, stake: wait.get_stake() }
-                }
-                None => Readiness::Current,
+            self.first_report = match is_waived {
+                true => FirstReport::default(),
+                false => FirstReport::new(chain, keys, wait, self.clock_lag),
             };
-            self.set_readiness(readiness);
+            if let Readiness::Waiting { stake, .. } = &mut self.readiness {
+                *stake = wait.get_stake();
+            }
             self.phase = Phase::Current { permit, recent_votes: Evidence::default() };
         }
         let Phase::Current { permit, recent_votes } = &mut self.phase else { return None };
@@ -283,12 +318,11 @@ impl ReadinessMachine {
         sync.take_source_head_slot();
         sync.take_clock_offset_slots();
         self.proven_slot = self.proven_slot.max(clock_slot);
-        self.awaited_head_slot.take_if(|slot| {
-            chain.get_head().slot >= *slot
-                && chain.get_finalized().epoch >= predict_finalized_epoch(chain, *slot)
-        });
-        if !self.may_report() && self.awaited_head_slot.is_none() {
-            self.set_readiness(Readiness::Current);
+        if let Readiness::Waiting { stake, .. } = self.readiness {
+            let reason = self.first_report.find_reason(chain);
+            self.set_readiness(
+                reason.map_or(Readiness::Current, |reason| Readiness::Waiting { reason, stake }),
+            );
         }
         Some(permit)
     }
@@ -337,11 +371,21 @@ impl ReadinessMachine {
         if !self.is_current() && pool.add_request(slot) {
             messages.push((Topic::Aggregate, PresenceMessage::Request(slot).to_gossip_bytes()));
         }
-        if pool.is_signature_due() && are_own_keys_evidence(chain, keys) {
+        let classify_keys = || match &self.phase {
+            Phase::Waiting(wait) => classify_own_keys(chain, keys, wait.start_slot),
+            Phase::Current { .. } => Some(SignerKind::Intact),
+        };
+        if pool.is_signature_due()
+            && let Some(kind) = classify_keys()
+        {
             let head = chain.get_head();
             let finalized =
                 chain.get_finalized().max(keys.get_finality_floor().unwrap_or_default());
-            let data = PresenceData { slot, head_slot: head.slot, head_root: head.root, finalized };
+            let mut data =
+                PresenceData { slot, head_slot: head.slot, head_root: head.root, finalized };
+            if kind == SignerKind::Restored {
+                data.mark_restored();
+            }
             messages.extend(pool.sign_presence(chain, keys.get_keys(), data, context.now));
         }
         for (topic, bytes) in messages {

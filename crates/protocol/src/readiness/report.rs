@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use cassowary_types::{Checkpoint, Slot};
+use cassowary_types::{Checkpoint, Epoch, Slot};
 
 /// The stake whose signatures a node has verified, and the total of its finalized state, in Gwei.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -36,6 +36,8 @@ pub enum WaitReason {
     ClockMismatch { offset_slots: i64 },
     /// More than half of the stake has not yet signed blocks that the node holds.
     Evidence,
+    /// The node was restored, and signers that were not, whose stake is `intact`, have a third at most.
+    IntactEvidence { intact: StakeShare },
     /// The evidence has no votes of others, so peers get time to deliver a better chain.
     PeerSearch,
     /// The head's chain does not contain the finality floor, or has not justified it.
@@ -45,9 +47,16 @@ pub enum WaitReason {
     /// The node can have reported a newer head, or the finality that the next block will record. Its
     /// validators already sign, since that block may be theirs.
     NewBlock,
+    /// The node can have reported `epoch` as finalized before it lost its floor. Its validators sign.
+    LostFinality { epoch: Epoch },
 }
 
 impl WaitReason {
+    /// Returns whether the node has its evidence, and withholds only its reports.
+    pub fn allows_signing(self) -> bool {
+        matches!(self, Self::NewBlock | Self::LostFinality { .. })
+    }
+
     /// Returns a stable identifier for APIs and metric labels.
     pub fn get_name(self) -> &'static str {
         match self {
@@ -59,6 +68,8 @@ impl WaitReason {
             Self::FinalityFloor(_) => "finality_floor",
             Self::FinalityLimit => "finality_limit",
             Self::NewBlock => "new_block",
+            Self::IntactEvidence { .. } => "intact_evidence",
+            Self::LostFinality { .. } => "lost_finality",
         }
     }
 }
@@ -80,6 +91,16 @@ impl fmt::Display for WaitReason {
                 )
             }
             Self::NewBlock => write!(formatter, "waiting for a block of the start slot or later"),
+            Self::IntactEvidence { intact } => write!(
+                formatter,
+                "a directory of this node was copied or lost: waiting for signatures of over a third of \
+                 the stake on nodes with intact directories (seen: {intact}), or of all stake"
+            ),
+            Self::LostFinality { epoch } => write!(
+                formatter,
+                "the signing record was copied or lost: waiting for epoch {epoch} to be finalized, \
+                 which this node can have reported before"
+            ),
             Self::PeerSearch => write!(formatter, "asking peers for a newer chain"),
             Self::FinalityFloor(floor) => {
                 write!(formatter, "waiting for the previously finalized checkpoint {floor}")
@@ -126,7 +147,10 @@ impl Default for Readiness {
 impl fmt::Display for Readiness {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         match self {
-            Self::Waiting { reason: reason @ WaitReason::Evidence, stake } => {
+            Self::Waiting {
+                reason: reason @ (WaitReason::Evidence | WaitReason::IntactEvidence { .. }),
+                stake,
+            } => {
                 write!(formatter, "{reason} (seen: {stake})")
             }
             Self::Waiting { reason, .. } => reason.fmt(formatter),

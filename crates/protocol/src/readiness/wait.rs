@@ -1,11 +1,13 @@
 //! One wait for evidence: from a start, a pause or a clock jump until the node is current.
 
 use cassowary_storage::{KeyStore, LastCurrent};
-use cassowary_types::{Checkpoint, Root, Slot, Timestamp};
+use cassowary_types::{Checkpoint, Epoch, Root, Slot, Timestamp};
 
+use super::clock_lag::ClockLag;
 use super::evidence::{Evidence, is_evidence};
-use super::last_current::{covers_record, may_report_finality};
+use super::last_current::{covers_record, may_report_finality, predict_finalized_epoch};
 use super::limits::*;
+use super::restore::{SignerKind, classify_node, classify_own_keys};
 use super::{StakeShare, WaitReason};
 use crate::chain::Chain;
 use crate::sync::Sync;
@@ -58,6 +60,8 @@ pub struct Wait {
     evidence_time: Option<Timestamp>,
     /// The highest head that this node has reported or another has signed.
     awaited_head_slot: Slot,
+    /// The highest finalized epoch that a peer has claimed, or that presence has named.
+    claimed_finalized_epoch: Epoch,
 }
 
 impl Wait {
@@ -83,6 +87,7 @@ impl Wait {
             progress_time: now,
             evidence_time: None,
             awaited_head_slot: record.map_or(0, |record| record.head_slot),
+            claimed_finalized_epoch: 0,
         }
     }
 
@@ -98,15 +103,25 @@ impl Wait {
     pub fn record_claims(&mut self, sync: &mut Sync, last_plausible_slot: Slot) {
         self.is_clock_disputed |= sync.has_status_after(last_plausible_slot);
         self.source_head_slot = self.source_head_slot.max(sync.take_source_head_slot());
+        self.claimed_finalized_epoch =
+            self.claimed_finalized_epoch.max(sync.find_highest_finalized_epoch());
         self.lowest_peer_head_slot = sync.find_lowest_current_head_slot(self.start_slot);
         let offsets = self.clock_offset_slots.into_iter().chain(sync.take_clock_offset_slots());
         self.clock_offset_slots = offsets.min_by_key(|offset| offset.unsigned_abs());
     }
 
     /// A false dispute costs no evidence, since signers that lack majority votes answer with presence.
+    fn get_signers(&self) -> &Evidence {
+        if self.is_clock_disputed { &self.presence } else { &self.evidence }
+    }
+
     pub fn get_stake(&self) -> StakeShare {
-        let evidence = if self.is_clock_disputed { &self.presence } else { &self.evidence };
-        evidence.get_signer_share()
+        self.get_signers().get_signer_share()
+    }
+
+    /// Returns the last slot in which the previous process can have run.
+    pub fn get_last_lost_slot(&self, clock_lag: Option<ClockLag>) -> Slot {
+        clock_lag.map_or(0, |lag| lag.get_last_lost_slot()).max(self.start_slot)
     }
 
     pub fn is_quick(&self) -> bool {
@@ -124,24 +139,28 @@ impl Wait {
     ) -> Option<WaitReason> {
         let is_intact =
             self.quick_record.is_some_and(|record| covers_record(chain, &record, self.start_slot));
-        self.evidence.count_own_keys(chain, keys);
-        self.presence.count_own_keys(chain, keys);
+        // What a node fetches later brings it to the start slot, while its peers have moved on.
+        let clock_slot = chain.get_config().get_slot_at(now);
+        self.quick_record
+            .take_if(|_| !is_intact && clock_slot >= self.start_slot + QUICK_RESTART_SLOTS);
+        let own_kind = classify_own_keys(chain, keys, self.start_slot);
+        self.evidence.count_own_keys(chain, keys, own_kind);
+        self.presence.count_own_keys(chain, keys, own_kind);
         self.count_signatures(chain, pools, is_intact, now);
         self.record_progress(chain, now);
         // On a wrong clock, the node's own keys, its record and old votes can all pass for evidence.
         let max_offset_slots = get_max_clock_offset_slots(chain.get_config());
-        let is_mismatch =
-            |offset: &i64| offset.unsigned_abs() > max_offset_slots && !is_evidence_waived;
+        let is_mismatch = |offset: &i64| offset.unsigned_abs() > max_offset_slots;
         if let Some(offset_slots) = self.clock_offset_slots.filter(is_mismatch) {
             self.evidence_time = None;
             return Some(WaitReason::ClockMismatch { offset_slots });
         }
         let majority_slot = self.evidence.find_majority_slot();
         if !majority_slot.is_some_and(|slot| self.is_at_tip(chain, slot)) {
-            let StakeShare { seen, total } = self.get_stake();
-            if !(majority_slot.is_some() || seen > total / 2 || is_intact || is_evidence_waived) {
+            let needs_signers = !(majority_slot.is_some() || is_intact || is_evidence_waived);
+            if needs_signers && let Some(reason) = self.find_missing_signers(chain, keys) {
                 self.evidence_time = None;
-                return Some(WaitReason::Evidence);
+                return Some(reason);
             }
             self.evidence_time = Some(self.evidence_time.map_or(now, |time| time.min(now)));
             if self.get_search_end(chain).is_some_and(|end| now < end) {
@@ -156,8 +175,26 @@ impl Wait {
         if let Some(floor) = keys.get_finality_floor().filter(|floor| !is_reached(floor)) {
             return Some(WaitReason::FinalityFloor(floor));
         }
-        let (epoch, slot) = (chain.get_finalized().epoch, chain.get_config().get_slot_at(now));
-        (!may_report_finality(keys, epoch, slot)).then_some(WaitReason::FinalityLimit)
+        let epoch = chain.get_finalized().epoch;
+        (!may_report_finality(keys, epoch, clock_slot)).then_some(WaitReason::FinalityLimit)
+    }
+
+    fn find_missing_signers(&self, chain: &Chain, keys: &KeyStore) -> Option<WaitReason> {
+        let (signers, StakeShare { seen, total }) = (self.get_signers(), self.get_stake());
+        if seen <= total / 2 {
+            return Some(WaitReason::Evidence);
+        }
+        (classify_node(chain, keys) == SignerKind::Restored && !signers.covers_every_quorum())
+            .then(|| WaitReason::IntactEvidence { intact: signers.get_intact_share() })
+    }
+
+    /// Returns whether others claim finality that was possible at the start, and that the head's next
+    /// block would not bring. The block that proves it can be on any branch.
+    fn lacks_claimed_finality(&self, chain: &Chain) -> bool {
+        let max_epoch = get_max_finalized_epoch(self.start_slot + ASSUMED_LAG_SLOTS);
+        let epoch = self.claimed_finalized_epoch.min(max_epoch);
+        epoch > chain.get_finalized().epoch
+            && epoch > predict_finalized_epoch(chain, self.start_slot)
     }
 
     /// Returns whether the import that brought the votes of `majority_slot` has reached its end. Until
@@ -166,6 +203,7 @@ impl Wait {
         let [(head_slot, _), (newest_slot, _)] = get_tips(chain);
         self.lowest_peer_head_slot.is_some_and(|peer_slot| head_slot >= peer_slot)
             && majority_slot.max(head_slot) >= newest_slot.max(self.source_head_slot)
+            && !self.lacks_claimed_finality(chain)
     }
 
     fn count_signatures(
@@ -176,13 +214,16 @@ impl Wait {
         now: Timestamp,
     ) {
         for (data, signers) in pools.presence.take_verified() {
+            self.claimed_finalized_epoch = self.claimed_finalized_epoch.max(data.finalized.epoch);
             if is_evidence(chain, self.start_slot, data.slot, data.head_root)
                 && has_reached(chain, data.finalized)
             {
-                self.evidence.add_signers(chain, &signers);
-                self.presence.add_signers(chain, &signers);
+                let kind =
+                    if data.is_restored() { SignerKind::Restored } else { SignerKind::Intact };
+                self.evidence.add_signers(chain, &signers, kind);
+                self.presence.add_signers(chain, &signers, kind);
             } else if !chain.is_connected(data.head_root) {
-                self.awaited_head_slot = self.awaited_head_slot.max(data.head_slot);
+                self.awaited_head_slot = self.awaited_head_slot.max(data.get_head_slot());
             }
         }
         // A node that has lost nothing needs votes only to see that its peers are not stale.
@@ -206,10 +247,15 @@ impl Wait {
     /// Returns when the search for a newer chain ends unless the chain advances, or `None` while the
     /// evidence is insufficient.
     pub fn get_search_end(&self, chain: &Chain) -> Option<Timestamp> {
+        let search_duration = get_search_duration(chain.get_config());
+        if self.lacks_claimed_finality(chain) {
+            let start_time = self.progress_time.max(self.evidence_time?);
+            return Some(start_time + search_duration * MISSING_HEAD_SEARCH_FACTOR);
+        }
         let awaited_slot = self.awaited_head_slot.max(self.source_head_slot).min(self.start_slot);
         let is_head_missing = chain.get_head().slot < awaited_slot;
         let factor = if is_head_missing { MISSING_HEAD_SEARCH_FACTOR } else { 1 };
-        let end = self.progress_time + get_search_duration(chain.get_config()) * factor;
+        let end = self.progress_time + search_duration * factor;
         Some(end.max(self.evidence_time? + MIN_SEARCH_DURATION))
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use cassowary_types::constants::SLOTS_PER_EPOCH;
 use cassowary_types::p2p::FinalizedBlocksRequest;
-use cassowary_types::{Root, Slot, get_start_slot};
+use cassowary_types::{Epoch, Root, Slot, get_start_slot};
 
 use super::fetch_class::{FetchClass, Subject};
 use super::limits::*;
@@ -94,6 +94,10 @@ impl Claims {
 
     pub fn get_clock_slot(&self) -> Slot {
         self.status.clock_slot
+    }
+
+    pub fn get_finalized_epoch(&self) -> Epoch {
+        self.status.finalized.epoch
     }
 
     pub fn get_head_slot(&self) -> Slot {

@@ -23,7 +23,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use cassowary_storage::{DiskJob, StorageError};
 use cassowary_types::p2p::*;
-use cassowary_types::{Decode, Encode, Head, NetworkConfig, Slot, Timestamp};
+use cassowary_types::{Decode, Encode, Epoch, Head, NetworkConfig, Slot, Timestamp};
 
 use self::claims::{Claims, Query};
 use self::exchange::Exchange;
@@ -126,6 +126,11 @@ impl Sync {
     /// Returns whether a peer's status is of a slot after `last_slot`.
     pub fn has_status_after(&self, last_slot: Slot) -> bool {
         self.claims.values().any(|claims| claims.get_clock_slot() > last_slot)
+    }
+
+    /// Returns the highest finalized epoch in the peers' statuses.
+    pub fn find_highest_finalized_epoch(&self) -> Epoch {
+        self.claims.values().map(Claims::get_finalized_epoch).max().unwrap_or(0)
     }
 
     /// Returns the lowest head of the peers that have claimed to be current in `first_slot` or later.

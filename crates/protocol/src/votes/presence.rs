@@ -24,6 +24,9 @@ use crate::chain::Chain;
 
 /// Precedes a `PresenceMessage`. A vote starts with its first position, which is never this large.
 const PRESENCE_PREFIX: [u8; 8] = [0xff; 8];
+/// Set in the head slot of a signer that may lack blocks that it has voted for. Release 0.4.0 takes it
+/// for a late head, and forwards and counts the message.
+const RESTORED_BIT: Slot = 1 << 63;
 /// The turns start this long after the node's signature, and are spread over as long again.
 const TURN_DELAY_TWELFTHS: u32 = 3;
 
@@ -35,6 +38,7 @@ pub fn is_presence(topic: Topic, bytes: &[u8]) -> bool {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ssz_derive::Encode, ssz_derive::Decode)]
 pub struct PresenceData {
     pub slot: Slot,
+    /// With `RESTORED_BIT`.
     pub head_slot: Slot,
     pub head_root: Root,
     /// The signer's finalized checkpoint, or its finality floor if that is later.
@@ -42,6 +46,18 @@ pub struct PresenceData {
 }
 
 impl PresenceData {
+    pub fn mark_restored(&mut self) {
+        self.head_slot |= RESTORED_BIT;
+    }
+
+    pub fn is_restored(&self) -> bool {
+        self.head_slot & RESTORED_BIT != 0
+    }
+
+    pub fn get_head_slot(&self) -> Slot {
+        self.head_slot & !RESTORED_BIT
+    }
+
     pub fn compute_signing_root(&self, chain: &Chain) -> Root {
         chain.get_config().get_signing_root(Domain::Presence, hash_parts(&[&self.as_ssz_bytes()]))
     }

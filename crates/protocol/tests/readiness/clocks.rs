@@ -112,6 +112,7 @@ fn peer_with_the_same_clock_lag_causes_no_repeated_vote_and_no_older_finality() 
         assert_eq!(network.hosts[0].votes.last().unwrap().0.slot, 128);
         let lost_vote_count = network.hosts[0].votes.len();
         (network.hosts[0].side, network.hosts[0].clock_offset_slots) = (1, -lag_slots);
+        network.hosts[0].is_boot_clock_offset = true;
         network.restore_node(0, backup);
         network.run_slots(40);
         assert!(network.hosts[0].votes[lost_vote_count].0.slot > 128, "{backup_slot} {lag_slots}");
@@ -199,7 +200,6 @@ fn clock_that_is_hours_ahead_signs_nothing_and_locks_no_validator_out() {
     network.run_slots(4);
     assert_silent(&network, 0, "evidence");
     network.hosts[..2].iter_mut().for_each(|host| host.clock_offset_slots = 0);
-    network.run_slots(28);
     network.run_slots(10);
     assert!(has_voted(&network, 0));
 }

@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used, reason = "test helpers")]
 
 mod clocks;
+mod copies;
 mod network;
 mod quick_restart;
 

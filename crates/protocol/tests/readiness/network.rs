@@ -11,7 +11,9 @@ use cassowary_protocol::{
     ChainEvent, ChainSnapshot, Driver, Node, ProtocolError, Readiness, StartOptions,
 };
 use cassowary_state::ChainBuilder;
-use cassowary_storage::{ChainStore, DiskJob, KeyStore, MemoryDisk, ValidatorKey};
+use cassowary_storage::{
+    BootTime, ChainStore, DiskJob, KeyStore, ManualBootClock, MemoryDisk, ValidatorKey,
+};
 use cassowary_types::p2p::*;
 use cassowary_types::{
     Attestation, AttestationData, Decode, Encode, NetworkConfig, Root, Slot, Timestamp,
@@ -35,6 +37,10 @@ pub struct Host {
     pub directories: Directories,
     pub options: StartOptions,
     pub clock_offset_slots: i64,
+    pub boot_count: u8,
+    /// Whether the boot clock has the system clock's offset, as after a snapshot of the machine's memory.
+    pub is_boot_clock_offset: bool,
+    boot_clock: Arc<ManualBootClock>,
     pub is_paused: bool,
     /// Hosts with the same side are connected.
     pub side: u8,
@@ -124,8 +130,15 @@ fn get_peer(index: usize) -> PeerId {
 }
 
 impl Network {
-    /// Starts, before genesis, one host for each of `stake_percentages`.
+    /// Returns the network of `before_genesis` at the start of slot 0.
     pub fn new(stake_percentages: &[u64]) -> Self {
+        let mut network = Self::before_genesis(stake_percentages);
+        network.run_steps(1);
+        network
+    }
+
+    /// Starts, one step before genesis, one host for each of `stake_percentages`.
+    pub fn before_genesis(stake_percentages: &[u64]) -> Self {
         let builder = ChainBuilder::new(1, VALIDATOR_COUNT);
         let config = NetworkConfig { genesis_time: 1_000_000, ..builder.get_config().clone() };
         let weights = builder.get_state().compute_vote_weights();
@@ -154,7 +167,6 @@ impl Network {
             delayed_events: Vec::new(),
         };
         (0..stake_percentages.len()).for_each(|index| network.start_node(index));
-        network.run_steps(1);
         network
     }
 
@@ -183,6 +195,13 @@ impl Network {
         self.get_node(index).get_snapshot().unwrap()
     }
 
+    /// Returns a backup by a file tool.
+    pub fn copy_directories(&self, index: usize) -> Directories {
+        let Directories { data, keys } = &self.hosts[index].directories;
+        Directories { data: data.copy_files().into(), keys: keys.copy_files().into() }
+    }
+
+    /// Returns a snapshot of the host's file system, which leaves no trace.
     pub fn create_backup(&self, index: usize) -> Directories {
         let Directories { data, keys } = &self.hosts[index].directories;
         Directories { data: data.copy_written().into(), keys: keys.copy_written().into() }
@@ -196,13 +215,15 @@ impl Network {
 
     pub fn start_node(&mut self, index: usize) {
         self.stop_node(index);
+        self.update_boot_clocks();
         let (now, host) = (self.read_clock(index), &mut self.hosts[index]);
         let store = ChainStore::open(host.directories.data.clone(), &self.config).unwrap();
         if store.get_finalized().is_none() {
             store.initialize(self.builder.get_anchor()).unwrap();
         }
         let keys = KeyStore::open(&*host.directories.keys, &self.config, host.keys.clone());
-        let node = Node::open(self.config.clone(), store, keys.unwrap(), host.options, now);
+        let keys = keys.unwrap().with_boot_clock(host.boot_clock.clone());
+        let node = Node::open(self.config.clone(), store, keys, host.options, now);
         (host.node, host.first_snapshot) = (Some(node.unwrap()), None);
         host.published.clear();
     }
@@ -219,6 +240,7 @@ impl Network {
     pub fn run_steps(&mut self, step_count: u64) {
         for _ in 0..step_count {
             self.time += STEP;
+            self.update_boot_clocks();
             self.events.extend(self.delayed_events.drain(..));
             self.update_connections();
             (0..self.hosts.len()).for_each(|index| self.run_node(index, None));
@@ -230,6 +252,15 @@ impl Network {
     pub fn send_gossip(&mut self, index: usize, topic: Topic, body: Bytes) {
         let (id, peer) = (MessageId(0), get_peer(self.hosts.len()));
         self.run_node(index, Some(NetworkEvent::Gossip { id, peer, topic, body }));
+    }
+
+    fn update_boot_clocks(&self) {
+        for (index, host) in self.hosts.iter().enumerate() {
+            let boot_id = Root::repeat_byte(host.boot_count);
+            let elapsed =
+                if host.is_boot_clock_offset { self.read_clock(index) } else { self.time };
+            host.boot_clock.set_time(BootTime { boot_id, elapsed });
+        }
     }
 
     fn update_connections(&mut self) {

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 
-use super::{BLOCK_BYTES, Disk, DiskFile};
+use super::{BLOCK_BYTES, Disk, DiskFile, FileMetadata};
 
 #[derive(Debug)]
 pub struct MemoryDisk {
@@ -25,6 +25,8 @@ struct MemoryFile {
 
 #[derive(Debug, Default)]
 struct Contents {
+    /// Differs between a file and its copy in `MemoryDisk::copy_files`.
+    inode: u64,
     bytes: Vec<u8>,
     synced_length: usize,
     /// The offset and the previous bytes of each range changed since the last sync.
@@ -55,21 +57,31 @@ impl MemoryDisk {
                 bytes[*offset..][..previous_bytes.len()].copy_from_slice(previous_bytes);
             }
             bytes.truncate(contents.synced_length);
-            let contents = Contents { synced_length: bytes.len(), bytes, ..Contents::default() };
-            copy.files.lock().insert(name.clone(), copy.create_file(contents));
+            copy.insert_synced_file(name, contents.inode, bytes);
         }
         copy
     }
 
-    /// Returns an independent disk with the unsynced writes too, as a backup of a running machine has.
+    /// Returns an independent disk with the unsynced writes too, as a snapshot of a file system has.
     pub fn copy_written(&self) -> Self {
         let copy = Self::default();
         for (name, file) in self.files.lock().iter() {
-            let bytes = file.contents.lock().bytes.clone();
-            let contents = Contents { synced_length: bytes.len(), bytes, ..Contents::default() };
-            copy.files.lock().insert(name.clone(), copy.create_file(contents));
+            let contents = file.contents.lock();
+            copy.insert_synced_file(name, contents.inode, contents.bytes.clone());
         }
         copy
+    }
+
+    /// Like `copy_written`, but as a file tool copies: the files get other inodes.
+    pub fn copy_files(&self) -> Self {
+        let copy = self.copy_written();
+        copy.files.lock().values().for_each(|file| file.contents.lock().inode += 1);
+        copy
+    }
+
+    fn insert_synced_file(&self, name: &str, inode: u64, bytes: Vec<u8>) {
+        let contents = Contents { inode, synced_length: bytes.len(), bytes, ..Contents::default() };
+        self.files.lock().insert(name.into(), self.create_file(contents));
     }
 
     /// Lets `write_count` further writes, length changes and syncs succeed, and fails the rest.
@@ -156,6 +168,10 @@ impl Contents {
 impl DiskFile for MemoryFile {
     fn get_length(&self) -> io::Result<u64> {
         Ok(self.contents.lock().bytes.len() as u64)
+    }
+
+    fn get_metadata(&self) -> io::Result<FileMetadata> {
+        Ok(FileMetadata { inode: self.contents.lock().inode, ..FileMetadata::default() })
     }
 
     fn set_length(&self, length: u64) -> io::Result<()> {

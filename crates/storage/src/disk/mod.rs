@@ -27,10 +27,21 @@ pub trait Disk: Debug + Send + Sync {
     fn list_files(&self) -> io::Result<Vec<String>>;
 }
 
+/// What the file system records about a file. The times are in nanoseconds since the Unix epoch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct FileMetadata {
+    pub inode: u64,
+    /// 0 if the file system has no birth times.
+    pub birth_time_ns: u64,
+    pub change_time_ns: u64,
+    pub modification_time_ns: u64,
+}
+
 /// Writes and length changes are durable only after `sync` returns. A power loss before that may
 /// keep any part of them.
 pub trait DiskFile: Debug + Send + Sync {
     fn get_length(&self) -> io::Result<u64>;
+    fn get_metadata(&self) -> io::Result<FileMetadata>;
     fn set_length(&self, length: u64) -> io::Result<()>;
     /// Fills `buffer`. Fails with `UnexpectedEof` if the file is too short, and with `InvalidData`
     /// if the device or the file system has lost a part of the range.

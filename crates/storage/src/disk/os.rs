@@ -3,14 +3,15 @@
 use std::cell::Cell;
 use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::UNIX_EPOCH;
 
 use rustix::io::Errno;
 
-use super::{Disk, DiskFile};
+use super::{Disk, DiskFile, FileMetadata};
 
 /// The errors of a sync of a directory that is unreadable or on a read-only file system.
 const UNSYNCABLE_KINDS: [io::ErrorKind; 3] = [
@@ -151,6 +152,20 @@ impl Disk for OsDisk {
 impl DiskFile for OsFile {
     fn get_length(&self) -> io::Result<u64> {
         Ok(name_path(self.file.metadata(), &self.path)?.len())
+    }
+
+    fn get_metadata(&self) -> io::Result<FileMetadata> {
+        let metadata = name_path(self.file.metadata(), &self.path)?;
+        let birth_time = metadata.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
+        let join_time = |seconds: i64, nanoseconds: i64| {
+            seconds.saturating_mul(1_000_000_000).saturating_add(nanoseconds).max(0) as u64
+        };
+        Ok(FileMetadata {
+            inode: metadata.ino(),
+            birth_time_ns: birth_time.unwrap_or_default().as_nanos() as u64,
+            change_time_ns: join_time(metadata.ctime(), metadata.ctime_nsec()),
+            modification_time_ns: join_time(metadata.mtime(), metadata.mtime_nsec()),
+        })
     }
 
     fn set_length(&self, length: u64) -> io::Result<()> {

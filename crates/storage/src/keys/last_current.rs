@@ -7,15 +7,19 @@
 
 use std::io::ErrorKind;
 use std::sync::Arc;
+use std::time::Duration;
 
 use cassowary_types::{Decode, Epoch, Root, Slot};
 
+use super::boot_clock::{BootClock, BootTime, ManualBootClock};
 use super::frame::{read_frame, write_frame};
 use crate::{Disk, DiskFile, DiskJob, JobQueue, StorageError};
 
 const FILE_NAME: &str = "last_current";
 /// Version 1 has no limits, and is read as a missing value.
 const FORMAT_VERSION: u32 = 2;
+/// Of the second frame, which has the `EncodedSlotStart`.
+const SLOT_START_VERSION: u32 = 1;
 
 /// The highest epochs that the node uses in one slot.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, ssz_derive::Encode, ssz_derive::Decode)]
@@ -46,6 +50,8 @@ pub struct LastCurrent {
 }
 
 type EncodedValue = (Slot, Slot, Root, Vec<CheckpointLimit>);
+/// The slot, the boot, and the nanoseconds from the boot to the start of the slot.
+type EncodedSlotStart = (Slot, Root, u64);
 
 impl LastCurrent {
     pub const LIMIT_COUNT: usize = 4;
@@ -65,6 +71,9 @@ impl LastCurrent {
 pub struct LastCurrentFile {
     file: Arc<dyn DiskFile>,
     pub value: Option<LastCurrent>,
+    pub boot_clock: Arc<dyn BootClock>,
+    /// When the slot of `value` began. Release 0.4.0 does not write it.
+    slot_start: Option<BootTime>,
     /// The start slot, and the limit of the slots from it on that a lost value can cover.
     assumed_limit: (Slot, CheckpointLimit),
     /// `value`, unless a job writes or has written it.
@@ -80,23 +89,37 @@ impl LastCurrentFile {
         if !has_signing_record {
             file.set_length(0)?;
         }
-        let value = match read_frame(&*file) {
-            Ok(Some((FORMAT_VERSION, encoding))) => LastCurrent::decode_value(&encoding),
-            Ok(Some((1, _))) => None,
-            Ok(Some((found, _))) => {
-                let supported = FORMAT_VERSION;
+        let read_intact_frame = |offset| match read_frame(&*file, offset) {
+            Err(error) if error.kind() == ErrorKind::InvalidData => Ok(None),
+            result => result,
+        };
+        let (mut value, mut slot_start) = (None, None);
+        if let Some(frame) = read_intact_frame(0)?.filter(|frame| frame.version != 1) {
+            if frame.version != FORMAT_VERSION {
+                let (found, supported) = (frame.version, FORMAT_VERSION);
                 return Err(StorageError::UnsupportedVersion { name: FILE_NAME, found, supported });
             }
-            Err(error) if error.kind() != ErrorKind::InvalidData => return Err(error.into()),
-            Ok(None) | Err(_) => None,
-        };
+            value = LastCurrent::decode_value(&frame.encoding);
+            slot_start = read_intact_frame(frame.end_offset)?
+                .and_then(|frame| frame.decode_value(FILE_NAME, SLOT_START_VERSION).ok())
+                .filter(|(slot, ..): &EncodedSlotStart| value.is_some_and(|it| it.slot == *slot))
+                .map(|(_, boot_id, ns)| BootTime { boot_id, elapsed: Duration::from_nanos(ns) });
+        }
         Ok(Self {
             file,
             value,
+            boot_clock: Arc::new(ManualBootClock::default()),
+            slot_start,
             assumed_limit: Default::default(),
             unwritten_value: None,
             job_queue: JobQueue::default(),
         })
+    }
+
+    /// Returns the time since the slot of `value` began, if that was in this boot.
+    pub fn measure_age(&self) -> Option<Duration> {
+        let now = self.boot_clock.read_time();
+        now.elapsed.checked_sub(self.slot_start.filter(|it| it.boot_id == now.boot_id)?.elapsed)
     }
 
     /// A value that was written after `self.value` has no limit below that one's first.
@@ -119,7 +142,8 @@ impl LastCurrentFile {
     }
 
     /// A backup can hold the previous value, so no limit of `value` may exceed that one's.
-    pub fn set_value(&mut self, mut value: LastCurrent) {
+    /// `slot_offset` is the time since the slot of `value` began.
+    pub fn set_value(&mut self, mut value: LastCurrent, slot_offset: Duration) {
         if self.value.is_some_and(|previous| previous.slot > value.slot) {
             return;
         }
@@ -129,6 +153,9 @@ impl LastCurrentFile {
             }
         }
         if self.value.replace(value) != Some(value) {
+            let now = self.boot_clock.read_time();
+            self.slot_start =
+                Some(BootTime { elapsed: now.elapsed.saturating_sub(slot_offset), ..now });
             self.unwritten_value = Some(value);
         }
     }
@@ -136,11 +163,14 @@ impl LastCurrentFile {
     /// Returns the job that writes a changed value, unless the previous one is unfinished.
     pub fn take_job(&mut self) -> Option<DiskJob> {
         let value = self.unwritten_value.take_if(|_| self.job_queue.is_idle())?;
+        let BootTime { boot_id, elapsed } = self.slot_start?;
+        let slot_start: EncodedSlotStart = (value.slot, boot_id, elapsed.as_nanos() as u64);
         let value: EncodedValue =
             (value.slot, value.head_slot, value.head_root, value.limits.into());
         let file = self.file.clone();
         self.job_queue.add_job(move || {
-            file.start_writeback(0..write_frame(&*file, FORMAT_VERSION, &value)?);
+            let offset = write_frame(&*file, 0, FORMAT_VERSION, &value)?;
+            file.start_writeback(0..write_frame(&*file, offset, SLOT_START_VERSION, &slot_start)?);
             Ok(())
         });
         self.job_queue.take_job()

@@ -2,6 +2,7 @@
 //! finality floor. A signature that a `claim_*` call grants may leave the process once the write
 //! `get_covering_write_number` is durable.
 
+mod boot_clock;
 mod files;
 mod frame;
 mod jobs;
@@ -9,6 +10,7 @@ pub mod json_file;
 mod last_current;
 mod migration;
 mod record;
+mod stamp;
 #[cfg(test)]
 mod tests;
 mod vote_bounds;
@@ -16,6 +18,7 @@ mod vote_bounds;
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use cassowary_types::constants::SLOTS_PER_EPOCH;
 use cassowary_types::{
@@ -24,9 +27,12 @@ use cassowary_types::{
 };
 use serde::{Deserialize, Serialize};
 
+use self::boot_clock::OsBootClock;
+pub use self::boot_clock::{BootClock, BootTime, ManualBootClock};
 use self::jobs::RecordQueues;
 use self::last_current::LastCurrentFile;
 pub use self::last_current::{CheckpointLimit, LastCurrent};
+use self::migration::SigningRecordV1;
 use self::record::{RecordFiles, SigningRecord};
 pub use self::vote_bounds::VoteBounds;
 use crate::{Disk, OsDisk, StorageError};
@@ -101,12 +107,46 @@ impl KeyStore {
         keys: Vec<ValidatorKey>,
         first_signing_slot: Slot,
     ) -> Result<(), KeysError> {
+        Self::fill_directory(path, config, |disk| {
+            Self::create(disk, config, keys, first_signing_slot)
+        })
+    }
+
+    /// Creates a keys directory for validators that may have signed. Its record covers no key, and
+    /// counts as a copy.
+    pub fn create_directory_for_used_keys(
+        path: &Path,
+        config: &NetworkConfig,
+        keys: Vec<ValidatorKey>,
+    ) -> Result<(), KeysError> {
+        Self::fill_directory(path, config, |disk| {
+            let mut store = Self::open_unused(disk, config, keys)?;
+            store.mark_records_incomplete();
+            store.commit_record()?;
+            Ok(store)
+        })
+    }
+
+    fn fill_directory(
+        path: &Path,
+        config: &NetworkConfig,
+        create_store: impl FnOnce(&dyn Disk) -> Result<Self, KeysError>,
+    ) -> Result<(), KeysError> {
         let directory = OsDisk::open(path)?;
         if path.join(files::VALIDATOR_KEYS_FILE).exists() {
             return Err(KeysError::AlreadyExists);
         }
-        let store = Self::create(&directory, config, keys, first_signing_slot)?;
-        files::write_validator_keys(path, config, store.keys)
+        files::write_validator_keys(path, config, create_store(&directory)?.keys)
+    }
+
+    fn open_unused(
+        disk: &dyn Disk,
+        config: &NetworkConfig,
+        keys: Vec<ValidatorKey>,
+    ) -> Result<Self, KeysError> {
+        Some(Self::open(disk, config, keys)?)
+            .filter(|it| !it.has_record())
+            .ok_or(KeysError::AlreadyExists)
     }
 
     /// Opens and locks a keys directory. An empty or absent one yields a node without validators.
@@ -122,7 +162,8 @@ impl KeyStore {
     ) -> Result<Self, KeysError> {
         let keys = files::read_validator_keys(path, config)?;
         json_file::check_permissions(&path.join(files::NODE_KEY_FILE))?;
-        let store = Self::open(&*directory, config, keys)?;
+        let store =
+            Self::open(&*directory, config, keys)?.with_boot_clock(Arc::new(OsBootClock::new()));
         Ok(Self { directory: Some(directory), ..store })
     }
 
@@ -134,16 +175,14 @@ impl KeyStore {
         keys: Vec<ValidatorKey>,
         first_signing_slot: Slot,
     ) -> Result<Self, KeysError> {
-        let mut store = Self::open(disk, config, keys)?;
-        if store.record_files.has_record() {
-            return Err(KeysError::AlreadyExists);
-        }
+        let mut store = Self::open_unused(disk, config, keys)?;
         let min_target_epoch = first_signing_slot.div_ceil(SLOTS_PER_EPOCH);
         store.update_vote_bounds(|_| VoteBounds {
             is_complete: true,
             min_target_epoch,
             min_source_epoch: 0,
         });
+        store.record_files.is_copied = false;
         store.record.first_unreserved_slot = first_signing_slot;
         (store.next_block_slot, store.next_ptc_slot) = (first_signing_slot, first_signing_slot);
         store.commit_record()?;
@@ -183,6 +222,39 @@ impl KeyStore {
             record_files,
             directory: None,
         })
+    }
+
+    /// Replaces the clock of `measure_last_current_age`. That of `open` stands still.
+    pub fn with_boot_clock(mut self, boot_clock: Arc<dyn BootClock>) -> Self {
+        self.last_current.boot_clock = boot_clock;
+        self
+    }
+
+    /// Returns whether the directory has a signing record, even one that covers no key.
+    pub fn has_record(&self) -> bool {
+        self.record_files.has_record()
+    }
+
+    /// Returns whether the signing record is missing or a copy, and so may lack what the node has
+    /// signed and reported. It stays so, also across restarts, until `accept_copy`.
+    pub fn is_copied(&self) -> bool {
+        self.record_files.is_copied
+    }
+
+    /// Returns whether the node can have reported or signed more than the directory says. A node with
+    /// neither keys nor a record is new, as far as anything shows.
+    pub fn may_have_lost_record(&self) -> bool {
+        self.is_copied() && (self.has_record() || !self.keys.is_empty())
+    }
+
+    /// States that the node holds all that it has reported. The next write stores that.
+    pub fn accept_copy(&mut self) {
+        self.is_dirty |= std::mem::take(&mut self.record_files.is_copied);
+    }
+
+    /// Rewrites the signing record and the finality floor in the format of release 0.3.0.
+    pub fn downgrade_record(self) -> Result<(), StorageError> {
+        self.record_files.write_version_1(SigningRecordV1::from_record(&self.record, &self.keys))
     }
 
     /// Checks each key against the registry, whose public keys `get_public_key` returns.
@@ -249,6 +321,12 @@ impl KeyStore {
         self.last_current.value
     }
 
+    /// Returns the time since the slot of `get_last_current` began, on a clock that nobody can set.
+    /// Returns `None` if the machine has been rebooted since, or an earlier release wrote the value.
+    pub fn measure_last_current_age(&self) -> Option<Duration> {
+        self.last_current.measure_age()
+    }
+
     /// Returns the highest checkpoints that the node may use in `slot`, or `None` if it may use any.
     pub fn get_checkpoint_limit(&self, slot: Slot) -> Option<CheckpointLimit> {
         self.last_current.get_limit(slot)
@@ -260,14 +338,19 @@ impl KeyStore {
     }
 
     /// Records that the node is current, without waiting for the disk. A slot's limit never rises.
-    pub fn begin_current(&mut self, value: LastCurrent) {
-        self.last_current.set_value(value);
+    /// `slot_offset` is the time since the slot of `value` began.
+    pub fn begin_current(&mut self, value: LastCurrent, slot_offset: Duration) {
+        self.last_current.set_value(value, slot_offset);
     }
 
     /// Like `begin_current`, and writes the file on this thread.
-    pub fn record_current(&mut self, value: LastCurrent) -> Result<(), StorageError> {
+    pub fn record_current(
+        &mut self,
+        value: LastCurrent,
+        slot_offset: Duration,
+    ) -> Result<(), StorageError> {
         let file = &mut self.last_current;
-        file.set_value(value);
+        file.set_value(value, slot_offset);
         while let Some(job) = file.take_job().or_else(|| file.job_queue.get_job()) {
             job.run();
             file.job_queue.take_result()?;

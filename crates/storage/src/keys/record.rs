@@ -9,8 +9,9 @@ use parking_lot::Mutex;
 use super::ValidatorKey;
 use super::frame::{read_frame, write_frame};
 use super::migration::SigningRecordV1;
+use super::stamp::{STAMP_VERSION, Stamp};
 use super::vote_bounds::{VoteBounds, VoteBoundsTable};
-use crate::{Disk, DiskFile, StorageError};
+use crate::{Disk, DiskFile, FileMetadata, StorageError};
 
 pub const COPY_COUNT: usize = 3;
 const FILE_NAMES: [&str; COPY_COUNT] = ["signing_record.0", "signing_record.1", "signing_record.2"];
@@ -54,6 +55,25 @@ struct RecordCopy<Record: Encode + Decode> {
     record: Record,
 }
 
+/// A valid copy of the record, as a start finds it.
+struct StoredCopy {
+    contents: RecordCopy<SigningRecord>,
+    /// `None` if an earlier release wrote the file, or the writer stopped before the stamp.
+    stamp: Option<Stamp>,
+    metadata: FileMetadata,
+}
+
+/// Returns whether `copies`, in increasing order of sequence number, are not the files that a node
+/// wrote last. A write can have begun on any but the newest, so the others decide only if it has no stamp.
+fn detect_file_copy(copies: &[(usize, StoredCopy)]) -> bool {
+    let mut newest_first = copies.iter().rev().map(|(_, copy)| copy);
+    // A write sets both times. They differ after a tool has set a time, the owner or the mode.
+    let is_changed =
+        |it: &StoredCopy| it.metadata.change_time_ns != it.metadata.modification_time_ns;
+    newest_first.clone().next().is_none_or(is_changed)
+        || newest_first.find_map(|it| Some(it.stamp?.indicates_copy(it.metadata))).unwrap_or(false)
+}
+
 #[derive(Debug)]
 struct CopyFile {
     file: Arc<dyn DiskFile>,
@@ -71,6 +91,8 @@ pub struct RecordFiles {
     free_indices: Vec<usize>,
     genesis_block_root: Root,
     next_sequence_number: u64,
+    /// See `KeyStore::is_copied`. Each write stores it.
+    pub is_copied: bool,
 }
 
 impl RecordFiles {
@@ -83,11 +105,13 @@ impl RecordFiles {
         for (index, name) in FILE_NAMES.into_iter().enumerate() {
             let file = disk.open_file(name)?;
             let copy = read_copy(&*file, keys)?;
-            let sequence_number = copy.as_ref().map(|copy| copy.sequence_number).into();
+            let sequence_number = copy.as_ref().map(|copy| copy.contents.sequence_number).into();
             copies.extend(copy.map(|copy| (index, copy)));
             files.push(Arc::new(CopyFile { file, sequence_number }));
         }
-        let newest = copies.into_iter().max_by_key(|(_, copy)| copy.sequence_number);
+        copies.sort_by_key(|(_, copy)| copy.contents.sequence_number);
+        let is_copied = detect_file_copy(&copies);
+        let newest = copies.pop().map(|(index, copy)| (index, copy.contents));
         let mut next_sequence_number = 0;
         if let Some((index, copy)) = &newest {
             let (found, expected) = (copy.genesis_block_root, genesis_block_root);
@@ -109,7 +133,14 @@ impl RecordFiles {
             Vec::from_iter((0..COPY_COUNT).filter(|it| Some(*it) != durable_index));
         free_indices.sort_by_key(|index| (*files[*index].sequence_number.lock(), Reverse(*index)));
         Ok((
-            Self { files, durable_index, free_indices, genesis_block_root, next_sequence_number },
+            Self {
+                files,
+                durable_index,
+                free_indices,
+                genesis_block_root,
+                next_sequence_number,
+                is_copied,
+            },
             record,
         ))
     }
@@ -132,6 +163,7 @@ impl RecordFiles {
         let target = self.files[index].clone();
         let unused = self.free_indices.last().map(|index| self.files[*index].clone());
         self.next_sequence_number = self.next_sequence_number.saturating_add(1);
+        let is_copied = self.is_copied;
         let write = move || {
             if let Some(unused) = &unused {
                 let mut sequence_number = unused.sequence_number.lock();
@@ -140,7 +172,8 @@ impl RecordFiles {
                 }
             }
             *target.sequence_number.lock() = Some(copy.sequence_number);
-            write_frame(&*target.file, FORMAT_VERSION, &copy)?;
+            let end_offset = write_frame(&*target.file, 0, FORMAT_VERSION, &copy)?;
+            Stamp::write_to(&*target.file, end_offset, copy.sequence_number, is_copied)?;
             target.file.sync()?;
             metrics::counter!("cassowary_signing_record_writes_total").increment(1);
             Ok(())
@@ -154,6 +187,22 @@ impl RecordFiles {
         self.free_indices.extend(free_index);
     }
 
+    /// Replaces all copies with `record`, in the two files that release 0.3.0 reads. It selects a file
+    /// by the parity of the sequence number. A crash leaves one valid copy of either version.
+    pub fn write_version_1(self, record: SigningRecordV1) -> Result<(), StorageError> {
+        let first_index = u64::from(self.durable_index == Some(0));
+        let first_number = self.next_sequence_number.next_multiple_of(2) + first_index;
+        for sequence_number in [first_number, first_number + 1] {
+            let (genesis_block_root, record) = (self.genesis_block_root, record.clone());
+            let copy = RecordCopy { genesis_block_root, sequence_number, record };
+            let file = &*self.files[(sequence_number % 2) as usize].file;
+            file.set_length(write_frame(file, 0, 1, &copy)?)?;
+            file.sync()?;
+        }
+        self.files[2].file.set_length(0)?;
+        Ok(self.files[2].file.sync()?)
+    }
+
     pub fn has_durable_copy(&self) -> bool {
         self.durable_index.is_some()
     }
@@ -163,19 +212,21 @@ impl RecordFiles {
 fn read_copy(
     file: &dyn DiskFile,
     keys: &[ValidatorKey],
-) -> Result<Option<RecordCopy<SigningRecord>>, StorageError> {
-    let Some((found, encoding)) = read_frame(file)? else { return Ok(None) };
-    let copy = match found {
-        FORMAT_VERSION => RecordCopy::from_ssz_bytes(&encoding),
-        1 => RecordCopy::<SigningRecordV1>::from_ssz_bytes(&encoding).map(|copy| RecordCopy {
+) -> Result<Option<StoredCopy>, StorageError> {
+    let Some(frame) = read_frame(file, 0)? else { return Ok(None) };
+    let contents = if frame.version == 1 {
+        let copy: RecordCopy<SigningRecordV1> = frame.decode_value(RECORD_NAME, 1)?;
+        RecordCopy {
             genesis_block_root: copy.genesis_block_root,
             sequence_number: copy.sequence_number,
             record: copy.record.migrate_record(keys),
-        }),
-        _ => {
-            let supported = FORMAT_VERSION;
-            return Err(StorageError::UnsupportedVersion { name: RECORD_NAME, found, supported });
         }
+    } else {
+        frame.decode_value(RECORD_NAME, FORMAT_VERSION)?
     };
-    copy.map(Some).map_err(|error| StorageError::Damaged(format!("{RECORD_NAME}: {error:?}")))
+    let stamp = read_frame(file, frame.end_offset)?
+        .map(|frame| frame.decode_value::<Stamp>("the stamp of the signing record", STAMP_VERSION))
+        .transpose()?
+        .filter(|stamp| stamp.sequence_number == contents.sequence_number);
+    Ok(Some(StoredCopy { contents, stamp, metadata: file.get_metadata()? }))
 }

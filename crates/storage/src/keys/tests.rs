@@ -155,7 +155,7 @@ fn two_torn_writes_leave_the_last_durable_record() {
     let read_copies = |disk: &MemoryDisk| {
         [0, 1, 2].map(|index| {
             let file = disk.open_file(&format!("signing_record.{index}")).unwrap();
-            (super::frame::read_frame(&*file).unwrap(), file)
+            (super::frame::read_frame(&*file, 0).unwrap(), file)
         })
     };
     for last_epoch in 1..5 {
@@ -281,13 +281,13 @@ fn last_current_outlives_the_process_but_not_damage_or_the_signing_record() {
         head_root: Root::repeat_byte(4),
         limits: Default::default(),
     };
-    create_store(&disk).record_current(value).unwrap();
+    create_store(&disk).record_current(value, Duration::ZERO).unwrap();
     assert_eq!(open_store(&disk).get_last_current(), Some(value));
     assert_eq!(open_store(&disk.copy_synced()).get_last_current(), None, "it takes no sync");
 
     disk.open_file("last_current").unwrap().write_at(20, b"torn").unwrap();
     assert_eq!(open_store(&disk).get_last_current(), None);
-    open_store(&disk).record_current(value).unwrap();
+    open_store(&disk).record_current(value, Duration::ZERO).unwrap();
     disk.remove_file("signing_record.0").unwrap();
     assert_eq!(open_store(&disk).get_last_current(), None);
 }
@@ -299,7 +299,7 @@ fn checkpoint_limit_of_a_slot_never_rises() {
     let record_limit = |slot, epoch| {
         let limits = [CheckpointLimit { source_epoch: epoch, finalized_epoch: epoch }; 4];
         let value = LastCurrent { slot, head_slot: slot, head_root: Root::ZERO, limits };
-        open_store(&disk).record_current(value).unwrap();
+        open_store(&disk).record_current(value, Duration::ZERO).unwrap();
     };
     let get_epochs = || {
         let limits = [12, 13, 14, 15].map(|slot| open_store(&disk).get_checkpoint_limit(slot));
@@ -319,6 +319,96 @@ fn last_current_of_version_1_allows_no_quick_restart() {
     let disk = MemoryDisk::default();
     create_store(&disk);
     let file = disk.open_file("last_current").unwrap();
-    super::frame::write_frame(&*file, 1, &(9u64, 8u64, Root::ZERO)).unwrap();
+    super::frame::write_frame(&*file, 0, 1, &(9u64, 8u64, Root::ZERO)).unwrap();
     assert_eq!(open_store(&disk).get_last_current(), None);
+}
+
+/// Runs `script` in a directory in which `backup` is an earlier copy of `keys`, and returns whether
+/// `keys` then counts as a copy.
+fn detect_copy_after(script: &str) -> bool {
+    let (directory, config) = (tempfile::tempdir().unwrap(), create_config());
+    let path = directory.path().join("keys");
+    let run_script = |script: &str| {
+        let mut command = std::process::Command::new("sh");
+        assert!(command.args(["-ec", script]).current_dir(&directory).status().unwrap().success());
+    };
+    KeyStore::create_directory(&path, &config, create_keys(4), 0).unwrap();
+    run_script("cp -a keys backup");
+    let mut store = KeyStore::open_directory(&path, &config).unwrap();
+    (1..3).for_each(|epoch| store.raise_finality_floor(create_checkpoint(epoch)).unwrap());
+    drop(store);
+    std::thread::sleep(Duration::from_millis(150));
+    run_script(script);
+    KeyStore::open_directory(&path, &config).unwrap().is_copied()
+}
+
+#[test]
+fn a_record_that_a_file_tool_has_restored_counts_as_a_copy() {
+    for script in [
+        "cp backup/* keys",
+        "cp -a backup/* keys",
+        "rm -r keys; cp -a backup keys",
+        "rm -r keys; mv backup keys",
+        "tar cC backup . | tar xC keys",
+        "for name in $(ls backup); do cat backup/$name > keys/$name; done",
+        "rm keys/signing_record.*",
+    ] {
+        assert!(detect_copy_after(script), "{script}");
+    }
+}
+
+#[test]
+fn a_backup_or_a_rename_of_the_directory_is_no_restore() {
+    for script in ["true", "cp -a keys other; tar cf other.tar keys", "mv keys old; mv old keys"] {
+        assert!(!detect_copy_after(script), "{script}");
+    }
+}
+
+#[test]
+fn a_copy_stays_one_across_writes_and_power_loss_until_it_is_accepted() {
+    let original = MemoryDisk::default();
+    create_store(&original);
+    assert!(!open_store(&original.copy_synced()).is_copied());
+    let mut disk = original.copy_files();
+    for epoch in 1..5 {
+        let mut store = open_store(&disk);
+        assert!(store.is_copied());
+        store.raise_finality_floor(create_checkpoint(epoch)).unwrap();
+        disk = disk.copy_synced();
+    }
+    let mut store = open_store(&disk);
+    store.accept_copy();
+    store.commit_record().unwrap();
+    assert!(!open_store(&disk.copy_synced()).is_copied());
+}
+
+#[test]
+fn a_downgrade_keeps_the_floor_and_the_bounds_whichever_write_fails() {
+    for (write_count, failing_write) in (1..4).flat_map(|count| (0..9).map(move |it| (count, it))) {
+        let disk = MemoryDisk::default();
+        let mut store = create_store(&disk);
+        assert_eq!(store.claim_votes(&create_vote(4, 6), &[1]), [1]);
+        for epoch in 1..=write_count {
+            store.raise_finality_floor(create_checkpoint(epoch)).unwrap();
+        }
+        disk.fail_after(failing_write);
+        let is_downgraded = store.downgrade_record().is_ok();
+        assert_eq!(is_downgraded, failing_write == 8);
+        let disk = disk.copy_synced();
+        let get_version = |name| {
+            frame::read_frame(&*disk.open_file(name).unwrap(), 0).unwrap().map(|it| it.version)
+        };
+        let versions =
+            ["signing_record.0", "signing_record.1", "signing_record.2"].map(get_version);
+        assert!(!is_downgraded || versions == [Some(1), Some(1), None]);
+
+        let mut store = open_store(&disk);
+        assert_eq!(store.get_finality_floor(), Some(create_checkpoint(write_count)));
+        assert!(!store.claim_block(get_start_slot(6)));
+        for (source_epoch, target_epoch, is_granted) in [(4, 6, false), (3, 7, false), (4, 7, true)]
+        {
+            let granted = store.claim_votes(&create_vote(source_epoch, target_epoch), &[1]);
+            assert_eq!(granted == [1], is_granted);
+        }
+    }
 }

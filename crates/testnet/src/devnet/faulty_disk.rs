@@ -64,6 +64,10 @@ impl DiskFile for Faulty<dyn DiskFile> {
         self.inner.get_length()
     }
 
+    fn get_metadata(&self) -> io::Result<cassowary_storage::FileMetadata> {
+        self.inner.get_metadata()
+    }
+
     fn set_length(&self, length: u64) -> io::Result<()> {
         self.inner.set_length(length)
     }

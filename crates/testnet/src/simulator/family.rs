@@ -62,6 +62,8 @@ pub enum Family {
     HostileSeals,
     /// Nodes are restored from backups of a few slots that hide a heal or a change of sides.
     RecentBackup,
+    /// The restores of the families above, from copies of the files. No loss is excused.
+    FileRestore,
 }
 
 impl Family {
@@ -91,7 +93,7 @@ impl Family {
     ];
 
     pub(super) fn has_uneven_hosts(self) -> bool {
-        (Self::SiteRestore..=Self::LongAbsence).contains(&self) || self == Self::RecentBackup
+        (Self::SiteRestore..=Self::LongAbsence).contains(&self) || self >= Self::RecentBackup
     }
 
     pub fn from_seed(seed: u64) -> Self {

@@ -8,9 +8,11 @@ use cassowary_network::limits::MAX_PEER_COUNT_FACTOR;
 use cassowary_network::peers::StoredPeer;
 use cassowary_network::{ChannelId, CoreConfig};
 use cassowary_protocol::Node;
-use cassowary_storage::{Disk, HistoryOptions, HistoryStore, KeyStore, MemoryDisk};
+use cassowary_storage::{
+    BootTime, Disk, HistoryOptions, HistoryStore, KeyStore, ManualBootClock, MemoryDisk,
+};
 use cassowary_types::p2p::{HistoryCoverage, NetworkCommand, PeerId};
-use cassowary_types::{Checkpoint, Timestamp, ValidatorIndex};
+use cassowary_types::{Checkpoint, Root, Timestamp, ValidatorIndex};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
@@ -28,7 +30,7 @@ use crate::hostile::history::{Forger, ForgerOptions};
 const MAX_WAKE_DELAY: Duration = Duration::from_millis(30);
 /// A paused process loses further datagrams.
 const SOCKET_BUFFER_DATAGRAMS: usize = 1024;
-const FILE_COPY_PERCENT: u32 = 80;
+const UNSYNCED_BACKUP_PERCENT: u32 = 80;
 const INJECTED_ERROR: &str = "injected write failure";
 
 pub struct Disks {
@@ -39,13 +41,21 @@ pub struct Disks {
     pub keys: Arc<MemoryDisk>,
     /// Selects the keys directory's node key, which `KeyStore` would draw from the system.
     identity: u64,
+    pub boot_clock: Arc<ManualBootClock>,
 }
 
 impl Disks {
     fn copy_disks(&self, copy_disk: fn(&MemoryDisk) -> MemoryDisk) -> Self {
         let [chain, history, keys] =
             [&self.chain, &self.history, &self.keys].map(|disk| Arc::new(copy_disk(disk)));
-        Self { chain, history, peers: self.peers.clone(), keys, identity: self.identity }
+        Self {
+            chain,
+            history,
+            peers: self.peers.clone(),
+            keys,
+            identity: self.identity,
+            boot_clock: self.boot_clock.clone(),
+        }
     }
 
     fn set_failing_write(&self, failing_write: Option<(DiskKind, u64)>) {
@@ -96,14 +106,21 @@ pub struct Host {
     /// Damage that a running process finds may stop it, once for each damaged file.
     damaged_file_count: usize,
     is_key_removed: bool,
+    power_loss_count: u64,
 }
 
 impl Host {
     pub fn new(index: HostIndex, world: &mut World) -> Result<Self> {
         let (fixture, role) = (world.fixture, &world.scenario.roles[index]);
-        let (chain, history, peers, keys) = Default::default();
-        let mut disks =
-            Disks { chain, history, peers, keys, identity: world.network.random.random() };
+        let (chain, history, peers, keys, boot_clock) = Default::default();
+        let mut disks = Disks {
+            chain,
+            history,
+            peers,
+            keys,
+            boot_clock,
+            identity: world.network.random.random(),
+        };
         if !matches!(role, Role::Joiner { .. }) {
             disks.chain = fixture.chain_disk.copy_synced().into();
             disks.history = fixture.history_disk.copy_synced().into();
@@ -119,12 +136,16 @@ impl Host {
             process: None,
             clock_offset_ms: 0,
             backlog: None,
-            backup: disks.copy_disks(MemoryDisk::copy_synced),
+            backup: disks.copy_disks(match world.scenario.has_file_backups {
+                true => MemoryDisk::copy_files,
+                false => MemoryDisk::copy_synced,
+            }),
             disks,
             checkpoint: None,
             crash: None,
             damaged_file_count: 0,
             is_key_removed: false,
+            power_loss_count: 0,
         })
     }
 
@@ -159,13 +180,24 @@ impl Host {
         if self.clock_offset_ms < 0 { now - offset } else { now + offset }
     }
 
-    /// A copy of the files has their unsynced writes, and a snapshot of the device does not.
+    fn update_boot_clock(&self, now: Timestamp) {
+        let boot_id = Root::right_padding_from(&self.power_loss_count.to_le_bytes());
+        self.disks.boot_clock.set_time(BootTime { boot_id, elapsed: now });
+    }
+
+    /// A snapshot of the device lacks the unsynced writes. One of the file system has them, and so
+    /// has a copy of the files, which alone leaves a trace.
     pub fn take_backup(&mut self, world: &mut World) {
-        let is_file_copy = world.network.draw_percent(FILE_COPY_PERCENT);
-        let copy_disk =
-            if is_file_copy { MemoryDisk::copy_written } else { MemoryDisk::copy_synced };
-        self.backup = self.disks.copy_disks(copy_disk);
-        world.checker.restarts.record_backup(self.index, is_file_copy, world.network.now);
+        let is_file_copy = world.scenario.has_file_backups;
+        let has_unsynced_writes =
+            is_file_copy || world.network.draw_percent(UNSYNCED_BACKUP_PERCENT);
+        self.backup = self.disks.copy_disks(match (is_file_copy, has_unsynced_writes) {
+            (true, _) => MemoryDisk::copy_files,
+            (false, true) => MemoryDisk::copy_written,
+            (false, false) => MemoryDisk::copy_synced,
+        });
+        let may_look_recent = has_unsynced_writes && !is_file_copy;
+        world.checker.restarts.record_backup(self.index, may_look_recent, world.network.now);
     }
 
     pub fn damage_file(&mut self, kind: DiskKind, world: &mut World) -> Result<()> {
@@ -240,7 +272,7 @@ impl Host {
         let (backup, network) =
             (self.backup.copy_disks(MemoryDisk::copy_synced), &mut world.network);
         self.is_key_removed = crash.is_key_removed;
-        let Disks { chain, history, peers, keys, identity } = &mut self.disks;
+        let Disks { chain, history, peers, keys, identity, .. } = &mut self.disks;
         match crash.data {
             Directory::Current => {}
             Directory::Old => {
@@ -266,6 +298,7 @@ impl Host {
     }
 
     fn create_process(&mut self, world: &mut World) -> Result<()> {
+        self.update_boot_clock(world.network.now);
         let clock = self.read_clock(world.network.now);
         let World { fixture, scenario, network, checker } = world;
         let config = CoreConfig {
@@ -358,6 +391,7 @@ impl Host {
         self.disks.set_failing_write(None);
         if crash.is_power_loss {
             network.counters.increment("power_losses");
+            self.power_loss_count += 1;
             world.checker.restarts.record_power_loss(self.index);
             self.disks = self.disks.copy_disks(MemoryDisk::copy_synced);
         } else {
@@ -426,6 +460,7 @@ impl Host {
     }
 
     fn run_input(&mut self, input: Input, world: &mut World) -> Result<()> {
+        self.update_boot_clock(world.network.now);
         let clock = self.read_clock(world.network.now);
         let World { network, checker, .. } = world;
         let Some(Process { driver, program, wake_time }) = &mut self.process else {

@@ -209,6 +209,8 @@ pub struct Scenario {
     pub has_builder: bool,
     /// Whether a restore may lose what no reachable signer holds. If not, none is excused.
     pub may_leave_assumptions: bool,
+    /// Whether backups are copies of the files, which leave a trace, and not snapshots.
+    pub has_file_backups: bool,
     /// Whether every proposer follows the protocol and reaches every node in time.
     pub has_timely_blocks: bool,
     /// The hosts that stop and never return.

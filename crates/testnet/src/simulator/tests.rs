@@ -175,6 +175,11 @@ fn promises_hold_when_a_recent_backup_hides_a_heal() {
 }
 
 #[test]
+fn promises_hold_without_excuses_after_restores_from_copied_files() {
+    check_seeds(Family::FileRestore, 0..4, "partitions old_keys_directories slow_clocks");
+}
+
+#[test]
 fn every_validator_resumes_after_signing_records_are_lost() {
     check_seeds(Family::LostRecords, 0..3, "lost_keys_directories removed_keys");
 }

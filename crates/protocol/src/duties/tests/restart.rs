@@ -108,7 +108,10 @@ fn a_second_node_with_copied_keys_signs_nothing_also_after_a_quick_restart() {
 #[test]
 fn one_of_two_nodes_that_sign_identical_messages_stops() {
     let mut cluster = create_cluster_with_twin();
-    cluster.nodes[4].duties.enable(SigningPermit::default()).unwrap();
+    cluster.nodes[4]
+        .duties
+        .enable(SigningPermit { is_launch: true, ..Default::default() })
+        .unwrap();
     cluster.run_until(32);
     let stopped_indices = Vec::from_iter((0..5).filter(|index| has_stopped(&cluster, *index)));
     let [index @ (0 | 4)] = stopped_indices[..] else { panic!("{stopped_indices:?} stopped") };
@@ -134,6 +137,8 @@ fn after_a_clock_correction_a_stopped_node_resumes_only_if_the_other_signatures_
         let permit = SigningPermit {
             start_slot: Some(50),
             min_source_epoch: 0,
+            lost_source_epoch: 0,
+            is_launch: false,
             may_vote_in_start_epoch: true,
             current_since_slot: 50,
         };
@@ -153,8 +158,8 @@ fn overdue_votes_the_current_vote_and_the_next_proposal_share_one_sync() {
     let (config, node) = (cluster.builder.get_config(), &mut cluster.nodes[0]);
     let now = config.get_slot_time(14, VOTE_DEADLINE_TWELFTHS);
     node.duties.poll(&mut node.chain, &mut node.pools, now, &mut Vec::new()).unwrap().unwrap();
-    // One write and one sync.
-    node.keys_disk.fail_after(2);
+    // The record, its stamp and one sync.
+    node.keys_disk.fail_after(3);
     assert_eq!(node.poll_duties(now).iter().filter(|(topic, _)| is_subnet(*topic)).count(), 5);
     assert_eq!(node.duties.get_key_store().get_last_signed_slot(), Some(15));
 }

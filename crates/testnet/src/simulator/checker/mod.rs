@@ -15,7 +15,7 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use cassowary_network::BanEntry;
 use cassowary_protocol::duties::NotSigningReason;
-use cassowary_protocol::{Chain, ChainEvent, ChainSnapshot, Node, Readiness, WaitReason};
+use cassowary_protocol::{Chain, ChainEvent, ChainSnapshot, Node, Readiness};
 use cassowary_storage::{ChainStore, HistoryReader, KeyStore};
 use cassowary_types::p2p::{Offense, PeerId, Topic};
 use cassowary_types::{Checkpoint, Slot, Timestamp};
@@ -40,7 +40,7 @@ struct StartRecord {
     /// The slot of the host's clock at `time`, and the highest one in which it has ever reported.
     clock_slot: Slot,
     max_clock_slot: Slot,
-    /// Whether the directories held no block after genesis, no signature and no key without a record.
+    /// Whether the directories held no block after genesis, and a record of no signature for every key.
     is_blank: bool,
 }
 
@@ -55,6 +55,7 @@ pub struct Checker {
     pub evidence: EvidenceModel,
     honest_hosts: HostSet,
     may_leave_assumptions: bool,
+    has_file_backups: bool,
     /// By host.
     starts: Vec<StartRecord>,
     /// Each honest host with the peers that it has banned.
@@ -78,6 +79,7 @@ impl Checker {
                 .filter(|host| scenario.roles[*host].is_honest())
                 .collect(),
             may_leave_assumptions: scenario.may_leave_assumptions,
+            has_file_backups: scenario.has_file_backups,
             starts: vec![StartRecord::default(); host_count],
             bans: BTreeSet::new(),
             snapshots: vec![None; host_count],
@@ -155,6 +157,7 @@ impl Checker {
                 && store.get_unfinalized_children(genesis_root).is_empty()
                 && keys.get_last_current().is_none_or(|record| record.slot == 0)
                 && keys.get_last_signed_slot().is_none()
+                && keys.has_record()
                 && keys.has_complete_records();
         self.restarts.check_recovery(host, store, floor, &self.ledger)?;
         self.history.check_recovery(host, history)
@@ -277,8 +280,7 @@ impl Checker {
         bounds::check_usage(node, driver, &mut network.counters)?;
 
         // A node that signs before it reports must pass the same checks, except those of what clients see.
-        let is_head_withheld =
-            matches!(node.get_readiness(), Readiness::Waiting { reason: WaitReason::NewBlock, .. });
+        let is_head_withheld = matches!(node.get_readiness(), Readiness::Waiting { reason, .. } if reason.allows_signing());
         let snapshot = node.get_snapshot().or(held.filter(|_| is_head_withheld));
         let has_signed = self.signatures.take_has_signed(host);
         let previous = std::mem::replace(&mut self.snapshots[host], snapshot.clone());
@@ -301,7 +303,9 @@ impl Checker {
             self.finality.check_light_client_updates(host, events, &snapshot)?;
         }
         let reported_head = node.get_snapshot().map(|snapshot| snapshot.head);
-        self.restarts.check_head(host, reported_head, known.map(|known| known.head_slot))?;
+        let known_slot =
+            known.map(|it| if self.has_file_backups { Slot::MAX } else { it.head_slot });
+        self.restarts.check_head(host, reported_head, known_slot)?;
         self.restarts.check_report(node, &snapshot, clock, driver, &self.convergence, network)?;
         let has_changed = previous.as_ref().is_none_or(|previous| {
             (previous.head, previous.view_digest) != (snapshot.head, snapshot.view_digest)

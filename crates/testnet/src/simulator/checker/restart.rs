@@ -89,10 +89,10 @@ impl RestartChecker {
         self.hosts[host].keys.report_time = self.hosts[host].synced_report_time;
     }
 
-    pub fn record_backup(&mut self, host: HostIndex, has_unsynced_writes: bool, now: Timestamp) {
+    pub fn record_backup(&mut self, host: HostIndex, may_look_recent: bool, now: Timestamp) {
         let record = &mut self.hosts[host];
         record.backup_keys = KeysContents {
-            report_time: if has_unsynced_writes {
+            report_time: if may_look_recent {
                 record.keys.report_time
             } else {
                 record.synced_report_time

@@ -108,6 +108,7 @@ impl Generator {
                 },
             ),
             may_leave_assumptions: false,
+            has_file_backups: false,
             has_builder: matches!(
                 family,
                 Family::Flapping | Family::Byzantine | Family::HostileSeals
@@ -169,6 +170,7 @@ impl Generator {
             Family::ClockRestore => self.add_wrong_clock_restore(),
             Family::QuickRestart => self.repeat_restore(4, Self::add_quick_restarts),
             Family::RecentBackup => self.add_hidden_heal(),
+            Family::FileRestore => self.add_file_restores(),
             Family::LostRecords => self.add_lost_records(),
             Family::Blackout if self.random.random_ratio(1, 4) => self.add_permanent_loss(),
             Family::Blackout | Family::LongOutage => self.repeat_restore(1, Self::add_blackout),

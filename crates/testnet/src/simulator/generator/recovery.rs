@@ -75,7 +75,8 @@ impl Generator {
             boot_node_count: random.random_range(1..=2),
             target_peer_count: if is_sparse { 3 } else { 12 },
             payload_retention: Some(if random.random_ratio(1, 4) { 32 } else { 8192 }),
-            may_leave_assumptions: true,
+            may_leave_assumptions: family != Family::FileRestore,
+            has_file_backups: family == Family::FileRestore,
             has_builder: random.random_ratio(1, 4),
             has_timely_blocks: false,
             lost_hosts: HostSet::default(),
@@ -365,6 +366,26 @@ impl Generator {
             let side = self.draw_group(66);
             let partition = self.create_partition(side);
             self.add_interval((start, end), partition, Fault::Partition(Vec::new()));
+        }
+    }
+
+    pub(super) fn add_file_restores(&mut self) {
+        match self.random.random_range(0..7) {
+            0 => self.repeat_restore(2, Self::add_site_restore),
+            1 | 2 => self.repeat_restore(1, Self::add_stale_peers),
+            3 => self.add_wrong_clock_restore(),
+            4 => self.repeat_restore(4, Self::add_quick_restarts),
+            5 => self.add_hidden_heal(),
+            _ => self.repeat_restore(1, Self::add_blackout),
+        }
+        // Nothing is left of a host without validators whose keys directory is empty: it is a new node.
+        let Scenario { faults, roles, .. } = &mut self.scenario;
+        for (_, fault) in faults {
+            if let Fault::Crash(host, Crash { keys: keys @ Directory::Empty, .. }) = fault
+                && roles[*host].get_validators().is_empty()
+            {
+                *keys = Directory::Old;
+            }
         }
     }
 

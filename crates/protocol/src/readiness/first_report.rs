@@ -1,0 +1,82 @@
+//! What a node must reach between its evidence and its first report. Its validators sign meanwhile,
+//! since the awaited blocks can depend on them.
+
+use cassowary_storage::KeyStore;
+use cassowary_types::{Epoch, Slot, get_epoch, get_start_slot};
+
+use super::WaitReason;
+use super::clock_lag::ClockLag;
+use super::last_current::{
+    has_recorded_head, predict_finalized_epoch, predict_max_finalized_epoch,
+};
+use super::limits::get_max_finalized_epoch;
+use super::wait::Wait;
+use crate::chain::Chain;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct FirstReport {
+    /// The slot that the head must reach.
+    head_slot: Option<Slot>,
+    /// The highest epoch that a lost finality floor can have had.
+    finalized_epoch: Epoch,
+}
+
+/// Returns the highest epoch that any block up to `slot` can have finalized, also one that no reachable
+/// node holds. Two thirds of the stake have voted with that epoch as their source, so the evidence
+/// brings a chain that has justified it.
+fn find_max_lost_finality(chain: &Chain, slot: Slot) -> Epoch {
+    let (state, max_epoch) = (chain.get_head_state(), get_max_finalized_epoch(slot));
+    let later_checkpoints = [
+        state.get_justified_checkpoint(),
+        state.get_unrealized_justified_checkpoint(),
+        chain.get_snapshot().justified,
+    ];
+    // The state does not say which epochs before its previous justified one are justified.
+    let oldest_epoch = state.get_previous_justified_checkpoint().epoch.min(max_epoch);
+    let epochs = later_checkpoints.into_iter().map(|checkpoint| checkpoint.epoch);
+    epochs.filter(|epoch| *epoch <= max_epoch).fold(oldest_epoch, Epoch::max)
+}
+
+impl FirstReport {
+    /// Returns the conditions for a node whose `wait` has just ended.
+    pub fn new(chain: &Chain, keys: &KeyStore, wait: &Wait, clock_lag: Option<ClockLag>) -> Self {
+        let start_slot = wait.start_slot;
+        if keys.may_have_lost_record() {
+            let slot = wait.get_last_lost_slot(clock_lag);
+            return Self {
+                head_slot: Some(slot),
+                finalized_epoch: find_max_lost_finality(chain, slot),
+            };
+        }
+        // A lost block can have finalized what the head's state is about to.
+        let known_epoch =
+            chain.get_finalized().epoch.max(keys.get_finality_floor().map_or(0, |it| it.epoch));
+        let may_lack_block = wait.is_quick()
+            || !has_recorded_head(chain, keys)
+            || predict_finalized_epoch(chain, start_slot) > known_epoch;
+        let lagged_slot = clock_lag.and_then(|lag| {
+            let epoch_slot = get_start_slot(get_epoch(lag.get_last_lost_slot()));
+            let may_finalize = epoch_slot > start_slot
+                && predict_max_finalized_epoch(chain, epoch_slot) > known_epoch;
+            lag.get_claimed_slot().max(may_finalize.then_some(epoch_slot))
+        });
+        let head_slot = may_lack_block.then_some(start_slot).max(lagged_slot);
+        Self {
+            head_slot: head_slot.filter(|slot| chain.get_head().slot < *slot),
+            finalized_epoch: 0,
+        }
+    }
+
+    /// Returns the first condition that `chain` does not meet.
+    pub fn find_reason(&self, chain: &Chain) -> Option<WaitReason> {
+        let finalized_epoch = chain.get_finalized().epoch;
+        let lacks_block = |slot| {
+            chain.get_head().slot < slot || finalized_epoch < predict_finalized_epoch(chain, slot)
+        };
+        if self.head_slot.is_some_and(lacks_block) {
+            return Some(WaitReason::NewBlock);
+        }
+        (finalized_epoch < self.finalized_epoch)
+            .then_some(WaitReason::LostFinality { epoch: self.finalized_epoch })
+    }
+}

@@ -1,0 +1,285 @@
+//! Restores by a file tool, which a node detects, and snapshots of a device, which it cannot.
+
+use cassowary_storage::KeyStore;
+
+use crate::network::{Directories, Network};
+use crate::{EQUAL_STAKES, assert_silent, get_finalized_epoch, get_first_report, has_voted};
+
+type CreateBackup = fn(&Network, usize) -> Directories;
+
+/// Returns a network in slot 144. Only the lighter branch, which host 0 has built alone, has finalized
+/// epoch 2. Host 3 has no validators and is on the other side. The backups are of slot 110.
+fn create_network_with_finality_on_a_fork() -> (Network, Vec<Directories>) {
+    let mut network = Network::new(&[30, 35, 35, 0]);
+    network.run_slots(110);
+    let backups = (0..4).map(|index| network.copy_directories(index)).collect();
+    network.run_slots(5);
+    network.hosts[0].side = 1;
+    network.hosts[1..3].iter_mut().for_each(|host| host.is_paused = true);
+    network.run_slots(12);
+    network.hosts[1..3].iter_mut().for_each(|host| host.is_paused = false);
+    network.run_slots(17);
+    assert_eq!([0, 1, 3].map(|index| get_finalized_epoch(&network, index)), [2, 0, 0]);
+    (network, backups)
+}
+
+#[test]
+fn starting_node_awaits_finality_that_is_proven_off_the_head_chain() {
+    for directories in ["intact", "copied", "empty"] {
+        let (mut network, mut backups) = create_network_with_finality_on_a_fork();
+        network.stop_node(3);
+        network.hosts[0].side = 0;
+        network.run_slots(6);
+        let snapshot = network.get_snapshot(1);
+        assert_eq!(snapshot.finalized.checkpoint.epoch, 2);
+        assert_eq!(snapshot.head_state.get_finalized_checkpoint().epoch, 0);
+        network.delays_block_requests = true;
+        match directories {
+            "intact" => network.start_node(3),
+            "copied" => network.restore_node(3, backups.remove(3)),
+            _ => network.restore_node(3, Directories::default()),
+        }
+        network.run_slots(4);
+        assert_eq!(get_first_report(&network, 3).1, 2, "{directories}");
+    }
+}
+
+#[test]
+fn copied_node_awaits_finality_whose_block_only_it_has_held() {
+    let (mut network, mut backups) = create_network_with_finality_on_a_fork();
+    network.hosts[0].side = 0;
+    network.restore_node(0, backups.remove(0));
+    network.run_slots(8);
+    assert_silent(&network, 0, "lost_finality");
+    // A second process has the same obligation, although the first has rewritten the record.
+    network.start_node(0);
+    network.run_slots(120);
+    assert!(get_first_report(&network, 0).1 >= 2 && has_voted(&network, 0));
+}
+
+/// Restores three of eight hosts beside two that were cut off before finality advanced.
+fn restore_beside_stale_hosts(create_backup: CreateBackup) -> Network {
+    let mut network = Network::new(&[12; 8]);
+    network.run_slots(40);
+    let backups = Vec::from_iter((0..3).map(|index| create_backup(&network, index)));
+    network.hosts[3..5].iter_mut().for_each(|host| host.side = 1);
+    network.run_slots(100);
+    assert_eq!(get_finalized_epoch(&network, 0), 2);
+    for (index, backup) in backups.into_iter().enumerate() {
+        network.hosts[index].side = 1;
+        network.restore_node(index, backup);
+    }
+    network.run_slots(12);
+    network
+}
+
+#[test]
+fn copied_and_stale_majority_is_silent_until_it_reaches_intact_nodes() {
+    let mut network = restore_beside_stale_hosts(Network::copy_directories);
+    // Neither a restart nor a waiver that was left in the configuration hides the restore.
+    network.hosts[0].options.is_evidence_waived = true;
+    network.start_node(0);
+    network.run_slots(48);
+    (0..3).for_each(|index| assert_silent(&network, index, "intact_evidence"));
+    network.hosts.iter_mut().for_each(|host| host.side = 0);
+    network.run_slots(140);
+    assert!((0..3).all(|index| get_first_report(&network, index).1 >= 2));
+}
+
+/// The nodes' inputs equal those of `majority_resumes_after_an_outage_beside_stale_hosts`.
+#[test]
+#[should_panic(expected = "finality reverted")]
+fn snapshots_and_stale_majority_keep_their_finality() {
+    let network = restore_beside_stale_hosts(Network::create_backup);
+    let first_snapshot = network.hosts[0].first_snapshot.as_ref();
+    assert!(
+        first_snapshot.is_none_or(|it| it.finalized.checkpoint.epoch >= 2),
+        "finality reverted"
+    );
+}
+
+#[test]
+fn majority_resumes_after_an_outage_beside_stale_hosts() {
+    let mut network = Network::new(&[12; 8]);
+    network.run_slots(40);
+    [0, 1, 2, 5, 6, 7].into_iter().for_each(|index| network.stop_node(index));
+    network.run_slots(100);
+    (0..3).for_each(|index| network.start_node(index));
+    network.run_slots(12);
+    let restored = restore_beside_stale_hosts(Network::create_backup);
+    assert_eq!(network.get_snapshot(0).head, restored.get_snapshot(0).head);
+}
+
+#[test]
+fn majority_with_old_data_directories_is_silent_until_it_has_its_last_head() {
+    let mut network = Network::new(&[60, 40]);
+    network.run_slots(10);
+    let backup = network.copy_directories(0);
+    network.run_slots(40);
+    (network.hosts[0].side, network.hosts[0].directories.data) = (1, backup.data);
+    network.start_node(0);
+    network.run_slots(40);
+    assert_silent(&network, 0, "intact_evidence");
+    network.hosts[0].side = 0;
+    network.run_slots(6);
+    assert!(get_first_report(&network, 0).0 >= 50);
+}
+
+#[test]
+fn copies_of_all_directories_resume_with_all_stake_or_after_they_are_accepted() {
+    for is_stake_missing in [false, true] {
+        let mut network = Network::new(&EQUAL_STAKES);
+        network.run_slots(10);
+        let backups = Vec::from_iter((0..5).map(|index| network.copy_directories(index)));
+        (0..5).for_each(|index| network.stop_node(index));
+        let backups = backups.into_iter().enumerate().skip(is_stake_missing.into());
+        backups.for_each(|(index, backup)| network.restore_node(index, backup));
+        network.run_slots(8);
+        if is_stake_missing {
+            assert_silent(&network, 4, "intact_evidence");
+            for index in [1, 2] {
+                network.stop_node(index);
+                let host = &network.hosts[index];
+                let keys =
+                    KeyStore::open(&*host.directories.keys, &network.config, host.keys.clone());
+                let mut keys = keys.unwrap();
+                keys.accept_copy();
+                keys.commit_record().unwrap();
+                network.start_node(index);
+            }
+            network.run_slots(12);
+        }
+        assert!(get_first_report(&network, 4).0 >= 12, "{is_stake_missing}");
+    }
+}
+
+#[test]
+fn recent_copy_or_a_reboot_allows_no_quick_restart() {
+    for is_copied in [false, true] {
+        let mut network = Network::new(&EQUAL_STAKES);
+        network.run_slots(10);
+        network.hosts[0].side = 1;
+        match is_copied {
+            true => network.hosts[0].directories = network.copy_directories(0),
+            false => network.hosts[0].boot_count += 1,
+        }
+        network.start_node(0);
+        network.run_slots(20);
+        assert_silent(&network, 0, "evidence");
+    }
+}
+
+#[test]
+fn snapshot_with_a_clock_that_is_set_back_allows_no_quick_restart() {
+    for (age_slots, lag_slots) in [(40, 40), (5, 2)] {
+        let mut network = Network::new(&EQUAL_STAKES);
+        network.run_slots(10);
+        let backup = network.create_backup(0);
+        network.run_slots(age_slots);
+        (network.hosts[0].side, network.hosts[0].clock_offset_slots) = (1, -lag_slots);
+        network.restore_node(0, backup);
+        network.run_slots(40);
+        assert_silent(&network, 0, "evidence");
+    }
+}
+
+#[test]
+fn restore_on_a_slow_clock_reports_no_older_head() {
+    let create_backups: [CreateBackup; 2] = [Network::create_backup, Network::copy_directories];
+    for create_backup in create_backups {
+        let mut network = Network::new(&[100]);
+        network.run_slots(12);
+        let backup = create_backup(&network, 0);
+        network.run_slots(2);
+        network.hosts[0].clock_offset_slots = -2;
+        network.restore_node(0, backup);
+        network.run_slots(8);
+        assert!(get_first_report(&network, 0).0 >= 14);
+    }
+}
+
+#[test]
+fn quick_restart_expires_while_the_data_directory_lacks_the_last_head() {
+    let mut network = Network::new(&[25, 75, 0]);
+    network.run_slots(10);
+    let backup = network.create_backup(0);
+    network.run_slots(10);
+    (network.hosts[0].side, network.hosts[0].directories.data) = (1, backup.data);
+    network.start_node(0);
+    network.run_slots(10);
+    network.hosts[2].side = 2;
+    network.run_slots(40);
+    // Host 2 has the blocks up to slot 30, as a slow link would have delivered them by now.
+    network.hosts[0].side = 2;
+    network.run_slots(10);
+    assert_eq!(network.get_node(0).get_chain().get_head().slot, 30);
+    assert_silent(&network, 0, "evidence");
+}
+
+#[test]
+fn wiped_node_takes_no_clock_before_genesis_for_a_new_network() {
+    let mut network = Network::new(&[100, 0]);
+    network.run_slots(40);
+    (network.hosts[1].side, network.hosts[1].clock_offset_slots) = (1, -1000);
+    network.restore_node(1, Directories::default());
+    network.run_slots(4);
+    assert_silent(&network, 1, "evidence");
+}
+
+#[test]
+fn unused_record_and_a_clock_before_genesis_end_at_the_first_block_of_a_peer() {
+    let mut network = Network::new(&[30, 30, 40]);
+    network.stop_node(2);
+    // No block has a majority of the sync committee.
+    network.hosts[1].side = 1;
+    network.run_slots(20);
+    let (host, directories) = (&mut network.hosts[2], Directories::default());
+    KeyStore::create(&*directories.keys, &network.config, host.keys.clone(), 0).unwrap();
+    (host.side, host.clock_offset_slots) = (1, -1000);
+    network.restore_node(2, directories);
+    network.run_slots(2);
+    assert_eq!(network.get_state_name(2), "clock_mismatch");
+}
+
+#[test]
+fn new_network_starts_from_keys_without_records() {
+    let mut network = Network::before_genesis(&[30, 30, 40]);
+    (0..3).for_each(|index| network.restore_node(index, Directories::default()));
+    network.run_steps(1);
+    network.run_slots(8);
+    assert_eq!(network.get_snapshot(0).head.slot, 8);
+    assert!((0..3).all(|index| has_voted(&network, index)));
+}
+
+#[test]
+#[should_panic(expected = "the first head is older")]
+fn snapshot_of_a_whole_machine_reports_no_older_head() {
+    let mut network = Network::new(&EQUAL_STAKES);
+    network.run_slots(10);
+    let backup = network.create_backup(0);
+    network.run_slots(40);
+    // Its new votes conflict with these, which would end the test earlier.
+    network.hosts[0].votes.clear();
+    let host = &mut network.hosts[0];
+    (host.side, host.clock_offset_slots, host.is_boot_clock_offset) = (1, -40, true);
+    network.restore_node(0, backup);
+    network.run_slots(30);
+    let first_snapshot = network.hosts[0].first_snapshot.as_ref();
+    assert!(first_snapshot.is_none_or(|it| it.head.slot >= 50), "the first head is older");
+}
+
+#[test]
+fn majority_resumes_after_every_node_has_lost_its_newest_block() {
+    let mut network = Network::new(&EQUAL_STAKES);
+    network.run_slots(10);
+    let backups = Vec::from_iter((0..4).map(|index| network.create_backup(index)));
+    network.run_slots(1);
+    (0..5).for_each(|index| network.stop_node(index));
+    network.run_slots(10);
+    for (index, backup) in backups.into_iter().enumerate() {
+        network.hosts[index].directories.data = backup.data;
+        network.start_node(index);
+    }
+    network.run_slots(24);
+    assert!(network.get_snapshot(0).head.slot > 21);
+}
