@@ -99,7 +99,9 @@ impl Importer {
             Message::Payload(payload) => self.chain.store_payload(&payload)?,
             Message::Block(block, source) => {
                 match (self.import_block(block, source, false, context)?.admission, source) {
-                    (Admission::Accepted, _) => {}
+                    (Admission::Accepted, _) => {
+                        self.record_block_arrival(source, self.chain.get_config().get_slot_at(now));
+                    }
                     (Admission::Invalid(reason), Source::Gossip(peer)) => {
                         context.report_peer(peer, Offense::InvalidData, reason);
                     }

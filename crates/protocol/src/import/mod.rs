@@ -229,7 +229,8 @@ impl Importer {
                 self.missing.push(Missing::Block { root, holder });
             }
             let current_slot = self.chain.get_config().get_slot_at(context.now);
-            self.pending.push(dependency, PendingMessage { topic, body, source }, current_slot);
+            let message = PendingMessage { topic, body, source, arrival_slot: current_slot };
+            self.pending.push(dependency, message, current_slot);
         }
         Ok(admission)
     }
@@ -296,6 +297,13 @@ impl Importer {
         Ok(self.chain.endorse_blocks(blocks, list_waiting_votes)? > 0)
     }
 
+    /// Records when the block that has just been imported arrived.
+    fn record_block_arrival(&mut self, source: Source, arrival_slot: Slot) {
+        if let (Source::Gossip(_), Some(block)) = (source, &self.unpooled_block) {
+            self.future_chain.record_arrival(&self.chain, block, arrival_slot);
+        }
+    }
+
     /// Returns the highest slot whose block is due at `now`.
     pub fn get_latest_block_slot(&self, now: Timestamp) -> Slot {
         let config = self.chain.get_config();
@@ -342,7 +350,9 @@ impl Importer {
                 let messages = messages.map(|message| (message.topic, &message.body[..]));
                 self.pools.verify_ahead(&mut self.chain, messages, context.now);
             }
-            let Some(PendingMessage { topic, body, source }) = self.pending.pop_ready() else {
+            let Some(PendingMessage { topic, body, source, arrival_slot }) =
+                self.pending.pop_ready()
+            else {
                 break;
             };
             // A block makes further votes ready.
@@ -350,6 +360,9 @@ impl Importer {
             allowance = allowance.saturating_sub(if needs_batch { MESSAGES_PER_BLOCK } else { 1 });
             match (self.import(topic, body.clone(), source, context)?, source.get_peer()) {
                 (Admission::Accepted, _) if !matches!(source, Source::Response(_)) => {
+                    if topic == Topic::Block {
+                        self.record_block_arrival(source, arrival_slot);
+                    }
                     context.commands.push(NetworkCommand::Publish { topic, body });
                 }
                 (Admission::Invalid(reason), Some(peer)) => {

@@ -28,6 +28,8 @@ pub struct PendingMessage {
     pub topic: Topic,
     pub body: Bytes,
     pub source: Source,
+    /// The clock's slot when the message began to wait.
+    pub arrival_slot: Slot,
 }
 
 /// `None` stands for all local clients and validators.
@@ -190,7 +192,12 @@ mod tests {
 
     fn create_message(sender: u8, length: usize) -> PendingMessage {
         let source = Source::Gossip(PeerId(Root::repeat_byte(sender)));
-        PendingMessage { topic: Topic::Payload, body: vec![0; length].into(), source }
+        PendingMessage {
+            topic: Topic::Payload,
+            body: vec![0; length].into(),
+            source,
+            arrival_slot: 0,
+        }
     }
 
     #[test]

@@ -414,7 +414,8 @@ impl Node {
         if self.precomputed_slot != next_slot && now >= self.get_precompute_time(now) {
             self.precomputed_slot = next_slot;
             self.importer.chain.precompute(next_slot)?;
-            self.readiness.measure_participation(&mut self.importer);
+            let keys = self.duties.get_key_store();
+            self.readiness.measure_participation(&mut self.importer, keys, &self.sync);
             self.importer.pools.compact_old_slots(self.config.signature_scheme);
         }
         Ok(())

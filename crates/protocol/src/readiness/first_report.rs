@@ -13,7 +13,7 @@ use super::limits::get_max_finalized_epoch;
 use super::wait::Wait;
 use crate::chain::Chain;
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug)]
 pub struct FirstReport {
     /// The slot that the head must reach.
     head_slot: Option<Slot>,

@@ -11,6 +11,14 @@ use cassowary_types::{
 use super::limits::MAX_UNPROVEN_LAG_SLOTS;
 use crate::chain::Chain;
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BlockTiming {
+    /// It arrived before the clock reached its parent's slot, and a majority had signed that parent.
+    Early,
+    /// It arrived in its own slot.
+    Timely,
+}
+
 /// What peers' blocks have shown since readiness last took this value.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct FutureChain {
@@ -18,6 +26,8 @@ pub struct FutureChain {
     pub(super) proven_slot: Slot,
     /// The slots by which a block with only a validator's signature was ahead of the clock.
     pub(super) unproven_lag_slots: Slot,
+    /// Of the last block that was early or timely.
+    pub(super) timing: Option<BlockTiming>,
 }
 
 impl FutureChain {
@@ -37,6 +47,20 @@ impl FutureChain {
             && has_valid_sync_aggregate(chain, &child)
         {
             self.proven_slot = self.proven_slot.max(parent.message.slot);
+            if parent.message.slot > chain.get_config().get_slot_at(now) {
+                self.timing = Some(BlockTiming::Early);
+            }
+        }
+    }
+
+    /// Takes an imported `block` that a peer has sent in the clock's `arrival_slot`.
+    pub fn record_arrival(&mut self, chain: &Chain, block: &SignedBeaconBlock, arrival_slot: Slot) {
+        let parent = chain.get_block(block.message.parent_root);
+        if block.message.slot == arrival_slot {
+            self.timing = Some(BlockTiming::Timely);
+        } else if parent.is_some_and(|it| it.header.slot > arrival_slot) && has_sync_majority(block)
+        {
+            self.timing = Some(BlockTiming::Early);
         }
     }
 }

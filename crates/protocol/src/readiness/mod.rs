@@ -4,6 +4,7 @@
 //! After a start, a pause or a clock jump, a node therefore waits for signatures of a majority of
 //! the stake that are newer than anything that it can have lost.
 
+mod clock_drift;
 mod clock_lag;
 mod evidence;
 mod first_report;
@@ -20,6 +21,7 @@ use cassowary_storage::KeyStore;
 use cassowary_types::p2p::{NetworkCommand, Topic};
 use cassowary_types::{Checkpoint, Slot, Timestamp, get_epoch, get_start_slot};
 
+use self::clock_drift::ClockDrift;
 use self::clock_lag::ClockLag;
 use self::evidence::Evidence;
 use self::first_report::FirstReport;
@@ -73,7 +75,8 @@ pub(crate) struct ReadinessMachine {
     /// The `SigningPermit::is_launch` of the next permit.
     is_launch: bool,
     /// What a current node must reach before it reports.
-    first_report: FirstReport,
+    first_report: Option<FirstReport>,
+    clock_drift: ClockDrift,
     /// The time of the last call of any kind.
     last_time: Timestamp,
     /// A lower bound of the time since the process started, which no step of the clock changes.
@@ -158,7 +161,8 @@ impl ReadinessMachine {
             may_vote_in_start_epoch: is_launch
                 || (is_quick && has_fixed_committees(keys, start_slot)),
             is_launch,
-            first_report: FirstReport::default(),
+            first_report: None,
+            clock_drift: ClockDrift::default(),
             last_time: now,
             uptime: options.uptime,
         }
@@ -208,7 +212,7 @@ impl ReadinessMachine {
             Phase::Waiting(_) => {
                 self.may_vote_in_start_epoch &= is_quick && has_fixed_committees(keys, start_slot);
             }
-            Phase::Current { .. } => self.readiness = Readiness::default(),
+            Phase::Current { .. } => (self.readiness, self.clock_drift) = Default::default(),
         }
         (self.phase, self.is_launch) = (Phase::Waiting(wait.into()), false);
     }
@@ -253,6 +257,7 @@ impl ReadinessMachine {
         let (now, future_chain) = (self.last_time, std::mem::take(future_chain));
         let clock_slot = chain.get_config().get_slot_at(now);
         self.proven_slot = self.proven_slot.max(future_chain.proven_slot);
+        self.clock_drift.record_block(future_chain.timing, clock_slot);
         let is_clock_behind = self.proven_slot > clock_slot + 1;
         let is_wait_outdated = match &self.phase {
             Phase::Waiting(wait) => wait.start_slot < self.proven_slot,
@@ -298,10 +303,8 @@ impl ReadinessMachine {
                 is_launch: self.is_launch && wait.start_slot == 0,
                 current_since_slot: clock_slot,
             };
-            self.first_report = match is_waived {
-                true => FirstReport::default(),
-                false => FirstReport::new(chain, keys, wait, self.clock_lag),
-            };
+            self.first_report =
+                (!is_waived).then(|| FirstReport::new(chain, keys, wait, self.clock_lag));
             if let Readiness::Waiting { stake, .. } = &mut self.readiness {
                 *stake = wait.get_stake();
             }
@@ -310,6 +313,7 @@ impl ReadinessMachine {
         let Phase::Current { permit, recent_votes } = &mut self.phase else { return None };
         self.clock_lag.inspect(|lag| lag.postpone_permit(permit, chain));
         let (permit, majority_slot) = (*permit, recent_votes.find_majority_slot());
+        let voting_stake = recent_votes.estimate_voting_share();
         // Beside majority votes, a waiting node needs no presence.
         let first_slot = Some(get_first_recent_slot(chain.get_config(), clock_slot))
             .filter(|_| majority_slot.is_none_or(|slot| slot + 1 < clock_slot));
@@ -318,11 +322,18 @@ impl ReadinessMachine {
         sync.take_source_head_slot();
         sync.take_clock_offset_slots();
         self.proven_slot = self.proven_slot.max(clock_slot);
-        if let Readiness::Waiting { stake, .. } = self.readiness {
-            let reason = self.first_report.find_reason(chain);
-            self.set_readiness(
-                reason.map_or(Readiness::Current, |reason| Readiness::Waiting { reason, stake }),
-            );
+        let reason = self.first_report.as_ref().and_then(|it| it.find_reason(chain));
+        self.first_report.take_if(|_| reason.is_none());
+        let lag_reason = self.clock_drift.is_behind(clock_slot).then_some(WaitReason::EarlyBlocks);
+        match (reason.or(lag_reason), self.readiness) {
+            (Some(reason), Readiness::Waiting { stake, .. }) => {
+                self.set_readiness(Readiness::Waiting { reason, stake });
+            }
+            (Some(reason), _) => {
+                self.set_readiness(Readiness::Waiting { reason, stake: voting_stake })
+            }
+            (None, Readiness::Waiting { .. }) => self.set_readiness(Readiness::Current),
+            (None, _) => {}
         }
         Some(permit)
     }
@@ -334,7 +345,10 @@ impl ReadinessMachine {
         }
         match readiness {
             Readiness::Isolated { .. }
-            | Readiness::Waiting { reason: WaitReason::ClockBehind { .. }, .. } => {
+            | Readiness::Waiting {
+                reason: WaitReason::ClockBehind { .. } | WaitReason::EarlyBlocks,
+                ..
+            } => {
                 tracing::warn!("readiness: {readiness}");
             }
             _ => tracing::info!("readiness: {readiness}"),
@@ -342,7 +356,7 @@ impl ReadinessMachine {
     }
 
     /// Counts the last epoch's votes if the node is current. Call it once a slot, after the votes.
-    pub fn measure_participation(&mut self, importer: &mut Importer) {
+    pub fn measure_participation(&mut self, importer: &mut Importer, keys: &KeyStore, sync: &Sync) {
         let Phase::Current { permit, recent_votes } = &mut self.phase else { return };
         let clock_slot = importer.chain.get_config().get_slot_at(self.last_time);
         let slots = (clock_slot + 1).saturating_sub(ISOLATION_SLOTS)..=clock_slot;
@@ -350,7 +364,15 @@ impl ReadinessMachine {
         let stake = recent_votes.estimate_voting_share();
         let is_isolated = stake.seen < stake.total / 4
             && clock_slot >= permit.current_since_slot + ISOLATION_SLOTS;
-        if self.may_report() {
+        // A vote under a fast clock locks its validator out until the real time reaches its epoch.
+        let max_offset_slots = get_max_clock_offset_slots(importer.chain.get_config());
+        let first_timely_slot = clock_slot.saturating_sub(max_offset_slots + 1);
+        if self.clock_drift.detect_lead(recent_votes.find_majority_slot(), first_timely_slot)
+            && !sync.has_status_after(first_timely_slot)
+        {
+            tracing::warn!("the clock is ahead of the majority's votes and of every peer");
+            self.restart_wait(&importer.chain, keys);
+        } else if self.may_report() {
             self.set_readiness(if is_isolated {
                 Readiness::Isolated { stake }
             } else {

@@ -49,19 +49,21 @@ pub enum WaitReason {
     NewBlock,
     /// The node can have reported `epoch` as finalized before it lost its floor. Its validators sign.
     LostFinality { epoch: Epoch },
+    /// Blocks arrive over a slot before the clock allows their import. The validators sign, late.
+    EarlyBlocks,
 }
 
 impl WaitReason {
     /// Returns whether the node has its evidence, and withholds only its reports.
     pub fn allows_signing(self) -> bool {
-        matches!(self, Self::NewBlock | Self::LostFinality { .. })
+        matches!(self, Self::NewBlock | Self::LostFinality { .. } | Self::EarlyBlocks)
     }
 
     /// Returns a stable identifier for APIs and metric labels.
     pub fn get_name(self) -> &'static str {
         match self {
             Self::Chain => "chain",
-            Self::ClockBehind { .. } => "clock_behind",
+            Self::ClockBehind { .. } | Self::EarlyBlocks => "clock_behind",
             Self::Evidence => "evidence",
             Self::ClockMismatch { .. } => "clock_mismatch",
             Self::PeerSearch => "peer_search",
@@ -101,6 +103,12 @@ impl fmt::Display for WaitReason {
                 "the signing record was copied or lost: waiting for epoch {epoch} to be finalized, \
                  which this node can have reported before"
             ),
+            Self::EarlyBlocks => {
+                write!(
+                    formatter,
+                    "the clock is over a slot behind the blocks that a majority signs"
+                )
+            }
             Self::PeerSearch => write!(formatter, "asking peers for a newer chain"),
             Self::FinalityFloor(floor) => {
                 write!(formatter, "waiting for the previously finalized checkpoint {floor}")

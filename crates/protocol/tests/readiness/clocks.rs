@@ -268,3 +268,46 @@ fn node_searches_for_peers_only_while_none_of_them_is_current() {
     network.run_slots(2);
     assert_eq!(network.hosts[0].peer_search_count, 1);
 }
+
+#[test]
+fn running_node_reports_no_head_while_its_clock_is_over_a_slot_behind() {
+    for (lag_s, is_silent) in [(11, false), (14, true), (23, true), (24, true), (30, true)] {
+        let mut network = Network::before_genesis(&[10, 90]);
+        network.hosts[0].clock_offset_s = -lag_s;
+        network.run_slots(8);
+        for _ in 0..10 * 12 {
+            network.run_steps(1);
+            assert_eq!(network.get_node(0).get_snapshot().is_none(), is_silent, "{lag_s}");
+        }
+        assert_eq!(network.get_state_name(0) == "clock_behind", is_silent, "{lag_s}");
+        network.hosts[0].clock_offset_s = 0;
+        network.run_slots(2);
+        assert_eq!(network.get_snapshot(0).head, network.get_snapshot(1).head, "{lag_s}");
+    }
+}
+
+/// Lets the clock of host 0 gain 80 slots without a jump, and corrects it. Fails unless the host votes
+/// within the next epoch.
+fn check_votes_after_clock_drift(stake_percentages: &[u64]) {
+    let mut network = Network::new(stake_percentages);
+    network.run_slots(4);
+    for _ in 0..160 {
+        network.hosts[0].clock_offset_s += 6;
+        network.run_slots(1);
+    }
+    (network.hosts[0].clock_offset_s, network.hosts[0].published) = Default::default();
+    network.run_slots(32);
+    assert!(has_voted(&network, 0), "the validators are locked out");
+}
+
+#[test]
+fn clock_that_drifts_ahead_of_the_majority_locks_no_validator_out() {
+    check_votes_after_clock_drift(&[20, 80]);
+}
+
+/// Without majority votes of others, nothing signed shows which clock is wrong.
+#[test]
+#[should_panic(expected = "the validators are locked out")]
+fn clock_that_drifts_ahead_with_over_a_third_of_the_stake_locks_no_validator_out() {
+    check_votes_after_clock_drift(&[40, 60]);
+}

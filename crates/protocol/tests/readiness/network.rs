@@ -37,6 +37,8 @@ pub struct Host {
     pub directories: Directories,
     pub options: StartOptions,
     pub clock_offset_slots: i64,
+    /// Added to `clock_offset_slots`.
+    pub clock_offset_s: i64,
     pub boot_count: u8,
     /// Whether the boot clock has the system clock's offset, as after a snapshot of the machine's memory.
     pub is_boot_clock_offset: bool,
@@ -175,7 +177,8 @@ impl Network {
     }
 
     fn read_clock(&self, index: usize) -> Timestamp {
-        let offset_s = self.hosts[index].clock_offset_slots * STEPS_PER_SLOT as i64;
+        let host = &self.hosts[index];
+        let offset_s = host.clock_offset_slots * STEPS_PER_SLOT as i64 + host.clock_offset_s;
         Duration::from_secs(self.time.as_secs().saturating_add_signed(offset_s))
     }
 

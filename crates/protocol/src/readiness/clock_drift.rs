@@ -1,0 +1,44 @@
+//! Compares the clock of a current node with the times at which a majority's signatures arrive.
+
+use cassowary_types::Slot;
+
+use super::future_chain::BlockTiming;
+
+/// A proof of a lag lasts this long, which spans a few slots without a block.
+const LAG_PROOF_SLOTS: Slot = 4;
+/// Majority votes must advance, and trail the clock, in this many slots without a timely one between them.
+const LEAD_PROOF_SLOTS: Slot = 4;
+
+#[derive(Debug, Default)]
+pub struct ClockDrift {
+    /// The clock's slot at the last `BlockTiming::Early`, unless a timely block has followed.
+    early_block_slot: Option<Slot>,
+    majority_slot: Option<Slot>,
+    /// The slots in which the newest majority votes were new, but of an old slot.
+    lead_slot_count: Slot,
+}
+
+impl ClockDrift {
+    pub fn record_block(&mut self, timing: Option<BlockTiming>, clock_slot: Slot) {
+        if let Some(timing) = timing {
+            self.early_block_slot = (timing == BlockTiming::Early).then_some(clock_slot);
+        }
+    }
+
+    /// Returns whether the node holds back blocks for so long that it never has the others' head.
+    pub fn is_behind(&self, clock_slot: Slot) -> bool {
+        self.early_block_slot.is_some_and(|slot| clock_slot <= slot + LAG_PROOF_SLOTS)
+    }
+
+    /// Takes the newest slot with majority votes, once in each slot. Returns whether such votes keep
+    /// arriving for slots before `first_timely_slot`. A partition or a stalled chain brings no new ones.
+    pub fn detect_lead(&mut self, majority_slot: Option<Slot>, first_timely_slot: Slot) -> bool {
+        let previous_slot = std::mem::replace(&mut self.majority_slot, majority_slot);
+        if majority_slot.is_none_or(|slot| slot >= first_timely_slot) {
+            self.lead_slot_count = 0;
+        } else if majority_slot > previous_slot {
+            self.lead_slot_count += 1;
+        }
+        self.lead_slot_count >= LEAD_PROOF_SLOTS
+    }
+}
