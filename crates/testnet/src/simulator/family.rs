@@ -68,7 +68,7 @@ pub enum Family {
 
 impl Family {
     /// The families that seeds cycle through. The others run only when they are named.
-    pub const ROTATION: [Self; 21] = [
+    pub const ROTATION: [Self; 22] = [
         Self::Links,
         Self::Partition,
         Self::LongPartition,
@@ -90,6 +90,7 @@ impl Family {
         Self::MixedRestore,
         Self::HostileSeals,
         Self::RecentBackup,
+        Self::FileRestore,
     ];
 
     pub(super) fn has_uneven_hosts(self) -> bool {

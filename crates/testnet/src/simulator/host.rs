@@ -196,8 +196,7 @@ impl Host {
             (false, true) => MemoryDisk::copy_written,
             (false, false) => MemoryDisk::copy_synced,
         });
-        let may_look_recent = has_unsynced_writes && !is_file_copy;
-        world.checker.restarts.record_backup(self.index, may_look_recent, world.network.now);
+        world.checker.restarts.record_backup(self.index, has_unsynced_writes, world.network.now);
     }
 
     pub fn damage_file(&mut self, kind: DiskKind, world: &mut World) -> Result<()> {
@@ -228,7 +227,7 @@ impl Host {
         }
         network.counters.increment("damaged_files");
         self.damaged_file_count += 1;
-        world.checker.record_damage(self.index);
+        world.checker.record_damage(self.index, kind);
         Ok(file.sync()?)
     }
 

@@ -169,7 +169,7 @@ impl<'a> Simulation<'a> {
                     .network
                     .counters
                     .add("clocks_wrong_by_hours", (offset_ms.abs() >= HOUR_MS).into());
-                if offset_ms < 0 {
+                if offset_ms < 0 && !world.checker.restarts.has_boot_time(host) {
                     world.checker.evidence.record_slow_clock(host);
                 }
                 hosts[host].set_clock(offset_ms, world)?;
@@ -197,6 +197,7 @@ impl<'a> Simulation<'a> {
             Fault::Start(host) => hosts[host].start_process(world)?,
             Fault::Attack(attack) => {
                 self.adversary.iter_mut().for_each(|adversary| adversary.attack = attack);
+                world.checker.convergence.has_flood |= attack == Some(Attack::StaleFlood);
                 world.checker.convergence.is_attacked = !matches!(
                     attack,
                     None | Some(Attack::Withholding | Attack::LateVotes | Attack::FalseStatus)

@@ -9,7 +9,7 @@ use cassowary_types::Timestamp;
 
 use crate::simulator::SLOT_DURATION;
 use crate::simulator::network::Network;
-use crate::simulator::scenario::{Attack, Fault, HostIndex, HostSet, Scenario};
+use crate::simulator::scenario::{HostIndex, HostSet};
 
 const HEAD_TIMEOUT: Duration = SLOT_DURATION.saturating_mul(2);
 /// Equal digests show that every block, payload and vote was repaired, which no promise times.
@@ -24,28 +24,27 @@ pub struct ConvergenceChecker {
     pub is_split_by_relays: bool,
     /// The hosts that are paused, or whose clock is or was wrong.
     disturbed_hosts: HostSet,
-    /// A flood exceeds the bounds of what a node holds, and each node drops other messages.
-    compares_digests: bool,
+    /// Whether a flood has begun. It exceeds the bounds of what a node holds, and each node drops other messages.
+    pub has_flood: bool,
     /// Since when the heads, and the digests, have differed.
     disagreement_times: [Option<Timestamp>; 2],
 }
 
 impl ConvergenceChecker {
-    pub fn new(scenario: &Scenario) -> Self {
-        let is_flood =
-            |fault: &(_, Fault)| matches!(fault.1, Fault::Attack(Some(Attack::StaleFlood)));
+    pub fn new() -> Self {
         Self {
             heal_time: Some(Timestamp::ZERO),
             is_attacked: false,
             is_split_by_relays: false,
             disturbed_hosts: HostSet::default(),
-            compares_digests: !scenario.faults.iter().any(is_flood),
+            has_flood: false,
             disagreement_times: [None; 2],
         }
     }
 
     pub fn set_disturbed_hosts(&mut self, hosts: HostSet) {
-        if std::mem::replace(&mut self.disturbed_hosts, hosts) != hosts {
+        // Only a host that returns needs time to catch up.
+        if (std::mem::replace(&mut self.disturbed_hosts, hosts) | hosts) != hosts {
             self.disagreement_times = [None; 2];
         }
     }
@@ -98,8 +97,8 @@ impl ConvergenceChecker {
 
         let mut pairs = hosts.clone().zip(hosts.skip(1)).map(|(left, right)| (left.1, right.1));
         let do_heads_differ = pairs.clone().any(|(left, right)| left.head != right.head);
-        let do_digests_differ = self.compares_digests
-            && pairs.any(|(left, right)| left.view_digest != right.view_digest);
+        let do_digests_differ =
+            !self.has_flood && pairs.any(|(left, right)| left.view_digest != right.view_digest);
         drop(pairs);
         if !do_heads_differ && head_duration > SLOT_DURATION / 2 {
             tracing::debug!(?head_duration, "heads are equal again");

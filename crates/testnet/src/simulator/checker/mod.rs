@@ -32,7 +32,7 @@ use super::core_driver::CoreDriver;
 use super::fixture::Fixture;
 use super::ledger::Ledger;
 use super::network::Network;
-use super::scenario::{Directory, HostIndex, HostSet, Scenario};
+use super::scenario::{Directory, DiskKind, HostIndex, HostSet, Scenario};
 
 #[derive(Clone, Copy, Default)]
 struct StartRecord {
@@ -71,9 +71,9 @@ impl Checker {
             heads: HeadChecker::default(),
             finality: FinalityChecker::new(fixture, host_count, &ledger)?,
             history: HistoryChecker::new(host_count),
-            convergence: ConvergenceChecker::new(scenario),
+            convergence: ConvergenceChecker::new(),
             signatures: SignatureChecker::new(scenario, fixture.validator_count),
-            restarts: RestartChecker::new(host_count),
+            restarts: RestartChecker::new(host_count, scenario.has_file_backups),
             evidence: EvidenceModel::new(scenario),
             honest_hosts: (0..host_count)
                 .filter(|host| scenario.roles[*host].is_honest())
@@ -137,9 +137,11 @@ impl Checker {
         self.history.record_directory(host, data);
     }
 
-    pub fn record_damage(&mut self, host: HostIndex) {
-        self.restarts.record_damage(host);
-        self.history.record_damage(host);
+    pub fn record_damage(&mut self, host: HostIndex, kind: DiskKind) {
+        match kind {
+            DiskKind::Chain => self.restarts.record_damage(host),
+            _ => self.history.record_damage(host),
+        }
     }
 
     /// Checks the stores that a starting process has opened.

@@ -11,6 +11,7 @@ use cassowary_types::{
 
 use super::ConvergenceChecker;
 use super::evidence::StartKind;
+use crate::simulator::SLOT_DURATION;
 use crate::simulator::core_driver::CoreDriver;
 use crate::simulator::ledger::Ledger;
 use crate::simulator::network::Network;
@@ -23,6 +24,9 @@ const QUICK_RESTART_SLOTS: Slot = 4;
 struct KeysContents {
     /// The host's clock at the last report.
     report_time: Option<Timestamp>,
+    /// Whether that report was on a right clock and since the last boot, so that the node can compute
+    /// the right time.
+    has_boot_time: bool,
     /// From a replacement to the next report: the time from which it lacks the host's signatures.
     loss_time: Option<Timestamp>,
 }
@@ -33,6 +37,10 @@ struct HostRecord {
     backup_keys: KeysContents,
     /// The `KeysContents::report_time` after a power loss. A node never syncs it.
     synced_report_time: Option<Timestamp>,
+    /// Whether the host has lost power since its last report.
+    is_rebooted: bool,
+    /// Whether the keys directory is a copy of the files that has not reported since its restore.
+    is_copied: bool,
     /// The slot of the last reported head.
     head_slot: Slot,
     /// From the end of a wait to the next reported head: the head slot of the evidence.
@@ -42,7 +50,7 @@ struct HostRecord {
     keys_epoch: Epoch,
     /// The unfinalized blocks that the host has reported full.
     full_blocks: BTreeSet<(Slot, Root)>,
-    /// Whether the data directory may have lost what it held.
+    /// Whether the chain store has been damaged since it was last opened.
     is_damaged: bool,
     /// Each damaged file allows one repair.
     allowed_repair_count: usize,
@@ -53,11 +61,16 @@ struct HostRecord {
 pub struct RestartChecker {
     hosts: Vec<HostRecord>,
     last_start_time: Timestamp,
+    has_file_backups: bool,
 }
 
 impl RestartChecker {
-    pub fn new(host_count: usize) -> Self {
-        Self { hosts: vec![HostRecord::default(); host_count], last_start_time: Timestamp::ZERO }
+    pub fn new(host_count: usize, has_file_backups: bool) -> Self {
+        Self {
+            hosts: vec![HostRecord::default(); host_count],
+            last_start_time: Timestamp::ZERO,
+            has_file_backups,
+        }
     }
 
     pub fn record_start(&mut self, host: HostIndex, heads: Vec<(HostIndex, Head)>, now: Timestamp) {
@@ -73,6 +86,7 @@ impl RestartChecker {
 
     pub fn record_directories(&mut self, host: HostIndex, data: Directory, keys: Directory) {
         let record = &mut self.hosts[host];
+        record.is_copied |= self.has_file_backups && keys != Directory::Current;
         if data != Directory::Current {
             (record.data_epoch, record.full_blocks) = Default::default();
         }
@@ -86,17 +100,21 @@ impl RestartChecker {
     }
 
     pub fn record_power_loss(&mut self, host: HostIndex) {
-        self.hosts[host].keys.report_time = self.hosts[host].synced_report_time;
+        let record = &mut self.hosts[host];
+        record.keys.report_time = record.synced_report_time;
+        (record.keys.has_boot_time, record.backup_keys.has_boot_time) = (false, false);
+        record.is_rebooted = true;
     }
 
-    pub fn record_backup(&mut self, host: HostIndex, may_look_recent: bool, now: Timestamp) {
+    pub fn record_backup(&mut self, host: HostIndex, has_unsynced_writes: bool, now: Timestamp) {
         let record = &mut self.hosts[host];
         record.backup_keys = KeysContents {
-            report_time: if may_look_recent {
+            report_time: if has_unsynced_writes {
                 record.keys.report_time
             } else {
                 record.synced_report_time
             },
+            has_boot_time: has_unsynced_writes && record.keys.has_boot_time,
             loss_time: record.keys.loss_time.or(Some(now)),
         };
     }
@@ -108,12 +126,21 @@ impl RestartChecker {
         now: Timestamp,
         config: &NetworkConfig,
     ) -> StartKind {
-        let get_age = |time| config.get_slot_at(clock).saturating_sub(config.get_slot_at(time));
-        match self.hosts[host].keys.report_time {
-            _ if clock < now.max(config.get_slot_start(0)) => StartKind::SlowClock,
+        let get_age =
+            |time| config.get_slot_at(clock.max(now)).saturating_sub(config.get_slot_at(time));
+        let HostRecord { keys, is_copied, is_rebooted, .. } = self.hosts[host];
+        match keys.report_time {
+            _ if clock < now.max(config.get_slot_start(0)) && !keys.has_boot_time => {
+                StartKind::SlowClock
+            }
+            _ if is_copied || is_rebooted => StartKind::Ordinary,
             Some(time) if get_age(time) < QUICK_RESTART_SLOTS => StartKind::Quick,
             _ => StartKind::Ordinary,
         }
+    }
+
+    pub fn has_boot_time(&self, host: HostIndex) -> bool {
+        self.hosts[host].keys.has_boot_time
     }
 
     /// Returns from when the signatures of `host` are lost, if its keys directory has been replaced
@@ -152,7 +179,7 @@ impl RestartChecker {
     }
 
     pub fn check_recovery(
-        &self,
+        &mut self,
         host: HostIndex,
         store: &ChainStore,
         finality_floor: Option<Checkpoint>,
@@ -178,6 +205,11 @@ impl RestartChecker {
                 "P6: reported {root} of slot {slot} as full, but lost its payload"
             );
         }
+        // What the host reports from now on must be durable again.
+        let record = &mut self.hosts[host];
+        if std::mem::take(&mut record.is_damaged) {
+            (record.data_epoch, record.full_blocks) = Default::default();
+        }
         Ok(())
     }
 
@@ -191,7 +223,9 @@ impl RestartChecker {
         network: &mut Network,
     ) -> Result<()> {
         let (record, head) = (&mut self.hosts[driver.host], snapshot.head);
-        record.keys.report_time = Some(clock);
+        (record.keys.report_time, record.is_copied, record.is_rebooted) =
+            (Some(clock), false, false);
+        record.keys.has_boot_time = clock == network.now && head.slot > 0;
         let finalized = &snapshot.finalized;
         if record.data_epoch != finalized.checkpoint.epoch {
             record.full_blocks.retain(|(slot, _)| *slot >= finalized.block.message.slot);
@@ -203,9 +237,9 @@ impl RestartChecker {
         }
 
         let Some((start_time, mut heads)) = record.start.take() else { return Ok(()) };
-        if convergence.heal_time.is_none_or(|time| time > start_time)
-            || convergence.is_disturbed(driver.host)
-        {
+        // After a heal during the wait, peers get the time of P5 to deliver their heads.
+        let is_healing = |time| time > start_time && network.now < time + 2 * SLOT_DURATION;
+        if convergence.heal_time.is_none_or(is_healing) || convergence.is_disturbed(driver.host) {
             return Ok(());
         }
         // The promise relies on one honest, current peer.

@@ -370,7 +370,8 @@ impl Generator {
     }
 
     pub(super) fn add_file_restores(&mut self) {
-        match self.random.random_range(0..7) {
+        match self.random.random_range(0..9) {
+            7 | 8 => self.add_combined_restores(),
             0 => self.repeat_restore(2, Self::add_site_restore),
             1 | 2 => self.repeat_restore(1, Self::add_stale_peers),
             3 => self.add_wrong_clock_restore(),
