@@ -51,7 +51,11 @@ impl FirstReport {
         // A lost block can have finalized what the head's state is about to.
         let known_epoch =
             chain.get_finalized().epoch.max(keys.get_finality_floor().map_or(0, |it| it.epoch));
+        // A power loss can take the record of the last head, and the data directory may be a backup.
+        let is_rebooted =
+            keys.get_finality_floor().is_some() && keys.measure_last_current_age().is_none();
         let may_lack_block = wait.is_quick()
+            || is_rebooted
             || !has_recorded_head(chain, keys)
             || predict_finalized_epoch(chain, start_slot) > known_epoch;
         let lagged_slot = clock_lag.and_then(|lag| {

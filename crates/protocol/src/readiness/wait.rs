@@ -45,6 +45,10 @@ pub struct Wait {
     clock_offset_slots: Option<i64>,
     /// The part of `start_slot` that allows for a clock that may be behind.
     lag_slots: Slot,
+    /// The slot that evidence must be newer than: `start_slot`, or a later one that `lost_slot` shows.
+    evidence_slot: Slot,
+    /// The newest slot that the keys have signed although their record may be lost.
+    lost_slot: Option<Slot>,
     /// The record of when the node was last current, if that makes the restart quick.
     quick_record: Option<LastCurrent>,
     evidence: Evidence,
@@ -80,6 +84,8 @@ impl Wait {
             lowest_peer_head_slot: None,
             clock_offset_slots: None,
             lag_slots: 0,
+            evidence_slot: start_slot,
+            lost_slot: None,
             evidence: Evidence::default(),
             presence: Evidence::default(),
             is_clock_disputed: false,
@@ -95,6 +101,17 @@ impl Wait {
     pub fn assume_clock_lag(&mut self, lag_slots: Slot) {
         if lag_slots > self.lag_slots {
             self.start_slot += lag_slots - std::mem::replace(&mut self.lag_slots, lag_slots);
+        }
+    }
+
+    /// On a slow clock, stored votes look new. A signature of the node's keys beside them shows that
+    /// the previous process was still running then.
+    fn update_evidence_slot(&mut self, pools: &Pools, keys: &KeyStore) {
+        let signed_slot = pools.get_last_local_signature_slot();
+        self.lost_slot = self.lost_slot.max(signed_slot.filter(|_| keys.may_have_lost_record()));
+        let slot = self.lost_slot.map_or(0, |slot| slot + self.lag_slots).max(self.start_slot);
+        if slot > self.evidence_slot {
+            self.evidence_slot = slot;
             (self.evidence, self.presence) = Default::default();
         }
     }
@@ -143,6 +160,7 @@ impl Wait {
         let clock_slot = chain.get_config().get_slot_at(now);
         self.quick_record
             .take_if(|_| !is_intact && clock_slot >= self.start_slot + QUICK_RESTART_SLOTS);
+        self.update_evidence_slot(pools, keys);
         let own_kind = classify_own_keys(chain, keys, self.start_slot);
         self.evidence.count_own_keys(chain, keys, own_kind);
         self.presence.count_own_keys(chain, keys, own_kind);
@@ -215,7 +233,7 @@ impl Wait {
     ) {
         for (data, signers) in pools.presence.take_verified() {
             self.claimed_finalized_epoch = self.claimed_finalized_epoch.max(data.finalized.epoch);
-            if is_evidence(chain, self.start_slot, data.slot, data.head_root)
+            if is_evidence(chain, self.evidence_slot, data.slot, data.head_root)
                 && has_reached(chain, data.finalized)
             {
                 let kind =
@@ -227,7 +245,7 @@ impl Wait {
             }
         }
         // A node that has lost nothing needs votes only to see that its peers are not stale.
-        let start_slot = self.start_slot.saturating_sub(is_intact.into());
+        let start_slot = self.evidence_slot.saturating_sub(is_intact.into());
         let clock_slot = chain.get_config().get_slot_at(now);
         let first_slot = get_first_recent_slot(chain.get_config(), clock_slot).max(start_slot);
         self.evidence.count_votes(chain, pools, first_slot..=clock_slot + 1, Some(start_slot));

@@ -283,3 +283,57 @@ fn majority_resumes_after_every_node_has_lost_its_newest_block() {
     network.run_slots(24);
     assert!(network.get_snapshot(0).head.slot > 21);
 }
+
+#[test]
+fn old_data_directory_after_a_power_loss_reports_no_older_head() {
+    let mut network = Network::new(&[20, 45, 35]);
+    network.run_slots(10);
+    let backup = network.copy_directories(0);
+    network.hosts[1].side = 1;
+    network.stop_node(1);
+    network.run_slots(20);
+    let last_head_slot = network.get_snapshot(0).head.slot;
+    let host = &mut network.hosts[0];
+    host.directories = Directories { keys: host.directories.keys.copy_synced().into(), ..backup };
+    (host.side, host.boot_count) = (1, 1);
+    (0..2).for_each(|index| network.start_node(index));
+    network.run_slots(12);
+    assert!(get_first_report(&network, 0).0 >= last_head_slot);
+}
+
+/// Restores host 0 in slot 25 with a clock that is 10 slots slow. Host 1 has the same clock, and starts
+/// 6 slots later with the majority's votes up to slot 20 and the later messages of hosts 0 and 2.
+fn restore_beside_votes_that_look_new(stake_percentage: u64, is_rebooted: bool) {
+    let mut network = Network::new(&[stake_percentage, 0, 25 - stake_percentage, 75]);
+    network.run_slots(10);
+    let backup = network.copy_directories(0);
+    network.run_slots(10);
+    network.hosts[..3].iter_mut().for_each(|host| host.side = 1);
+    network.run_slots(5);
+    (1..3).for_each(|index| network.stop_node(index));
+    for host in &mut network.hosts[..2] {
+        (host.clock_offset_slots, host.boot_count) = (-10, is_rebooted.into());
+    }
+    network.restore_node(0, backup);
+    network.run_slots(6);
+    network.start_node(1);
+    network.run_slots(12);
+    assert_eq!(network.get_state_name(0), "evidence", "old votes passed for evidence");
+}
+
+#[test]
+fn votes_of_lost_slots_are_no_evidence_on_a_clock_that_is_set_back() {
+    restore_beside_votes_that_look_new(0, false);
+}
+
+#[test]
+fn votes_beside_the_nodes_own_lost_signatures_are_no_evidence() {
+    restore_beside_votes_that_look_new(25, true);
+}
+
+/// The inputs equal those of a restore in slot 15, beside a peer that a fast proposer has reached.
+#[test]
+#[should_panic(expected = "old votes passed for evidence")]
+fn node_without_keys_takes_no_old_votes_for_evidence_after_a_reboot_on_a_shared_slow_clock() {
+    restore_beside_votes_that_look_new(0, true);
+}

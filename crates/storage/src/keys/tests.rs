@@ -86,7 +86,7 @@ fn one_write_covers_the_signatures_of_a_slot() {
     let disk = MemoryDisk::default();
     let mut store = KeyStore::create(&disk, &create_config(), create_keys(15_000), 0).unwrap();
     let validators: Vec<_> = (0..15_000).collect();
-    disk.fail_after(2);
+    disk.fail_after(3);
     assert_eq!(store.claim_votes(&create_vote(0, 1), &validators), validators);
     assert!(store.claim_ptc_vote(32));
     assert!(store.claim_block(32));

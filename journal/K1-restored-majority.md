@@ -1,0 +1,38 @@
+# K1: restored and stale nodes take each other for evidence
+
+An independent test of release 0.4.0's candidate restored three of eight nodes beside two that had been cut off. Together they had over half of the stake, so they became
+current. Finality went from epoch 2 to 0, and 190 of 512 validators were slashed.
+
+## Cause
+
+A restore was assumed to be identical to an outage, after which a majority must resume. That holds only for a snapshot of a device.
+
+| Restored by | Inode | Birth time | Change time |
+| --- | --- | --- | --- |
+| `rm`, then `cp -a` | Can be the same | Later | Later than the last write |
+| `cp` over the file; `rsync --inplace` | The same | The same | Later than the last write |
+| `rsync -a`; `tar x`; `mv` of a backup | Another | Later | Later than the last write |
+
+## Fix
+
+Each write of the signing record appends a stamp with those three values, under the same fsync. A start that finds other values sets a flag, which later stamps carry until the
+node has caught up. A change time that is too old is no sign, since a power loss causes it.
+
+A flagged node marks its presence, and needs over a third of the stake from unmarked signers, or all stake. Any two thirds that finalized a checkpoint include one of them.
+The mark is the top bit of the head slot, because release 0.4.0 bans the sender of a changed message. Votes count as unmarked: a node votes only after such evidence.
+
+The first version also marked a node whose data directory lacked its recorded head. A power loss of all nodes does that to every node, and with one validator offline
+none resumed. The head must now be over eight slots behind.
+
+Tests: `copied_and_stale_majority_is_silent_until_it_reaches_intact_nodes`, `copies_of_all_directories_resume_with_all_stake_or_after_they_are_accepted`,
+`majority_resumes_after_every_node_has_lost_its_newest_block`, `a_record_that_a_file_tool_has_restored_counts_as_a_copy`, and the simulator's `file-restore` family. In the rerun no node reported less than epoch 2.
+
+## Cost
+
+A `chown` or `chmod` of the record counts as a copy. If two thirds of the stake are copied at once and any validator is offline, the network needs `keys accept-copy`.
+Each write of the record has one more `pwrite` and two `statx` calls.
+
+## What stays open
+
+A snapshot keeps all three values. `snapshots_and_stale_majority_keep_their_finality` is expected to fail, and `majority_resumes_after_an_outage_beside_stale_hosts` gives
+the nodes the same directories, clocks and peers in a run in which they must resume. The rule of a third also has no margin for signers that lie about being intact.

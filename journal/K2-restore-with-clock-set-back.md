@@ -1,0 +1,12 @@
+# K2: a restore with the clock set back looks like a quick restart
+
+An independent test restored cut-off nodes and set their clocks back by the backup's age. They reported the old chain and false 404s, and validators proposed twice.
+
+The age of `last_current` came from the system clock. The file now also has the boot's ID and the slot's start on `CLOCK_BOOTTIME`. A restart is quick only in the same boot, within four slots on both
+clocks, and if the record is [no copy](K1-restored-majority.md). Any start in the same boot also computes the slot on the previous process's clock, and waits for evidence that is newer.
+
+Tests: `snapshot_with_a_clock_that_is_set_back_allows_no_quick_restart`, `recent_copy_or_a_reboot_allows_no_quick_restart`. In the rerun the restored node stayed silent.
+
+Cost: a restart across a reboot, and the first after an upgrade, needs evidence and a new block.
+
+A snapshot of a machine's memory restores both clocks, so every input equals that of a quick restart at the earlier time. `snapshot_of_a_whole_machine_reports_no_older_head` is expected to fail.
