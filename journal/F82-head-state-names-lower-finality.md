@@ -9,5 +9,6 @@ epoch 3 to 2.
 two answers.
 
 **Test.** `no_name_of_the_head_state_gives_lower_finality` in `crates/cassowary/tests/api`.
+On processes, all three forms stay at epoch 3.
 
 **Cost.** 503 for those two forms until the head's chain records the node's finality.
