@@ -4,4 +4,5 @@
 
 mod checkpoints;
 mod fixture;
+mod history;
 mod options;
