@@ -119,6 +119,10 @@ impl Chain {
         self.begin_summary_if_due(0)?;
         metrics::gauge!("cassowary_chain_held_blocks").set(self.tree.get_block_count() as f64);
         self.store.begin_reclaim();
+        // A head can stay full for any time, without a client or a peer that reads its payload.
+        if head.payload_status == PayloadStatus::Full {
+            self.store.begin_payload_check(head.root);
+        }
         self.store.begin_rotation();
         if self.sync_mode == SyncMode::Inline {
             self.store.finish_jobs()?;

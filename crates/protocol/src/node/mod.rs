@@ -1,6 +1,7 @@
 //! The state machine of a node's live protocol. A driver repeats `Node::run_step`.
 
 mod repair;
+mod reports;
 mod step;
 
 use std::sync::Arc;
@@ -11,6 +12,7 @@ use cassowary_storage::{ChainStore, KeyStore};
 use cassowary_types::p2p::{NetworkCommand, NetworkEvent, Refusal, Service, Topic, Verdict};
 use cassowary_types::{Encode, Epoch, NetworkConfig, Slot, Timestamp};
 
+use self::reports::Reports;
 pub use self::step::Driver;
 use crate::ProtocolError;
 use crate::chain::{Chain, ChainEvent, ChainSnapshot, SyncMode};
@@ -71,8 +73,9 @@ pub struct Node {
     sync: Sync,
     duties: Duties,
     commands: Vec<NetworkCommand>,
-    /// Events of head updates inside `poll`, which the next `update_head` returns.
+    /// Events of head updates while the node may not report, which the next `update_head` returns.
     events: Vec<ChainEvent>,
+    reports: Reports,
     readiness: ReadinessMachine,
     /// Whether a `Driver` runs the disk jobs. Otherwise each call waits for its own fsyncs.
     has_driver: bool,
@@ -105,6 +108,7 @@ impl Node {
             duties,
             commands: topics.map(NetworkCommand::Subscribe).collect(),
             events: Vec::new(),
+            reports: Reports::default(),
             has_driver: false,
             precomputed_slot: 0,
             last_poll_time: now,
@@ -123,9 +127,10 @@ impl Node {
         &mut self.importer.chain
     }
 
-    /// Returns what the node may report, as of the last `update_head`: nothing while it waits.
+    /// Returns what the node may report, as of the last `update_head`: nothing while it waits, and
+    /// no block before it is durable.
     pub fn get_snapshot(&self) -> Option<Arc<ChainSnapshot>> {
-        self.readiness.may_report().then(|| self.importer.chain.get_snapshot())
+        self.reports.get_snapshot().filter(|_| self.readiness.may_report())
     }
 
     /// Returns whether the node is current, or why it waits, as of the last `update_head`.
@@ -286,7 +291,7 @@ impl Node {
     pub fn update_head(&mut self) -> Result<Vec<ChainEvent>, ProtocolError> {
         self.importer.import_staged(&mut self.commands)?;
         self.refresh_head()?;
-        Ok(std::mem::take(&mut self.events))
+        Ok([self.reports.take_events(), std::mem::take(&mut self.events)].concat())
     }
 
     fn restore_lost_votes(&mut self) -> Result<(), ProtocolError> {
@@ -308,6 +313,9 @@ impl Node {
     }
 
     fn refresh_head(&mut self) -> Result<(), ProtocolError> {
+        if !self.readiness.may_report() {
+            self.reports.reset(&mut self.events);
+        }
         self.duties.get_key_store_mut().apply_job_result()?;
         self.update_sync_mode();
         self.events.extend(self.importer.chain.update_head()?);
@@ -321,6 +329,11 @@ impl Node {
         let (chain, keys) = (self.get_chain(), self.duties.get_key_store());
         if let Some(checkpoint) = self.readiness.find_next_floor(chain, keys) {
             self.duties.get_key_store_mut().begin_finality_floor(checkpoint);
+        }
+        if self.readiness.may_report() {
+            self.reports.add_report(&self.importer.chain, std::mem::take(&mut self.events))?;
+        } else {
+            self.reports.reset(&mut self.events);
         }
         Ok(())
     }

@@ -31,7 +31,7 @@ pub struct Jobs {
     /// Writes the records that no job of `log_queue` covers yet, so that they survive the process.
     append_queue: JobQueue<()>,
     file_queue: JobQueue<NewFile>,
-    /// Writes a summary, or removes unused files.
+    /// Writes a summary, removes unused files, or checks a payload.
     summary_queue: JobQueue<()>,
     /// Every log record up to this number is durable, and indexed if it is a payload.
     durable_number: u64,
@@ -73,6 +73,17 @@ impl ChainStore {
     /// Returns the record number up to which every payload is durable and readable.
     pub fn get_durable_number(&self) -> u64 {
         self.0.jobs.lock().durable_number
+    }
+
+    /// Returns the record number of the last block that this process has added, or 0.
+    pub fn get_last_block_number(&self) -> u64 {
+        self.0.log.lock().get_last_block_number()
+    }
+
+    /// Makes a job raise `get_durable_number` to at least the record `number`.
+    pub fn begin_sync(&self, number: u64) {
+        let mut jobs = self.0.jobs.lock();
+        jobs.awaited_number = jobs.awaited_number.max(number);
     }
 
     fn append_awaited(&self, key: RecordKey, body: Bytes) -> Result<(u64, Location), StorageError> {
@@ -142,7 +153,7 @@ impl ChainStore {
         }
     }
 
-    /// Returns whether a job of `begin_summary` or `begin_reclaim` is unfinished.
+    /// Returns whether a job of `begin_summary`, `begin_reclaim` or `begin_payload_check` is unfinished.
     pub fn is_summary_queue_busy(&self) -> bool {
         let jobs = self.0.jobs.lock();
         jobs.summary.is_some() || !jobs.summary_queue.is_idle()
@@ -173,6 +184,21 @@ impl ChainStore {
         if !self.is_summary_queue_busy() && self.0.index.read().is_reclaim_due {
             self.add_summary_job(&mut self.0.jobs.lock(), None);
         }
+    }
+
+    /// Reads the payload of `root` in a job, which withdraws it if it is damaged. Does nothing while
+    /// the summary queue is busy.
+    pub fn begin_payload_check(&self, root: Root) {
+        if self.is_summary_queue_busy() {
+            return;
+        }
+        let shared = Arc::downgrade(&self.0);
+        self.0.jobs.lock().summary_queue.add_job(move || {
+            match shared.upgrade().map(|store| Self(store).read_payload_bytes(root)) {
+                None | Some(Ok(_) | Err(StorageError::Damaged(_))) => Ok(()),
+                Some(Err(error)) => Err(error),
+            }
+        });
     }
 
     fn add_summary_job(&self, jobs: &mut Jobs, draft: Option<SummaryDraft>) {

@@ -1,0 +1,16 @@
+# K16: a node reports a full head whose payload is damaged
+
+The project's own documents listed it: damage is found by a read, and nothing read the head's payload. While no block arrived and no client or
+peer asked for it, the node reported a full head that it could not serve, for any length of time.
+
+## Fix
+
+Late in every slot, a disk job reads the payload of a full head. Damage withdraws it, and the next head update repairs the chain, as after a
+client's read. The payloads of the head's ancestors are not checked, since no answer says that the node stores them.
+
+Damage between two reads is still reported for up to a slot. That cannot be closed: even a read before each answer leaves the time between that
+read and the client's request for the payload.
+
+Cost: one read of up to 10 MiB in each slot, usually from the page cache.
+
+Test: `a_full_head_ends_within_a_slot_of_damage_to_its_payload_that_no_client_reads`. No script on processes exists for this bug.
