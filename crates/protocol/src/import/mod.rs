@@ -29,6 +29,9 @@ use crate::votes::{GossipOutcome, Pools};
 const MAX_READY_MESSAGES_PER_CALL: usize = 64;
 /// A block counts as this many of them.
 const MESSAGES_PER_BLOCK: usize = 16;
+/// Of the blocks that a peer calls finalized and that are not, only the newest have their votes pooled,
+/// all in one call. Older votes are outside the vote window.
+const MAX_UNPOOLED_BLOCKS: usize = 128;
 
 /// The time of an event, and the commands that handling it yields.
 pub struct Context<'a> {
@@ -325,7 +328,8 @@ impl Importer {
     pub fn expect_finality(&mut self, root: Root) {
         let pruned_count =
             self.unpooled_roots.iter().take_while(|it| !self.chain.has_block(**it)).count();
-        self.unpooled_roots.drain(..pruned_count);
+        let excess_count = (self.unpooled_roots.len() + 1).saturating_sub(MAX_UNPOOLED_BLOCKS);
+        self.unpooled_roots.drain(..pruned_count.max(excess_count));
         self.unpooled_roots.extend(self.unpooled_block.take().map(|_| root));
     }
 

@@ -16,6 +16,7 @@ mod server;
 mod step_size;
 #[cfg(test)]
 mod tests;
+mod vote_response;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -34,6 +35,7 @@ use self::responses::BlockResponse;
 use self::scheduler::{Offer, Scheduler};
 use self::server::{InboundRequest, Server};
 use self::step_size::StepSize;
+use self::vote_response::VoteResponse;
 use crate::chain::FinalityRelation;
 use crate::import::{Context, Importer, Missing};
 use crate::readiness::limits::get_max_claimed_lag_slots;
@@ -52,6 +54,7 @@ pub(crate) struct Sync {
     requester: Requester,
     server: Server,
     block_responses: VecDeque<BlockResponse>,
+    vote_responses: VecDeque<VoteResponse>,
     step_size: StepSize,
     source_head_slot: Slot,
     clock_offset_slots: Option<i64>,
@@ -78,6 +81,7 @@ impl Sync {
             requester,
             server: Server::new(),
             block_responses: VecDeque::new(),
+            vote_responses: VecDeque::new(),
             step_size: StepSize::new(),
             source_head_slot: 0,
             clock_offset_slots: None,
@@ -331,7 +335,12 @@ impl Sync {
                 self.exchange.request_announcement(context.now);
             }
         }
+        // The next poll sees the head that these votes yield.
+        self.import_queued_votes(importer, context)?;
         let find_offer = |peer, class, max_count, reserved: &[&Subject]| {
+            if class == FetchClass::Votes && !self.vote_responses.is_empty() {
+                return Offer::Blocked;
+            }
             let queued_count =
                 self.block_responses.iter().filter(|it| it.fetch.class == class).count();
             let last_block = self.last_blocks[class as usize];

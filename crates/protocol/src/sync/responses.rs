@@ -1,29 +1,23 @@
 //! Imports the responses to this node's fetches.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use cassowary_storage::StorageError;
 use cassowary_types::p2p::*;
-use cassowary_types::{
-    Attestation, Decode, DecodeError, Root, SignedBeaconBlock, Slot, TreeHash, get_start_slot,
-};
+use cassowary_types::{Decode, DecodeError, Root, SignedBeaconBlock, TreeHash, get_start_slot};
 
 use super::Sync;
 use super::fetch_class::{FetchClass, Subject};
-use super::messages::{Body, Leaf, SlotVotes};
+use super::messages::{Body, Leaf};
 use super::scheduler::{Fetch, Outcome};
-use crate::chain::{ImportOutcome, Origin};
+use crate::chain::ImportOutcome;
 use crate::import::{Admission, Context, Dependency, Importer, Source};
-use crate::votes::MAX_SIGNATURE_BATCH_COUNT;
-
-/// The votes of a response whose signatures are verified together before any has proved valid.
-const MIN_VOTE_BATCH_COUNT: usize = 16;
 
 /// Why a response did not fulfil its request.
 #[derive(Debug)]
-enum Failure {
+pub(super) enum Failure {
     Request(RequestError),
     /// The response has no item.
     Empty,
@@ -57,7 +51,10 @@ pub struct BlockResponse {
 
 /// An empty item takes eight times its encoding in memory, so the count is checked first.
 #[deny(clippy::arithmetic_side_effects, clippy::indexing_slicing)]
-fn decode_items<Item: Decode>(response: &[u8], fetch: &Fetch) -> Result<Vec<Item>, Failure> {
+pub(super) fn decode_items<Item: Decode>(
+    response: &[u8],
+    fetch: &Fetch,
+) -> Result<Vec<Item>, Failure> {
     let max_count = fetch.subject.count_items();
     let items: Vec<Item> = ssz::decode_list_of_variable_length_items(response, Some(max_count))?;
     if items.is_empty() { Err(Failure::Empty) } else { Ok(items) }
@@ -84,12 +81,13 @@ impl Sync {
             (Ok(body), Subject::Payloads(roots)) => {
                 self.import_payloads(&fetch, roots, body, importer)
             }
-            (Ok(body), Subject::Votes(slots)) => {
-                importer.chain.set_lookup_origin(Origin::RequestedVotes);
-                let result = self.import_votes(&fetch, slots, &body, importer, context);
-                importer.chain.set_lookup_origin(Origin::Gossip);
-                result
-            }
+            (Ok(body), Subject::Votes(slots)) => match self.decode_votes(&fetch, slots, &body) {
+                Ok(votes) => {
+                    self.queue_votes(fetch, votes);
+                    return self.import_queued_votes(importer, context);
+                }
+                Err(failure) => Err(failure),
+            },
             (Ok(body), Subject::Blocks(_) | Subject::FinalizedBlocks(_)) => {
                 match decode_blocks(&body, &fetch) {
                     Ok((bodies, last_block)) => {
@@ -136,47 +134,6 @@ impl Sync {
         }
     }
 
-    fn import_votes(
-        &mut self,
-        fetch: &Fetch,
-        slots: &[Slot],
-        response: &[u8],
-        importer: &mut Importer,
-        context: &Context,
-    ) -> Result<usize, Failure> {
-        let (mut aggregates, mut ptc_votes) = (BTreeMap::<_, Vec<Body>>::new(), Vec::new());
-        for (slot, votes) in slots.iter().zip(decode_items::<SlotVotes>(response, fetch)?) {
-            self.claims.entry(fetch.peer).and_modify(|claims| claims.record_fetched_votes(*slot));
-            // One slot's votes can name more shufflings than the cache holds. In this order, each
-            // is computed once.
-            for body in votes.aggregates {
-                let data = Attestation::from_ssz_bytes(&body)?.data;
-                aggregates.entry(data.target).or_default().push(body);
-            }
-            ptc_votes.extend(votes.ptc_votes);
-        }
-        let groups = aggregates.values().map(|bodies| (Topic::Aggregate, bodies));
-        let mut new_count = 0;
-        for (topic, bodies) in groups.chain([(Topic::PtcVote, &ptc_votes)]) {
-            let mut bodies = &bodies[..];
-            while !bodies.is_empty() {
-                // A forged batch thus costs no more than the new votes before it.
-                let count = new_count.clamp(MIN_VOTE_BATCH_COUNT, MAX_SIGNATURE_BATCH_COUNT);
-                let (batch, remaining_bodies) = bodies.split_at(count.min(bodies.len()));
-                bodies = remaining_bodies;
-                let encodings = batch.iter().map(|body| (topic, &body[..]));
-                importer.pools.verify_ahead(&mut importer.chain, encodings, context.now);
-                for body in batch.iter().map(|body| body.0.clone()) {
-                    match importer.import(topic, body, Source::Response(fetch.peer), context)? {
-                        Admission::Invalid(reason) => return Err(Failure::Invalid(reason)),
-                        admission => new_count += usize::from(admission == Admission::Accepted),
-                    }
-                }
-            }
-        }
-        Ok(new_count)
-    }
-
     /// Imports the next blocks of the oldest response in the first class that has one.
     pub(super) fn import_queued_blocks(
         &mut self,
@@ -217,7 +174,7 @@ impl Sync {
     }
 
     /// `result` has the number of new items.
-    fn conclude_fetch(
+    pub(super) fn conclude_fetch(
         &mut self,
         fetch: &Fetch,
         result: Result<usize, Failure>,
@@ -236,9 +193,8 @@ impl Sync {
             self.establish_peer(peer);
             let head_slot = self.claims.get(&peer).map_or(0, |claims| claims.get_head_slot());
             self.source_head_slot = self.source_head_slot.max(head_slot);
-            match class {
-                FetchClass::Votes => self.has_fetched_votes = true,
-                _ => self.exchange.request_announcement(context.now),
+            if class != FetchClass::Votes {
+                self.exchange.request_announcement(context.now);
             }
         }
         let Err(failure) = result else { return Ok(()) };

@@ -7,6 +7,7 @@ use cassowary_types::{
 
 use super::*;
 use crate::Admission;
+use crate::sync::messages::{SlotVotes, VoteSummary};
 
 const FLOOD_COUNT: u64 = 2000;
 
@@ -135,4 +136,24 @@ fn queued_votes_of_a_rejected_peer_are_not_verified() {
 fn request_that_repeats_a_vote_slot_is_refused() {
     assert!(ChainRequest::Votes(vec![3, 1, 2]).is_within_limits());
     assert!(!ChainRequest::Votes(vec![3, 1, 3]).is_within_limits());
+}
+
+#[test]
+fn one_turn_imports_a_part_of_a_long_vote_response() {
+    let mut harness = start_with_block();
+    let votes = vec![VoteSummary { slot: 9, signer_count: 64, digest: 1 }];
+    harness.answer_statuses(&Status { votes, ..harness.build_status(&[]) });
+    let (request, body) = harness.requests.pop().unwrap();
+    assert_eq!(body, ChainRequest::Votes(vec![9]));
+    let aggregates = iter_forged_votes(&harness.builder, 10).map(|mut vote| {
+        vote.data.beacon_block_root = Root::repeat_byte(9);
+        vote.as_ssz_bytes().into()
+    });
+    let aggregates = Vec::from_iter(aggregates).try_into().unwrap();
+    let result = Ok(vec![SlotVotes { aggregates, ..Default::default() }].as_ssz_bytes().into());
+    let event = NetworkEvent::Response { id: request.id, peer: request.peer, result };
+    harness.node.handle_event(event, harness.now).unwrap();
+    let first_bytes = get_pending_bytes(&harness);
+    harness.poll_node();
+    assert!(first_bytes > 0 && get_pending_bytes(&harness) > 3 * first_bytes, "{first_bytes}");
 }

@@ -66,7 +66,7 @@ impl AttestationPool {
         self.slots.values().map(|votes| votes.size_bytes).sum()
     }
 
-    /// Returns what the verified `aggregate` would add, or ignores it because of a limit.
+    /// Returns what `aggregate` would add, or ignores it because of a limit.
     pub fn validate(&self, context: &VoteContext, aggregate: &Aggregate) -> Validation<Insertion> {
         let Some(votes) = self.slots.get(&context.data.slot) else {
             return Ok(Insertion { new_signers: aggregate.signers.clone(), is_forwarded: true });

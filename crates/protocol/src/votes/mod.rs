@@ -216,16 +216,12 @@ impl Pools {
         ignore_unless(!self.attestations.has_signers(data, &aggregate.signers))?;
         let context = self.contexts.validate_data(chain, data)?;
         let committee = chain.get_committee_within_budget(&context.shuffling, data.slot)?;
-        let is_signed = attestation.fits_committee(committee.len())
-            && (verified_shuffling_id == Some(context.shuffling.get_id())
-                || self.verifier.check_signature(
-                    chain,
-                    &committee,
-                    context.signing_root,
-                    &aggregate,
-                ));
-        reject_unless(is_signed, "the aggregate's positions or signature are invalid")?;
+        reject_unless(attestation.fits_committee(committee.len()), "a position is too large")?;
+        // Anyone can replay a valid vote that a limit drops, so the limits precede the signature.
         let insertion = self.attestations.validate(context, &aggregate)?;
+        let is_signed = verified_shuffling_id == Some(context.shuffling.get_id())
+            || self.verifier.check_signature(chain, &committee, context.signing_root, &aggregate);
+        reject_unless(is_signed, "the aggregate's signature is invalid")?;
         chain.add_vote(attestation)?;
 
         let validators: Vec<_> = insertion.new_signers.iter().map(|it| committee[it]).collect();

@@ -111,8 +111,8 @@ impl<T: Slashing> SlashingPool<T> {
         let offenders = slashing.get_offenders();
         reject_unless(!offenders.is_empty(), "the slashing names no validator twice")?;
         ignore_unless(offenders.iter().any(|index| self.needs_evidence(chain, *index)))?;
-        reject_unless(slashing.is_valid(chain), "the slashing's evidence is invalid")?;
         check_limit(self.has_capacity(chain), "pending_slashings")?;
+        reject_unless(slashing.is_valid(chain), "the slashing's evidence is invalid")?;
         self.offenders.extend(&offenders);
         self.pending.push(PendingSlashing { slashing, offenders, is_unpublished: is_local });
         Ok(())

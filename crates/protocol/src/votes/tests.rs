@@ -293,6 +293,20 @@ fn two_sides_of_a_conflict_are_forwarded_and_eight_votes_are_held() {
 }
 
 #[test]
+fn a_vote_that_a_limit_drops_costs_no_signature_check() {
+    let mut fixture = Fixture::new(256, 12);
+    let data = fixture.build_data();
+    let roots = Vec::from_iter(fixture.chain.iter_blocks(1).map(|(_, root)| root));
+    for beacon_block_root in roots[..8].iter().copied() {
+        fixture.submit_vote(AttestationData { beacon_block_root, ..data }, 0..1);
+    }
+    // Only a signature check could reject it.
+    let mut vote = fixture.sign(data, 0..1);
+    vote.signature = fixture.sign(data, 1..2).signature;
+    assert_eq!(fixture.submit(Topic::Aggregate, &vote), Ignore);
+}
+
+#[test]
 fn a_surround_vote_is_detected_epochs_later() {
     let mut fixture = Fixture::new(256, 0);
     (0..100).for_each(|_| drop(fixture.extend_chain(1.0)));
