@@ -171,6 +171,11 @@ impl ForkChoice {
         Ok(is_new)
     }
 
+    /// Forgets the votes of `slot` that arrived outside a block and wait for a block or a payload.
+    pub fn drop_waiting_votes(&mut self, slot: Slot) {
+        self.votes.drop_waiting_groups(slot);
+    }
+
     /// Adds PTC votes on the payload of block `root`, from gossip or from a block. `seat_bits` has
     /// one bit per seat, least significant first. Returns whether any of the votes is new.
     pub fn add_ptc_vote(

@@ -375,17 +375,29 @@ impl VoteStore {
         for (_, _, key) in
             slot_ranks.flat_map(|ranks| ranks.iter().skip(MAX_EXPIRED_GROUPS_PER_SLOT))
         {
-            if let Some(mut group) = self.groups.remove(key) {
-                self.digest.replace(&mut group.hash, Root::ZERO);
-            }
-            if let Entry::Occupied(mut keys) = self.waiting.entry(key.root) {
-                keys.get_mut().retain(|other| other != key);
-                if keys.get().is_empty() {
-                    keys.remove();
-                }
-            }
-            metrics::counter!("cassowary_fork_choice_dropped_vote_groups_total").increment(1);
+            self.drop_group(key);
         }
+    }
+
+    /// Drops the votes of `slot` that are not eligible and that no live block includes.
+    pub fn drop_waiting_groups(&mut self, slot: Slot) {
+        let groups = self.groups.range(get_key_range(slot..slot.saturating_add(1)));
+        let groups = groups.filter(|(_, group)| group.node.is_none() && !group.has_inclusions());
+        Vec::from_iter(groups.map(|(key, _)| *key)).iter().for_each(|key| self.drop_group(key));
+    }
+
+    /// The group of `key` must not count.
+    fn drop_group(&mut self, key: &GroupKey) {
+        if let Some(mut group) = self.groups.remove(key) {
+            self.digest.replace(&mut group.hash, Root::ZERO);
+        }
+        if let Entry::Occupied(mut keys) = self.waiting.entry(key.root) {
+            keys.get_mut().retain(|other| other != key);
+            if keys.get().is_empty() {
+                keys.remove();
+            }
+        }
+        metrics::counter!("cassowary_fork_choice_dropped_vote_groups_total").increment(1);
     }
 
     /// Updates the groups of `slots`, which have left or reentered the vote window.

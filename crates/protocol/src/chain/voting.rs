@@ -83,6 +83,11 @@ impl Chain {
         self.insert_vote(attestation, shuffling)
     }
 
+    /// See `ForkChoice::drop_waiting_votes`.
+    pub fn drop_waiting_votes(&mut self, slot: Slot) {
+        self.fork_choice.drop_waiting_votes(slot);
+    }
+
     /// Adds a verified PTC vote for a held block.
     pub fn add_ptc_vote(&mut self, attestation: &PayloadAttestation) {
         if self.insert_ptc_vote(attestation) {

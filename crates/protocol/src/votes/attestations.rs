@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::ops::RangeBounds;
+use std::ops::{RangeBounds, RangeInclusive};
 
 use cassowary_fork_choice::MAX_VOTES_PER_VALIDATOR_SLOT;
 use cassowary_state::Shuffling;
@@ -46,6 +46,22 @@ pub struct AttestationPool {
     slots: BTreeMap<Slot, SlotVotes>,
 }
 
+/// Removes and returns the oldest slot outside `vote_window` if there are more than `max_count`. Once
+/// the newest votes count, the window has passed the older ones.
+pub fn evict_excess_slot<Votes>(
+    slots: &mut BTreeMap<Slot, Votes>,
+    max_count: usize,
+    vote_window: RangeInclusive<Slot>,
+) -> Option<Slot> {
+    if slots.len() <= max_count {
+        return None;
+    }
+    let slot = slots.keys().copied().find(|slot| !vote_window.contains(slot))?;
+    slots.remove(&slot);
+    count_limit_drop("vote_slots");
+    Some(slot)
+}
+
 impl AttestationPool {
     pub fn get_signers(&self, data: &AttestationData) -> Option<&PositionSet> {
         Some(self.slots.get(&data.slot)?.groups.get(data)?.aggregates.get_signers())
@@ -85,20 +101,8 @@ impl AttestationPool {
         Ok(Insertion { new_signers, is_forwarded })
     }
 
-    /// Adds an aggregate that passed `validate`. A full pool loses the slot farthest from
-    /// `view_slot`.
-    pub fn insert(
-        &mut self,
-        context: &VoteContext,
-        aggregate: Aggregate,
-        view_slot: Slot,
-        scheme: SignatureScheme,
-    ) {
-        if self.slots.len() >= MAX_VOTE_SLOTS && !self.slots.contains_key(&context.data.slot) {
-            let farthest = self.slots.keys().copied().max_by_key(|slot| slot.abs_diff(view_slot));
-            farthest.and_then(|slot| self.slots.remove(&slot));
-            count_limit_drop("vote_slots");
-        }
+    /// Adds an aggregate that passed `validate`.
+    pub fn insert(&mut self, context: &VoteContext, aggregate: Aggregate, scheme: SignatureScheme) {
         let votes = self.slots.entry(context.data.slot).or_default();
         let group = votes.groups.entry(context.data).or_insert_with(|| {
             votes.size_bytes += GROUP_OVERHEAD_BYTES;
@@ -110,6 +114,11 @@ impl AttestationPool {
         if votes.size_bytes > votes.compacted_bytes + MAX_UNCOMPACTED_BYTES {
             votes.compact_groups(scheme);
         }
+    }
+
+    /// See `evict_excess_slot`.
+    pub fn evict_excess_slot(&mut self, vote_window: RangeInclusive<Slot>) -> Option<Slot> {
+        evict_excess_slot(&mut self.slots, MAX_VOTE_SLOTS, vote_window)
     }
 
     pub fn prune(&mut self, first_slot: Slot) {

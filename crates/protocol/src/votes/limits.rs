@@ -8,6 +8,8 @@ pub const EVIDENCE_EPOCHS: Epoch = 8;
 pub const MAX_EVIDENCE_GROUPS_PER_SLOT: usize = 16;
 /// Slots with votes. Those beyond the evidence epochs hold votes that wait for a payload.
 pub const MAX_VOTE_SLOTS: usize = 384;
+/// Slots with PTC votes: the vote window, and the newest slots of blocks that wait for a payload.
+pub const MAX_PTC_SLOTS: usize = 160;
 /// Bytes of one slot's votes above which an aggregate must add many signers for its size.
 pub const MAX_SLOT_VOTE_BYTES: usize = 256 * 1024;
 /// Growth of one slot's votes that causes its aggregates to be merged early.

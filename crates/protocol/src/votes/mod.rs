@@ -28,6 +28,7 @@ pub(crate) mod tests;
 mod verify;
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use cassowary_storage::StorageError;
@@ -232,7 +233,10 @@ impl Pools {
         );
         let has_offenders = self.slasher.record_votes(data, &validators);
         let scheme = chain.get_config().signature_scheme;
-        self.attestations.insert(context, aggregate, self.view_slot, scheme);
+        self.attestations.insert(context, aggregate, scheme);
+        if let Some(slot) = self.attestations.evict_excess_slot(self.get_vote_window()) {
+            chain.drop_waiting_votes(slot);
+        }
         self.digests.remove(&data.slot);
         self.vote_count += validators.len() as u64;
         if has_offenders {
@@ -282,6 +286,7 @@ impl Pools {
     fn add_ptc_vote(&mut self, chain: &mut Chain, vote: &PayloadAttestation) -> Validation {
         ignore_unless(vote.data.slot >= self.get_first_counted_slot())?;
         self.ptc_votes.insert(chain, &mut self.verifier, vote, &mut self.local_signatures)?;
+        self.ptc_votes.evict_excess_slot(self.get_vote_window());
         self.digests.remove(&vote.data.slot);
         Ok(())
     }
@@ -289,6 +294,10 @@ impl Pools {
     /// Returns the first slot whose votes count in fork choice without being in a block.
     pub fn get_first_counted_slot(&self) -> Slot {
         get_start_slot(get_epoch(self.view_slot).saturating_sub(1))
+    }
+
+    fn get_vote_window(&self) -> RangeInclusive<Slot> {
+        self.get_first_counted_slot()..=self.view_slot
     }
 
     /// Prunes the pools if the view slot or finality has changed.

@@ -10,8 +10,9 @@ use cassowary_types::{
 };
 
 use super::aggregate::{Aggregate, AggregateSet};
+use super::attestations::evict_excess_slot;
 use super::batch::VoteVerifier;
-use super::limits::{MAX_FORWARDED_VOTES, MAX_SEAT_PARTS, MAX_SYNC_GROUPS};
+use super::limits::{MAX_FORWARDED_VOTES, MAX_PTC_SLOTS, MAX_SEAT_PARTS, MAX_SYNC_GROUPS};
 use super::local_signatures::{DutyMessage, LocalSignatures};
 use super::outcome::{GossipOutcome, Validation, check_limit, ignore_unless, reject_unless};
 use crate::chain::Chain;
@@ -112,6 +113,11 @@ impl PtcPool {
 
     pub fn prune(&mut self, first_slot: Slot) {
         self.slots = self.slots.split_off(&first_slot);
+    }
+
+    /// See `evict_excess_slot`.
+    pub fn evict_excess_slot(&mut self, vote_window: RangeInclusive<Slot>) {
+        evict_excess_slot(&mut self.slots, MAX_PTC_SLOTS, vote_window);
     }
 
     /// Merges the aggregates of the slots before `first_recent_slot`.

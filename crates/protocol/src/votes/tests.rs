@@ -455,6 +455,28 @@ fn the_pools_stay_bounded_without_finality() {
 }
 
 #[test]
+fn votes_of_a_long_chain_without_its_payloads_stay_bounded() {
+    let (mut follower, mut joiner) = (Fixture::new(256, 0), Fixture::new(256, 0));
+    let blocks = Vec::from_iter((0..1000).map(|_| follower.extend_chain(0.5)));
+    for built in &blocks {
+        joiner.chain.import_block(built.block.clone(), 1000, true).unwrap();
+        joiner.pools.handle_block(&mut joiner.chain, &built.block).unwrap();
+        joiner.chain.update_head().unwrap();
+    }
+    let group_count = joiner.chain.get_fork_choice().get_statistics().vote_group_count;
+    assert!(group_count <= 384, "fork choice has {group_count} vote groups");
+    assert!(joiner.pools.ptc_votes.iter_groups(0..=Slot::MAX).count() <= 160);
+
+    blocks.iter().for_each(|built| _ = joiner.chain.import_payload(&built.envelope).unwrap());
+    joiner.chain.update_head().unwrap();
+    assert_eq!(joiner.get_view_digest(), follower.get_view_digest());
+    assert_eq!(
+        joiner.pools.get_digests(&joiner.chain),
+        follower.pools.get_digests(&follower.chain)
+    );
+}
+
+#[test]
 fn node_gives_each_vote_of_a_batch_its_own_verdict() {
     let mut builder = create_bls_builder();
     let store = open_chain(&builder).get_store().clone();
