@@ -34,7 +34,7 @@ use std::sync::Arc;
 use cassowary_storage::StorageError;
 use cassowary_types::p2p::Topic;
 use cassowary_types::{
-    Attestation, AttesterSlashing, Checkpoint, Decode, Encode, Head, PayloadAttestation,
+    Attestation, AttesterSlashing, Checkpoint, Decode, Encode, Epoch, Head, PayloadAttestation,
     ProposerSlashing, Root, SignatureScheme, SignedBeaconBlock, SignedExecutionPayloadBid, Slot,
     SyncVote, Timestamp, ValidatorIndex, get_epoch, get_start_slot,
 };
@@ -120,7 +120,11 @@ impl Pools {
         let (slot, message) = (block.message.slot, DutyMessage::Block(block.message.state_root));
         let proposer = block.message.proposer_index as ValidatorIndex;
         self.local_signatures.add_signers(slot, message, [proposer]);
-        for attestation in &block.message.body.attestations {
+        // Votes before the vote window are still evidence.
+        let first_slot = get_start_slot(self.get_first_evidence_epoch());
+        for attestation in
+            block.message.body.attestations.iter().filter(|it| it.data.slot >= first_slot)
+        {
             let epoch = attestation.data.target.epoch;
             let shuffling = chain.get_shuffling(block.message.parent_root, epoch).ok();
             to_outcome(self.add_aggregate(chain, attestation, shuffling.map(|it| it.get_id())))?;
@@ -171,7 +175,7 @@ impl Pools {
             Topic::Aggregate => {
                 let attestation = Attestation::from_ssz_bytes(bytes)?;
                 check_due(chain, attestation.data.slot, now)?;
-                self.add_aggregate(chain, &attestation, None)
+                self.add_counted_aggregate(chain, &attestation)
             }
             Topic::SubnetVote(subnet) => {
                 let attestation = Attestation::from_ssz_bytes(bytes)?;
@@ -203,6 +207,16 @@ impl Pools {
         }
     }
 
+    /// Adds an aggregate that is in no block, unless it is before the vote window.
+    fn add_counted_aggregate(
+        &mut self,
+        chain: &mut Chain,
+        attestation: &Attestation,
+    ) -> Validation {
+        ignore_unless(attestation.data.slot >= self.get_first_counted_slot())?;
+        self.add_aggregate(chain, attestation, None)
+    }
+
     /// `verified_shuffling_id` names the committees with which a state transition has verified the
     /// signature. A block can include a vote for a fork that has other committees.
     fn add_aggregate(
@@ -212,7 +226,6 @@ impl Pools {
         verified_shuffling_id: Option<Root>,
     ) -> Validation {
         let data = &attestation.data;
-        ignore_unless(data.slot >= self.get_first_counted_slot())?;
         let aggregate = read_aggregate(attestation)?;
         ignore_unless(!self.attestations.has_signers(data, &aggregate.signers))?;
         let context = self.contexts.validate_data(chain, data)?;
@@ -296,6 +309,10 @@ impl Pools {
         get_start_slot(get_epoch(self.view_slot).saturating_sub(1))
     }
 
+    fn get_first_evidence_epoch(&self) -> Epoch {
+        get_epoch(self.view_slot).saturating_sub(EVIDENCE_EPOCHS)
+    }
+
     fn get_vote_window(&self) -> RangeInclusive<Slot> {
         self.get_first_counted_slot()..=self.view_slot
     }
@@ -314,7 +331,7 @@ impl Pools {
         }
         self.view_slot = view_slot;
         let first_counted_slot = self.get_first_counted_slot();
-        let first_evidence_epoch = get_epoch(view_slot).saturating_sub(EVIDENCE_EPOCHS);
+        let first_evidence_epoch = self.get_first_evidence_epoch();
         self.attestations.prune(get_start_slot(first_evidence_epoch));
         self.attestations.trim_groups(first_counted_slot);
         self.slasher.prune(first_evidence_epoch);
@@ -379,7 +396,8 @@ impl Pools {
         let config = chain.get_config();
         let mut messages = self.presence.take_due_aggregates(config.signature_scheme, now);
         for attestation in self.subnet_votes.take_due_aggregates(config, &self.attestations, now) {
-            if to_outcome(self.add_aggregate(chain, &attestation, None))? == GossipOutcome::Accept {
+            if to_outcome(self.add_counted_aggregate(chain, &attestation))? == GossipOutcome::Accept
+            {
                 messages.push((Topic::Aggregate, attestation.as_ssz_bytes()));
             }
         }

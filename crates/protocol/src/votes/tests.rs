@@ -324,6 +324,22 @@ fn a_surround_vote_is_detected_epochs_later() {
 }
 
 #[test]
+fn double_votes_in_blocks_that_arrive_after_the_vote_window_get_evidence() {
+    let mut fixture = Fixture::new(256, 0);
+    let mut other_side = fixture.builder.clone();
+    let blocks = Vec::from_iter((0..20).map(|_| fixture.extend_chain(1.0)));
+    (0..120).for_each(|_| drop(fixture.extend_chain(0.0)));
+    let options = BlockOptions { graffiti: Root::repeat_byte(1), ..Default::default() };
+    (0..20).for_each(|_| fixture.import_block(&other_side.build_block(&options).unwrap()));
+    let pool = &fixture.pools.attester_slashings;
+    for slot in 1..20 {
+        let committee = blocks[0].state.get_committee(slot).unwrap();
+        let is_proven = |index: &u32| !pool.needs_evidence(&fixture.chain, (*index).into());
+        assert!(committee.iter().all(is_proven), "slot {slot} has an offender without evidence");
+    }
+}
+
+#[test]
 fn every_signer_of_an_aggregated_surround_vote_gets_evidence() {
     let mut fixture = Fixture::new(1024, 0);
     (0..140).for_each(|_| drop(fixture.extend_chain(1.0)));
