@@ -32,6 +32,8 @@ struct Budgets {
     requested: Slot,
     requested_votes: Slot,
     gossip: Slot,
+    /// What `extend_requested_budget` can add.
+    extension: Slot,
 }
 
 #[derive(Debug)]
@@ -45,6 +47,8 @@ pub struct States {
     outage_crossing_slot: Option<Slot>,
     /// The slots of the crossings since the last one with evidence.
     unproven_crossing_slots: Slot,
+    /// The slots of `extend_requested_budget`, less one full budget for each slot since.
+    extended_slots: Slot,
     config: NetworkConfig,
     store: ChainStore,
     pub lookup_origin: Origin,
@@ -52,6 +56,11 @@ pub struct States {
     full_budgets: Budgets,
     budget_slot: Slot,
     budgets: Budgets,
+}
+
+/// Returns whether the middle half of the `gap` slots before `slot` has no held block.
+fn is_outage(tree: &BlockTree, slot: Slot, gap: Slot) -> bool {
+    tree.iter_from(slot - gap + gap / 4).next().is_none_or(|block| block.slot > slot - gap / 4)
 }
 
 impl States {
@@ -63,13 +72,19 @@ impl States {
             affordable_slots.clamp(MIN_REQUESTED_REGENERATION_SLOTS, REQUESTED_REGENERATION_SLOTS);
         let gossip =
             (affordable_slots / 8).clamp(MIN_GOSSIP_REGENERATION_SLOTS, GOSSIP_REGENERATION_SLOTS);
-        let budgets = Budgets { requested, requested_votes: requested, gossip };
+        let budgets = Budgets {
+            requested,
+            requested_votes: requested,
+            gossip,
+            extension: 8 * affordable_slots,
+        };
         Self {
             cache: StateCache::default(),
             head_root: Root::ZERO,
             has_evidence: false,
             outage_crossing_slot: None,
             unproven_crossing_slots: 0,
+            extended_slots: 0,
             config,
             store,
             budget_slot: 0,
@@ -83,6 +98,7 @@ impl States {
     pub fn set_current_slot(&mut self, current_slot: Slot) {
         if std::mem::replace(&mut self.budget_slot, current_slot) != current_slot {
             self.budgets = self.full_budgets;
+            self.extended_slots = self.extended_slots.saturating_sub(self.budgets.requested);
         }
     }
 
@@ -118,6 +134,9 @@ impl States {
         {
             gap
         } else {
+            if origin == Origin::Requested && !is_outage(tree, slot, gap) {
+                self.extend_requested_budget(tree, slot, gap);
+            }
             self.charge(origin, gap)?
         };
         let mut state = BeaconState::clone(&base_state);
@@ -133,16 +152,35 @@ impl States {
     /// half is an outage. Once a slot, that costs at most twice what a proposer needs to resume.
     /// Without evidence, one key can fake the outage, so all crossings cost at most twice the longest.
     pub fn grant_outage_crossing(&mut self, tree: &BlockTree, slot: Slot, gap: Slot) -> bool {
-        let next_block = tree.iter_from(slot - gap + gap / 4).next();
         let is_granted = (self.has_evidence || self.unproven_crossing_slots <= gap)
             && gap > MAX_UNCHARGED_GAP_SLOTS
-            && next_block.is_none_or(|block| block.slot > slot - gap / 4)
+            && is_outage(tree, slot, gap)
             && self.outage_crossing_slot.replace(self.budget_slot) != Some(self.budget_slot);
         if is_granted {
             self.unproven_crossing_slots =
                 if self.has_evidence { 0 } else { self.unproven_crossing_slots + gap };
         }
         is_granted
+    }
+
+    /// Lets the requested budget cover the `gap` slots before `slot` if they can be an outage of the
+    /// majority, which the head's chain has run through with blocks in little over half of them at most.
+    /// One key can sign such a block, so the extensions take about a slot's time in one slot at most,
+    /// and in total two crossings of the unfinalized chain and one budget for each slot.
+    fn extend_requested_budget(&mut self, tree: &BlockTree, slot: Slot, gap: Slot) {
+        let ancestors = [slot - gap, slot].map(|slot| tree.get_ancestor(self.head_root, slot));
+        let ([Some(first), Some(last)], Some(oldest)) = (ancestors, tree.iter_from(0).next())
+        else {
+            return;
+        };
+        if 16 * Slot::from(last.entry.depth - first.entry.depth) <= 9 * gap {
+            let slot_count = (gap.saturating_sub(self.budgets.requested))
+                .min(self.budgets.extension)
+                .min((2 * (slot - oldest.slot)).saturating_sub(self.extended_slots));
+            self.budgets.extension -= slot_count;
+            self.budgets.requested += slot_count;
+            self.extended_slots += slot_count;
+        }
     }
 
     /// Replays blocks from the nearest ancestor whose state is cached or stored. The finalized

@@ -30,6 +30,30 @@ fn flood_on_stale_forks_is_refused_but_the_head_and_requested_blocks_are_not() {
 }
 
 #[test]
+fn only_a_minority_crosses_an_outage_of_the_others_at_once_and_not_without_end() {
+    const RESUME_SLOT: Slot = 2400;
+    for (slot_step, expected_count) in [(4, 2), (1, 0)] {
+        let mut builder = create_builder();
+        let mut node = Harness::new(&builder);
+        let build_block = |slot| {
+            let options =
+                BlockOptions { slot: Some(slot), participation: 0.0, ..Default::default() };
+            build(&mut builder, options)
+        };
+        let blocks = Vec::from_iter((1..RESUME_SLOT).step_by(slot_step).map(build_block));
+        node.follow(&blocks);
+        node.chain.set_has_evidence(true);
+        let is_imported = |(slot, parent): &(Slot, &BuiltBlock)| {
+            let built = build_at(&mut builder.fork_at(parent.state.clone()), RESUME_SLOT);
+            let import = node.chain.import_block(built.block, *slot, true).unwrap();
+            import.outcome == ImportOutcome::Imported
+        };
+        let import_count = (RESUME_SLOT..).zip(&blocks[..40]).take_while(is_imported).count();
+        assert!((expected_count..=10 * expected_count).contains(&import_count), "{import_count}");
+    }
+}
+
+#[test]
 fn surplus_blocks_are_rate_limited_but_scheduled_ones_are_not() {
     let mut builder = create_builder();
     let mut node = Harness::new(&builder);
