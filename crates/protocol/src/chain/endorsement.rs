@@ -4,13 +4,15 @@
 //! endorses once an epoch, so endorsed blocks also accumulate at a bounded rate. See
 //! `journal/fork-allowance.md`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use cassowary_state::BeaconState;
 use cassowary_storage::StorageError;
 use cassowary_types::constants::SLOTS_PER_EPOCH;
 use cassowary_types::{
-    Attestation, Domain, Root, SignedBeaconBlock, TreeHash, ValidatorIndex, get_epoch,
+    Attestation, Domain, Epoch, Gwei, PositionSet, Root, SignedBeaconBlock, TreeHash,
+    ValidatorIndex, get_epoch,
 };
 
 use super::limits::{ENDORSED_BLOCKS_PER_SLOT, MAX_ENDORSED_ROOTS, MAX_ENDORSING_VOTES};
@@ -22,18 +24,44 @@ pub struct Endorsements {
     /// By validator: the first epoch whose vote it has not used. Empty until the first endorsement.
     first_unused_epochs: Vec<u32>,
     roots: RecentMap<Root, ()>,
+    /// The clock's epoch, and the validators that have refilled the regeneration budget in it.
+    refills: (Epoch, PositionSet),
 }
 
 impl Default for Endorsements {
     fn default() -> Self {
         let roots = RecentMap::new("endorsed_roots", MAX_ENDORSED_ROOTS);
-        Self { first_unused_epochs: Vec::new(), roots }
+        Self { first_unused_epochs: Vec::new(), roots, refills: Default::default() }
     }
 }
 
 impl Endorsements {
     pub fn contains(&self, root: Root) -> bool {
         self.roots.get(&root).is_some()
+    }
+
+    /// Returns whether `endorsers` with `min_weight` have not refilled the budget in `clock_epoch`, and
+    /// records that they have. Votes that were saved for many epochs thus refill no more than new ones.
+    fn charge_refill(
+        &mut self,
+        state: &BeaconState,
+        endorsers: &BTreeSet<usize>,
+        min_weight: Gwei,
+        clock_epoch: Epoch,
+    ) -> bool {
+        if self.refills.0 != clock_epoch {
+            self.refills = (clock_epoch, PositionSet::default());
+        }
+        let (mut weight, mut charged) = (0, Vec::new());
+        for &endorser in endorsers.iter().filter(|it| !self.refills.1.contains(**it)) {
+            weight += state.get_vote_weight(endorser);
+            charged.push(endorser);
+            if weight >= min_weight {
+                self.refills.1.insert_all(&PositionSet::from_positions(charged));
+                return true;
+            }
+        }
+        false
     }
 }
 
@@ -77,6 +105,7 @@ impl Chain {
         let mut first_unused_epochs = self.surplus.endorsements.first_unused_epochs.clone();
         first_unused_epochs.resize(state.get_validator_count(), 0);
         let (mut weight, mut endorsed_count, mut undo_log) = (0, 0, Vec::new());
+        let mut endorsers = BTreeSet::new();
         for (index, vote) in votes.take(MAX_ENDORSING_VOTES) {
             let Some(signers) = self.verify_signers(first.parent_root, &vote)? else { break };
             let epoch = get_epoch(vote.data.slot) as u32;
@@ -91,7 +120,7 @@ impl Chain {
             let block_count = roots.len().min((weight / block_weight) as usize);
             if block_count > index {
                 endorsed_count = block_count;
-                undo_log.clear();
+                endorsers.extend(undo_log.drain(..).map(|(signer, _)| signer));
             }
             if endorsed_count == roots.len() {
                 break;
@@ -104,7 +133,10 @@ impl Chain {
             let endorsements = &mut self.surplus.endorsements;
             endorsements.first_unused_epochs = first_unused_epochs;
             roots[..endorsed_count].iter().for_each(|root| endorsements.roots.insert(*root, ()));
-            self.states.grant_regeneration();
+            let clock_epoch = get_epoch(self.states.get_current_slot());
+            if endorsements.charge_refill(&state, &endorsers, block_weight, clock_epoch) {
+                self.states.grant_regeneration();
+            }
             metrics::counter!("cassowary_chain_endorsed_blocks_total")
                 .increment(endorsed_count as u64);
         }

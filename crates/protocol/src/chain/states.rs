@@ -94,6 +94,10 @@ impl States {
         }
     }
 
+    pub fn get_current_slot(&self) -> Slot {
+        self.budget_slot
+    }
+
     /// Refills the budgets if the clock's slot changed, in either direction.
     pub fn set_current_slot(&mut self, current_slot: Slot) {
         if std::mem::replace(&mut self.budget_slot, current_slot) != current_slot {

@@ -81,6 +81,23 @@ fn surplus_blocks_are_rate_limited_but_scheduled_ones_are_not() {
 }
 
 #[test]
+fn saved_votes_refill_the_regeneration_budget_once_for_each_validator() {
+    let mut builder = ChainBuilder::new(7, 32);
+    let mut node = Harness::new(&builder);
+    let blocks = build_unjustified(&mut builder, 50 * 32);
+    node.follow(&blocks);
+    let (mut endorsement_count, mut refill_count) = (0, 0);
+    for epoch_blocks in blocks.chunks(32) {
+        _ = node.chain.states.charge(Origin::Requested, Slot::MAX);
+        let fork = Vec::from_iter(epoch_blocks[..24].iter().map(|built| built.block.clone()));
+        endorsement_count += node.chain.endorse_blocks(&fork, |_| Vec::new()).unwrap().min(1);
+        refill_count += usize::from(node.chain.states.charge(Origin::Requested, 1).is_ok());
+    }
+    assert_eq!(endorsement_count, 50);
+    assert!((16..=32).contains(&refill_count), "{refill_count} refills in one slot");
+}
+
+#[test]
 fn shufflings_of_old_blocks_are_budgeted_but_the_heads_are_not() {
     let mut builder = ChainBuilder::new(7, SHUFFLED_VALIDATORS_PER_SLOT);
     let mut node = Harness::new(&builder);
