@@ -181,6 +181,12 @@ impl Chain {
             .collect()
     }
 
+    /// Returns up to `max_count` leaves that `get_leaves` would list after `end_key`.
+    pub fn get_leaves_before(&self, end_key: (Slot, Root), max_count: usize) -> Vec<(Slot, Root)> {
+        let keys = self.store.get_table().iter_keys(Column::Leaf, 0..end_key.0 + 1).rev();
+        keys.skip_while(|key| *key >= end_key).take(max_count).collect()
+    }
+
     /// Yields the held blocks without a stored payload, oldest first. Genesis has no payload.
     pub fn iter_missing_payloads(&self) -> impl DoubleEndedIterator<Item = MissingPayload> + '_ {
         self.tree.iter_column(Column::MissingPayload, 0).map(describe_missing_payload)

@@ -52,6 +52,8 @@ pub struct Claims {
     /// Payloads that the peer did not have. They are skipped until all others have been requested.
     unavailable_payloads: BTreeSet<Root>,
     is_payload_search_unfinished: bool,
+    /// For `Status::add_leaf_page` in the answers to the peer.
+    pub leaf_cursor: Option<(Slot, Root)>,
 }
 
 impl Claims {
@@ -75,6 +77,12 @@ impl Claims {
             self.block_targets.truncate(MAX_BLOCK_TARGETS_PER_PEER - 1);
             self.block_targets.insert(0, target);
         }
+    }
+
+    /// Returns whether every block of the peer's status is held, and it may have further leaves.
+    pub fn needs_leaf_page(&self, chain: &Chain) -> bool {
+        self.status.has_full_leaf_list()
+            && !self.block_targets.iter().any(|target| is_missing(*target, chain))
     }
 
     /// Lets the peer be asked again for payloads that it may have received since its status.

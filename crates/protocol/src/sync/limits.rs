@@ -5,8 +5,9 @@ use std::time::Duration;
 use cassowary_types::constants::MAX_PAYLOAD_BYTES;
 use cassowary_types::memory::PoolLimit;
 
-/// A node learns an older leaf only from a vote or a child that names it.
 pub const MAX_STATUS_LEAF_COUNT: usize = 64;
+/// If a node has more leaves, its answers to one peer list the older ones in pages of this size.
+pub const LEAF_PAGE_COUNT: usize = 32;
 pub const MAX_STATUS_MISSING_PAYLOAD_COUNT: usize = 256;
 pub const MAX_STATUS_VOTE_SLOT_COUNT: usize = 128;
 pub const MAX_STATUS_BYTES: usize = 16 * 1024;

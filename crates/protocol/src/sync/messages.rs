@@ -36,7 +36,7 @@ pub struct Status {
     pub is_current: bool,
     /// The slot on the node's clock.
     pub clock_slot: Slot,
-    /// The head, then the newest blocks without a child.
+    /// The head, then the newest blocks without a child. An answer can end with a page of older ones.
     pub leaves: Vec<Leaf>,
     /// `get_short_id` of the newest held blocks whose payload is not stored.
     pub missing_payloads: Vec<u64>,
@@ -103,6 +103,21 @@ impl Status {
             missing_payloads: missing_payloads.map(|entry| get_short_id(entry.root)).collect(),
             votes: summarize_votes(pools, chain),
         }
+    }
+
+    /// Returns whether the sender may have further leaves. Its head is usually one of the newest.
+    pub fn has_full_leaf_list(&self) -> bool {
+        self.leaves.len() >= MAX_STATUS_LEAF_COUNT - 1
+    }
+
+    /// Replaces the end of a full list with the leaves that follow `cursor`, and advances it. After the
+    /// oldest leaf, the next page is the end of the list itself.
+    pub fn add_leaf_page(&mut self, chain: &Chain, cursor: &mut Option<(Slot, Root)>) {
+        let Some(last) = self.leaves.last().filter(|_| self.has_full_leaf_list()) else { return };
+        let page = cursor.map_or(Vec::new(), |key| chain.get_leaves_before(key, LEAF_PAGE_COUNT));
+        *cursor = Some(page.last().copied().unwrap_or((last.slot, last.root)));
+        self.leaves.truncate(self.leaves.len().saturating_sub(page.len()));
+        self.leaves.extend(page.into_iter().map(|(slot, root)| Leaf { slot, root }));
     }
 
     pub fn is_within_limits(&self) -> bool {

@@ -266,9 +266,11 @@ impl Sync {
             ChainRequest::Status(status) => {
                 let round_trip = self.exchange.estimate_round_trip();
                 self.handle_status(request.peer, status.clone(), round_trip, importer, context);
-                Ok(build_status(importer, self.exchange.is_current, context.now)
-                    .as_ssz_bytes()
-                    .into())
+                let mut status = build_status(importer, self.exchange.is_current, context.now);
+                if let Some(claims) = self.claims.get_mut(&request.peer) {
+                    status.add_leaf_page(&importer.chain, &mut claims.leaf_cursor);
+                }
+                Ok(status.as_ssz_bytes().into())
             }
             ChainRequest::Blocks(body) => match server::prepare_block_read(&importer.chain, body) {
                 Ok(read) => return self.server.begin_read(request, read),

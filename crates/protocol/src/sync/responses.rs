@@ -168,6 +168,12 @@ impl Sync {
                 is_progress.then_some(new_count).ok_or(Failure::BlockNotHeld)
             });
             self.last_blocks[fetch.class as usize].take_if(|_| is_truncated || result.is_err());
+            let claims = self.claims.get(&fetch.peer).filter(|_| new_count > 0);
+            if fetch.class == FetchClass::OtherBlocks
+                && claims.is_some_and(|claims| claims.needs_leaf_page(&importer.chain))
+            {
+                self.exchange.request_status(fetch.peer, context.now);
+            }
             self.conclude_fetch(&fetch, result, context)?;
         }
         Ok(())

@@ -147,3 +147,21 @@ fn leaf_of_the_latest_status_is_requested_before_blocks_that_earlier_votes_name(
         "{offer:?}"
     );
 }
+
+#[test]
+fn joiner_fetches_more_forks_than_one_status_lists() {
+    let mut blocks = build_unfinalized_chain(20, 10);
+    let (builder, parents) = (create_builder(), blocks.clone());
+    for (parent, graffiti_byte) in parents[..19].iter().cycle().zip(1..=130) {
+        let graffiti = Root::repeat_byte(graffiti_byte);
+        let options = BlockOptions { graffiti, participation: 0.0, ..Default::default() };
+        blocks.push(builder.fork_at(parent.state.clone()).build_block(&options).unwrap());
+    }
+    let mut network = Network::new(&blocks, FAST_BYTES_PER_SECOND);
+    network.add_peers(1, Behaviour::Honest);
+    // Two slots, in which each fork takes a round trip.
+    (0..2400).for_each(|_| network.run_step());
+    let chain = &network.client.importer.chain;
+    let is_stored = |built: &&BuiltBlock| chain.has_payload(built.root);
+    assert_eq!(blocks.iter().filter(is_stored).count(), blocks.len());
+}
