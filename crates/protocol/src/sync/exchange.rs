@@ -32,6 +32,8 @@ struct Partner {
     request_id: Option<RequestId>,
     request_time: Timestamp,
     backoff: Backoff,
+    /// When the peer last answered a request, and how long that took.
+    last_answer: Option<(Timestamp, Duration)>,
 }
 
 pub struct Exchange {
@@ -95,9 +97,13 @@ impl Exchange {
         }
     }
 
-    /// Returns the round trip to assume for a peer that has not just answered a request.
-    pub fn estimate_round_trip(&self) -> Duration {
-        self.round_trips[0].1.min(self.round_trips[1].1)
+    /// Returns the round trip to assume for a `peer` that has not just answered a request. Other peers
+    /// cannot raise it above that of its own answer in the last slot.
+    pub fn estimate_round_trip(&self, peer: PeerId, now: Timestamp) -> Duration {
+        let answer = self.partners.get(&peer).and_then(|partner| partner.last_answer);
+        let answer = answer.filter(|(time, _)| now < *time + self.config.get_slot_duration());
+        let estimate = self.round_trips[0].1.min(self.round_trips[1].1);
+        answer.map_or(estimate, |(_, round_trip)| round_trip.min(estimate))
     }
 
     /// Returns the round trip if `id` is the status request to `peer`, and is answered. If that failed,
@@ -117,6 +123,7 @@ impl Exchange {
             return None;
         }
         let round_trip = now.saturating_sub(partner.request_time);
+        partner.last_answer = Some((now, round_trip));
         let other = self.round_trips[usize::from(self.round_trips[0].0 == Some(peer))];
         self.round_trips = [(Some(peer), round_trip), other];
         Some(round_trip)

@@ -264,7 +264,7 @@ impl Sync {
     ) {
         let result = match &request.body {
             ChainRequest::Status(status) => {
-                let round_trip = self.exchange.estimate_round_trip();
+                let round_trip = self.exchange.estimate_round_trip(request.peer, context.now);
                 self.handle_status(request.peer, status.clone(), round_trip, importer, context);
                 let mut status = build_status(importer, self.exchange.is_current, context.now);
                 if let Some(claims) = self.claims.get_mut(&request.peer) {
@@ -288,13 +288,13 @@ impl Sync {
     }
 
     /// Adds the claims that gossip implies.
-    fn add_missing_data(&mut self, importer: &mut Importer) {
-        let round_trip = self.exchange.estimate_round_trip();
+    fn add_missing_data(&mut self, importer: &mut Importer, now: Timestamp) {
         for missing in importer.take_missing() {
             match missing {
                 Missing::Block { root, holder } => {
                     if let Some(claims) = self.claims.get_mut(&holder) {
                         claims.add_block_target(Leaf { slot: Slot::MAX, root }, &importer.chain);
+                        let round_trip = self.exchange.estimate_round_trip(holder, now);
                         self.scheduler.add_offer(holder, FetchClass::OtherBlocks, round_trip);
                     }
                 }
@@ -305,6 +305,7 @@ impl Sync {
                     for peer in sender.into_iter().chain(peers) {
                         let Some(claims) = self.claims.get_mut(&peer) else { continue };
                         claims.resume_payload_search();
+                        let round_trip = self.exchange.estimate_round_trip(peer, now);
                         self.scheduler.add_offer(peer, FetchClass::OtherPayloads, round_trip);
                     }
                 }
@@ -327,7 +328,7 @@ impl Sync {
             self.is_poll_due |= self.server.has_requests();
         }
         self.import_queued_blocks(importer, context)?;
-        self.add_missing_data(importer);
+        self.add_missing_data(importer, context.now);
         let (head, has_fetched_votes) =
             (importer.chain.get_head(), std::mem::take(&mut self.has_fetched_votes));
         if self.head.replace(head) != Some(head) {

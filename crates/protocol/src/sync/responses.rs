@@ -216,7 +216,7 @@ impl Sync {
                 self.scheduler.add_offer(
                     peer,
                     FetchClass::OtherPayloads,
-                    self.exchange.estimate_round_trip(),
+                    self.exchange.estimate_round_trip(peer, context.now),
                 );
             }
             match (subject, &failure) {

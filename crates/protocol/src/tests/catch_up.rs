@@ -311,3 +311,20 @@ fn search_for_an_unclaimed_payload_asks_the_sender_and_few_others() {
     }
     assert!(asked_peers.contains(&get_peer(0)) && asked_peers.len() <= 4, "{asked_peers:?}");
 }
+
+#[test]
+fn slow_answers_of_two_peers_do_not_extend_a_false_claim_against_a_fast_peer() {
+    let blocks = create_builder().build_blocks(1).unwrap();
+    let mut harness = Harness::start_after(&blocks, 3);
+    let (empty_status, status) = (harness.build_status(&[]), harness.build_status(&[&blocks[0]]));
+    let (request, _) = harness.requests.remove(0);
+    let result = Ok(empty_status.as_ssz_bytes().into());
+    harness.handle_event(NetworkEvent::Response { id: request.id, peer: get_peer(0), result });
+    harness.advance_time(Duration::from_secs(1));
+    harness.answer_statuses(&status);
+    assert_ne!(harness.take_fetch().unwrap().0.peer, get_peer(0));
+
+    harness.send_status(0, status);
+    harness.advance_time(SLOT_DURATION / 12);
+    assert_eq!(harness.take_fetch().map(|(request, _)| request.peer), Some(get_peer(0)));
+}
