@@ -40,8 +40,8 @@ pub struct HeadChannels {
     chain_status: Arc<ArcSwap<ChainStatus>>,
     event_sender: EventSender,
     gossip_events: GossipEvents,
-    /// The `ChainStatus::expiry_time` to publish.
-    expiry_time: Timestamp,
+    /// The system time before the last step, from which the published snapshot expires.
+    step_time: Timestamp,
     /// The event that ended the last wait.
     received_event: Option<NetworkEvent>,
     /// The commands of one step that did not fit into the channel.
@@ -59,14 +59,14 @@ impl HeadChannels {
         chain_status: Arc<ArcSwap<ChainStatus>>,
         event_sender: EventSender,
     ) -> Self {
-        let (expiry_time, received_event, unsent_commands) = Default::default();
+        let (step_time, received_event, unsent_commands) = Default::default();
         Self {
             network,
             history,
             chain_status,
             event_sender,
             gossip_events: GossipEvents::default(),
-            expiry_time,
+            step_time,
             received_event,
             unsent_commands,
             disk_job_ended: Arc::default(),
@@ -109,7 +109,7 @@ impl HeadLoop {
         let event_waker = DeferrableWaker::default();
         loop {
             // The time is read first: the step detects an earlier pause, and a later one passes it.
-            self.channels.expiry_time = read_system_time() + self.node.get_max_call_gap();
+            self.channels.step_time = read_system_time();
             self.node.run_step(&mut self.channels, &*self.clock)?;
             self.channels.send_remaining_commands().await?;
 
@@ -215,7 +215,8 @@ impl Driver for HeadChannels {
         let is_synced = snapshot.is_some();
         let reported_finalized = snapshot.as_ref().map(|snapshot| snapshot.finalized.checkpoint);
         let stored_finalized = reported_finalized.or(Some(node.get_chain().get_finalized()));
-        let (published, expiry_time) = (self.chain_status.load_full(), self.expiry_time);
+        let published = self.chain_status.load_full();
+        let expiry_time = self.step_time + node.get_snapshot_lifetime();
         let readiness = node.get_readiness();
         let signing = node.get_signing_status();
         let is_published = published.stored_finalized == stored_finalized

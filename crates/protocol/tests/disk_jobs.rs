@@ -388,3 +388,27 @@ fn a_full_head_ends_within_a_slot_of_damage_to_its_payload_that_no_client_reads(
     let node = harness.node.repair(error, harness.now).unwrap();
     assert_eq!(node.get_chain().get_head().payload_status, PayloadStatus::Empty);
 }
+
+/// Returns a node whose disk has ended no job during the blocks of slots 1 to `slot_count`.
+fn stall_disk(slot_count: Slot) -> Harness {
+    let mut harness = Harness::new(0);
+    let options = BlockOptions { parent_status: PayloadStatus::Empty, ..Default::default() };
+    (0..slot_count).for_each(|_| drop(harness.receive_block(&options)));
+    harness
+}
+
+#[test]
+fn a_snapshot_expires_two_slots_after_a_stalled_disk_has_held_back_a_newer_one() {
+    assert_eq!(stall_disk(2).node.get_snapshot_lifetime().as_secs(), 12);
+    let mut harness = stall_disk(3);
+    assert!(harness.node.get_snapshot_lifetime().is_zero());
+    (0..2).for_each(|_| harness.run_jobs().unwrap());
+    assert_eq!(harness.node.get_snapshot_lifetime().as_secs(), 24);
+    assert_eq!(harness.check_snapshot().head.slot, 3);
+}
+
+#[test]
+#[should_panic(expected = "the reported head has stopped")]
+fn the_reported_head_advances_while_the_disk_stalls() {
+    assert!(stall_disk(2).check_snapshot().head.slot == 2, "the reported head has stopped");
+}

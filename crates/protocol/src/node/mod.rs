@@ -81,6 +81,7 @@ pub struct Node {
     has_driver: bool,
     precomputed_slot: Slot,
     last_poll_time: Timestamp,
+    last_call_time: Timestamp,
     /// Whether the last `poll` returned early, so that its block is published before its import.
     is_poll_unfinished: bool,
     /// The clock's epoch at the last repair, and the repairs in that epoch.
@@ -112,6 +113,7 @@ impl Node {
             has_driver: false,
             precomputed_slot: 0,
             last_poll_time: now,
+            last_call_time: now,
             is_poll_unfinished: false,
             recent_repairs: (0, 0),
         })
@@ -167,13 +169,20 @@ impl Node {
         }
     }
 
-    /// Returns the longest gap between two calls that is not a pause. A snapshot is outdated this
-    /// long after the call that preceded it.
+    /// Returns the longest gap between two calls that is not a pause.
     pub fn get_max_call_gap(&self) -> Duration {
         get_max_call_gap(&self.config)
     }
 
+    /// Returns for how long after the last call clients may get `get_snapshot`. That is
+    /// `get_max_call_gap`, less the time for which a newer snapshot has waited for the disk.
+    pub fn get_snapshot_lifetime(&self) -> Duration {
+        let outdated_time = self.reports.get_outdated_time().unwrap_or(self.last_call_time);
+        self.get_max_call_gap().saturating_sub(self.last_call_time.saturating_sub(outdated_time))
+    }
+
     fn detect_time_jump(&mut self, now: Timestamp) {
+        self.last_call_time = now;
         if self.readiness.set_time(&self.importer.chain, self.duties.get_key_store(), now) {
             self.sync.reset_timers(now);
         }
@@ -331,7 +340,8 @@ impl Node {
             self.duties.get_key_store_mut().begin_finality_floor(checkpoint);
         }
         if self.readiness.may_report() {
-            self.reports.add_report(&self.importer.chain, std::mem::take(&mut self.events))?;
+            let events = std::mem::take(&mut self.events);
+            self.reports.add_report(&self.importer.chain, events, self.last_call_time)?;
         } else {
             self.reports.reset(&mut self.events);
         }

@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use cassowary_storage::StorageError;
+use cassowary_types::Timestamp;
 
 use crate::chain::{Chain, ChainEvent, ChainSnapshot, SyncMode};
 
@@ -14,6 +15,8 @@ const MAX_UNSYNCED_REPORTS: usize = 2;
 struct Report {
     /// The `ChainStore::get_last_block_number` that must be durable.
     block_number: u64,
+    /// When its first snapshot was added.
+    time: Timestamp,
     snapshot: Arc<ChainSnapshot>,
     events: Vec<ChainEvent>,
 }
@@ -33,6 +36,11 @@ impl Reports {
         self.snapshot.clone()
     }
 
+    /// Returns since when `get_snapshot` has been behind the chain.
+    pub fn get_outdated_time(&self) -> Option<Timestamp> {
+        self.unsynced.front().map(|report| report.time)
+    }
+
     /// Returns the events up to `get_snapshot` that no earlier call has returned.
     pub fn take_events(&mut self) -> Vec<ChainEvent> {
         std::mem::take(&mut self.events)
@@ -44,6 +52,7 @@ impl Reports {
         &mut self,
         chain: &Chain,
         events: Vec<ChainEvent>,
+        now: Timestamp,
     ) -> Result<(), StorageError> {
         let (store, snapshot) = (chain.get_store(), chain.get_snapshot());
         let block_number = store.get_last_block_number();
@@ -63,7 +72,7 @@ impl Reports {
                 (last.block_number, last.snapshot) = (block_number, snapshot);
                 last.events.extend(events);
             }
-            _ => self.unsynced.push_back(Report { block_number, snapshot, events }),
+            _ => self.unsynced.push_back(Report { block_number, time: now, snapshot, events }),
         }
         self.release_reports(durable_number);
         Ok(())
