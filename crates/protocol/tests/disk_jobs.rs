@@ -4,10 +4,10 @@
 
 use std::sync::Arc;
 
-use cassowary_protocol::sync::messages::{ChainRequest, Status};
+use cassowary_protocol::sync::messages::{BlocksRequest, ChainRequest, Leaf, Status};
 use cassowary_protocol::{ChainEvent, ChainSnapshot, Driver, Node, ProtocolError};
 use cassowary_state::{BlockOptions, BuiltBlock, ChainBuilder};
-use cassowary_storage::{ChainStore, Disk, DiskJob, KeyStore, MemoryDisk, ValidatorKey};
+use cassowary_storage::{ChainStore, Column, Disk, DiskJob, KeyStore, MemoryDisk, ValidatorKey};
 use cassowary_types::constants::SLOTS_PER_EPOCH;
 use cassowary_types::p2p::*;
 use cassowary_types::*;
@@ -21,6 +21,7 @@ struct Recorder {
     published: Vec<Topic>,
     response_count: usize,
     requests: Vec<OutboundRequest>,
+    offenses: Vec<Offense>,
     jobs: Vec<DiskJob>,
     /// The slots of the `Head` events.
     head_slots: Vec<Slot>,
@@ -44,6 +45,7 @@ impl Driver for Recorder {
             match command {
                 NetworkCommand::Publish { topic, .. } => self.published.push(topic),
                 NetworkCommand::Request(request) => self.requests.push(request),
+                NetworkCommand::ReportPeer { offense, .. } => self.offenses.push(offense),
                 _ => {}
             }
         }
@@ -52,7 +54,7 @@ impl Driver for Recorder {
 
     fn start_disk_job(&mut self, job: DiskJob) {
         self.jobs.push(job);
-        assert!(self.jobs.len() <= 9);
+        assert!(self.jobs.len() <= 10);
     }
 
     fn report_head(&mut self, _: &Node, events: Vec<ChainEvent>) -> Result<(), ProtocolError> {
@@ -110,6 +112,19 @@ impl Harness {
         let (id, peer, body) = (MessageId(0), PeerId(Root::ZERO), message.as_ssz_bytes().into());
         self.recorder.event = Some(NetworkEvent::Gossip { id, peer, topic, body });
         self.run_steps().unwrap();
+    }
+
+    /// Connects a peer, which sends `request`.
+    fn receive_request(&mut self, request: &ChainRequest) {
+        let (id, peer, service) = (InboundId(0), PeerId(Root::ZERO), Service::Chain);
+        let (body, account) = (request.as_ssz_bytes().into(), Default::default());
+        for event in [
+            NetworkEvent::PeerConnected(peer),
+            NetworkEvent::Request { id, peer, service, body, account },
+        ] {
+            self.recorder.event = Some(event);
+            self.run_steps().unwrap();
+        }
     }
 
     fn receive_block(&mut self, options: &BlockOptions) -> BuiltBlock {
@@ -288,21 +303,7 @@ fn a_job_reads_the_payload_that_a_peer_requests() {
     let built = harness.receive_block(&BlockOptions::default());
     harness.receive_gossip(Topic::Payload, &built.envelope);
     harness.run_jobs().unwrap();
-    let body = ChainRequest::Payloads(vec![built.root]).as_ssz_bytes().into();
-    let (id, peer) = (InboundId(0), PeerId(Root::ZERO));
-    for event in [
-        NetworkEvent::PeerConnected(peer),
-        NetworkEvent::Request {
-            id,
-            peer,
-            service: Service::Chain,
-            body,
-            account: Default::default(),
-        },
-    ] {
-        harness.recorder.event = Some(event);
-        harness.run_steps().unwrap();
-    }
+    harness.receive_request(&ChainRequest::Payloads(vec![built.root]));
     assert_eq!(harness.recorder.response_count, 0);
     harness.run_jobs().unwrap();
     assert_eq!(harness.recorder.response_count, 1);
@@ -411,4 +412,53 @@ fn a_snapshot_expires_two_slots_after_a_stalled_disk_has_held_back_a_newer_one()
 #[should_panic(expected = "the reported head has stopped")]
 fn the_reported_head_advances_while_the_disk_stalls() {
     assert!(stall_disk(2).check_snapshot().head.slot == 2, "the reported head has stopped");
+}
+
+#[test]
+fn no_step_uses_a_disk_for_a_peer_that_names_old_blocks_during_a_stall() {
+    let mut harness = Harness::new(0);
+    let parent_status = PayloadStatus::Empty;
+    let options = BlockOptions { participation: 0.0, parent_status, ..Default::default() };
+    let mut old_blocks = Vec::new();
+    for slot in 1..=8000 {
+        let built = harness.receive_block(&options);
+        harness.now = harness.config.get_slot_time(slot, 11);
+        (0..2).for_each(|_| harness.run_jobs().unwrap());
+        old_blocks.extend((slot % 100 == 0).then_some(built));
+    }
+    let old_block = &old_blocks[0];
+    let table = harness.node.get_chain().get_store().get_table();
+    assert!(table.needs_read(Column::HeldBlock, (old_block.header.slot, old_block.root)));
+
+    let leaves = old_blocks[1..20].iter().map(|it| Leaf { slot: it.header.slot, root: it.root });
+    let head = Leaf { slot: 8000, root: harness.builder.get_head_root() };
+    let finalized = harness.node.get_chain().get_finalized();
+    let leaves = [head].into_iter().chain(leaves).collect();
+    harness.receive_request(&ChainRequest::Status(Status {
+        finalized,
+        leaves,
+        ..Status::default()
+    }));
+    let known_roots = old_blocks[20..30].iter().map(|built| built.root).collect();
+    let request = BlocksRequest { target: head.root, known_roots, max_count: 256 };
+    harness.receive_request(&ChainRequest::Blocks(request));
+    harness.run_jobs().unwrap();
+    assert_eq!(harness.recorder.response_count, 2);
+
+    let members = harness.builder.get_state().get_sync_committee_indices(8001).unwrap();
+    let vote = SyncVote {
+        slot: 8000,
+        beacon_block_root: old_block.root,
+        aggregation_bits: PositionSet::from_positions([0]).to_seats(),
+        signature: harness.builder.sign([members[0]], Domain::SyncCommittee, old_block.root),
+    };
+    harness.receive_gossip(Topic::SyncVote, &vote);
+    harness.run_jobs().unwrap();
+    assert_eq!(harness.recorder.published, [Topic::SyncVote]);
+
+    let mut forged_envelope = SignedExecutionPayloadEnvelope::clone(&old_blocks[1].envelope);
+    forged_envelope.signature = old_block.envelope.signature;
+    harness.receive_gossip(Topic::Payload, &forged_envelope);
+    harness.run_jobs().unwrap();
+    assert_eq!(harness.recorder.offenses, [Offense::InvalidData]);
 }

@@ -42,6 +42,11 @@ impl Contexts {
         Self { store, registry, unsaved: BTreeMap::new(), exit_queues }
     }
 
+    /// Returns the saved contexts, for another thread.
+    pub fn create_reader(&self) -> Self {
+        Self::new(self.store.clone(), self.registry.clone())
+    }
+
     pub fn get(&self, key: BlockKey) -> Option<Arc<BranchContext>> {
         self.unsaved.get(&key).cloned().or_else(|| self.read_context(key).map(Arc::new))
     }

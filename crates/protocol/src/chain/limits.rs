@@ -17,6 +17,12 @@ pub const MAX_CACHED_SHUFFLINGS: usize = 64;
 pub const MAX_CACHED_PTCS: usize = 96;
 /// The newest held blocks keep their header and bid in memory, and the others are read from the store.
 pub const MAX_RESIDENT_HEADERS: usize = 512;
+/// Older blocks that peers' messages have named, and that wait for a job to read them.
+pub const MAX_QUEUED_PREFETCHES: usize = 1024;
+/// One peer's share of them, and the blocks that one job reads.
+pub const MAX_PREFETCHES_PER_PEER: usize = 64;
+/// The blocks that such jobs have read last keep their header and bid in memory.
+pub const MAX_PREFETCHED_HEADERS: usize = 256;
 /// Branch contexts outside the store's table. Each keeps its own version of the exit queue, of about 6 KB.
 pub const MAX_UNSAVED_CONTEXTS: usize = 512;
 /// Batches of saved contexts whose exit queues, of up to 4 bytes a validator, are in memory.

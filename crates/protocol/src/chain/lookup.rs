@@ -68,6 +68,9 @@ impl Chain {
     }
 
     pub fn get_block(&self, root: Root) -> Option<BlockSummary> {
+        if self.is_read_deferred(root) {
+            return None;
+        }
         let BlockDetails { header, bid } = self.tree.get(root)?.read_details().ok()?;
         Some(BlockSummary {
             root,
@@ -227,6 +230,25 @@ impl Chain {
     /// `leaf_root`, oldest first. They start no earlier than the finalized block.
     pub fn get_branch(&self, leaf_root: Root, after_slot: Slot, max_count: usize) -> Vec<Root> {
         self.tree.get_branch(leaf_root, after_slot, max_count)
+    }
+
+    /// Returns a lookup for another thread. It yields `get_branch` after the newest of `known_roots` that
+    /// is on the chain of `leaf_root`, or `None` if that block is not held.
+    pub fn prepare_branch_lookup(
+        &self,
+        leaf_root: Root,
+        known_roots: Vec<Root>,
+        max_count: usize,
+    ) -> impl Fn() -> Option<Vec<Root>> + use<> {
+        let tree = self.tree.create_reader();
+        move || {
+            tree.get(leaf_root)?;
+            let known_slots = known_roots.iter().filter_map(|root| {
+                let slot = tree.get(*root)?.slot;
+                (tree.get_ancestor(leaf_root, slot)?.root == *root).then_some(slot)
+            });
+            Some(tree.get_branch(leaf_root, known_slots.max().unwrap_or(0), max_count))
+        }
     }
 
     pub fn compare_finality(&self, checkpoint: Checkpoint) -> FinalityRelation {

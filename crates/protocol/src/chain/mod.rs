@@ -16,6 +16,7 @@ pub mod limits;
 mod lookup;
 mod outcome;
 mod payload_import;
+mod prefetch;
 mod recent_map;
 mod restore;
 mod snapshot;
@@ -48,6 +49,7 @@ pub use self::outcome::{
     BlockImport, IgnoreReason, ImportOutcome, InvalidReason, LookupError, OpenError,
 };
 pub use self::payload_import::VerifiedPayload;
+use self::prefetch::Prefetch;
 use self::recent_map::RecentMap;
 pub use self::snapshot::ChainSnapshot;
 pub(crate) use self::states::Origin;
@@ -63,6 +65,7 @@ pub struct Chain {
     sync_mode: SyncMode,
     unsynced_payloads: UnsyncedPayloads,
     tree: BlockTree,
+    prefetch: Prefetch,
     states: States,
     fork_choice: ForkChoice,
     /// The highest checkpoint that a held block finalizes, connected or not.

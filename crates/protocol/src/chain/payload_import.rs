@@ -117,6 +117,9 @@ impl Chain {
         root: Root,
         slot: Slot,
     ) -> Result<(ExecutionPayloadBid, &PublicKey), ImportOutcome> {
+        if self.is_read_deferred(root) {
+            return Err(ImportOutcome::MissingParent(root));
+        }
         let Some(block) = self.tree.get(root) else {
             return Err(match slot <= get_start_slot(self.get_finalized().epoch) {
                 true => ImportOutcome::Ignored(IgnoreReason::Finalized),

@@ -102,6 +102,7 @@ impl Chain {
             sync_mode: Default::default(),
             unsynced_payloads: Default::default(),
             tree,
+            prefetch: Default::default(),
             states,
             highest_finalized: checkpoint,
             fold_block_count: 0,

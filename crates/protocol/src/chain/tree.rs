@@ -13,7 +13,8 @@ use cassowary_types::{
 
 use super::contexts::Contexts;
 use super::held_block::{BlockDetails, BlockEntry, BranchContext, HeldBlock};
-use super::limits::MAX_RESIDENT_HEADERS;
+use super::limits::{MAX_PREFETCHED_HEADERS, MAX_RESIDENT_HEADERS};
+use super::recent_map::RecentMap;
 use super::spill::TableSpill;
 use super::{LookupError, read_header};
 
@@ -31,12 +32,56 @@ pub struct BlockTree {
     pub contexts: Contexts,
     /// The others are read from `store`.
     recent_details: BTreeMap<BlockKey, BlockDetails>,
+    /// The results of `warm_caches`.
+    pub prefetched: RecentMap<Root, Option<BlockDetails>>,
     pub spill: Arc<TableSpill>,
     store: ChainStore,
     read_failure: OnceLock<String>,
 }
 
 impl BlockTree {
+    fn new(
+        store: ChainStore,
+        counters: TreeCounters,
+        contexts: Contexts,
+        spill: Arc<TableSpill>,
+    ) -> Self {
+        let prefetched = RecentMap::new("prefetched_headers", MAX_PREFETCHED_HEADERS);
+        let (recent_details, read_failure) = Default::default();
+        Self { counters, contexts, recent_details, prefetched, spill, store, read_failure }
+    }
+
+    /// Returns a tree for lookups on another thread. It sees later changes, and has only saved contexts.
+    pub fn create_reader(&self) -> Self {
+        Self::new(
+            self.store.clone(),
+            self.counters,
+            self.contexts.create_reader(),
+            self.spill.clone(),
+        )
+    }
+
+    /// Returns whether `get` or `read_details` would read a file for `root`.
+    pub fn needs_read(&self, root: Root) -> bool {
+        let table = self.store.get_table();
+        let is_cold = |key| {
+            !self.recent_details.contains_key(&key)
+                && (table.needs_read(Column::HeldBlock, key)
+                    || table.has_key(Column::HeldBlock, key))
+        };
+        (table.needs_read(Column::Slot, (0, root))
+            || table.get(Column::Slot, (0, root)).is_some_and(|slot| is_cold((slot, root))))
+            && self.prefetched.get(&root).is_none()
+    }
+
+    /// Reads what a lookup of `root` needs, which leaves the table's entries and pages in memory.
+    pub fn warm_caches(&self, root: Root) -> Option<BlockDetails> {
+        let block = self.get(root)?;
+        self.store.has_payload(root);
+        self.contexts.get(block.entry.context_key);
+        block.read_details().ok()
+    }
+
     /// Returns the tree that a summary saved with `counters`, or else one with only the latest block of
     /// `anchor_state`.
     pub fn open(
@@ -44,14 +89,9 @@ impl BlockTree {
         anchor_state: &BeaconState,
         counters: Option<TreeCounters>,
     ) -> Result<Self, LookupError> {
-        let mut tree = Self {
-            counters: counters.unwrap_or_default(),
-            contexts: Contexts::new(store.clone(), anchor_state.get_registry().clone()),
-            recent_details: BTreeMap::new(),
-            spill: Arc::new(TableSpill::new(store.clone())),
-            store,
-            read_failure: OnceLock::new(),
-        };
+        let contexts = Contexts::new(store.clone(), anchor_state.get_registry().clone());
+        let spill = Arc::new(TableSpill::new(store.clone()));
+        let mut tree = Self::new(store, counters.unwrap_or_default(), contexts, spill);
         if counters.is_none() {
             CHAIN_BLOCK_COLUMNS.into_iter().for_each(|it| tree.store.get_table().clear_column(it));
             let header = read_header(&tree.store, anchor_state.get_finalized_checkpoint().root);
@@ -195,8 +235,9 @@ impl BlockTree {
     }
 
     pub fn read_details(&self, block: &HeldBlock) -> Result<BlockDetails, StorageError> {
-        if let Some(details) = self.recent_details.get(&block.get_key()) {
-            return Ok(*details);
+        let details = self.recent_details.get(&block.get_key()).copied();
+        if let Some(details) = details.or_else(|| self.prefetched.get(&block.root).flatten()) {
+            return Ok(details);
         }
         let record = self.store.read_required_record(block.root);
         let message = &record
@@ -263,9 +304,15 @@ impl BlockTree {
     /// Returns up to `max_count` blocks after `after_slot` on the chain of `leaf_root`, oldest first.
     pub fn get_branch(&self, leaf_root: Root, after_slot: Slot, max_count: usize) -> Vec<Root> {
         let get_depth = |block: &HeldBlock| block.entry.depth as usize;
-        let first_depth = self
-            .get_ancestor(leaf_root, after_slot)
-            .map_or(self.counters.oldest_depth as usize, |block| get_depth(&block) + 1);
+        // A reader's `counters` can be older than the table.
+        let first_depth = self.get_ancestor(leaf_root, after_slot).map_or_else(
+            || {
+                self.iter_from(0)
+                    .next()
+                    .map_or(self.counters.oldest_depth as usize, |it| get_depth(&it))
+            },
+            |block| get_depth(&block) + 1,
+        );
         let end_depth = first_depth.saturating_add(max_count);
         let last_block = self.find_ancestor(leaf_root, |block| get_depth(block) < end_depth);
         let mut roots: Vec<Root> =

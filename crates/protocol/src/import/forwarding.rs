@@ -57,11 +57,12 @@ impl Importer {
             Topic::Block => {
                 self.check_block(&body, context.now).map(|block| Message::Block(block, source))
             }
-            Topic::Payload => self
-                .chain
-                .verify_payload(body.clone())
-                .ok()
-                .map(|payload| Message::Payload(payload.into())),
+            Topic::Payload => {
+                self.chain.set_read_deferral(source != Source::Local);
+                let payload = self.chain.verify_payload(body.clone()).ok();
+                self.chain.set_read_deferral(false);
+                payload.map(|payload| Message::Payload(payload.into()))
+            }
             _ => None,
         };
         let Some(message) = message else { return self.import(topic, body, source, context) };

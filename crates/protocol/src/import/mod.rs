@@ -207,35 +207,54 @@ impl Importer {
                 Ok(block) => self.import_block(block.into(), source, false, context)?.admission,
                 Err(error) => error.into(),
             },
-            Topic::Payload => match SignedExecutionPayloadEnvelope::decode_prefix(&body) {
-                Ok(envelope) => {
-                    let outcome = self.chain.import_payloads([body.clone()])?.swap_remove(0);
-                    Admission::from_import(outcome, envelope.message.payload.slot)
-                }
-                Err(error) => error.into(),
-            },
-            Topic::PayloadHeader => match PayloadHeader::from_ssz_bytes(&body) {
-                Ok(header) => Admission::from_import(
-                    self.chain.verify_payload_header(&header),
-                    header.envelope.message.payload.slot,
-                ),
-                Err(error) => error.into(),
-            },
-            Topic::Seal | Topic::SealedPayload | Topic::SealKey => self
-                .import_seal_message(topic, &body, context.now)
-                .err()
-                .unwrap_or(Admission::Accepted),
-            _ => self.pools.handle_gossip(&mut self.chain, topic, &body, context.now)?.into(),
+            _ => {
+                self.chain.set_read_deferral(source != Source::Local);
+                let result = self.import_dependent(topic, &body, context.now);
+                self.chain.set_read_deferral(false);
+                result?
+            }
         };
         if let Admission::Deferred(dependency) = admission {
             if let (Dependency::Block(root), Some(holder)) = (dependency, source.get_peer()) {
-                self.missing.push(Missing::Block { root, holder });
+                match self.chain.needs_read(root) {
+                    true => self.chain.begin_prefetch(holder, root),
+                    false => self.missing.push(Missing::Block { root, holder }),
+                }
             }
             let current_slot = self.chain.get_config().get_slot_at(context.now);
             let message = PendingMessage { topic, body, source, arrival_slot: current_slot };
             self.pending.push(dependency, message, current_slot);
         }
         Ok(admission)
+    }
+
+    /// Validates and applies a message that is not a block.
+    fn import_dependent(
+        &mut self,
+        topic: Topic,
+        body: &Bytes,
+        now: Timestamp,
+    ) -> Result<Admission, StorageError> {
+        Ok(match topic {
+            Topic::Payload => match SignedExecutionPayloadEnvelope::decode_prefix(body) {
+                Ok(envelope) => {
+                    let outcome = self.chain.import_payloads([body.clone()])?.swap_remove(0);
+                    Admission::from_import(outcome, envelope.message.payload.slot)
+                }
+                Err(error) => error.into(),
+            },
+            Topic::PayloadHeader => match PayloadHeader::from_ssz_bytes(body) {
+                Ok(header) => Admission::from_import(
+                    self.chain.verify_payload_header(&header),
+                    header.envelope.message.payload.slot,
+                ),
+                Err(error) => error.into(),
+            },
+            Topic::Seal | Topic::SealedPayload | Topic::SealKey => {
+                self.import_seal_message(topic, body, now).err().unwrap_or(Admission::Accepted)
+            }
+            _ => self.pools.handle_gossip(&mut self.chain, topic, body, now)?.into(),
+        })
     }
 
     /// Imports a block without queueing it. `has_child` exempts it from the limit of blocks per
@@ -346,6 +365,9 @@ impl Importer {
             self.seals.advance_to(current_slot);
             self.pending.advance_to(current_slot);
             self.rejected_peers.clear();
+        }
+        for root in self.chain.take_prefetched_roots()? {
+            self.pending.release_for_block(root);
         }
         let (mut allowance, mut needs_batch) = (MAX_READY_MESSAGES_PER_CALL, true);
         while allowance > 0 {

@@ -22,7 +22,7 @@ pub trait Driver {
     ) -> Result<(), Self::Error>;
 
     /// Runs `job` without blocking the caller or another job, and then causes a `Node::run_step`. A
-    /// node has at most one unfinished job in each of its nine queues.
+    /// node has at most one unfinished job in each of its ten queues.
     fn start_disk_job(&mut self, job: DiskJob);
 
     /// Publishes `Node::get_snapshot`. `events` may reach clients only if there is a snapshot.
@@ -60,7 +60,8 @@ impl Node {
     fn start_disk_jobs(&mut self, driver: &mut impl Driver) {
         let key_jobs = self.duties.get_key_store_mut().take_jobs();
         let store_jobs = self.get_chain().get_store().take_jobs();
-        for job in key_jobs.chain(store_jobs).chain(self.sync.take_job()) {
+        let prefetch_job = self.importer.chain.take_prefetch_job();
+        for job in key_jobs.chain(store_jobs).chain(self.sync.take_job()).chain(prefetch_job) {
             driver.start_disk_job(job);
         }
     }

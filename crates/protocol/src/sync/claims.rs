@@ -73,7 +73,10 @@ impl Claims {
     }
 
     pub fn add_block_target(&mut self, target: Leaf, chain: &Chain) {
-        if is_missing(target, chain) && self.block_targets.iter().all(|it| it.root != target.root) {
+        if !chain.needs_read(target.root)
+            && is_missing(target, chain)
+            && self.block_targets.iter().all(|it| it.root != target.root)
+        {
             self.block_targets.truncate(MAX_BLOCK_TARGETS_PER_PEER - 1);
             self.block_targets.insert(0, target);
         }

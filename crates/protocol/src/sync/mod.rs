@@ -272,10 +272,10 @@ impl Sync {
                 }
                 Ok(status.as_ssz_bytes().into())
             }
-            ChainRequest::Blocks(body) => match server::prepare_block_read(&importer.chain, body) {
-                Ok(read) => return self.server.begin_read(request, read),
-                Err(refusal) => Err(refusal),
-            },
+            ChainRequest::Blocks(body) => {
+                let read = server::prepare_block_read(&importer.chain, body);
+                return self.server.begin_read(request, read);
+            }
             ChainRequest::Payloads(roots) => {
                 let read = server::prepare_payload_read(&importer.chain, roots);
                 return self.server.begin_read(request, read);

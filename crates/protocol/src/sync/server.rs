@@ -19,6 +19,8 @@ use crate::votes::Pools;
 /// Charged for each response beside its bytes, since an empty one takes time too.
 const RESPONSE_OVERHEAD_BYTES: usize = 16 * 1024;
 
+type Response = Result<Bytes, Refusal>;
+
 pub struct InboundRequest {
     pub id: InboundId,
     pub peer: PeerId,
@@ -43,7 +45,7 @@ pub struct Server {
     /// The charged bytes of the responses that the transport holds.
     unsent_responses: BTreeMap<InboundId, (QueueKey, usize)>,
     /// Reads the response to `reading_request`, which is `None` once its peer has left.
-    read_queue: JobQueue<Bytes>,
+    read_queue: JobQueue<Response>,
     reading_request: Option<InboundRequest>,
 }
 
@@ -98,7 +100,7 @@ impl Server {
     pub fn begin_read(
         &mut self,
         request: InboundRequest,
-        read: impl Fn() -> Bytes + Send + Sync + 'static,
+        read: impl Fn() -> Response + Send + Sync + 'static,
     ) {
         self.reading_request = Some(request);
         self.read_queue.add_job(move || Ok(read()));
@@ -117,10 +119,10 @@ impl Server {
         if chain.get_sync_mode() == SyncMode::Inline {
             self.read_queue.get_job().inspect(DiskJob::run);
         }
-        if let Some(body) = self.read_queue.take_result()?
+        if let Some(result) = self.read_queue.take_result()?
             && let Some(request) = self.reading_request.take()
         {
-            self.send_response(&request, Ok(body), context);
+            self.send_response(&request, result, context);
         }
         Ok(())
     }
@@ -128,7 +130,7 @@ impl Server {
     pub fn send_response(
         &mut self,
         request: &InboundRequest,
-        result: Result<Bytes, Refusal>,
+        result: Response,
         context: &mut Context,
     ) {
         let key = request.get_queue_key();
@@ -180,31 +182,21 @@ fn discard_error(result: Result<Option<Vec<u8>>, StorageError>) -> Option<Body> 
         .map(Body::from)
 }
 
-pub fn prepare_block_read(
-    chain: &Chain,
-    request: &BlocksRequest,
-) -> Result<impl Fn() -> Bytes + use<>, Refusal> {
-    if !chain.has_block(request.target) {
-        return Err(Refusal::Unavailable);
-    }
+pub fn prepare_block_read(chain: &Chain, request: &BlocksRequest) -> impl Fn() -> Response + use<> {
+    let BlocksRequest { target, known_roots, max_count } = request.clone();
+    let list_roots = chain.prepare_branch_lookup(target, known_roots, max_count as usize);
     let store = chain.get_store().clone();
-    let known_slots = request.known_roots.iter().filter_map(|root| {
-        let (slot, _) = store.get_slot_and_parent(*root).filter(|_| chain.has_block(*root))?;
-        (chain.get_ancestor(request.target, slot) == Some(*root)).then_some(slot)
-    });
-    let roots = chain.get_branch(
-        request.target,
-        known_slots.max().unwrap_or(0),
-        request.max_count as usize,
-    );
     let read_block = move |root: &Root| discard_error(store.read_block_bytes(*root));
-    Ok(move || encode_bodies(take_prefix(roots.iter().map_while(&read_block))))
+    move || {
+        let roots = list_roots().ok_or(Refusal::Unavailable)?;
+        Ok(encode_bodies(take_prefix(roots.iter().map_while(&read_block))))
+    }
 }
 
-pub fn prepare_payload_read(chain: &Chain, roots: &[Root]) -> impl Fn() -> Bytes + use<> {
+pub fn prepare_payload_read(chain: &Chain, roots: &[Root]) -> impl Fn() -> Response + use<> {
     let (store, roots) = (chain.get_store().clone(), roots.to_vec());
     let read_payload = move |root: &Root| discard_error(store.read_payload_bytes(*root));
-    move || encode_bodies(take_prefix(roots.iter().filter_map(&read_payload)))
+    move || Ok(encode_bodies(take_prefix(roots.iter().filter_map(&read_payload))))
 }
 
 pub fn serve_votes(chain: &Chain, pools: &Pools, slots: &[Slot]) -> Bytes {

@@ -104,10 +104,12 @@ impl Pools {
         self.update_window(chain);
         let batch = SignatureBatch::new(scheme);
         self.verifier.collection = Some(Collection { batch, indices: BTreeMap::new() });
+        chain.set_read_deferral(true);
         for (topic, bytes) in votes {
             // Any error, also of storage, recurs in `handle_gossip`.
             _ = self.add_message(chain, topic, bytes, now);
         }
+        chain.set_read_deferral(false);
         let Some(Collection { batch, indices }) = self.verifier.collection.take() else { return };
         let results = batch.verify_each();
         metrics::counter!("cassowary_pool_batched_signatures_total")

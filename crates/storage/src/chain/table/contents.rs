@@ -85,6 +85,16 @@ impl Contents {
         }
     }
 
+    pub fn may_be_in_run(&self, column: Column, key: Key) -> bool {
+        let ((slot, root), index) = (key.get_block_key(), column as usize);
+        match key.is_by_root() {
+            true => self.run_set.filter.may_contain(root),
+            false => {
+                (self.columns[index].first_slot..self.first_resident_slots[index]).contains(&slot)
+            }
+        }
+    }
+
     pub fn set_runs(&mut self, run_set: Arc<RunSet>) {
         self.open_runs.retain(|_, run| run.strong_count() > 0);
         self.open_runs.extend(run_set.runs.iter().map(|it| (it.layout.number, Arc::downgrade(it))));

@@ -89,14 +89,7 @@ impl Table {
             entry.is_read.store(true, Ordering::Relaxed);
             return decode_value(&entry.value);
         }
-        let (slot, root) = key.get_block_key();
-        let may_be_in_run = match key.is_by_root() {
-            true => contents.run_set.filter.may_contain(root),
-            false => {
-                (bounds.first_slot..contents.first_resident_slots[column as usize]).contains(&slot)
-            }
-        };
-        let run_set = may_be_in_run.then(|| contents.run_set.clone())?;
+        let run_set = contents.may_be_in_run(column, key).then(|| contents.run_set.clone())?;
         drop(contents);
         let runs = run_set.runs.iter().rev();
         let value = (runs.take_while(|run| run.layout.number >= bounds.first_run_number))
@@ -107,6 +100,12 @@ impl Table {
             contents.cache_entry(key, value.as_deref());
         }
         decode_value(&value)
+    }
+
+    /// Returns whether `get` would have to search a run.
+    pub fn needs_read(&self, column: Column, key: BlockKey) -> bool {
+        let (key, contents) = (Key::new(column, key), self.contents.read());
+        !contents.entries.contains_key(&key) && contents.may_be_in_run(column, key)
     }
 
     pub fn has_key(&self, column: Column, key: BlockKey) -> bool {
