@@ -8,7 +8,7 @@ use cassowary_types::{Epoch, Root, Slot, get_start_slot};
 
 use super::fetch_class::{FetchClass, Subject};
 use super::limits::*;
-use super::messages::{BlocksRequest, Leaf, Status, get_short_id, summarize_votes};
+use super::messages::{BlocksRequest, Leaf, Status, VoteSummary, get_short_id, summarize_votes};
 use super::scheduler::Offer;
 use crate::chain::{Chain, MissingPayload};
 use crate::import::Importer;
@@ -41,6 +41,8 @@ impl Query<'_> {
 #[derive(Debug, Default)]
 pub struct Claims {
     status: Status,
+    /// The votes of the last status, and the peer's clock slot when each first had its digest.
+    vote_history: Vec<(VoteSummary, Slot)>,
     /// The classes in which the peer has failed to deliver what `status` claims.
     failed_classes: BTreeSet<FetchClass>,
     /// Blocks other than the head, newest claim first. The slot is `Slot::MAX` if it is unknown.
@@ -63,6 +65,11 @@ impl Claims {
             self.block_targets.retain(|target| target.root != leaf.root);
             self.add_block_target(*leaf, chain);
         }
+        let find_first_slot = |summary: &VoteSummary| {
+            let entry = self.vote_history.iter().find(|(other, _)| other == summary);
+            (*summary, entry.map_or(status.clock_slot, |(_, first_slot)| *first_slot))
+        };
+        self.vote_history = status.votes.iter().map(find_first_slot).collect();
         self.status = status;
         self.failed_classes.clear();
         if !self.is_payload_search_unfinished
@@ -261,7 +268,8 @@ impl Claims {
         offer
     }
 
-    /// A peer with fewer signers fetches from this node first, and then has at least as many.
+    /// A peer with fewer signers fetches from this node first, and then has at least as many. If its
+    /// digest is the same two slots later, a limit has dropped those votes, and it may still have others.
     fn offer_votes(&mut self, query: &Query, importer: &mut Importer) -> Offer {
         let Importer { chain, pools, .. } = importer;
         let (own_summaries, clock_slot) = (summarize_votes(pools, chain), self.status.clock_slot);
@@ -271,10 +279,12 @@ impl Claims {
             let is_current = summary.slot == clock_slot;
             let tolerance =
                 if is_current { summary.signer_count / IN_TRANSIT_VOTE_DIVISOR } else { 0 };
+            let is_settled = (self.vote_history.iter())
+                .any(|(other, slot)| other == summary && clock_slot.saturating_sub(*slot) >= 2);
             summary.slot >= pools.get_first_counted_slot()
                 && own.is_none_or(|own| {
                     own.digest != summary.digest
-                        && own.signer_count <= summary.signer_count - tolerance
+                        && (is_settled || own.signer_count <= summary.signer_count - tolerance)
                 })
         });
         let is_reserved = |slot: &Slot| {

@@ -328,3 +328,17 @@ fn slow_answers_of_two_peers_do_not_extend_a_false_claim_against_a_fast_peer() {
     harness.advance_time(SLOT_DURATION / 12);
     assert_eq!(harness.take_fetch().map(|(request, _)| request.peer), Some(get_peer(0)));
 }
+
+#[test]
+fn votes_of_a_peer_whose_fewer_signers_do_not_increase_are_fetched() {
+    let mut harness = Harness::new(0, 1);
+    let vote = harness.builder.build_attestation(10, false, |_| true).unwrap();
+    harness.send_gossip(Topic::Aggregate, &vote);
+    let votes = vec![VoteSummary { slot: 10, signer_count: 1, digest: 1 }];
+    let fetch_counts = [(); 3].map(|()| {
+        harness.advance_time(SLOT_DURATION);
+        harness.send_status(0, Status { votes: votes.clone(), ..harness.build_status(&[]) });
+        harness.count_fetches()
+    });
+    assert_eq!(fetch_counts, [0, 0, 1]);
+}

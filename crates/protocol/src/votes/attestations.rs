@@ -15,6 +15,7 @@ use super::limits::{
 };
 use super::outcome::{Validation, check_limit, count_limit_drop};
 use super::verify::VoteContext;
+use crate::chain::Chain;
 
 const GROUP_OVERHEAD_BYTES: usize = size_of::<(AttestationData, VoteGroup)>();
 
@@ -83,7 +84,12 @@ impl AttestationPool {
     }
 
     /// Returns what `aggregate` would add, or ignores it because of a limit.
-    pub fn validate(&self, context: &VoteContext, aggregate: &Aggregate) -> Validation<Insertion> {
+    pub fn validate(
+        &self,
+        chain: &Chain,
+        context: &VoteContext,
+        aggregate: &Aggregate,
+    ) -> Validation<Insertion> {
         let Some(votes) = self.slots.get(&context.data.slot) else {
             return Ok(Insertion { new_signers: aggregate.signers.clone(), is_forwarded: true });
         };
@@ -97,7 +103,7 @@ impl AttestationPool {
         let allowed_bytes = new_signers.count_members() * MAX_BYTES_PER_SIGNER;
         let is_dense = aggregate.get_size_bytes() + group_bytes <= allowed_bytes;
         check_limit(votes.size_bytes < MAX_SLOT_VOTE_BYTES || is_dense, "slot_vote_bytes")?;
-        let is_forwarded = votes.check_equivocations(context, &new_signers)?;
+        let is_forwarded = votes.check_equivocations(chain, context, &new_signers)?;
         Ok(Insertion { new_signers, is_forwarded })
     }
 
@@ -164,31 +170,41 @@ impl SlotVotes {
     ///
     /// One such signer is enough: otherwise an equivocator could suppress the honest votes that
     /// were aggregated with its own. Votes for one branch fill only two of a validator's entries,
-    /// so they cannot hide its vote for another branch.
+    /// so they cannot hide its vote for another branch. Votes that cannot count have a cap of their own,
+    /// so a vote that could is dropped only if its signer's conflict already makes it count for nothing.
     fn check_equivocations(
         &self,
+        chain: &Chain,
         context: &VoteContext,
         new_signers: &PositionSet,
     ) -> Validation<bool> {
-        let get_branch = |data: &AttestationData| (data.beacon_block_root, data.payload_present);
-        let overlapping_groups: Vec<(bool, &PositionSet)> = (self.groups.iter())
-            .filter(|(_, group)| group.shuffling.get_id() == context.shuffling.get_id())
-            .map(|(data, group)| {
-                (get_branch(data) == get_branch(&context.data), group.aggregates.get_signers())
-            })
-            .filter(|(_, signers)| !new_signers.is_disjoint(signers))
-            .collect();
-        let mut is_below_cap = false;
-        for position in new_signers.iter() {
-            let votes = overlapping_groups.iter().filter(|(_, signers)| signers.contains(position));
-            let vote_count = votes.clone().count();
-            if vote_count < MAX_FORWARDED_VOTES {
-                return Ok(true);
-            }
-            let same_branch_count = votes.filter(|(is_same_branch, _)| *is_same_branch).count();
-            is_below_cap |= vote_count < MAX_VOTES_PER_VALIDATOR_SLOT
-                && same_branch_count < MAX_FORWARDED_VOTES;
+        let mut groups = Vec::from_iter(
+            (self.groups.iter())
+                .filter(|(_, group)| group.shuffling.get_id() == context.shuffling.get_id())
+                .map(|(data, group)| (data, group.aggregates.get_signers()))
+                .filter(|(_, signers)| !new_signers.is_disjoint(signers)),
+        );
+        let is_forwarded = new_signers.iter().any(|position| {
+            groups.iter().filter(|(_, signers)| signers.contains(position)).count()
+                < MAX_FORWARDED_VOTES
+        });
+        if is_forwarded {
+            return Ok(true);
         }
+        let get_branch = |data: &AttestationData| (data.beacon_block_root, data.payload_present);
+        let is_eligible = |data: &AttestationData| {
+            let root = data.beacon_block_root;
+            chain.is_connected(root) && (!data.payload_present || chain.has_payload(root))
+        };
+        let is_new_vote_eligible = is_eligible(&context.data);
+        groups.retain(|(data, _)| is_eligible(data) == is_new_vote_eligible);
+        let is_below_cap = new_signers.iter().any(|position| {
+            let votes = groups.iter().filter(|(_, signers)| signers.contains(position));
+            let same_branch_votes =
+                votes.clone().filter(|(data, _)| get_branch(data) == get_branch(&context.data));
+            votes.count() < MAX_VOTES_PER_VALIDATOR_SLOT
+                && same_branch_votes.count() < MAX_FORWARDED_VOTES
+        });
         check_limit(is_below_cap, "distinct_votes").map(|()| false)
     }
 }

@@ -232,7 +232,7 @@ impl Pools {
         let committee = chain.get_committee_within_budget(&context.shuffling, data.slot)?;
         reject_unless(attestation.fits_committee(committee.len()), "a position is too large")?;
         // Anyone can replay a valid vote that a limit drops, so the limits precede the signature.
-        let insertion = self.attestations.validate(context, &aggregate)?;
+        let insertion = self.attestations.validate(chain, context, &aggregate)?;
         let is_signed = verified_shuffling_id == Some(context.shuffling.get_id())
             || self.verifier.check_signature(chain, &committee, context.signing_root, &aggregate);
         reject_unless(is_signed, "the aggregate's signature is invalid")?;

@@ -292,6 +292,63 @@ fn two_sides_of_a_conflict_are_forwarded_and_eight_votes_are_held() {
     assert_eq!(fixture.pack_body().attester_slashings[0].as_ssz_bytes(), *bytes);
 }
 
+/// Returns two nodes that have received `list_votes` of one validator in opposite orders, and then each
+/// other's votes. The payloads of their blocks are withheld.
+fn deliver_in_both_orders(
+    list_votes: impl Fn(AttestationData, &[Root]) -> Vec<AttestationData>,
+) -> [Fixture; 2] {
+    let mut nodes = [false, true].map(|is_reversed| {
+        let mut fixture = Fixture::new(256, 0);
+        let parent_status = cassowary_types::PayloadStatus::Empty;
+        let options = BlockOptions { participation: 0.0, parent_status, ..Default::default() };
+        let blocks =
+            Vec::from_iter((0..13).map(|_| fixture.builder.build_block(&options).unwrap()));
+        for built in &blocks {
+            fixture.chain.import_block(built.block.clone(), 13, true).unwrap();
+        }
+        fixture.chain.update_head().unwrap();
+        let data = AttestationData { slot: 12, ..fixture.build_data() };
+        let mut votes = list_votes(data, &Vec::from_iter(blocks.iter().map(|built| built.root)));
+        if is_reversed {
+            votes.reverse();
+        }
+        votes.into_iter().for_each(|data| _ = fixture.submit_vote(data, 0..1));
+        fixture
+    });
+    for (source, destination) in [(0, 1), (1, 0)] {
+        for (topic, bytes) in nodes[source].pools.get_repair_messages(&nodes[source].chain, 12) {
+            nodes[destination].submit_bytes(topic, &bytes);
+        }
+    }
+    nodes
+}
+
+#[test]
+fn votes_for_withheld_payloads_do_not_hide_a_vote_that_counts() {
+    let mut nodes = deliver_in_both_orders(|data, roots| {
+        let build_data = |index: usize| AttestationData {
+            beacon_block_root: roots[index],
+            payload_present: index > 0,
+            ..data
+        };
+        (0..9).map(build_data).collect()
+    });
+    let [first, second] = nodes.each_mut().map(|node| node.chain.dump_fork_choice().unwrap());
+    assert!(first[1].weight > 0 && first == second, "the weights differ");
+    assert_eq!(nodes[0].get_view_digest(), nodes[1].get_view_digest());
+}
+
+#[test]
+#[should_panic(expected = "the view digests differ")]
+fn nine_votes_of_one_validator_give_one_digest_in_any_order() {
+    let mut nodes = deliver_in_both_orders(|data, roots| {
+        roots[..9].iter().map(|root| AttestationData { beacon_block_root: *root, ..data }).collect()
+    });
+    let [first, second] = nodes.each_mut().map(|node| node.chain.dump_fork_choice().unwrap());
+    assert_eq!(first, second);
+    assert!(nodes[0].get_view_digest() == nodes[1].get_view_digest(), "the view digests differ");
+}
+
 #[test]
 fn a_vote_that_a_limit_drops_costs_no_signature_check() {
     let mut fixture = Fixture::new(256, 12);
