@@ -28,8 +28,6 @@ pub const MAX_SIGNATURE_BATCH_COUNT: usize = 512;
 pub const MAX_VOTE_LINKS: usize = 24;
 /// Searches for slashing evidence that one aggregate, or one new view slot, can cause.
 pub const MAX_EVIDENCE_SEARCHES: usize = 4;
-/// Detected offenders that wait for such a search.
-pub const MAX_UNPROVEN_OFFENSES: usize = 4096;
 /// Age, from the view slot, up to which subnet votes are aggregated.
 pub const MAX_SUBNET_VOTE_AGE_SLOTS: Slot = 32;
 /// Combinations of slot, subnet and vote data. The oldest slot is evicted first.

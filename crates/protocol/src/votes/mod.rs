@@ -263,11 +263,11 @@ impl Pools {
         let (pool, mut search_count) = (&mut self.attester_slashings, 0);
         while search_count < MAX_EVIDENCE_SEARCHES
             && pool.has_capacity(chain)
-            && let Some((offender, data)) = self.slasher.take_offense()
+            && let Some((offender, slot)) = self.slasher.take_offense()
         {
             if pool.needs_evidence(chain, offender.into()) {
                 search_count += 1;
-                let evidence = find_evidence(chain, &self.attestations, &data, offender);
+                let evidence = find_evidence(chain, &self.attestations, slot, offender);
                 evidence.map(|slashing| pool.insert(chain, slashing, true));
             }
         }

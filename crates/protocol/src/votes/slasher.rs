@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 
 use cassowary_types::{
-    AttestationData, AttesterSlashing, Epoch, IndexedAttestation, ValidatorIndex, VariableList,
+    AttestationData, AttesterSlashing, Epoch, IndexedAttestation, Slot, ValidatorIndex,
+    VariableList,
 };
 
 use super::attestations::{AttestationPool, VoteGroup};
-use super::limits::{MAX_UNPROVEN_OFFENSES, MAX_VOTE_LINKS};
+use super::limits::MAX_VOTE_LINKS;
 use super::outcome::count_limit_drop;
 use crate::chain::Chain;
 
@@ -58,8 +59,8 @@ impl Voters {
 #[derive(Debug, Default)]
 pub struct Slasher {
     links: BTreeMap<Link, Voters>,
-    /// Each offender whose evidence has not been searched for, and its later vote.
-    offenses: BTreeMap<ValidatorIndex, AttestationData>,
+    /// Each offender whose evidence has not been searched for, and the slot of its later vote.
+    offenses: BTreeMap<ValidatorIndex, Slot>,
 }
 
 impl Slasher {
@@ -79,13 +80,7 @@ impl Slasher {
         let has_conflict = self.build_conflict_test(data);
         let offenders = validators.iter().copied().filter(move |index| has_conflict(*index));
         let offenders: Vec<_> = offenders.collect();
-        for offender in &offenders {
-            if self.offenses.len() < MAX_UNPROVEN_OFFENSES {
-                self.offenses.insert(*offender, *data);
-            } else {
-                count_limit_drop("unproven_offenses");
-            }
-        }
+        self.offenses.extend(offenders.iter().map(|offender| (*offender, data.slot)));
         let link = Link::from_data(data);
         if self.links.len() >= MAX_VOTE_LINKS && !self.links.contains_key(&link) {
             let smallest = self.links.iter().min_by_key(|(_, voters)| voters.count);
@@ -97,7 +92,7 @@ impl Slasher {
         !offenders.is_empty()
     }
 
-    pub fn take_offense(&mut self) -> Option<(ValidatorIndex, AttestationData)> {
+    pub fn take_offense(&mut self) -> Option<(ValidatorIndex, Slot)> {
         self.offenses.pop_first()
     }
 
@@ -110,21 +105,20 @@ impl Slasher {
     }
 }
 
-/// Pairs the vote of `offender` for `data` with a pooled vote that proves it slashable.
+/// Pairs a vote of `offender` in `slot` with a pooled vote that proves it slashable.
 pub fn find_evidence(
     chain: &mut Chain,
     pool: &AttestationPool,
-    data: &AttestationData,
+    slot: Slot,
     offender: ValidatorIndex,
 ) -> Option<AttesterSlashing> {
     let mut find_vote = |(data, group)| find_smallest_vote(chain, data, group, offender);
-    let vote = pool
-        .iter_groups(data.slot..=data.slot)
-        .find(|(other, _)| *other == data)
-        .and_then(&mut find_vote)?;
+    // Two votes of one slot conflict with each other, so any of them will do.
+    let vote = pool.iter_groups(slot..=slot).find_map(&mut find_vote)?;
+    let data = vote.data;
     let other_vote = pool
         .iter_groups(..)
-        .filter(|(other, _)| other.is_slashable_with(data) || data.is_slashable_with(other))
+        .filter(|(other, _)| other.is_slashable_with(&data) || data.is_slashable_with(other))
         .find_map(find_vote)?;
     let (attestation_1, attestation_2) = match data.is_slashable_with(&other_vote.data) {
         true => (vote, other_vote),

@@ -409,6 +409,18 @@ fn every_signer_of_an_aggregated_surround_vote_gets_evidence() {
 }
 
 #[test]
+fn more_than_4096_offenders_at_once_all_get_evidence() {
+    let mut fixture = Fixture::new(32 * 4160, 2);
+    let data = fixture.build_data();
+    assert!([0..4096, 4096..4160].into_iter().all(|it| fixture.submit_vote(data, it) == Accept));
+    let beacon_block_root = fixture.chain.get_ancestor(data.beacon_block_root, 1).unwrap();
+    assert_eq!(fixture.submit_vote(AttestationData { beacon_block_root, ..data }, 0..4160), Accept);
+    let committee = fixture.builder.get_state().get_committee(data.slot).unwrap();
+    let pool = &fixture.pools.attester_slashings;
+    assert!(committee.iter().all(|index| !pool.needs_evidence(&fixture.chain, (*index).into())));
+}
+
+#[test]
 fn repair_makes_digests_equal_however_the_votes_were_aggregated() {
     let (mut left, mut right) = (Fixture::new(1024, 3), Fixture::new(1024, 3));
     let data = left.build_data();
