@@ -16,7 +16,7 @@ Every place in the protocol crate at which a peer without keys can store up work
 | --- | --- |
 | Early messages | They count until their import. One poll imports 64, senders take turns, and a peer's first invalid one drops its others. |
 | Early bids | The signature needs no state, so it is checked before the bid waits. |
-| Gossip that the network has queued, up to 7,168 messages of a peer | After a rejection, the peer's votes, bids and slashings are ignored from the next batch on. Its blocks and payloads are still judged, because the relay drops other peers' copies. |
+| Gossip that the network has queued, up to 7,168 messages of a peer | After a rejection, it is ignored. See [F72](F72-forged-blocks-stall-head.md). |
 | A response with votes | Its first batch had 512 signatures. A batch now has as many as the response has delivered new votes, at least 16. One step imports 512 votes, and no further votes are requested meanwhile. Its slots are decoded one by one, since 8 MiB of empty votes would take 64 MiB. |
 | Valid votes and slashings that a limit drops | Anyone could replay one without a penalty, and each copy cost a signature check. The limit is now checked first. |
 | Blocks that a peer calls finalized | Their votes were pooled later, all in one turn. Only the newest 128 blocks are now. |

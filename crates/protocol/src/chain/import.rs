@@ -92,17 +92,13 @@ impl Chain {
     /// parent names.
     pub fn has_expected_proposer(&mut self, block: &SignedBeaconBlock, current_slot: Slot) -> bool {
         let header = block.message.compute_header();
-        self.check_header(
-            header.tree_hash_root(),
-            &header,
-            Some(&block.signature),
-            current_slot,
-            false,
-        )
-        .is_ok()
-            && self.states.cache.get(header.parent_root, header.slot).is_some_and(|state| {
-                state.get_proposer_index(header.slot).map(u64::from) == Ok(header.proposer_index)
-            })
+        let (root, signature) = (header.tree_hash_root(), Some(&block.signature));
+        // The signature comes last, since the import of any other block checks it again.
+        self.states.cache.get(header.parent_root, header.slot).is_some_and(|state| {
+            state.get_proposer_index(header.slot).map(u64::from) == Ok(header.proposer_index)
+        }) && [None, signature].into_iter().all(|signature| {
+            self.check_header(root, &header, signature, current_slot, false).is_ok()
+        })
     }
 
     /// Runs the checks that need no state. `signature` is `None` if it has been verified.

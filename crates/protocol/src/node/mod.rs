@@ -1,15 +1,19 @@
 //! The state machine of a node's live protocol. A driver repeats `Node::run_step`.
 
+mod batch;
 mod repair;
 mod reports;
 mod step;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use cassowary_storage::{ChainStore, KeyStore};
-use cassowary_types::p2p::{NetworkCommand, NetworkEvent, Refusal, Service, Topic, Verdict};
+use cassowary_types::p2p::{
+    NetworkCommand, NetworkEvent, PeerId, Refusal, Service, Topic, Verdict,
+};
 use cassowary_types::{Encode, Epoch, NetworkConfig, Slot, Timestamp};
 
 use self::reports::Reports;
@@ -22,13 +26,10 @@ use crate::readiness::limits::get_max_call_gap;
 use crate::readiness::{Readiness, ReadinessMachine, StartOptions, build_last_current};
 use crate::start::check_descent;
 use crate::sync::Sync;
-use crate::votes::{Pools, is_batched};
+use crate::votes::Pools;
 
 /// The next slot's state is prepared after the slot's votes, and before builders bid on it.
 const PRECOMPUTE_TWELFTHS: u32 = 8;
-
-/// Events that share one head update.
-const MAX_BATCH_EVENT_COUNT: usize = 256;
 
 const GLOBAL_TOPICS: [Topic; 8] = [
     Topic::Block,
@@ -40,24 +41,6 @@ const GLOBAL_TOPICS: [Topic; 8] = [
     Topic::ProposerSlashing,
     Topic::AttesterSlashing,
 ];
-
-/// Returns whether `event` can move the head to a new block, which no further event should delay.
-fn ends_batch(event: &NetworkEvent) -> bool {
-    matches!(
-        event,
-        NetworkEvent::Gossip {
-            topic: Topic::Block | Topic::PayloadHeader | Topic::Seal | Topic::SealKey,
-            ..
-        } | NetworkEvent::Response { .. }
-    )
-}
-
-fn get_gossip(event: &NetworkEvent) -> Option<(Topic, &[u8])> {
-    match event {
-        NetworkEvent::Gossip { topic, body, .. } => Some((*topic, body)),
-        _ => None,
-    }
-}
 
 /// The sizes of what peers can make a node hold.
 #[derive(Clone, Copy, Debug)]
@@ -76,6 +59,8 @@ pub struct Node {
     /// Events of head updates while the node may not report, which the next `update_head` returns.
     events: Vec<ChainEvent>,
     reports: Reports,
+    /// The accepted gossip messages of each connected peer.
+    accepted_counts: BTreeMap<PeerId, usize>,
     readiness: ReadinessMachine,
     /// Whether a `Driver` runs the disk jobs. Otherwise each call waits for its own fsyncs.
     has_driver: bool,
@@ -110,6 +95,7 @@ impl Node {
             commands: topics.map(NetworkCommand::Subscribe).collect(),
             events: Vec::new(),
             reports: Reports::default(),
+            accepted_counts: BTreeMap::new(),
             has_driver: false,
             precomputed_slot: 0,
             last_poll_time: now,
@@ -188,53 +174,6 @@ impl Node {
         }
     }
 
-    /// Takes from `events` those that share one head update, and handles them.
-    pub fn handle_batch(
-        &mut self,
-        events: impl Iterator<Item = NetworkEvent>,
-        read_clock: impl Fn() -> Timestamp,
-    ) -> Result<(), ProtocolError> {
-        self.detect_time_jump(read_clock());
-        let (mut votes, rejected_peers) = (Vec::new(), self.importer.get_rejected_peers().clone());
-        for event in events.take(MAX_BATCH_EVENT_COUNT) {
-            // The relay drops other peers' copies, so a block or a payload is still judged.
-            if let NetworkEvent::Gossip { id, peer, topic, .. } = event
-                && rejected_peers.contains(&peer)
-                && !ends_batch(&event)
-                && !matches!(topic, Topic::Payload | Topic::SealedPayload)
-            {
-                self.commands.push(NetworkCommand::ReportVerdict { id, verdict: Verdict::Ignore });
-                continue;
-            }
-            let scheme = self.config.signature_scheme;
-            if get_gossip(&event).is_some_and(|(topic, _)| is_batched(scheme, topic)) {
-                votes.push(event);
-                continue;
-            }
-            self.handle_votes(std::mem::take(&mut votes), &read_clock)?;
-            let is_last = ends_batch(&event);
-            self.handle_event(event, read_clock())?;
-            if is_last || self.importer.has_staged_message() {
-                break;
-            }
-        }
-        self.handle_votes(votes, &read_clock)
-    }
-
-    /// Handles consecutive gossip events of votes, whose signatures are verified as one batch.
-    fn handle_votes(
-        &mut self,
-        votes: Vec<NetworkEvent>,
-        read_clock: impl Fn() -> Timestamp,
-    ) -> Result<(), ProtocolError> {
-        if votes.is_empty() {
-            return Ok(());
-        }
-        let Importer { chain, pools, .. } = &mut self.importer;
-        pools.verify_ahead(chain, votes.iter().filter_map(get_gossip), read_clock());
-        votes.into_iter().try_for_each(|event| self.handle_event(event, read_clock()))
-    }
-
     pub fn handle_event(
         &mut self,
         event: NetworkEvent,
@@ -244,12 +183,21 @@ impl Node {
         self.importer.import_staged(&mut self.commands)?;
         let context = &mut Context { now, commands: &mut self.commands };
         match event {
-            NetworkEvent::PeerConnected(peer) => self.sync.add_peer(peer, now),
-            NetworkEvent::PeerDisconnected(peer) => self.sync.remove_peer(peer, context),
+            NetworkEvent::PeerConnected(peer) => {
+                self.accepted_counts.insert(peer, 0);
+                self.sync.add_peer(peer, now);
+            }
+            NetworkEvent::PeerDisconnected(peer) => {
+                self.accepted_counts.remove(&peer);
+                self.sync.remove_peer(peer, context);
+            }
             NetworkEvent::Gossip { id, peer, topic, body } => {
                 let verdict =
                     match self.importer.admit(topic, body, Source::Gossip(peer), context)? {
-                        Admission::Accepted => Verdict::Accept,
+                        Admission::Accepted => {
+                            self.accepted_counts.entry(peer).and_modify(|count| *count += 1);
+                            Verdict::Accept
+                        }
                         Admission::Ignored | Admission::Deferred(_) => Verdict::Ignore,
                         Admission::Invalid(reason) => {
                             tracing::warn!(%peer, ?topic, reason, "rejected a gossip message");

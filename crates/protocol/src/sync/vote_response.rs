@@ -13,10 +13,8 @@ use super::responses::{Failure, decode_items};
 use super::scheduler::Fetch;
 use crate::chain::Origin;
 use crate::import::{Admission, Context, Importer, Source};
-use crate::votes::MAX_SIGNATURE_BATCH_COUNT;
+use crate::votes::{MAX_SIGNATURE_BATCH_COUNT, MIN_SIGNATURE_BATCH_COUNT};
 
-/// The votes of a response whose signatures are verified together before any has proved valid.
-const MIN_VOTE_BATCH_COUNT: usize = 16;
 const MAX_VOTES_PER_STEP: usize = MAX_SIGNATURE_BATCH_COUNT;
 
 /// A response whose votes wait for their import.
@@ -35,8 +33,10 @@ impl VoteResponse {
         let remaining_count = self.votes.len().saturating_sub(MAX_VOTES_PER_STEP);
         while self.votes.len() > remaining_count {
             // A forged batch thus costs no more than the new votes before it.
-            let count =
-                self.new_count.max(MIN_VOTE_BATCH_COUNT).min(self.votes.len() - remaining_count);
+            let count = self
+                .new_count
+                .max(MIN_SIGNATURE_BATCH_COUNT)
+                .min(self.votes.len() - remaining_count);
             let encodings = self.votes.iter().take(count).map(|(topic, body)| (*topic, &body[..]));
             importer.pools.verify_ahead(&mut importer.chain, encodings, context.now);
             for (topic, body) in self.votes.drain(..count) {

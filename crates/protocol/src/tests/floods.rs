@@ -1,8 +1,8 @@
 //! Peers and clients that flood the node with messages that it cannot judge at once.
 
-use cassowary_state::derive_builder_secret_key;
+use cassowary_state::{GenesisOptions, derive_builder_secret_key};
 use cassowary_types::{
-    Attestation, Domain, ExecutionPayloadBid, SignedExecutionPayloadBid, TreeHash,
+    Attestation, Domain, ExecutionPayloadBid, SignatureScheme, SignedExecutionPayloadBid, TreeHash,
 };
 
 use super::*;
@@ -109,27 +109,67 @@ fn copies_of_an_early_bid_wait_once_and_a_forged_one_not_at_all() {
     assert!(matches!(submit_bid(&bid), (Admission::Invalid(_), bytes) if bytes == first_result.1));
 }
 
+/// Handles `events` in batches, and returns their verdicts.
+fn collect_verdicts(
+    node: &mut Node,
+    now: Timestamp,
+    events: impl Iterator<Item = NetworkEvent>,
+) -> Vec<Verdict> {
+    let mut events = events.peekable();
+    while events.peek().is_some() {
+        node.handle_batch(&mut events, || now).unwrap();
+    }
+    let get_verdict = |command| match command {
+        NetworkCommand::ReportVerdict { verdict, .. } => Some(verdict),
+        _ => None,
+    };
+    node.take_commands().into_iter().filter_map(get_verdict).collect()
+}
+
 #[test]
 fn queued_votes_of_a_rejected_peer_are_not_verified() {
-    let mut harness = start_with_block();
-    let vote = harness.builder.build_attestation(10, false, |_| true).unwrap();
-    let mut events = iter_forged_votes(&harness.builder, 10)
-        .map(|forged| build_gossip(0, Topic::Aggregate, &forged))
-        .chain([build_gossip(1, Topic::Aggregate, &vote)])
-        .peekable();
-    while events.peek().is_some() {
-        harness.node.handle_batch(&mut events, || harness.now).unwrap();
+    for (signature_scheme, expected_count) in
+        [(SignatureScheme::StandIn, 1), (SignatureScheme::Bls, 16)]
+    {
+        let options =
+            GenesisOptions { validator_count: 64, signature_scheme, ..Default::default() };
+        let builder = ChainBuilder::with_options(&options);
+        let (config, store) =
+            (builder.get_config().clone(), create_store(Arc::default(), &builder));
+        let keys = KeyStore::create(&MemoryDisk::default(), &config, Vec::new(), 0).unwrap();
+        let now = config.get_slot_start(10);
+        let mut node = Node::open(config, store, keys, Default::default(), now).unwrap();
+        let vote = builder.build_attestation(10, false, |_| true).unwrap();
+        let events = iter_forged_votes(&builder, 10)
+            .map(|forged| build_gossip(0, Topic::Aggregate, &forged))
+            .chain([build_gossip(1, Topic::Aggregate, &vote)]);
+        let verdicts = collect_verdicts(&mut node, now, events);
+        let rejected_count = verdicts.iter().filter(|verdict| **verdict == Verdict::Reject).count();
+        assert_eq!(rejected_count, expected_count, "each rejection follows a signature check");
+        assert_eq!(
+            (verdicts.len() as u64, verdicts.last()),
+            (FLOOD_COUNT + 1, Some(&Verdict::Accept))
+        );
     }
-    let verdicts =
-        Vec::from_iter(harness.node.take_commands().into_iter().filter_map(
-            |command| match command {
-                NetworkCommand::ReportVerdict { verdict, .. } => Some(verdict),
-                _ => None,
-            },
-        ));
-    let rejected_count = verdicts.iter().filter(|verdict| **verdict == Verdict::Reject).count();
-    assert!((1..=256).contains(&rejected_count), "{rejected_count} signatures were checked");
-    assert_eq!((verdicts.len() as u64, verdicts.last()), (FLOOD_COUNT + 1, Some(&Verdict::Accept)));
+}
+
+#[test]
+fn queued_blocks_of_a_rejected_peer_are_not_verified_and_share_one_batch() {
+    let mut harness = Harness::new(0, 2);
+    let built = harness.build_block();
+    let forge_block = |index: u64| {
+        let mut forged = (*built.block).clone();
+        forged.message.body.graffiti = index.tree_hash_root();
+        build_gossip(0, Topic::Block, &forged)
+    };
+    let mut events =
+        (1..=200).map(forge_block).chain([build_gossip(1, Topic::Block, &built.block)]);
+    (0..2).for_each(|_| harness.node.handle_batch(&mut events, || harness.now).unwrap());
+    let verdicts = collect_verdicts(&mut harness.node, harness.now, std::iter::empty());
+    assert_eq!(
+        verdicts,
+        [&[Verdict::Reject][..], &[Verdict::Ignore; 199], &[Verdict::Accept]].concat()
+    );
 }
 
 #[test]

@@ -45,11 +45,11 @@ use self::batch::VoteVerifier;
 pub(crate) use self::batch::is_batched;
 pub use self::bids::BidParent;
 use self::bids::BidPool;
-pub(crate) use self::limits::MAX_SIGNATURE_BATCH_COUNT;
 use self::limits::{
     COMPACTION_AGE_SLOTS, EVIDENCE_EPOCHS, MAX_EVIDENCE_SEARCHES, MAX_PROPOSAL_INPUT_AGE_SLOTS,
     MAX_SUBNET_VOTE_AGE_SLOTS,
 };
+pub(crate) use self::limits::{MAX_SIGNATURE_BATCH_COUNT, MIN_SIGNATURE_BATCH_COUNT};
 use self::local_signatures::LocalSignatures;
 pub(crate) use self::local_signatures::{DutyMessage, LocalSigners};
 pub use self::outcome::GossipOutcome;

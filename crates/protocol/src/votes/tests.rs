@@ -582,7 +582,8 @@ fn node_gives_each_vote_of_a_batch_its_own_verdict() {
     messages.insert(5, (Topic::Bid, Vec::new()));
     let events = (0..).zip(messages).map(|(id, (topic, bytes))| NetworkEvent::Gossip {
         id: MessageId(id),
-        peer: PeerId(Root::ZERO),
+        // A peer is ignored after the batch with its first invalid message.
+        peer: PeerId(Root::repeat_byte(id.clamp(4, 6) as u8)),
         topic,
         body: bytes.into(),
     });

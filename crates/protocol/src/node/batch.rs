@@ -1,0 +1,90 @@
+//! Handles the network's events in batches, so that a peer's forged messages cost few signature checks.
+
+use std::collections::BTreeMap;
+
+use cassowary_types::Timestamp;
+use cassowary_types::p2p::{NetworkCommand, NetworkEvent, PeerId, Topic, Verdict};
+
+use super::Node;
+use crate::ProtocolError;
+use crate::import::Importer;
+use crate::votes::{MIN_SIGNATURE_BATCH_COUNT, is_batched};
+
+/// Events that share one head update.
+const MAX_BATCH_EVENT_COUNT: usize = 256;
+
+/// Returns whether `event` can move the head to a new block, which no further event should delay.
+fn ends_batch(event: &NetworkEvent) -> bool {
+    matches!(
+        event,
+        NetworkEvent::Gossip {
+            topic: Topic::Block | Topic::PayloadHeader | Topic::Seal | Topic::SealKey,
+            ..
+        } | NetworkEvent::Response { .. }
+    )
+}
+
+fn get_gossip(event: &NetworkEvent) -> Option<(Topic, &[u8])> {
+    match event {
+        NetworkEvent::Gossip { topic, body, .. } => Some((*topic, body)),
+        _ => None,
+    }
+}
+
+impl Node {
+    /// Takes from `events` those that share one head update, and handles them.
+    pub fn handle_batch(
+        &mut self,
+        events: impl Iterator<Item = NetworkEvent>,
+        read_clock: impl Fn() -> Timestamp,
+    ) -> Result<(), ProtocolError> {
+        self.detect_time_jump(read_clock());
+        let (mut votes, mut vote_counts) = (Vec::new(), BTreeMap::<PeerId, usize>::new());
+        for event in events.take(MAX_BATCH_EVENT_COUNT) {
+            if let NetworkEvent::Gossip { id, peer, topic, .. } = event {
+                // A payload is assembled from many peers' shards, after its header has been accepted.
+                if self.importer.get_rejected_peers().contains(&peer)
+                    && !matches!(topic, Topic::Payload | Topic::SealedPayload)
+                {
+                    self.commands
+                        .push(NetworkCommand::ReportVerdict { id, verdict: Verdict::Ignore });
+                    continue;
+                }
+                if is_batched(self.config.signature_scheme, topic) {
+                    votes.push(event);
+                    let vote_count = vote_counts.entry(peer).or_default();
+                    *vote_count += 1;
+                    // Forged votes thus cost no more than the peer's accepted messages before them.
+                    let accepted_count = self.accepted_counts.get(&peer).copied().unwrap_or(0);
+                    if *vote_count >= accepted_count.max(MIN_SIGNATURE_BATCH_COUNT) {
+                        vote_counts.clear();
+                        self.handle_votes(std::mem::take(&mut votes), &read_clock)?;
+                    }
+                    continue;
+                }
+            }
+            vote_counts.clear();
+            self.handle_votes(std::mem::take(&mut votes), &read_clock)?;
+            let is_last = ends_batch(&event);
+            self.handle_event(event, read_clock())?;
+            if is_last || self.importer.has_staged_message() {
+                break;
+            }
+        }
+        self.handle_votes(votes, &read_clock)
+    }
+
+    /// Handles consecutive gossip events of votes, whose signatures are verified as one batch.
+    fn handle_votes(
+        &mut self,
+        votes: Vec<NetworkEvent>,
+        read_clock: impl Fn() -> Timestamp,
+    ) -> Result<(), ProtocolError> {
+        if votes.is_empty() {
+            return Ok(());
+        }
+        let Importer { chain, pools, .. } = &mut self.importer;
+        pools.verify_ahead(chain, votes.iter().filter_map(get_gossip), read_clock());
+        votes.into_iter().try_for_each(|event| self.handle_event(event, read_clock()))
+    }
+}
