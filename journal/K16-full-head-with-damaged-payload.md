@@ -14,3 +14,9 @@ read and the client's request for the payload.
 Cost: one read of up to 10 MiB in each slot, usually from the page cache.
 
 Test: `a_full_head_ends_within_a_slot_of_damage_to_its_payload_that_no_client_reads`. No script on processes exists for this bug.
+
+## Damaged blocks
+
+An independent test of the core found the same kind for blocks: a client's read of a damaged unfinalized block failed, and nothing fetched it again. Such a read now causes a repair
+late in the slot. A chain of 2,048 blocks or more keeps the old behaviour, because its [repair](K28-repair-restores-whole-chain.md) would silence the node for longer than the block is worth: other
+peers serve it, and backfill replaces it once it is finalized. Test: `damaged_block_that_a_client_has_read_is_fetched_again`.

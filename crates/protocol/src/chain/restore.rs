@@ -62,6 +62,7 @@ impl Chain {
             chain.update_head()?;
             // The state file of a dropped block must be gone before that block is imported again.
             store.reclaim_space()?;
+            store.take_damaged_blocks();
             return Ok((chain, replayed_count));
         }
     }

@@ -85,6 +85,26 @@ fn damaged_block_that_finality_needs_is_fetched_again_durably() {
 }
 
 #[test]
+fn damaged_block_that_a_client_has_read_is_fetched_again() {
+    let mut harness = Harness::start_at(2, 0, 1);
+    harness.answer_statuses(&harness.build_status(&[]));
+    let built = harness.build_block();
+    harness.send_gossip(Topic::Block, &built.block);
+    damage_log(&harness, get_log_length(&harness) - 7);
+    let store = harness.node.get_chain().get_store().clone();
+    assert!(store.read_block(built.root).is_err());
+
+    harness.now += SLOT_DURATION * 3 / 4;
+    let error = harness.node.poll(harness.now).expect_err("the damage is ignored");
+    harness.node = harness.node.repair(error, harness.now).unwrap();
+    harness.poll_node();
+    harness.answer_statuses(&harness.build_status(&[&built]));
+    harness.answer_fetch(&[&built.block]);
+    harness.advance_time(SLOT_DURATION);
+    assert_eq!(store.read_block(built.root).unwrap(), Some(built.block));
+}
+
+#[test]
 fn repaired_node_waits_as_after_a_start() {
     let mut harness = Harness::new(VALIDATOR_COUNT, 0);
     harness.advance_time(2 * SLOT_DURATION);

@@ -31,6 +31,7 @@ pub struct Index {
     pub first_unfinalized_slot: Slot,
     /// Blocks whose damaged payload was dropped since the writer last asked.
     pub withdrawn_payloads: BTreeSet<Root>,
+    pub damaged_blocks: BTreeSet<Root>,
     /// Covers every stored record. A reader clones it before its lookup.
     pub segment_pin: SegmentPin,
     earlier_pins: Vec<Weak<u64>>,

@@ -311,7 +311,11 @@ impl ChainStore {
     }
 
     pub fn read_record(&self, root: Root) -> Result<Option<BlockRecord>, StorageError> {
-        let Some(body) = self.read_body(RecordKind::Block, root)? else { return Ok(None) };
+        let result = self.read_body(RecordKind::Block, root);
+        if let Err(StorageError::Damaged(_)) = result {
+            self.0.index.write().damaged_blocks.insert(root);
+        }
+        let Some(body) = result? else { return Ok(None) };
         let StoredBlock { block, field_roots, finalized, sync_committees } =
             decode_stored(&body, root)?;
         let field_roots = field_roots.try_into().map_err(|_| {
@@ -345,6 +349,11 @@ impl ChainStore {
     /// Returns the blocks whose payload a read has withdrawn since the last call.
     pub fn take_withdrawn_payloads(&self) -> BTreeSet<Root> {
         std::mem::take(&mut self.0.index.write().withdrawn_payloads)
+    }
+
+    /// Returns the blocks that a read has found damaged since the last call.
+    pub fn take_damaged_blocks(&self) -> BTreeSet<Root> {
+        std::mem::take(&mut self.0.index.write().damaged_blocks)
     }
 
     pub fn read_payload(
