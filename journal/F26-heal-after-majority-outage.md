@@ -24,3 +24,4 @@ Cost: while about half of the stake is offline, a validator can make a node repl
 addition before a heal, which then proceeds at two budgets a slot.
 
 Test: `only_a_minority_crosses_an_outage_of_the_others_at_once_and_not_without_end`.
+In the rerun, heads were equal 0.6 slots after the heal.

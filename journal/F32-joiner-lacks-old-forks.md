@@ -10,3 +10,4 @@ The status keeps its encoding, so a node of release 0.4.0 also learns the old le
 digest of all leaves to tell when to send it.
 
 Test: `joiner_fetches_more_forks_than_one_status_lists`.
+In the rerun, the joiner held all 80 leaves, and the digests were equal.

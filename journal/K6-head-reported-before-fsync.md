@@ -28,3 +28,4 @@ A slot has one more fsync.
 
 `a_block_is_reported_only_after_its_fsync_also_if_the_disk_never_catches_up`. Every test of `tests/disk_jobs.rs` now also checks that a power loss
 keeps the reported block. Two of them expected a head before its fsync, and now expect it after that fsync and before the payload's or the floor's.
+In the rerun, no first head was older than the last in 12 power losses of all nodes.
