@@ -74,6 +74,13 @@ impl Chain {
         {
             self.refresh_light_client_data(&mut snapshot, &mut events)?;
         }
+        let checkpoint = snapshot.finalized.checkpoint;
+        if snapshot.head_state.get_finalized_checkpoint().epoch < checkpoint.epoch
+            && self.finalizing_block.0 != checkpoint
+        {
+            let block = self.tree.iter_from(0).find(|it| it.get_context().finalized == checkpoint);
+            self.finalizing_block = (checkpoint, block.map(|block| block.get_key()));
+        }
         self.tree.check_reads()?;
         self.snapshot_revision =
             (snapshot.finalized.checkpoint == finalized).then(|| self.fork_choice.get_revision());

@@ -251,6 +251,16 @@ impl Chain {
         }
     }
 
+    /// Returns a held block that finalizes the finalized checkpoint, if the head's chain may not.
+    pub fn get_finalizing_block(&self) -> Option<(Slot, Root)> {
+        self.finalizing_block.1.filter(|_| self.finalizing_block.0 == self.get_finalized())
+    }
+
+    /// Returns whether a held block finalizes `epoch` or a later one, or this node has.
+    pub fn has_finality_proof(&self, epoch: Epoch) -> bool {
+        self.highest_finalized.epoch >= epoch
+    }
+
     pub fn compare_finality(&self, checkpoint: Checkpoint) -> FinalityRelation {
         let finalized = self.get_finalized();
         if checkpoint.epoch > finalized.epoch {

@@ -70,6 +70,8 @@ pub struct Chain {
     fork_choice: ForkChoice,
     /// The highest checkpoint that a held block finalizes, connected or not.
     highest_finalized: Checkpoint,
+    /// The last finalized checkpoint that the head's chain did not finalize, and a block that does.
+    finalizing_block: (Checkpoint, Option<(Slot, Root)>),
     /// Fork choice folds its old blocks once it has this many in memory.
     fold_block_count: usize,
     /// The finalized checkpoint and the number of blocks of the last summary.

@@ -106,6 +106,7 @@ impl Chain {
             prefetch: Default::default(),
             states,
             highest_finalized: checkpoint,
+            finalizing_block: Default::default(),
             fold_block_count: 0,
             summary_extent: (checkpoint, 0),
             has_lost_votes: false,

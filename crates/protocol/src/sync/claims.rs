@@ -250,13 +250,15 @@ impl Claims {
 
     /// A payload that a child builds on may have reached the peer since its status.
     fn offer_other_payloads(&mut self, query: &Query, chain: &Chain) -> Offer {
+        // Without a block that finalizes the peer's checkpoint, its chain connects only through payloads.
+        let has_proof = chain.has_finality_proof(self.status.finalized.epoch);
         let newest_slot = self.status.leaves.iter().map(|leaf| leaf.slot).max().unwrap_or(0);
         let payloads = chain.iter_missing_payloads().rev().take(MAX_SEARCHED_PAYLOAD_COUNT).filter(
             |payload| {
                 (payload.is_needed
                     || (payload.slot <= newest_slot && !self.is_payload_listed(payload)))
                     && !chain.is_payload_unsynced(payload.root)
-                    && self.is_payload_unfinalized(payload)
+                    && (self.is_payload_unfinalized(payload) || (payload.is_needed && !has_proof))
                     && !self.unavailable_payloads.contains(&payload.root)
                     && (self.failed_classes.contains(&FetchClass::HeadPayloads)
                         || !self.is_payload_implied(payload, chain))

@@ -36,7 +36,8 @@ pub struct Status {
     pub is_current: bool,
     /// The slot on the node's clock.
     pub clock_slot: Slot,
-    /// The head, then the newest blocks without a child. An answer can end with a page of older ones.
+    /// The head, a block that proves `finalized` if the head's chain does not, and the newest blocks
+    /// without a child. An answer can end with a page of older ones.
     pub leaves: Vec<Leaf>,
     /// `get_short_id` of the newest held blocks whose payload is not stored.
     pub missing_payloads: Vec<u64>,
@@ -89,7 +90,11 @@ pub fn summarize_votes(pools: &mut Pools, chain: &Chain) -> Vec<VoteSummary> {
 impl Status {
     pub fn new(chain: &Chain, pools: &mut Pools, is_current: bool, clock_slot: Slot) -> Self {
         let head = chain.get_head();
-        let other_leaves = chain.get_leaves(MAX_STATUS_LEAF_COUNT - 1).into_iter();
+        let finalizing_block = chain.get_finalizing_block();
+        let newest_leaves = chain.get_leaves(MAX_STATUS_LEAF_COUNT - 1).into_iter();
+        let other_leaves = (finalizing_block.into_iter())
+            .chain(newest_leaves.filter(|leaf| Some(*leaf) != finalizing_block))
+            .take(MAX_STATUS_LEAF_COUNT - 1);
         let leaves = std::iter::once((head.slot, head.root)).chain(
             other_leaves.filter(|(_, root)| *root != head.root && chain.has_retained_block(*root)),
         );

@@ -165,3 +165,47 @@ fn joiner_fetches_more_forks_than_one_status_lists() {
     let is_stored = |built: &&BuiltBlock| chain.has_payload(built.root);
     assert_eq!(blocks.iter().filter(is_stored).count(), blocks.len());
 }
+
+/// Returns a chain that finalizes epoch 2 and justifies epoch 5, and a losing fork that finalizes epoch 3.
+fn build_chain_with_finalizing_fork() -> (Vec<BuiltBlock>, Vec<BuiltBlock>) {
+    let mut builder = create_builder();
+    let mut blocks = builder.build_blocks(148).unwrap();
+    let fork = builder.clone().build_blocks(12).unwrap();
+    for slot in 149..=200 {
+        let participation = if (161..=192).contains(&slot) { 1.0 } else { 0.0 };
+        blocks.push(
+            builder.build_block(&BlockOptions { participation, ..Default::default() }).unwrap(),
+        );
+    }
+    let finalized_epochs =
+        [&blocks[199], &fork[11]].map(|it| it.state.get_finalized_checkpoint().epoch);
+    assert_eq!(finalized_epochs, [2, 3]);
+    (blocks, fork)
+}
+
+#[test]
+fn status_names_the_old_fork_that_proves_its_finality() {
+    let (blocks, fork) = build_chain_with_finalizing_fork();
+    let mut host = Host::new(201, &blocks);
+    host.import_blocks(&fork);
+    for graffiti in (1..=70).map(Root::repeat_byte) {
+        let options = BlockOptions { graffiti, participation: 0.0, ..Default::default() };
+        let mut builder = create_builder().fork_at(blocks[198].state.clone());
+        host.import_blocks(&[builder.build_block(&options).unwrap()]);
+    }
+    let status = Status::new(&host.importer.chain, &mut host.importer.pools, true, 201);
+    assert!(status.is_within_limits() && status.has_full_leaf_list());
+    assert_eq!((status.finalized.epoch, status.leaves[1].root), (3, fork[11].root));
+}
+
+#[test]
+fn joiner_reaches_the_head_of_a_peer_that_has_no_proof_of_its_finality() {
+    let (blocks, fork) = build_chain_with_finalizing_fork();
+    let mut network = Network::new(&blocks, FAST_BYTES_PER_SECOND);
+    let chain = &mut network.server.importer.chain;
+    chain.adopt_finality(fork[11].state.get_finalized_checkpoint()).unwrap();
+    chain.update_head().unwrap();
+    network.add_peers(1, Behaviour::Honest);
+    (0..1200).for_each(|_| network.run_step());
+    assert!(network.has_server_head());
+}
