@@ -35,6 +35,8 @@ pub const RECEIVE_BATCH_SIZE: usize = 32;
 
 /// The UDP payload that every IPv6 path carries. Searching for more would save 1% of the bytes.
 pub const PACKET_BYTES: usize = 1232;
+/// The `max_udp_payload_size` that quinn announces, and does not enforce.
+pub const MAX_RECEIVED_PACKET_BYTES: usize = 1472;
 /// With the headers of UDP and IPv4.
 pub const WIRE_PACKET_BYTES: usize = PACKET_BYTES + 28;
 /// The packets of one `Transmit`. Linux segments at most 64 KiB.
@@ -53,12 +55,33 @@ pub const MAX_UNVALIDATED_HANDSHAKES: usize = 32;
 pub const CRYPTO_BUFFER_BYTES: usize = 4 * KIB;
 /// Stream bytes that quinn buffers for a connection that is not admitted yet.
 pub const HANDSHAKE_WINDOW_BYTES: u32 = 16 * KIB as u32;
+/// Until admission: the STREAM frames received, the packets sent, and the buffer of the first frame.
+/// A listener expects only a `Hello`, whereas a dialer may get a whole window before the `HelloReply`.
+pub const MAX_INBOUND_HANDSHAKE_FRAMES: u64 = 64;
+pub const MAX_OUTBOUND_HANDSHAKE_FRAMES: u64 = 512;
+pub const MAX_HANDSHAKE_PACKETS: u64 = 512;
+pub const MAX_INCOMPLETE_HANDSHAKE_BYTES: usize = 16 * KIB;
+/// A peer retires one id for each change of its port, and quinn stores each replacement until it arrives.
+pub const MAX_RETIRED_CONNECTION_IDS: u64 = 1024;
+/// QUIC frames of one connection after which its streams are read, before the next datagram.
+pub const MAX_UNPROCESSED_FRAMES: u64 = 32;
+/// Chunks of one stream that `MAX_UNPROCESSED_FRAMES` and one more packet may yield.
+pub const MAX_CHUNKS_PER_READ: usize = 128;
+/// Transport events at which further frames stay in their streams' buffers.
+pub const MAX_QUEUED_EVENTS: usize = 256;
+/// What quinn stores for an unacknowledged packet, with its control frames.
+pub const TRACKED_PACKET_BYTES: usize = 512;
+/// Three congestion windows of packets. Beyond the total, the peer with the most is disconnected.
+pub const MAX_TRACKED_BYTES_PER_PEER: usize = 16 * MIB;
+pub const MAX_TRACKED_BYTES: usize = 24 * MIB;
 /// Stream bytes in flight from an admitted peer. They are read as they arrive, and occupy no buffer.
 pub const CONNECTION_WINDOW_BYTES: u32 = 16 * MIB as u32;
 /// Under a download limit, the bytes of one response that may wait unread.
 pub const CAPPED_STREAM_WINDOW_BYTES: u32 = 256 * KIB as u32;
 pub const MAX_CONGESTION_WINDOW_BYTES: usize = 12 * MIB;
 pub const MAX_FRAME_STREAMS: u32 = 64;
+/// This node opens no more, whatever the peer allows.
+pub const MAX_UNACKNOWLEDGED_FRAME_STREAMS: usize = 4 * MAX_FRAME_STREAMS as usize;
 /// Both channels' requests, and slack for the streams whose end the peer has not announced yet.
 pub const MAX_REQUEST_STREAMS: u32 = 3 * MAX_OUTBOUND_REQUESTS_PER_PEER as u32;
 /// Received parts of frames and requests. Beyond the total, the peer with the most is disconnected.

@@ -483,6 +483,15 @@ fn votes_with_two_senders_share_announcements_and_those_with_one_do_not_wait() {
 }
 
 #[test]
+fn compressed_shard_is_refused() {
+    let shard = create_random_body(500, &mut Fixture::new().random);
+    let plain = Frame::Shard { id: 1, index: 0, shard }.encode();
+    let compressed = [&[2], &plain[..2], &zstd::bulk::compress(&plain[2..], 1).unwrap()].concat();
+    assert!(Frame::decode(plain).is_some());
+    assert_eq!(Frame::decode(compressed.into()), None);
+}
+
+#[test]
 fn compressed_frames_round_trip_and_those_beyond_the_ratio_are_refused() {
     let mut body = create_random_body(500, &mut Fixture::new().random).to_vec();
     body.resize(5000, 0);

@@ -273,6 +273,8 @@ impl NetworkCore {
 
     fn handle_frame(&mut self, connection: ConnectionId, Record { kind, body }: Record) {
         match (kind, self.get_admitted_peer(connection)) {
+            // The peer manager has dropped the peer, whose streams may hold megabytes of further frames.
+            (_, Some(peer)) if !self.manager.is_connected(peer) => self.remove_peer(peer),
             (HELLO_FRAME, _) => self.handle_hello(connection, &body),
             (HELLO_REPLY_FRAME, _) => self.handle_hello_reply(connection, &body),
             (RELAY_FRAME, Some(peer)) => self.handle_relay_frame(peer, body),

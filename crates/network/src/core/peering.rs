@@ -221,7 +221,7 @@ impl NetworkCore {
         self.relay.set_reconnected(peer, self.manager.is_reconnected(peer, self.now));
     }
 
-    fn remove_peer(&mut self, peer: PeerId) {
+    pub(super) fn remove_peer(&mut self, peer: PeerId) {
         if let Some(Peer { connection, .. }) = self.peers.remove(&peer) {
             self.discard_connection(connection);
             self.end_inbound_streams(connection);

@@ -34,8 +34,14 @@ impl Transport {
             counter!("cassowary_gossip_stalled_peers_total").increment(1);
             self.close_connection(id, CloseCause::BufferLimit);
         }
-        let limits = [MAX_INCOMPLETE_BYTES_PER_PEER, MAX_INCOMPLETE_BYTES];
-        while let Some(id) = self.find_excess(id, Connection::count_incomplete_bytes, limits) {
+        let count_tracked = |it: &Connection| it.path.count_tracked_bytes();
+        let incomplete_limits = [MAX_INCOMPLETE_BYTES_PER_PEER, MAX_INCOMPLETE_BYTES];
+        while let Some(id) = self
+            .find_excess(id, Connection::count_incomplete_bytes, incomplete_limits)
+            .or_else(|| {
+                self.find_excess(id, count_tracked, [MAX_TRACKED_BYTES_PER_PEER, MAX_TRACKED_BYTES])
+            })
+        {
             counter!("cassowary_stream_limit_closures_total").increment(1);
             self.close_connection(id, CloseCause::BufferLimit);
         }

@@ -22,7 +22,7 @@ use crate::limits::*;
 
 /// The version of the wire protocol. A change that older nodes cannot ignore needs a new one.
 pub const PROTOCOL_VERSION: u32 = 1;
-const CONNECTION_ID_BYTES: usize = HINT_BYTES + 6;
+pub const CONNECTION_ID_BYTES: usize = HINT_BYTES + 6;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Crypto {

@@ -1,12 +1,12 @@
 //! One QUIC connection: its handshake, its received records and its timeouts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr};
 use std::time::{Duration, Instant};
 
 use cassowary_types::p2p::{MAX_REQUEST_BYTES, PeerId};
 use quinn_proto::{
-    ConnectionError, ConnectionHandle, Dir, Event, ReadError, StreamEvent, StreamId,
+    ConnectionError, ConnectionHandle, Dir, Event, ReadError, Side, StreamEvent, StreamId,
     TransportErrorCode,
 };
 
@@ -49,8 +49,12 @@ pub struct Connection {
     pub urgency: Urgency,
     /// Pings to send, each in a packet of its own.
     ping_count: u32,
-    /// The streams that the peer has opened and not finished.
-    readers: BTreeMap<StreamId, RecordReader>,
+    /// The streams that the peer has opened, until their last record, with the result of their last read.
+    readers: BTreeMap<StreamId, (RecordReader, ReadEnd)>,
+    /// The frame streams whose records wait until there are fewer than `MAX_QUEUED_EVENTS`.
+    paused_streams: BTreeSet<StreamId>,
+    /// `count_received_frames` at the last `process_events`.
+    processed_frame_count: u64,
     /// Of the requests in `readers`. They increase with the stream.
     request_deadlines: BTreeMap<StreamId, Instant>,
     has_accepted_stream: bool,
@@ -63,6 +67,8 @@ pub enum ReadEnd {
     Blocked,
     Finished,
     Reset,
+    /// quinn held over `MAX_CHUNKS_PER_READ` chunks. It never frees their list's capacity.
+    Fragmented,
 }
 
 /// Moves up to `limit` bytes of `stream` to `reader`, and returns their count.
@@ -76,7 +82,12 @@ pub fn read_stream(
     let mut stream = quic.recv_stream(stream);
     let Ok(mut chunks) = stream.read(false) else { return (0, ReadEnd::Reset) };
     let mut byte_count = 0;
+    // Under a `limit`, chunks accumulate in quinn up to the stream's window.
+    let mut chunk_indices = 0..if limit == usize::MAX { MAX_CHUNKS_PER_READ } else { usize::MAX };
     while byte_count < limit {
+        if chunk_indices.next().is_none() {
+            return (byte_count, ReadEnd::Fragmented);
+        }
         match chunks.next(limit.saturating_sub(byte_count)) {
             Ok(Some(chunk)) => {
                 byte_count = byte_count.saturating_add(chunk.bytes.len());
@@ -116,6 +127,8 @@ impl Connection {
             urgency: Urgency::Deferrable,
             ping_count: 0,
             readers: BTreeMap::new(),
+            paused_streams: BTreeSet::new(),
+            processed_frame_count: 0,
             request_deadlines: BTreeMap::new(),
             has_accepted_stream: false,
             quic,
@@ -133,7 +146,40 @@ impl Connection {
 
     /// Returns the memory of the peer's incomplete frames and requests.
     pub fn count_incomplete_bytes(&self) -> usize {
-        self.readers.values().map(RecordReader::count_buffered_bytes).sum()
+        self.readers.values().map(|(reader, _)| reader.count_buffered_bytes()).sum()
+    }
+
+    pub fn has_paused_streams(&self) -> bool {
+        !self.paused_streams.is_empty()
+    }
+
+    /// Counts the QUIC frames for which quinn stores data or an event until `process_events`.
+    fn count_received_frames(&self) -> u64 {
+        let frames = self.quic.stats().frame_rx;
+        let limits = frames.max_stream_data + frames.max_streams_bidi + frames.max_streams_uni;
+        let ends = frames.reset_stream + frames.stop_sending + frames.retire_connection_id;
+        frames.stream + frames.datagram + limits + ends
+    }
+
+    /// Returns whether `process_events` must precede the next datagram. quinn's queues keep their
+    /// peak capacity.
+    pub fn needs_processing(&self) -> bool {
+        self.count_received_frames() >= self.processed_frame_count + MAX_UNPROCESSED_FRAMES
+    }
+
+    /// Returns whether quinn may hold more for this connection than any honest peer causes.
+    pub fn exceeds_quic_limits(&self) -> bool {
+        let stats = self.quic.stats();
+        // Each frame of a stream that is not accepted keeps its packet in memory.
+        let max_stream_frames = match self.quic.side() {
+            Side::Server => MAX_INBOUND_HANDSHAKE_FRAMES,
+            Side::Client => MAX_OUTBOUND_HANDSHAKE_FRAMES,
+        };
+        stats.frame_rx.retire_connection_id > MAX_RETIRED_CONNECTION_IDS
+            || (!self.is_admitted
+                && (stats.frame_rx.stream > max_stream_frames
+                    || stats.path.sent_packets > MAX_HANDSHAKE_PACKETS
+                    || self.count_incomplete_bytes() > MAX_INCOMPLETE_HANDSHAKE_BYTES))
     }
 
     /// Returns when and why the connection fails if nothing arrives.
@@ -202,24 +248,32 @@ impl Connection {
             self.ping_count -= 1;
             self.quic.ping();
         }
+        // quinn may leave a part of a batch behind when it fails another connection.
+        buffer.clear();
         let Some(transmit) = self.quic.poll_transmit(now, packet_count, buffer) else {
             (self.flush_queue, self.urgency) = (None, Urgency::Deferrable);
             return None;
         };
         let transmit = Transmit::from(transmit);
+        let sent_count = buffer.len().div_ceil(transmit.segment_size);
+        self.path.sent_packet_count += sent_count as u64;
         if self.reply_deadline.is_some() {
             // quinn repeats the first packet in pairs. One is enough, since most such dials reach nobody.
             _ = self.quic.poll_transmit(now, 1, &mut Vec::new());
         }
         let urgency = if self.is_admitted { self.urgency } else { Urgency::Waking };
         if urgency == Urgency::Urgent && self.path.unacknowledged_since.is_some() {
-            self.path.record_sent(buffer.len().div_ceil(transmit.segment_size), buffer.len(), now);
+            self.path.record_sent(sent_count, buffer.len(), now);
         }
         Some((transmit, urgency))
     }
 
     /// Handles what quinn has to report.
     pub fn process_events(&mut self, events: &mut Events, now: Instant) -> Result<(), CloseCause> {
+        self.processed_frame_count = self.count_received_frames();
+        for stream in std::mem::take(&mut self.paused_streams) {
+            self.read_records(stream, events)?;
+        }
         while let Some(event) = self.quic.poll() {
             match event {
                 Event::Connected => {
@@ -294,7 +348,7 @@ impl Connection {
                 && let Some(stream) = self.quic.streams().accept(direction)
             {
                 self.has_accepted_stream = true;
-                self.readers.insert(stream, RecordReader::default());
+                self.readers.insert(stream, (RecordReader::default(), ReadEnd::Blocked));
                 if direction == Dir::Bi {
                     self.request_deadlines.insert(stream, now + REQUEST_READ_TIMEOUT);
                 }
@@ -326,13 +380,24 @@ impl Connection {
     /// Reads a stream that the peer opened. It holds frames, or one request.
     #[deny(clippy::arithmetic_side_effects, clippy::indexing_slicing)]
     fn read_records(&mut self, stream: StreamId, events: &mut Events) -> Result<(), CloseCause> {
-        let Some(reader) = self.readers.get_mut(&stream) else { return Ok(()) };
-        let (_, mut end) = read_stream(&mut self.quic, stream, reader, usize::MAX);
+        let Some((reader, last_end)) = self.readers.get_mut(&stream) else { return Ok(()) };
+        if *last_end == ReadEnd::Blocked {
+            (_, *last_end) = read_stream(&mut self.quic, stream, reader, usize::MAX);
+        }
+        let mut end = *last_end;
         let mut pop_record =
             |limit| reader.pop_record(limit).map_err(|_| CloseCause::ProtocolError);
-        if stream.dir() == Dir::Uni {
-            while let Some(record) = pop_record(MAX_RECORD_BYTES)? {
+        if end == ReadEnd::Fragmented {
+            return Err(CloseCause::BufferLimit);
+        } else if stream.dir() == Dir::Uni {
+            while events.len() < MAX_QUEUED_EVENTS
+                && let Some(record) = pop_record(MAX_RECORD_BYTES)?
+            {
                 events.push_back((self.id, TransportEvent::Frame(record)));
+            }
+            if events.len() >= MAX_QUEUED_EVENTS {
+                self.paused_streams.insert(stream);
+                return Ok(());
             }
         } else if let Some(record) = pop_record(MAX_REQUEST_BYTES)? {
             events.push_back((self.id, TransportEvent::Request { stream, record }));

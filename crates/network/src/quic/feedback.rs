@@ -35,6 +35,7 @@ pub struct Path {
     pub sampled_at: Instant,
     pub delay_meter: DelayMeter,
     largest_acknowledged_number: u64,
+    pub sent_packet_count: u64,
     acknowledged_at: Instant,
     probed_at: Instant,
     /// Since `acknowledged_at`.
@@ -57,6 +58,7 @@ impl Path {
             sampled_at: now,
             delay_meter: DelayMeter::default(),
             largest_acknowledged_number: 0,
+            sent_packet_count: 0,
             acknowledged_at: now,
             probed_at: now,
             probe_count: 0,
@@ -65,6 +67,13 @@ impl Path {
             unacknowledged_since: None,
             unreported_delay: None,
         }
+    }
+
+    /// Returns about the most that quinn stores for sent packets. It keeps those after the largest
+    /// acknowledged one, and declares the others lost.
+    pub fn count_tracked_bytes(&self) -> usize {
+        let packet_count = self.sent_packet_count.saturating_sub(self.largest_acknowledged_number);
+        packet_count as usize * TRACKED_PACKET_BYTES
     }
 
     /// Reports stream data or a ping, which the peer must acknowledge.

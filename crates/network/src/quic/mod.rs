@@ -236,6 +236,9 @@ impl Transport {
         arrival_time: Timestamp,
     ) {
         self.set_time(arrival_time);
+        if bytes.len() > MAX_RECEIVED_PACKET_BYTES {
+            return;
+        }
         let arrived_at = self.get_instant(arrival_time);
         let is_inside_batch = bytes.len() == PACKET_BYTES && is_deferrable(&bytes);
         let times = hints::remove_hints(&mut bytes);
@@ -254,11 +257,15 @@ impl Transport {
                 let arrival_ticks = hints::count_ticks(arrived_at - self.origin.0);
                 connection.path.delay_meter.record_arrival(times, arrival_ticks);
                 connection.process_feedback(&mut self.uplink, arrived_at);
+                let needs_processing = connection.needs_processing();
                 // One acknowledgement after the batch's last packet is enough.
                 match is_inside_batch && connection.urgency == Urgency::Deferrable {
                     true => self.queue_events(id),
                     false => self.touch_connection(id),
                 };
+                if needs_processing {
+                    self.process_connection(id);
+                }
             }
             Some(DatagramEvent::NewConnection(incoming)) => {
                 let transmit = self.handle_incoming(incoming, &mut reply);
@@ -333,7 +340,11 @@ impl Transport {
             let Some(id) = self.touched.pop() else { break };
             self.process_connection(id);
             if let Some(connection) = self.connections.get_mut(&id) {
-                connection.has_events = false;
+                connection.has_events = connection.has_paused_streams();
+                if connection.has_events {
+                    // Other connections come first.
+                    self.touched.insert(0, id);
+                }
             }
             self.enforce_buffer_limits(id);
             self.refresh_connection(id);
@@ -351,6 +362,10 @@ impl Transport {
             }
         }
         let result = connection.process_events(&mut self.events, self.now);
+        let result = result.and(match connection.exceeds_quic_limits() {
+            true => Err(CloseCause::BufferLimit),
+            false => Ok(()),
+        });
         self.read_responses(id);
         if let Err(cause) = result {
             self.close_connection(id, cause);

@@ -158,7 +158,9 @@ impl Connection {
         let Some(open) = self.requests.open.get_mut(&stream) else { return (0, false) };
         let result = match (open.reader.pop_record(open.request.max_response_bytes), end) {
             (Ok(Some(record)), _) => Ok(record),
-            (Err(_), _) | (_, ReadEnd::Finished) => Err(RequestError::Malformed),
+            (Err(_), _) | (_, ReadEnd::Finished | ReadEnd::Fragmented) => {
+                Err(RequestError::Malformed)
+            }
             // Bytes behind a gap count as progress, so they must not be endless.
             _ if open.received_bytes.saturating_sub(MIN_PROGRESS_BYTES)
                 > open.request.max_response_bytes =>

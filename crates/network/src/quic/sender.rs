@@ -7,7 +7,7 @@ use cassowary_types::p2p::TrafficClass;
 use quinn_proto::{Connection, Dir, StreamId, WriteError};
 
 use super::record::Record;
-use crate::limits::PACKET_BYTES;
+use crate::limits::{MAX_UNACKNOWLEDGED_FRAME_STREAMS, PACKET_BYTES};
 
 /// The memory of a queued record besides its bytes.
 const RECORD_OVERHEAD_BYTES: usize = 128;
@@ -83,23 +83,21 @@ impl Outgoing {
         self.chunks.iter().map(Bytes::len).sum()
     }
 
-    /// Hands `quic` up to `limit` bytes, and fewer if flow control blocks the stream.
+    /// Hands `quic` up to `limit` bytes, and fewer if flow control blocks the stream. quinn reports
+    /// `Writable` only after `WriteError::Blocked`, so a partial write is followed by another.
     fn write(&mut self, quic: &mut Connection, id: StreamId, limit: usize) -> Option<usize> {
         let mut byte_count = 0;
-        for chunk in &mut self.chunks {
+        while byte_count < limit
+            && let Some(chunk) = self.chunks.iter_mut().find(|chunk| !chunk.is_empty())
+        {
             let length = chunk.len().min(limit - byte_count);
-            if length > 0 {
-                let written = match quic.send_stream(id).write_chunks(&mut [chunk.slice(..length)])
-                {
-                    Ok(written) => written.bytes,
-                    Err(WriteError::Blocked) => 0,
-                    Err(WriteError::Stopped(_) | WriteError::ClosedStream) => return None,
-                };
-                byte_count += written;
-                bytes::Buf::advance(chunk, written);
-            }
-            if !chunk.is_empty() {
-                break;
+            match quic.send_stream(id).write_chunks(&mut [chunk.slice(..length)]) {
+                Ok(written) => {
+                    byte_count += written.bytes;
+                    bytes::Buf::advance(chunk, written.bytes);
+                }
+                Err(WriteError::Blocked) => break,
+                Err(WriteError::Stopped(_) | WriteError::ClosedStream) => return None,
             }
         }
         Some(byte_count)
@@ -205,6 +203,7 @@ impl Sender {
     /// Makes the spare stream an unused one if the peer allows another.
     pub fn renew_spare_stream(&mut self, quic: &mut Connection) {
         if self.spare_stream.is_none_or(|stream| self.stream_bytes.contains_key(&stream))
+            && self.stream_bytes.len() < MAX_UNACKNOWLEDGED_FRAME_STREAMS
             && let Some(stream) = quic.streams().open(Dir::Uni)
             && let Some(used_stream) = self.spare_stream.replace(stream)
         {

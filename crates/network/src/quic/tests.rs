@@ -1,5 +1,7 @@
 //! Two transports on a perfect link. The client misbehaves through quinn's own interface.
 
+mod memory;
+
 use cassowary_types::Root;
 use cassowary_types::p2p::{Refusal, RequestId};
 use quinn_proto::Dir;
@@ -125,6 +127,17 @@ fn create_record(body_bytes: usize) -> Record {
     Record { kind: 7, body: vec![body_bytes as u8; body_bytes].into() }
 }
 
+fn create_request(record: Record) -> Request {
+    Request {
+        channel: ChannelId::Live,
+        id: RequestId(1),
+        record,
+        max_response_bytes: usize::MAX,
+        timeout: TIMEOUT,
+        has_priority: false,
+    }
+}
+
 #[test]
 fn burst_beyond_the_stream_limit_arrives_whole() {
     let mut star = Star::new();
@@ -140,6 +153,34 @@ fn burst_beyond_the_stream_limit_arrives_whole() {
     records.sort_by_key(|record| record.body.len());
     assert!(records.into_iter().eq(lengths.map(create_record)));
     assert_eq!(star.transports[1].connections[&client_id].sender.count_frame_bytes(), 0);
+}
+
+#[test]
+fn record_that_exceeds_the_window_resumes_when_it_grows() {
+    for is_frame in [true, false] {
+        let mut star = Star::new();
+        let [client_id, server_id] = star.dial_server().unwrap();
+        let (client, record) = (&mut star.transports[1], create_record(40_000));
+        client.admit_connection(client_id);
+        // A frame on the first stream would be read before admission, which renews the window.
+        client.send_frame(client_id, Queue::Urgent, Urgency::Urgent, create_record(1));
+        match is_frame {
+            true => client.send_frame(client_id, Queue::Shard, Urgency::Urgent, record.clone()),
+            false => assert!(client.send_request(client_id, create_request(record.clone()))),
+        }
+        star.exchange_packets(Duration::from_millis(100));
+        star.events[0].clear();
+        star.transports[0].admit_connection(server_id);
+        star.exchange_packets(Duration::from_millis(100));
+        let Some((
+            _,
+            TransportEvent::Frame(received) | TransportEvent::Request { record: received, .. },
+        )) = star.events[0].pop()
+        else {
+            panic!("no record arrived with is_frame = {is_frame}")
+        };
+        assert!(received == record);
+    }
 }
 
 #[test]
@@ -285,15 +326,7 @@ fn trickled_requests_time_out_and_do_not_block_another_peer() {
 fn largest_response_fails_at_the_limit_of_received_bytes() {
     let mut star = Star::new();
     let [client_id, server_id] = star.connect_client();
-    let request = Request {
-        channel: ChannelId::Live,
-        id: RequestId(1),
-        record: create_record(1),
-        max_response_bytes: usize::MAX,
-        timeout: TIMEOUT,
-        has_priority: false,
-    };
-    star.transports[1].send_request(client_id, request);
+    star.transports[1].send_request(client_id, create_request(create_record(1)));
     star.exchange_packets(Duration::ZERO);
     let Some((_, TransportEvent::Request { stream, .. })) = star.events[0].pop() else { panic!() };
     let response = create_record(MAX_RECEIVING_BYTES * 5 / 4);

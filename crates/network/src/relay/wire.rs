@@ -49,6 +49,7 @@ pub const FRAME_KINDS: [(&str, TrafficClass); 13] = [
 /// Is followed by the first two bytes of another frame, and by the rest in a zstd frame.
 const COMPRESSED_KIND: u8 = 2;
 const MESSAGES_KIND: u8 = 3;
+const BROADCAST_KIND: u8 = 11;
 const ANNOUNCE_KIND: u8 = 4;
 /// A shorter frame fits in one packet.
 const MIN_COMPRESSED_BYTES: usize = 1150;
@@ -170,7 +171,7 @@ impl Frame {
                 bytes = compress_frame(&bytes).unwrap_or(bytes);
             }
             Self::Broadcast(topic, body) => {
-                bytes.put_u8(11);
+                bytes.put_u8(BROADCAST_KIND);
                 encode_message(*topic, body, &mut bytes);
                 bytes = compress_frame(&bytes).unwrap_or(bytes);
             }
@@ -230,7 +231,9 @@ impl Frame {
             }
             8 => Self::QueryShards { id: get_id(bytes)?, shards: decode_shard_set(bytes)? },
             9 => Self::OfferShards { id: get_id(bytes)?, shards: decode_shard_set(bytes)? },
-            11 => decode_message(bytes).map(|(topic, body)| Self::Broadcast(topic, body))?,
+            BROADCAST_KIND => {
+                decode_message(bytes).map(|(topic, body)| Self::Broadcast(topic, body))?
+            }
             12 => Self::LateStripes { id: get_id(bytes)?, stripes: bytes.try_get_u32_le().ok()? },
             10 => Self::Routes(decode_list(bytes, decode_update)?),
             _ => return None,
@@ -323,8 +326,13 @@ fn compress_frame(frame: &[u8]) -> Option<Vec<u8>> {
         .then(|| [&[COMPRESSED_KIND], prefix, &compressed].concat())
 }
 
+/// Only messages may be compressed. Frames about a payload are stored as they arrived, and zstd
+/// allows any amount of padding.
 fn decompress_frame(bytes: &[u8]) -> Option<Bytes> {
-    let (prefix, compressed) = bytes.split_at_checked(2)?;
+    let (prefix @ [MESSAGES_KIND | BROADCAST_KIND, _], compressed) = bytes.split_at_checked(2)?
+    else {
+        return None;
+    };
     let rest = zstd::bulk::decompress(compressed, get_max_decompressed_bytes(compressed)).ok()?;
     Some([prefix, &rest].concat().into())
 }
