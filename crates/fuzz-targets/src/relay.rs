@@ -101,7 +101,7 @@ pub fn check_frames(input: &mut Input) {
                         relays[index].apply_verdict(id, verdict, now);
                         continue;
                     }
-                    RelayAction::Deliver(_) => continue,
+                    RelayAction::Deliver(_) | RelayAction::Withdraw { .. } => continue,
                 };
                 assert_eq!(Frame::decode(frame.clone()).map(|it| it.encode()), Some(frame.clone()));
                 let relay = &mut relays[usize::from(receiver.0[0])];

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use cassowary_types::p2p::{NetworkEvent, PeerId, Topic};
+use cassowary_types::p2p::{MessageId, NetworkEvent, PeerId, Topic};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ChannelId {
@@ -30,6 +30,23 @@ enum Flow {
     Votes(PeerId),
 }
 
+impl Flow {
+    fn from_message(peer: PeerId, topic: Topic) -> Self {
+        use Topic::*;
+        match topic {
+            Block | PayloadHeader | Payload | Seal | SealKey | SealedPayload => Self::Blocks(peer),
+            _ => Self::Votes(peer),
+        }
+    }
+}
+
+pub(crate) fn get_message_id(event: &NetworkEvent) -> Option<MessageId> {
+    match event {
+        NetworkEvent::Gossip { id, .. } => Some(*id),
+        _ => None,
+    }
+}
+
 /// Serves its flows in rotation, so that a flood of gossip delays only its sender's own flow.
 #[derive(Default)]
 pub(crate) struct Backlog {
@@ -50,21 +67,29 @@ impl Backlog {
 
     pub fn push_back(&mut self, event: NetworkEvent) {
         let flow = match event {
-            NetworkEvent::Gossip { peer, topic, .. } => match topic {
-                Topic::Block
-                | Topic::PayloadHeader
-                | Topic::Payload
-                | Topic::Seal
-                | Topic::SealKey
-                | Topic::SealedPayload => Flow::Blocks(peer),
-                _ => Flow::Votes(peer),
-            },
+            NetworkEvent::Gossip { peer, topic, .. } => Flow::from_message(peer, topic),
             _ => Flow::Control,
         };
         let events = self.flows.entry(flow).or_default();
         self.rotation.extend(events.is_empty().then_some(flow));
         events.push_back(event);
         self.event_count += 1;
+    }
+
+    pub fn remove_message(&mut self, id: MessageId, peer: PeerId, topic: Topic) {
+        let flow = Flow::from_message(peer, topic);
+        let Some(events) = self.flows.get_mut(&flow) else { return };
+        let Some(index) = events.iter().rposition(|it| get_message_id(it) == Some(id)) else {
+            return;
+        };
+        events.remove(index);
+        self.event_count -= 1;
+        if events.is_empty() {
+            self.flows.remove(&flow);
+            self.rotation.retain(|other| *other != flow);
+        } else if events.len() < events.capacity() / 4 {
+            events.shrink_to_fit();
+        }
     }
 
     pub fn pop_front(&mut self) -> Option<NetworkEvent> {
@@ -83,7 +108,6 @@ impl Backlog {
 #[cfg(test)]
 mod tests {
     use cassowary_types::Root;
-    use cassowary_types::p2p::MessageId;
 
     use super::*;
 
@@ -97,10 +121,7 @@ mod tests {
             let (id, peer) = (MessageId(id), PeerId(Root::repeat_byte(sender)));
             backlog.push_back(NetworkEvent::Gossip { id, peer, topic, body: Default::default() });
         }
-        let ids = std::iter::from_fn(|| match backlog.pop_front()? {
-            NetworkEvent::Gossip { id, .. } => Some(id.0),
-            _ => None,
-        });
+        let ids = std::iter::from_fn(|| Some(get_message_id(&backlog.pop_front()?)?.0));
         assert!(ids.eq([0, 1000, 1001].into_iter().chain(1..1000)));
         assert!(backlog.flows.is_empty() && backlog.event_count == 0);
     }

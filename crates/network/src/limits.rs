@@ -168,9 +168,12 @@ pub const MAX_VOTES_PER_ROUND: usize = 1024;
 
 // Gossip
 
-/// Messages that wait for their verdict. One peer may use half of each limit.
+/// Messages that wait for their verdict. One peer may use half of each limit, until others need it.
 pub const MAX_UNVALIDATED_MESSAGES: usize = 16_384;
 pub const MAX_UNVALIDATED_BYTES: usize = 64 * MIB;
+/// The largest payload always fits, beside the blocks of three peers.
+pub const UNVALIDATED_POOL: PoolLimit =
+    PoolLimit { guaranteed_bytes: 24 * MIB, max_bytes: MAX_UNVALIDATED_BYTES };
 /// Blocks and attester slashings. Only payloads need more of a peer's half of the total.
 pub const MAX_UNVALIDATED_BLOCK_BYTES_PER_PEER: usize = 4 * MIB;
 pub const VERDICT_TIMEOUT: Duration = Duration::from_secs(60);

@@ -1,6 +1,6 @@
 //! The bounded sets of messages that wait for a verdict or for a peer.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -15,6 +15,52 @@ struct Usage {
     message_count: usize,
     byte_count: usize,
     block_byte_count: usize,
+}
+
+impl Usage {
+    fn add_message(mut self, topic: Topic, byte_count: usize) -> Self {
+        self.message_count += 1;
+        self.byte_count += byte_count;
+        self.block_byte_count += count_block_bytes(topic, byte_count);
+        self
+    }
+
+    /// Returns the larger of the shares of the two total limits, in bytes.
+    fn get_weight(self) -> usize {
+        self.byte_count.max(self.message_count * (MAX_UNVALIDATED_BYTES / MAX_UNVALIDATED_MESSAGES))
+    }
+
+    /// Votes may fill only part of a limit, so that a flood of them drops no block or payload.
+    fn is_within_limits(self, topic: Topic, max_messages: usize, max_bytes: usize) -> bool {
+        let eighths = if is_vote(topic) { 7 } else { 8 };
+        self.message_count <= max_messages / 8 * eighths
+            && self.byte_count <= max_bytes / 8 * eighths
+    }
+}
+
+#[derive(Default)]
+struct Sender {
+    usage: Usage,
+    /// The messages that the validator has not taken, each with `is_vote`. The last is evicted first.
+    queued: BTreeSet<(bool, MessageId)>,
+}
+
+fn is_vote(topic: Topic) -> bool {
+    use Topic::*;
+    !matches!(topic, Block | Payload | PayloadHeader | Seal | SealKey)
+}
+
+/// Such a message is assembled from the shards of many peers, and follows a valid header.
+pub(crate) fn is_payload(topic: Topic) -> bool {
+    matches!(topic, Topic::Payload | Topic::SealedPayload)
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Admission {
+    Admitted,
+    Refused,
+    /// This message of a peer with a larger share must be removed first.
+    Displaces(MessageId),
 }
 
 /// Returns the bytes of a message that count towards `MAX_UNVALIDATED_BLOCK_BYTES_PER_PEER`.
@@ -33,40 +79,38 @@ struct UnvalidatedMessage<State> {
 /// Received messages, each with the `State` that its verdict needs.
 pub(crate) struct Unvalidated<State> {
     messages: BTreeMap<MessageId, UnvalidatedMessage<State>>,
-    peer_usage: BTreeMap<PeerId, Usage>,
+    senders: BTreeMap<PeerId, Sender>,
     total_usage: Usage,
     next_id: u64,
 }
 
 impl<State> Default for Unvalidated<State> {
     fn default() -> Self {
-        let (messages, peer_usage, total_usage) = Default::default();
-        Self { messages, peer_usage, total_usage, next_id: 0 }
+        let (messages, senders, total_usage) = Default::default();
+        Self { messages, senders, total_usage, next_id: 0 }
     }
 }
 
 impl<State> Unvalidated<State> {
-    /// Returns whether the limits allow one more message, and counts it as dropped otherwise.
-    pub fn admit_message(&self, peer: PeerId, topic: Topic, byte_count: usize) -> bool {
-        // Votes may fill only part of the limit, so that a flood of them drops no block or payload.
-        let is_vote = !matches!(
-            topic,
-            Topic::Block | Topic::Payload | Topic::PayloadHeader | Topic::Seal | Topic::SealKey
-        );
-        let eighths = if is_vote { 7 } else { 8 };
-        let has_space = |usage: Usage, divisor: usize| {
-            usage.message_count < MAX_UNVALIDATED_MESSAGES / 8 * eighths / divisor
-                && usage.byte_count + byte_count <= MAX_UNVALIDATED_BYTES / 8 * eighths / divisor
-        };
-        let peer_usage = self.peer_usage.get(&peer).copied().unwrap_or_default();
-        let is_admitted = has_space(peer_usage, 2)
-            && has_space(self.total_usage, 1)
-            && peer_usage.block_byte_count + count_block_bytes(topic, byte_count)
-                <= MAX_UNVALIDATED_BLOCK_BYTES_PER_PEER;
-        if !is_admitted {
-            counter!("cassowary_gossip_dropped_total", "cause" => "unvalidated_limit").increment(1);
+    /// Returns whether the limits allow one more message.
+    pub fn check_admission(&self, peer: PeerId, topic: Topic, byte_count: usize) -> Admission {
+        let usage = self.senders.get(&peer).map(|sender| sender.usage).unwrap_or_default();
+        let usage = usage.add_message(topic, byte_count);
+        if !usage.is_within_limits(topic, MAX_UNVALIDATED_MESSAGES / 2, MAX_UNVALIDATED_BYTES / 2)
+            || usage.block_byte_count > MAX_UNVALIDATED_BLOCK_BYTES_PER_PEER
+        {
+            return Admission::Refused;
         }
-        is_admitted
+        let max_bytes = UNVALIDATED_POOL.get_limit(self.total_usage.byte_count, byte_count);
+        let total_usage = self.total_usage.add_message(topic, byte_count);
+        if total_usage.is_within_limits(topic, MAX_UNVALIDATED_MESSAGES, max_bytes) {
+            return Admission::Admitted;
+        }
+        let senders = self.senders.values();
+        match senders.filter_map(|it| Some((it.usage.get_weight(), it.queued.last()?.1))).max() {
+            Some((weight, id)) if weight > usage.get_weight() => Admission::Displaces(id),
+            _ => Admission::Refused,
+        }
     }
 
     /// Returns the event that asks for the verdict.
@@ -78,28 +122,43 @@ impl<State> Unvalidated<State> {
         state: State,
         received_at: Timestamp,
     ) -> NetworkEvent {
-        for usage in [self.peer_usage.entry(peer).or_default(), &mut self.total_usage] {
-            usage.message_count += 1;
-            usage.byte_count += body.len();
-            usage.block_byte_count += count_block_bytes(topic, body.len());
-        }
         self.next_id += 1;
         let (id, byte_count) = (MessageId(self.next_id), body.len());
+        let sender = self.senders.entry(peer).or_default();
+        sender.queued.extend((!is_payload(topic)).then_some((is_vote(topic), id)));
+        for usage in [&mut sender.usage, &mut self.total_usage] {
+            *usage = usage.add_message(topic, byte_count);
+        }
         self.messages
             .insert(id, UnvalidatedMessage { peer, topic, byte_count, received_at, state });
         NetworkEvent::Gossip { id, peer, topic, body }
     }
 
+    /// Returns the peer that is responsible for the message `id`. A payload has none.
+    pub fn get_sender(&self, id: MessageId) -> Option<PeerId> {
+        self.messages.get(&id).filter(|it| !is_payload(it.topic)).map(|it| it.peer)
+    }
+
+    /// Keeps the message `id` from being displaced, which would no longer free its memory.
+    pub fn start_validation(&mut self, id: MessageId) {
+        if let Some(message) = self.messages.get(&id)
+            && let Some(sender) = self.senders.get_mut(&message.peer)
+        {
+            sender.queued.remove(&(is_vote(message.topic), id));
+        }
+    }
+
     pub fn remove_message(&mut self, id: MessageId) -> Option<(PeerId, Topic, State)> {
         let message = self.messages.remove(&id)?;
-        let peer_usage = self.peer_usage.entry(message.peer).or_default();
-        for usage in [&mut *peer_usage, &mut self.total_usage] {
+        let sender = self.senders.entry(message.peer).or_default();
+        sender.queued.remove(&(is_vote(message.topic), id));
+        for usage in [&mut sender.usage, &mut self.total_usage] {
             usage.message_count -= 1;
             usage.byte_count -= message.byte_count;
             usage.block_byte_count -= count_block_bytes(message.topic, message.byte_count);
         }
-        if peer_usage.message_count == 0 {
-            self.peer_usage.remove(&message.peer);
+        if sender.usage.message_count == 0 {
+            self.senders.remove(&message.peer);
         }
         Some((message.peer, message.topic, message.state))
     }
@@ -130,9 +189,7 @@ impl Unpublished {
 
     pub fn push_message(&mut self, topic: Topic, body: Bytes, now: Timestamp) {
         self.messages.push_back((topic, body, now + self.retention));
-        let is_payload = |(topic, ..): &(Topic, Bytes, Timestamp)| {
-            matches!(topic, Topic::Payload | Topic::SealedPayload)
-        };
+        let is_payload = |(topic, ..): &(Topic, Bytes, Timestamp)| is_payload(*topic);
         if self.messages.iter().filter(|entry| is_payload(entry)).count() > MAX_UNPUBLISHED_PAYLOADS
             && let Some(index) = self.messages.iter().position(is_payload)
         {
@@ -188,15 +245,21 @@ mod tests {
         let [peer, other_peer] = [1, 2].map(|byte| PeerId(Root::repeat_byte(byte)));
         let mut messages = Unvalidated::default();
         for _ in 0..8 {
-            assert!(messages.admit_message(peer, Topic::Block, BLOCK_BYTES));
+            assert_eq!(
+                messages.check_admission(peer, Topic::Block, BLOCK_BYTES),
+                Admission::Admitted
+            );
             let body = vec![0; BLOCK_BYTES].into();
             messages.insert_message(peer, Topic::Block, body, (), Timestamp::ZERO);
         }
-        assert!(!messages.admit_message(peer, Topic::Block, 1));
-        assert!(!messages.admit_message(peer, Topic::AttesterSlashing, 1));
-        assert!(messages.admit_message(peer, Topic::Payload, 10 << 20));
-        assert!(messages.admit_message(other_peer, Topic::Block, BLOCK_BYTES));
+        assert_eq!(messages.check_admission(peer, Topic::Block, 1), Admission::Refused);
+        assert_eq!(messages.check_admission(peer, Topic::AttesterSlashing, 1), Admission::Refused);
+        assert_eq!(messages.check_admission(peer, Topic::Payload, 10 << 20), Admission::Admitted);
+        assert_eq!(
+            messages.check_admission(other_peer, Topic::Block, BLOCK_BYTES),
+            Admission::Admitted
+        );
         messages.remove_message(MessageId(1));
-        assert!(messages.admit_message(peer, Topic::Block, BLOCK_BYTES));
+        assert_eq!(messages.check_admission(peer, Topic::Block, BLOCK_BYTES), Admission::Admitted);
     }
 }

@@ -39,7 +39,21 @@ impl NetworkCore {
         self.send_relay_frame(peer, TrafficClass::Urgent, frame.encode());
     }
 
+    /// Withdraws the message `id` if its sender is banned, and returns whether it did.
+    pub(super) fn withdraw_if_banned(&mut self, id: MessageId) -> bool {
+        let is_banned = self.relay.get_sender(id).is_some_and(|it| self.manager.is_banned(it));
+        if is_banned {
+            self.relay.withdraw_message(id, self.now);
+            self.idle_until = self.idle_until.min(self.now);
+        }
+        is_banned
+    }
+
     pub(super) fn apply_verdict(&mut self, id: MessageId, verdict: Verdict) {
+        // The validator may not have looked at it.
+        if verdict == Verdict::Ignore && self.withdraw_if_banned(id) {
+            return;
+        }
         let Some((peer, topic)) = self.relay.apply_verdict(id, verdict, self.now) else { return };
         match verdict {
             Verdict::Accept => {
@@ -73,6 +87,9 @@ impl NetworkCore {
         while let Some(action) = self.relay.poll_action() {
             match action {
                 RelayAction::Deliver(event) => self.push_event(ChannelId::Live, event),
+                RelayAction::Withdraw { id, peer, topic } => {
+                    self.backlogs[ChannelId::Live as usize].remove_message(id, peer, topic)
+                }
                 RelayAction::Send { peer, class, frame } => {
                     self.send_relay_frame(peer, class, frame)
                 }

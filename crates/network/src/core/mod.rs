@@ -20,7 +20,7 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 
 use self::peering::Phase;
 use self::requests::Requests;
-use crate::channel::{Backlog, ChannelId};
+use crate::channel::{Backlog, ChannelId, get_message_id};
 use crate::limits::*;
 use crate::peers::{PeerManager, PeerManagerConfig, StoredPeer};
 use crate::quic::{self, ConnectionId, Crypto, Record, Transmit, Transport, TransportEvent};
@@ -320,9 +320,18 @@ impl NetworkCore {
 
     /// Events may be left unread. Gossip is then dropped and requests are refused at their limits.
     pub fn poll_event(&mut self, channel: ChannelId) -> Option<NetworkEvent> {
-        self.backlogs[channel as usize].pop_front()
+        loop {
+            let event = self.backlogs[channel as usize].pop_front()?;
+            match get_message_id(&event) {
+                Some(id) if self.withdraw_if_banned(id) => continue,
+                Some(id) => self.relay.start_validation(id),
+                None => {}
+            }
+            return Some(event);
+        }
     }
 
+    /// `poll_event` skips the gossip of banned peers, which this includes.
     pub fn count_events(&self, channel: ChannelId) -> usize {
         self.backlogs[channel as usize].count_events()
     }

@@ -8,12 +8,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cassowary_types::Timestamp;
-use cassowary_types::p2p::{NetworkEvent, PeerId, Topic};
+use cassowary_types::p2p::{MessageId, NetworkEvent, PeerId, Topic};
 
 use super::collection::SeatVote;
 use super::peers::PeerIndex;
 use super::wire::{ContentId, Frame, get_topic_mask};
 use super::{Candidate, Relay, RelayAction, RelayConfig};
+use crate::channel::get_message_id;
 use crate::limits::MAX_BATCH_BYTES;
 
 /// Topics that share a timer.
@@ -128,6 +129,24 @@ impl Relay {
             true => batch.next_urgent_delivery_at.max(now),
             false => now + class.get_delay(&self.config),
         });
+    }
+
+    /// Reverts `queue_delivery`.
+    pub(super) fn cancel_delivery(
+        &mut self,
+        (id, peer, topic): (MessageId, PeerId, Topic),
+        class: Class,
+        now: Timestamp,
+    ) {
+        let received = &mut self.batches[class as usize].received;
+        // The ids increase.
+        let index = received.partition_point(|event| get_message_id(event) < Some(id));
+        if received.get(index).and_then(get_message_id) == Some(id) {
+            received.remove(index);
+        } else {
+            self.actions.push_back(RelayAction::Withdraw { id, peer, topic });
+            self.count_verdict(class, now);
+        }
     }
 
     /// Queues a valid message. An aggregate or an urgent message of this node leaves at once, and

@@ -139,8 +139,13 @@ impl MessageCache {
     }
 
     fn remove_oldest_received(&mut self) {
-        if let Some((_, id)) = self.received.pop_front()
-            && let Entry::Occupied(entry) = self.messages.entry(id)
+        if let Some((_, id)) = self.received.pop_front() {
+            self.remove_unvalidated(id);
+        }
+    }
+
+    pub fn remove_unvalidated(&mut self, id: ContentId) {
+        if let Entry::Occupied(entry) = self.messages.entry(id)
             && !entry.get().is_accepted
         {
             entry.remove();

@@ -12,6 +12,7 @@ mod repair;
 mod slack;
 mod stripes;
 mod wire;
+mod withdrawal;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -37,7 +38,7 @@ pub use self::stripes::{Route, RouteUpdate, ShardSet};
 use self::wire::{ContentId, FRAME_KINDS, TopicMask, get_topic_mask, get_traffic_class};
 pub use self::wire::{Frame, compute_content_id, is_deferrable};
 use crate::limits::*;
-use crate::waiting::{Unpublished, Unvalidated};
+use crate::waiting::{Unpublished, Unvalidated, is_payload};
 
 /// Peers that get a local message without having asked for its topic.
 const SEED_COUNT: usize = 3;
@@ -59,6 +60,12 @@ pub enum RelayAction {
     },
     /// A `NetworkEvent::Gossip`, which expects `Relay::apply_verdict`.
     Deliver(NetworkEvent),
+    /// An earlier `Deliver` needs no verdict, and its event can be dropped.
+    Withdraw {
+        id: MessageId,
+        peer: PeerId,
+        topic: Topic,
+    },
 }
 
 /// What no honest peer sends.
@@ -246,7 +253,7 @@ impl Relay {
         if self.get_peer_topics() & get_topic_mask(topic) == 0 {
             return self.unpublished.push_message(topic, body, now);
         }
-        if matches!(topic, Topic::Payload | Topic::SealedPayload) {
+        if is_payload(topic) {
             return self.publish_payload(topic, &body, now);
         }
         // The cache holds a vote that arrived in a flood and was ignored.
@@ -314,7 +321,7 @@ impl Relay {
         let class = candidate.class;
         match (verdict, SeatVote::decode(topic, &candidate.body), candidate.contributor) {
             // A payload's shards have been forwarded already.
-            _ if matches!(topic, Topic::Payload | Topic::SealedPayload) => {}
+            _ if is_payload(topic) => {}
             (Verdict::Accept, _, None) => self.accept_message(topic, candidate, now),
             (Verdict::Accept, Some(vote), sender) => {
                 let is_flooded = self.messages.is_flooded(candidate.id);
@@ -359,7 +366,7 @@ impl Relay {
             }
             Frame::Contribution(topic, body) => {
                 let id = compute_content_id(topic, &body);
-                if self.messages.get(id).is_none() && self.admit_message(peer, topic, &body) {
+                if self.messages.get(id).is_none() && self.admit_message(peer, topic, &body, now) {
                     self.messages.insert_unvalidated(id, topic, now);
                     let candidate =
                         Candidate::new(id, Class::Immediate, Bytes::copy_from_slice(&body));
@@ -394,11 +401,6 @@ impl Relay {
         Ok(item_count)
     }
 
-    fn admit_message(&self, peer: PeerId, topic: Topic, body: &[u8]) -> bool {
-        self.subscribed & get_topic_mask(topic) != 0
-            && self.unvalidated.admit_message(peer, topic, body.len())
-    }
-
     fn handle_messages(
         &mut self,
         (peer, index): (PeerId, PeerIndex),
@@ -429,7 +431,7 @@ impl Relay {
             {
                 return Err(Violation::MalformedFrame);
             }
-            if !self.admit_message(peer, topic, &body) {
+            if !self.admit_message(peer, topic, &body, now) {
                 continue;
             }
             new_count += 1;

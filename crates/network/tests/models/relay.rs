@@ -292,6 +292,7 @@ impl Model {
                         );
                     }
                 }
+                RelayAction::Withdraw { .. } => {}
                 RelayAction::Deliver(event) => {
                     let NetworkEvent::Gossip { id, topic, body, .. } = event else {
                         unreachable!()

@@ -62,6 +62,8 @@ pub struct TestNode {
     /// It repeats each request of the history channel that succeeds.
     pub is_downloading: bool,
     pub downloaded_bytes: usize,
+    /// It leaves its events in the core.
+    pub is_consumer_stopped: bool,
     deadline: Timestamp,
     overdue_count: usize,
 }
@@ -82,6 +84,8 @@ pub struct TestNetwork {
     /// The path of `measure_queueing_delays`.
     pub probe_hosts: (usize, usize),
     probe_delays: Vec<Duration>,
+    /// Says from a datagram's source, destination and bytes whether it is lost behind the uplink.
+    pub is_lost: Box<dyn FnMut(usize, usize, &[u8]) -> bool>,
     /// Set it to hash every datagram with its time.
     pub trace: Option<Sha256>,
 }
@@ -95,6 +99,7 @@ impl TestNetwork {
             port: get_address(index).port(),
             is_downloading: false,
             downloaded_bytes: 0,
+            is_consumer_stopped: false,
             deadline: now,
             overdue_count: 0,
         };
@@ -106,6 +111,7 @@ impl TestNetwork {
             tcp_flow: None,
             probe_hosts: (0, 1),
             probe_delays: Vec::new(),
+            is_lost: Box::new(|_, _, _| false),
             trace: None,
         }
     }
@@ -202,6 +208,7 @@ impl TestNetwork {
         let (node, now) = (&mut self.nodes[destination], self.now);
         match datagram {
             Packet::Udp { port, .. } if port != node.port => {}
+            Packet::Udp { bytes, .. } if (self.is_lost)(source, destination, &bytes) => {}
             Packet::Udp { source_port, bytes, .. } => {
                 let source = SocketAddr::new(get_address(source).ip(), source_port);
                 node.deadline = if is_deferrable(&bytes) { node.deadline } else { now };
@@ -225,6 +232,7 @@ impl TestNetwork {
         node.core.run_timers(now);
         while let Some((channel, event)) = ChannelId::ALL
             .into_iter()
+            .filter(|_| !node.is_consumer_stopped)
             .find_map(|channel| Some((channel, node.core.poll_event(channel)?)))
         {
             if let Some(command) = node.handle_event(channel, event, now) {

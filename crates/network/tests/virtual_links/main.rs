@@ -4,6 +4,7 @@
 
 mod connections;
 mod cubic;
+mod gossip;
 mod harness;
 mod requests;
 mod uplink;
