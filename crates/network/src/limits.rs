@@ -25,6 +25,8 @@ pub const HANDSHAKE_GRACE_PERIOD: Duration = Duration::from_secs(4);
 /// A handshake may take two slots, within these bounds. Repeating it would only add to an overload.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(6);
 pub const MAX_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(24);
+/// A handshake that has had an answer is repeated five times a slot, but no more often than this.
+pub const MIN_HANDSHAKE_REPEAT_INTERVAL: Duration = Duration::from_millis(200);
 pub const MAX_HELLO_BYTES: usize = 4 * KIB;
 /// Each socket asks for it in each direction. Linux grants at most `net.core.rmem_max` and `wmem_max`.
 pub const SOCKET_BUFFER_BYTES: usize = 4 * MIB;

@@ -31,6 +31,8 @@ pub struct Connection {
     pub created_at: Instant,
     /// The time by which a dialled peer must send its first packet.
     pub reply_deadline: Option<Instant>,
+    /// When the last packet was sent, or `detect_losses` last ran.
+    active_at: Instant,
     /// Until then, only the peer's first frame is read.
     pub is_admitted: bool,
     pub path: Path,
@@ -115,6 +117,7 @@ impl Connection {
             local_ip: quic.local_ip(),
             created_at: now,
             reply_deadline: None,
+            active_at: now,
             is_admitted: false,
             path: Path::new(&quic, now),
             sender: Sender::default(),
@@ -215,10 +218,23 @@ impl Connection {
         slack: Duration,
     ) -> Option<Instant> {
         let timeout = self.quic.poll_timeout().map(|time| time + slack);
+        let repeat_time = self.get_repeat_time(max_deferral).map(|time| time + slack);
         match self.path.get_probe_deadline(slack) {
             None if self.is_admitted => timeout.map(|time| time + max_deferral),
-            deadline => deadline.into_iter().chain(timeout).min(),
+            deadline => deadline.into_iter().chain(timeout).chain(repeat_time).min(),
         }
+    }
+
+    /// Returns when an answered handshake repeats its unacknowledged packets at the latest. QUIC doubles
+    /// its probe timeout without end, and would notice a healed link late.
+    fn get_repeat_time(&mut self, max_deferral: Duration) -> Option<Instant> {
+        let interval = (max_deferral * DEFERRALS_PER_PING).max(MIN_HANDSHAKE_REPEAT_INTERVAL);
+        let is_answered_handshake = !self.is_admitted && self.reply_deadline.is_none();
+        let interval = interval.max(2 * self.quic.rtt());
+        self.quic
+            .poll_timeout()
+            .filter(|_| is_answered_handshake)
+            .map(|_| self.active_at + interval)
     }
 
     pub fn detect_losses(&mut self, uplink: &mut Uplink, max_deferral: Duration, now: Instant) {
@@ -227,7 +243,9 @@ impl Connection {
             return;
         }
         // quinn would wait for a reordered packet by a round trip that deferred packets have inflated.
-        let loss_time = self.quic.poll_timeout().filter(|_| self.path.has_gap());
+        let is_repeat_due = self.get_repeat_time(max_deferral).is_some_and(|it| it + slack <= now);
+        let loss_time = self.quic.poll_timeout().filter(|_| is_repeat_due || self.path.has_gap());
+        self.active_at = now;
         self.quic.handle_timeout(loss_time.map_or(now, |time| time.max(now)));
         self.process_feedback(uplink, now);
         if self.path.get_probe_deadline(slack).is_some_and(|deadline| deadline <= now) {
@@ -257,6 +275,7 @@ impl Connection {
         let transmit = Transmit::from(transmit);
         let sent_count = buffer.len().div_ceil(transmit.segment_size);
         self.path.sent_packet_count += sent_count as u64;
+        self.active_at = now;
         if self.reply_deadline.is_some() {
             // quinn repeats the first packet in pairs. One is enough, since most such dials reach nobody.
             _ = self.quic.poll_transmit(now, 1, &mut Vec::new());

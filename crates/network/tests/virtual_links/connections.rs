@@ -1,5 +1,5 @@
 use bytes::Bytes;
-use cassowary_links::{AccessLink, Topology};
+use cassowary_links::{AccessLink, Region, Topology};
 use cassowary_network::{ChannelId, CoreConfig, Crypto, PeerAddress};
 use cassowary_types::Root;
 use cassowary_types::p2p::*;
@@ -96,6 +96,27 @@ fn transfer_resumes_soon_after_a_partition_heals() {
             matches!(event, Some((_, NetworkEvent::Response { result: Ok(_), .. }))),
             "{event:?}"
         );
+    }
+}
+
+#[test]
+fn interrupted_handshake_ends_soon_after_the_link_returns() {
+    for slot_duration in [SECOND, SLOT_DURATION] {
+        for (passed_count, outage_tenths) in (1..8).flat_map(|it| [15, 25, 35, 50].map(|n| (it, n)))
+        {
+            let topology = Topology::new_regional([AccessLink::UNIFORM; 2], Region::Europe, 1);
+            let create = |index| CoreConfig { slot_duration, ..create_config(index) };
+            let (mut network, mut packet_count) = (TestNetwork::new(topology, create), 0);
+            network.is_lost = Box::new(move |_, _, _| {
+                packet_count += 1;
+                packet_count > passed_count
+            });
+            network.run_for(slot_duration.min(4 * SECOND) * outage_tenths / 10);
+            network.is_lost = Box::new(|_, _, _| false);
+            network.run_for(slot_duration * 3 / 4);
+            let label = format!("{slot_duration:?} {passed_count} {outage_tenths}");
+            assert_eq!([0, 1].map(|index| network.count_peers(index)), [1, 1], "{label}");
+        }
     }
 }
 
