@@ -13,3 +13,5 @@ Requests and responses had the same mistake, at any end of a stream's or a conne
 `Outgoing::write`, which is the only writer of streams, writes until quinn has taken everything or returns `Blocked`.
 
 Test: `record_that_exceeds_the_window_resumes_when_it_grows` in `crates/network/src/quic/tests.rs`, for a frame and for a request. Cost: none.
+
+In the rerun, the peer had all 12 payloads in time.

@@ -14,3 +14,5 @@ Until admission, both sides of an answered handshake fire QUIC's probe timer fiv
 Test: `interrupted_handshake_ends_soon_after_the_link_returns` in `crates/network/tests/virtual_links/connections.rs` cuts the link after each of the first seven packets.
 
 Cost: up to ten packets a slot for each stalled handshake. QUIC's limit for unproven addresses still applies.
+
+In the rerun, four heals took 0.7 to 1.2 slots.

@@ -24,11 +24,14 @@ const MIN_BOUND_BYTES: u64 = 8 * PACKET_BYTES as u64;
 const TIMING_ERROR: Duration = Duration::from_micros(500);
 /// Shorter batches are mostly acknowledgements, for which no outcome is reported.
 const MIN_DATA_BYTES: usize = 200;
+/// A link's queue is assumed to hold the larger delay. Below the smaller one, noise hides it.
+const PREDICTED_DELAYS: [Duration; 2] = [Duration::from_millis(12), Duration::from_millis(30)];
 
 /// One `Transmit`. No two have the same send time.
 struct Batch {
     sent_at: Instant,
     connection: ConnectionId,
+    sent_bytes: usize,
     /// With the headers of UDP and IP.
     acknowledged_bytes: u64,
     has_loss: bool,
@@ -46,6 +49,8 @@ pub struct Round {
     batches: Vec<Batch>,
     /// The connections that were pinged to measure this round's queue.
     pub witnesses: Vec<ConnectionId>,
+    /// The first batch after each *survey*, which is a ping of all peers.
+    survey_indices: Vec<usize>,
     pub data_bytes: u64,
     pub bulk_bytes: u64,
     acknowledged_bytes: u64,
@@ -60,6 +65,7 @@ impl Round {
             settles_at: started_at + duration,
             batches: Vec::new(),
             witnesses: Vec::new(),
+            survey_indices: Vec::new(),
             data_bytes: 0,
             bulk_bytes: 0,
             acknowledged_bytes: 0,
@@ -81,6 +87,7 @@ impl Round {
         self.batches.push(Batch {
             sent_at,
             connection,
+            sent_bytes: byte_count,
             acknowledged_bytes: 0,
             has_loss: false,
             trailing_bytes: 0,
@@ -182,6 +189,35 @@ impl Round {
             if self.is_bulk() { BULK_CONFIRMATION } else { BURST_CONFIRMATION };
         let index = bounds.len().div_ceil(group_size).min(connection_count.saturating_sub(1));
         Some(bounds.first()?.min(bounds.get(index)? * max_gain))
+    }
+
+    pub fn record_survey(&mut self) {
+        self.survey_indices.push(self.batches.len());
+    }
+
+    /// Yields each batch with the queueing delay that it would have met on a link of `rate` bytes a
+    /// second, if that delay is measurable. Lost bytes count, since they either passed or found the queue full.
+    fn iter_predicted_delays(&self, rate: f64) -> impl Iterator<Item = (&Batch, Option<Duration>)> {
+        let [min_delay, max_delay] = PREDICTED_DELAYS;
+        self.batches.iter().scan(self.started_at, move |idle_at, batch| {
+            let delay = *idle_at - batch.sent_at;
+            let duration = Duration::from_secs_f64(batch.sent_bytes as f64 / rate);
+            *idle_at = batch.sent_at + max_delay.min(delay + duration);
+            Some((batch, (delay >= min_delay).then_some(delay)))
+        })
+    }
+
+    /// Returns whether any peer has received a packet too early for a link of `rate` bytes a second.
+    pub fn refutes_rate(&self, rate: f64) -> bool {
+        self.iter_predicted_delays(rate).any(|(batch, delay)| {
+            batch.sample.zip(delay).is_some_and(|((it, _), delay)| it.outbound_delay < delay / 2)
+        })
+    }
+
+    /// Returns whether every peer had a packet with which to refute `rate`.
+    pub fn has_survey(&self, rate: f64) -> bool {
+        let mut delays = self.iter_predicted_delays(rate).enumerate();
+        delays.any(|(index, (_, delay))| delay.is_some() && self.survey_indices.contains(&index))
     }
 
     pub fn is_bulk(&self) -> bool {

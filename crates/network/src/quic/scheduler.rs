@@ -335,8 +335,21 @@ impl Transport {
         }
         if self.uplink.take_witness_request() {
             self.ping_witness(id);
+            if !queue.is_bulk() && self.uplink.needs_survey() {
+                self.survey_peers();
+            }
         }
         Some(transmit)
+    }
+
+    fn survey_peers(&mut self) {
+        self.uplink.get_open_round(self.now).record_survey();
+        for id in
+            Vec::from_iter(self.connections.values().filter(|it| it.is_admitted).map(|it| it.id))
+        {
+            self.send_ping(id);
+            self.refresh_connection(id);
+        }
     }
 
     /// Pings the next peer in rotation other than `busy_id`, an idle one if there is any.

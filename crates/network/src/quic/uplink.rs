@@ -2,7 +2,8 @@
 //!
 //! Each `Round` gives a lower bound of the rate. The pacer lets `BURST` of data out at once, which
 //! makes that bound tight without a separate probe, and the rate rises to it. The rate falls only if
-//! every connection saw a queue, since the uplink is all that they share.
+//! every connection saw a queue, since the uplink is all that they share. One peer that gets a packet
+//! in time therefore outweighs any number that lose or delay theirs.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -31,6 +32,10 @@ const MIN_CAPACITY_SHARE: f64 = 0.5;
 /// Measurements without loss lower the capacity to no less than this share of its peak, since overloaded
 /// peers look like a queue.
 const MIN_PEAK_SHARE: f64 = 0.4;
+/// After a measurement below this share of the peak, the next one needs a survey of all peers.
+const MIN_UNSURVEYED_SHARE: f64 = 0.7;
+/// A bound that is at most this far below the link's rate is not refuted.
+const BOUND_TOLERANCE: f64 = 1.1;
 /// More is not lost in a queue that another flow has filled, even in its slow start.
 const MAX_SHARED_QUEUE_LOSS: f64 = 0.7;
 /// A round that uses this share of the rate had enough data.
@@ -50,6 +55,8 @@ pub struct Uplink {
     /// It stays below 2 while another flow's queue hides the capacity. The connections' windows then
     /// compete with that flow by themselves.
     measurement_count: usize,
+    /// A round since the last measurement has found the link without a queue.
+    was_drained: bool,
     rounds: VecDeque<Round>,
     /// The bytes of the open round at which `take_witness_request` is next true.
     witness_bytes: u64,
@@ -70,6 +77,7 @@ impl Uplink {
             recent_bounds: [0.0; 2],
             peak_bound: 0.0,
             measurement_count: 0,
+            was_drained: false,
             rounds: VecDeque::new(),
             witness_bytes: 0,
             peer_delay: Duration::ZERO,
@@ -84,7 +92,14 @@ impl Uplink {
     /// Returns the usable bytes a second of the link without other flows.
     fn get_capacity(&self) -> Option<f64> {
         let is_measured = self.measurement_count >= self.recent_bounds.len();
-        is_measured.then(|| MIN_RATE.max(UTILIZATION * self.recent_bounds[0]))
+        let bound = self.recent_bounds[0].max(self.peak_bound * MIN_PEAK_SHARE);
+        is_measured.then(|| MIN_RATE.max(UTILIZATION * bound))
+    }
+
+    /// Returns whether the next measurement may set a much lower rate, so that all peers must be witnesses.
+    pub fn needs_survey(&self) -> bool {
+        self.get_capacity().is_none()
+            || self.recent_bounds[1] < self.peak_bound * MIN_UNSURVEYED_SHARE
     }
 
     /// Returns the bytes a second that the link has been seen to deliver and that the pacer allows.
@@ -109,7 +124,8 @@ impl Uplink {
 
     pub fn get_open_round(&mut self, now: Instant) -> &mut Round {
         if !self.rounds.back().is_some_and(|round| round.is_open(now)) {
-            let previous_bytes = self.rounds.back().map_or(0, |round| round.data_bytes);
+            let previous = self.rounds.back().filter(|it| it.is_bulk() || !self.needs_survey());
+            let previous_bytes = previous.map_or(0, |round| round.data_bytes);
             self.witness_bytes = previous_bytes.max(BUSY_ROUND_BYTES) * 2 / 3;
             let duration = ROUND_DURATION.max(self.pacer.get_duration(MIN_ROUND_BYTES));
             self.rounds.push_back(Round::new(now, duration));
@@ -138,6 +154,7 @@ impl Uplink {
     pub fn update_rate(&mut self, connection_count: usize, now: Instant) {
         let slack = self.get_acknowledgement_slack();
         while let Some(round) = self.rounds.pop_front_if(|round| round.is_settled(slack, now)) {
+            self.was_drained |= round.get_min_delay().is_some_and(|it| it <= self.get_burst());
             // A slow link drops all but a few packets of a burst, which are too few to time.
             let mean_bound = || round.is_loss_widespread().then(|| round.get_delivered_rate());
             if let Some(bound) = round.compute_rate_bound(connection_count).or_else(mean_bound) {
@@ -152,13 +169,19 @@ impl Uplink {
     fn evaluate_round(&mut self, round: &Round, bound: f64, now: Instant) {
         let (common_delay, loss) = (round.get_common_delay(), round.get_common_loss());
         let (delay, burst) = (common_delay.unwrap_or_default(), self.get_burst());
-        let (is_busy, has_queue) = (round.data_bytes >= BUSY_ROUND_BYTES, delay > burst * 3 / 2);
+        let tested_rate = MIN_RATE.max(bound) * BOUND_TOLERANCE;
+        let (is_refuted, has_survey) =
+            (round.refutes_rate(tested_rate), round.has_survey(tested_rate));
+        let is_busy = round.data_bytes >= BUSY_ROUND_BYTES;
+        let has_queue = delay > burst * 3 / 2 && !is_refuted;
         self.busy_at = if is_busy { now } else { self.busy_at };
         let was_empty = round.get_min_delay() <= Some(burst.max(delay / 3));
         // The bound of a round that ran out of data may be far below the link's rate.
         let is_saturated = round.get_mean_rate() >= self.pacer.rate * SATURATION;
         let was_measured = self.get_capacity().is_some();
         let is_measurement = match self.get_capacity() {
+            _ if is_refuted => false,
+            Some(_) if self.needs_survey() && !has_survey => false,
             // It lasts long enough to meet every phase of another flow, and has windows against overflow.
             Some(_) if round.is_bulk() => false,
             Some(_) if loss > MAX_SHARED_QUEUE_LOSS => has_queue || round.is_loss_widespread(),
@@ -168,8 +191,12 @@ impl Uplink {
         if is_busy && is_measurement && round.started_at >= self.measured_at {
             (self.measurement_count, self.measured_at) = (self.measurement_count + 1, now);
             if was_measured {
-                self.peak_bound = if loss > MAX_RANDOM_LOSS { bound } else { self.peak_bound };
-                self.recent_bounds = [self.recent_bounds[1], self.peak_bound * MIN_PEAK_SHARE];
+                self.recent_bounds = [self.recent_bounds[1], 0.0];
+                // Behind another flow's queue, no peer can show that the losses are not the link's.
+                let was_drained = std::mem::take(&mut self.was_drained) || was_empty;
+                if loss > MAX_RANDOM_LOSS && has_survey && was_drained {
+                    self.peak_bound = self.recent_bounds[0];
+                }
             }
         }
         self.recent_bounds = self.recent_bounds.map(|peak| peak.max(bound));
@@ -209,8 +236,9 @@ mod tests {
             let sent_at = now + Duration::from_millis(index);
             round.record_sent(ConnectionId(index), Duration::ZERO, 5000, sent_at);
             round.record_outcome(Outcome { sent_at, byte_count: 5000, is_lost: false });
-            let max_delay = Duration::from_millis(index * 10);
+            let max_delay = Duration::from_millis(index * 20);
             round.record_sample(DelaySample { sent_at, max_delay, outbound_delay: max_delay });
+            round.record_survey();
         }
         uplink.evaluate_round(&round, 10e6, now);
         (0..100).for_each(|_| uplink.evaluate_round(&round, 1e5, now));

@@ -75,6 +75,9 @@ pub enum Packet {
     Probe { sent_at: Timestamp },
 }
 
+/// Says from a datagram's source, destination and bytes whether it is lost on its way.
+type LossFilter = Box<dyn FnMut(usize, usize, &[u8]) -> bool>;
+
 /// Its nodes accept all gossip and answer all requests.
 pub struct TestNetwork {
     pub now: Timestamp,
@@ -84,8 +87,7 @@ pub struct TestNetwork {
     /// The path of `measure_queueing_delays`.
     pub probe_hosts: (usize, usize),
     probe_delays: Vec<Duration>,
-    /// Says from a datagram's source, destination and bytes whether it is lost behind the uplink.
-    pub is_lost: Box<dyn FnMut(usize, usize, &[u8]) -> bool>,
+    pub is_lost: LossFilter,
     /// Set it to hash every datagram with its time.
     pub trace: Option<Sha256>,
 }

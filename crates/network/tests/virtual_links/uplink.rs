@@ -53,19 +53,29 @@ fn measure(network: &mut TestNetwork, label: &str, duration: Duration) -> Figure
     figures
 }
 
-/// Node 0 sends a new block to each peer. Returns the time until all have it, beyond their delays.
-fn publish_block(network: &mut TestNetwork, byte_count: usize) -> Duration {
-    let (topic, published_at) = (Topic::Block, network.now);
-    let mut body = published_at.as_nanos().to_le_bytes().to_vec();
+const BLOCK_INTERVAL: Duration = Duration::from_secs(4);
+
+/// Node 0 sends a new block to each peer, and the network runs for `BLOCK_INTERVAL`.
+fn send_block(network: &mut TestNetwork, byte_count: usize) {
+    let mut body = network.now.as_nanos().to_le_bytes().to_vec();
     body.resize(byte_count, 0);
-    network.send_command(0, ChannelId::Live, NetworkCommand::Publish { topic, body: body.into() });
-    network.run_for(4 * SECOND);
-    let get_excess = |index: usize| {
-        let mut events = network.nodes[index].events.iter();
-        let arrival = events.rfind(|(_, event)| matches!(event, NetworkEvent::Gossip { .. }));
-        arrival.unwrap().0 - published_at - network.links.get_topology().get_delay(0, index)
-    };
-    (1..network.nodes.len()).map(get_excess).max().unwrap()
+    let command = NetworkCommand::Publish { topic: Topic::Block, body: body.into() };
+    network.send_command(0, ChannelId::Live, command);
+    network.run_for(BLOCK_INTERVAL);
+}
+
+/// Returns the time until node `index` had the block of the last `send_block`, beyond its path's delay.
+fn get_block_delay(network: &TestNetwork, index: usize) -> Duration {
+    let mut events = network.nodes[index].events.iter();
+    let arrival = events.rfind(|(_, event)| matches!(event, NetworkEvent::Gossip { .. }));
+    let published_at = network.now - BLOCK_INTERVAL;
+    arrival.unwrap().0 - published_at - network.links.get_topology().get_delay(0, index)
+}
+
+/// Returns the time until all peers have a new block, beyond their delays.
+fn publish_block(network: &mut TestNetwork, byte_count: usize) -> Duration {
+    send_block(network, byte_count);
+    (1..network.nodes.len()).map(|index| get_block_delay(network, index)).max().unwrap()
 }
 
 fn subscribe_blocks(network: &mut TestNetwork) {
@@ -214,6 +224,52 @@ fn slow_receivers_do_not_lower_the_uplink_rate() {
             estimates[0], estimates[4]
         );
         assert!(estimates[0] >= 22 && estimates[4] >= 44);
+    }
+}
+
+fn get_estimate_mbit_s(network: &TestNetwork) -> Option<f64> {
+    Some(network.nodes[0].core.get_uplink_rate()? / 125_000.0)
+}
+
+#[test]
+fn lossy_or_slow_majority_of_peers_does_not_throttle_the_others() {
+    const HEALTHY_COUNT: usize = 2;
+    for (is_lossy, is_measured) in [(true, true), (true, false), (false, true)] {
+        for seed in SEEDS {
+            let links = [AccessLink::UNIFORM].into_iter().chain([AccessLink::DATA_CENTRE; 26]);
+            let mut network = TestNetwork::new(Topology::new_worldwide(links, seed), create_config);
+            network.run_for(if is_measured { 5 * SECOND } else { SECOND * 9 / 10 });
+            assert_eq!(get_estimate_mbit_s(&network).is_some(), is_measured);
+            if is_lossy {
+                network.is_lost =
+                    Box::new(|_, host, bytes| host > HEALTHY_COUNT && bytes.len() > 100);
+            } else {
+                let link = AccessLink { queue_ms: 500, ..AccessLink::new(0.1, 10.0, 0.0) };
+                (HEALTHY_COUNT + 1..=26).for_each(|host| network.links.set_link(host, link));
+            }
+            subscribe_blocks(&mut network);
+            for _ in 0..10 {
+                send_block(&mut network, 20_000);
+                let estimate = get_estimate_mbit_s(&network);
+                let delay =
+                    (1..=HEALTHY_COUNT).map(|it| get_block_delay(&network, it)).max().unwrap();
+                let label = format!("{is_lossy} {is_measured} {seed}: {estimate:?}, {delay:?}");
+                assert!(estimate.is_none_or(|it| it > 20.0) && delay < SECOND / 2, "{label}");
+            }
+        }
+    }
+}
+
+#[test]
+fn path_that_drops_large_packets_does_not_lower_the_rate() {
+    for seed in SEEDS {
+        let mut network = connect_star(AccessLink::UNIFORM, 8, seed);
+        subscribe_blocks(&mut network);
+        publish_block(&mut network, 20_000);
+        network.is_lost = Box::new(|_, _, bytes| bytes.len() > 1200);
+        (0..4).for_each(|_| send_block(&mut network, 20_000));
+        let estimate = get_estimate_mbit_s(&network).unwrap();
+        assert!((42.0..55.0).contains(&estimate), "{estimate}");
     }
 }
 
