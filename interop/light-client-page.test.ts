@@ -1,6 +1,9 @@
 /** The example light client at PAGE_URL, whose query names a node behind a TLS proxy. */
 
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
 import { after, test } from "node:test";
 
 import { chromium } from "playwright-core";
@@ -38,4 +41,49 @@ test("rejects a changed record", async () => {
     .locator("#record")
     .getByText(/Rejected.*invalid history record/)
     .waitFor();
+});
+
+test("warns of an old head while its requests hang", async () => {
+  const page = await context.newPage();
+  await page.clock.install();
+  await page.goto(pageUrl);
+  await page.locator("#head").getByText("root 0x").waitFor();
+  await page.route("**/light_client/*", () => undefined);
+  await page.waitForRequest("**/light_client/*");
+  await page.clock.fastForward("10:00");
+  await page.getByText(/The head is \d{2,} slots old/).waitFor();
+});
+
+test("follows the head with a slow clock, and after a 404 for each route", async () => {
+  const page = await context.newPage();
+  await page.clock.install({ time: Date.now() - 5000 });
+  const requestedUrls = new Set<string>();
+  await page.route(`${apiUrl}/**`, async (route) => {
+    const url = route.request().url();
+    const isFirst = !requestedUrls.has(url);
+    requestedUrls.add(url);
+    await (isFirst ? route.fulfill({ status: 404, body: "" }) : route.continue());
+  });
+  await page.goto(pageUrl);
+  await page.locator("#record").getByText("Verified: slot 5 has").waitFor();
+  const head = page.locator("#head").getByText("root 0x");
+  await head.filter({ hasNotText: await head.innerText() }).waitFor();
+});
+
+test("names the cause of a failed request", async () => {
+  const server = createServer((_, response) => response.end("{}")).listen(0, "127.0.0.1");
+  await once(server, "listening");
+  const serverUrl = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+  const expectCause = async (api: string, cause: RegExp): Promise<void> => {
+    const [page, url] = [await context.newPage(), new URL(pageUrl)];
+    url.searchParams.set("api", api);
+    await page.goto(url.href);
+    for (const id of ["#problem", "#record"]) await page.locator(id).getByText(cause).waitFor();
+    await page.close();
+  };
+  await expectCause(serverUrl, /--api-allow-origin/).finally(() => {
+    server.close().closeAllConnections();
+  });
+  await expectCause(serverUrl, /the node is unreachable/);
+  await expectCause(`${apiUrl}/wrong`, /HTTP 404.*check the URL/);
 });

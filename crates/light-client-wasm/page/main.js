@@ -5,62 +5,102 @@ import loadModule, { LightClient, verifyRecord } from "./wasm/cassowary.js";
 const REQUEST_TIMEOUT_MS = 30_000;
 const RETRY_INTERVAL_MS = 1000;
 const MAX_HEAD_AGE_SLOTS = 6n;
+/** The signers' clocks outweigh the browser's, so no update counts as one of the future. */
+const MAX_SLOT = 2n ** 64n - 1n;
+const ROUTE_PREFIX = "/eth/v1/beacon/light_client";
 
 const options = new URLSearchParams(location.search);
 
 /** @type {(id: string, text: string) => void} */
-const showText = (id, text) => document.getElementById(id)?.replaceChildren(text);
+function showText(id, text) {
+  const element = document.getElementById(id);
+  // A screen reader announces an alert at each write.
+  if (element && element.textContent !== text) element.textContent = text;
+}
 
 /** @type {(milliseconds: number) => Promise<void>} */
 const sleep = (milliseconds) => new Promise((resolve) => setTimeout(resolve, milliseconds));
 
 /**
- * Returns the body, or undefined if the chain has no such object. Retries what can succeed later.
+ * Returns why `url` gave no response. A browser raises one error for a failed connection and for a
+ * refused origin, but a request without CORS fails only in the first case.
+ * @param {string} url
+ */
+function diagnoseFailure(url) {
+  const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
+  return fetch(url, { method: "HEAD", mode: "no-cors", signal }).then(
+    () =>
+      "the server does not allow this page's origin; the node needs --api-allow-origin, " +
+      "or a proxy has answered in its place",
+    () => "the node is unreachable",
+  );
+}
+
+/**
+ * Returns the body of a successful response, or else the cause of the failure.
  * @param {string} path
  */
-async function fetchJson(path) {
+async function requestJson(path) {
   const url = options.get("api")?.replace(/\/$/, "") + path;
+  const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
+  const response = await fetch(url, { signal }).catch(() => undefined);
+  const body = await response?.json().catch(() => undefined);
+  if (response?.ok && body) return { body };
+  if (signal.aborted) return { cause: `no answer within ${REQUEST_TIMEOUT_MS / 1000} s` };
+  if (!response) return { cause: await diagnoseFailure(url) };
+  const advice = response.ok || response.status === 404 ? "; check the URL and the root" : "";
+  return { cause: `HTTP ${response.status}, ${body?.message ?? "no JSON"}${advice}` };
+}
+
+/**
+ * Returns the `data` of `path`. Retries each failure, and shows it in the element `problemId`.
+ * @param {string} path
+ */
+async function fetchData(path, problemId = "problem") {
   for (;;) {
-    const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
-    const response = await fetch(url, { signal }).catch(() => undefined);
-    const body = await response?.json().catch(() => undefined);
-    if (response?.ok && body) return body;
-    if (response?.status === 404) return undefined;
-    if (response?.status === 400) throw new Error(body?.message);
-    const cause = body?.message ?? "no answer; the node needs --api-allow-origin";
-    showText("problem", `Retrying ${path}: ${cause}`);
+    const { body, cause } = await requestJson(path);
+    if (body?.data) return body.data;
+    showText(problemId, `Retrying ${path}: ${cause ?? "the answer has no data"}.`);
     await sleep(RETRY_INTERVAL_MS);
   }
 }
 
-/** @type {(path: string) => Promise<string>} */
-const fetchData = async (path) => JSON.stringify((await fetchJson(path))?.data) ?? "";
-
 /** @param {string} root */
 async function followHead(root) {
-  const prefix = "/eth/v1/beacon/light_client";
-  const genesis = (await fetchJson("/eth/v1/beacon/genesis")).data;
-  const slotMs = Number((await fetchJson("/eth/v1/config/spec")).data.SLOT_DURATION_MS);
-  const readSlot = () => BigInt(Math.floor((Date.now() - genesis.genesis_time * 1000) / slotMs));
-  const bootstrap = await fetchData(`${prefix}/bootstrap/${root}`);
+  const genesis = await fetchData("/eth/v1/beacon/genesis");
+  const slotMs = Number((await fetchData("/eth/v1/config/spec")).SLOT_DURATION_MS);
+  const readSlot = () =>
+    BigInt(Math.max(0, Math.floor((Date.now() - genesis.genesis_time * 1000) / slotMs)));
+  const bootstrap = JSON.stringify(await fetchData(`${ROUTE_PREFIX}/bootstrap/${root}`));
   const client = new LightClient(root, genesis.genesis_validators_root, bootstrap);
+  if (client.signatureScheme === "stand-in") {
+    showText("scheme", "This network uses stand-in signatures, so anyone can forge its headers.");
+  }
+  // The head ages while a request hangs or is retried, and after a forgery.
+  setInterval(
+    () => {
+      const age = readSlot() - client.getOptimisticHeader().slot;
+      showText("age", age > MAX_HEAD_AGE_SLOTS ? `The head is ${age} slots old.` : "");
+    },
+    Math.min(slotMs, RETRY_INTERVAL_MS),
+  );
   for (;;) {
     const period = client.getRequiredPeriod(readSlot());
     if (period !== undefined) {
-      const [update] = await fetchJson(`${prefix}/updates?start_period=${period}&count=1`);
-      if (update) client.processUpdate(JSON.stringify(update.data), readSlot());
+      // A node that lacks this update can still have the latest ones.
+      const { body } = await requestJson(`${ROUTE_PREFIX}/updates?start_period=${period}&count=1`);
+      if (body?.[0]) client.processUpdate(JSON.stringify(body[0].data), MAX_SLOT);
       if (client.getRequiredPeriod(readSlot()) !== period) continue;
     }
-    const finalityUpdate = await fetchData(`${prefix}/finality_update`);
-    if (finalityUpdate) client.processFinalityUpdate(finalityUpdate, readSlot());
-    const optimisticUpdate = await fetchData(`${prefix}/optimistic_update`);
-    if (optimisticUpdate) client.processOptimisticUpdate(optimisticUpdate, readSlot());
+    const finalityUpdate = await fetchData(`${ROUTE_PREFIX}/finality_update`);
+    client.processFinalityUpdate(JSON.stringify(finalityUpdate), MAX_SLOT);
+    const optimisticUpdate = await fetchData(`${ROUTE_PREFIX}/optimistic_update`);
+    client.processOptimisticUpdate(JSON.stringify(optimisticUpdate), MAX_SLOT);
 
     const [head, finalized] = [client.getOptimisticHeader(), client.getFinalizedHeader()];
     showText("head", `Slot ${head.slot}, root ${head.root}`);
     showText("finalized", `Slot ${finalized.slot}, root ${finalized.root}`);
-    const age = readSlot() - head.slot;
-    showText("problem", age > MAX_HEAD_AGE_SLOTS ? `The head is ${age} slots old.` : "");
+    showText("problem", "");
     await sleep(slotMs);
   }
 }
@@ -70,8 +110,8 @@ async function followHead(root) {
  * @param {string} root
  */
 async function showRecord(slot, root) {
-  const text = await fetchData(`/cassowary/v1/history/${slot}?trusted_root=${root}`);
-  const record = JSON.parse(verifyRecord(text, BigInt(slot), root));
+  const data = await fetchData(`/cassowary/v1/history/${slot}?trusted_root=${root}`, "record");
+  const record = JSON.parse(verifyRecord(JSON.stringify(data), BigInt(slot), root));
   const payload = record.payload_included
     ? `payload ${record.block.bid.payload_hash}`
     : "no payload";

@@ -2,7 +2,7 @@
 //! fields, and a failed check throws. See `docs/light-client.md`.
 
 use cassowary_light_client::types::{
-    BeaconBlockHeader, NETWORK_FORMAT_VERSION, NetworkConfig, TreeHash, get_period,
+    BeaconBlockHeader, NETWORK_FORMAT_VERSION, NetworkConfig, SignatureScheme, TreeHash, get_period,
 };
 use cassowary_light_client::{Follower, HistoryRecord, Root, UpdateError, verify_bootstrap};
 use serde_json::from_str;
@@ -25,7 +25,7 @@ fn throw_forgery(result: Result<(), UpdateError>) -> Result<(), JsError> {
 }
 
 #[wasm_bindgen]
-pub struct LightClient(Follower);
+pub struct LightClient(Follower, SignatureScheme);
 
 #[wasm_bindgen]
 impl LightClient {
@@ -37,9 +37,10 @@ impl LightClient {
         bootstrap: &str,
     ) -> Result<Self, JsError> {
         let (trusted_root, bootstrap) = (trusted_root.parse()?, from_str(bootstrap)?);
+        let signature_scheme = verify_bootstrap(trusted_root, &bootstrap)?;
         let config = NetworkConfig {
             format_version: NETWORK_FORMAT_VERSION,
-            signature_scheme: verify_bootstrap(trusted_root, &bootstrap)?,
+            signature_scheme,
             genesis_validators_root: genesis_validators_root.parse()?,
             // The caller has the clock, and no check reads the rest.
             genesis_time: 0,
@@ -47,7 +48,13 @@ impl LightClient {
             genesis_block_root: Root::ZERO,
             boot_nodes: Vec::new(),
         };
-        Ok(Self(Follower::new(config, trusted_root, bootstrap)?))
+        Ok(Self(Follower::new(config, trusted_root, bootstrap)?, signature_scheme))
+    }
+
+    /// The scheme that the trusted root proves: `bls` or `stand-in`.
+    #[wasm_bindgen(getter, js_name = signatureScheme)]
+    pub fn get_signature_scheme(&self) -> String {
+        self.1.to_string()
     }
 
     #[wasm_bindgen(js_name = getFinalizedHeader)]
