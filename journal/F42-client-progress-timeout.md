@@ -13,3 +13,5 @@ first valid answer wins.
 
 **Tests.** `download_times_out_only_without_progress` in `crates/cassowary/tests/api/light_client_faults.rs`, and
 `slow_transfer_is_not_restarted_and_does_not_hold_up_another_server` in `crates/cassowary/src/commands/light_client/servers.rs`.
+
+**Rerun** on processes: with the fix of the server, the payload arrived at 4 Mbit/s.

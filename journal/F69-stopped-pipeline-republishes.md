@@ -15,3 +15,5 @@ A writer that crashes on its own sends the same bytes as one that is done, so no
 **Cost.** The last payload of a pipe waits up to 500 ms. A pipe that ends after SIGHUP gives exit code 1, except under `nohup`.
 
 **Test.** `progress_outlives_a_pipe_that_ends_with_a_signal` in `crates/cassowary/tests/api/publishing.rs`.
+
+**Rerun** on processes: 5 payloads for 5 lines, after 200 stops by SIGINT and after 20 by SIGHUP.

@@ -9,3 +9,5 @@ before each of a node's last 512 blocks. When one of them is proven final, that 
 an outage or a restart.
 
 **Test.** `builder_needs_no_history_record_of_the_blocks_that_it_has_seen` in `crates/cassowary/tests/api/publishing.rs`.
+
+**Rerun** on processes: exit code 0, with 10 of 10 lines.

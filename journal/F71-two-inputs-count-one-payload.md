@@ -9,3 +9,5 @@ Both exited with 0, and the chain had the content once.
 for a slot that it has settled, with which a clock that steps back could have counted a payload twice.
 
 **Test.** `bid_of_another_input_or_of_a_settled_slot_is_refused` in `crates/node/src/builder/publisher.rs`.
+
+**Rerun** on processes: the chain has the content twice.

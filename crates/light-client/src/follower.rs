@@ -16,6 +16,8 @@ use cassowary_types::{
 
 /// The position of `finalized_checkpoint.root` at depth 6 of the state's tree.
 const FINALIZED_ROOT_INDEX: usize = FINALIZED_CHECKPOINT_FIELD * 2 + 1;
+const MAJORITY_SEAT_COUNT: usize = SYNC_COMMITTEE_SIZE / 2 + 1;
+const SUPERMAJORITY_SEAT_COUNT: usize = (SYNC_COMMITTEE_SIZE * 2).div_ceil(3);
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BootstrapError {
@@ -107,6 +109,7 @@ pub struct Follower {
     next_committee: Option<SyncCommittee>,
     /// The period after the bootstrap's, and the root of its committee.
     second_committee_root: Option<(Period, Root)>,
+    min_finality_signer_count: usize,
 }
 
 impl Follower {
@@ -131,7 +134,16 @@ impl Follower {
             optimistic_header: bootstrap.header.beacon,
             current_committee: bootstrap.current_sync_committee,
             next_committee: None,
+            min_finality_signer_count: SUPERMAJORITY_SEAT_COUNT,
         })
+    }
+
+    /// Accepts finality from over half of the seats, where Altair requires two thirds.
+    ///
+    /// Seats are a sample of the stake. A chain that finalizes can lack two thirds of them for a
+    /// whole period, but a third of the stake holds half of them with a probability below 10^-14.
+    pub fn with_majority_finality(self) -> Self {
+        Self { min_finality_signer_count: MAJORITY_SEAT_COUNT, ..self }
     }
 
     /// Changes the signing domain of further updates. A wrong one only makes them fail.
@@ -178,8 +190,7 @@ impl Follower {
         let finalized_slot = update.finalized_header.beacon.slot;
 
         // Altair requires half of the highest participation seen, which at the start is one seat.
-        if signer_count > SYNC_COMMITTEE_SIZE / 2
-            && attested_header.slot > self.optimistic_header.slot
+        if signer_count >= MAJORITY_SEAT_COUNT && attested_header.slot > self.optimistic_header.slot
         {
             self.optimistic_header = attested_header;
         }
@@ -188,7 +199,7 @@ impl Follower {
             && has_next_committee(&update)
             && has_finality(&update)
             && get_period(finalized_slot) == get_period(attested_header.slot);
-        if signer_count.saturating_mul(3) >= SYNC_COMMITTEE_SIZE * 2
+        if signer_count >= self.min_finality_signer_count
             && (finalized_slot > self.finalized_header.slot || finalizes_next_committee)
         {
             self.apply_finality(update);

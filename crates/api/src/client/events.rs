@@ -1,5 +1,6 @@
 //! The client's side of `GET /eth/v1/events`.
 
+use bytes::BytesMut;
 use cassowary_types::{LightClientFinalityUpdate, LightClientOptimisticUpdate};
 
 use super::{ClientError, parse_json};
@@ -43,13 +44,13 @@ impl Event {
 /// Reads events as the node writes them: an `event:` line, then one `data:` line.
 pub struct EventStream {
     response: reqwest::Response,
-    buffer: Vec<u8>,
+    buffer: BytesMut,
     topic: Option<EventTopic>,
 }
 
 impl EventStream {
     pub(super) fn new(response: reqwest::Response) -> Self {
-        Self { response, buffer: Vec::new(), topic: None }
+        Self { response, buffer: BytesMut::new(), topic: None }
     }
 
     /// Returns the next event, or `None` once the node has ended the stream. Fails if the node
@@ -67,11 +68,13 @@ impl EventStream {
         Ok(None)
     }
 
-    async fn read_line(&mut self) -> Result<Option<Vec<u8>>, ClientError> {
+    async fn read_line(&mut self) -> Result<Option<BytesMut>, ClientError> {
+        let mut scanned_count = 0;
         loop {
-            if let Some(end_index) = self.buffer.iter().position(|byte| *byte == b'\n') {
-                return Ok(Some(self.buffer.drain(..=end_index).collect()));
+            if let Some(offset) = self.buffer[scanned_count..].iter().position(|it| *it == b'\n') {
+                return Ok(Some(self.buffer.split_to(scanned_count + offset + 1)));
             }
+            scanned_count = self.buffer.len();
             if self.buffer.len() > MAX_CLIENT_EVENT_LINE_BYTES {
                 return Err(ClientError::TooLarge(MAX_CLIENT_EVENT_LINE_BYTES));
             }
@@ -81,5 +84,20 @@ impl EventStream {
                 None => return Ok(None),
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn flood_of_empty_lines_takes_linear_time() {
+        let body = "\n".repeat(8 << 20) + "event: head\ndata: 1\n";
+        let mut stream = EventStream::new(axum::http::Response::new(body).into());
+        let start_time = std::time::Instant::now();
+        let event = stream.read_event().await.unwrap();
+        assert_eq!(event, Some(Event::Other(EventTopic::Head, 1.into())));
+        assert!(start_time.elapsed().as_secs() < 60);
     }
 }

@@ -1,9 +1,14 @@
 use std::collections::HashSet;
 use std::os::unix::fs::PermissionsExt;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use axum::Router;
+use axum::http::{Method, Uri};
+use cassowary_api::BlockId;
 use cassowary_api::client::ApiClient;
+use cassowary_api::limits::DEFAULT_CLIENT_TIMEOUT;
 use cassowary_node::builder::{
     BuilderKey, BuilderPolicy, PayloadPlan, RevealDecision, run_builder,
 };
@@ -13,9 +18,10 @@ use cassowary_storage::{KeysError, StorageError};
 use cassowary_types::{Decode, Domain, Root, SealKey, Slot};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 
 use crate::fixture::{SEED, TEST_TIMEOUT, TestNode, create_chain_builder};
+use crate::light_client::start_server;
 
 const PAYLOAD_BYTES: usize = 50_000;
 
@@ -214,6 +220,47 @@ async fn nothing_readable_leaves_the_builder_before_the_reveal() {
         let mut windows = secret.windows(16).filter(|window| !window.contains(&0));
         assert!(!windows.any(|window| early_windows.contains(window)));
     }
+}
+
+#[tokio::test]
+async fn invented_blocks_cause_uploads_only_to_their_server_and_two_at_a_time() {
+    let (mut node, _) = start_node().await;
+    let (client, recordings) = start_recording_proxy(&node).await;
+    let (sender, block) = watch::channel(node.client.get_block(BlockId::Head).await.unwrap());
+    let upload_count = Arc::new(AtomicU64::new(0));
+    let shared_count = upload_count.clone();
+    // Each empty event stream makes the builder ask for the head again.
+    let answer_request = async move |method: Method, uri: Uri| {
+        if method == Method::POST {
+            shared_count.fetch_add(1, Ordering::SeqCst);
+            std::future::pending::<()>().await;
+        }
+        let mut block = block.borrow().clone();
+        block.message.state_root = Root::from(rand::random::<[u8; 32]>());
+        if uri.path().ends_with("/head") {
+            cassowary_types::Encode::as_ssz_bytes(&block)
+        } else {
+            Vec::new()
+        }
+    };
+    let liar = ApiClient::new(&start_server(Router::new().fallback(answer_request)).await).unwrap();
+    let (decisions, receiver) = mpsc::channel(4096);
+    let policy = RecordingPolicy { reveal_offset: Some(Duration::ZERO), decisions };
+    let start_time = Instant::now();
+    tokio::spawn(run_builder(node.config.clone(), derive_key(), vec![client, liar], policy));
+    while receiver.len() < 8 || upload_count.load(Ordering::SeqCst) == 0 {
+        assert!(start_time.elapsed() < TEST_TIMEOUT);
+        node.answer_query().await;
+        if let Some(bid) = node.bids.last() {
+            sender.send_modify(|block| block.message.body.signed_execution_payload_bid = *bid);
+        }
+    }
+    let output = recordings.lock().unwrap().concat();
+    for route in ["sealed_payloads", "payload_envelopes"] {
+        assert!(find_suffix(&output, route.as_bytes()).is_none(), "{route}");
+    }
+    let timeout_count = start_time.elapsed().as_secs() / DEFAULT_CLIENT_TIMEOUT.as_secs();
+    assert!(upload_count.load(Ordering::SeqCst) <= 2 * (timeout_count + 1));
 }
 
 #[test]

@@ -54,6 +54,7 @@ struct TestNetwork {
     included: Vec<(Slot, String)>,
     /// The number of further bids that lose to an empty payload of the proposer.
     losing_bid_count: usize,
+    sync_participation: f64,
 }
 
 impl TestNetwork {
@@ -66,7 +67,14 @@ impl TestNetwork {
         let secret_key = derive_builder_secret_key(SEED, BUILDER_INDEX);
         let key = BuilderKey { builder_index: BUILDER_INDEX, secret_key };
         key.save(&directory.path().join("key.json"), &node.config).unwrap();
-        Self { node, chain, directory, included: Vec::new(), losing_bid_count: 0 }
+        Self {
+            node,
+            chain,
+            directory,
+            included: Vec::new(),
+            losing_bid_count: 0,
+            sync_participation: 1.0,
+        }
     }
 
     fn get_url(&self) -> String {
@@ -140,14 +148,19 @@ impl TestNetwork {
         self.find_bid().filter(|bid| progress.contains(&format!("\"{}\"", bid.message.slot)))
     }
 
+    fn create_options(&self, slot: Slot) -> BlockOptions {
+        let sync_participation = self.sync_participation;
+        BlockOptions { slot: Some(slot), sync_participation, ..BlockOptions::default() }
+    }
+
     fn add_own_block(&mut self, slot: Slot, parent_status: PayloadStatus) {
-        let slot = Some(slot.max(self.chain.get_state().get_slot() + 1));
-        let options = BlockOptions { slot, parent_status, payload_bytes: 0, ..Default::default() };
+        let options = self.create_options(slot.max(self.chain.get_state().get_slot() + 1));
+        let options = BlockOptions { parent_status, payload_bytes: 0, ..options };
         self.node.add_block(&mut self.chain, &options);
     }
 
     fn add_block_with_bid(&mut self, bid: SignedExecutionPayloadBid) -> Root {
-        let options = BlockOptions { slot: Some(bid.message.slot), ..BlockOptions::default() };
+        let options = self.create_options(bid.message.slot);
         let template = self.chain.clone().build_block(&options).unwrap();
         let mut block = Arc::unwrap_or_clone(template.block);
         block.message.body.signed_execution_payload_bid = bid;
@@ -419,4 +432,14 @@ async fn builder_needs_no_history_record_of_the_blocks_that_it_has_seen() {
     network.losing_bid_count = 1;
     let builder = network.spawn_builder(&[url], &lines);
     network.expect_success(builder, &lines).await;
+}
+
+#[tokio::test]
+async fn builder_warns_until_a_majority_of_the_sync_committee_signs() {
+    let mut network = TestNetwork::start(SLOT_MS).await;
+    network.sync_participation = 0.3;
+    let builder = network.spawn_builder(&[network.get_url()], &["a"]);
+    network.run_until(|network| network.read_log().contains("slots old")).await;
+    network.sync_participation = 0.56;
+    network.expect_success(builder, &["a"]).await;
 }

@@ -126,6 +126,16 @@ fn finality_needs_two_thirds_and_the_optimistic_header_a_majority() {
 }
 
 #[test]
+fn majority_finality_needs_over_half() {
+    let chain = MockChain::new(SignatureScheme::StandIn);
+    for (signer_count, expected_slot) in [(256, 32), (257, 136)] {
+        let mut follower = chain.start_follower(32).with_majority_finality();
+        follower.process_update(chain.build_update(200, signer_count), CURRENT_SLOT).unwrap();
+        assert_eq!(follower.get_finalized_header().slot, expected_slot);
+    }
+}
+
+#[test]
 fn first_update_of_a_minority_moves_no_header() {
     let chain = MockChain::new(SignatureScheme::Bls);
     for signer_count in [1, 256] {

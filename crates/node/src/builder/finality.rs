@@ -16,6 +16,8 @@ const PROGRESS_TIMEOUT: Duration = Duration::from_secs(10);
 /// A node archives a checkpoint shortly after it has finalized it, so a failure is reported only
 /// after this many rounds in succession, and then once an epoch.
 const TOLERATED_FAILURE_COUNT: u64 = 3;
+/// Finality is usually 2 to 3 epochs old.
+const MAX_FINALIZED_AGE_SLOTS: u64 = 5 * SLOTS_PER_EPOCH;
 
 #[derive(Debug, thiserror::Error)]
 enum ProofError {
@@ -24,6 +26,10 @@ enum ProofError {
          --trusted-root"
     )]
     NoBootstrap(ClientError),
+    #[error(
+        "the newest finalized block that a majority of the sync committee attests is {0} slots old"
+    )]
+    Stale(u64),
     #[error(transparent)]
     Bootstrap(#[from] BootstrapError),
     #[error(transparent)]
@@ -77,6 +83,7 @@ impl<'a> FinalityTracker<'a> {
                 let bootstrap = node.get_bootstrap(self.trusted_root).await;
                 let bootstrap = bootstrap.map_err(ProofError::NoBootstrap)?;
                 Follower::new(self.config.clone(), self.trusted_root, bootstrap)?
+                    .with_majority_finality()
             }
         };
         loop {
@@ -86,7 +93,10 @@ impl<'a> FinalityTracker<'a> {
             let result = node.advance_follower(&mut follower, clock, |_| {}).await;
             self.share_follower(&follower);
             if !result? {
-                return Ok(());
+                let age = current_slot.saturating_sub(follower.get_finalized_header().slot);
+                return (age <= MAX_FINALIZED_AGE_SLOTS)
+                    .then_some(())
+                    .ok_or(ProofError::Stale(age));
             }
         }
     }

@@ -35,7 +35,7 @@ pub use publisher::{Publication, PublishError, PublishOptions, publish_payloads}
 use queue::{BranchCache, PayloadQueue};
 use schedule::BidSchedule;
 pub use signer::PayloadSigner;
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, mpsc};
 
 /// Parents that the builder bids on per node and round.
 const MAX_BID_PARENT_COUNT: usize = 4;
@@ -43,6 +43,8 @@ const MAX_BID_PARENT_COUNT: usize = 4;
 const REVEAL_WINDOW_SLOTS: u32 = 4;
 /// Blocks of one slot that are revealed on one node's word, since a node can invent any number.
 const MAX_REVEALS_PER_NODE_AND_SLOT: usize = 4;
+/// Concurrent uploads of payloads to one node, which bound its share of the builder's uplink.
+const MAX_UPLOADS_PER_NODE: usize = 2;
 /// The upper bound of the wait before a reconnection or another reveal attempt.
 const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -54,14 +56,19 @@ struct WinningBlock {
     node_index: usize,
 }
 
+/// No node can use up the cache or the uploads of another.
+struct NodeState {
+    client: ApiClient,
+    cache: BranchCache,
+    upload_permits: Semaphore,
+}
+
 struct Builder {
     signer: Arc<PayloadSigner>,
-    nodes: Vec<ApiClient>,
+    nodes: Vec<NodeState>,
     policy: Box<dyn BuilderPolicy>,
     /// `None` generates the payloads.
     queue: Option<Arc<PayloadQueue>>,
-    /// One for each node, so that no node displaces the entries of another.
-    caches: Vec<BranchCache>,
 }
 
 /// Bids generated payloads and reveals them through `nodes`, until the future is dropped.
@@ -85,17 +92,18 @@ impl Builder {
         policy: impl BuilderPolicy,
         queue: Option<Arc<PayloadQueue>>,
     ) -> Self {
-        let caches = nodes.iter().map(|_| BranchCache::default()).collect();
-        Self { signer: Arc::new(signer), nodes, policy: Box::new(policy), queue, caches }
-    }
-
-    fn iter_nodes(&self) -> impl Iterator<Item = (&ApiClient, &BranchCache)> {
-        self.nodes.iter().zip(&self.caches)
+        let create_state = |client| {
+            let upload_permits = Semaphore::new(MAX_UPLOADS_PER_NODE);
+            NodeState { client, cache: BranchCache::default(), upload_permits }
+        };
+        let nodes = nodes.into_iter().map(create_state).collect();
+        Self { signer: Arc::new(signer), nodes, policy: Box::new(policy), queue }
     }
 
     async fn run(&self) -> Infallible {
         let (sender, receiver) = mpsc::channel(1);
-        let bidders = join_all(self.iter_nodes().map(|(node, cache)| self.run_bidder(node, cache)));
+        let bidders =
+            join_all(self.nodes.iter().map(|node| self.run_bidder(&node.client, &node.cache)));
         let watchers =
             join_all((0..self.nodes.len()).map(|index| self.run_watcher(index, &sender)));
         tokio::join!(self.run_revealer(receiver), bidders, watchers).0
@@ -178,7 +186,7 @@ impl Builder {
     async fn run_watcher(&self, node_index: usize, sender: &mpsc::Sender<WinningBlock>) {
         loop {
             if let Err(error) = self.watch_blocks(node_index, sender).await {
-                tracing::debug!(node = self.nodes[node_index].get_url(), %error, "block stream failed");
+                tracing::debug!(node = self.nodes[node_index].client.get_url(), %error, "block stream failed");
             }
             tokio::time::sleep(self.get_retry_interval()).await;
         }
@@ -189,7 +197,7 @@ impl Builder {
         node_index: usize,
         sender: &mpsc::Sender<WinningBlock>,
     ) -> Result<(), ClientError> {
-        let mut events = self.nodes[node_index].subscribe(&[EventTopic::Block]).await?;
+        let mut events = self.nodes[node_index].client.subscribe(&[EventTopic::Block]).await?;
         // The head covers a block that arrived while this builder or the node was down.
         self.check_block(node_index, BlockId::Head, sender).await?;
         while let Some(event) = events.read_event().await? {
@@ -208,7 +216,7 @@ impl Builder {
         id: BlockId,
         sender: &mpsc::Sender<WinningBlock>,
     ) -> Result<(), ClientError> {
-        let block = self.nodes[node_index].get_block(id).await?.message;
+        let block = self.nodes[node_index].client.get_block(id).await?.message;
         let bid = *block.get_bid();
         if bid.builder_index == self.signer.key.builder_index {
             // The receiver lives as long as this future.
@@ -255,7 +263,8 @@ impl Builder {
         reveal_time..=reveal_time.saturating_add(config.get_slot_duration() * REVEAL_WINDOW_SLOTS)
     }
 
-    async fn reveal_payload(&self, WinningBlock { root: block_root, bid, .. }: WinningBlock) {
+    async fn reveal_payload(&self, block: WinningBlock) {
+        let WinningBlock { root: block_root, bid, node_index } = block;
         let (config, slot) = (self.get_config(), bid.slot);
         let plan = self.policy.plan_payload(slot);
         let (reveal_time, deadline) = self.get_reveal_window(slot).into_inner();
@@ -283,7 +292,13 @@ impl Builder {
             self.policy.observe_decision(RevealDecision { slot, block_root, plan, envelope, time });
         }
         .shared();
-        let submissions = self.nodes.iter().map(async |node| {
+        let submissions = self.nodes.iter().enumerate().map(async |(index, state)| {
+            let node = &state.client;
+            // Another node may have invented the block, and each refused upload costs the uplink.
+            let find_block = async || node.get_header(BlockId::Root(block_root)).await.map(drop);
+            if index != node_index && self.retry_submission(find_block, deadline).await.is_err() {
+                return None;
+            }
             if plan.reveal_mode != RevealMode::Sealed {
                 decision.clone().await;
             }
@@ -292,7 +307,7 @@ impl Builder {
                 let offset = plan.get_seal_offset(sealed.body.len(), config.get_slot_duration());
                 sleep_until(config.get_slot_start(slot) + offset).await;
                 let submit = || node.submit_sealed_payload(sealed.body.clone());
-                key = self.retry_submission(submit, reveal_time).await.ok().map(|()| sealed.key);
+                key = self.retry_upload(state, submit, reveal_time).await.ok().map(|()| sealed.key);
             }
             decision.clone().await;
             plan.reveal_offset?;
@@ -301,7 +316,9 @@ impl Builder {
             {
                 return Some(Ok(()));
             }
-            Some(self.retry_submission(|| node.submit_envelope(envelope.clone()), deadline).await)
+            Some(
+                self.retry_upload(state, || node.submit_envelope(envelope.clone()), deadline).await,
+            )
         });
         let (results, ()) = tokio::join!(join_all(submissions), decision.clone());
         match results.into_iter().flatten().reduce(Result::or) {
@@ -315,7 +332,22 @@ impl Builder {
         }
     }
 
-    /// Retries every error, since a node also refuses a payload whose block it does not yet have.
+    async fn retry_upload<Submission: Future<Output = Result<(), ClientError>>>(
+        &self,
+        node: &NodeState,
+        submit: impl Fn() -> Submission,
+        deadline: Timestamp,
+    ) -> Result<(), ClientError> {
+        let submit_with_permit = async || {
+            let timeout = deadline.saturating_sub(read_system_time());
+            let permit = tokio::time::timeout(timeout, node.upload_permits.acquire()).await;
+            let _permit = permit.map_err(|_| ClientError::StreamTimeout)?;
+            submit().await
+        };
+        self.retry_submission(submit_with_permit, deadline).await
+    }
+
+    /// Retries every error, since a node also refuses a request for a block that it does not yet have.
     async fn retry_submission<Submission: Future<Output = Result<(), ClientError>>>(
         &self,
         submit: impl Fn() -> Submission,

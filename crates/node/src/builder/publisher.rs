@@ -157,10 +157,17 @@ async fn restore_queue(
     file: &ProgressFile,
     first_payload: QueuedPayload,
     input: &mut Input,
+    genesis_time: u64,
 ) -> Result<PayloadQueue, PublishError> {
-    let read_progress = |path: &Path| match read_state_file(path, PROGRESS_FORMAT_VERSION)? {
+    let read_progress = move |path: &Path| match read_state_file(path, PROGRESS_FORMAT_VERSION)? {
         Some(progress) if !Progress::is_consistent(&progress) => {
             Err(io::Error::other("finalized_count or a bid's index exceeds offered_count"))
+        }
+        Some(Progress { genesis_time: actual, .. }) if actual != genesis_time => {
+            Err(io::Error::other(format!(
+                "its genesis_time is {actual}, expected {genesis_time}; remove it if the network \
+                 has been launched again"
+            )))
         }
         progress => Ok(progress),
     };
@@ -168,7 +175,7 @@ async fn restore_queue(
     let reserved_bids = file.access(read_reserved_bids).await?;
     let mut payloads = VecDeque::from([first_payload]);
     let Some(progress @ Progress { finalized_count, offered_count, .. }) = progress else {
-        return Ok(PayloadQueue::new(Progress::default(), payloads, reserved_bids));
+        return Ok(PayloadQueue::new(Progress::new(genesis_time), payloads, reserved_bids));
     };
     let path = file.path.display();
     tracing::info!(finalized_count, offered_count, %path, "resuming an unfinished input");
@@ -209,14 +216,16 @@ pub async fn publish_payloads(
     let Some(first_payload) = input.read_payload().await? else { return Ok(Publication(None)) };
     let path = options.state_directory.join(format!("{:x}.json", first_payload.prefix_digest));
     let file = ProgressFile { path, _directory: Arc::new(directory) };
-    let queue = Arc::new(restore_queue(&file, first_payload, &mut input).await?);
+    let queue =
+        Arc::new(restore_queue(&file, first_payload, &mut input, config.genesis_time).await?);
 
     let trusted_root = options.trusted_root.unwrap_or(config.genesis_block_root);
     let builder = Builder::new(PayloadSigner { config, key }, nodes, policy, Some(queue.clone()));
     let tracker = FinalityTracker::new(builder.get_config(), &queue, trusted_root);
     let use_nodes = async {
-        let trackers =
-            join_all(builder.iter_nodes().map(|(node, cache)| tracker.track_node(node, cache)));
+        let trackers = join_all(
+            builder.nodes.iter().map(|node| tracker.track_node(&node.client, &node.cache)),
+        );
         let never: Infallible = tokio::join!(builder.run(), trackers).0;
         never
     };
@@ -249,12 +258,16 @@ mod tests {
     use super::*;
 
     /// Returns the queue of an input that has one payload, and the progress file `name`.
-    async fn open_queue(directory: &Path, name: &str) -> PayloadQueue {
+    async fn open_queue(
+        directory: &Path,
+        name: &str,
+        genesis_time: u64,
+    ) -> Result<PayloadQueue, PublishError> {
         let lock = Arc::new(OsDisk::open(directory).unwrap());
         let file = ProgressFile { path: directory.join(name), _directory: lock };
         let mut input = Input { contents: mpsc::channel(1).1, prefix_digest: Root::ZERO };
         let payload = QueuedPayload { content: Bytes::new(), prefix_digest: Root::ZERO };
-        restore_queue(&file, payload, &mut input).await.unwrap()
+        restore_queue(&file, payload, &mut input, genesis_time).await
     }
 
     #[tokio::test]
@@ -262,16 +275,25 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let [bid, later_bid] =
             [7, 8].map(|slot| ExecutionPayloadBid { slot, ..Default::default() });
-        let queue = open_queue(directory.path(), "a.json").await;
+        let queue = open_queue(directory.path(), "a.json", 1).await.unwrap();
         assert!(queue.record_bid(&bid, 0));
         let path = directory.path().join("a.json");
         write_state_file(&path, PROGRESS_FORMAT_VERSION, &queue.copy_progress().0).unwrap();
 
-        let queue = open_queue(directory.path(), "b.json").await;
+        let queue = open_queue(directory.path(), "b.json", 1).await.unwrap();
         assert!(!queue.record_bid(&bid, 0) && queue.record_bid(&later_bid, 0));
-        let queue = open_queue(directory.path(), "a.json").await;
+        let queue = open_queue(directory.path(), "a.json", 1).await.unwrap();
         assert!(queue.record_bid(&bid, 0));
         queue.settle_slots(8, 0);
         assert!(!queue.record_bid(&bid, 0) && queue.record_bid(&later_bid, 0));
+    }
+
+    #[tokio::test]
+    async fn progress_of_an_earlier_launch_of_the_network_is_refused() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("a.json");
+        write_state_file(&path, PROGRESS_FORMAT_VERSION, &Progress::new(1)).unwrap();
+        let error = open_queue(directory.path(), "a.json", 2).await.err().unwrap();
+        assert!(error.to_string().contains("genesis_time is 1, expected 2"), "{error}");
     }
 }

@@ -27,6 +27,8 @@ const MAX_CACHED_BLOCK_COUNT: usize = 512;
 /// What a later process needs in order to continue the same input.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Progress {
+    /// A network that is launched again from the same genesis state differs only in this.
+    pub genesis_time: u64,
     pub finalized_count: usize,
     /// The number of leading payloads for which a bid has been signed.
     pub offered_count: usize,
@@ -37,6 +39,10 @@ pub(super) struct Progress {
 }
 
 impl Progress {
+    pub fn new(genesis_time: u64) -> Self {
+        Self { genesis_time, ..Self::default() }
+    }
+
     pub fn is_consistent(&self) -> bool {
         let mut indices = self.bids.values().flat_map(BTreeMap::values);
         self.finalized_count <= self.offered_count && indices.all(|it| *it < self.offered_count)
