@@ -20,6 +20,8 @@ use cassowary_types::{
 };
 use parking_lot::Mutex;
 
+use super::scrubber::SCRUB_STEP_BYTES;
+
 pub struct HistoryStores {
     pub history: HistoryStore,
     pub snapshots: SnapshotStore,
@@ -85,6 +87,7 @@ pub(super) enum Task {
     Read { id: InboundId, read: Read },
     Replay { checkpoint: Checkpoint, base: ReplayBase },
     WriteSnapshot { checkpoint: Checkpoint, base: ReplayBase },
+    Scrub { start_slot: Slot },
 }
 
 /// The earlier finalized state from which a replay starts.
@@ -120,6 +123,9 @@ pub(super) enum Outcome {
     },
     Replayed(Option<Anchor>),
     SnapshotWritten(Result<(), StorageError>),
+    Scrubbed {
+        next_slot: Option<Slot>,
+    },
 }
 
 impl Job {
@@ -135,6 +141,12 @@ impl Job {
                 let anchor = context.replay(checkpoint, base);
                 let result = anchor.map(|anchor| context.snapshots.record_finalized(&anchor));
                 Outcome::SnapshotWritten(result.unwrap_or(Ok(())))
+            }
+            Task::Scrub { start_slot } => {
+                let next_slot = (context.reader.scrub(start_slot, SCRUB_STEP_BYTES)).inspect_err(
+                    |error| tracing::warn!(%error, start_slot, "cannot scrub history"),
+                );
+                Outcome::Scrubbed { next_slot: next_slot.ok().flatten() }
             }
         })
     }

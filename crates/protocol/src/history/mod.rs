@@ -11,6 +11,7 @@ mod jobs;
 mod older_states;
 mod outbox;
 mod progress;
+mod scrubber;
 mod server;
 mod states;
 
@@ -39,6 +40,7 @@ use self::older_states::find_missing_snapshot;
 pub use self::outbox::Output;
 use self::outbox::{Outbox, POLL_TIMEOUT, Purpose};
 pub use self::progress::HistoryProgress;
+use self::scrubber::Scrubber;
 use self::server::Server;
 
 // Checkpoint pieces have no size notice, so each must fit the scheduler's default response limit.
@@ -60,6 +62,7 @@ pub struct HistoryService {
     unplanned_anchor: Option<Anchor>,
     backfill: Backfill,
     server: Server,
+    scrubber: Scrubber,
     deadline: Option<Timestamp>,
 }
 
@@ -68,6 +71,7 @@ impl HistoryService {
         Self {
             backfill: Backfill::new(context.reader.clone(), options),
             server: Server::new(context.snapshots.clone()),
+            scrubber: Scrubber::default(),
             context,
             options,
             peers: BTreeSet::new(),
@@ -99,6 +103,7 @@ impl HistoryService {
     pub fn set_finalized(&mut self, anchor: Anchor) {
         self.server.states.set_finalized(anchor.clone());
         self.backfill.set_finalized(anchor.clone());
+        self.scrubber.request_step();
         self.unplanned_anchor = Some(anchor);
     }
 
@@ -241,6 +246,7 @@ impl HistoryService {
             Outcome::Written(result) => self.backfill.handle_written(result?, now),
             Outcome::Read { id, result } => self.server.send(id, result, &mut self.outbox),
             Outcome::Replayed(anchor) => self.server.states.handle_replayed(anchor, now),
+            Outcome::Scrubbed { next_slot } => self.scrubber.finish_step(next_slot),
             Outcome::SnapshotWritten(result) => {
                 self.is_writing_snapshot = false;
                 result?
@@ -259,6 +265,7 @@ impl HistoryService {
         self.add_older_snapshot(now);
         self.poll_checkpoint_download(now);
         self.backfill.poll(&mut self.outbox, now);
+        self.scrubber.poll(&self.context.reader, &mut self.outbox);
         self.server.poll(self.backfill.get_availability(), &mut self.outbox, now);
         let download_deadline = self.download.as_ref().and_then(|it| it.scheduler.get_deadline());
         let deadlines =

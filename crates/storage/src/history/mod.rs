@@ -17,6 +17,7 @@ mod payload_file;
 mod proof;
 mod reader;
 mod retained;
+mod scrub;
 mod snapshot;
 mod store;
 #[cfg(test)]

@@ -1,4 +1,5 @@
-//! Payload files: a table with one extent for each slot, then the envelopes.
+//! Payload files: a table with one extent for each slot, then the envelopes. A second file holds a
+//! copy of the table, since one disk block of it locates 256 payloads.
 
 use std::io;
 use std::sync::Arc;
@@ -12,17 +13,21 @@ use crate::disk::BLOCK_BYTES;
 use crate::{Disk, DiskFile};
 
 const NAME_PREFIX: &str = "payloads-";
+const TABLE_COPY_PREFIX: &str = "payload-table-";
 /// An `Extent`, padded so that no entry crosses a disk sector.
 const ENTRY_BYTES: u64 = 16;
 const TABLE_BYTES: u64 = SLOTS_PER_PAYLOAD_FILE * ENTRY_BYTES;
 
 /// The manifest says which entries are valid. A damaged entry fails the extent's checksum.
 #[derive(Clone)]
-pub struct PayloadFile(pub Arc<dyn DiskFile>);
+pub struct PayloadFile {
+    pub data: Arc<dyn DiskFile>,
+    table_copy: Arc<dyn DiskFile>,
+}
 
-/// Returns the first slot of the payload file `name`, or `None` for another file.
+/// Returns the first slot of the payload file or table copy `name`, or `None` for another file.
 pub fn parse_payload_file_name(name: &str) -> Option<Slot> {
-    name.strip_prefix(NAME_PREFIX)?.parse().ok()
+    name.strip_prefix(NAME_PREFIX).or(name.strip_prefix(TABLE_COPY_PREFIX))?.parse().ok()
 }
 
 /// Returns the first slot of the file that holds `slot`.
@@ -41,24 +46,71 @@ fn get_entry_offset(slot: Slot) -> u64 {
     slot % SLOTS_PER_PAYLOAD_FILE * ENTRY_BYTES
 }
 
+fn read_block(file: &dyn DiskFile, offset: u64) -> io::Result<Option<[u8; BLOCK_BYTES]>> {
+    let mut block = [0; BLOCK_BYTES];
+    Ok(file.try_read_at(offset, &mut block)?.then_some(block))
+}
+
+/// Returns the entry of `slot` in `table`, unless it is damaged or ends after `intact_length`.
+fn read_entry(table: &dyn DiskFile, slot: Slot, intact_length: u64) -> io::Result<Option<Extent>> {
+    let mut entry = vec![0; <Extent as Decode>::ssz_fixed_len()];
+    let is_present = table.try_read_at(get_entry_offset(slot), &mut entry)?;
+    Ok(Extent::from_ssz_bytes(&entry).ok().filter(|extent| {
+        is_present
+            && (1..=MAX_PAYLOAD_RESPONSE_BYTES).contains(&(extent.length as usize))
+            && extent.get_end_offset() <= intact_length
+    }))
+}
+
 impl PayloadFile {
     /// Opens or creates the file that holds `slot`.
     pub fn open(disk: &dyn Disk, slot: Slot) -> io::Result<Self> {
-        disk.open_file(&format!("{NAME_PREFIX}{:010}", get_payload_file_start(slot))).map(Self)
+        let open_file =
+            |prefix| disk.open_file(&format!("{prefix}{:010}", get_payload_file_start(slot)));
+        Ok(Self { data: open_file(NAME_PREFIX)?, table_copy: open_file(TABLE_COPY_PREFIX)? })
+    }
+
+    pub fn sync(&self) -> io::Result<()> {
+        self.data.sync()?;
+        self.table_copy.sync()
+    }
+
+    /// Fills each blank or unreadable entry of one table from the other, and returns whether it wrote.
+    pub fn merge_tables(&self) -> io::Result<bool> {
+        let mut has_written = false;
+        for offset in (0..TABLE_BYTES).step_by(BLOCK_BYTES) {
+            let tables = [&self.data, &self.table_copy];
+            let blocks = [read_block(&*self.data, offset)?, read_block(&*self.table_copy, offset)?];
+            for (index, table) in tables.into_iter().enumerate() {
+                let mut merged = blocks[index].unwrap_or([0; BLOCK_BYTES]);
+                let other_entries =
+                    blocks[1 - index].iter().flat_map(|it| it.chunks(ENTRY_BYTES as usize));
+                for (entry, other) in merged.chunks_mut(ENTRY_BYTES as usize).zip(other_entries) {
+                    if entry.iter().all(|byte| *byte == 0) {
+                        entry.copy_from_slice(other);
+                    }
+                }
+                if Some(merged) != blocks[index] {
+                    table.write_at(offset, &merged)?;
+                    has_written = true;
+                }
+            }
+        }
+        Ok(has_written)
     }
 
     /// Replaces each unreadable disk block that `append` can write to with zeros: those of the table,
     /// and the last one. If there was one, returns the offset from which envelopes are lost.
     pub fn replace_unreadable_blocks(&self) -> io::Result<Option<u64>> {
-        let (length, block_bytes) = (self.0.get_length()?, BLOCK_BYTES as u64);
+        let (length, block_bytes) = (self.data.get_length()?, BLOCK_BYTES as u64);
         let Some(last_offset) = length.checked_sub(1) else { return Ok(None) };
         let last_block_offset = last_offset - last_offset % block_bytes;
         let table_offsets = (0..TABLE_BYTES.min(last_block_offset)).step_by(BLOCK_BYTES);
         let mut intact_length = None;
         for offset in table_offsets.chain([last_block_offset]) {
             let mut block = vec![0; block_bytes.min(length - offset) as usize];
-            if !self.0.try_read_at(offset, &mut block)? {
-                self.0.write_at(offset, &[0; BLOCK_BYTES])?;
+            if !self.data.try_read_at(offset, &mut block)? {
+                self.data.write_at(offset, &[0; BLOCK_BYTES])?;
                 intact_length = Some(if offset == last_block_offset { offset } else { length });
             }
         }
@@ -67,26 +119,31 @@ impl PayloadFile {
 
     /// Appends the envelope of `slot`, and returns the file's new length.
     pub fn append(&self, slot: Slot, envelope: &[u8]) -> io::Result<u64> {
-        let offset = self.0.get_length()?.max(TABLE_BYTES);
-        let extent = Extent::write(&*self.0, offset, slot, envelope)?;
-        self.0.write_at(get_entry_offset(slot), &extent.as_ssz_bytes())?;
+        let offset = self.data.get_length()?.max(TABLE_BYTES);
+        let extent = Extent::write(&*self.data, offset, slot, envelope)?;
+        for table in [&self.data, &self.table_copy] {
+            table.write_at(get_entry_offset(slot), &extent.as_ssz_bytes())?;
+        }
         Ok(extent.get_end_offset())
     }
 
-    /// Returns the table entry of `slot`, unless it is damaged or ends after `intact_length`.
+    /// Returns the entry of `slot` from either table, unless it is damaged or ends after `intact_length`.
     pub fn read_extent(&self, slot: Slot, intact_length: u64) -> io::Result<Option<Extent>> {
-        let mut entry = vec![0; <Extent as Decode>::ssz_fixed_len()];
-        let is_present = self.0.try_read_at(get_entry_offset(slot), &mut entry)?;
-        Ok(Extent::from_ssz_bytes(&entry).ok().filter(|extent| {
-            is_present
-                && (1..=MAX_PAYLOAD_RESPONSE_BYTES).contains(&(extent.length as usize))
-                && extent.get_end_offset() <= intact_length
-        }))
+        match read_entry(&*self.data, slot, intact_length)? {
+            None => read_entry(&*self.table_copy, slot, intact_length),
+            extent => Ok(extent),
+        }
     }
 
     /// Returns the envelope of `slot`, or `None` if it is damaged.
     pub fn read(&self, slot: Slot) -> io::Result<Option<Vec<u8>>> {
-        let extent = self.read_extent(slot, self.0.get_length()?)?;
-        extent.map_or(Ok(None), |extent| extent.read(&*self.0, slot, extent.get_full_range()))
+        for table in [&self.data, &self.table_copy] {
+            if let Some(extent) = read_entry(&**table, slot, self.data.get_length()?)?
+                && let Some(envelope) = extent.read(&*self.data, slot, extent.get_full_range())?
+            {
+                return Ok(Some(envelope));
+            }
+        }
+        Ok(None)
     }
 }

@@ -85,6 +85,30 @@ fn damaged_chunk_is_not_served_and_is_fetched_again() {
 }
 
 #[test]
+fn damage_that_nobody_reads_is_withdrawn_after_a_start_and_after_new_finality() {
+    for is_running in [false, true] {
+        let mut network = Network::new(4);
+        let damaged = network.add_holder();
+        if is_running {
+            network.run_for(Duration::from_secs(10));
+            network.get_node(damaged).service.set_finalized(get_anchor(LAST_EPOCH).clone());
+        }
+        // These bytes are in the last page of a chunk, and in a payload.
+        for (name, distance) in [("data-0", 10), ("payloads-0000004096", 100)] {
+            let file = network.nodes[&damaged].history_disk.open_file(name).unwrap();
+            file.write_at(file.get_length().unwrap() - distance, b"damage").unwrap();
+        }
+        network.run_for(Duration::from_secs(10));
+        let progress = network.nodes[&damaged].service.get_progress();
+        assert_eq!((progress.missing_chunk_count, progress.missing_payload_count), (1, 1));
+        network.nodes[&damaged].assert_history_is_real();
+        network.add_holder();
+        network.run_until_complete(damaged);
+        network.nodes[&damaged].assert_history_is_complete();
+    }
+}
+
+#[test]
 fn finality_advances_across_a_period_boundary_during_backfill() {
     for seed in 0..4 {
         let mut network = Network::new(seed);

@@ -84,7 +84,7 @@ impl HistoryStore {
             self.staged.files.get(&file_id).map_or(Ok(()), |file| file.sync())?;
         }
         for file in std::mem::take(&mut self.unsynced_payload_files).into_values() {
-            file.0.sync()?;
+            file.sync()?;
         }
         Ok(())
     }

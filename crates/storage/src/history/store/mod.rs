@@ -337,6 +337,7 @@ impl HistoryStore {
                 self.withdraw_lost_payloads(&file, slot / SLOTS_PER_CHUNK, intact_length)?;
             }
         }
+        file.merge_tables()?;
         self.unsynced_payload_files.insert(start_slot, file.clone());
         Ok(file)
     }

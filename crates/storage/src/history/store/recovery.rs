@@ -15,7 +15,7 @@ use super::{
 use crate::history::limits::MANIFEST_RECORD_BYTES;
 use crate::history::manifest::{Item, MAIN_FILE_ID, PeriodManifest};
 use crate::history::metadata::{Metadata, StoredValue, is_record_written, open_existing};
-use crate::history::payload_file::PayloadFile;
+use crate::history::payload_file::{PayloadFile, get_payload_file_start};
 use crate::history::retained::parse_retained_file_name;
 use crate::history::snapshot::Shared;
 use crate::history::{HistoryCoverage, HistoryOptions};
@@ -120,6 +120,7 @@ impl HistoryStore {
         unmirrored_periods.into_iter().for_each(|period| _ = store.staged.edit_manifest(period));
         store.committed.anchor.take_if(|_| !is_anchor_mirrored);
         store.withdraw_truncated_items()?;
+        store.restore_payload_tables()?;
         store.record_recent_chunk_roots(None);
         store.link_chunks(..)?;
         store.check_periods(0)?;
@@ -142,10 +143,24 @@ impl HistoryStore {
             let entry = self.staged.get_payloads(index);
             if !entry.slots.is_empty() {
                 let file = PayloadFile::open(&*self.shared.disk, index * SLOTS_PER_CHUNK)?;
-                let length = file.0.get_length()?;
+                let length = file.data.get_length()?;
                 if length < entry.end_offset {
                     self.withdraw_lost_payloads(&file, index, length)?;
                 }
+            }
+        }
+        Ok(())
+    }
+
+    /// Restores each payload table and its copy from the other. Releases up to 0.4.0 wrote no copy.
+    fn restore_payload_tables(&self) -> Result<(), StorageError> {
+        let indices = 0..self.staged.manifests.len() as u64 * CHUNKS_PER_PERIOD;
+        let indices = indices.filter(|index| !self.staged.get_payloads(*index).slots.is_empty());
+        let start_slots = indices.map(|index| get_payload_file_start(index * SLOTS_PER_CHUNK));
+        for start_slot in BTreeSet::from_iter(start_slots) {
+            let file = PayloadFile::open(&*self.shared.disk, start_slot)?;
+            if file.merge_tables()? {
+                file.sync()?;
             }
         }
         Ok(())

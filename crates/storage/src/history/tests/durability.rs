@@ -162,14 +162,13 @@ fn damage_to_a_payload_file_loses_only_the_payloads_that_it_covers() {
     let coverage = holder.get_reader().get_coverage();
     let slots: Vec<Slot> = (0..600).filter(|slot| coverage.has_payload(*slot)).collect();
     let file = PayloadFile::open(&*intact_disk, 0).unwrap();
-    let length = file.0.get_length().unwrap();
+    let length = file.data.get_length().unwrap();
     let find_slots_past = |offset: u64| -> Vec<Slot> {
         let get_end = |slot| file.read_extent(slot, length).unwrap().unwrap().get_end_offset();
         slots.iter().copied().filter(|slot| get_end(*slot) > offset).collect()
     };
-    let second_chunk_slots = slots.iter().copied().filter(|slot| (256..512).contains(slot));
     for (offset, is_truncated, expected_slots) in [
-        (4096, false, second_chunk_slots.collect()),
+        (4096, false, Vec::new()),
         (length - 1, false, find_slots_past((length - 1) / 4096 * 4096)),
         (length - 1, true, find_slots_past(length - 1)),
     ] {
@@ -186,7 +185,7 @@ fn damage_to_a_payload_file_loses_only_the_payloads_that_it_covers() {
         let coverage = store.get_reader().get_coverage();
         let lost_slots: Vec<Slot> =
             slots.iter().copied().filter(|slot| !coverage.has_payload(*slot)).collect();
-        assert!(!lost_slots.is_empty());
+        assert_eq!(lost_slots.is_empty(), offset == 4096);
         assert_eq!(lost_slots, expected_slots, "offset {offset}, truncated: {is_truncated}");
         assert_eq!(audit_history(disk).unwrap().failed_count, 0);
         store.set_anchor(CHAIN.get_anchor(610)).unwrap();
@@ -341,5 +340,25 @@ fn audit_accepts_the_manifests_that_earlier_releases_never_wrote() {
         let disk = Arc::new(intact_disk.copy_synced());
         apply_fault(&disk);
         assert_eq!(audit_history(disk).unwrap().failed_count, expected_count);
+    }
+}
+
+#[test]
+fn damage_to_either_payload_table_loses_no_payload() {
+    const NAMES: [&str; 2] = ["payloads-0000000000", "payload-table-0000000000"];
+    let (holder, intact_disk) = CHAIN.create_holder(600);
+    // The first start restores the copy, which a directory of 0.4.0 lacks.
+    intact_disk.remove_file(NAMES[1]).unwrap();
+    CHAIN.open_store(intact_disk.clone(), KEEP_ALL);
+    for name in NAMES {
+        let disk = Arc::new(intact_disk.copy_synced());
+        let reader = CHAIN.open_store(disk.clone(), KEEP_ALL).get_reader();
+        disk.make_unreadable(name, 4096);
+        flip_bit(&disk, name, 16);
+        for slot in 0..600 {
+            let expected = holder.get_reader().get_payload(slot).ok();
+            assert_eq!(reader.get_payload(slot).ok(), expected, "slot {slot} of {name}");
+        }
+        assert_eq!(audit_history(disk).unwrap().failed_count, 0, "{name}");
     }
 }
