@@ -233,6 +233,9 @@ impl JobContext {
             self.chain.prune_archived(store.archive(anchor, &self.chain)?);
         }
         if let Some(anchor) = &finalized {
+            if !self.has_replay_blocks(anchor.checkpoint.epoch) {
+                self.snapshots.write_snapshot(anchor)?;
+            }
             self.snapshots.record_finalized(anchor)?;
             self.chain.reclaim_space()?;
         }
@@ -240,6 +243,15 @@ impl JobContext {
             tickets,
             anchor: store.get_anchor().cloned(),
             is_new_anchor: finalized.is_some(),
+        })
+    }
+
+    /// Returns whether a snapshot at or before `epoch` exists, with all the blocks after it.
+    fn has_replay_blocks(&self, epoch: Epoch) -> bool {
+        let end_slot =
+            self.chain.get_first_finalized_slot().unwrap_or(0).min(get_start_slot(epoch));
+        (self.snapshots.find_base_epoch(epoch)).is_some_and(|base| {
+            self.reader.get_coverage().has_blocks(get_start_slot(base)..end_slot)
         })
     }
 
@@ -302,7 +314,7 @@ impl JobContext {
 
     /// Rebuilds the anchor of `checkpoint` from `base` and the later blocks.
     fn replay(&self, checkpoint: Checkpoint, base: ReplayBase) -> Option<Anchor> {
-        let Anchor { mut block, state, .. } = match base {
+        let Anchor { mut block, state, checkpoint: base_checkpoint } = match base {
             ReplayBase::Cached(anchor) => anchor,
             ReplayBase::Snapshot { epoch, registry } => (self.snapshots.load(epoch, &registry))
                 .inspect_err(|error| tracing::warn!(%error, "cannot read a snapshot"))
@@ -312,6 +324,12 @@ impl JobContext {
         while state.get_latest_block_root() != checkpoint.root {
             let mut blocks =
                 self.read_finalized_blocks(state.get_slot() + 1, SLOTS_PER_CHUNK).ok()?;
+            // Only a snapshot from before a `--checkpoint` on another chain is no parent of these.
+            if blocks.first()?.message.parent_root != state.get_latest_block_root() {
+                tracing::warn!(%base_checkpoint, "removing a state snapshot of another chain");
+                self.snapshots.remove(base_checkpoint.epoch).ok()?;
+                return None;
+            }
             blocks.retain(|block| block.message.slot <= get_start_slot(checkpoint.epoch));
             for block in &blocks {
                 apply_block(&mut state, block, &self.config, false).ok()?;

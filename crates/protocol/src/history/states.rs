@@ -1,6 +1,6 @@
 //! Decides which checkpoint states this node serves, and bounds the work of rebuilding them.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use cassowary_history::checkpoint::StateCache;
@@ -17,7 +17,7 @@ use super::outbox::Outbox;
 const MAX_REPLAY_EPOCHS: u64 = 4 * SNAPSHOT_INTERVAL_EPOCHS;
 /// The pause after a replay, as a multiple of its duration. Replays use half of a core at most.
 const REPLAY_PAUSE_FACTOR: u32 = 1;
-/// How long a checkpoint whose replay failed is refused. Its blocks may be backfilled meanwhile.
+/// The pause before a failed replay is repeated. Its blocks may be backfilled meanwhile.
 const REPLAY_RETRY_INTERVAL: Duration = Duration::from_secs(10);
 /// A checkpoint leaves the replay queue if no peer has repeated its request in this time.
 const REPLAY_REQUEST_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -37,17 +37,19 @@ pub(super) struct ServedStates {
     /// The checkpoint of the one running replay, and its start.
     replay: Option<(Checkpoint, Timestamp)>,
     next_replay_time: Timestamp,
-    /// The checkpoint of the last failed replay, and the end of its refusal.
-    failure: Option<(Checkpoint, Timestamp)>,
+    /// The served epochs whose last replay failed, and when it may be repeated.
+    retry_times: BTreeMap<Epoch, Timestamp>,
 }
 
 impl ServedStates {
     pub fn new(snapshots: SnapshotStore) -> Self {
-        let (finalized, cache, queue, replay, next_replay_time, failure) = Default::default();
-        Self { snapshots, finalized, cache, queue, replay, next_replay_time, failure }
+        let (finalized, cache, queue, replay, next_replay_time, retry_times) = Default::default();
+        Self { snapshots, finalized, cache, queue, replay, next_replay_time, retry_times }
     }
 
     pub fn set_finalized(&mut self, anchor: Anchor) {
+        let first_epoch = anchor.checkpoint.epoch.saturating_sub(SERVED_CHECKPOINT_EPOCHS);
+        self.retry_times.retain(|epoch, _| *epoch >= first_epoch);
         self.finalized = Some(anchor);
     }
 
@@ -81,21 +83,21 @@ impl ServedStates {
         if root.is_some_and(|root| root != checkpoint.root) {
             return Err(Refusal::InvalidRequest);
         }
-        let has_failed =
-            self.failure.is_some_and(|(failed, end)| failed == checkpoint && now < end);
         let base_epoch = (self.snapshots.find_base_epoch(checkpoint.epoch))
             .filter(|base_epoch| checkpoint.epoch - base_epoch <= MAX_REPLAY_EPOCHS)
-            .filter(|_| root == Some(checkpoint.root) && !has_failed)
+            .filter(|_| root == Some(checkpoint.root))
             .ok_or(Refusal::Unavailable)?;
         let is_running = self.replay.is_some_and(|(running, _)| running == checkpoint);
-        if request.start_replay && !is_running {
+        // A peer falls back to other means only after steady refusals, so a retry is not announced.
+        let retry_time = self.retry_times.get(&checkpoint.epoch).copied();
+        if retry_time.map_or(request.start_replay, |time| time <= now) && !is_running {
             let replay = QueuedReplay { checkpoint, base_epoch, request_time: now };
             match self.queue.iter_mut().find(|queued| queued.checkpoint == checkpoint) {
                 Some(queued) => *queued = replay,
                 None => self.queue.push_back(replay),
             }
         }
-        Ok(CheckpointStatus::NeedsReplay)
+        retry_time.map_or(Ok(CheckpointStatus::NeedsReplay), |_| Err(Refusal::Unavailable))
     }
 
     /// Starts the oldest queued replay if the limits allow it, and drops idle states. The repeated
@@ -126,8 +128,11 @@ impl ServedStates {
         tracing::debug!(%checkpoint, duration = ?now.saturating_sub(start_time), "replayed a state");
         self.next_replay_time = now + now.saturating_sub(start_time) * REPLAY_PAUSE_FACTOR;
         match anchor {
-            Some(anchor) => self.cache.insert(anchor, now),
-            None => self.failure = Some((checkpoint, now + REPLAY_RETRY_INTERVAL)),
+            Some(anchor) => {
+                self.retry_times.remove(&checkpoint.epoch);
+                self.cache.insert(anchor, now);
+            }
+            None => _ = self.retry_times.insert(checkpoint.epoch, now + REPLAY_RETRY_INTERVAL),
         }
     }
 

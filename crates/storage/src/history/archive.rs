@@ -1,6 +1,7 @@
 //! Turns the blocks that this node finalized into history. Everything built here passes the same
 //! verifiers as a peer's response, and whatever cannot be built stays missing for backfill.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use cassowary_history::{
@@ -91,22 +92,69 @@ impl Archiver<'_> {
         require_present(self.source.get_record_at(slot))
     }
 
-    /// Returns the first slot of the oldest needed chunk that could not be built.
+    /// Returns the first slot of the oldest chunk whose blocks the source has to keep.
     fn archive_chunks(&mut self, first_slot: Slot) -> Result<Slot, StorageError> {
-        let mut needed_slot = Slot::MAX;
-        let first_needed_index = self.store.staged.get_start_slot() / SLOTS_PER_CHUNK;
-        let anchor = self.anchor;
+        let (anchor, mut missing_requests) = (self.anchor, Vec::new());
         for request in
             (first_slot / SLOTS_PER_CHUNK..).map_while(|index| anchor.get_chunk_request(index))
         {
             if self.store.staged.get_chunk_slot_count(request.index) < request.slot_count
                 && accept_unavailable(self.archive_chunk(request))?.is_none()
-                && request.index >= first_needed_index
             {
-                needed_slot = needed_slot.min(request.get_slots().start);
+                missing_requests.push(request);
             }
         }
-        Ok(needed_slot)
+        for slots in missing_requests.iter().map(ChunkRequest::get_slots) {
+            let coverage = &self.store.staged;
+            let is_needed = coverage.is_chunk_needed(slots.start / SLOTS_PER_CHUNK);
+            let age = anchor.get_slot().saturating_sub(slots.end);
+            // Only the source serves these blocks to clients, so it keeps them while backfill runs.
+            let retention = coverage.options.payload_retention.unwrap_or(Slot::MAX);
+            let is_released = (!is_needed || age >= retention.min(SLOTS_PER_PERIOD))
+                && (accept_unavailable(self.archive_suffix(slots.clone()))?.is_some()
+                    || !is_needed && age >= SLOTS_PER_PERIOD);
+            if !is_released {
+                return Ok(slots.start);
+            }
+        }
+        Ok(Slot::MAX)
+    }
+
+    /// Stores the blocks that the source has at the end of the missing chunk of `slots`, and their
+    /// included payloads. It fails until a later chunk holds the child of the last block.
+    fn archive_suffix(&mut self, slots: Range<Slot>) -> Result<(), HistoryError> {
+        let mut record = self.get_record_at(slots.end - 1)?;
+        let index = slots.start / SLOTS_PER_CHUNK;
+        let child_chunk = self.store.staged.find_child_chunk(index, record.block.message.slot);
+        let mut included_hash =
+            child_chunk.ok_or(NotYetVerified)?.summary.first_parent_payload_hash;
+        let mut blocks = Vec::new();
+        while record.block.message.slot >= slots.start {
+            let block = &record.block.message;
+            let bid = block.get_bid();
+            if bid.payload_hash == included_hash
+                && let Some(envelope) =
+                    accept_unavailable(require_present(self.source.get_payload(&record)))?
+                && (self
+                    .anchor
+                    .get_registry()
+                    .get_bid_signer(bid.builder_index, block.proposer_index))
+                .is_some_and(|signer| {
+                    envelope.verify(record.root, bid, signer, self.anchor.get_config()).is_ok()
+                })
+            {
+                self.store.write_payload(block.slot, &envelope.as_ssz_bytes())?;
+            }
+            included_hash = bid.parent_payload_hash;
+            blocks.push((*record.block).clone());
+            let parent = block.slot.checked_sub(1).map(|slot| self.get_record_at(slot));
+            let Some(parent) = accept_unavailable(parent.unwrap_or(Err(NotYetVerified)))? else {
+                break;
+            };
+            record = parent;
+        }
+        blocks.reverse();
+        Ok(self.store.write_suffix(blocks)?)
     }
 
     /// Returns the stored prefix of the chunk, extended with the source's blocks.

@@ -21,6 +21,8 @@ pub struct HistoryCoverage {
     pub(super) anchor: Option<Arc<AnchorData>>,
     /// Earlier anchors by slot, which hold the block roots of slots that no chunk has.
     pub(super) retained_anchors: BTreeMap<Slot, Arc<AnchorData>>,
+    /// The first slot of each stored suffix of a missing chunk.
+    pub(super) suffix_slots: BTreeSet<Slot>,
     /// By period. A manifest is copied on write, so a changed one has a new address.
     pub(super) manifests: Vec<Arc<PeriodManifest>>,
     /// The stored chunks that no proof links to `anchor`. They count as missing.
@@ -55,6 +57,7 @@ impl HistoryCoverage {
             options,
             anchor: None,
             retained_anchors: BTreeMap::new(),
+            suffix_slots: BTreeSet::new(),
             manifests: Vec::new(),
             unlinked_indices: BTreeSet::new(),
             chunk_generation: 0,
@@ -241,8 +244,12 @@ impl HistoryCoverage {
 
     /// Returns the stored chunk whose first block is the child of the last block of `entry`.
     pub(super) fn get_child_chunk(&self, entry: &ChunkEntry) -> Option<&ChunkEntry> {
-        let last_slot = entry.summary.block_slots.get_last_slot(entry.index)?;
-        let mut later_chunks = self.iter_chunks(entry.index + 1);
+        self.find_child_chunk(entry.index, entry.summary.block_slots.get_last_slot(entry.index)?)
+    }
+
+    /// Returns the chunk after chunk `index` whose first block is the child of that in `last_slot`.
+    pub(super) fn find_child_chunk(&self, index: u64, last_slot: Slot) -> Option<&ChunkEntry> {
+        let mut later_chunks = self.iter_chunks(index + 1);
         let next_chunk = later_chunks.find(|next| !next.summary.block_slots.is_empty())?;
         (next_chunk.summary.preceding_slot == last_slot).then_some(next_chunk)
     }

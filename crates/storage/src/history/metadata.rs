@@ -179,17 +179,17 @@ impl Metadata {
         sequence: u64,
         anchor: &AnchorData,
     ) -> Result<(), StorageError> {
-        self.write_anchor_file(disk, ANCHOR_FILES[sequence as usize % 2], sequence, anchor)
+        self.write_file(disk, ANCHOR_FILES[sequence as usize % 2], sequence, anchor)
     }
 
-    pub fn write_anchor_file(
+    pub fn write_file(
         self,
         disk: &dyn Disk,
         name: &str,
         sequence: u64,
-        anchor: &AnchorData,
+        value: &impl Encode,
     ) -> Result<(), StorageError> {
-        let (file, record) = (disk.open_file(name)?, self.encode_record(sequence, anchor));
+        let (file, record) = (disk.open_file(name)?, self.encode_record(sequence, value));
         file.set_length(0)?;
         file.write_at(0, &record)?;
         Ok(file.sync()?)

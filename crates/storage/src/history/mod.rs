@@ -20,6 +20,7 @@ mod retained;
 mod scrub;
 mod snapshot;
 mod store;
+mod suffix;
 #[cfg(test)]
 mod tests;
 

@@ -8,7 +8,7 @@ use cassowary_history::{
     encode_payload_response, write_roots,
 };
 use cassowary_light_client::HistoryRecord;
-use cassowary_types::constants::CURRENT_SYNC_COMMITTEE_FIELD;
+use cassowary_types::constants::{CURRENT_SYNC_COMMITTEE_FIELD, SLOTS_PER_CHUNK};
 use cassowary_types::p2p::MAX_FINALIZED_BLOCKS_RESPONSE_BYTES;
 use cassowary_types::{
     Encode, FixedVector, LightClientBootstrap, LightClientHeader, LightClientUpdate, Period, Root,
@@ -82,11 +82,24 @@ impl HistoryReader {
         Ok(chunk.read_blocks(&chunk.read_layout()?, row..row + 1)?.swap_remove(0))
     }
 
-    /// Returns consecutive blocks from `start_slot` on: those of the first chunk that has any, as
+    /// Returns consecutive blocks from `start_slot` on: those of the first chunk or suffix that has any, as
     /// far as their SSZ list fits `MAX_FINALIZED_BLOCKS_RESPONSE_BYTES`.
     pub fn get_blocks(&self, start_slot: Slot) -> Result<Vec<SignedBeaconBlock>, HistoryError> {
         let snapshot = self.0.get_snapshot();
-        let mut entry = snapshot.get_chunk_at(start_slot)?;
+        let mut byte_count = 0;
+        let mut has_room = |block: &SignedBeaconBlock| {
+            byte_count += BYTES_PER_LENGTH_OFFSET + block.ssz_bytes_len();
+            byte_count <= MAX_FINALIZED_BLOCKS_RESPONSE_BYTES
+        };
+        let mut entry = match snapshot.get_chunk_at(start_slot) {
+            Ok(entry) => entry,
+            Err(_) => match snapshot.read_suffix(start_slot)? {
+                blocks if blocks.is_empty() => {
+                    snapshot.get_chunk_at((start_slot + 1).next_multiple_of(SLOTS_PER_CHUNK))?
+                }
+                blocks => return Ok(blocks.into_iter().take_while(has_room).collect()),
+            },
+        };
         while entry.summary.block_slots.get_last_slot(entry.index) < Some(start_slot) {
             entry = snapshot.get_chunk_at(entry.get_request().get_slots().end)?;
         }
@@ -94,13 +107,10 @@ impl HistoryReader {
         let layout = chunk.read_layout()?;
         let first_row = layout.slots.partition_point(|slot| *slot < start_slot);
         let anchor_slot = snapshot.coverage.get_anchor_slot();
-        let (mut blocks, mut byte_count) = (Vec::new(), 0);
+        let mut blocks = Vec::new();
         for rows in layout.iter_groups().filter(|rows| rows.end > first_row) {
             for block in chunk.read_blocks(&layout, rows.start.max(first_row)..rows.end)? {
-                byte_count += BYTES_PER_LENGTH_OFFSET + block.ssz_bytes_len();
-                if byte_count > MAX_FINALIZED_BLOCKS_RESPONSE_BYTES
-                    || block.message.slot > anchor_slot
-                {
+                if !has_room(&block) || block.message.slot > anchor_slot {
                     return Ok(blocks);
                 }
                 blocks.push(block);

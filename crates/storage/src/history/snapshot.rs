@@ -24,6 +24,7 @@ use crate::{Disk, StorageError};
 /// What the writer and the readers share.
 pub struct Shared {
     pub disk: Arc<dyn Disk>,
+    pub genesis_block_root: Root,
     pub published: RwLock<Published>,
     /// By request and `chunk_generation`. On one chain a chunk has only one encoding, so an index
     /// stays valid wherever the chunk is stored.
@@ -41,9 +42,14 @@ pub struct Published {
 }
 
 impl Shared {
-    pub fn new(disk: Arc<dyn Disk>, coverage: Arc<HistoryCoverage>) -> Self {
+    pub fn new(
+        disk: Arc<dyn Disk>,
+        genesis_block_root: Root,
+        coverage: Arc<HistoryCoverage>,
+    ) -> Self {
         Self {
             disk,
+            genesis_block_root,
             published: RwLock::new(Published { coverage, withdrawn_items: Vec::new() }),
             chunk_indices: Cache::new("chunk_index", CHUNK_INDEX_CACHE_SIZE),
             trusted_states: Cache::new("trusted_state", TRUSTED_STATE_CACHE_SIZE),

@@ -47,19 +47,25 @@ impl SnapshotStore {
     pub fn record_finalized(&self, anchor: &Anchor) -> Result<(), StorageError> {
         let epoch = anchor.checkpoint.epoch;
         if self.find_base_epoch(epoch).is_none_or(|base| epoch - base >= SNAPSHOT_INTERVAL_EPOCHS) {
-            let body = anchor.encode_without_keys();
-            let header: Header =
-                (SNAPSHOT_FORMAT_VERSION, self.genesis_block_root, crc32fast::hash(&body));
-            let file = self.disk.open_file(&get_file_name(epoch))?;
-            file.write_at(0, &header.as_ssz_bytes())?;
-            file.write_at(HEADER_BYTES as u64, &body)?;
-            file.sync()?;
-            self.epochs.lock().insert(epoch);
+            self.write_snapshot(anchor)?;
         }
         let oldest_base = self.find_base_epoch(epoch.saturating_sub(SERVED_CHECKPOINT_EPOCHS));
         let unused: Vec<_> =
             self.epochs.lock().range(..oldest_base.unwrap_or(0)).copied().collect();
         unused.into_iter().try_for_each(|epoch| self.remove(epoch))
+    }
+
+    /// Stores the finalized `anchor`, however near another snapshot is.
+    pub fn write_snapshot(&self, anchor: &Anchor) -> Result<(), StorageError> {
+        let body = anchor.encode_without_keys();
+        let header: Header =
+            (SNAPSHOT_FORMAT_VERSION, self.genesis_block_root, crc32fast::hash(&body));
+        let file = self.disk.open_file(&get_file_name(anchor.checkpoint.epoch))?;
+        file.write_at(0, &header.as_ssz_bytes())?;
+        file.write_at(HEADER_BYTES as u64, &body)?;
+        file.sync()?;
+        self.epochs.lock().insert(anchor.checkpoint.epoch);
+        Ok(())
     }
 
     /// Returns the epoch of the newest snapshot at or before `epoch`.
@@ -94,7 +100,7 @@ impl SnapshotStore {
         Ok(anchor)
     }
 
-    fn remove(&self, epoch: Epoch) -> Result<(), StorageError> {
+    pub fn remove(&self, epoch: Epoch) -> Result<(), StorageError> {
         self.epochs.lock().remove(&epoch);
         Ok(self.disk.remove_file(&get_file_name(epoch))?)
     }

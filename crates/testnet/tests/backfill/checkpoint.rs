@@ -7,7 +7,7 @@ use cassowary_state::Anchor;
 use cassowary_storage::{Disk, HistoryOptions};
 use cassowary_testnet::hostile::history::Behaviour;
 use cassowary_types::p2p::PeerId;
-use cassowary_types::{Checkpoint, Root};
+use cassowary_types::{Checkpoint, Epoch, Root, get_start_slot};
 
 use crate::fixture::{LAST_EPOCH, SKIPPED_EPOCH, WITHHELD_EPOCH, get_anchor};
 use crate::network::Network;
@@ -186,4 +186,53 @@ fn damaged_snapshot_is_removed_and_never_served() {
     let joiner = start_download(&mut network, get_anchor(100).checkpoint, true);
     assert!(matches!(wait_for_result(&mut network, joiner), Err(CheckpointError::Unknown { .. })));
     assert!(list_snapshots().len() < snapshot_count);
+}
+
+/// Adds a node without backfill that joins at each of `join_epochs` and finalizes two epochs after
+/// it, and then finalizes `last_epoch`.
+fn add_rejoined_node(network: &mut Network, join_epochs: &[Epoch], last_epoch: Epoch) -> PeerId {
+    let node =
+        network.add_empty_node(HistoryOptions { history_slots: Some(0), ..Default::default() });
+    for epoch in join_epochs {
+        network.get_node(node).initialize(get_anchor(*epoch));
+        network.run_for(Duration::from_secs(1));
+        network.get_node(node).finalize(epoch + 2);
+        network.run_for(Duration::from_secs(1));
+    }
+    network.get_node(node).finalize(last_epoch);
+    network.run_for(Duration::from_secs(1));
+    node
+}
+
+#[test]
+fn node_without_backfill_serves_every_checkpoint_since_its_last_join() {
+    for join_epochs in [&[10][..], &[0, 10]] {
+        let mut network = Network::new(7);
+        let node = add_rejoined_node(&mut network, join_epochs, 20);
+        assert!(network.nodes[&node].chain.get_first_finalized_slot() > Some(get_start_slot(19)));
+        for epoch in [11, 18] {
+            let joiner = start_download(&mut network, get_anchor(epoch).checkpoint, true);
+            assert_anchor_is_real(&wait_for_result(&mut network, joiner).unwrap());
+            network.remove_node(joiner);
+        }
+    }
+}
+
+#[test]
+fn checkpoint_whose_replay_fails_is_refused_until_its_blocks_arrive() {
+    let mut network = Network::new(8);
+    let node = add_rejoined_node(&mut network, &[0, 10], 20);
+    // The node has a snapshot before these checkpoints, but not the blocks up to them.
+    let joiners =
+        [5, 6].map(|epoch| start_download(&mut network, get_anchor(epoch).checkpoint, true));
+    for joiner in joiners {
+        let result = wait_for_result(&mut network, joiner);
+        assert!(matches!(result, Err(CheckpointError::Unknown { .. })));
+        network.remove_node(joiner);
+    }
+    let holder = network.add_holder();
+    network.run_until_complete(node);
+    network.remove_node(holder);
+    let joiner = start_download(&mut network, get_anchor(5).checkpoint, true);
+    assert_anchor_is_real(&wait_for_result(&mut network, joiner).unwrap());
 }

@@ -14,6 +14,7 @@ use crate::history::manifest::{MAIN_FILE_ID, PayloadEntry, PeriodManifest};
 use crate::history::metadata::COPY_COUNT;
 use crate::history::payload_file::{get_payload_file_start, parse_payload_file_name};
 use crate::history::retained::parse_retained_file_name;
+use crate::history::suffix::parse_suffix_file_name;
 use crate::history::{HistoryCoverage, accept_unavailable};
 
 impl HistoryStore {
@@ -24,8 +25,10 @@ impl HistoryStore {
         }
         self.move_finished_periods()?;
         self.apply_withdrawals();
-        let retained_anchor_count = self.staged.retained_anchors.len();
+        let (retained_anchor_count, suffix_count) =
+            (self.staged.retained_anchors.len(), self.staged.suffix_slots.len());
         self.staged.release_anchors();
+        self.staged.release_suffixes();
         let pruned_slot = get_payload_file_start(self.staged.get_payload_start_slot());
         for index in self.pruned_slot / SLOTS_PER_CHUNK..pruned_slot / SLOTS_PER_CHUNK {
             if self.staged.get_payloads(index) != PayloadEntry::default() {
@@ -41,6 +44,7 @@ impl HistoryStore {
         self.staged.files.retain(|file_id, _| used_file_ids.contains(file_id));
         let has_unused_files = self.staged.files.len() < file_count
             || pruned_slot > self.pruned_slot
+            || self.staged.suffix_slots.len() < suffix_count
             || self.staged.retained_anchors.len() < retained_anchor_count;
 
         self.sync_data()?;
@@ -54,6 +58,8 @@ impl HistoryStore {
                 if parse_data_file_name(&name)
                     .is_some_and(|file_id| !used_file_ids.contains(&file_id))
                     || parse_payload_file_name(&name).is_some_and(|slot| slot < pruned_slot)
+                    || parse_suffix_file_name(&name)
+                        .is_some_and(|slot| !self.staged.suffix_slots.contains(&slot))
                     || parse_retained_file_name(&name)
                         .is_some_and(|slot| !self.staged.retained_anchors.contains_key(&slot))
                 {

@@ -11,7 +11,9 @@ use cassowary_history::{
     AnchorData, CHUNKS_PER_PERIOD, HistoryAnchor, VerifiedChunk, VerifiedPayloads, VerifiedPeriod,
 };
 use cassowary_types::constants::{SLOTS_PER_CHUNK, SLOTS_PER_PERIOD};
-use cassowary_types::{Checkpoint, Encode, Period, Root, Slot, get_period, get_start_slot};
+use cassowary_types::{
+    Checkpoint, Encode, Period, Root, SignedBeaconBlock, Slot, get_period, get_start_slot,
+};
 
 use super::coverage::split_chunk_index;
 use super::extent::{Extent, add_checksum_bytes};
@@ -22,6 +24,7 @@ use super::metadata::Metadata;
 use super::payload_file::{PayloadFile, get_payload_file_start};
 use super::retained::get_retained_file_name;
 use super::snapshot::{Shared, Snapshot};
+use super::suffix::get_suffix_file_name;
 use super::{HistoryCoverage, HistoryReader, accept_unavailable};
 use crate::{DiskFile, StorageError};
 
@@ -181,7 +184,7 @@ impl HistoryStore {
             && self.staged.is_anchor_needed(previous, anchor.header.slot)
         {
             let name = get_retained_file_name(previous.header.slot);
-            self.metadata.write_anchor_file(&*self.shared.disk, &name, 0, previous)?;
+            self.metadata.write_file(&*self.shared.disk, &name, 0, &**previous)?;
             self.staged.retained_anchors.insert(previous.header.slot, previous.clone());
         }
         self.record_recent_chunk_roots(previous.as_deref());
@@ -308,18 +311,40 @@ impl HistoryStore {
 
     /// Stores those of `payloads` that are retained and not yet stored.
     pub fn put_payloads(&mut self, payloads: &VerifiedPayloads) -> Result<(), StorageError> {
+        let mut envelopes = payloads.get_envelopes().iter();
+        envelopes.try_for_each(|(slot, envelope)| self.write_payload(*slot, envelope))
+    }
+
+    /// Stores the verified `envelope` of `slot`, if it is retained and not yet stored.
+    pub(super) fn write_payload(
+        &mut self,
+        slot: Slot,
+        envelope: &[u8],
+    ) -> Result<(), StorageError> {
         self.apply_withdrawals();
-        let start_slot = self.staged.get_payload_start_slot();
-        let envelopes = payloads.get_envelopes().iter();
-        let new_envelopes: Vec<_> = envelopes
-            .filter(|(slot, _)| *slot >= start_slot && !self.staged.has_payload(*slot))
-            .collect();
-        let Some((first_slot, _)) = new_envelopes.first() else { return Ok(()) };
-        let file = self.open_payload_file(get_payload_file_start(*first_slot))?;
-        for (slot, envelope) in new_envelopes {
+        if slot >= self.staged.get_payload_start_slot() && !self.staged.has_payload(slot) {
+            let file = self.open_payload_file(get_payload_file_start(slot))?;
             let entry = self.staged.edit_payloads(slot / SLOTS_PER_CHUNK);
-            entry.end_offset = file.append(*slot, envelope)?;
-            entry.slots.set(*slot, true);
+            entry.end_offset = file.append(slot, envelope)?;
+            entry.slots.set(slot, true);
+        }
+        Ok(())
+    }
+
+    /// Stores `blocks`, the last ones of a missing chunk, unless they are stored.
+    pub(super) fn write_suffix(
+        &mut self,
+        blocks: Vec<SignedBeaconBlock>,
+    ) -> Result<(), StorageError> {
+        let Some(first_slot) = blocks.first().map(|block| block.message.slot) else {
+            return Ok(());
+        };
+        if accept_unavailable(self.get_staged_snapshot().read_suffix(first_slot))?.is_none() {
+            let name = get_suffix_file_name(first_slot);
+            self.metadata.write_file(&*self.shared.disk, &name, 0, &blocks)?;
+            let index = first_slot / SLOTS_PER_CHUNK;
+            self.staged.suffix_slots.retain(|slot| slot / SLOTS_PER_CHUNK != index);
+            self.staged.suffix_slots.insert(first_slot);
         }
         Ok(())
     }

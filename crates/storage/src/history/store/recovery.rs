@@ -18,6 +18,7 @@ use crate::history::metadata::{Metadata, StoredValue, is_record_written, open_ex
 use crate::history::payload_file::{PayloadFile, get_payload_file_start};
 use crate::history::retained::parse_retained_file_name;
 use crate::history::snapshot::Shared;
+use crate::history::suffix::parse_suffix_file_name;
 use crate::history::{HistoryCoverage, HistoryOptions};
 use crate::{Disk, StorageError};
 
@@ -81,6 +82,8 @@ impl HistoryStore {
         for name in disk.list_files()? {
             if let Some(file_id) = parse_data_file_name(&name) {
                 committed.files.insert(file_id, disk.open_file(&name)?);
+            } else if let Some(first_slot) = parse_suffix_file_name(&name) {
+                committed.suffix_slots.insert(first_slot);
             } else if parse_retained_file_name(&name).is_some()
                 && let Some(StoredValue { value: anchor, .. }) =
                     metadata.read_anchor_files(&*disk, &[&name])?
@@ -91,7 +94,11 @@ impl HistoryStore {
         let last_file_id = committed.files.keys().copied().max().unwrap_or(MAIN_FILE_ID);
         let mut store = Self {
             manifest_file: disk.open_file(MANIFEST_FILE)?,
-            shared: Arc::new(Shared::new(disk, Arc::new(HistoryCoverage::new(options)))),
+            shared: Arc::new(Shared::new(
+                disk,
+                genesis_block_root,
+                Arc::new(HistoryCoverage::new(options)),
+            )),
             metadata,
             anchor: None,
             staged: committed.clone(),

@@ -127,6 +127,20 @@ fn audit_withdraws_a_chunk_that_a_real_branch_contradicts() {
 }
 
 #[test]
+fn suffix_of_another_chain_is_not_served() {
+    let (fork_disk, options) =
+        (Arc::<MemoryDisk>::default(), HistoryOptions { history_slots: Some(0), ..KEEP_ALL });
+    let mut store = FORK.open_store(fork_disk, options);
+    FORK.archive(&mut store, 100, 300).unwrap();
+    let reader = store.get_reader();
+    assert_eq!(reader.get_blocks(101).unwrap()[0], *FORK.get_block_at(101).unwrap().block);
+    store.set_anchor(CHAIN.get_anchor(LAST_SLOT)).unwrap();
+    fetch_chunk(&mut store, &HOLDER, 1).unwrap();
+    store.commit().unwrap();
+    assert!([101, 255].iter().all(|slot| reader.get_blocks(*slot).is_err()));
+}
+
+#[test]
 fn older_anchor_that_a_chunk_contradicts_is_refused() {
     let (mut store, _) = CHAIN.create_holder(LAST_SLOT);
     let result = store.set_anchor(FORK.get_anchor(700));

@@ -61,3 +61,32 @@ fn damaged_retained_anchor_withdraws_no_slot() {
     CHAIN.check_verified_ranges(&reader, 31);
     assert!(reader.get_record(8310, Some(CHAIN.get_root_at(8320))).is_err());
 }
+
+#[test]
+fn join_chunk_that_no_peer_has_releases_the_source_and_loses_nothing() {
+    for (history_slots, payload_retention, release_slot) in
+        [(None, Some(200), 8400), (None, None, 24_600), (Some(0), None, 8210)]
+    {
+        let (disk, options) =
+            (Arc::<MemoryDisk>::default(), HistoryOptions { history_slots, payload_retention });
+        let mut store = CHAIN.open_store(disk.clone(), options);
+        assert_eq!(CHAIN.archive(&mut store, 8100, 8190).unwrap(), 7936);
+        // The last archive finds only the last block of the chunk in its source.
+        for first_slot in [8100, 8191] {
+            assert_eq!(CHAIN.archive(&mut store, first_slot, release_slot).unwrap(), release_slot);
+        }
+        let disk = Arc::new(disk.copy_synced());
+        let mut store = CHAIN.open_store(disk.clone(), options);
+        let reader = store.get_reader();
+        assert_eq!(reader.get_blocks(8101).unwrap(), HOLDER.get_blocks(8101).unwrap());
+        assert!(reader.get_blocks(8099).is_err() && reader.get_payload(8150).is_err());
+        store.set_anchor(CHAIN.get_anchor(release_slot)).unwrap();
+        fetch_chunk(&mut store, &HOLDER, 31).unwrap();
+        store.commit().unwrap();
+        for slot in (8100..8192).filter(|_| payload_retention.is_none()) {
+            assert_eq!(reader.get_payload(slot).ok(), HOLDER.get_payload(slot).ok(), "slot {slot}");
+        }
+        assert!(!disk.list_files().unwrap().iter().any(|name| name.starts_with("chunk-suffix-")));
+        assert_eq!(audit_history(disk).unwrap().failed_count, 0);
+    }
+}
