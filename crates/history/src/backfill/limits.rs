@@ -2,17 +2,27 @@
 
 use std::time::Duration;
 
+use cassowary_types::memory::PoolLimit;
+
 const MIB: usize = 1024 * 1024;
 
 /// Bytes reserved for responses that are in flight, being verified or being written.
 pub const MAX_RESERVED_BYTES: usize = 96 * MIB;
+/// The reservations shrink with the shared memory budget.
+pub const RESERVED_POOL: PoolLimit = PoolLimit {
+    guaranteed_bytes: MAX_RESPONSE_BYTES + PROVEN_RESERVED_BYTES,
+    max_bytes: MAX_RESERVED_BYTES,
+};
 /// The part of `MAX_RESERVED_BYTES` that peers without a verified response may hold together.
 pub const MAX_PROBE_RESERVED_BYTES: usize = MAX_RESERVED_BYTES / 2;
+/// What those peers leave of `RESERVED_POOL` at any size. The largest payload fits.
+pub const PROVEN_RESERVED_BYTES: usize = 12 * MIB;
 /// The response limit of a request, unless the peer has announced a larger item.
 pub const DEFAULT_RESPONSE_BYTES: usize = MIB;
 /// The largest item.
 pub const MAX_RESPONSE_BYTES: usize = crate::MAX_CHUNK_BYTES;
-/// Responses above this size share `MAX_RESPONSE_BYTES`, so false size claims block little.
+/// Responses above this size share `MAX_RESPONSE_BYTES` among proven peers, and as much among the
+/// others, so false size claims block little.
 pub const LARGE_RESPONSE_BYTES: usize = 4 * MIB;
 /// Requests in flight, and the upper bound of the window.
 pub const MAX_REQUESTS: usize = 56;
@@ -98,6 +108,13 @@ pub const MAX_QUEUED_UPLOADS: usize = 256;
 pub const MAX_UPLOAD_QUEUE_TIME: Duration = Duration::from_millis(750);
 /// Bytes of responses that are being read or sent.
 pub const MAX_UPLOAD_BYTES: usize = 64 * MIB;
+/// A response that has taken this long may be displaced at that limit. It exceeds the transport's
+/// `RESPONSE_GRACE_PERIOD`, after which the transport drops the slowest response for a new one.
+pub const SLOW_UPLOAD_TIME: Duration = Duration::from_secs(6);
+/// After a slow response was discarded, its peer displaces no other for this time, which doubles.
+pub const SLOW_READER_BACKOFF: Duration = Duration::from_secs(30);
+/// What the large responses to such peers leave free of `MAX_UPLOAD_BYTES`.
+pub const FAST_READER_BYTES: usize = 16 * MIB;
 /// No response starts while the uplink needs this long for those that have started.
 pub const UPLOAD_BACKLOG_TIME: Duration = Duration::from_millis(500);
 /// The same limit until the uplink's rate is known.

@@ -6,7 +6,9 @@ use cassowary_types::Timestamp;
 use cassowary_types::p2p::PeerId;
 
 use super::inventory::Item;
-use super::limits::LARGE_RESPONSE_BYTES;
+use super::limits::{
+    LARGE_RESPONSE_BYTES, MAX_PROBE_RESERVED_BYTES, MAX_RESPONSE_BYTES, PROVEN_RESERVED_BYTES,
+};
 use super::probes::ClaimClass;
 
 #[derive(Debug)]
@@ -45,11 +47,35 @@ impl Load {
     }
 }
 
+/// A part of the reserved bytes with its own limit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Pool {
+    LargeProbes,
+    Probes,
+    LargeProven,
+}
+
+impl Pool {
+    /// Yields the pools that a request with `byte_count` reserved bytes counts towards.
+    pub fn iter_pools(is_probe: bool, byte_count: usize) -> impl Iterator<Item = Self> {
+        let large_pool = if is_probe { Self::LargeProbes } else { Self::LargeProven };
+        let large_pool = (byte_count > LARGE_RESPONSE_BYTES).then_some(large_pool);
+        large_pool.into_iter().chain(is_probe.then_some(Self::Probes))
+    }
+
+    /// Returns the pool's limit while all requests together may reserve `total_bytes`.
+    pub fn get_limit(self, total_bytes: usize) -> usize {
+        match self {
+            Self::LargeProbes | Self::LargeProven => MAX_RESPONSE_BYTES,
+            Self::Probes => MAX_PROBE_RESERVED_BYTES.min(total_bytes - PROVEN_RESERVED_BYTES),
+        }
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Loads {
     pub total: Load,
-    pub probes: Load,
-    pub large: Load,
+    by_pool: [Load; 3],
     /// The peers with a nonzero `window_count`.
     pub source_count: usize,
     by_peer: BTreeMap<PeerId, Load>,
@@ -58,16 +84,17 @@ pub(super) struct Loads {
 impl Loads {
     pub fn add_request(&mut self, request: &Request, now: Timestamp) {
         self.total.add_request(request, now);
-        if request.is_probe {
-            self.probes.add_request(request, now);
-        }
-        if request.reserved_bytes > LARGE_RESPONSE_BYTES {
-            self.large.add_request(request, now);
+        for pool in Pool::iter_pools(request.is_probe, request.reserved_bytes) {
+            self.by_pool[pool as usize].add_request(request, now);
         }
         let load = self.by_peer.entry(request.peer).or_default();
         let was_idle = load.window_count == 0;
         load.add_request(request, now);
         self.source_count += usize::from(was_idle && load.window_count > 0);
+    }
+
+    pub fn get_pool_load(&self, pool: Pool) -> Load {
+        self.by_pool[pool as usize]
     }
 
     pub fn get_peer_load(&self, peer: PeerId) -> Load {

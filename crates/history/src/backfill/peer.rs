@@ -10,6 +10,7 @@ use super::limits::{
     TARGET_LATENCY,
 };
 use super::probes::ClaimClass;
+use crate::MAX_PAYLOAD_RESPONSE_BYTES;
 
 /// What a peer says about itself.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -103,6 +104,10 @@ impl Peer {
     /// Makes the next request accept an item of `byte_count` bytes.
     pub fn set_response_limit(&mut self, byte_count: usize) {
         let limit = byte_count.clamp(DEFAULT_RESPONSE_BYTES, MAX_RESPONSE_BYTES);
-        self.response_limit = limit.next_power_of_two().min(MAX_RESPONSE_BYTES);
+        let max_limit = match limit {
+            ..=MAX_PAYLOAD_RESPONSE_BYTES => MAX_PAYLOAD_RESPONSE_BYTES,
+            _ => MAX_RESPONSE_BYTES,
+        };
+        self.response_limit = limit.next_power_of_two().min(max_limit);
     }
 }

@@ -13,7 +13,7 @@ use rand::SeedableRng;
 use super::action::{Action, Failure, Ticket};
 use super::inventory::{Inventory, Item, ItemKind};
 use super::limits::*;
-use super::load::{Loads, Request};
+use super::load::{Loads, Pool, Request};
 use super::peer::{Claims, Peer};
 use super::probes::{ClaimClass, ProbeCredit};
 use super::selection::{DownloadOrder, Selector};
@@ -33,6 +33,8 @@ pub struct Scheduler {
     requests: BTreeMap<Ticket, Request>,
     next_ticket: u64,
     window: SourceWindow,
+    /// The limit of `RESERVED_POOL` at the last `poll_actions`.
+    max_reserved_bytes: usize,
     mean_latency: Duration,
     probe_credit: ProbeCredit,
     /// When a response was last stored or items began to be missing. `None` while none is.
@@ -53,6 +55,7 @@ impl Scheduler {
             requests: BTreeMap::new(),
             next_ticket: 0,
             window: SourceWindow::default(),
+            max_reserved_bytes: MAX_RESERVED_BYTES,
             mean_latency: TARGET_LATENCY,
             probe_credit: ProbeCredit::default(),
             last_progress_time: None,
@@ -276,6 +279,8 @@ impl Scheduler {
             actions.extend(peers.map(|peer| Action::Protect { peer, is_protected: false }));
         } else {
             let stall_time = now.saturating_sub(*self.last_progress_time.get_or_insert(now));
+            // A reservation becomes resident only later, so all of them must fit the free memory.
+            self.max_reserved_bytes = RESERVED_POOL.get_limit(0, MAX_RESERVED_BYTES);
             self.poll_peers(now, &mut actions);
             self.assign_items(stall_time, now, &mut actions);
             self.search_peers(stall_time, now, &mut actions);
@@ -364,8 +369,24 @@ impl Scheduler {
             })
             .map(|(id, peer)| get_rank(*id, peer, &loads))
             .collect();
+        let (fastest_source, mut full_pools) = (self.find_fastest_source(&loads, now), Vec::new());
         while let Some((.., id)) = ready_peers.pop_first() {
-            if let Some(action) = self.assign_item(id, &mut loads, now) {
+            let (peer, is_idle) = (&self.peers[&id], loads.get_peer_load(id).open_count == 0);
+            let is_full = |pool: &Pool| {
+                full_pools.contains(pool)
+                    || loads.get_pool_load(*pool).reserved_bytes + peer.response_limit
+                        > pool.get_limit(self.max_reserved_bytes)
+            };
+            // Slow peers can fill a pool, so the fastest one needs none for its only request.
+            if !(is_idle && fastest_source == Some(id))
+                && let Some(pool) =
+                    Pool::iter_pools(peer.is_unproven(), peer.response_limit).find(is_full)
+            {
+                // Later peers must not take what it waits for, or smaller requests would starve it.
+                if is_idle && peer.claims.items.intersects(&self.selector.missing) {
+                    full_pools.push(pool);
+                }
+            } else if let Some(action) = self.assign_item(id, &mut loads, now) {
                 actions.push(action);
                 ready_peers.insert(get_rank(id, &self.peers[&id], &loads));
             }
@@ -381,6 +402,20 @@ impl Scheduler {
         }
     }
 
+    /// Returns the proven peer with the highest rate among those that can deliver a missing item now.
+    fn find_fastest_source(&self, loads: &Loads, now: Timestamp) -> Option<PeerId> {
+        let is_needed = loads.get_pool_load(Pool::LargeProven).open_count > 0;
+        let sources = self.peers.iter().filter(|(_, peer)| {
+            is_needed
+                && !peer.is_unproven()
+                && peer.get_ready_time() <= now
+                && peer.claims.items.intersects(&self.selector.missing)
+        });
+        let fastest =
+            sources.max_by(|left, right| left.1.response_rate.total_cmp(&right.1.response_rate));
+        fastest.map(|(id, _)| *id)
+    }
+
     /// Returns the slowest peers with requests in flight, as far as they exceed the window.
     fn list_excess_sources(&self, loads: &Loads) -> Vec<PeerId> {
         if loads.source_count <= self.window.get_size() {
@@ -392,18 +427,18 @@ impl Scheduler {
         sources.split_off(self.window.get_size().min(sources.len()))
     }
 
-    /// Returns whether the limits allow peer `id` another request.
+    /// Returns whether the limits, except those of each `Pool`, allow peer `id` another request.
     fn is_within_limits(&self, id: PeerId, peer: &Peer, loads: &Loads) -> bool {
-        let (own, Loads { total, probes, large, .. }) = (loads.get_peer_load(id), loads);
+        let (own, probes) = (loads.get_peer_load(id), loads.get_pool_load(Pool::Probes));
+        let total = loads.total;
         let is_state_download = !self.get_missing()[ItemKind::StatePiece].is_empty();
         let free_count = MAX_REQUESTS.saturating_sub(total.in_flight_count);
-        let free_bytes = MAX_RESERVED_BYTES.saturating_sub(total.reserved_bytes);
+        let free_bytes = self.max_reserved_bytes.saturating_sub(total.reserved_bytes);
         let is_allowed = if peer.is_unproven() {
             self.probe_credit.has_credit(peer.claim_class)
                 && (2 * probes.window_count < self.window.get_size()
                     || self.iter_proven_peers().next().is_none())
                 && probes.in_flight_count < MAX_REQUESTS / 2
-                && probes.reserved_bytes + peer.response_limit <= MAX_PROBE_RESERVED_BYTES
         } else {
             // A peer holds no more than remains free, so stalling peers never hold everything.
             own.in_flight_count < peer.get_window_share(is_state_download).min(free_count)
@@ -413,9 +448,7 @@ impl Scheduler {
             && (own.window_count > 0 || loads.source_count < self.window.get_size())
             && own.open_count < peer.get_allowance(is_state_download)
             && total.open_count < MAX_OPEN_REQUESTS
-            && peer.response_limit <= free_bytes
-            && (peer.response_limit <= LARGE_RESPONSE_BYTES
-                || large.reserved_bytes + peer.response_limit <= MAX_RESPONSE_BYTES);
+            && peer.response_limit <= free_bytes;
         is_allowed && has_capacity
     }
 

@@ -145,3 +145,68 @@ fn common_chunks_precede_rare_payloads_of_which_a_joiner_has_a_copy() {
     let requests = poll_requests(&mut scheduler, Duration::ZERO);
     assert!(requests.iter().map(|(_, item, _)| item.kind).eq([ItemKind::Chunk; 4]));
 }
+
+/// Downloads 20 items of 10 MB from the last of 11 peers, which takes 2 s for each. The others send
+/// a size notice of `claimed_bytes` and then nothing. Returns the time until all are stored.
+fn download_beside_silent_peers(are_proven: [bool; 2], claimed_bytes: usize) -> Duration {
+    const ITEM_BYTES: usize = 10_000_000;
+    let mut items = Inventory::default();
+    items[ItemKind::Payloads] = (0..20).collect();
+    let (mut scheduler, honest_peer) =
+        (Scheduler::new(Default::default()), PeerId(Root::repeat_byte(10)));
+    scheduler.set_missing(items.clone());
+    for peer in (0..=10).map(|byte| PeerId(Root::repeat_byte(byte))) {
+        scheduler.add_peer(peer, Duration::ZERO);
+        scheduler.set_claims(peer, Claims { items: items.clone(), ..Claims::default() });
+        if are_proven[usize::from(peer == honest_peer)] {
+            scheduler.mark_proven(peer);
+        }
+    }
+    let (mut now, mut endings) = (Duration::ZERO, Vec::new());
+    while !scheduler.get_missing().is_empty() && now < Duration::from_secs(3600) {
+        for action in scheduler.poll_actions(now) {
+            let Action::Request { ticket, peer, max_bytes, timeout, .. } = action else { continue };
+            let byte_count = if peer == honest_peer { ITEM_BYTES } else { claimed_bytes };
+            endings.push(match peer == honest_peer {
+                _ if max_bytes < byte_count => {
+                    (now, ticket, Some(Failure::TooLarge { byte_count }))
+                }
+                true => (now + Duration::from_secs(2), ticket, None),
+                false => (now + timeout, ticket, Some(Failure::NoResponse)),
+            });
+        }
+        assert!(scheduler.get_load().1 <= limits::MAX_RESERVED_BYTES);
+        now += SHORT_ROUND;
+        for (_, ticket, failure) in endings.extract_if(.., |(time, ..)| *time <= now) {
+            if let Some(failure) = failure {
+                scheduler.handle_failure(ticket, failure, now);
+            } else {
+                scheduler.handle_response(ticket, ITEM_BYTES, now);
+                scheduler.handle_stored(ticket, now);
+            }
+        }
+    }
+    now
+}
+
+#[test]
+fn silent_peers_do_not_delay_the_large_responses_of_a_proven_source() {
+    for claimed_bytes in [4_000_000, 6_000_000, 10_000_000, limits::MAX_RESPONSE_BYTES] {
+        let duration = download_beside_silent_peers([false, true], claimed_bytes);
+        assert!(duration < Duration::from_secs(50), "{duration:?} with {claimed_bytes} bytes");
+    }
+}
+
+#[test]
+fn large_response_gets_its_turn_among_smaller_ones_of_silent_peers() {
+    for are_proven in [[false, false], [true, true]] {
+        for claimed_bytes in [4_000_000, 6_000_000, 10_000_000] {
+            let duration = download_beside_silent_peers(are_proven, claimed_bytes);
+            // Ten silent peers time out in at most four groups of 52 s.
+            assert!(
+                duration < Duration::from_secs(260),
+                "{duration:?}, {are_proven:?}, {claimed_bytes}"
+            );
+        }
+    }
+}

@@ -2,7 +2,8 @@
 //!
 //! The uplink's scheduler paces the responses. This queue hands it only `UPLOAD_BACKLOG_TIME` of
 //! data, so each response arrives soon and its receiver can pass it on. A response that its peer does
-//! not read is no backlog of the uplink, and delays no other.
+//! not read is no backlog of the uplink, and delays no other. If slow responses hold the memory, one
+//! more is read, for which the transport drops the slowest.
 //!
 //! The order is a deficit round robin in which a peer also earns credit for what it uploads to this
 //! node. Each joiner then downloads about as fast as it uploads, whatever its distance, age and number
@@ -49,6 +50,10 @@ struct Flow<Request> {
     /// That of the peer's `TransferAccount` at its last request, plus the responses since.
     joining_bytes: usize,
     delivered: RecentBytes,
+    /// The slow responses that were discarded since the last large one was delivered.
+    discard_count: u32,
+    /// Until then the peer counts as a slow reader.
+    backoff_end_time: Timestamp,
 }
 
 impl<Request> Flow<Request> {
@@ -64,6 +69,8 @@ impl<Request> Flow<Request> {
             credited_bytes: account.sent_bytes,
             joining_bytes: 0,
             delivered: RecentBytes::default(),
+            discard_count: 0,
+            backoff_end_time: Timestamp::ZERO,
         }
     }
 
@@ -85,11 +92,19 @@ struct Waiting<Request> {
     request: Request,
 }
 
+#[derive(Clone, Copy)]
 struct Upload {
     key: FlowKey,
     /// The response limit while the response is being read, then its length.
     held_bytes: usize,
     is_sending: bool,
+    start_time: Timestamp,
+}
+
+impl Upload {
+    fn is_slow(&self, now: Timestamp) -> bool {
+        self.is_sending && self.start_time + SLOW_UPLOAD_TIME <= now
+    }
 }
 
 pub struct UploadQueue<Request> {
@@ -154,6 +169,10 @@ impl<Request> UploadQueue<Request> {
             .map(|it| if it.is_sending { it.held_bytes } else { TYPICAL_RESPONSE_BYTES })
             .sum();
         let free_bytes = MAX_UPLOAD_BYTES.saturating_sub(self.get_load().1);
+        // One response at a time exceeds the limit, until the transport has made room for it.
+        let can_displace = read_count == 0 && self.get_load().1 <= MAX_UPLOAD_BYTES;
+        let slow_uploads = self.uploads.values().filter(|it| can_displace && it.is_slow(now));
+        let slow_bytes: usize = slow_uploads.map(|upload| upload.held_bytes).sum();
         let ready_flows = self.flows.iter().filter_map(|(&key, flow)| {
             let (waiting, is_joining) = (flow.waiting.front()?, flow.is_joining());
             if !(is_uplink_free || is_joining && joining_bytes < self.max_backlog_bytes) {
@@ -163,8 +182,15 @@ impl<Request> UploadQueue<Request> {
             let own_bytes: usize = own_uploads.map(|upload| upload.held_bytes).sum();
             // A peer holds no more memory than it reads, and no more than remains free.
             let unread_bytes = if is_joining { JOINING_UNREAD_BYTES } else { 0 };
+            let available_bytes = match flow.backoff_end_time <= now {
+                true if own_bytes == 0 => free_bytes + slow_bytes,
+                false if waiting.max_bytes > DEFAULT_RESPONSE_BYTES => {
+                    free_bytes.saturating_sub(FAST_READER_BYTES)
+                }
+                _ => free_bytes,
+            };
             let is_ready = own_bytes <= flow.delivered.get_bytes(now) + unread_bytes
-                && own_bytes + waiting.max_bytes <= free_bytes;
+                && own_bytes + waiting.max_bytes <= available_bytes;
             is_ready.then_some((flow.credit_bytes, Reverse(waiting.id), key))
         });
         let (credit_bytes, _, key) = ready_flows.max()?;
@@ -174,7 +200,8 @@ impl<Request> UploadQueue<Request> {
         }
         let Waiting { id, max_bytes, request, .. } =
             self.flows.get_mut(&key)?.waiting.pop_front()?;
-        self.uploads.insert(id, Upload { key, held_bytes: max_bytes, is_sending: false });
+        self.uploads
+            .insert(id, Upload { key, held_bytes: max_bytes, is_sending: false, start_time: now });
         Some((id, request))
     }
 
@@ -191,11 +218,21 @@ impl<Request> UploadQueue<Request> {
 
     /// Records that the transport has sent or discarded the response to `id`.
     pub fn finish(&mut self, id: InboundId, is_delivered: bool, now: Timestamp) {
-        let Some(Upload { key, held_bytes, .. }) = self.uploads.remove(&id) else { return };
+        let Some(upload @ Upload { key, held_bytes, .. }) = self.uploads.remove(&id) else {
+            return;
+        };
         let Some(flow) = self.flows.get_mut(&key) else { return };
         if is_delivered {
             flow.delivered.add_bytes(held_bytes, now);
+            if held_bytes > DEFAULT_RESPONSE_BYTES {
+                (flow.discard_count, flow.backoff_end_time) = (0, Timestamp::ZERO);
+            }
         } else {
+            if upload.is_slow(now) {
+                flow.backoff_end_time =
+                    now + SLOW_READER_BACKOFF * 2u32.saturating_pow(flow.discard_count);
+                flow.discard_count += 1;
+            }
             flow.delivered = RecentBytes::default();
             flow.credit_bytes -= (held_bytes * UNREAD_COST_FACTOR).cast_signed();
         }

@@ -177,3 +177,54 @@ fn renewed_identity_gets_no_more_than_a_peer_that_stays() {
     let counts = count_turns(|_, _| vec![(0, Default::default()), (1, Default::default())], true);
     assert!(counts[1] <= counts[0] + 1, "{counts:?}");
 }
+
+#[test]
+fn slow_readers_of_large_responses_yield_to_a_fast_one_and_still_finish() {
+    const LARGE_BYTES: usize = 10_000_000;
+    const FAST_PEER: usize = 16;
+    let (mut queue, mut ids) = (UploadQueue::default(), (0..).map(InboundId));
+    let (mut is_open, mut counts) = ([false; FAST_PEER + 1], [0; FAST_PEER + 1]);
+    let mut sending = VecDeque::<(InboundId, usize, Timestamp)>::new();
+    for step in 0..40_000 {
+        let now = STEP * step;
+        // The fast peer starts after 10 s, and pauses after each response while it stores it.
+        let peer_count =
+            FAST_PEER + usize::from(step >= 200 && step % 10 == 0 && counts[FAST_PEER] < 32);
+        for (index, is_open) in is_open.iter_mut().enumerate().take(peer_count) {
+            if !std::mem::replace(is_open, true) {
+                let request =
+                    create_request(ids.next().unwrap(), index, Backfill, Default::default());
+                queue.push(UploadRequest { max_bytes: LARGE_BYTES, ..request }, index, now);
+            }
+        }
+        queue.handle_link_load(LinkLoad {
+            upload_rate: None,
+            queued_upload_bytes: 0,
+            queueing_delay: None,
+        });
+        while let Some((id, index)) = queue.pop(now) {
+            queue.start_sending(id, LARGE_BYTES);
+            sending.push_back((id, index, now));
+            // The transport drops a response of over 5 s for one that does not fit.
+            if queue.get_load().1 > MAX_UPLOAD_BYTES {
+                let is_droppable =
+                    |(.., time): &(_, _, Timestamp)| now - *time >= Duration::from_secs(5);
+                let position = sending.iter().rposition(is_droppable).unwrap();
+                let (id, index, _) = sending.remove(position).unwrap();
+                queue.finish(id, false, now);
+                is_open[index] = false;
+            }
+        }
+        sending.retain(|(id, index, start_time)| {
+            let is_delivered = *index == FAST_PEER || now - *start_time >= Duration::from_secs(300);
+            if is_delivered {
+                queue.finish(*id, true, now);
+                (is_open[*index], counts[*index]) = (false, counts[*index] + 1);
+            }
+            !is_delivered
+        });
+        queue.take_refused(now).into_iter().for_each(|(_, index)| is_open[index] = false);
+        assert!(now < Duration::from_secs(60) || counts[FAST_PEER] == 32, "{counts:?}");
+    }
+    assert!(counts[..FAST_PEER].iter().sum::<usize>() >= 16, "{counts:?}");
+}

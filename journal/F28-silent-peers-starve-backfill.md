@@ -1,0 +1,17 @@
+# F28: silent peers stopped the backfill of large payloads
+
+Found by an independent test of history. With payloads of about 6 MB, ten peers that announced everything and delivered nothing
+kept a joiner from an idle honest peer.
+
+Responses above 4 MiB shared 36 MiB, for which a size notice was enough, and unproven peers were served first. Four silent peers
+held all of it until their timeouts, and the next four took it over.
+
+Proven and unproven peers now have separate pools for large responses, and the fastest proven peer needs none for one request,
+so proven peers that turn slow do not stop it either. A peer that waits for a pool keeps later ones out of it, or smaller
+requests would starve an honest peer that is still unproven. A payload reserves at most 10 MiB instead of 16.
+
+Cost: large responses can now take more of the unchanged total of 96 MiB. An honest peer that is unproven, with only large items
+missing, still waits for the timeouts of the silent peers before it.
+
+Tests: `silent_peers_do_not_delay_the_large_responses_of_a_proven_source` and
+`large_response_gets_its_turn_among_smaller_ones_of_silent_peers` in `cassowary-history`.
