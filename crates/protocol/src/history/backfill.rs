@@ -242,7 +242,14 @@ impl Backfill {
             ItemKind::Chunk => HistoryQuery::Chunk(anchor.get_chunk_request(item.index)?),
             ItemKind::Period => HistoryQuery::Period(anchor.get_period_request(item.index)?),
             ItemKind::Payloads => {
-                let slots = self.missing_payloads.get(&item.index)?.clone();
+                let missing_slots = self.missing_payloads.get(&item.index)?;
+                // A response is a prefix, so a slot that the peer lacks would hide the later ones.
+                let ranges =
+                    self.peer_availabilities.get(&peer).map_or(&[][..], |it| &it.payload_ranges);
+                let is_announced =
+                    |slot: &Slot| ranges.iter().any(|(first, last)| (first..=last).contains(&slot));
+                let slots = Vec::from_iter(missing_slots.iter().copied().filter(is_announced));
+                let slots = if slots.is_empty() { missing_slots.clone() } else { slots };
                 HistoryQuery::Payloads(PayloadRequest { slots })
             }
             ItemKind::StatePiece => return None,

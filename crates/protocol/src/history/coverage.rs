@@ -91,7 +91,7 @@ pub(super) fn list_claims(
 }
 
 /// Returns the items before `end_slot` that one of the ascending `ranges` contains, as a whole or
-/// from their first missing slot on. The work is linear also if a hostile peer's ranges overlap.
+/// one of their missing slots. The work is linear also if a hostile peer's ranges overlap.
 fn list_payload_claims(
     ranges: &[(Slot, Slot)],
     end_slot: Slot,
@@ -107,8 +107,7 @@ fn list_payload_claims(
         let whole_items = slots.start.div_ceil(PAYLOAD_ITEM_SLOTS)..slots.end / PAYLOAD_ITEM_SLOTS;
         let edge_items = [slots.start, slots.end - 1].map(|slot| slot / PAYLOAD_ITEM_SLOTS);
         let is_held = |index: &u64| {
-            let first_missing = missing_payloads.get(index).and_then(|missing| missing.first());
-            first_missing.is_some_and(|slot| slots.contains(slot))
+            missing_payloads.get(index).into_iter().flatten().any(|slot| slots.contains(slot))
         };
         whole_items.chain(edge_items.into_iter().filter(is_held)).for_each(|it| claims.insert(it));
     }

@@ -85,6 +85,20 @@ fn damaged_chunk_is_not_served_and_is_fetched_again() {
 }
 
 #[test]
+fn payload_that_no_peer_has_does_not_hide_the_later_ones_of_its_group() {
+    let mut network = Network::new(4);
+    let holder = network.add_holder();
+    // The first page after the table belongs to the payload of slot 4096.
+    let file = network.nodes[&holder].history_disk.open_file("payloads-0000004096").unwrap();
+    file.write_at(16 * 1024 + 10, b"damage").unwrap();
+    let joiner = network.add_joiner(LAST_EPOCH);
+    network.run_for(Duration::from_secs(60));
+    let (node, progress) = (&network.nodes[&joiner], network.nodes[&joiner].service.get_progress());
+    assert!(node.reader.get_payload(4096).is_err() && node.reader.get_payload(4097).is_ok());
+    assert_eq!((progress.missing_payload_count, progress.has_source), (1, false));
+}
+
+#[test]
 fn damage_that_nobody_reads_is_withdrawn_after_a_start_and_after_new_finality() {
     for is_running in [false, true] {
         let mut network = Network::new(4);
