@@ -94,10 +94,11 @@ fn window_follows_the_queueing_delay_and_excludes_stragglers() {
         count_sources(&mut scheduler, rounds, SHORT_ROUND, delay, |_| 1_000_000).pop()
     };
     let long_delay = limits::TARGET_QUEUEING_DELAY * 2;
-    assert_eq!(get_last_count(0..60, long_delay), Some(limits::MIN_WINDOW));
-    assert_eq!(get_last_count(60..160, Duration::ZERO), Some(40));
-    assert_eq!(get_last_count(160..180, long_delay), Some(limits::MIN_WINDOW));
-    let now = Duration::from_secs(18);
+    assert_eq!(get_last_count(0..20, Duration::ZERO), Some(40));
+    assert_eq!(get_last_count(20..40, long_delay), Some(limits::MIN_WINDOW));
+    assert_eq!(get_last_count(40..60, Duration::ZERO), Some(40));
+    assert_eq!(get_last_count(60..80, long_delay), Some(limits::MIN_WINDOW));
+    let now = Duration::from_secs(8);
     let counts = [now, now, now + limits::BASE_REQUEST_TIMEOUT]
         .map(|now| poll_requests(&mut scheduler, now).len());
     assert_eq!(counts, [limits::MIN_WINDOW, 0, limits::MIN_WINDOW]);

@@ -15,6 +15,8 @@ use super::recent_bytes::RecentBytes;
 const RECOVERY_FACTOR: f64 = 1.2;
 const INCREASE_FACTOR: f64 = 1.05;
 const DECREASE_FACTOR: f64 = 0.85;
+/// After this many increases in a row the link has ample room, and `RECOVERY_FACTOR` applies.
+const MAX_SMALL_INCREASE_COUNT: u32 = 6;
 /// If fewer senders lower the rate below this share of its peak, they did not cause the delay.
 const MIN_PEAK_SHARE: f64 = 0.8;
 
@@ -25,6 +27,8 @@ pub(super) struct SourceWindow {
     /// `received`, smoothed. Responses that end together would otherwise set the peak.
     mean_bytes: usize,
     peak_bytes: usize,
+    /// The increases since the delay last reached `IDLE_QUEUEING_DELAY`.
+    increase_count: u32,
 }
 
 impl Default for SourceWindow {
@@ -34,6 +38,7 @@ impl Default for SourceWindow {
             received: RecentBytes::default(),
             mean_bytes: 0,
             peak_bytes: 0,
+            increase_count: 0,
         }
     }
 }
@@ -60,12 +65,17 @@ impl SourceWindow {
         self.peak_bytes = self.peak_bytes.max(self.mean_bytes);
         let is_peak_rising = recent_bytes > self.peak_bytes + self.peak_bytes / 8;
         let is_full = source_count >= self.get_size();
+        if delay >= IDLE_QUEUEING_DELAY {
+            self.increase_count = 0;
+        }
         if !has_fast_source || recent_bytes as f64 <= self.peak_bytes as f64 * MIN_PEAK_SHARE {
             self.size *= if is_full { RECOVERY_FACTOR } else { 1.0 };
         } else if delay > TARGET_QUEUEING_DELAY && !is_peak_rising {
             self.size = self.size.min(source_count as f64 * DECREASE_FACTOR);
         } else if is_full && delay < IDLE_QUEUEING_DELAY {
-            self.size *= INCREASE_FACTOR;
+            self.increase_count = self.increase_count.saturating_add(1);
+            let is_small = self.increase_count <= MAX_SMALL_INCREASE_COUNT;
+            self.size *= if is_small { INCREASE_FACTOR } else { RECOVERY_FACTOR };
         }
         self.size = self.size.clamp(MIN_WINDOW as f64, MAX_REQUESTS as f64);
     }
