@@ -32,6 +32,8 @@ pub struct JoinReport {
     /// Block latencies during the join and after it.
     pub holder_block_ms: [Distribution; 2],
     pub joiner_block_ms: [Distribution; 2],
+    /// The blocks that a holder received during the join and a connected joiner did not, over all joiners.
+    pub missed_block_count: usize,
 }
 
 fn summarize_values(values: impl Iterator<Item = f64>) -> Distribution {
@@ -51,6 +53,19 @@ fn summarize_blocks(nodes: &[Node], end_time: Timestamp) -> [Distribution; 2] {
             latencies.map(|(_, latency)| latency.as_secs_f64() * 1e3)
         }))
     })
+}
+
+fn count_missed_blocks(holders: &[Node], joiners: &[Node], end_time: Timestamp) -> usize {
+    let times = holders.iter().flat_map(|it| it.application.block_latencies.keys().copied());
+    let times = BTreeSet::from_iter(times.filter(|time| *time < end_time));
+    let count_blocks = |Node { application, .. }: &Node| {
+        let start_time = application.join_time.unwrap_or_default() + CONNECT_TIME;
+        times
+            .range(start_time..)
+            .filter(|time| !application.block_latencies.contains_key(time))
+            .count()
+    };
+    joiners.iter().map(count_blocks).sum()
 }
 
 impl JoinReport {
@@ -90,6 +105,7 @@ impl JoinReport {
             wire_ratio: sent_bytes as f64 / chunk_bytes as f64 / download_counts.sum::<f64>(),
             holder_block_ms: summarize_blocks(holders, end_time),
             joiner_block_ms: summarize_blocks(joiners, end_time),
+            missed_block_count: count_missed_blocks(holders, joiners, end_time),
         }
     }
 }
@@ -109,12 +125,13 @@ impl std::fmt::Display for JoinReport {
         ] {
             writeln!(formatter, "{name:36}{:9.2}{:9.2}", values.p50, values.p99)?;
         }
-        let Self { bound_s, holder_copies, wire_ratio, .. } = self;
+        let Self { bound_s, holder_copies, wire_ratio, missed_block_count, .. } = self;
         let ratio = self.verified_s.p99 / bound_s;
         write!(
             formatter,
             "p99 is {ratio:.2} times the bound of {bound_s:.1} s; holders uploaded {holder_copies:.2} \
-             copies; {wire_ratio:.3} bytes on the uplinks for each byte of a chunk"
+             copies; {wire_ratio:.3} bytes on the uplinks for each byte of a chunk; joiners missed \
+             {missed_block_count} blocks"
         )
     }
 }
