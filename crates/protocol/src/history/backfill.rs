@@ -300,6 +300,12 @@ impl Backfill {
         metrics::gauge!("cassowary_history_missing_items").set(missing_count as f64);
         self.missing_payloads = missing_payloads;
         self.scheduler.set_missing(if is_anchor_current { missing } else { Default::default() });
+        self.meter.unverified_payload_slot_count = coverage.count_unverified_payload_slots();
+        if let Some(&index) = self.missing_payloads.keys().next_back()
+            && self.meter.needs_payload_samples()
+        {
+            self.scheduler.prioritize(Item { kind: ItemKind::Payloads, index });
+        }
         self.update_claims();
     }
 }

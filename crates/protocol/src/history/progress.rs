@@ -10,6 +10,8 @@ use cassowary_types::Timestamp;
 const RATE_DURATION: Duration = Duration::from_secs(20);
 /// Responses within this time share a sample, which bounds the number of samples.
 const SAMPLE_DURATION: Duration = Duration::from_secs(1);
+/// The payloads that are fetched ahead of the chunks, so that their mean size is known early.
+const PAYLOAD_SAMPLE_COUNT: u64 = 64;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct HistoryProgress {
@@ -37,6 +39,8 @@ pub(super) struct DownloadMeter {
     samples: VecDeque<(Timestamp, u64)>,
     /// By `ItemKind`: the received bytes, and the verified chunks, period records or single payloads.
     totals: [(u64, u64); ItemKind::ALL.len()],
+    /// The slots of missing chunks, each of which is expected to add a missing payload.
+    pub unverified_payload_slot_count: u64,
 }
 
 impl DownloadMeter {
@@ -51,6 +55,10 @@ impl DownloadMeter {
 
     pub fn record_elements(&mut self, kind: ItemKind, element_count: usize) {
         self.totals[kind as usize].1 += element_count as u64;
+    }
+
+    pub fn needs_payload_samples(&self) -> bool {
+        self.totals[ItemKind::Payloads as usize].1 < PAYLOAD_SAMPLE_COUNT
     }
 
     /// Sets the bytes, the rate and the remaining time of `progress` from its missing counts.
@@ -68,7 +76,10 @@ impl DownloadMeter {
         };
         let missing_bytes = estimate_bytes(ItemKind::Chunk, progress.missing_chunk_count)
             + estimate_bytes(ItemKind::Period, progress.missing_period_count)
-            + estimate_bytes(ItemKind::Payloads, progress.missing_payload_count);
+            + estimate_bytes(
+                ItemKind::Payloads,
+                progress.missing_payload_count + self.unverified_payload_slot_count,
+            );
         progress.downloaded_bytes = self.totals.iter().map(|(byte_count, _)| byte_count).sum();
         progress.bytes_per_second = rate.ceil() as u64;
         progress.estimated_remaining_time = Duration::try_from_secs_f64(missing_bytes / rate).ok();

@@ -130,6 +130,17 @@ impl HistoryCoverage {
         self.iter_missing_payloads(self.get_start_slot()).collect()
     }
 
+    /// Returns the number of slots in missing chunks whose payloads will be backfilled, if included.
+    pub fn count_unverified_payload_slots(&self) -> u64 {
+        let start_slot = self.get_payload_start_slot().max(self.get_start_slot());
+        let count_slots = |request: ChunkRequest| {
+            let slots = request.get_slots();
+            let stored_end_slot = slots.start + u64::from(self.get_chunk_slot_count(request.index));
+            slots.end.saturating_sub(stored_end_slot.max(start_slot))
+        };
+        self.iter_missing_chunks().map(count_slots).sum()
+    }
+
     /// With `history_slots` 0, not even the chunk and the period of the anchor are backfilled.
     fn is_backfill_enabled(&self) -> bool {
         self.options.history_slots != Some(0)

@@ -154,6 +154,23 @@ fn gap_after_a_jump_to_a_later_checkpoint_is_backfilled() {
 }
 
 #[test]
+fn early_estimate_includes_the_payloads_of_missing_chunks() {
+    let mut network = Network::new(6);
+    network.add_holder();
+    let joiner = network.add_joiner(LAST_EPOCH);
+    network.run_until(|network| {
+        (1..=20).contains(&network.nodes[&joiner].service.get_progress().missing_chunk_count)
+    });
+    let early = network.nodes[&joiner].service.get_progress();
+    let estimated_bytes =
+        early.estimated_remaining_time.unwrap().as_secs_f64() * early.bytes_per_second as f64;
+    network.run_until_complete(joiner);
+    let total_bytes = network.nodes[&joiner].service.get_progress().downloaded_bytes;
+    let ratio = estimated_bytes / (total_bytes - early.downloaded_bytes) as f64;
+    assert!((0.7..1.4).contains(&ratio), "the estimate is {ratio} times the remaining bytes");
+}
+
+#[test]
 fn history_slots_and_payload_retention_limit_the_download() {
     let mut network = Network::new(6);
     network.add_holder();
