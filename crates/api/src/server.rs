@@ -155,7 +155,7 @@ impl Server {
     }
 
     pub fn is_verified(&self, slot: Slot) -> bool {
-        self.history.get_coverage().get_verified_ranges().iter().any(|range| range.contains(&slot))
+        self.history.get_coverage().is_served(slot)
     }
 
     /// Asks backfill to fetch `slot` early. A dropped request comes again with the client's retry.

@@ -133,6 +133,13 @@ pub(super) fn hash_operations(batch: &RowBatch) -> Vec<Root> {
     }))
 }
 
+/// Returns the same root for one decoded `body`.
+pub(super) fn hash_body_operations(body: &BeaconBlockBody) -> Root {
+    let votes_root =
+        hash_pair(body.attestations.tree_hash_root(), body.payload_attestations.tree_hash_root());
+    hash_pair(hash_slashings(body), votes_root)
+}
+
 /// Returns the header and body nodes of each of `blocks`, whose operations have `operations_roots`.
 pub(super) fn hash_bodies(
     blocks: &[SignedBeaconBlock],

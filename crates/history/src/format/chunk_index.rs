@@ -9,7 +9,7 @@ use cassowary_types::{
     SignedBeaconBlockHeader, Slot, SyncAggregate,
 };
 
-use super::block_hash::hash_bodies;
+use super::block_hash::{hash_bodies, hash_body_operations};
 use super::chunk::{FIELD_ROOTS_BYTES, read_roots};
 use super::codec::Input;
 use super::row::{RowBatch, RowContext};
@@ -32,6 +32,26 @@ pub struct BlockOutline {
     pub bid: ExecutionPayloadBid,
     pub sync_aggregate: SyncAggregate,
     pub nodes: BodyNodes,
+}
+
+impl BlockOutline {
+    pub fn from_blocks(blocks: Vec<SignedBeaconBlock>) -> Vec<Self> {
+        let roots =
+            Vec::from_iter(blocks.iter().map(|block| hash_body_operations(&block.message.body)));
+        build_outlines(blocks, &roots)
+    }
+}
+
+fn build_outlines(blocks: Vec<SignedBeaconBlock>, operations_roots: &[Root]) -> Vec<BlockOutline> {
+    let hashed_bodies = hash_bodies(&blocks, operations_roots);
+    let build_outline =
+        |(block, (header, nodes)): (SignedBeaconBlock, (BeaconBlockHeader, _))| BlockOutline {
+            header: SignedBeaconBlockHeader { message: header, signature: block.signature },
+            bid: *block.message.get_bid(),
+            sync_aggregate: block.message.body.sync_aggregate,
+            nodes,
+        };
+    blocks.into_iter().zip(hashed_bodies).map(build_outline).collect()
 }
 
 /// Depth of the subtrees of a chunk's block roots that are hashed again for each proof.
@@ -205,15 +225,7 @@ impl ChunkIndex {
             };
             blocks.push(context.read_fixed_fields(&mut input)?);
         }
-        let hashed_bodies = hash_bodies(&blocks, &Vec::from_iter(decode_roots(operations_roots)));
-        let build_outline =
-            |(block, (header, nodes)): (SignedBeaconBlock, (BeaconBlockHeader, _))| BlockOutline {
-                header: SignedBeaconBlockHeader { message: header, signature: block.signature },
-                bid: *block.message.get_bid(),
-                sync_aggregate: block.message.body.sync_aggregate,
-                nodes,
-            };
-        Ok(blocks.into_iter().zip(hashed_bodies).map(build_outline).collect())
+        Ok(build_outlines(blocks, &Vec::from_iter(decode_roots(operations_roots))))
     }
 
     /// Returns the rows that are needed to decode the blocks of `rows`, which lie in one group.

@@ -250,9 +250,8 @@ impl JobContext {
     fn has_replay_blocks(&self, epoch: Epoch) -> bool {
         let end_slot =
             self.chain.get_first_finalized_slot().unwrap_or(0).min(get_start_slot(epoch));
-        (self.snapshots.find_base_epoch(epoch)).is_some_and(|base| {
-            self.reader.get_coverage().has_blocks(get_start_slot(base)..end_slot)
-        })
+        (self.snapshots.find_base_epoch(epoch))
+            .is_some_and(|base| self.reader.has_blocks(get_start_slot(base)..end_slot))
     }
 
     fn read(&self, read: Read) -> Result<Bytes, Refusal> {

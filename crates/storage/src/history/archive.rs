@@ -17,6 +17,7 @@ use cassowary_types::{
 };
 
 use super::HistoryError::{self, NotYetVerified};
+use super::suffix::SuffixRecord;
 use super::{HistoryStore, accept_unavailable};
 use crate::StorageError;
 
@@ -104,35 +105,38 @@ impl Archiver<'_> {
                 missing_requests.push(request);
             }
         }
+        let mut needed_slot = Slot::MAX;
         for slots in missing_requests.iter().map(ChunkRequest::get_slots) {
             let coverage = &self.store.staged;
             let is_needed = coverage.is_chunk_needed(slots.start / SLOTS_PER_CHUNK);
             let age = anchor.get_slot().saturating_sub(slots.end);
-            // Only the source serves these blocks to clients, so it keeps them while backfill runs.
+            // Backfill normally delivers a needed chunk long before the source has grown much.
             let retention = coverage.options.payload_retention.unwrap_or(Slot::MAX);
-            let is_released = (!is_needed || age >= retention.min(SLOTS_PER_PERIOD))
-                && (accept_unavailable(self.archive_suffix(slots.clone()))?.is_some()
-                    || !is_needed && age >= SLOTS_PER_PERIOD);
+            let is_released = (!is_needed || age > retention.min(SLOTS_PER_PERIOD))
+                && (accept_unavailable(self.archive_suffix(slots.clone()))? == Some(true)
+                    || !is_needed && age > SLOTS_PER_PERIOD);
             if !is_released {
-                return Ok(slots.start);
+                needed_slot = needed_slot.min(slots.start);
             }
         }
-        Ok(Slot::MAX)
+        Ok(needed_slot)
     }
 
-    /// Stores the blocks that the source has at the end of the missing chunk of `slots`, and their
-    /// included payloads. It fails until a later chunk holds the child of the last block.
-    fn archive_suffix(&mut self, slots: Range<Slot>) -> Result<(), HistoryError> {
+    /// Stores the blocks that the source has at the end of `slots`, those of a missing chunk, and their
+    /// included payloads. Returns whether that is final, because a later chunk has the last one's child.
+    fn archive_suffix(&mut self, slots: Range<Slot>) -> Result<bool, HistoryError> {
         let mut record = self.get_record_at(slots.end - 1)?;
         let index = slots.start / SLOTS_PER_CHUNK;
         let child_chunk = self.store.staged.find_child_chunk(index, record.block.message.slot);
-        let mut included_hash =
-            child_chunk.ok_or(NotYetVerified)?.summary.first_parent_payload_hash;
-        let mut blocks = Vec::new();
+        let mut included_hash = child_chunk.map(|entry| entry.summary.first_parent_payload_hash);
+        let is_final = included_hash.is_some();
+        let mut records = Vec::new();
         while record.block.message.slot >= slots.start {
             let block = &record.block.message;
             let bid = block.get_bid();
-            if bid.payload_hash == included_hash
+            if included_hash == Some(bid.payload_hash)
+                && !self.store.staged.has_payload(block.slot)
+                && block.slot >= self.store.staged.get_payload_start_slot()
                 && let Some(envelope) =
                     accept_unavailable(require_present(self.source.get_payload(&record)))?
                 && (self
@@ -145,16 +149,20 @@ impl Archiver<'_> {
             {
                 self.store.write_payload(block.slot, &envelope.as_ssz_bytes())?;
             }
-            included_hash = bid.parent_payload_hash;
-            blocks.push((*record.block).clone());
+            included_hash = Some(bid.parent_payload_hash);
+            records.push(SuffixRecord {
+                block: (*record.block).clone(),
+                field_roots: record.field_roots.to_vec(),
+            });
             let parent = block.slot.checked_sub(1).map(|slot| self.get_record_at(slot));
             let Some(parent) = accept_unavailable(parent.unwrap_or(Err(NotYetVerified)))? else {
                 break;
             };
             record = parent;
         }
-        blocks.reverse();
-        Ok(self.store.write_suffix(blocks)?)
+        records.reverse();
+        self.store.write_suffix(records)?;
+        Ok(is_final)
     }
 
     /// Returns the stored prefix of the chunk, extended with the source's blocks.

@@ -10,7 +10,7 @@ use cassowary_types::constants::{
     STATE_FIELD_COUNT,
 };
 use cassowary_types::merkle::{MerkleTree, get_zero_root, pack_u64};
-use cassowary_types::{BeaconBlockHeader, PayloadStatus, Root, Slot, get_period};
+use cassowary_types::{BeaconBlockHeader, PayloadStatus, Root, Slot, TreeHash, get_period};
 
 use super::HistoryError::{self, NotYetVerified};
 use super::open_chunk::OpenChunk;
@@ -99,16 +99,16 @@ impl Snapshot<'_> {
         Ok(state.block_roots.get_or_init(|| BlockRootsTrees { chunk_roots, mixed_chunk }))
     }
 
-    /// Returns the first `length` nodes of the branch of `slot`, which lies in `chunk`.
+    /// Returns the first `length` nodes of the branch of `slot`, which lies in `chunk` or a suffix.
     fn compute_branch(
         &self,
         state: &TrustedState,
-        chunk: &OpenChunk,
+        chunk: Option<&OpenChunk>,
         slot: Slot,
         position: SlotPosition,
         length: usize,
     ) -> Result<Vec<Root>, HistoryError> {
-        let (index, period) = (chunk.entry.index, get_period(slot));
+        let (index, period) = (slot / SLOTS_PER_CHUNK, get_period(slot));
         let (leaf_index, ring_index) =
             ((slot % SLOTS_PER_CHUNK) as usize, index % CHUNKS_PER_PERIOD);
         let mut branch = Vec::with_capacity(length.max(CHUNK_DEPTH));
@@ -116,7 +116,7 @@ impl Snapshot<'_> {
             && ring_index == state.header.slot / SLOTS_PER_CHUNK % CHUNKS_PER_PERIOD
         {
             branch.extend(self.get_block_roots_trees(state)?.mixed_chunk.iter_branch(leaf_index));
-        } else if chunk.entry.get_request().is_whole() {
+        } else if let Some(chunk) = chunk.filter(|chunk| chunk.entry.get_request().is_whole()) {
             chunk.append_branch(slot, &mut branch)?;
         } else {
             let roots =
@@ -139,11 +139,11 @@ impl Snapshot<'_> {
         Ok(branch)
     }
 
-    /// Proves `child`, which lies in `chunk`, up to the branch of its parent at `parent_position`.
+    /// Proves `child`, which lies in `chunk` or a suffix, up to its parent's branch at `parent_position`.
     fn prove_child(
         &self,
         state: &TrustedState,
-        chunk: &OpenChunk,
+        chunk: Option<&OpenChunk>,
         child: &BlockOutline,
         parent_position: SlotPosition,
     ) -> Result<ChildProof, HistoryError> {
@@ -175,7 +175,7 @@ impl Snapshot<'_> {
                 state.header.slot
             )));
         }
-        if let Some(slot) = slots.clone().find(|slot| !self.coverage.is_verified(*slot)) {
+        if let Some(slot) = slots.clone().find(|slot| !self.coverage.is_served(*slot)) {
             return Err(self.explain_absence(slot));
         }
         let mut records = Vec::with_capacity((slots.end - slots.start) as usize);
@@ -195,36 +195,44 @@ impl Snapshot<'_> {
         slots: Range<Slot>,
         records: &mut Vec<HistoryRecord>,
     ) -> Result<(), HistoryError> {
-        let chunk = self.open_chunk_at(slots.end - 1)?;
-        let chunk_index = &chunk.index;
+        let suffix = self.open_suffix(slots.start)?;
+        let chunk = suffix.is_none().then(|| self.open_chunk_at(slots.end - 1)).transpose()?;
+        let chunk = chunk.as_ref();
         // From the last block at or before the first slot, to the child of the last slot's block.
-        let first_row = chunk_index.get_position(slots.start).saturating_sub(1);
-        let outlines = chunk.read_outlines(
-            first_row..chunk_index.get_row_count().min(chunk_index.get_position(slots.end - 1) + 1),
-        )?;
+        let chunk_outlines = chunk.map_or(Ok(Vec::new()), |chunk| {
+            let first_row = chunk.index.get_position(slots.start).saturating_sub(1);
+            let end_row =
+                chunk.index.get_row_count().min(chunk.index.get_position(slots.end - 1) + 1);
+            chunk.read_outlines(first_row..end_row)
+        })?;
+        let outlines = suffix.as_ref().map_or(&chunk_outlines, |suffix| &suffix.outlines);
         for slot in slots {
             let position = SlotPosition::new(slot, state.header.slot).ok_or(NotYetVerified)?;
-            let outline_index = chunk_index.get_position(slot).checked_sub(first_row + 1);
+            let outline_index =
+                outlines.partition_point(|it| it.header.message.slot <= slot).checked_sub(1);
+            let header = outline_index.map(|index| outlines[index].header.message);
             let mut record = HistoryRecord {
                 slot,
-                header: outline_index.map_or(chunk_index.get_preceding_header(), |index| {
-                    outlines[index].header.message
-                }),
-                branch: self.compute_branch(state, &chunk, slot, position, position.get_depth())?,
+                header: header
+                    .or_else(|| Some(chunk?.index.get_preceding_header()))
+                    .ok_or(NotYetVerified)?,
+                branch: self.compute_branch(state, chunk, slot, position, position.get_depth())?,
                 trusted_header: state.header,
                 payload_included: None,
                 block: None,
             };
             if let Some(index) = outline_index.filter(|_| record.header.slot == slot) {
                 let child = match outlines.get(index + 1) {
-                    Some(child) => self.prove_child(state, &chunk, child, position)?,
+                    Some(child) => self.prove_child(state, chunk, child, position)?,
                     None => {
-                        let entry =
-                            self.coverage.get_child_chunk(chunk.entry).ok_or(NotYetVerified)?;
+                        let entry = self
+                            .coverage
+                            .find_child_chunk(slot / SLOTS_PER_CHUNK, slot)
+                            .ok_or(NotYetVerified)?;
                         let child_chunk = self.open_chunk(entry)?;
                         self.prove_child(
                             state,
-                            &child_chunk,
+                            Some(&child_chunk),
                             &child_chunk.read_outline(0)?,
                             position,
                         )?
@@ -240,6 +248,10 @@ impl Snapshot<'_> {
                     sync_aggregate_branch: outline.nodes.get_sync_aggregate_branch(),
                     child,
                 });
+            }
+            // The earlier roots of a suffix's chunk can come from a retained anchor of another chain.
+            if suffix.is_some() {
+                record.verify(slot, state.header.tree_hash_root()).map_err(|_| NotYetVerified)?;
             }
             records.push(record);
         }

@@ -70,6 +70,9 @@ impl HistoryReader {
     /// `NotFound` for a skipped slot.
     pub fn get_header(&self, slot: Slot) -> Result<SignedBeaconBlockHeader, HistoryError> {
         let snapshot = self.0.get_snapshot();
+        if let Some(suffix) = snapshot.open_suffix(slot)? {
+            return Ok(suffix.outlines[suffix.get_block_row(slot)?].header);
+        }
         let chunk = snapshot.open_chunk_at(slot)?;
         Ok(chunk.read_outline(chunk.get_block_row(slot)?)?.header)
     }
@@ -77,6 +80,11 @@ impl HistoryReader {
     /// `NotFound` for a skipped slot.
     pub fn get_block(&self, slot: Slot) -> Result<SignedBeaconBlock, HistoryError> {
         let snapshot = self.0.get_snapshot();
+        if let Some(suffix) = snapshot.open_suffix(slot)? {
+            let (row, first_slot) =
+                (suffix.get_block_row(slot)?, suffix.outlines[0].header.message.slot);
+            return Ok(snapshot.read_suffix(first_slot)?.swap_remove(row).block);
+        }
         let chunk = snapshot.open_chunk_at(slot)?;
         let row = chunk.get_block_row(slot)?;
         Ok(chunk.read_blocks(&chunk.read_layout()?, row..row + 1)?.swap_remove(0))
@@ -91,15 +99,17 @@ impl HistoryReader {
             byte_count += BYTES_PER_LENGTH_OFFSET + block.ssz_bytes_len();
             byte_count <= MAX_FINALIZED_BLOCKS_RESPONSE_BYTES
         };
-        let mut entry = match snapshot.get_chunk_at(start_slot) {
-            Ok(entry) => entry,
-            Err(_) => match snapshot.read_suffix(start_slot)? {
+        if let Some(first_slot) = snapshot.coverage.find_suffix(start_slot) {
+            let blocks = snapshot.read_suffix(first_slot)?.into_iter().map(|record| record.block);
+            let blocks = blocks.filter(|block| block.message.slot >= start_slot);
+            return match Vec::from_iter(blocks.take_while(has_room)) {
                 blocks if blocks.is_empty() => {
-                    snapshot.get_chunk_at((start_slot + 1).next_multiple_of(SLOTS_PER_CHUNK))?
+                    self.get_blocks((start_slot + 1).next_multiple_of(SLOTS_PER_CHUNK))
                 }
-                blocks => return Ok(blocks.into_iter().take_while(has_room).collect()),
-            },
-        };
+                blocks => Ok(blocks),
+            };
+        }
+        let mut entry = snapshot.get_chunk_at(start_slot)?;
         while entry.summary.block_slots.get_last_slot(entry.index) < Some(start_slot) {
             entry = snapshot.get_chunk_at(entry.get_request().get_slots().end)?;
         }
@@ -134,11 +144,17 @@ impl HistoryReader {
     }
 
     fn open_included_payload(snapshot: &Snapshot, slot: Slot) -> Result<PayloadFile, HistoryError> {
-        let entry = snapshot.get_chunk_at(slot)?;
-        if !snapshot.coverage.is_verified(slot) {
-            return Err(HistoryError::NotYetVerified);
-        }
-        if !snapshot.coverage.get_included_slots(entry).contains(slot) {
+        let is_included = match snapshot.open_suffix(slot)? {
+            Some(suffix) => snapshot.is_payload_included(&suffix, slot)?,
+            None => {
+                let entry = snapshot.get_chunk_at(slot)?;
+                if !snapshot.coverage.is_verified(slot) {
+                    return Err(HistoryError::NotYetVerified);
+                }
+                snapshot.coverage.get_included_slots(entry).contains(slot)
+            }
+        };
+        if !is_included {
             return Err(HistoryError::NotFound("the slot has no included payload"));
         }
         snapshot.open_payload_file(slot)

@@ -13,12 +13,13 @@ use cassowary_types::{BeaconBlockHeader, Decode, FieldRoots, Period, Root, Slot,
 use parking_lot::RwLock;
 
 use super::cache::Cache;
-use super::limits::{CHUNK_INDEX_CACHE_SIZE, TRUSTED_STATE_CACHE_SIZE};
+use super::limits::{CHUNK_INDEX_CACHE_SIZE, SUFFIX_CACHE_SIZE, TRUSTED_STATE_CACHE_SIZE};
 use super::manifest::{ChunkEntry, Item, Location};
 use super::open_chunk::OpenChunk;
 use super::payload_file::{PayloadFile, is_envelope_of_block};
 use super::proof::TrustedState;
-use super::{HistoryCoverage, HistoryError};
+use super::suffix::Suffix;
+use super::{HistoryCoverage, HistoryError, accept_unavailable};
 use crate::{Disk, StorageError};
 
 /// What the writer and the readers share.
@@ -31,6 +32,8 @@ pub struct Shared {
     chunk_indices: Cache<(ChunkRequest, u64), ChunkIndex>,
     /// By the roots of the checkpoint and of the anchor whose chain has it.
     pub trusted_states: Cache<[Root; 2], TrustedState>,
+    /// By first slot, and the root of the anchor that they are linked to.
+    pub suffixes: Cache<(Slot, Root), Suffix>,
     /// Damaged items found since the store was opened.
     pub withdrawn_count: AtomicU64,
 }
@@ -53,6 +56,7 @@ impl Shared {
             published: RwLock::new(Published { coverage, withdrawn_items: Vec::new() }),
             chunk_indices: Cache::new("chunk_index", CHUNK_INDEX_CACHE_SIZE),
             trusted_states: Cache::new("trusted_state", TRUSTED_STATE_CACHE_SIZE),
+            suffixes: Cache::new("suffix", SUFFIX_CACHE_SIZE),
             withdrawn_count: AtomicU64::new(0),
         }
     }
@@ -159,8 +163,11 @@ impl Snapshot<'_> {
         self.open_chunk(self.get_chunk_at(slot)?)
     }
 
-    /// Returns the root of the last block at or before `slot`, from its chunk.
+    /// Returns the root of the last block at or before `slot`, from its chunk or suffix.
     pub fn read_slot_root(&self, slot: Slot) -> Result<Root, HistoryError> {
+        if let Some(suffix) = self.open_suffix(slot)? {
+            return Ok(suffix.roots[suffix.get_row(slot)]);
+        }
         Ok(self.open_chunk_at(slot)?.read_slot_roots(slot..slot + 1)?[0])
     }
 
@@ -186,6 +193,12 @@ impl Snapshot<'_> {
             // After a crash during a commit, a chunk can be newer than the anchor.
             if header.slot <= anchor.header.slot {
                 return Ok((header, field_roots.map_err(|_| chunk.withdraw())?));
+            }
+        }
+        for first_slot in &self.coverage.suffix_slots {
+            let suffix = accept_unavailable(self.open_suffix(*first_slot))?.flatten();
+            if let Some(checkpoint) = suffix.and_then(|suffix| suffix.find_block(root)) {
+                return Ok(checkpoint);
             }
         }
         Err(match self.coverage.iter_missing_chunks().next() {

@@ -1,19 +1,55 @@
 //! The blocks that a node has finalized in a chunk whose earlier blocks it lacks, as in that of its join.
 //!
 //! They cannot form a chunk, and the chain store can only drop its oldest blocks. So they move to a
-//! file of their own, from which peers catch up and states are replayed until the chunk is stored.
+//! file of their own, which answers for their slots until the chunk is stored.
 
 use std::ops::Range;
+use std::sync::Arc;
 
+use cassowary_history::BlockOutline;
 use cassowary_types::constants::SLOTS_PER_CHUNK;
-use cassowary_types::{SignedBeaconBlock, Slot, TreeHash};
+use cassowary_types::{BeaconBlockHeader, FieldRoots, Root, SignedBeaconBlock, Slot, TreeHash};
 
 use super::metadata::Metadata;
 use super::snapshot::Snapshot;
-use super::{HistoryCoverage, HistoryError};
+use super::{HistoryCoverage, HistoryError, HistoryReader};
 use crate::StorageError;
 
 const NAME_PREFIX: &str = "chunk-suffix-";
+
+/// A suffix file holds a list of these, in slot order.
+#[derive(ssz_derive::Encode, ssz_derive::Decode)]
+pub struct SuffixRecord {
+    pub block: SignedBeaconBlock,
+    /// Of the block's post-state.
+    pub field_roots: Vec<Root>,
+}
+
+/// What proofs need of a linked suffix. It has at least one block.
+pub struct Suffix {
+    pub outlines: Vec<BlockOutline>,
+    pub roots: Vec<Root>,
+    field_roots: Vec<Vec<Root>>,
+}
+
+impl Suffix {
+    /// Returns the row of the last block at or before `slot`, which the suffix contains.
+    pub fn get_row(&self, slot: Slot) -> usize {
+        self.outlines.partition_point(|it| it.header.message.slot <= slot).saturating_sub(1)
+    }
+
+    /// Returns the row of the block in `slot`. `NotFound` for a skipped slot.
+    pub fn get_block_row(&self, slot: Slot) -> Result<usize, HistoryError> {
+        Some(self.get_row(slot))
+            .filter(|row| self.outlines[*row].header.message.slot == slot)
+            .ok_or(HistoryError::NotFound("the slot was skipped"))
+    }
+
+    pub fn find_block(&self, root: Root) -> Option<(BeaconBlockHeader, FieldRoots)> {
+        let row = self.roots.iter().position(|it| *it == root)?;
+        Some((self.outlines[row].header.message, self.field_roots[row].as_slice().try_into().ok()?))
+    }
+}
 
 pub fn get_suffix_file_name(first_slot: Slot) -> String {
     format!("{NAME_PREFIX}{first_slot}")
@@ -25,21 +61,18 @@ pub fn parse_suffix_file_name(name: &str) -> Option<Slot> {
 }
 
 impl HistoryCoverage {
-    /// Returns the first slot of the suffix that contains `slot`.
-    fn find_suffix(&self, slot: Slot) -> Option<Slot> {
-        self.suffix_slots.range(slot - slot % SLOTS_PER_CHUNK..=slot).next().copied()
+    /// Returns whether `slot` is verified or in a suffix.
+    pub fn is_served(&self, slot: Slot) -> bool {
+        self.is_verified(slot) || self.find_suffix(slot).is_some()
     }
 
-    /// Returns whether linked chunks and suffixes hold every block in `slots`.
-    pub fn has_blocks(&self, slots: Range<Slot>) -> bool {
-        let indices = slots.start / SLOTS_PER_CHUNK..slots.end.div_ceil(SLOTS_PER_CHUNK);
-        slots.is_empty()
-            || indices.into_iter().all(|index| {
-                let start_slot = index * SLOTS_PER_CHUNK;
-                let stored_end_slot = start_slot + u64::from(self.get_chunk_slot_count(index));
-                stored_end_slot >= slots.end.min(start_slot + SLOTS_PER_CHUNK)
-                    || self.find_suffix(slots.start.max(start_slot)).is_some()
-            })
+    /// Returns the first slot of the suffix that answers for `slot`, which no linked chunk has.
+    pub(super) fn find_suffix(&self, slot: Slot) -> Option<Slot> {
+        let start_slot = slot - slot % SLOTS_PER_CHUNK;
+        let stored_end_slot =
+            start_slot + u64::from(self.get_chunk_slot_count(slot / SLOTS_PER_CHUNK));
+        let first_slot = self.suffix_slots.range(start_slot..=slot).next().copied();
+        first_slot.filter(|_| (stored_end_slot..=self.get_anchor_slot()).contains(&slot))
     }
 
     /// Drops the suffixes whose chunks are whole and linked.
@@ -53,29 +86,72 @@ impl HistoryCoverage {
 }
 
 impl Snapshot<'_> {
-    /// Returns the blocks from `start_slot` to the end of its chunk, if a suffix has them and their
-    /// parent roots link them to the next chunk.
-    pub fn read_suffix(&self, start_slot: Slot) -> Result<Vec<SignedBeaconBlock>, HistoryError> {
-        let create_error = || self.explain_absence(start_slot);
-        let first_slot = self.coverage.find_suffix(start_slot).ok_or_else(create_error)?;
-        let next_chunk = self.open_chunk_at((start_slot + 1).next_multiple_of(SLOTS_PER_CHUNK))?;
+    /// Returns the records of the suffix from `first_slot`, if parent roots link them to the anchor's
+    /// `block_roots` or to the next chunk.
+    pub fn read_suffix(&self, first_slot: Slot) -> Result<Vec<SuffixRecord>, HistoryError> {
+        let (anchor, create_error) = (self.get_anchor()?, || self.explain_absence(first_slot));
+        let end_slot = (first_slot + 1).next_multiple_of(SLOTS_PER_CHUNK);
+        let mut expected_root = match anchor.get_recent_root(anchor.header.slot.min(end_slot - 1)) {
+            Some(root) => root,
+            None => self.open_chunk_at(end_slot)?.index.get_preceding_header().tree_hash_root(),
+        };
         let file = self.shared.disk.open_file(&get_suffix_file_name(first_slot));
         let file = file.map_err(StorageError::from)?;
         let metadata = Metadata { genesis_block_root: self.shared.genesis_block_root };
-        let stored = metadata.read_newest::<Vec<SignedBeaconBlock>>([(&*file, 0)])?;
-        let mut blocks = stored.ok_or_else(create_error)?.value;
-        blocks.retain(|block| block.message.slot >= start_slot);
-        let next_header = next_chunk.index.get_preceding_header();
-        let mut expected_root = next_header.tree_hash_root();
-        for header in blocks.iter().rev().map(|block| block.message.compute_header()) {
+        let stored = metadata.read_newest::<Vec<SuffixRecord>>([(&*file, 0)])?;
+        let mut records = stored.ok_or_else(create_error)?.value;
+        // The file is written before the anchor that it ends with.
+        records.retain(|record| record.block.message.slot <= anchor.header.slot);
+        for header in records.iter().rev().map(|record| record.block.message.compute_header()) {
             if header.tree_hash_root() != expected_root {
                 return Err(create_error());
             }
             expected_root = header.parent_root;
         }
-        if blocks.is_empty() && next_header.slot >= start_slot {
-            return Err(create_error());
+        let has_first_block = records.first().is_some_and(|it| it.block.message.slot == first_slot);
+        has_first_block.then_some(records).ok_or_else(create_error)
+    }
+
+    /// Returns the suffix that answers for `slot`, or `None` if there is none or a chunk does.
+    pub fn open_suffix(&self, slot: Slot) -> Result<Option<Arc<Suffix>>, HistoryError> {
+        let Some(first_slot) = self.coverage.find_suffix(slot) else { return Ok(None) };
+        let key = (first_slot, self.get_anchor()?.root);
+        let suffix = self.shared.suffixes.get_or_load(first_slot / SLOTS_PER_CHUNK, key, || {
+            let records = self.read_suffix(first_slot)?.into_iter();
+            let (blocks, field_roots) = records.map(|it| (it.block, it.field_roots)).unzip();
+            let outlines = BlockOutline::from_blocks(blocks);
+            let roots = outlines.iter().map(|it| it.header.message.tree_hash_root()).collect();
+            Ok(Suffix { outlines, roots, field_roots })
+        });
+        suffix.map(Some)
+    }
+
+    /// Returns whether the child of the block in `slot` of `suffix` includes its payload.
+    pub fn is_payload_included(&self, suffix: &Suffix, slot: Slot) -> Result<bool, HistoryError> {
+        let row = suffix.get_block_row(slot)?;
+        let child_hash = suffix.outlines.get(row + 1).map(|child| child.bid.parent_payload_hash);
+        let included_hash = child_hash.or_else(|| {
+            let child_chunk = self.coverage.find_child_chunk(slot / SLOTS_PER_CHUNK, slot)?;
+            Some(child_chunk.summary.first_parent_payload_hash)
+        });
+        Ok(included_hash.ok_or(HistoryError::NotYetVerified)?
+            == suffix.outlines[row].bid.payload_hash)
+    }
+}
+
+impl HistoryReader {
+    /// Returns whether linked chunks and suffixes hold every block in `slots`.
+    pub fn has_blocks(&self, slots: Range<Slot>) -> bool {
+        let (snapshot, mut slot) = (self.0.get_snapshot(), slots.start);
+        while slot < slots.end {
+            slot = match snapshot.get_chunk_at(slot) {
+                Ok(entry) => entry.get_request().get_slots().end,
+                Err(_) if matches!(snapshot.open_suffix(slot), Ok(Some(_))) => {
+                    (slot + 1).next_multiple_of(SLOTS_PER_CHUNK)
+                }
+                Err(_) => return false,
+            };
         }
-        Ok(blocks)
+        true
     }
 }

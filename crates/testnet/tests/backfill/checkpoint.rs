@@ -236,3 +236,18 @@ fn checkpoint_whose_replay_fails_is_refused_until_its_blocks_arrive() {
     let joiner = start_download(&mut network, get_anchor(5).checkpoint, true);
     assert_anchor_is_real(&wait_for_result(&mut network, joiner).unwrap());
 }
+
+#[test]
+#[should_panic(expected = "is older than peers keep")]
+fn expired_checkpoint_is_obtained_from_a_peer_that_has_only_the_later_blocks() {
+    let mut network = Network::new(9);
+    let holder = network.add_holder();
+    let history_slots = Some(get_start_slot(LAST_EPOCH - 16));
+    let peer = network.add_empty_node(HistoryOptions { history_slots, ..Default::default() });
+    network.get_node(peer).initialize(get_anchor(LAST_EPOCH));
+    network.run_until_complete(peer);
+    network.remove_node(holder);
+    let joiner = start_download(&mut network, get_anchor(20).checkpoint, true);
+    let anchor = wait_for_result(&mut network, joiner).unwrap_or_else(|error| panic!("{error}"));
+    assert_anchor_is_real(&anchor);
+}

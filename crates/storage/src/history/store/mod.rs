@@ -11,9 +11,7 @@ use cassowary_history::{
     AnchorData, CHUNKS_PER_PERIOD, HistoryAnchor, VerifiedChunk, VerifiedPayloads, VerifiedPeriod,
 };
 use cassowary_types::constants::{SLOTS_PER_CHUNK, SLOTS_PER_PERIOD};
-use cassowary_types::{
-    Checkpoint, Encode, Period, Root, SignedBeaconBlock, Slot, get_period, get_start_slot,
-};
+use cassowary_types::{Checkpoint, Encode, Period, Root, Slot, get_period, get_start_slot};
 
 use super::coverage::split_chunk_index;
 use super::extent::{Extent, add_checksum_bytes};
@@ -24,7 +22,7 @@ use super::metadata::Metadata;
 use super::payload_file::{PayloadFile, get_payload_file_start};
 use super::retained::get_retained_file_name;
 use super::snapshot::{Shared, Snapshot};
-use super::suffix::get_suffix_file_name;
+use super::suffix::{SuffixRecord, get_suffix_file_name};
 use super::{HistoryCoverage, HistoryReader, accept_unavailable};
 use crate::{DiskFile, StorageError};
 
@@ -331,17 +329,17 @@ impl HistoryStore {
         Ok(())
     }
 
-    /// Stores `blocks`, the last ones of a missing chunk, unless they are stored.
-    pub(super) fn write_suffix(
-        &mut self,
-        blocks: Vec<SignedBeaconBlock>,
-    ) -> Result<(), StorageError> {
-        let Some(first_slot) = blocks.first().map(|block| block.message.slot) else {
+    /// Stores `records`, the last ones of a missing chunk up to the anchor, unless they are stored.
+    pub(super) fn write_suffix(&mut self, records: Vec<SuffixRecord>) -> Result<(), StorageError> {
+        let Some(first_slot) = records.first().map(|it| it.block.message.slot) else {
             return Ok(());
         };
-        if accept_unavailable(self.get_staged_snapshot().read_suffix(first_slot))?.is_none() {
+        let snapshot = self.get_staged_snapshot();
+        let stored =
+            snapshot.coverage.find_suffix(first_slot).map(|slot| snapshot.read_suffix(slot));
+        if accept_unavailable(stored.transpose())?.flatten().is_none() {
             let name = get_suffix_file_name(first_slot);
-            self.metadata.write_file(&*self.shared.disk, &name, 0, &blocks)?;
+            self.metadata.write_file(&*self.shared.disk, &name, 0, &records)?;
             let index = first_slot / SLOTS_PER_CHUNK;
             self.staged.suffix_slots.retain(|slot| slot / SLOTS_PER_CHUNK != index);
             self.staged.suffix_slots.insert(first_slot);

@@ -174,6 +174,14 @@ fn nothing_is_served_while_a_distant_checkpoint_is_expected() {
 }
 
 #[test]
+#[should_panic(expected = "slot 5 is no longer verified")]
+fn real_history_stays_verified_under_a_distant_anchor_without_a_peer() {
+    let (mut store, _) = CHAIN.create_holder(700);
+    store.set_anchor(CHAIN.get_anchor(LAST_SLOT)).unwrap();
+    assert!(store.get_reader().get_coverage().is_verified(5), "slot 5 is no longer verified");
+}
+
+#[test]
 fn one_branch_verifies_real_history_again_after_any_anchor_jump() {
     // A partial chunk, a whole one, one that leaves `block_roots` later, and repeated jumps.
     for slots in

@@ -79,7 +79,7 @@ fn join_chunk_that_no_peer_has_releases_the_source_and_loses_nothing() {
         let mut store = CHAIN.open_store(disk.clone(), options);
         let reader = store.get_reader();
         assert_eq!(reader.get_blocks(8101).unwrap(), HOLDER.get_blocks(8101).unwrap());
-        assert!(reader.get_blocks(8099).is_err() && reader.get_payload(8150).is_err());
+        assert!(reader.get_blocks(8099).is_err());
         store.set_anchor(CHAIN.get_anchor(release_slot)).unwrap();
         fetch_chunk(&mut store, &HOLDER, 31).unwrap();
         store.commit().unwrap();
@@ -88,5 +88,43 @@ fn join_chunk_that_no_peer_has_releases_the_source_and_loses_nothing() {
         }
         assert!(!disk.list_files().unwrap().iter().any(|name| name.starts_with("chunk-suffix-")));
         assert_eq!(audit_history(disk).unwrap().failed_count, 0);
+    }
+}
+
+#[test]
+fn joiner_without_backfill_serves_every_slot_since_its_join() {
+    // The second chain has skipped slots after the join chunk, and the first ends its period.
+    for join_slot in [8100, 600] {
+        let (disk, mut first_slot) = (Arc::<MemoryDisk>::default(), join_slot);
+        let options = HistoryOptions { history_slots: Some(0), payload_retention: None };
+        let mut trusted_slots = Vec::new();
+        for slot in [join_slot, join_slot + 28, join_slot + 60, 8210, 8400, 16_300, 16_383, 24_600]
+        {
+            let mut store = CHAIN.open_store(disk.clone(), options);
+            first_slot = first_slot.max(CHAIN.archive(&mut store, first_slot, slot).unwrap());
+            let reader = store.get_reader();
+            trusted_slots.push(slot);
+            for slot in (join_slot..slot.min(join_slot + 180)).step_by(7) {
+                assert_eq!(reader.get_block(slot).ok(), HOLDER.get_block(slot).ok(), "slot {slot}");
+                assert_eq!(
+                    reader.get_header(slot).ok(),
+                    HOLDER.get_header(slot).ok(),
+                    "slot {slot}"
+                );
+                assert_eq!(
+                    reader.get_payload(slot).ok(),
+                    HOLDER.get_payload(slot).ok(),
+                    "slot {slot}"
+                );
+                let first_and_last = [trusted_slots[1], trusted_slots[trusted_slots.len() - 1]];
+                for trusted_slot in first_and_last.into_iter().filter(|it| *it > slot) {
+                    CHAIN.check_record(&reader, slot, trusted_slot);
+                }
+            }
+            assert!(matches!(
+                reader.get_header(join_slot - 1),
+                Err(HistoryError::Pruned | HistoryError::NotYetVerified)
+            ));
+        }
     }
 }
