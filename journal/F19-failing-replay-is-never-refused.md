@@ -13,3 +13,5 @@ never succeed, is removed.
 Cost: none measured.
 
 Test: `checkpoint_whose_replay_fails_is_refused_until_its_blocks_arrive` in `cassowary-testnet`.
+
+On the rerun of the first case, the restored node was current after 1 s.

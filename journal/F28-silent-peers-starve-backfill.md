@@ -15,3 +15,5 @@ missing, still waits for the timeouts of the silent peers before it.
 
 Tests: `silent_peers_do_not_delay_the_large_responses_of_a_proven_source` and
 `large_response_gets_its_turn_among_smaller_ones_of_silent_peers` in `cassowary-history`.
+
+On the rerun of the first case, on a loaded machine, the backfill completed in 87 s. The honest peer's upload limit needs about 60 s.

@@ -13,3 +13,5 @@ would finish.
 Cost: a dropped response is sent again from its start, and memory can exceed 64 MiB by the one response that is being read.
 
 Test: `slow_readers_of_large_responses_yield_to_a_fast_one_and_still_finish` in `cassowary-history`.
+
+On the rerun of the first case, on a loaded machine, the fast node fetched all 31 payloads in 20 s.

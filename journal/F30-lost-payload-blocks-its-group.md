@@ -9,3 +9,5 @@ is now a source if it announces any missing slot of the group, and the request n
 Cost: none.
 
 Test: `payload_that_no_peer_has_does_not_hide_the_later_ones_of_its_group` in `cassowary-testnet`.
+
+On the rerun of the first case, the joiner had every payload that its peer served.

@@ -9,3 +9,5 @@ one whenever it lacks a block after its newest snapshot, and keeps the blocks of
 Cost: one more snapshot for each rejoin.
 
 Test: `node_without_backfill_serves_every_checkpoint_since_its_last_join` in `cassowary-testnet`.
+
+On the rerun of the first case, the new node joined through the rejoined one.
