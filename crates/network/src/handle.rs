@@ -116,8 +116,13 @@ impl Network {
         Ok((Self { identity, core, runtime, _thread }, channels))
     }
 
-    pub fn get_identity(&self) -> &LocalIdentity {
-        &self.identity
+    /// The peer id changes if another running node has the same key.
+    pub fn get_identity(&self) -> LocalIdentity {
+        let peer = self.core.lock().get_local_peer();
+        let [listen_address, advertised_address] =
+            [&self.identity.listen_address, &self.identity.advertised_address]
+                .map(|address| Some(PeerAddress { peer: Some(peer), ..address.clone()? }));
+        LocalIdentity { peer, listen_address, advertised_address }
     }
 
     /// Calls `function` in the network's runtime: the tasks that it spawns run on the network's
@@ -159,12 +164,8 @@ fn create_driver(
     let listen_address = options.listen_address.as_ref().map(listen).transpose()?;
     let listen_address = listen_address.map(PeerAddress::from);
     let advertised_address = options.advertised_address.clone().or(listen_address.clone());
-    let add_peer_id = |address| PeerAddress { peer: Some(peer), ..address };
-    let identity = LocalIdentity {
-        peer,
-        listen_address: listen_address.map(add_peer_id),
-        advertised_address: advertised_address.clone().map(add_peer_id),
-    };
+    let identity =
+        LocalIdentity { peer, listen_address, advertised_address: advertised_address.clone() };
     let config = CoreConfig {
         advertised_address,
         signature_scheme: options.signature_scheme,

@@ -4,6 +4,7 @@
 //! calls `run_timers` and then drains `poll_transmit`, `poll_event`, `poll_name_query` and
 //! `poll_stored_peers`.
 
+mod duplicates;
 mod gossip;
 mod peering;
 mod requests;
@@ -18,6 +19,7 @@ use cassowary_types::{Root, SignatureScheme, Timestamp};
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
+use self::duplicates::{LocalProcess, ProcessToken};
 use self::peering::Phase;
 use self::requests::Requests;
 use crate::channel::{Backlog, ChannelId, get_message_id};
@@ -31,6 +33,8 @@ use crate::{PeerAddress, PeerTable, derive_peer_id};
 const HELLO_FRAME: u8 = 0;
 const HELLO_REPLY_FRAME: u8 = 1;
 const RELAY_FRAME: u8 = 2;
+const OWN_TOKEN_FRAME: u8 = 3;
+const REPLACED_TOKEN_FRAME: u8 = 4;
 /// Datagrams with shorter gaps are handled together.
 const ARRIVAL_RESOLUTION: Duration = Duration::from_millis(2);
 
@@ -102,12 +106,14 @@ struct Peer {
     /// Exchanges that the peer has not answered.
     exchange_count: u8,
     next_ping_at: Timestamp,
+    token: Option<ProcessToken>,
 }
 
 pub struct NetworkCore {
     #[cfg(feature = "testing")]
     frame_filter: Option<crate::FrameFilter>,
     now: Timestamp,
+    process: LocalProcess,
     transport: Transport,
     manager: PeerManager,
     relay: Relay,
@@ -159,6 +165,7 @@ impl NetworkCore {
             #[cfg(feature = "testing")]
             frame_filter: config.frame_filter,
             now,
+            process: LocalProcess::new(identity_seed, random.random(), now),
             transport: Transport::new(&transport_config, now),
             manager,
             relay: Relay::new(relay_config, now),
@@ -278,6 +285,16 @@ impl NetworkCore {
             (HELLO_FRAME, _) => self.handle_hello(connection, &body),
             (HELLO_REPLY_FRAME, _) => self.handle_hello_reply(connection, &body),
             (RELAY_FRAME, Some(peer)) => self.handle_relay_frame(peer, body),
+            (OWN_TOKEN_FRAME, Some(peer)) => self.store_token(peer, &body),
+            (REPLACED_TOKEN_FRAME, Some(peer)) => {
+                self.charge_messages(peer, EXCHANGE_MESSAGE_COST);
+                self.handle_replaced_token(connection, &body);
+            }
+            (OWN_TOKEN_FRAME, None)
+                if matches!(self.phases.get(&connection), Some(Phase::OwnIdentity)) =>
+            {
+                self.handle_direct_token(connection, &body)
+            }
             (_, Some(peer)) => self.charge_messages(peer, 1),
             (_, None) => {
                 self.transport.close_connection(connection, quic::CloseCause::ProtocolError)

@@ -20,10 +20,17 @@ use crate::quic::{CloseCause, ConnectionId, PathState, Queue, Record, Urgency};
 /// is refused; its dialer then closes it.
 #[derive(Clone, Copy)]
 pub(super) enum Phase {
-    Dialling { target: DialTarget },
-    AwaitingReply { target: DialTarget, peer: PeerId },
+    Dialling {
+        target: DialTarget,
+    },
+    AwaitingReply {
+        target: DialTarget,
+        peer: PeerId,
+    },
     AwaitingHello(PeerId),
     Admitted(PeerId),
+    /// The other end is this process, or another with its key.
+    OwnIdentity,
 }
 
 fn create_handshake(peer: PeerId, path: &PathState) -> Handshake {
@@ -93,7 +100,12 @@ impl NetworkCore {
         self.manager.handle_dial_failure(target, cause, self.now);
     }
 
-    fn send_peer_frame(&mut self, connection: ConnectionId, kind: u8, message: &impl Encode) {
+    pub(super) fn send_peer_frame(
+        &mut self,
+        connection: ConnectionId,
+        kind: u8,
+        message: &impl Encode,
+    ) {
         let record = Record { kind, body: message.as_ssz_bytes().into() };
         self.transport.send_frame(connection, Queue::Urgent, Urgency::Urgent, record);
     }
@@ -122,6 +134,9 @@ impl NetworkCore {
 
     pub(super) fn handle_authentication(&mut self, connection: ConnectionId, peer: PeerId) {
         let Some(&Phase::Dialling { target }) = self.phases.get(&connection) else {
+            if peer == self.process.peer {
+                return self.compare_processes(connection);
+            }
             self.phases.insert(connection, Phase::AwaitingHello(peer));
             return;
         };
@@ -134,8 +149,14 @@ impl NetworkCore {
                 self.phases.insert(connection, Phase::AwaitingReply { target, peer });
                 self.send_peer_frame(connection, HELLO_FRAME, &hello);
             }
+            None if peer == self.process.peer => self.compare_processes(connection),
             None => self.discard_connection(connection),
         }
+    }
+
+    fn compare_processes(&mut self, connection: ConnectionId) {
+        self.phases.insert(connection, Phase::OwnIdentity);
+        self.send_tokens(connection, None);
     }
 
     /// Returns false if a channel has stopped reading, so that more peer events must not be queued.
@@ -200,6 +221,7 @@ impl NetworkCore {
 
     fn add_peer(&mut self, peer: PeerId, connection: ConnectionId, direction: Direction) {
         let Some(path) = self.transport.get_path_state(connection) else { return };
+        let replaced_token = self.peers.get(&peer).and_then(|state| state.token);
         self.remove_peer(peer);
         tracing::debug!(%peer, address = %path.remote_address, ?direction, "peer connected");
         self.phases.insert(connection, Phase::Admitted(peer));
@@ -209,9 +231,11 @@ impl NetworkCore {
             received_frame_count: 0,
             exchange_count: 0,
             next_ping_at: self.now,
+            token: None,
         };
         self.peers.insert(peer, state);
         self.transport.admit_connection(connection);
+        self.send_tokens(connection, replaced_token);
         self.broadcast_event(&NetworkEvent::PeerConnected(peer));
 
         // A redial of a peer that dialled first must not make it a random provider.

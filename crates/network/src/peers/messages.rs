@@ -48,6 +48,10 @@ impl PeerRecord {
         PeerId(self.key)
     }
 
+    pub(super) fn set_peer(&mut self, peer: PeerId) {
+        self.key = peer.0;
+    }
+
     /// Yields the IPv4 address, then the IPv6 address.
     pub fn iter_addresses(&self) -> impl Iterator<Item = SocketAddr> + use<> {
         let addresses: [SocketAddr; 2] = [

@@ -162,6 +162,13 @@ impl PeerManager {
         manager
     }
 
+    /// The driver closes every connection and dial, and reports them as usual.
+    pub fn replace_identity(&mut self, local_peer: PeerId) {
+        self.config.local_peer = local_peer;
+        self.record.set_peer(local_peer);
+        self.reset_boot_queries();
+    }
+
     pub fn get_tick_interval(&self) -> Duration {
         (self.config.slot_duration / 4).clamp(Duration::from_millis(50), Duration::from_secs(1))
     }

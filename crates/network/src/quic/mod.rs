@@ -62,14 +62,13 @@ pub struct PathState {
 }
 
 pub struct Transport {
+    config: Config,
     endpoint: Endpoint,
     client_config: ClientConfig,
     token_clock: Arc<TokenClock>,
     /// quinn's clock and the caller's at one moment. Only differences of `Instant`s matter.
     origin: (Instant, Timestamp),
     now: Instant,
-    timeout: Duration,
-    max_deferral: Duration,
     connections: BTreeMap<ConnectionId, Box<Connection>>,
     /// Indexed by `ConnectionHandle`: the connection and its next timer.
     slots: Vec<(ConnectionId, Option<Instant>)>,
@@ -91,13 +90,12 @@ impl Transport {
         let (token_clock, now) = (Arc::<TokenClock>::default(), Instant::now());
         let (endpoint, client_config) = config.create_endpoint(token_clock.clone());
         Self {
+            config: config.clone(),
             endpoint,
             client_config,
             token_clock,
             origin: (now, time),
             now,
-            timeout: config.timeout,
-            max_deferral: config.max_deferral,
             connections: BTreeMap::new(),
             slots: Vec::new(),
             connection_count: 0,
@@ -149,11 +147,13 @@ impl Transport {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         let deadlines = [
             self.scheduler.schedule_connection(connection, self.now),
-            connection
-                .get_loss_deadline(self.max_deferral, self.uplink.get_acknowledgement_slack()),
+            connection.get_loss_deadline(
+                self.config.max_deferral,
+                self.uplink.get_acknowledgement_slack(),
+            ),
             connection.requests.get_deadline(),
             connection.get_request_read_deadline(),
-            connection.get_expiry(self.timeout).map(|(time, _)| time),
+            connection.get_expiry(self.config.timeout).map(|(time, _)| time),
         ];
         self.slots[connection.handle.0].1 = deadlines.into_iter().flatten().min();
     }
@@ -220,6 +220,13 @@ impl Transport {
         while let Some((&id, _)) = self.connections.first_key_value() {
             self.close_connection(id, CloseCause::ClosedLocally);
         }
+    }
+
+    /// Closes every connection. Later ones prove the identity of `identity_seed`.
+    pub fn replace_identity(&mut self, identity_seed: [u8; 32]) {
+        self.close_all_connections();
+        self.config.identity_seed = identity_seed;
+        (self.endpoint, self.client_config) = self.config.create_endpoint(self.token_clock.clone());
     }
 
     fn send_unpaced(&mut self, transmit: Option<quinn_proto::Transmit>, packet: Vec<u8>) {
@@ -322,11 +329,12 @@ impl Transport {
         self.process_connection(id);
         self.touch_connection(id);
         let Some(connection) = self.connections.get_mut(&id) else { return };
-        if let Some((_, cause)) = connection.get_expiry(self.timeout).filter(|it| it.0 <= self.now)
+        if let Some((_, cause)) =
+            connection.get_expiry(self.config.timeout).filter(|it| it.0 <= self.now)
         {
             return self.close_connection(id, cause);
         }
-        connection.detect_losses(&mut self.uplink, self.max_deferral, self.now);
+        connection.detect_losses(&mut self.uplink, self.config.max_deferral, self.now);
         connection.expire_incomplete_requests(self.now);
         if connection.requests.get_deadline().is_some_and(|deadline| deadline <= self.now) {
             connection.expire_requests(&mut self.events, self.now);

@@ -133,6 +133,43 @@ fn restarted_node_resets_its_old_connections() {
 }
 
 #[test]
+fn later_of_two_nodes_with_one_key_takes_a_new_identity() {
+    // The original is another dialer, or the copy's only boot node.
+    for (original, crypto) in
+        [0, 1].into_iter().flat_map(|it| [(it, Crypto::Tls), (it, Crypto::Null)])
+    {
+        let topology = Topology::new_worldwide([AccessLink::HOME; 3], 1);
+        let create = |index| CoreConfig { crypto, ..create_config(index) };
+        let mut network = TestNetwork::new(topology, create);
+        network.restart_node(2, CoreConfig { boot_nodes: Vec::new(), ..create(2) });
+        network.run_for(3 * SECOND);
+        let identity_seed = create(original).identity_seed;
+        network.restart_node(2, CoreConfig { identity_seed, seed: 99, ..create(2) });
+        network.run_for(SLOT_DURATION);
+        network.nodes.iter_mut().for_each(|node| node.events.clear());
+        network.run_for(3 * SLOT_DURATION);
+        assert_eq!([0, 1, 2].map(|index| network.count_peers(index)), [2, 1, 1], "{original}");
+        assert_eq!(network.nodes.iter().map(count_disconnections).sum::<usize>(), 0);
+        assert_eq!(network.nodes[original].core.get_local_peer(), get_peer(original));
+    }
+}
+
+#[test]
+fn restarted_node_and_node_that_dials_itself_keep_their_identities() {
+    let topology = Topology::new_worldwide([AccessLink::HOME; 2], 1);
+    let create =
+        |index| CoreConfig { boot_nodes: vec![get_address(0).into()], ..create_config(index) };
+    let mut network = TestNetwork::new(topology, create).wait_for_connections();
+    for seed in 10..14 {
+        network.nodes[1].port += 1;
+        network.restart_node(1, CoreConfig { seed, ..create(1) });
+        network.run_for(SECOND);
+        assert_eq!(count_disconnections(&network.nodes[0]), 2 * (seed as usize - 9));
+        assert_eq!([0, 1].map(|it| network.nodes[it].core.get_local_peer()), [0, 1].map(get_peer));
+    }
+}
+
+#[test]
 fn connection_survives_a_nat_rebinding() {
     let mut network = create_pair(Crypto::Tls, |config| config).wait_for_connections();
     network.nodes[1].port += 1;

@@ -220,7 +220,7 @@ impl TestNetwork {
                 self.links.send(now, destination, source, 24, Packet::TcpAcknowledgement(number));
             }
             Packet::TcpAcknowledgement(number) => {
-                self.tcp_flow.as_mut().unwrap().handle_acknowledgement(number, now);
+                self.tcp_flow.iter_mut().for_each(|flow| flow.handle_acknowledgement(number, now));
             }
             Packet::Probe { sent_at } => {
                 self.probe_delays

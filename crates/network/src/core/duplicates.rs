@@ -1,0 +1,130 @@
+//! Finds another running process with this node's key. Peers keep one connection for each identity, so
+//! the two would replace each other's without end. The one that started later takes a new identity.
+//!
+//! A node sends each peer a `ProcessToken`. When a connection replaces another, the peer returns the
+//! token of the replaced one. A token of another process may be old, so the node answers with one that
+//! names that process. Finding itself named proves to a process that both run at once, without trust in
+//! a peer or a clock.
+
+use bytes::Bytes;
+use cassowary_types::hash::hash_parts;
+use cassowary_types::p2p::PeerId;
+use cassowary_types::{Decode, Encode, Root, Timestamp};
+use metrics::counter;
+use ring::hmac;
+use ssz_derive::{Decode, Encode};
+
+use super::{NetworkCore, OWN_TOKEN_FRAME, REPLACED_TOKEN_FRAME};
+use crate::derive_peer_id;
+use crate::quic::{CloseCause, ConnectionId};
+
+/// Orders the processes of one identity by their start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+struct ProcessId {
+    started_at_ms: u64,
+    nonce: u64,
+}
+
+#[derive(Clone, Copy, Encode, Decode)]
+pub(super) struct ProcessToken {
+    process: ProcessId,
+    /// The process whose token this one answers, or the default.
+    answered: ProcessId,
+    /// An HMAC of both, with the identity's secret key.
+    tag: [u8; 32],
+}
+
+pub(super) struct LocalProcess {
+    identity_seed: [u8; 32],
+    pub peer: PeerId,
+    id: ProcessId,
+    has_warned: bool,
+}
+
+impl LocalProcess {
+    pub fn new(identity_seed: [u8; 32], nonce: u64, now: Timestamp) -> Self {
+        let id = ProcessId { started_at_ms: now.as_millis() as u64, nonce };
+        Self { identity_seed, peer: derive_peer_id(identity_seed), id, has_warned: false }
+    }
+
+    fn derive_key(&self) -> hmac::Key {
+        hmac::Key::new(hmac::HMAC_SHA256, &hash_parts(&[&self.identity_seed, b"process token"])[..])
+    }
+
+    fn create_token(&self, answered: ProcessId) -> ProcessToken {
+        let tag = hmac::sign(&self.derive_key(), &(self.id, answered).as_ssz_bytes());
+        ProcessToken { process: self.id, answered, tag: Root::from_slice(tag.as_ref()).0 }
+    }
+
+    /// Returns the token in `body` if another process with this key has created it.
+    fn decode_foreign_token(&self, body: &[u8]) -> Option<ProcessToken> {
+        let token = ProcessToken::from_ssz_bytes(body).ok()?;
+        let message = (token.process, token.answered).as_ssz_bytes();
+        hmac::verify(&self.derive_key(), &message, &token.tag).ok()?;
+        (token.process != self.id).then_some(token)
+    }
+}
+
+impl NetworkCore {
+    /// Returns the current identity. It differs from the configured one after a conflict.
+    pub fn get_local_peer(&self) -> PeerId {
+        self.process.peer
+    }
+
+    pub(super) fn send_tokens(&mut self, connection: ConnectionId, replaced: Option<ProcessToken>) {
+        let token = self.process.create_token(ProcessId::default());
+        self.send_peer_frame(connection, OWN_TOKEN_FRAME, &token);
+        if let Some(token) = replaced {
+            self.send_peer_frame(connection, REPLACED_TOKEN_FRAME, &token);
+        }
+    }
+
+    pub(super) fn store_token(&mut self, peer: PeerId, body: &Bytes) {
+        self.charge_messages(peer, 1);
+        if let Some((state, token)) =
+            self.peers.get_mut(&peer).zip(ProcessToken::from_ssz_bytes(body).ok())
+        {
+            // An answer may overtake the first token.
+            state.token = state.token.into_iter().chain([token]).max_by_key(|it| it.answered);
+        }
+    }
+
+    pub(super) fn handle_replaced_token(&mut self, connection: ConnectionId, body: &[u8]) {
+        let Some(token) = self.process.decode_foreign_token(body) else { return };
+        let answer = self.process.create_token(token.process);
+        self.send_peer_frame(connection, OWN_TOKEN_FRAME, &answer);
+        if token.answered == self.process.id {
+            self.resolve_conflict(token.process);
+        }
+    }
+
+    /// Handles the first frame of a connection whose other end has proven this node's own identity.
+    pub(super) fn handle_direct_token(&mut self, connection: ConnectionId, body: &[u8]) {
+        match self.process.decode_foreign_token(body) {
+            Some(token) => self.resolve_conflict(token.process),
+            None => self.transport.close_connection(connection, CloseCause::ClosedLocally),
+        }
+    }
+
+    fn resolve_conflict(&mut self, other: ProcessId) {
+        let LocalProcess { identity_seed, peer, id, .. } = self.process;
+        if id < other {
+            if !std::mem::replace(&mut self.process.has_warned, true) {
+                counter!("cassowary_identity_conflicts_total").increment(1);
+                tracing::warn!(%peer, "a node that started later has this node's node_key; delete its copy");
+            }
+            return;
+        }
+        let identity_seed = hash_parts(&[&identity_seed, &id.as_ssz_bytes()]).0;
+        self.process = LocalProcess::new(identity_seed, id.nonce, self.now);
+        counter!("cassowary_identity_conflicts_total").increment(1);
+        tracing::warn!(
+            %peer,
+            temporary_peer = %self.process.peer,
+            "another running node has this node's node_key, so this one uses a temporary identity; \
+             delete node_key from the copied keys directory, and check that no validator runs twice"
+        );
+        self.transport.replace_identity(identity_seed);
+        self.manager.replace_identity(self.process.peer);
+    }
+}

@@ -1,0 +1,21 @@
+# F83: two nodes with one `node_key` cut each other off
+
+An independent test of the operator's tools split a node by copying its keys directory. Heads differed in a tenth of the slots, and no node logged a cause.
+
+## Cause
+
+A peer keeps one connection for each identity, and a new one replaces the old. Both nodes redialled at once, without end. A copy whose
+boot node was the original took that node for itself.
+
+## Fix
+
+The process that started later takes a temporary identity, and logs why: see [peers.md](../docs/peers.md#two-nodes-with-one-key).
+
+- Keeping the old connection would have left the second node without peers.
+- A peer's word is no proof, since any peer could then strip a boot node of the identity that others have pinned.
+- Times are no proof either. After a restart on a clock that was set back, the previous process's token would look current.
+
+Tests: `later_of_two_nodes_with_one_key_takes_a_new_identity` and `restarted_node_and_node_that_dials_itself_keep_their_identities` in
+`crates/network/tests/virtual_links/connections.rs`.
+
+Cost: one frame of 64 bytes in each direction of a connection. The frame kinds 3 and 4 are new, and older nodes ignore them.
