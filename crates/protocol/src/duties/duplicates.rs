@@ -12,6 +12,8 @@ use crate::votes::DutyMessage;
 const MAX_OWN_MESSAGE_COUNT: usize = 512;
 /// A previous process whose clock was slightly ahead can have signed this far past the start slot.
 const CLOCK_ERROR_SLOTS: Slot = 1;
+/// The slots after another process's last signature in which this one signs nothing.
+const QUIET_SLOT_COUNT: Slot = 2;
 /// The first signing slots of a process, in about half of which it delays its sync vote.
 const PROBE_SLOT_COUNT: Slot = SLOTS_PER_EPOCH;
 
@@ -57,6 +59,13 @@ impl DuplicateDetector {
     pub fn find_duplicate(&self, start_slot: Option<Slot>) -> Option<(Slot, ValidatorIndex)> {
         self.foreign_signature
             .filter(|(slot, _)| start_slot.is_none_or(|start| *slot > start + CLOCK_ERROR_SLOTS))
+    }
+
+    /// Returns whether `slot` follows a signature that this process did not make so closely that its
+    /// signer may still be running. One that is running soon signs a slot that `find_duplicate` returns.
+    pub fn is_suspect_slot(&self, slot: Slot) -> bool {
+        self.foreign_signature
+            .is_some_and(|(signed_slot, _)| slot <= signed_slot + QUIET_SLOT_COUNT)
     }
 
     /// Returns whether the sync vote of `slot` waits for the vote deadline. Two nodes with one view

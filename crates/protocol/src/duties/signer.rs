@@ -138,6 +138,7 @@ impl Signer {
 
     pub fn may_sign_slot(&self, slot: Slot) -> bool {
         self.get_active_permit().is_some_and(|it| it.start_slot < Some(slot))
+            && !self.detector.is_suspect_slot(slot)
     }
 
     /// Returns those of the local `validators` that may sign `data`, and claims their votes.

@@ -20,8 +20,8 @@ pub enum NotSigningReason {
     )]
     FutureTarget { resume_epoch: Epoch },
     #[error(
-        "a vote could surround an earlier one; votes resume once the head's chain has justified \
-         epoch {source_epoch} or a later one"
+        "a vote could surround an earlier one; votes resume once the votes in the head's own \
+         chain have justified epoch {source_epoch} or a later one, which a checkpoint alone does not"
     )]
     SourceTooLow { source_epoch: Epoch },
     #[error(

@@ -125,6 +125,58 @@ fn majority_with_old_data_directories_is_silent_until_it_has_its_last_head() {
     assert!(get_first_report(&network, 0).0 >= 50);
 }
 
+/// Restarts a host after `cassowary keys accept-copy`.
+fn accept_copy(network: &mut Network, index: usize) {
+    network.stop_node(index);
+    let host = &network.hosts[index];
+    let mut keys =
+        KeyStore::open(&*host.directories.keys, &network.config, host.keys.clone()).unwrap();
+    keys.accept_copy();
+    keys.commit_record().unwrap();
+    network.start_node(index);
+}
+
+#[test]
+fn network_with_nothing_but_its_keys_resumes_only_once_they_are_accepted() {
+    let mut network = Network::new(&[30, 30, 40]);
+    network.run_slots(70);
+    (0..3).for_each(|index| network.stop_node(index));
+    for index in 0..3 {
+        network.hosts[index].votes.clear();
+        network.restore_node(index, Directories::default());
+    }
+    network.run_slots(10);
+    assert_silent(&network, 0, "evidence");
+    (0..3).for_each(|index| accept_copy(&mut network, index));
+    network.run_slots(84);
+    assert_eq!(network.get_snapshot(0).head.slot, 164);
+}
+
+/// Host 3 has no validators. It reports the finality of host 0, which then stops for good.
+fn restore_follower_after_its_finality_is_lost(has_backup: bool) {
+    let (mut network, mut backups) = create_network_with_finality_on_a_fork();
+    network.hosts[3].side = 1;
+    network.run_slots(6);
+    assert_eq!(get_finalized_epoch(&network, 3), 2);
+    network.stop_node(0);
+    network.hosts[3].side = 0;
+    network.restore_node(3, if has_backup { backups.remove(3) } else { Directories::default() });
+    network.run_slots(80);
+    assert!(get_first_report(&network, 3).1 >= 2, "finality reverted");
+}
+
+#[test]
+fn copied_follower_awaits_finality_whose_block_is_lost() {
+    restore_follower_after_its_finality_is_lost(true);
+}
+
+/// The node has the inputs of a new one.
+#[test]
+#[should_panic(expected = "finality reverted")]
+fn wiped_follower_awaits_finality_whose_block_is_lost() {
+    restore_follower_after_its_finality_is_lost(false);
+}
+
 #[test]
 fn copies_of_all_directories_resume_with_all_stake_or_after_they_are_accepted() {
     for is_stake_missing in [false, true] {
@@ -138,14 +190,7 @@ fn copies_of_all_directories_resume_with_all_stake_or_after_they_are_accepted() 
         if is_stake_missing {
             assert_silent(&network, 4, "intact_evidence");
             for index in [1, 2] {
-                network.stop_node(index);
-                let host = &network.hosts[index];
-                let keys =
-                    KeyStore::open(&*host.directories.keys, &network.config, host.keys.clone());
-                let mut keys = keys.unwrap();
-                keys.accept_copy();
-                keys.commit_record().unwrap();
-                network.start_node(index);
+                accept_copy(&mut network, index);
             }
             network.run_slots(12);
         }
@@ -336,4 +381,18 @@ fn votes_beside_the_nodes_own_lost_signatures_are_no_evidence() {
 #[should_panic(expected = "old votes passed for evidence")]
 fn node_without_keys_takes_no_old_votes_for_evidence_after_a_reboot_on_a_shared_slow_clock() {
     restore_beside_votes_that_look_new(0, true);
+}
+
+/// Only the floor of host 0 shows that epoch 2 is finalized.
+#[test]
+#[should_panic(expected = "the view digests differ")]
+fn adopted_floor_changes_neither_the_head_nor_the_view_digest() {
+    let (mut network, _) = create_network_with_finality_on_a_fork();
+    (network.hosts[0].side, network.hosts[0].directories.data) = (0, Default::default());
+    network.start_node(0);
+    network.run_slots(10);
+    assert_eq!([0, 1].map(|index| get_finalized_epoch(&network, index)), [2, 0]);
+    let [first, second] = [0, 1].map(|index| network.get_snapshot(index));
+    assert_eq!(first.head, second.head);
+    assert_eq!(first.view_digest, second.view_digest, "the view digests differ");
 }

@@ -4,6 +4,7 @@
 
 mod clocks;
 mod copies;
+mod duplicates;
 mod network;
 mod quick_restart;
 
@@ -300,4 +301,42 @@ fn under_a_quarter_of_the_stake_for_an_epoch_is_isolated_but_keeps_signing() {
     network.hosts[0].side = 2;
     network.run_slots(1);
     assert_eq!(network.get_state_name(0), "current");
+}
+
+/// The same inputs reach a restored snapshot that is cut off, which must stay silent.
+#[test]
+#[should_panic(expected = "the remaining stake never signs")]
+fn network_resumes_after_an_outage_that_ends_over_half_of_its_stake() {
+    let mut network = create_network_after_outage(2);
+    network.run_slots(96);
+    assert!(has_voted(&network, 0), "the remaining stake never signs");
+}
+
+/// The same presence can come from an honest node whose newest block is still on its way.
+#[test]
+#[should_panic(expected = "the restart is delayed")]
+fn signed_head_that_nobody_serves_does_not_delay_a_restart() {
+    let mut network = create_network_after_outage(3);
+    network.run_slots(1);
+    send_presence(&mut network, 4, 21, (21, Root::repeat_byte(1)));
+    network.hosts[0].side = 1;
+    network.run_slots(3);
+    assert_eq!(network.get_readiness(0), Readiness::Current, "the restart is delayed");
+}
+
+#[test]
+fn presence_requests_cost_one_round_in_a_slot() {
+    let mut network = Network::new(&[50, 50]);
+    network.stop_node(1);
+    network.run_slots(10);
+    let mut count_messages = |request_count| {
+        network.hosts[0].presence_count = 0;
+        let request = PresenceMessage::Request(network.get_slot()).to_gossip_bytes();
+        for _ in 0..request_count {
+            network.send_gossip(0, Topic::Aggregate, request.clone().into());
+        }
+        network.run_slots(2);
+        network.hosts[0].presence_count
+    };
+    assert_eq!([0, 1, 100].map(&mut count_messages), [0, 2, 2]);
 }

@@ -27,7 +27,8 @@ pub fn read_validator_keys(
     config: &NetworkConfig,
 ) -> Result<Vec<ValidatorKey>, KeysError> {
     let path = directory.join(VALIDATOR_KEYS_FILE);
-    if !path.try_exists()? {
+    // A dangling link must fail below, since its volume may not be mounted yet.
+    if !path.try_exists()? && !path.is_symlink() {
         return Ok(Vec::new());
     }
     check_permissions(&path)?;

@@ -164,6 +164,13 @@ impl KeyStore {
         json_file::check_permissions(&path.join(files::NODE_KEY_FILE))?;
         let store =
             Self::open(&*directory, config, keys)?.with_boot_clock(Arc::new(OsBootClock::new()));
+        if store.keys.is_empty() && !store.removed_indices.is_empty() {
+            tracing::warn!(
+                recorded_count = store.removed_indices.len(),
+                "{} has no validator, but the signing record lists some; they do not sign",
+                path.join(files::VALIDATOR_KEYS_FILE).display()
+            );
+        }
         Ok(Self { directory: Some(directory), ..store })
     }
 

@@ -412,3 +412,18 @@ fn a_downgrade_keeps_the_floor_and_the_bounds_whichever_write_fails() {
         }
     }
 }
+
+#[test]
+fn a_dangling_link_to_the_validator_keys_is_refused_and_costs_no_record() {
+    let (directory, config) = (tempfile::tempdir().unwrap(), create_config());
+    let [path, target, unmounted] = ["keys", "secret", "other"].map(|it| directory.path().join(it));
+    KeyStore::create_directory(&path, &config, create_keys(3), 0).unwrap();
+    let link = path.join("validator_keys.json");
+    std::fs::rename(&link, &unmounted).unwrap();
+    std::os::unix::fs::symlink(&target, &link).unwrap();
+    let error = KeyStore::open_directory(&path, &config).unwrap_err().to_string();
+    assert!(error.contains(link.to_str().unwrap()), "{error}");
+
+    std::fs::rename(unmounted, target).unwrap();
+    assert!(KeyStore::open_directory(&path, &config).unwrap().has_complete_record(2));
+}

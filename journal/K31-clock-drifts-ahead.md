@@ -1,0 +1,12 @@
+# K31: a clock that drifts ahead locks validators out
+
+It was known from the rules for clocks, which covered only starts and jumps. A clock that gains time gradually signs votes with future targets, and after a correction those validators wait until the real time gets there.
+
+A current node now waits as after a jump if new majority votes have trailed its clock by over three slots four times, and no peer's status is near its clock. Claims alone still stop no node, and a partition brings no new majority votes.
+
+Test: `clock_that_drifts_ahead_of_the_majority_locks_no_validator_out`, in which the clock gains 80 slots. It was not run on processes. Cost: a node whose every link delays all traffic by over three slots stops reporting.
+
+## What stays open
+
+If the drifting nodes have over a third of the stake, there are no majority votes. Only peers' claims remain, and a false claim would then stop any node.
+`clock_that_drifts_ahead_with_over_a_third_of_the_stake_locks_no_validator_out` is expected to fail. Nothing slashable is signed.

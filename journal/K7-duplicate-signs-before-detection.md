@@ -1,0 +1,13 @@
+# K7: a second node with a copied record signs before it detects the first
+
+A recorded run on processes showed one block and one vote of the second node before its stop.
+
+A foreign signature counted only from the fourth slot after the start, since earlier ones can be a lost process's, but signing began in the third. A node now signs nothing for two slots after any signature
+of its keys that it did not make. A running original keeps extending that until it is detected. A lost process on a right clock signed nothing after the start slot, so a restore waits no longer.
+
+Test: `copy_signs_nothing_beside_its_running_original`.
+
+## What stays open
+
+If both start together, are cut off from each other, or the original rarely signs, the copy sees nothing of it. Its inputs are those of a node whose keys were moved, which must sign by the next epoch. Waiting for two epochs after
+every copy would break that promise, and two copies that start together would still end the wait together. `two_copies_that_start_together_do_not_both_sign` is expected to fail.
