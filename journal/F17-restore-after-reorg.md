@@ -13,6 +13,8 @@ Every starting node searches, for 16 slots at most, while a peer claims finality
 That is not enough if only the restored node had the block. A node whose [record is a copy](K1-restored-majority.md) therefore reports nothing until it has finalized each justified checkpoint that a block
 up to its start can have finalized. Its validators sign meanwhile. The same block can have given its lost votes a higher source, so they wait for up to two epochs for that source.
 
+Seed 1177 of `file-restore` then found that a light-client update from the time of that silence could be served, with lower finality than before the restore. Such updates are now dropped until the first report.
+
 Tests: `starting_node_awaits_finality_that_is_proven_off_the_head_chain`, `copied_node_awaits_finality_whose_block_only_it_has_held`. In the rerun the node never reported less than epoch 2.
 
 ## Cost

@@ -63,6 +63,11 @@ impl Chain {
         }
     }
 
+    /// Returns the finality of fork choice, which `get_finalized` follows once it may be reported.
+    pub fn get_pending_finalized(&self) -> Checkpoint {
+        self.fork_choice.get_finalized()
+    }
+
     pub fn has_payload(&self, root: Root) -> bool {
         self.store.has_payload(root)
     }

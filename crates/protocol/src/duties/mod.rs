@@ -134,6 +134,11 @@ impl Duties {
         self.signer.get_status()
     }
 
+    /// Returns whether another node signs with the keys, so that this one must sign nothing.
+    pub fn is_stopped(&self) -> bool {
+        matches!(self.get_signing_status().reason, Some(NotSigningReason::DuplicateKeys { .. }))
+    }
+
     pub fn get_key_store(&self) -> &KeyStore {
         &self.signer.keys
     }

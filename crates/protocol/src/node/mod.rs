@@ -277,9 +277,9 @@ impl Node {
         self.update_sync_mode();
         self.events.extend(self.importer.chain.update_head()?);
         self.restore_lost_votes()?;
-        let was_current = self.readiness.is_current();
+        let was_reporting = self.readiness.may_report();
         self.update_readiness()?;
-        if !was_current {
+        if !was_reporting {
             self.importer.chain.discard_lower_finality(&mut self.events);
         }
         // The floor follows the chain store, so that no power loss leaves a floor without its block.
@@ -378,7 +378,7 @@ impl Node {
         }
         let context = &mut Context { now, commands: &mut self.commands };
         self.sync.poll(&mut self.importer, context)?;
-        self.readiness.exchange_presence(&mut self.importer, self.duties.get_key_store(), context);
+        self.readiness.exchange_presence(&mut self.importer, &self.duties, context);
         self.record_current(now)?;
 
         let next_slot = self.config.get_slot_at(now) + 1;

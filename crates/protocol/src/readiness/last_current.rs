@@ -20,10 +20,9 @@ fn predict_checkpoints(chain: &Chain, slot: Slot, vote_slot_count: Slot) -> Chec
         true => state.predict_finality(vote_slot_count),
         false => (state.get_justified_checkpoint(), state.get_finalized_checkpoint()),
     };
-    let stored = chain.get_store().get_pending_finality().map_or(chain.get_finalized(), |it| it.0);
     CheckpointLimit {
         source_epoch: justified.epoch.max(chain.get_snapshot().justified.epoch),
-        finalized_epoch: finalized.epoch.max(stored.epoch),
+        finalized_epoch: finalized.epoch.max(chain.get_pending_finalized().epoch),
     }
 }
 

@@ -36,7 +36,7 @@ pub use self::report::{Readiness, StakeShare, WaitReason};
 use self::restore::{SignerKind, classify_own_keys, find_lost_source_epoch, is_unused_at_launch};
 use self::wait::Wait;
 use crate::chain::Chain;
-use crate::duties::SigningPermit;
+use crate::duties::{Duties, SigningPermit};
 use crate::import::{Context, Importer};
 use crate::sync::Sync;
 use crate::votes::{PresenceData, PresenceMessage};
@@ -385,9 +385,10 @@ impl ReadinessMachine {
     pub fn exchange_presence(
         &self,
         importer: &mut Importer,
-        keys: &KeyStore,
+        duties: &Duties,
         context: &mut Context,
     ) {
+        let keys = duties.get_key_store();
         let (chain, pool) = (&importer.chain, &mut importer.pools.presence);
         let (slot, mut messages) = (chain.get_config().get_slot_at(context.now), Vec::new());
         if !self.is_current() && pool.add_request(slot) {
@@ -398,6 +399,7 @@ impl ReadinessMachine {
             Phase::Current { .. } => Some(SignerKind::Intact),
         };
         if pool.is_signature_due()
+            && !duties.is_stopped()
             && let Some(kind) = classify_keys()
         {
             let head = chain.get_head();

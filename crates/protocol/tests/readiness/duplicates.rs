@@ -36,3 +36,17 @@ fn two_copies_that_start_together_do_not_both_sign() {
     network.run_slots(8);
     assert!(![0, 2].iter().all(|it| has_signed_ptc_vote(&network, *it)), "both nodes have signed");
 }
+
+#[test]
+fn stopped_duplicate_signs_no_presence() {
+    let mut network = Network::new(&[60, 40, 0]);
+    network.run_slots(20);
+    network.hosts[2].keys = network.hosts[0].keys.clone();
+    network.restore_node(2, network.copy_directories(0));
+    network.run_slots(10);
+    (0..2).for_each(|index| network.stop_node(index));
+    network.run_slots(10);
+    network.start_node(1);
+    network.run_slots(10);
+    crate::assert_silent(&network, 1, "evidence");
+}

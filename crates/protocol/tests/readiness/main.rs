@@ -24,7 +24,13 @@ fn get_finalized_epoch(network: &Network, index: usize) -> Epoch {
 /// Returns the head slot and the finalized epoch that a host reported first.
 fn get_first_report(network: &Network, index: usize) -> (u64, Epoch) {
     let snapshot = network.hosts[index].first_snapshot.as_ref().unwrap();
-    (snapshot.head.slot, snapshot.finalized.checkpoint.epoch)
+    let epoch = snapshot.finalized.checkpoint.epoch;
+    let update_epoch = snapshot.finality_update.as_ref().map(|it| it.get_finalized_epoch());
+    assert!(
+        update_epoch.is_none_or(|it| it >= epoch),
+        "the light-client update is of {update_epoch:?}"
+    );
+    (snapshot.head.slot, epoch)
 }
 
 fn has_voted(network: &Network, index: usize) -> bool {
