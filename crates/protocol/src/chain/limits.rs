@@ -82,5 +82,5 @@ pub const MAX_ENDORSING_VOTES: usize = 128;
 /// Endorsed blocks that are remembered until their import: those of all queued responses.
 pub const MAX_ENDORSED_ROOTS: usize = 1024;
 
-/// Restorations of a running node's chain after damage. One more in the same epoch stops the node.
+/// Restorations of a running node's chain after the same damage. One more in the same epoch stops the node.
 pub const MAX_REPAIRS_PER_EPOCH: usize = 4;

@@ -69,8 +69,8 @@ pub struct Node {
     last_call_time: Timestamp,
     /// Whether the last `poll` returned early, so that its block is published before its import.
     is_poll_unfinished: bool,
-    /// The clock's epoch at the last repair, and the repairs in that epoch.
-    recent_repairs: (Epoch, usize),
+    /// The clock's epoch at the last repair, with the cause of each repair in that epoch.
+    recent_repairs: Vec<(Epoch, String)>,
 }
 
 impl Node {
@@ -101,7 +101,7 @@ impl Node {
             last_poll_time: now,
             last_call_time: now,
             is_poll_unfinished: false,
-            recent_repairs: (0, 0),
+            recent_repairs: Vec::new(),
         })
     }
 

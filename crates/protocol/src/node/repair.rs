@@ -6,29 +6,40 @@ use cassowary_types::{Timestamp, get_epoch};
 use super::Node;
 use crate::ProtocolError;
 use crate::chain::limits::MAX_REPAIRS_PER_EPOCH;
-use crate::chain::{Chain, ChainEvent};
+use crate::chain::{Chain, ChainEvent, OpenError};
 use crate::import::Importer;
 use crate::votes::Pools;
 
 impl Node {
     /// Continues after `error`, which another method has returned, if it reports damaged data. The
     /// chain is restored as at a start, which drops what is damaged, and the node catches up before
-    /// it reports or signs again. Fails for any other error, and if the finalized state is lost.
+    /// it reports or signs again. Fails for any other error, and for damage that repairs do not remove.
     pub fn repair(mut self, error: ProtocolError, now: Timestamp) -> Result<Self, ProtocolError> {
+        let ProtocolError::Storage(StorageError::Damaged(cause)) = &error else {
+            return Err(error);
+        };
         let epoch = get_epoch(self.config.get_slot_at(now));
-        let repair_count = if self.recent_repairs.0 == epoch { self.recent_repairs.1 } else { 0 };
-        let is_damage = matches!(error, ProtocolError::Storage(StorageError::Damaged(_)));
-        if !is_damage || repair_count >= MAX_REPAIRS_PER_EPOCH {
+        self.recent_repairs.retain(|(repair_epoch, _)| *repair_epoch == epoch);
+        if self.recent_repairs.iter().filter(|it| it.1 == *cause).count() >= MAX_REPAIRS_PER_EPOCH {
             return Err(error);
         }
+        self.recent_repairs.push((epoch, cause.clone()));
         tracing::warn!(%error, "restoring the chain without the damaged data");
         metrics::counter!("cassowary_chain_repairs_total").increment(1);
-        let (store, finalized) =
-            (self.get_chain().get_store().clone(), self.get_chain().get_finalized());
+        let (store, anchor) =
+            (self.get_chain().get_store().clone(), self.get_chain().get_finalized_anchor().clone());
         store.seal_log()?;
         // The error may have left both half updated, and new pools let peers redeliver every vote.
         drop(self.importer);
-        let (chain, mut pools) = (Chain::open(self.config.clone(), store)?, Pools::new());
+        let chain = match Chain::open(self.config.clone(), store.clone()) {
+            // The stored finalized state is lost, and the one in memory replaces it.
+            Err(OpenError::Storage(StorageError::Damaged(_))) => {
+                store.initialize(&anchor)?;
+                Chain::open(self.config.clone(), store)?
+            }
+            result => result?,
+        };
+        let mut pools = Pools::new();
         self.duties.register_validators(&mut pools);
         self.duties.discard_signed_messages();
         let keys = self.duties.get_key_store();
@@ -36,14 +47,13 @@ impl Node {
         self.readiness.restart_wait(&chain, keys);
         self.reports.reset(&mut self.events);
         self.events.retain(|event| matches!(event, ChainEvent::Finalized(_)));
-        if chain.get_finalized() != finalized {
+        if chain.get_finalized() != anchor.checkpoint {
             self.events.push(ChainEvent::Finalized(chain.get_finalized_anchor().clone()));
         }
         Ok(Self {
             importer: Importer::new(chain, pools),
             sync: self.sync.restart(self.config.clone(), now),
             is_poll_unfinished: true,
-            recent_repairs: (epoch, repair_count + 1),
             ..self
         })
     }

@@ -120,7 +120,7 @@ fn repaired_node_waits_as_after_a_start() {
 }
 
 #[test]
-fn other_errors_recurring_damage_and_a_lost_finalized_state_stop_the_node() {
+fn other_errors_and_recurring_damage_stop_the_node() {
     let Harness { node, now, .. } = Harness::new(0, 1);
     assert!(node.repair(StorageError::from(std::io::Error::other("full")).into(), now).is_err());
 
@@ -132,8 +132,34 @@ fn other_errors_recurring_damage_and_a_lost_finalized_state_stop_the_node() {
         }
     }
     assert!(node.repair(create_damage_error(), now).is_err());
+}
 
-    let harness = Harness::new(0, 1);
-    harness.disk.make_unreadable(&format!("state-{}", harness.builder.get_head_root()), 0);
-    assert!(harness.node.repair(create_damage_error(), harness.now).is_err());
+#[test]
+fn damage_to_many_records_in_one_epoch_does_not_stop_the_node() {
+    let Harness { mut node, now, .. } = Harness::new(0, 1);
+    for index in 0..2 * MAX_REPAIRS_PER_EPOCH {
+        node = node.repair(StorageError::Damaged(format!("record {index}")).into(), now).unwrap();
+    }
+    assert_eq!(node.get_chain().get_head().slot, 0);
+}
+
+#[test]
+fn lost_finalized_state_is_stored_again_from_memory() {
+    let mut harness = Harness::start_at(140, 0, 1);
+    let blocks = harness.builder.build_blocks(140).unwrap();
+    for built in &blocks {
+        harness.send_gossip(Topic::Block, &built.block);
+        harness.send_gossip(Topic::Payload, &built.envelope);
+    }
+    let expected = (blocks[139].root, blocks[139].state.get_finalized_checkpoint());
+    assert_eq!(expected.1.epoch, 2);
+    for name in harness.disk.list_files().unwrap().iter().filter(|it| it.starts_with("state-")) {
+        harness.disk.make_unreadable(name, 0);
+    }
+    let node = harness.node.repair(create_damage_error(), harness.now).unwrap();
+    let config = harness.builder.get_config();
+    let store = ChainStore::open(Arc::new(harness.disk.copy_synced()), config).unwrap();
+    for chain in [node.get_chain(), &Chain::open(config.clone(), store).unwrap()] {
+        assert_eq!((chain.get_head().root, chain.get_finalized()), expected);
+    }
 }

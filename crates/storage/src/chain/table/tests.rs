@@ -79,3 +79,15 @@ fn full_disk_loses_no_entry_and_fails_the_next_flush() {
     assert!((0..20_000).all(|slot| table.get(Column::Block, (slot, Root::ZERO)) == Some(slot)));
     assert!(table.begin_flush().is_err());
 }
+
+#[test]
+#[should_panic(expected = "the chain store's index is unreadable")]
+fn lookup_continues_after_damage_to_a_run() {
+    let disk = Arc::new(MemoryDisk::default());
+    let table = create_table(&disk);
+    (0..20_000).for_each(|slot| table.insert(Column::Block, (slot, Root::ZERO), &slot));
+    for name in disk.list_files().unwrap() {
+        disk.open_file(&name).unwrap().write_at(200, b"damaged").unwrap();
+    }
+    assert!((0..20_000).all(|slot| table.get(Column::Block, (slot, Root::ZERO)) == Some(slot)));
+}
