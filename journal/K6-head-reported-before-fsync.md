@@ -19,6 +19,9 @@ At most two snapshots wait, and only the newer is replaced. With one, a disk tha
 | Report at once, and after every restart only a head of the start slot | Not built. It costs no time in a slot, but the block that a client has seen is still lost. |
 | Write with `O_SYNC` on the head thread | Not built. Votes would wait for two fsyncs. |
 
+Votes outside blocks are still not stored, so a full head could return as empty. After a power loss it does not, because a node that has rebooted awaits a new block. After a kill of every node it can, for a slot: that is the
+rule's head for the votes that remain, the block and its payload are intact, and the next block builds on the full branch.
+
 ## Cost
 
 Clients see a block one fsync later, and up to two if the log's queue is busy. Release 0.4.0 reported it in 5 ms even if an fsync took 300 ms.

@@ -67,6 +67,19 @@ fn start_reads_only_what_follows_an_intact_summary() {
 }
 
 #[test]
+#[should_panic(expected = "a repair has read the whole chain")]
+fn repair_reads_only_what_follows_the_summary() {
+    let (blocks, Harness { disk, chain }) = follow_long_chain(&mut create_builder());
+    let (config, store) = (chain.get_config().clone(), chain.get_store().clone());
+    drop(chain);
+    store.seal_log().unwrap();
+    let first_call_count = disk.get_call_count();
+    assert_eq!(Chain::open(config, store).unwrap().get_head().root, blocks[blocks.len() - 1].root);
+    let call_count = (disk.get_call_count() - first_call_count) as usize;
+    assert!(call_count < blocks.len(), "a repair has read the whole chain");
+}
+
+#[test]
 fn old_fork_with_the_latest_votes_wins_also_after_a_restart() {
     let mut builder = create_builder();
     let (blocks, node) = follow_long_chain(&mut builder);

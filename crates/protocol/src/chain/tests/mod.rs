@@ -4,6 +4,7 @@ mod bounds;
 mod damage;
 mod finality;
 mod import;
+mod leak;
 mod light_client;
 mod long_chain;
 mod restart;
