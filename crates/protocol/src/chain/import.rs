@@ -91,12 +91,16 @@ impl Chain {
     /// Returns whether `block` is new, due, and signed by the proposer that the cached state of its
     /// parent names.
     pub fn has_expected_proposer(&mut self, block: &SignedBeaconBlock, current_slot: Slot) -> bool {
+        let (parent_root, slot) = (block.message.parent_root, block.message.slot);
+        // The hash and the signature come last, since the import of any other block repeats them.
+        if !self.states.cache.get(parent_root, slot).is_some_and(|state| {
+            state.get_proposer_index(slot).map(u64::from) == Ok(block.message.proposer_index)
+        }) {
+            return false;
+        }
         let header = block.message.compute_header();
-        let (root, signature) = (header.tree_hash_root(), Some(&block.signature));
-        // The signature comes last, since the import of any other block checks it again.
-        self.states.cache.get(header.parent_root, header.slot).is_some_and(|state| {
-            state.get_proposer_index(header.slot).map(u64::from) == Ok(header.proposer_index)
-        }) && [None, signature].into_iter().all(|signature| {
+        let root = header.tree_hash_root();
+        [None, Some(&block.signature)].into_iter().all(|signature| {
             self.check_header(root, &header, signature, current_slot, false).is_ok()
         })
     }
