@@ -316,6 +316,13 @@ fn host_with_an_exported_history_resumes_after_losing_its_launcher() {
         ("joiners_completed", 1),
     ]);
 
+    // A launcher that is lost before it has removed its plain file leaves both.
+    let header =
+        format!(r#"{{"format_version":2,"host_index":1,"start_time_us":{start_time}000000}}"#);
+    std::fs::write(workspace.get_path("records/host-1.jsonl"), header).unwrap();
+    let both_files = merge.replace("records/host-1", "records/host-1.jsonl records/host-1");
+    workspace.wait_for_success(workspace.start(&both_files));
+
     std::fs::write(workspace.get_path("records/host-1.jsonl.zst"), "damaged").unwrap();
     workspace.wait_for_exit_code(workspace.start(merge), 3);
     workspace.assert_counts(&[("slots_recorded", 56), ("hosts_incomplete", 1), ("blocks", 1)]);
@@ -332,6 +339,27 @@ fn interrupted_run_is_incomplete() {
     workspace.wait_for_exit_code(launcher, 3);
     assert_eq!(workspace.read_json("devnet/report.json").unwrap()["outcome"], "incomplete");
     assert!(workspace.read_text("devnet/report.html").contains("scenario: incomplete"));
+}
+
+#[test]
+fn run_whose_launcher_was_suspended_or_absent_is_incomplete() {
+    let workspace = Workspace::new();
+    let flags = "--nodes 1 --joiners 0 --validators 64 --history-slots 64 --slot-ms 500 --slots 10";
+    for signal in [Signal::STOP, Signal::INT] {
+        std::fs::write(workspace.get_path("log"), "").unwrap();
+        let mut launcher = workspace.start_devnet(flags);
+        workspace.wait_for_slot(1);
+        kill_process(Pid::from_child(&launcher.0), signal).unwrap();
+        std::thread::sleep(Duration::from_secs(5));
+        if signal == Signal::STOP {
+            kill_process(Pid::from_child(&launcher.0), Signal::CONT).unwrap();
+        } else {
+            workspace.wait_for_exit_code(launcher, 3);
+            launcher = workspace.start_devnet("--resume");
+        }
+        workspace.wait_for_exit_code(launcher, 3);
+        assert!(workspace.read_text("log").contains("host 0 recorded nothing from slot"));
+    }
 }
 
 #[test]

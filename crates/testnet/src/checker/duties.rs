@@ -8,8 +8,10 @@ use super::{Analysis, Promise, Report};
 /// Votes are due at 3 twelfths of their slot, and one that is published by this time is included.
 const TIMELY_TWELFTHS: f64 = 6.0;
 
-/// Measures each node's votes from its first one on. A slot without a vote counts as infinitely late.
-pub(super) fn check_vote_times(Analysis { run, slot_count, .. }: &Analysis, report: &mut Report) {
+/// Measures each node's votes from its first one on. A slot without a vote counts as infinitely late,
+/// if the node's host has recorded it.
+pub(super) fn check_vote_times(analysis: &Analysis, report: &mut Report) {
+    let Analysis { run, ends, timeline, .. } = analysis;
     let scenario = &run.plan.scenario;
     let Some(min_share) = scenario.checks.min_timely_vote_share else { return };
     let mut times_us = BTreeMap::new();
@@ -34,14 +36,21 @@ pub(super) fn check_vote_times(Analysis { run, slot_count, .. }: &Analysis, repo
                 (run.get_run_slot(*time_us) - slot as f64) * scenario.slot_ms as f64
             })
         };
-        let slots = first_vote.map_or(0, |(key, _)| key.1)..*slot_count;
+        let first_slot = first_vote.map_or(0, |(key, _)| key.1);
+        let slots =
+            ends[process.host_index].iter_recorded_slots(run).filter(|it| *it >= first_slot);
         let delays_ms = Vec::from_iter(slots.filter(has_duties).map(get_delay_ms));
         let limit_ms = scenario.slot_ms as f64 * TIMELY_TWELFTHS / 12.0;
         let (timely_count, count) =
             (delays_ms.iter().filter(|delay| **delay <= limit_ms).count(), delays_ms.len());
-        report.require(timely_count as f64 >= min_share * count as f64, Promise::P7, || {
-            format!("{} voted on time in {timely_count} of {count} slots", process.name)
-        });
+        let is_timely = timely_count as f64 >= min_share * count as f64;
+        let describe =
+            || format!("{} voted on time in {timely_count} of {count} slots", process.name);
+        if timeline.unscheduled_faults.is_empty() && ends[process.host_index].gaps.is_empty() {
+            report.require(is_timely, Promise::P7, describe);
+        } else {
+            analysis.require_if_undisturbed(report, is_timely, Promise::P7, describe);
+        }
         all_delays_ms.extend(delays_ms);
     }
     report.add_figure("slot_start_to_vote_ms", all_delays_ms);

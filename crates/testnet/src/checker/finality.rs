@@ -8,8 +8,22 @@ use cassowary_types::{Checkpoint, Root, get_epoch, get_start_slot};
 use super::block_tree::BlockTree;
 use super::{Analysis, Promise, Report};
 
-fn check_ancestry(tree: &BlockTree, root: Root, finalized: Checkpoint, report: &mut Report) {
+/// `is_final_report` says that the reporting node stopped before its blocks could be fetched.
+fn check_ancestry(
+    tree: &BlockTree,
+    root: Root,
+    finalized: Checkpoint,
+    is_final_report: bool,
+    report: &mut Report,
+) {
     let Some(ancestor) = tree.get_ancestor_root(root, get_start_slot(finalized.epoch)) else {
+        if !is_final_report {
+            report.waive(Promise::P2, || {
+                format!(
+                    "the blocks from {root} back to the checkpoint {finalized} are not recorded"
+                )
+            });
+        }
         return report.count("ancestries_unknown");
     };
     report.count("ancestries_checked");
@@ -39,14 +53,17 @@ pub(super) fn check_finality(analysis: &Analysis, report: &mut Report) {
         });
         if let Some(head) = status.head.filter(|head| checked_heads.insert((head.root, finalized)))
         {
-            check_ancestry(tree, head.root, finalized, report);
+            let times_us = record.time_us..run.get_detection_times_us(record.time_us).end;
+            let is_final_report = times_us.end >= analysis.get_end_time_us()
+                || !timeline.processes[record.process].is_available(&times_us);
+            check_ancestry(tree, head.root, finalized, is_final_report, report);
         }
     }
     for (earlier, later) in checkpoints.iter().zip(checkpoints.iter().skip(1)) {
         report.require(earlier.epoch < later.epoch, Promise::P2, || {
             format!("both {earlier} and {later} were reported as finalized")
         });
-        check_ancestry(tree, later.root, *earlier, report);
+        check_ancestry(tree, later.root, *earlier, false, report);
     }
 
     let scenario = &run.plan.scenario;

@@ -41,7 +41,8 @@ fn check_event_order(Analysis { run, timeline, .. }: &Analysis, report: &mut Rep
                 // After a restart the node may store the payload for a second time.
                 let process = &timeline.processes[record.process];
                 let is_excused = process.has_restarted(&(full_us..record.time_us))
-                    || process.outside_exit_time_us.is_some();
+                    || process.outside_exit_time_us.is_some()
+                        && !process.is_available(&(full_us..record.time_us));
                 report.require(full_us == record.time_us || is_excused, Promise::P1, || {
                     let (name, early_us) = (run.get_name(record), record.time_us - full_us);
                     format!(

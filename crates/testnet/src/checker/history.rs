@@ -8,22 +8,42 @@ use super::record::{HistoryProbe, Observation, Record, shorten_root};
 use super::{Analysis, Promise, Report};
 use crate::devnet::scenario::DiskState;
 
-/// Returns whether the process may have lost verified history by the time of `record`. A replaced
-/// directory excuses the first answers after the restart. Damage is found only by later reads.
+/// Returns whether a scheduled fault may have cost the process verified history by the time of
+/// `record`. A replaced directory excuses the first answers after the restart. Damage is found only
+/// by later reads.
 fn is_loss_excused(Analysis { run, timeline, .. }: &Analysis, record: &Record) -> bool {
     let process = &timeline.processes[record.process];
     let faults = run.plan.faults.iter().filter(|fault| fault.affects(record.process));
     let mut started_faults =
         faults.filter(|fault| run.get_time_us(fault.slots.start) <= record.time_us);
-    // The launcher notices an exit a moment after it happens.
-    process.outside_exit_time_us.is_some_and(|time_us| time_us <= record.time_us + 1_000_000)
-        || started_faults.any(|fault| match fault.settings.disk {
-            DiskState::Same => false,
-            DiskState::Damaged | DiskState::Truncated => true,
-            DiskState::Old | DiskState::Empty => process
-                .find_first_head(&(run.get_time_us(fault.slots.end)..record.time_us))
-                .is_none(),
-        })
+    started_faults.any(|fault| match fault.settings.disk {
+        DiskState::Same => false,
+        DiskState::Damaged | DiskState::Truncated => fault.settings.files.starts_with("history/"),
+        DiskState::Old | DiskState::Empty => {
+            process.find_first_head(&(run.get_time_us(fault.slots.end)..record.time_us)).is_none()
+        }
+    })
+}
+
+/// Judges the loss of verified history that `record` shows.
+fn check_loss(
+    analysis: &Analysis,
+    record: &Record,
+    report: &mut Report,
+    describe: impl Fn() -> String,
+) {
+    report.count("verified_history_withdrawn");
+    if is_loss_excused(analysis, record) {
+        return;
+    }
+    let process = &analysis.timeline.processes[record.process];
+    let times_us = analysis.run.get_detection_times_us(record.time_us);
+    if process.outside_exit_time_us.is_none_or(|time_us| time_us > times_us.end) {
+        report.require(false, Promise::P3, describe);
+    } else if process.is_available(&times_us) {
+        // A replaced directory shows at the restart. Whether a file was damaged is unknown.
+        report.waive(Promise::P3, || format!("{}, but it was restarted from outside", describe()));
+    }
 }
 
 fn check_probe(
@@ -37,17 +57,12 @@ fn check_probe(
     let (name, slot, http_status) = (run.get_name(record), probe.slot, probe.http_status);
     let Some(answer) = probe.answer else {
         report.count("history_requests_refused");
-        report.add_count("verified_history_withdrawn", probe.was_reported_verified.into());
-        report.require(
-            !probe.was_reported_verified || is_loss_excused(analysis, record),
-            Promise::P3,
-            || format!("{name} reported slot {slot} verified, then answered {http_status}"),
-        );
-        // A node backfills `--history-slots` before its anchor, which is no later than the clock.
-        let limit = run.plan.get_class(&run.plan.processes[record.process]).get_history_limit();
-        let clock_slot = run.plan.scenario.history_slots + run.get_run_slot(record.time_us) as u64;
-        let is_pruned = http_status == 404 && slot.saturating_add(limit) < clock_slot;
-        return report.require(http_status == 503 || is_pruned, Promise::P4, || {
+        if probe.was_reported_verified {
+            check_loss(analysis, record, report, || {
+                format!("{name} reported slot {slot} verified, then answered {http_status}")
+            });
+        }
+        return report.require(http_status == 503, Promise::P4, || {
             format!("{name} answered {http_status} without a record for slot {slot}, expected 503")
         });
     };
@@ -92,10 +107,11 @@ pub(super) fn check_history(analysis: &Analysis, report: &mut Report) {
                 report,
             ),
             Observation::RangeLost { first_slot, last_slot } => {
-                report.count("verified_history_withdrawn");
-                report.require(is_loss_excused(analysis, record), Promise::P3, || {
+                check_loss(analysis, record, report, || {
                     let name = run.get_name(record);
-                    format!("{name} no longer lists all of slots {first_slot} to {last_slot} as verified")
+                    format!(
+                        "{name} no longer lists all of slots {first_slot} to {last_slot} as verified"
+                    )
                 });
             }
             _ => {}

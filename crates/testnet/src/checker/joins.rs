@@ -5,11 +5,8 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use super::record::Observation;
 use super::{Analysis, Promise, Report};
 use crate::devnet::plan::Plan;
-use crate::devnet::scenario::Role;
+use crate::devnet::scenario::{MIN_ATTACKED_HISTORY_SLOTS, Role};
 use crate::hostile::history::Behaviour;
-
-/// A shorter history is complete before a joiner has met every peer, and has no period record.
-const MIN_ATTACKED_HISTORY_SLOTS: u64 = 8192;
 
 /// Returns whether an attack proves that its sender is hostile. The others only waste resources.
 fn is_provable(behaviour: Behaviour) -> bool {
@@ -73,13 +70,13 @@ fn check_bans(analysis: &Analysis, report: &mut Report) {
         let slot_count = plan.get_class(node).get_history_limit().min(plan.scenario.history_slots);
         node.role == Role::Joiner && slot_count >= MIN_ATTACKED_HISTORY_SLOTS
     });
-    for (name, (behaviour, has_attacked, is_banned)) in
-        outcomes.into_iter().filter(|_| has_backfilling_joiner)
-    {
+    for (name, (behaviour, has_attacked, is_banned)) in outcomes {
         analysis.require_if_undisturbed(report, has_attacked, Promise::Coverage, || {
             format!("no {name} peer got to attack a node")
         });
-        let is_exposed = !has_attacked || is_banned || !is_provable(behaviour);
+        // A short backfill can end before it has read the forged answer.
+        let is_exposed =
+            !has_attacked || is_banned || !is_provable(behaviour) || !has_backfilling_joiner;
         analysis.require_if_undisturbed(report, is_exposed, Promise::P4, || {
             format!("{name} peers sent forged data, and no node banned one")
         });

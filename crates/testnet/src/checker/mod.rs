@@ -35,6 +35,7 @@ use record::{Observation, Record, StatusSample};
 pub use report::{Distribution, Outcome, PayloadGroup, Promise, Report, Violation};
 
 use self::block_tree::BlockTree;
+pub(crate) use self::hosts::find_missed_slots;
 use self::hosts::{RecordingEnd, find_recording_ends};
 use self::timeline::Timeline;
 use crate::devnet::plan::{Plan, ProcessPlan};
@@ -72,6 +73,12 @@ impl Run<'_> {
 
     fn get_times_us(&self, run_slots: Range<f64>) -> Range<u64> {
         self.get_time_us(run_slots.start)..self.get_time_us(run_slots.end)
+    }
+
+    /// Returns the times around `time_us` within which polls and the launcher notice a change.
+    fn get_detection_times_us(&self, time_us: u64) -> Range<u64> {
+        let delay_us = self.get_slot_us() + 1_000_000;
+        time_us.saturating_sub(delay_us)..time_us + delay_us
     }
 
     fn get_run_slot(&self, time_us: u64) -> f64 {
@@ -114,7 +121,7 @@ impl<'a> Analysis<'a> {
         if holds {
             return;
         }
-        let cause = if self.ends.iter().any(|end| end.is_early(self.run)) {
+        let cause = if self.ends.iter().any(|end| end.is_incomplete(self.run)) {
             "records are missing"
         } else if !self.timeline.unscheduled_faults.is_empty() {
             "there were faults outside the schedule"
@@ -128,8 +135,7 @@ impl<'a> Analysis<'a> {
     /// until the end, and that no scheduled fault has disturbed for long enough before it.
     fn iter_settled_nodes(&self) -> impl Iterator<Item = &'a ProcessPlan> {
         let plan = self.run.plan;
-        let settling_ms = 10_000 + 2 * plan.scenario.slot_ms + plan.scenario.history_slots / 2;
-        let last_slot = self.slot_count as f64 - settling_ms as f64 / plan.scenario.slot_ms as f64;
+        let last_slot = self.slot_count as f64 - plan.scenario.get_settling_slots();
         plan.processes.iter().filter(move |process| {
             let mut faults = plan.faults.iter().filter(|fault| {
                 fault.settings.kind != FaultKind::PauseProposals && fault.affects(process.index)

@@ -1,5 +1,7 @@
 //! What an outside client observed during a run.
 
+use std::ops::Range;
+
 use cassowary_types::{BeaconBlock, Checkpoint, Epoch, Head, Root, Slot, TreeHash, iter_set_bits};
 use serde::{Deserialize, Serialize};
 
@@ -24,9 +26,14 @@ pub struct Record {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Observation {
-    /// A host stopped recording. In this and `HostUsage`, the record's process has no meaning.
+    /// A host stopped recording. In this and the next two, the record's process has no meaning.
     RunEnded {
         host_index: usize,
+    },
+    /// The host's launcher was suspended or absent during these times.
+    RecordingGap {
+        host_index: usize,
+        times_us: Range<u64>,
     },
     HostUsage {
         busy_percent: u8,

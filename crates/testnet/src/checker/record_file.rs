@@ -12,7 +12,9 @@ use serde::{Deserialize, Serialize};
 
 use super::record::{ExitCause, Observation, Record};
 
-const RECORD_FORMAT_VERSION: u32 = 2;
+const RECORD_FORMAT_VERSION: u32 = 3;
+/// Version 2 only lacks `Observation::RecordingGap`.
+const MIN_RECORD_FORMAT_VERSION: u32 = 2;
 const COMPRESSION_LEVEL: i32 = 19;
 /// Above this size the highest level takes more than a few seconds.
 const MAX_DENSELY_COMPRESSED_BYTES: usize = 8 << 20;
@@ -30,6 +32,8 @@ pub struct RecordWriter {
     file: BufWriter<File>,
     path: PathBuf,
     previous_time_us: u64,
+    /// The time of the newest record of an earlier launcher.
+    pub inherited_time_us: Option<u64>,
 }
 
 fn get_plain_path(directory: &Path, host_index: usize) -> PathBuf {
@@ -102,7 +106,8 @@ impl RecordWriter {
             File::options().append(true).open(&path)
         };
         let file = create().with_context(|| format!("cannot create {}", path.display()))?;
-        Ok(Self { file: BufWriter::new(file), path, previous_time_us })
+        let inherited_time_us = records.iter().map(|record| record.time_us).max();
+        Ok(Self { file: BufWriter::new(file), path, previous_time_us, inherited_time_us })
     }
 
     /// Holds the recorders' state until `finish`.
@@ -164,8 +169,8 @@ fn parse_file(path: &Path) -> anyhow::Result<(RecordFileHeader, Vec<Record>)> {
         let mut lines = bytes.split_inclusive(|byte| *byte == b'\n');
         let header: RecordFileHeader = serde_json::from_slice(lines.next().unwrap_or_default())?;
         ensure!(
-            header.format_version == RECORD_FORMAT_VERSION,
-            "format_version is {}, expected {RECORD_FORMAT_VERSION}",
+            (MIN_RECORD_FORMAT_VERSION..=RECORD_FORMAT_VERSION).contains(&header.format_version),
+            "format_version is {}, expected {MIN_RECORD_FORMAT_VERSION} to {RECORD_FORMAT_VERSION}",
             header.format_version
         );
         let (mut records, mut time_us) = (Vec::new(), 0_u64);

@@ -2,8 +2,11 @@
 
 use std::collections::BTreeMap;
 
+use cassowary_types::Head;
+
 use super::record::{ExitCause, Observation};
 use super::{Analysis, Promise, Report};
+use crate::devnet::plan::ProcessPlan;
 
 /// Returns the lowest head slot that a node without any outage reported from one slot before
 /// `start_us` until `report_us`. A node that caught up in that time has at least this slot.
@@ -18,6 +21,58 @@ fn find_lowest_peer_slot(
         changes.chain(peer.get_head(times_us.start))
     });
     heads.map(|head| head.slot).min()
+}
+
+/// With no running node to compare `head` with, it may not precede the last one before `start_us`.
+fn check_own_last_head(
+    Analysis { tree, timeline, .. }: &Analysis,
+    process: &ProcessPlan,
+    start_us: u64,
+    head: Head,
+    report: &mut Report,
+) {
+    let changes = timeline.processes[process.index].get_changes(&(0..start_us));
+    let Some(last_head) = changes.iter().rev().find_map(|(_, head)| *head) else { return };
+    report.count("first_heads_compared");
+    // The block of the last head may be unrecorded, since its node was killed.
+    let is_older =
+        head.slot < last_head.slot && tree.has_ancestor(last_head.root, head.root) != Some(false);
+    report.require(!is_older, Promise::P6, || {
+        format!(
+            "{} reported a head of slot {} after a restart, and of slot {} before it",
+            process.name, head.slot, last_head.slot
+        )
+    });
+}
+
+/// P5 omits a node until its first head, so that is due once no fault or start has happened for the
+/// settling time.
+fn check_first_head_times(analysis: &Analysis, report: &mut Report) {
+    let Analysis { run, timeline, ends, .. } = analysis;
+    let settling_slots = run.plan.scenario.get_settling_slots();
+    let starts = run.plan.processes.iter().map(|process| process.start_slot..process.start_slot);
+    let mut disturbances =
+        Vec::from_iter(run.plan.faults.iter().map(|fault| fault.slots.clone()).chain(starts));
+    disturbances.sort_by(|left, right| left.start.total_cmp(&right.start));
+    for plan in run.plan.processes.iter().filter(|process| process.is_honest_node()) {
+        let process = &timeline.processes[plan.index];
+        for &start_us in &process.start_times_us {
+            let start_slot = run.get_run_slot(start_us).max(0.0);
+            let due_slot = disturbances.iter().fold(start_slot + settling_slots, |due_slot, it| {
+                if it.start < due_slot { due_slot.max(it.end + settling_slots) } else { due_slot }
+            });
+            let is_on_time = due_slot > ends[plan.host_index].count_slots(run) as f64
+                || process.find_first_head(&(start_us..run.get_time_us(due_slot))).is_some();
+            // Something else chooses when to restart a process that it has ended.
+            let is_own_start = process.outside_exit_time_us.is_none_or(|time| start_us < time);
+            analysis.require_if_undisturbed(report, is_on_time || !is_own_start, Promise::Progress, || {
+                format!(
+                    "{} started at run slot {start_slot:.1}, and had no head by slot {due_slot:.1}",
+                    plan.name
+                )
+            });
+        }
+    }
 }
 
 pub(super) fn check_restarts(analysis: &Analysis, report: &mut Report) {
@@ -37,6 +92,7 @@ pub(super) fn check_restarts(analysis: &Analysis, report: &mut Report) {
                 durations_ms.push((report_us - start_us) as f64 / 1000.0);
             }
             let Some(lowest_slot) = find_lowest_peer_slot(analysis, start_us, report_us) else {
+                check_own_last_head(analysis, plan, start_us, head, report);
                 continue;
             };
             report.count("first_heads_compared");
@@ -49,6 +105,7 @@ pub(super) fn check_restarts(analysis: &Analysis, report: &mut Report) {
         }
     }
     report.add_figure("restart_to_head_ms", durations_ms);
+    check_first_head_times(analysis, report);
 
     for record in run.records {
         if let Observation::Exited(ExitCause::Failure { message }) = &record.observation {

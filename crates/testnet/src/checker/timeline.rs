@@ -13,7 +13,7 @@ use crate::devnet::scenario::FaultKind;
 /// After a fault, a node has the time of P5 to recover.
 pub const RECOVERY_SLOTS: f64 = 2.0;
 /// An external fault may happen this far from its declared time.
-const EXTERNAL_FAULT_TOLERANCE_US: u64 = 30_000_000;
+pub const EXTERNAL_FAULT_TOLERANCE_US: u64 = 30_000_000;
 
 #[derive(Clone, Default)]
 pub struct ProcessTimeline {
@@ -25,6 +25,8 @@ pub struct ProcessTimeline {
     pub start_times_us: Vec<u64>,
     /// From this time on, someone else may have changed the process's directories.
     pub outside_exit_time_us: Option<u64>,
+    /// Whether the process has answered after that time.
+    has_outside_parent: bool,
 }
 
 pub struct Timeline {
@@ -111,7 +113,8 @@ impl Timeline {
             match &record.observation {
                 Observation::Head(head) => process.set_head(time_us, Some(*head)),
                 Observation::Status(status) => {
-                    if status.head.is_none() && process.outside_exit_time_us.is_some() {
+                    process.has_outside_parent = process.outside_exit_time_us.is_some();
+                    if status.head.is_none() && process.has_outside_parent {
                         process.begin_outage(time_us);
                     }
                     process.set_head(time_us, status.head);
@@ -128,8 +131,8 @@ impl Timeline {
                 }
                 Observation::PausedFromOutside => begin_outside_fault(process, FaultKind::Pause),
                 // The launcher does not see what happens to a process that another parent started.
-                Observation::Unreachable if process.outside_exit_time_us.is_some() => {
-                    process.begin_outage(time_us)
+                Observation::Unreachable if process.has_outside_parent => {
+                    begin_outside_fault(process, FaultKind::Kill)
                 }
                 Observation::Unreachable | Observation::Exited(ExitCause::Failure { .. }) => {
                     process.set_head(time_us, None)
@@ -138,11 +141,13 @@ impl Timeline {
             }
         }
         for (process, plan) in processes.iter_mut().zip(&run.plan.processes) {
-            let end = ends[plan.host_index];
+            let end = &ends[plan.host_index];
             if end.is_early(run) {
                 process.heads.retain(|(time_us, _)| *time_us <= end.time_us);
                 process.begin_outage(end.time_us);
             }
+            let gaps = end.gaps.iter().map(|gap| gap.start..gap.end + RECOVERY_SLOTS);
+            process.outages.extend(gaps.map(|slots| run.get_times_us(slots)));
         }
         for fault in &run.plan.faults {
             if matches!(

@@ -128,10 +128,13 @@ impl LightClients {
             let request_time = Instant::now();
             let result = self.client.get_history_record(slot, None).await;
             self.count_result(&result, request_time);
+            // The generated history has a record for every slot.
+            let is_denied = result.as_ref().is_err_and(ClientError::is_not_found);
             let answer = result.ok().map(|record| summarize_answer(slot, &record));
-            if answer.is_some_and(|answer| !answer.is_branch_valid) {
+            if is_denied || answer.is_some_and(|answer| !answer.is_branch_valid) {
+                let http_status = if is_denied { 404 } else { 200 };
                 let probe =
-                    HistoryProbe { slot, was_reported_verified: false, http_status: 200, answer };
+                    HistoryProbe { slot, was_reported_verified: false, http_status, answer };
                 self.sink.record(Observation::HistoryProbe(probe.into())).await;
             }
         }

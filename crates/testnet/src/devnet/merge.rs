@@ -1,6 +1,6 @@
 //! Checks the record files of all hosts.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
 use std::ops::Range;
 use std::path::PathBuf;
 
@@ -30,19 +30,21 @@ pub fn merge_records(options: MergeOptions) -> anyhow::Result<Report> {
     // The checker reports the hosts whose records are missing.
     let read_file =
         |path: &PathBuf| read_records(path).inspect_err(|error| tracing::warn!("{error:#}")).ok();
-    let files: Vec<_> = options.record_files.par_iter().filter_map(read_file).collect();
-    let start_times: BTreeMap<usize, u64> =
-        files.iter().map(|(header, _)| (header.host_index, header.start_time_us)).collect();
-    ensure!(files.len() == start_times.len(), "a host has more than one record file");
+    let mut files: Vec<_> = options.record_files.par_iter().filter_map(read_file).collect();
     ensure!(
-        start_times.keys().all(|index| *index < plan.hosts.len()),
+        files.iter().all(|(header, _)| header.host_index < plan.hosts.len()),
         "the record files name hosts that are not in the plan"
     );
-    let start_time_us = *start_times.values().next().context("no record file is readable")?;
+    let start_time_us = files.first().context("no record file is readable")?.0.start_time_us;
     ensure!(
-        start_times.values().all(|time| *time == start_time_us),
+        files.iter().all(|(header, _)| header.start_time_us == start_time_us),
         "the record files are from different runs"
     );
+    // A launcher that is lost while it compresses or resumes its file leaves two versions of it.
+    files.sort_by_cached_key(|(header, records)| {
+        (header.host_index, Reverse(records.iter().map(|record| record.time_us).max()))
+    });
+    files.dedup_by_key(|(header, _)| header.host_index);
     let mut records: Vec<_> = files.into_iter().flat_map(|(_, records)| records).collect();
     ensure!(
         records.iter().all(|record| record.process < plan.processes.len()),

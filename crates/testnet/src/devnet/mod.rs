@@ -7,6 +7,7 @@ mod clients;
 mod disk;
 pub mod environment;
 mod faulty_disk;
+mod gap_detector;
 pub mod html_report;
 pub(crate) mod layout;
 mod links;
@@ -32,6 +33,7 @@ use rayon::prelude::*;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use self::actions::{drop_missed_actions, list_actions};
+use self::gap_detector::GapDetector;
 use self::layout::{Layout, write_json};
 use self::links::resolve_hosts;
 pub use self::merge::{MergeOptions, merge_records};
@@ -75,7 +77,7 @@ pub enum RunEnd {
     Checked(Box<Report>),
     /// One of several hosts has recorded every slot.
     Recorded,
-    /// One of several hosts has stopped early.
+    /// One of several hosts has stopped early, or has missed slots.
     Interrupted,
 }
 
@@ -228,8 +230,20 @@ pub fn run_devnet(
     println!("starting {} processes in {}", members.len(), layout.get_root().display());
     raise_descriptor_limit()?;
     let (plan, progress) = (plan.into(), Default::default());
-    let supervisor =
-        Supervisor { plan, layout, host_index, members, actions, start_time, writer, progress };
+    let watch_time = writer.inherited_time_us.map_or(start_time, Timestamp::from_micros);
+    let gap_detector = GapDetector::start(watch_time, config.get_slot_duration());
+    let supervisor = Supervisor {
+        plan,
+        layout,
+        host_index,
+        members,
+        actions,
+        start_time,
+        writer,
+        progress,
+        gap_detector,
+        has_missed_slots: false,
+    };
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     let end = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(core_count.min(MAX_CLIENT_THREAD_COUNT))

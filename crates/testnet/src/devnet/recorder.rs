@@ -29,6 +29,8 @@ const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_STATUS_LATENCY: Duration = Duration::from_secs(2);
 /// The share of a poll interval after which the poll happens, away from the slot's first events.
 const POLL_PHASE: f64 = 0.95;
+/// Ends the requests for an orphaned block that no node has any longer.
+const MAX_BLOCK_REQUEST_COUNT: u32 = 256;
 
 type Ranges = Vec<(Slot, Slot)>;
 
@@ -55,7 +57,21 @@ impl RecordSink {
 pub struct HostKnowledge {
     first_block_times_us: HashMap<Root, u64>,
     summarized_roots: HashSet<Root>,
+    /// The blocks to request again. A later walk stops before them, at a summarized descendant.
+    missing_roots: Vec<Root>,
+    failure_counts: HashMap<Root, u32>,
     node_indices: Option<HashMap<String, usize>>,
+}
+
+impl HostKnowledge {
+    fn record_failure(&mut self, root: Root) {
+        self.summarized_roots.remove(&root);
+        let failure_count = self.failure_counts.entry(root).or_default();
+        *failure_count += 1;
+        if *failure_count < MAX_BLOCK_REQUEST_COUNT {
+            self.missing_roots.push(root);
+        }
+    }
 }
 
 pub struct Recorder {
@@ -221,6 +237,9 @@ impl Recorder {
             }
             let mut roots = std::mem::take(&mut *new_roots.lock());
             roots.extend(sample.head.map(|head| head.root));
+            if sample.head.is_some() {
+                roots.extend(self.knowledge.lock().missing_roots.drain(..));
+            }
             for root in roots {
                 self.record_blocks(root).await;
             }
@@ -266,7 +285,7 @@ impl Recorder {
     async fn record_blocks(&self, mut root: Root) {
         while self.knowledge.lock().summarized_roots.insert(root) {
             let Ok(block) = self.client.get_block(BlockId::Root(root)).await else {
-                self.knowledge.lock().summarized_roots.remove(&root);
+                self.knowledge.lock().record_failure(root);
                 return;
             };
             let summary = BlockSummary::new(&block.message);

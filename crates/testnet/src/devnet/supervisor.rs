@@ -19,6 +19,7 @@ use super::RunEnd;
 use super::actions::{Action, ActionKind};
 use super::clients::LightClients;
 use super::disk::FaultedDirectories;
+use super::gap_detector::GapDetector;
 use super::layout::{Layout, write_json};
 use super::observations::read_new_observations;
 use super::plan::Plan;
@@ -26,6 +27,7 @@ use super::process::{HostMeter, Process, read_usage};
 use super::progress::Progress;
 use super::recorder::{HostKnowledge, RecordSink, Recorder};
 use super::scenario::{FaultKind, Role};
+use crate::checker::find_missed_slots;
 use crate::checker::record::{ExitCause, Observation, Record};
 use crate::checker::record_file::RecordWriter;
 
@@ -70,6 +72,8 @@ pub struct Supervisor {
     pub start_time: Timestamp,
     pub writer: RecordWriter,
     pub progress: Progress,
+    pub gap_detector: GapDetector,
+    pub has_missed_slots: bool,
 }
 
 /// The clients of the nodes. They stop when the value is dropped.
@@ -96,13 +100,25 @@ impl Supervisor {
             () = interrupt => Ok(RunEnd::Interrupted),
             result = self.supervise() => result.map(|()| RunEnd::Recorded),
         };
+        self.record_gaps()?;
         self.record(0, Observation::RunEnded { host_index: self.host_index })?;
         Process::stop_all(
             self.members.values_mut().filter_map(|member| member.process.take()).collect(),
         );
         self.record_observations()?;
         self.writer.finish()?;
-        result
+        result.map(|end| if self.has_missed_slots { RunEnd::Interrupted } else { end })
+    }
+
+    fn record_gaps(&mut self) -> anyhow::Result<()> {
+        let (host_index, start_time_us) = (self.host_index, self.start_time.as_micros() as u64);
+        for gap in self.gap_detector.take_gaps() {
+            let times_us = gap.start.as_micros() as u64..gap.end.as_micros() as u64;
+            self.has_missed_slots |=
+                find_missed_slots(&self.plan, start_time_us, host_index, &times_us).is_some();
+            self.record(0, Observation::RecordingGap { host_index, times_us })?;
+        }
+        Ok(())
     }
 
     fn get_time(&self, run_slot: f64) -> Timestamp {
@@ -126,6 +142,7 @@ impl Supervisor {
         let mut sync_time = read_system_time();
         loop {
             let now = read_system_time();
+            self.record_gaps()?;
             self.record_exits(now < self.start_time)?;
             self.apply_due_actions(now, &mut clients)?;
             while let Ok(record) = records.try_recv() {

@@ -35,7 +35,7 @@ pub struct Arguments {
     /// Nodes that start from a checkpoint and backfill [default: 2].
     #[arg(long, value_name = "COUNT")]
     joiners: Option<usize>,
-    /// Peers that serve forged history [default: 1].
+    /// Peers that serve forged history [default: 1, or 0 if the run has no long backfill to attack].
     #[arg(long, value_name = "COUNT")]
     hostile: Option<usize>,
     /// Length of the generated history [default: 20480].
@@ -158,6 +158,10 @@ impl Arguments {
             count.into_iter().for_each(|count| scenario.set_count(role, count));
         }
         scenario.validate()?;
+        if self.scenario.is_none() && self.hostile.is_none() && !scenario.has_attackable_backfill()
+        {
+            scenario.set_count(Role::Hostile, 0);
+        }
         Ok(scenario)
     }
 }

@@ -111,3 +111,56 @@ fn heal_without_two_running_nodes_proves_nothing() {
     Fixture::with_fault(&format!("{PARTITION}\n{pause}\n[checks.min_counts]\nheals_checked = 1"))
         .assert_violates(Promise::Coverage, "heals_checked is 0");
 }
+
+#[test]
+fn gap_in_the_records_is_incomplete_unless_the_host_is_scheduled_to_be_down() {
+    let add_gap = |fixture: &mut Fixture, end_slot: u64| {
+        let times_us = START_TIME_US + 10_500_000..START_TIME_US + end_slot * 1_000_000;
+        fixture.add(0, end_slot as f64, Observation::RecordingGap { host_index: 0, times_us });
+    };
+    let mut fixture = Fixture::new("");
+    add_gap(&mut fixture, 20);
+    let report = fixture.assert_waives("host 0 recorded nothing from slot 10.5 to slot 20.0");
+    assert_eq!(report.counts["slots_recorded"], SLOT_COUNT - 10);
+
+    for (target, end_slot, expected_count) in
+        [("host:0", 20, 0), ("host:0", 50, 1), ("node-1", 20, 1)]
+    {
+        let fields = format!("kind = 'pause'\nexternal = true\ntargets = ['{target}']");
+        let mut fixture = Fixture::with_fault(&fields);
+        add_gap(&mut fixture, end_slot);
+        assert_eq!(*fixture.check().counts.get("hosts_incomplete").unwrap_or(&0), expected_count);
+    }
+}
+
+#[test]
+fn only_recorded_and_undisturbed_slots_can_violate_the_vote_times() {
+    let create_fixture = |vote_counts: [u64; 2]| {
+        let mut fixture =
+            Fixture::new("recording.votes = true\nchecks.min_timely_vote_share = 0.9");
+        for (node, vote_count) in vote_counts.into_iter().enumerate() {
+            for slot in 0..vote_count {
+                fixture.add(node, slot as f64 + 0.3, create_vote(HISTORY_SLOTS + slot, 255, slot));
+            }
+        }
+        fixture
+    };
+    let mut fixture = create_fixture([SLOT_COUNT, 10]);
+    fixture.assert_violates(Promise::P7, "node-1 voted on time in 10 of 64");
+    fixture.restart_node(ExitCause::Outside);
+    fixture.assert_waives("node-1 voted on time in 10 of 64");
+
+    let [mut timely, mut late] = [SLOT_COUNT, 10].map(|count| create_fixture([count, 0]));
+    [&mut timely, &mut late].into_iter().for_each(|fixture| fixture.lose_second_host(0));
+    timely.assert_waives("hosts [1] have no records");
+    late.assert_violates(Promise::P7, "node-0 voted on time in 10 of 64");
+}
+
+#[test]
+fn hostile_peer_must_attack_although_no_joiner_has_a_long_backfill() {
+    let mut fixture = Fixture::new("");
+    fixture.plan.scenario.classes[1].arguments = vec!["--history-slots".into(), "4096".into()];
+    fixture.assert_passes();
+    fixture.remove_records(HOSTILE_PEER, 0..SLOT_COUNT);
+    fixture.assert_violates(Promise::Coverage, "got to attack");
+}

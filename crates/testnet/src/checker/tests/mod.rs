@@ -323,6 +323,8 @@ fn only_a_changed_disk_excuses_lost_history() {
     restart("disk = 'empty'", cause(), 15.5).assert_passes();
     restart("disk = 'empty'", cause(), 30.0).assert_violates(Promise::P3, "no longer lists");
     restart("disk = 'damaged'", cause(), 30.0).assert_passes();
+    restart("disk = 'damaged'\nfiles = 'chain/log-'", cause(), 30.0)
+        .assert_violates(Promise::P3, "no longer lists");
 }
 
 #[test]
@@ -374,6 +376,9 @@ fn pause_of_proposals_must_end_with_equal_heads_and_digests() {
     let create_fixture = || {
         let mut fixture = Fixture::with_fault("kind = 'pause-proposals'");
         (0..PROCESS_COUNT).for_each(|process| fixture.remove_records(process, 10..15));
+        let block =
+            BlockSummary { parent_root: get_head(9).root, ..create_block(get_head(15).slot) };
+        fixture.add(0, 15.6, Observation::BlockSummary(block.into()));
         fixture
     };
     assert_eq!(create_fixture().assert_passes().counts["heads_compared_in_pauses"], 3);
@@ -390,14 +395,73 @@ fn pause_of_proposals_must_end_with_equal_heads_and_digests() {
 }
 
 #[test]
-fn only_a_slot_beyond_the_history_limit_may_be_not_found() {
-    let create_fixture = |limit: &str| {
+fn slot_beyond_the_history_limit_must_get_503() {
+    for limit in ["2048", "8192", "all"] {
         let mut fixture = Fixture::new("");
         fixture.plan.scenario.classes[1].arguments = vec!["--history-slots".into(), limit.into()];
+        fixture.add(JOINER, 3.0, create_refusal(false, 503));
+        fixture.assert_passes();
         fixture.add(JOINER, 3.0, create_refusal(false, 404));
+        fixture.assert_violates(Promise::P4, "expected 503");
+    }
+}
+
+#[test]
+fn first_head_after_a_restart_of_all_nodes_may_not_precede_the_last_one() {
+    let restart_all = |head_slot| {
+        let mut fixture = Fixture::with_fault("kind = 'kill'\ntargets = ['node', 'joiner']");
+        fixture.records.retain(|record| {
+            let is_down =
+                (10..16).contains(&(record.time_us.saturating_sub(START_TIME_US) / 1_000_000));
+            !is_down || matches!(record.observation, Observation::BlockSummary(_))
+        });
+        for node in 0..PROCESS_COUNT {
+            fixture.add(node, 10.0, Observation::Exited(ExitCause::Fault { fault_index: 0 }));
+            fixture.add(node, 15.0, Observation::Started);
+        }
+        fixture.add(1, 15.5, Observation::Head(get_head(head_slot)));
         fixture
     };
-    create_fixture("2048").assert_passes();
-    create_fixture("8192").assert_violates(Promise::P4, "expected 503");
-    create_fixture("all").assert_violates(Promise::P4, "expected 503");
+    restart_all(9).assert_passes();
+    restart_all(8).assert_violates(Promise::P6, "8200 after a restart, and of slot 8201 before");
+}
+
+#[test]
+fn late_first_head_fails_the_run() {
+    let mut fixture = Fixture::with_fault(KILL);
+    fixture.restart_node(ExitCause::Fault { fault_index: 0 });
+    fixture.remove_records(1, 16..31);
+    fixture.assert_passes();
+    fixture.remove_records(1, 31..32);
+    fixture.assert_violates(Promise::Progress, "had no head by slot 31.1");
+}
+
+#[test]
+fn outside_restart_excuses_nothing_that_happens_later() {
+    let create_fixture = || {
+        let mut fixture = Fixture::new("");
+        fixture.restart_node(ExitCause::Outside);
+        fixture
+    };
+    let mut fixture = create_fixture();
+    fixture.add(1, 40.0, LOST_RANGE);
+    fixture.assert_waives("but it was restarted from outside");
+
+    let (mut fixture, head) = (create_fixture(), get_head(40));
+    fixture.add(1, 40.3, Observation::Head(Head { payload_status: PayloadStatus::Full, ..head }));
+    fixture.add(1, 40.4, Observation::Payload(head.root));
+    fixture.assert_violates(Promise::P1, "before it stored");
+
+    let mut fixture = create_fixture();
+    fixture.add(1, 40.7, Observation::Unreachable);
+    assert_eq!(fixture.assert_passes().counts["unscheduled_faults"], 2);
+}
+
+#[test]
+fn unknown_ancestry_is_waived_unless_the_run_ends_first() {
+    for (run_slot, expected_outcome) in [(20.6, Outcome::Incomplete), (63.6, Outcome::Passed)] {
+        let (mut fixture, head) = (Fixture::new(""), Head { root: Root::ZERO, ..get_head(20) });
+        fixture.add_status(1, run_slot, |status| status.head = Some(head));
+        assert_eq!(fixture.check().outcome, expected_outcome);
+    }
 }

@@ -21,6 +21,8 @@ use crate::generator::BUILDER_COUNT;
 
 const MAX_PROCESS_COUNT: usize = 20_000;
 const MAX_SLOT_COUNT: u64 = 100_000_000;
+/// A shorter history is complete before a joiner has met every peer, and has no period record.
+pub const MIN_ATTACKED_HISTORY_SLOTS: u64 = 8192;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -191,6 +193,18 @@ impl Scenario {
             Some(class) => class.count = count,
             None => self.classes.push(NodeClass::new(role, count)),
         }
+    }
+
+    /// Returns the undisturbed time in which a node must catch up and backfill.
+    pub fn get_settling_slots(&self) -> f64 {
+        (10_000 + 2 * self.slot_ms + self.history_slots / 2) as f64 / self.slot_ms as f64
+    }
+
+    /// Returns whether a joiner backfills for long enough to meet a hostile peer.
+    pub fn has_attackable_backfill(&self) -> bool {
+        self.history_slots >= MIN_ATTACKED_HISTORY_SLOTS
+            && self.slots as f64 >= self.get_settling_slots()
+            && self.classes.iter().any(|class| class.role == Role::Joiner && class.count > 0)
     }
 
     pub fn validate(&self) -> anyhow::Result<()> {
