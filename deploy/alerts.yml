@@ -7,8 +7,13 @@ groups:
         for: 2m
         labels: { severity: critical }
         annotations: { summary: "{{ $labels.instance }} does not answer." }
+      - alert: CassowaryRestarting
+        expr: resets(process_cpu_milliseconds_total{job="cassowary"}[30m]) >= 3
+        labels: { severity: critical }
+        annotations: { summary: "{{ $labels.instance }} has restarted {{ $value }} times in 30 minutes." }
+      # A failed scrape must not restart the five minutes.
       - alert: CassowaryNotSynced
-        expr: cassowary_synced == 0
+        expr: last_over_time(cassowary_synced[3m]) == 0
         for: 5m
         labels: { severity: critical }
         annotations: { summary: "{{ $labels.instance }} is not synced. Its status page names the cause." }

@@ -95,6 +95,7 @@ def test_each_alert_fires_only_for_the_faulty_node(tmp_path: Path) -> None:
         ("cassowary_local_votes_total", 'result="missed"'): ("0+1", "0+30"),
         ("cassowary_history_complete", ""): ("0+0", "0+0"),
         ("cassowary_history_downloaded_bytes_total", ""): ("0+9", "5+0"),
+        ("process_cpu_milliseconds_total", ""): ("0+9", "99-1"),
         ("process_resident_memory_bytes", ""): ("60000000+0", "300000000+0"),
     }
     input_series = [
@@ -103,12 +104,31 @@ def test_each_alert_fires_only_for_the_faulty_node(tmp_path: Path) -> None:
         for node, values in zip(["healthy", "faulty"], pair, strict=True)
     ]
     alert_count = ALERTS_PATH.read_text().count("- alert:")
+    assert_alert_count(tmp_path, input_series, alert_count)
+
+
+def test_node_in_a_restart_loop_raises_alerts(tmp_path: Path) -> None:
+    # Every third scrape fails.
+    samples = {
+        "up": "1 1 0",
+        "cassowary_synced": "0 0 stale",
+        "process_cpu_milliseconds_total": "5 9 stale",
+    }
+    input_series = [
+        {"series": f'{name}{{job="cassowary",instance="faulty"}}', "values": " ".join([cycle] * 20)}
+        for name, cycle in samples.items()
+    ]
+    assert_alert_count(tmp_path, input_series, 2)
+
+
+def assert_alert_count(directory: Path, input_series: list[dict[str, str]], count: int) -> None:
+    """Asserts that after 50 minutes `count` alerts fire, all for the instance `faulty`."""
     expectation = {
         "expr": 'count by (instance) (ALERTS{alertstate="firing"})',
         "eval_time": "50m",
-        "exp_samples": [{"labels": '{instance="faulty"}', "value": alert_count}],
+        "exp_samples": [{"labels": '{instance="faulty"}', "value": count}],
     }
     test = {"interval": "1m", "input_series": input_series, "promql_expr_test": [expectation]}
-    path = tmp_path / "test.yml"
+    path = directory / "test.yml"
     path.write_text(json.dumps({"rule_files": [str(ALERTS_PATH)], "tests": [test]}))
     subprocess.run(["promtool", "test", "rules", path], check=True)

@@ -107,6 +107,12 @@ fn another_party_joins_without_revealing_its_secret_keys() {
         let error = run_command(path, &format!("{install} --output-dir refused")).unwrap_err();
         assert!(error.contains(expected) && !path.join("refused").exists(), "{error}");
     }
+
+    std::fs::write(&proofs_path, original.to_string()).unwrap();
+    let permissions = std::os::unix::fs::PermissionsExt::from_mode(0o644);
+    std::fs::set_permissions(path.join("party/secret_keys.json"), permissions).unwrap();
+    let error = run_command(path, &format!("{install} --output-dir refused")).unwrap_err();
+    assert!(error.contains("secret_keys.json") && error.contains("644"), "{error}");
 }
 
 #[test]

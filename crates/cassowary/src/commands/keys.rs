@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use anyhow::{Context, ensure};
 use cassowary_node::builder::BuilderKey;
 use cassowary_state::{Anchor, GenesisParameters};
+use cassowary_storage::json_file::check_permissions;
 use cassowary_storage::{KeyStore, ValidatorKey, create_directory_durably};
 use cassowary_types::{
     GENESIS_FILE, NetworkConfig, PublicKey, SecretKey, SignatureScheme, read_system_time,
@@ -128,6 +129,7 @@ fn generate_keys(arguments: GenerateArguments) -> anyhow::Result<()> {
 fn install_keys(arguments: InstallArguments) -> anyhow::Result<()> {
     let InstallArguments { network, secret_keys, output_dir } = arguments;
     check_output_directory(&output_dir)?;
+    check_permissions(&secret_keys)?;
     let secret_keys = SecretKeys::load(&secret_keys)?;
     let config = NetworkConfig::load(&network)?;
     let (scheme, key_scheme) = (config.signature_scheme, secret_keys.signature_scheme);
