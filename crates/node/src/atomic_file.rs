@@ -1,24 +1,33 @@
 //! Replaces an output file as a whole, so that a failed write keeps the previous contents.
 
 use std::fs::Permissions;
-use std::io::Write;
-use std::os::unix::fs::PermissionsExt;
+use std::io::{ErrorKind, Write};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::Path;
 
 use cassowary_storage::sync_parent_directory;
 
 /// Makes `bytes` the durable contents of `path`, or of the file that it links to. An existing file
-/// keeps its permissions. A device or a pipe, such as `/dev/null`, is written and not replaced.
+/// keeps its permissions, and its owner and group as far as this user may assign them. A device or a
+/// pipe, such as `/dev/null`, is written and not replaced.
 pub fn write_file_atomically(path: &Path, bytes: &[u8]) -> std::io::Result<()> {
-    let existing = path.metadata().ok();
-    let path = match &existing {
-        Some(metadata) if !metadata.is_file() => return std::fs::write(path, bytes),
-        Some(_) => path.canonicalize()?,
-        None => std::path::absolute(path)?,
+    let existing = match path.metadata() {
+        Ok(metadata) if !metadata.is_file() => return std::fs::write(path, bytes),
+        Err(error) if error.kind() == ErrorKind::NotFound => None,
+        result => Some(result?),
     };
+    let path = std::path::absolute(path)?;
     let directory = path.parent().unwrap_or(&path);
-    let permissions = existing.map_or(Permissions::from_mode(0o666), |it| it.permissions());
+    if path.is_symlink() {
+        return write_file_atomically(&directory.join(path.read_link()?), bytes);
+    }
+    let permissions = Permissions::from_mode(0o666);
     let mut file = tempfile::Builder::new().permissions(permissions).tempfile_in(directory)?;
+    if let Some(existing) = existing {
+        _ = fchown(file.as_file(), None, Some(existing.gid()));
+        _ = fchown(file.as_file(), Some(existing.uid()), None);
+        file.as_file().set_permissions(existing.permissions())?;
+    }
     file.write_all(bytes)?;
     file.as_file().sync_all()?;
     file.persist(&path)?;
@@ -30,16 +39,20 @@ mod tests {
     use super::*;
 
     #[test]
-    fn link_and_permissions_outlive_the_replacement() {
+    fn link_owner_and_permissions_outlive_the_replacement() {
         let directory = tempfile::tempdir().unwrap();
         let [path, link] = ["file", "link"].map(|name| directory.path().join(name));
-        write_file_atomically(&path, b"old").unwrap();
-        std::fs::set_permissions(&path, Permissions::from_mode(0o600)).unwrap();
-        std::os::unix::fs::symlink(&path, &link).unwrap();
+        std::os::unix::fs::symlink("file", &link).unwrap();
+        write_file_atomically(&link, b"old").unwrap();
+        // Only root can give the file to another user.
+        let user_id = path.metadata().unwrap().uid().max(1);
+        std::os::unix::fs::chown(&path, Some(user_id), None).unwrap();
+        std::fs::set_permissions(&path, Permissions::from_mode(0o662)).unwrap();
         write_file_atomically(&link, b"new").unwrap();
         assert!(link.is_symlink());
         assert_eq!(std::fs::read(&path).unwrap(), b"new");
-        assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+        let metadata = path.metadata().unwrap();
+        assert_eq!((metadata.uid(), metadata.mode() & 0o777), (user_id, 0o662));
         assert_eq!(directory.path().read_dir().unwrap().count(), 2);
     }
 }
