@@ -2,15 +2,19 @@
 
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
+use std::pin::pin;
 use std::time::Duration;
 
 use cassowary_api::client::ApiClient;
 use cassowary_state::Anchor;
 use cassowary_types::{Backoff, Checkpoint, Timestamp};
+use tokio::time::timeout;
 
 use crate::NodeError;
 
 const RETRY_DELAYS: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(10);
+/// A download that takes this long may never end, although it makes progress.
+const SLOW_DOWNLOAD_TIME: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Debug)]
 pub enum CheckpointSource {
@@ -29,16 +33,24 @@ impl std::fmt::Display for CheckpointSource {
 
 impl CheckpointSource {
     /// Returns the unverified anchor file, and the checkpoint that it claims. It asks an unreachable
-    /// or busy node again without end, and calls `notify_retry` before each wait.
+    /// or busy node again without end. It calls `notify_delay` before each wait, and during a slow download.
     pub(crate) async fn read_anchor(
         &self,
-        notify_retry: impl Fn(),
+        notify_delay: impl Fn(),
     ) -> Result<(Checkpoint, Vec<u8>), NodeError> {
         let mut backoff = Backoff::default();
         let bytes = match self {
             Self::File(path) => std::fs::read(path).map_err(|cause| self.wrap_error(cause))?,
             Self::Api(node) => loop {
-                match node.get_checkpoint().await {
+                let mut download = pin!(node.get_checkpoint());
+                let result = loop {
+                    if let Ok(result) = timeout(SLOW_DOWNLOAD_TIME, &mut download).await {
+                        break result;
+                    }
+                    tracing::warn!("the checkpoint from {self} is still incomplete");
+                    notify_delay();
+                };
+                match result {
                     Err(cause) if cause.is_transient() => {
                         let error: &dyn std::error::Error = &cause;
                         tracing::warn!(
@@ -48,7 +60,7 @@ impl CheckpointSource {
                     }
                     result => break result.map_err(|cause| self.wrap_error(cause))?,
                 }
-                notify_retry();
+                notify_delay();
                 let delay = backoff.record_failure(RETRY_DELAYS, Timestamp::ZERO, &mut rand::rng());
                 tokio::time::sleep(delay).await;
             },

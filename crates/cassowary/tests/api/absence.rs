@@ -59,7 +59,9 @@ async fn clock_proves_no_absence() {
     let mut builder = create_chain_builder(2);
     let mut node = TestNode::start(builder.get_config(), builder.get_anchor(), true).await;
     node.extend_chain(&mut builder, 1..=2);
+    assert_not_yet_verified(&node, "/eth/v2/beacon/blocks/100000").await;
     for path in [
+        &format!("light_client/updates?start_period=1&count={}", u64::MAX),
         "headers/100000",
         "headers?slot=100000",
         "execution_payload_envelopes/100000",

@@ -2,12 +2,14 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use axum::http::StatusCode;
 use cassowary_api::schema::{NodeState, Status};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
 
-use crate::fixture::{DEAD_URL, RunningNode, Workspace};
+use crate::fixture::{DEAD_URL, RunningNode, Workspace, read_log_until};
 
 const EXPORT_FILE: &str = "export.ssz";
 
@@ -78,6 +80,28 @@ async fn joiner_outlasts_a_busy_dead_or_forging_source() {
         let options = format!("--checkpoint-url {url} {options}");
         workspace.start_node(name, &options).await.wait_for_status(has_finalized_anchor).await;
     }
+}
+
+#[tokio::test]
+async fn joiner_turns_to_its_peers_during_an_endless_download() {
+    let workspace = Workspace::create().await;
+    let (holder, checkpoint) = export_checkpoint(&workspace).await;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (url, peer) = (listener.local_addr().unwrap(), &holder.address);
+    tokio::spawn(async move {
+        let mut stream = listener.accept().await?.0;
+        _ = stream.read(&mut [0; 4096]).await?;
+        stream.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 9000000\r\n\r\n").await?;
+        for _ in 0..9000 {
+            stream.write_all(&[0; 1000]).await?;
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        std::io::Result::Ok(())
+    });
+    let options = format!("--checkpoint-url {url} --checkpoint {checkpoint} --peer {peer}");
+    let mut joiner = workspace.start_node("joiner", &options).await;
+    read_log_until(&mut joiner.log, "is still incomplete").await;
+    joiner.wait_for_status(has_finalized_anchor).await;
 }
 
 #[tokio::test]
