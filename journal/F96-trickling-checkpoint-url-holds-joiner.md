@@ -8,5 +8,6 @@ healthy peer still waited after 170 s, without a warning.
 **Fix.** After each 30 s the node warns, and the download from peers starts beside the URL's.
 
 **Test.** `joiner_turns_to_its_peers_during_an_endless_download` in `crates/cassowary/tests/operator`.
+On processes, the joiner is synced after 31 s.
 
 **Cost.** On a slow link, the two downloads share the bandwidth.
