@@ -56,6 +56,7 @@ struct Transfer {
 /// It counts against the limits until its channel has answered, also if the peer cancels or reconnects.
 struct InboundRequest {
     peer: PeerId,
+    service: Service,
     channel: ChannelId,
     queue: Queue,
     /// `None` once the stream has ended.
@@ -239,8 +240,15 @@ impl NetworkCore {
         }
         self.requests.last_inbound_id += 1;
         let (id, deadline) = (InboundId(self.requests.last_inbound_id), self.now + ANSWER_TIMEOUT);
-        let request =
-            InboundRequest { peer, channel, queue, stream: Some(stream), transfer: None, deadline };
+        let request = InboundRequest {
+            peer,
+            service,
+            channel,
+            queue,
+            stream: Some(stream),
+            transfer: None,
+            deadline,
+        };
         self.requests.inbound.insert(id, request);
         let now = self.now;
         let account = self.update_account(peer, queue, |it| it.expire_joining_bytes(now));
@@ -292,7 +300,7 @@ impl NetworkCore {
     ) {
         let has_body = result.is_ok();
         let request = self.requests.inbound.get(&id).filter(|request| request.transfer.is_none());
-        if let Some(&InboundRequest { peer, queue, stream, .. }) = request {
+        if let Some(&InboundRequest { peer, service, queue, stream, .. }) = request {
             let byte_count = result.as_ref().map_or(0, Bytes::len);
             if stream.is_some() && !self.reserve_serving_bytes(channel, peer, byte_count) {
                 counter!("cassowary_inbound_requests_refused_total", "limit" => "bytes")
@@ -300,8 +308,18 @@ impl NetworkCore {
                 result = Err(Refusal::Busy);
             }
             let is_success = result.is_ok();
+            // A peer that a partition left behind finality needs these blocks to have the same head.
+            let is_catching_up = service == Service::FinalizedBlocks
+                && self.update_account(peer, queue, |_| {}).joining_bytes + byte_count
+                    <= MAX_CATCH_UP_BYTES;
+            let send_queue = if is_catching_up { Queue::Repair } else { queue };
             if let Some((connection, stream)) = stream
-                && self.transport.send_response(connection, stream, queue, encode_response(result))
+                && self.transport.send_response(
+                    connection,
+                    stream,
+                    send_queue,
+                    encode_response(result),
+                )
                 && is_success
                 && let Some(request) = self.requests.inbound.get_mut(&id)
             {

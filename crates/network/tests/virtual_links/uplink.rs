@@ -327,3 +327,20 @@ fn limits_cap_the_history_channel_only() {
         assert!(result.is_ok() && duration < 2 * SECOND);
     }
 }
+
+#[test]
+fn only_the_first_finalized_blocks_of_a_peer_bypass_the_upload_limit() {
+    let topology = Topology::new_regional([AccessLink::HOME; 2], Region::Europe, 1);
+    let create = |index| CoreConfig { upload_mbit_s: Some(4.0), ..create_config(index) };
+    let mut network = TestNetwork::new(topology, create).wait_for_connections();
+    for (id, service, is_capped) in [
+        (1, Service::Checkpoint, true),
+        (2, Service::FinalizedBlocks, false),
+        (3, Service::FinalizedBlocks, true),
+    ] {
+        let request = create_request(id, 0, service, 2_000_000);
+        let (result, duration) = network.run_request(1, ChannelId::History, request);
+        assert!(result.is_ok());
+        assert_eq!(duration > 3 * SECOND, is_capped, "request {id} took {duration:?}");
+    }
+}

@@ -1,0 +1,13 @@
+# F86: `--upload-limit` throttled the heal of a partition
+
+Found by an independent test of the core. With `--upload-limit 0.1` on the majority's node, heads were equal 8 slots after a
+partition of 160 slots had healed, and 0.2 slots after it without the option.
+
+A node that is behind its peer's finality asks for finalized blocks. The history channel serves those, under the limit.
+
+An identity's first 4 MiB of them now go out as repair, like the payloads of the same slots. Exempting all of them was rejected: any
+peer could then fetch the whole history past the limit.
+
+Cost: the upload limit can be exceeded by 4 MiB an hour for each peer. A peer that is further behind gets the rest at the limit.
+
+Test: `only_the_first_finalized_blocks_of_a_peer_bypass_the_upload_limit` in `cassowary-network`.
