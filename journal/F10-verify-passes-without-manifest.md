@@ -10,6 +10,8 @@ a damaged copy: counting it as a damaged item was tried first, and reported a wr
 The first form of the fix failed intact directories of 0.4.0, which has no manifest for a period that a joiner never fetched.
 Such a directory is recognised by its two different anchors, and only needs the manifest of its newest whole chunk.
 
+The directory of a joiner that has no anchor yet was called damaged. The command now says that it holds no history.
+
 Cost: the first audit after a power loss can fail on a torn copy. It repairs the copy.
 
 Tests: `audit_fails_without_a_manifest`, `audit_accepts_the_manifests_that_earlier_releases_never_wrote` and

@@ -34,6 +34,14 @@ pub struct AuditReport {
 
 /// Passes every stored item through its verifier, and withdraws those that fail.
 pub fn audit_history(disk: Arc<dyn Disk>) -> Result<AuditReport, StorageError> {
+    let mut byte_count = 0;
+    for name in disk.list_files()? {
+        byte_count += disk.open_file(&name)?.get_length()?;
+    }
+    if byte_count == 0 {
+        let message = "the directory holds no history, as before a node has its checkpoint";
+        return Err(std::io::Error::new(std::io::ErrorKind::NotFound, message).into());
+    }
     let create_error =
         || StorageError::Damaged("the directory has no intact history anchor and keys".into());
     let metadata = Metadata::detect(&*disk)?.ok_or_else(create_error)?;

@@ -362,3 +362,11 @@ fn damage_to_either_payload_table_loses_no_payload() {
         assert_eq!(audit_history(disk).unwrap().failed_count, 0, "{name}");
     }
 }
+
+#[test]
+fn audit_does_not_report_damage_before_the_first_anchor() {
+    let disk = Arc::<MemoryDisk>::default();
+    CHAIN.open_store(disk.clone(), KEEP_ALL);
+    let message = audit_history(disk).unwrap_err().to_string();
+    assert!(message.contains("holds no history") && !message.contains("damaged"), "{message}");
+}
