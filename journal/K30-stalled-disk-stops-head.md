@@ -5,7 +5,7 @@ The project's own documents listed it: once 16 MiB of records are unwritten, or 
 ## No fix keeps the head moving
 
 A node may count a payload only once it is durable, and a block that builds on that payload only then. The head therefore stops at the first full parent after the stall,
-long before the thread waits. Since [K6](K6-head-reported-before-fsync.md) a reported block is durable too. To continue, a node would have to report what a power loss takes back, and keep
+long before the thread waits. To continue, a node would have to report what a power loss takes back, and keep
 every payload in memory meanwhile. Dropping imports in place of the wait would free the thread and still report no newer head.
 
 Expected to fail: `the_reported_head_advances_while_the_disk_stalls`.
@@ -13,7 +13,7 @@ Expected to fail: `the_reported_head_advances_while_the_disk_stalls`.
 ## Fixed: the old head was reported as current
 
 While only fsyncs stalled, the thread kept running and renewed the API's snapshot, so clients got an ever older head from a `synced` node. The snapshot now expires when
-a newer one has waited two slots (at least 5 s), as after a pause. Test: `a_snapshot_expires_two_slots_after_a_stalled_disk_has_held_back_a_newer_one`.
+a payload has waited two slots (at least 5 s), as after a pause. Test: `a_snapshot_expires_two_slots_after_a_stalled_disk_has_held_back_a_payload`.
 
 ## The documents
 

@@ -1,34 +1,20 @@
-# K6: a block is reported as the head before its fsync
+# K6: after a power loss of all nodes, the first head is older than the last
 
-An independent check of release 0.4.0 cut the power of all nodes. Afterwards 16 of 302 first heads were one block older than the last ones.
+An independent check of release 0.4.0 cut the power of all nodes. Afterwards 16 of 302 first heads were one block older than the last ones, and a full head could return as empty.
 
 ## Cause
 
-A block only joined the log's queue. The fsync of its payload covered it, so the block of a late or withheld payload was reported for
-a slot or more without being durable.
+A block is reported before its fsync, which comes with its payload, and votes outside blocks are not stored. A node awaited a new block after a start only if its restart was quick or that block would advance finality.
 
 ## Fix
 
-Each new block starts an fsync of the log. `node/reports.rs` holds the snapshot and the events back until it ends. Duties, forwarding and
-statuses use the chain's own head and do not wait, so a vote still waits for one fsync, that of the signing record.
+Every node that has reported before now awaits a head of its start slot or later. Its validators sign meanwhile. No first head can then be older than the last one, or the same block with another status.
+A block that no disk had synced is orphaned, as any unfinalized block can be.
 
-At most two snapshots wait, and only the newer is replaced. With one, a disk that is slower than the blocks would never release a head.
+Cost: a network that restarts as a whole reports with its first new block, one slot later than before if that slot's proposer runs. Beside a running network the head is new anyway.
 
-| Option | Why not |
-| --- | --- |
-| Report at once, and after every restart only a head of the start slot | Not built. It costs no time in a slot, but the block that a client has seen is still lost. |
-| Write with `O_SYNC` on the head thread | Not built. Votes would wait for two fsyncs. |
+Test: `first_head_is_not_older_after_every_node_has_lost_its_unsynced_last_block`.
 
-Votes outside blocks are still not stored, so a full head could return as empty. After a power loss it does not, because a node that has rebooted awaits a new block. After a kill of every node it can, for a slot: that is the
-rule's head for the votes that remain, the block and its payload are intact, and the next block builds on the full branch.
+## What failed
 
-## Cost
-
-Clients see a block one fsync later, and up to two if the log's queue is busy. Release 0.4.0 reported it in 5 ms even if an fsync took 300 ms.
-A slot has one more fsync.
-
-## Tests
-
-`a_block_is_reported_only_after_its_fsync_also_if_the_disk_never_catches_up`. Every test of `tests/disk_jobs.rs` now also checks that a power loss
-keeps the reported block. Two of them expected a head before its fsync, and now expect it after that fsync and before the payload's or the floor's.
-In the rerun, no first head was older than the last in 12 power losses of all nodes.
+The first fix (7c8d43e) synced each block, and held snapshots and events back until then. It passed the reproduction, and broke two promises on a slow disk: see [F104](F104-slow-fsync-separates-heads.md). It was undone.

@@ -140,13 +140,11 @@ impl HeadLoop {
         let now = (self.clock)();
         match query {
             // The node stopped being current while the query was queued.
-            Query::BidParents { .. } if self.node.get_snapshot().is_none() => {}
+            Query::ForkChoice { .. } | Query::BidParents { .. }
+                if self.node.get_snapshot().is_none() => {}
             Query::ForkChoice { reply } => {
-                let Some(snapshot) = self.node.get_snapshot() else { return Ok(()) };
                 let dump = ForkChoiceDump::from_chain(self.node.get_chain_mut());
-                // The chain's finality can be ahead of the one that the other routes report.
-                let finalized = snapshot.finalized.checkpoint;
-                _ = reply.send(ForkChoiceDump { finalized, ..dump.map_err(ProtocolError::from)? });
+                _ = reply.send(dump.map_err(ProtocolError::from)?);
             }
             Query::BidParents { slot, reply } => {
                 let parents = get_bid_parents(self.node.get_chain_mut(), slot)
@@ -213,8 +211,7 @@ impl Driver for HeadChannels {
     fn report_head(&mut self, node: &Node, events: Vec<ChainEvent>) -> Result<(), NodeError> {
         let snapshot = node.get_snapshot();
         let is_synced = snapshot.is_some();
-        let reported_finalized = snapshot.as_ref().map(|snapshot| snapshot.finalized.checkpoint);
-        let stored_finalized = reported_finalized.or(Some(node.get_chain().get_finalized()));
+        let stored_finalized = Some(node.get_chain().get_finalized());
         let published = self.chain_status.load_full();
         let expiry_time = self.step_time + node.get_snapshot_lifetime();
         let readiness = node.get_readiness();

@@ -23,8 +23,6 @@ struct Recorder {
     requests: Vec<OutboundRequest>,
     offenses: Vec<Offense>,
     jobs: Vec<DiskJob>,
-    /// The slots of the `Head` events.
-    head_slots: Vec<Slot>,
 }
 
 impl Driver for Recorder {
@@ -57,11 +55,7 @@ impl Driver for Recorder {
         assert!(self.jobs.len() <= 10);
     }
 
-    fn report_head(&mut self, _: &Node, events: Vec<ChainEvent>) -> Result<(), ProtocolError> {
-        self.head_slots.extend(events.iter().filter_map(|event| match event {
-            ChainEvent::Head(event) => Some(event.head.slot),
-            _ => None,
-        }));
+    fn report_head(&mut self, _: &Node, _: Vec<ChainEvent>) -> Result<(), ProtocolError> {
         Ok(())
     }
 }
@@ -145,7 +139,6 @@ impl Harness {
         assert!(epoch <= floor.epoch && floor.epoch <= store.get_finalized().unwrap().epoch);
         assert!(snapshot.finality_update.iter().all(|it| it.get_finalized_epoch() <= epoch));
         let head = snapshot.head;
-        assert!(store.has_block(head.root), "a power loss would lose the reported head {head:?}");
         assert!(head.payload_status == PayloadStatus::Empty || store.has_payload(head.root));
         snapshot
     }
@@ -154,22 +147,19 @@ impl Harness {
 #[test]
 fn a_payload_is_reported_only_after_an_fsync_that_began_after_its_write() {
     let mut harness = Harness::new(0);
-    let blocks = [(); 2].map(|()| {
+    let [_, second] = [(); 2].map(|()| {
         let built = harness.receive_block(&BlockOptions::default());
         harness.receive_gossip(Topic::Payload, &built.envelope);
         let ptc_vote = harness.builder.build_payload_attestation(true, 0..500);
         harness.receive_gossip(Topic::PtcVote, &ptc_vote);
-        let head = harness.node.get_chain().get_head();
+        let head = harness.check_snapshot().head;
         assert_eq!((head.slot, head.payload_status), (1, PayloadStatus::Empty));
-        assert_eq!(harness.check_snapshot().head.slot, 0);
         built
     });
-    // The first fsync began after the first block, and the second after all else.
-    for expected in [(blocks[0].root, PayloadStatus::Empty), (blocks[1].root, PayloadStatus::Full)]
-    {
+    for expected in [PayloadStatus::Empty, PayloadStatus::Full] {
         harness.run_jobs().unwrap();
         let head = harness.check_snapshot().head;
-        assert_eq!((head.root, head.payload_status), expected);
+        assert_eq!((head.root, head.payload_status), (second.root, expected));
     }
 }
 
@@ -180,22 +170,17 @@ fn the_head_is_reported_before_its_finality_which_is_durable_first() {
     let mut deferred_count = 0;
     for _ in 0..6 * SLOTS_PER_EPOCH {
         let built = harness.receive_block(&options);
-        assert_eq!(harness.node.get_chain().get_head().root, built.root);
-        let finalized = built.state.get_finalized_checkpoint();
-        // At the start of an epoch, the disk is four slots behind.
-        let run_count = (built.header.slot % SLOTS_PER_EPOCH).saturating_sub(3).min(2);
-        (0..run_count).for_each(|_| harness.run_jobs().unwrap());
         let snapshot = harness.check_snapshot();
+        assert_eq!(snapshot.head.root, built.root);
+        let finalized = built.state.get_finalized_checkpoint();
+        // The disk is four slots behind.
         if built.header.slot % SLOTS_PER_EPOCH == 4 && finalized.epoch > 0 {
-            // The log is durable up to the block that finalizes, and the floor is not.
-            assert_eq!(snapshot.head_state.get_finalized_checkpoint(), finalized);
-            assert!(snapshot.finalized.checkpoint.epoch < finalized.epoch);
-            harness.run_jobs().unwrap();
+            for _ in ["log", "floor"] {
+                assert!(harness.check_snapshot().finalized.checkpoint.epoch < finalized.epoch);
+                harness.run_jobs().unwrap();
+            }
             let snapshot = harness.check_snapshot();
-            assert_eq!(
-                (snapshot.head.root, snapshot.finalized.checkpoint),
-                (built.root, finalized)
-            );
+            assert_eq!(snapshot.finalized.checkpoint, finalized);
             let update = snapshot.finality_update.as_ref().unwrap();
             assert_eq!(update.get_finalized_epoch(), finalized.epoch);
             deferred_count += 1;
@@ -352,23 +337,13 @@ fn a_fetched_payload_is_announced_once_it_is_durable() {
 }
 
 #[test]
-fn a_block_is_reported_only_after_its_fsync_also_if_the_disk_never_catches_up() {
+fn a_block_is_reported_at_once_and_its_payload_after_one_fsync() {
     let mut harness = Harness::new(0);
-    let options = BlockOptions { parent_status: PayloadStatus::Empty, ..Default::default() };
-    for slot in 1..=24 {
-        let built = harness.receive_block(&options);
-        assert_eq!(harness.node.get_chain().get_head().root, built.root, "duties do not wait");
-        // An fsync takes three slots.
-        if slot % 3 == 0 {
-            harness.run_jobs().unwrap();
-        }
-        let reported_slot = harness.check_snapshot().head.slot;
-        assert!(reported_slot + 8 >= slot, "slot {reported_slot} is reported in slot {slot}");
-        assert_eq!(harness.recorder.head_slots.last().copied().unwrap_or(0), reported_slot);
-    }
+    let built = harness.receive_block(&BlockOptions::default());
+    assert_eq!(harness.check_snapshot().head.root, built.root);
+    harness.receive_gossip(Topic::Payload, &built.envelope);
     harness.run_jobs().unwrap();
-    assert_eq!(harness.check_snapshot().head.slot, 24);
-    assert_eq!(harness.recorder.head_slots, Vec::from_iter(1..=24));
+    assert!(harness.node.get_chain().has_payload(built.root));
 }
 
 #[test]
@@ -390,16 +365,18 @@ fn a_full_head_ends_within_a_slot_of_damage_to_its_payload_that_no_client_reads(
     assert_eq!(node.get_chain().get_head().payload_status, PayloadStatus::Empty);
 }
 
-/// Returns a node whose disk has ended no job during the blocks of slots 1 to `slot_count`.
+/// Returns a node whose disk has ended no job during the blocks and payloads of slots 1 to `slot_count`.
 fn stall_disk(slot_count: Slot) -> Harness {
     let mut harness = Harness::new(0);
-    let options = BlockOptions { parent_status: PayloadStatus::Empty, ..Default::default() };
-    (0..slot_count).for_each(|_| drop(harness.receive_block(&options)));
+    for _ in 0..slot_count {
+        let built = harness.receive_block(&BlockOptions::default());
+        harness.receive_gossip(Topic::Payload, &built.envelope);
+    }
     harness
 }
 
 #[test]
-fn a_snapshot_expires_two_slots_after_a_stalled_disk_has_held_back_a_newer_one() {
+fn a_snapshot_expires_two_slots_after_a_stalled_disk_has_held_back_a_payload() {
     assert_eq!(stall_disk(2).node.get_snapshot_lifetime().as_secs(), 12);
     let mut harness = stall_disk(3);
     assert!(harness.node.get_snapshot_lifetime().is_zero());

@@ -2,7 +2,6 @@
 
 mod batch;
 mod repair;
-mod reports;
 mod step;
 
 use std::collections::BTreeMap;
@@ -16,7 +15,6 @@ use cassowary_types::p2p::{
 };
 use cassowary_types::{Encode, Epoch, NetworkConfig, Slot, Timestamp};
 
-use self::reports::Reports;
 pub use self::step::Driver;
 use crate::ProtocolError;
 use crate::chain::{Chain, ChainEvent, ChainSnapshot, SyncMode};
@@ -56,9 +54,10 @@ pub struct Node {
     sync: Sync,
     duties: Duties,
     commands: Vec<NetworkCommand>,
-    /// Events of head updates while the node may not report, which the next `update_head` returns.
+    /// Events of head updates inside `poll`, which the next `update_head` returns.
     events: Vec<ChainEvent>,
-    reports: Reports,
+    /// A payload record that waits for its fsync, by number, and since when the node has seen it wait.
+    unsynced_payload: Option<(u64, Timestamp)>,
     /// The accepted gossip messages of each connected peer.
     accepted_counts: BTreeMap<PeerId, usize>,
     readiness: ReadinessMachine,
@@ -94,7 +93,7 @@ impl Node {
             duties,
             commands: topics.map(NetworkCommand::Subscribe).collect(),
             events: Vec::new(),
-            reports: Reports::default(),
+            unsynced_payload: None,
             accepted_counts: BTreeMap::new(),
             has_driver: false,
             precomputed_slot: 0,
@@ -115,10 +114,9 @@ impl Node {
         &mut self.importer.chain
     }
 
-    /// Returns what the node may report, as of the last `update_head`: nothing while it waits, and
-    /// no block before it is durable.
+    /// Returns what the node may report, as of the last `update_head`: nothing while it waits.
     pub fn get_snapshot(&self) -> Option<Arc<ChainSnapshot>> {
-        self.reports.get_snapshot().filter(|_| self.readiness.may_report())
+        self.readiness.may_report().then(|| self.importer.chain.get_snapshot())
     }
 
     /// Returns whether the node is current, or why it waits, as of the last `update_head`.
@@ -161,9 +159,9 @@ impl Node {
     }
 
     /// Returns for how long after the last call clients may get `get_snapshot`. That is
-    /// `get_max_call_gap`, less the time for which a newer snapshot has waited for the disk.
+    /// `get_max_call_gap`, less the time for which a payload has waited for the disk.
     pub fn get_snapshot_lifetime(&self) -> Duration {
-        let outdated_time = self.reports.get_outdated_time().unwrap_or(self.last_call_time);
+        let outdated_time = self.unsynced_payload.map_or(self.last_call_time, |(_, time)| time);
         self.get_max_call_gap().saturating_sub(self.last_call_time.saturating_sub(outdated_time))
     }
 
@@ -248,7 +246,7 @@ impl Node {
     pub fn update_head(&mut self) -> Result<Vec<ChainEvent>, ProtocolError> {
         self.importer.import_staged(&mut self.commands)?;
         self.refresh_head()?;
-        Ok([self.reports.take_events(), std::mem::take(&mut self.events)].concat())
+        Ok(std::mem::take(&mut self.events))
     }
 
     fn restore_lost_votes(&mut self) -> Result<(), ProtocolError> {
@@ -270,9 +268,6 @@ impl Node {
     }
 
     fn refresh_head(&mut self) -> Result<(), ProtocolError> {
-        if !self.readiness.may_report() {
-            self.reports.reset(&mut self.events);
-        }
         self.duties.get_key_store_mut().apply_job_result()?;
         self.update_sync_mode();
         self.events.extend(self.importer.chain.update_head()?);
@@ -287,12 +282,12 @@ impl Node {
         if let Some(checkpoint) = self.readiness.find_next_floor(chain, keys) {
             self.duties.get_key_store_mut().begin_finality_floor(checkpoint);
         }
-        if self.readiness.may_report() {
-            let events = std::mem::take(&mut self.events);
-            self.reports.add_report(&self.importer.chain, events, self.last_call_time)?;
-        } else {
-            self.reports.reset(&mut self.events);
-        }
+        let chain = &self.importer.chain;
+        self.unsynced_payload =
+            [self.unsynced_payload, Some((chain.get_last_payload_number(), self.last_call_time))]
+                .into_iter()
+                .flatten()
+                .find(|(number, _)| *number > chain.get_store().get_durable_number());
         Ok(())
     }
 

@@ -45,7 +45,6 @@ impl Node {
         let keys = self.duties.get_key_store();
         self.readiness.set_time(&chain, keys, now);
         self.readiness.restart_wait(&chain, keys);
-        self.reports.reset(&mut self.events);
         self.events.retain(|event| matches!(event, ChainEvent::Finalized(_)));
         if chain.get_finalized() != anchor.checkpoint {
             self.events.push(ChainEvent::Finalized(chain.get_finalized_anchor().clone()));

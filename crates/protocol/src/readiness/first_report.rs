@@ -6,9 +6,7 @@ use cassowary_types::{Epoch, Slot, get_epoch, get_start_slot};
 
 use super::WaitReason;
 use super::clock_lag::ClockLag;
-use super::last_current::{
-    has_recorded_head, predict_finalized_epoch, predict_max_finalized_epoch,
-};
+use super::last_current::{predict_finalized_epoch, predict_max_finalized_epoch};
 use super::limits::get_max_finalized_epoch;
 use super::wait::Wait;
 use crate::chain::Chain;
@@ -51,12 +49,8 @@ impl FirstReport {
         // A lost block can have finalized what the head's state is about to.
         let known_epoch =
             chain.get_finalized().epoch.max(keys.get_finality_floor().map_or(0, |it| it.epoch));
-        // A power loss can take the record of the last head, and the data directory may be a backup.
-        let is_rebooted =
-            keys.get_finality_floor().is_some() && keys.measure_last_current_age().is_none();
-        let may_lack_block = wait.is_quick()
-            || is_rebooted
-            || !has_recorded_head(chain, keys)
+        // A head is reported before its block is durable, and its votes are not stored at all.
+        let may_lack_block = keys.get_finality_floor().is_some()
             || predict_finalized_epoch(chain, start_slot) > known_epoch;
         let lagged_slot = clock_lag.and_then(|lag| {
             let epoch_slot = get_start_slot(get_epoch(lag.get_last_lost_slot()));

@@ -141,10 +141,6 @@ impl Wait {
         clock_lag.map_or(0, |lag| lag.get_last_lost_slot()).max(self.start_slot)
     }
 
-    pub fn is_quick(&self) -> bool {
-        self.quick_record.is_some()
-    }
-
     /// Counts the new signatures, and returns the first condition that does not hold.
     pub fn find_reason(
         &mut self,

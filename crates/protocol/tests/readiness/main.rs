@@ -95,6 +95,21 @@ fn restored_site_without_a_majority_is_silent_until_the_partition_heals() {
 }
 
 #[test]
+fn first_head_is_not_older_after_every_node_has_lost_its_unsynced_last_block() {
+    let mut network = Network::new(&EQUAL_STAKES);
+    network.run_slots(9);
+    let synced = Vec::from_iter((0..EQUAL_STAKES.len()).map(|index| network.create_backup(index)));
+    network.run_slots(1);
+    let last_slot = network.get_snapshot(0).head.slot;
+    (0..EQUAL_STAKES.len()).for_each(|index| network.stop_node(index));
+    network.run_slots(10);
+    synced.into_iter().enumerate().for_each(|(index, it)| network.restore_node(index, it));
+    assert!(network.get_node(0).get_chain().get_head().slot < last_slot);
+    network.run_slots(4);
+    assert!(get_first_report(&network, 0).0 >= last_slot);
+}
+
+#[test]
 fn stale_peers_that_report_a_head_are_no_evidence() {
     let mut network = Network::new(&[100, 0, 0, 0, 0]);
     network.run_slots(10);
@@ -192,7 +207,8 @@ fn signed_head_that_nobody_serves_prolongs_the_search_by_a_bounded_time() {
         network.hosts[0].side = 1;
         network.run_slots(1);
     }
-    assert_eq!(network.get_readiness(0), Readiness::Current);
+    // The search has ended, and the validators sign.
+    assert_eq!(network.get_state_name(0), "new_block");
 }
 
 #[test]
@@ -327,7 +343,7 @@ fn signed_head_that_nobody_serves_does_not_delay_a_restart() {
     send_presence(&mut network, 4, 21, (21, Root::repeat_byte(1)));
     network.hosts[0].side = 1;
     network.run_slots(3);
-    assert_eq!(network.get_readiness(0), Readiness::Current, "the restart is delayed");
+    assert_ne!(network.get_state_name(0), "peer_search", "the restart is delayed");
 }
 
 #[test]

@@ -75,17 +75,6 @@ impl ChainStore {
         self.0.jobs.lock().durable_number
     }
 
-    /// Returns the record number of the last block that this process has added, or 0.
-    pub fn get_last_block_number(&self) -> u64 {
-        self.0.log.lock().get_last_block_number()
-    }
-
-    /// Makes a job raise `get_durable_number` to at least the record `number`.
-    pub fn begin_sync(&self, number: u64) {
-        let mut jobs = self.0.jobs.lock();
-        jobs.awaited_number = jobs.awaited_number.max(number);
-    }
-
     fn append_awaited(&self, key: RecordKey, body: Bytes) -> Result<(u64, Location), StorageError> {
         let (mut jobs, mut log) = (self.0.jobs.lock(), self.0.log.lock());
         let location = log.append(key, body)?;

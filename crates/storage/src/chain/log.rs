@@ -9,7 +9,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 
 use super::preamble::PREAMBLE_BYTES;
-use super::record_file::{HEADER_BYTES, RecordDirectory, RecordFile, RecordKey, RecordKind};
+use super::record_file::{HEADER_BYTES, RecordDirectory, RecordFile, RecordKey};
 use crate::{DiskFile, StorageError};
 
 pub const SEGMENT_PREFIX: &str = "log-";
@@ -61,7 +61,6 @@ pub struct Log {
     cached_blocks: VecDeque<(Location, Bytes)>,
     /// The records that this process appends are numbered from 1.
     last_number: u64,
-    last_block_number: u64,
 }
 
 pub fn get_segment_name(number: u64) -> String {
@@ -92,15 +91,7 @@ impl Log {
     pub fn new(directory: RecordDirectory) -> Self {
         let (open_files, cached_blocks) = Default::default();
         let end = Location { segment: 0, offset: PREAMBLE_BYTES };
-        Self {
-            directory,
-            open_files,
-            tail: None,
-            end,
-            cached_blocks,
-            last_number: 0,
-            last_block_number: 0,
-        }
+        Self { directory, open_files, tail: None, end, cached_blocks, last_number: 0 }
     }
 
     /// Calls `visit` for each intact record from `start` on in the ascending `segments`, and syncs
@@ -147,9 +138,6 @@ impl Log {
         self.end.offset += (HEADER_BYTES + body.len()) as u64;
         tail.unwritten.lock().push_back((location.offset, key, body));
         self.last_number += 1;
-        if key.kind == RecordKind::Block {
-            self.last_block_number = self.last_number;
-        }
         Ok(location)
     }
 
@@ -177,10 +165,6 @@ impl Log {
 
     pub fn get_last_number(&self) -> u64 {
         self.last_number
-    }
-
-    pub fn get_last_block_number(&self) -> u64 {
-        self.last_block_number
     }
 
     /// Every later record is at or after the returned location.
