@@ -17,6 +17,7 @@ Test: `a_full_head_ends_within_a_slot_of_damage_to_its_payload_that_no_client_re
 
 ## Damaged blocks
 
-An independent test of the core found the same kind for blocks: a client's read of a damaged unfinalized block failed, and nothing fetched it again. Such a read now causes a repair
-late in the slot. A chain of 2,048 blocks or more keeps the old behaviour, because its [repair](K28-repair-restores-whole-chain.md) would silence the node for longer than the block is worth: other
-peers serve it, and backfill replaces it once it is finalized. Test: `damaged_block_that_a_client_has_read_is_fetched_again`.
+An independent test of the core found the same kind for blocks: a client's read of a damaged unfinalized block failed, and nothing fetched it again. The node now asks each peer that sends a status for that block, and
+appends a new record. Test: `damaged_block_that_a_client_has_read_is_fetched_again_and_keeps_its_descendants`.
+
+The first fix started a repair, which caused [F105](F105-read-of-damaged-block-drops-branch.md).

@@ -7,7 +7,7 @@ use cassowary_types::{
     Checkpoint, Epoch, Head, PayloadStatus, Root, Slot, get_epoch, get_start_slot,
 };
 
-use super::limits::{LONG_CHAIN_BLOCK_COUNT, MAX_OVERDUE_BLOCKS, STORED_STATE_INTERVAL};
+use super::limits::{MAX_OVERDUE_BLOCKS, STORED_STATE_INTERVAL};
 use super::state_cache::Pin;
 use super::states::Origin;
 use super::voting::load_weights;
@@ -123,7 +123,7 @@ impl Chain {
             self.store.begin_state(head.root, self.snapshot.head_state.clone())?;
         }
         self.refresh_withdrawn_payloads();
-        self.check_damaged_blocks()?;
+        self.refresh_damaged_blocks();
         self.begin_summary_if_due(0)?;
         metrics::gauge!("cassowary_chain_held_blocks").set(self.tree.get_block_count() as f64);
         self.store.begin_reclaim();
@@ -153,19 +153,6 @@ impl Chain {
             return Err(StorageError::Damaged(format!("the payload of the head {}", head.root)));
         }
         Ok(())
-    }
-
-    /// Fails if a client's or a peer's read has found an unfinalized block damaged, which only a repair
-    /// fetches again. That of a long chain takes minutes, so it waits until the head needs the block.
-    fn check_damaged_blocks(&self) -> Result<(), StorageError> {
-        let is_unfinalized =
-            |root: &Root| *root != self.get_finalized().root && self.has_block(*root);
-        match self.store.take_damaged_blocks().into_iter().find(is_unfinalized) {
-            Some(root) if self.tree.get_block_count() < LONG_CHAIN_BLOCK_COUNT => {
-                Err(StorageError::Damaged(format!("the block {root}")))
-            }
-            _ => Ok(()),
-        }
     }
 
     fn detect_reorg(&self, new_root: Root) -> Option<ReorgEvent> {

@@ -60,6 +60,7 @@ impl Chain {
             }
         };
         let root = header.tree_hash_root();
+        self.replace_damaged_block(root, &block)?;
         let signed_header = SignedBeaconBlockHeader { message: header, signature: block.signature };
         let is_requested = is_requested || self.fork_choice.is_root_awaited(root);
         let signature = post_state.is_none().then_some(&block.signature);
@@ -105,6 +106,28 @@ impl Chain {
         })
     }
 
+    pub(super) fn has_proposer_signature(
+        &self,
+        root: Root,
+        proposer_index: u64,
+        signature: &Signature,
+    ) -> bool {
+        let message = self.config.get_signing_root(Domain::Proposer, root);
+        let key = self.get_registry().get_validator_key(proposer_index);
+        key.is_some_and(|key| self.config.signature_scheme.verify(key, message, signature))
+    }
+
+    pub(super) fn store_block(
+        &self,
+        block: &Arc<SignedBeaconBlock>,
+        post_state: &BeaconState,
+    ) -> Result<(), StorageError> {
+        match self.sync_mode {
+            SyncMode::Inline => self.store.add_block(block, post_state),
+            SyncMode::Background { .. } => self.store.begin_block(block, post_state),
+        }
+    }
+
     /// Runs the checks that need no state. `signature` is `None` if it has been verified.
     fn check_header(
         &self,
@@ -122,10 +145,8 @@ impl Chain {
         if header.slot <= get_start_slot(finalized.epoch) {
             return Err(ImportOutcome::Ignored(IgnoreReason::Finalized));
         }
-        let message = self.config.get_signing_root(Domain::Proposer, root);
-        let key = self.get_registry().get_validator_key(header.proposer_index);
-        let scheme = self.config.signature_scheme;
-        if signature.is_some_and(|it| !key.is_some_and(|key| scheme.verify(key, message, it))) {
+        if signature.is_some_and(|it| !self.has_proposer_signature(root, header.proposer_index, it))
+        {
             return Err(ImportOutcome::Invalid(InvalidReason::ProposerSignature));
         }
         if header.slot > current_slot {
@@ -174,10 +195,7 @@ impl Chain {
             state
         };
         let state = Arc::new(state);
-        match self.sync_mode {
-            SyncMode::Inline => self.store.add_block(block, &state)?,
-            SyncMode::Background { .. } => self.store.begin_block(block, &state)?,
-        }
+        self.store_block(block, &state)?;
         // `precompute` stores the states of the live chain; sync outruns it.
         let is_syncing = slot + SLOTS_PER_EPOCH < current_slot;
         if is_syncing && self.is_stored_state_due(parent_root, slot) {

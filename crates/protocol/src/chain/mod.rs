@@ -5,6 +5,7 @@
 
 mod connection;
 mod contexts;
+mod damaged_blocks;
 mod durability;
 mod endorsement;
 mod event;
@@ -30,7 +31,7 @@ mod tests;
 mod tree;
 mod voting;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 pub use cassowary_fork_choice::BlockWeights;
@@ -66,6 +67,7 @@ pub struct Chain {
     unsynced_payloads: UnsyncedPayloads,
     tree: BlockTree,
     prefetch: Prefetch,
+    damaged_blocks: BTreeSet<Root>,
     states: States,
     fork_choice: ForkChoice,
     /// The highest checkpoint that a held block finalizes, connected or not.

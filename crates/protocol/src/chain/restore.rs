@@ -104,6 +104,7 @@ impl Chain {
             unsynced_payloads: Default::default(),
             tree,
             prefetch: Default::default(),
+            damaged_blocks: Default::default(),
             states,
             highest_finalized: checkpoint,
             finalizing_block: Default::default(),

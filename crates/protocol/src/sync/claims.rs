@@ -70,6 +70,12 @@ impl Claims {
             (*summary, entry.map_or(status.clock_slot, |(_, first_slot)| *first_slot))
         };
         self.vote_history = status.votes.iter().map(find_first_slot).collect();
+        if let Some((slot, root)) = chain.find_damaged_block()
+            && self.block_targets.iter().all(|target| target.root != root)
+        {
+            self.block_targets.truncate(MAX_BLOCK_TARGETS_PER_PEER - 1);
+            self.block_targets.push(Leaf { slot, root });
+        }
         self.status = status;
         self.failed_classes.clear();
         if !self.is_payload_search_unfinished
@@ -206,6 +212,15 @@ impl Claims {
     /// Names held blocks densely from the target's slot and sparsely towards the finalized block.
     /// The server starts after the newest that is on the target's chain, so a gap is sent again.
     fn build_blocks_request(&self, target: Leaf, query: &Query, chain: &Chain) -> Subject {
+        if chain.is_block_damaged(target.root) {
+            let parent = chain.get_store().get_slot_and_parent(target.root);
+            let known_roots = Vec::from_iter(parent.map(|(_, parent_root)| parent_root));
+            return Subject::Blocks(BlocksRequest {
+                target: target.root,
+                known_roots,
+                max_count: 1,
+            });
+        }
         let (head, leaves) = (chain.get_head(), chain.get_leaves(MAX_KNOWN_LEAF_COUNT));
         let mut known_roots = BTreeSet::from([chain.get_finalized().root]);
         let own_block =
@@ -299,7 +314,8 @@ impl Claims {
 
 /// A block that was imported, finalized and pruned since it was claimed is not missing.
 fn is_missing(block: Leaf, chain: &Chain) -> bool {
-    block.slot > get_start_slot(chain.get_finalized().epoch) && !chain.has_block(block.root)
+    block.slot > get_start_slot(chain.get_finalized().epoch)
+        && (!chain.has_block(block.root) || chain.is_block_damaged(block.root))
 }
 
 fn offer_payloads(payloads: impl Iterator<Item = MissingPayload>, query: &Query) -> Offer {

@@ -85,23 +85,34 @@ fn damaged_block_that_finality_needs_is_fetched_again_durably() {
 }
 
 #[test]
-fn damaged_block_that_a_client_has_read_is_fetched_again() {
-    let mut harness = Harness::start_at(2, 0, 1);
+fn damaged_block_that_a_client_has_read_is_fetched_again_and_keeps_its_descendants() {
+    let mut harness = Harness::start_at(3, 0, 1);
     harness.answer_statuses(&harness.build_status(&[]));
-    let built = harness.build_block();
-    harness.send_gossip(Topic::Block, &built.block);
-    damage_log(&harness, get_log_length(&harness) - 7);
-    let store = harness.node.get_chain().get_store().clone();
-    assert!(store.read_block(built.root).is_err());
+    let (blocks, store) =
+        (harness.builder.build_blocks(3).unwrap(), harness.node.get_chain().get_store().clone());
+    let mut end_offsets = Vec::new();
+    for built in &blocks {
+        harness.send_gossip(Topic::Block, &built.block);
+        end_offsets.push(get_log_length(&harness));
+        harness.send_gossip(Topic::Payload, &built.envelope);
+    }
+    damage_log(&harness, end_offsets[1] - 7);
+    assert!(store.read_block(blocks[1].root).is_err());
+    harness.advance_time(SLOT_DURATION * 3 / 4);
+    assert_eq!(harness.node.get_chain().get_head().root, blocks[2].root);
 
-    harness.now += SLOT_DURATION * 3 / 4;
-    let error = harness.node.poll(harness.now).expect_err("the damage is ignored");
-    harness.node = harness.node.repair(error, harness.now).unwrap();
-    harness.poll_node();
-    harness.answer_statuses(&harness.build_status(&[&built]));
-    harness.answer_fetch(&[&built.block]);
-    harness.advance_time(SLOT_DURATION);
-    assert_eq!(store.read_block(built.root).unwrap(), Some(built.block));
+    let mut forged = (*blocks[1].block).clone();
+    forged.signature = blocks[0].block.signature;
+    harness.send_gossip(Topic::Block, &forged);
+    harness.send_status(0, harness.build_status(&[&blocks[2]]));
+    harness.answer_fetch(&[&blocks[1].block]);
+    assert_eq!(store.read_block(blocks[1].root).unwrap().as_ref(), Some(&blocks[1].block));
+    assert_eq!((harness.count_fetches(), harness.node.get_chain().find_damaged_block()), (0, None));
+
+    store.sync().unwrap();
+    let config = harness.builder.get_config();
+    let store = ChainStore::open(Arc::new(harness.disk.copy_synced()), config).unwrap();
+    assert_eq!(Chain::open(config.clone(), store).unwrap().get_head().root, blocks[2].root);
 }
 
 #[test]

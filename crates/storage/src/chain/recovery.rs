@@ -1,5 +1,6 @@
 //! Opens the chain store and rebuilds its index from whatever reached the disk.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use cassowary_types::{Checkpoint, NetworkConfig, Slot};
@@ -51,13 +52,21 @@ impl ChainStore {
         let (blocks, mut log) = (BlockTable::new(table), Log::new(directory.clone()));
         let mut finalities = Vec::from_iter(index.finality);
         let segments = list_file_numbers(&names, SEGMENT_PREFIX);
+        // The replacement of a damaged block follows that block's payload.
+        let mut early_payloads = BTreeMap::new();
         log.recover(&segments, replay_start, |key, location| match key.kind {
             RecordKind::Block => {
                 blocks.insert_block(key.root, key.number, key.linked_root, location);
+                if let Some(location) = early_payloads.remove(&key.root) {
+                    blocks.set_payload_location(key.root, location);
+                }
                 summary.iter_mut().for_each(|it| it.later_blocks.push((key.number, key.root)));
             }
             RecordKind::Payload => {
-                blocks.set_payload_location(key.root, location);
+                match blocks.find_key(Column::Block, key.root) {
+                    Some(_) => blocks.set_payload_location(key.root, location),
+                    None => _ = early_payloads.insert(key.root, location),
+                }
                 summary.iter_mut().for_each(|it| it.later_payloads.push(key.root));
             }
             RecordKind::Finality => finalities.push(Finality {

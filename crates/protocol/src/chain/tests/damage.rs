@@ -84,6 +84,21 @@ fn damage_anywhere_in_the_store_is_repaired_from_the_floor() {
 }
 
 #[test]
+#[should_panic(expected = "the branch is lost")]
+fn branch_survives_damage_to_the_only_copy_of_a_block() {
+    let mut builder = create_builder();
+    let mut node = Harness::new(&builder);
+    node.import_block(&build_at(&mut builder, 1));
+    let name = "log-000000000001";
+    let offset = node.disk.open_file(name).unwrap().get_length().unwrap() - 1;
+    Damage::FlippedBit.apply(&node.disk, name, offset);
+    let options = BlockOptions { parent_status: PayloadStatus::Empty, ..Default::default() };
+    node.import_block(&build(&mut builder, options));
+    node.chain.get_store().sync().unwrap();
+    assert!(node.restart_after_power_loss().chain.get_head().slot == 2, "the branch is lost");
+}
+
+#[test]
 fn block_that_does_not_replay_is_dropped_with_its_descendants() {
     let mut builder = create_builder();
     let mut node = Harness::new(&builder);

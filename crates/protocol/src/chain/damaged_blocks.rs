@@ -1,0 +1,55 @@
+//! Held blocks whose record a client's or a peer's read has found damaged. They stay in the chain, and
+//! sync fetches them again, since a repair would drop descendants that no peer may hold.
+
+use std::sync::Arc;
+
+use cassowary_state::apply_block;
+use cassowary_storage::StorageError;
+use cassowary_types::{Root, SignedBeaconBlock, Slot};
+
+use super::Chain;
+use super::states::Origin;
+
+impl Chain {
+    pub(super) fn refresh_damaged_blocks(&mut self) {
+        self.damaged_blocks.append(&mut self.store.take_damaged_blocks());
+        // The finalized block has no held parent, from whose state its record could be derived.
+        let tree = &self.tree;
+        self.damaged_blocks
+            .retain(|root| tree.get(*root).and_then(|it| tree.get_parent(&it)).is_some());
+    }
+
+    /// Returns the slot and root of the oldest damaged block. A later one may need it for its state.
+    pub fn find_damaged_block(&self) -> Option<(Slot, Root)> {
+        self.damaged_blocks.iter().filter_map(|root| Some(self.tree.get(*root)?.get_key())).min()
+    }
+
+    pub fn is_block_damaged(&self, root: Root) -> bool {
+        self.damaged_blocks.contains(&root)
+    }
+
+    /// Stores `block` again if it is the damaged block `root` with a valid signature.
+    pub(super) fn replace_damaged_block(
+        &mut self,
+        root: Root,
+        block: &Arc<SignedBeaconBlock>,
+    ) -> Result<(), StorageError> {
+        let (slot, parent_root) = (block.message.slot, block.message.parent_root);
+        if !self.is_block_damaged(root)
+            || self.find_damaged_block() != Some((slot, root))
+            || !self.has_block(parent_root)
+            || !self.has_proposer_signature(root, block.message.proposer_index, &block.signature)
+        {
+            return Ok(());
+        }
+        let mut state =
+            Arc::unwrap_or_clone(self.states.load(&self.tree, parent_root, slot, Origin::Local)?);
+        apply_block(&mut state, block, &self.config, false).map_err(|error| {
+            StorageError::Damaged(format!("block {root} does not replay: {error}"))
+        })?;
+        self.store_block(block, &state)?;
+        self.refresh_damaged_blocks();
+        self.damaged_blocks.remove(&root);
+        Ok(())
+    }
+}
