@@ -11,3 +11,4 @@ had left it. Release 0.4.0 tolerates 900 ms.
 The hold is undone, and K6 is fixed at the start instead, where it costs one slot of a whole network's restart and nothing in a running one.
 
 Test: `a_block_is_reported_at_once_and_its_payload_after_one_fsync`.
+In the rerun, heads differed for at most 0.5 slots at 500 ms, and 0.7 at 700 ms.

@@ -16,3 +16,4 @@ the status no longer listed. The head's chain thus never connected.
 The second alone would not do, since a peer no longer serves those payloads once it has archived them. If no node has the proof and none serves the payloads, a joiner needs `--checkpoint`.
 
 Tests: `status_names_the_old_fork_that_proves_its_finality`, `joiner_reaches_the_head_of_a_peer_that_has_no_proof_of_its_finality`.
+In the rerun, the returning node had the head after 2.3 slots, and the joiner after 6.6.

@@ -18,3 +18,4 @@ Test: `first_head_is_not_older_after_every_node_has_lost_its_unsynced_last_block
 ## What failed
 
 The first fix (7c8d43e) synced each block, and held snapshots and events back until then. It passed the reproduction, and broke two promises on a slow disk: see [F104](F104-slow-fsync-separates-heads.md). It was undone.
+In the rerun, no first head was older than the last in 12 power losses of all nodes.
