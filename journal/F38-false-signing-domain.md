@@ -4,8 +4,8 @@ An independent test of the clients found it. Without `--network`, one server's f
 
 **Cause.** The first server's unproven signing domain judged the updates of all.
 
-**Fix.** Each server's updates are checked with the domain that it claims itself. A wrong domain can only make a signature fail, so it costs
-no safety. A server whose domain differs from that of `--network` is retried, and not called a forger.
+**Fix.** Until a domain is proven, each server's updates are checked with the domain that it claims itself. A server with another domain is retried,
+and not called a forger. The first version never settled on one, which caused [F92](F92-headers-of-another-network.md).
 
 **Test.** `false_signing_domain_does_not_drop_an_honest_server` in `crates/cassowary/tests/api/light_client_faults.rs`.
 

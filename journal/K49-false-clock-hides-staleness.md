@@ -10,7 +10,8 @@ signing domain, only servers with that domain count. One honest server is then e
 network that has the same keys and started later. Measuring progress with the local clock fails alike, since the server also names the slot
 duration. A commitment to both would change every root of the running chain.
 
-**Cost.** Two requests to each server at the start. A server with a false, fast clock causes false warnings and failovers, but stops nothing.
+**Cost.** Two requests to each server at the start. A server with a false, fast clock causes false warnings and failovers, but stops nothing; see
+[F94](F94-unproven-server-configuration.md).
 
 **Tests.** `false_clock_does_not_hide_staleness_beside_an_honest_server`, and the expected failure
 `known_issue_only_server_hides_staleness_with_a_false_clock`, in `crates/cassowary/tests/api/light_client_faults.rs`.

@@ -29,7 +29,8 @@ pub struct LightClient(Follower, SignatureScheme);
 
 #[wasm_bindgen]
 impl LightClient {
-    /// A wrong `genesis_validators_root` only makes every update fail.
+    /// `genesis_validators_root` may come from the server. Optimistic updates count once a period or
+    /// finality update has proven it.
     #[wasm_bindgen(constructor)]
     pub fn new(
         trusted_root: &str,
@@ -48,7 +49,10 @@ impl LightClient {
             genesis_block_root: Root::ZERO,
             boot_nodes: Vec::new(),
         };
-        Ok(Self(Follower::new(config, trusted_root, bootstrap)?, signature_scheme))
+        Ok(Self(
+            Follower::new(config, trusted_root, bootstrap)?.with_unproven_domain(),
+            signature_scheme,
+        ))
     }
 
     /// The scheme that the trusted root proves: `bls` or `stand-in`.

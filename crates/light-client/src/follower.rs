@@ -7,6 +7,7 @@ use cassowary_types::constants::{
     CURRENT_SYNC_COMMITTEE_FIELD, FINALIZED_CHECKPOINT_FIELD, NEXT_SYNC_COMMITTEE_FIELD,
     SYNC_COMMITTEE_SIZE,
 };
+use cassowary_types::hash::hash_pair;
 use cassowary_types::merkle::fold_branch;
 use cassowary_types::{
     BeaconBlockHeader, Domain, LightClientBootstrap, LightClientFinalityUpdate,
@@ -16,6 +17,8 @@ use cassowary_types::{
 
 /// The position of `finalized_checkpoint.root` at depth 6 of the state's tree.
 const FINALIZED_ROOT_INDEX: usize = FINALIZED_CHECKPOINT_FIELD * 2 + 1;
+/// The entry of a `finality_branch` that is the hash of the state's two sync committees.
+const COMMITTEE_PAIR_INDEX: usize = 2;
 const MAJORITY_SEAT_COUNT: usize = SYNC_COMMITTEE_SIZE / 2 + 1;
 const SUPERMAJORITY_SEAT_COUNT: usize = (SYNC_COMMITTEE_SIZE * 2).div_ceil(3);
 
@@ -39,6 +42,10 @@ pub enum UpdateError {
     UnknownCommittee(Period),
     #[error("the update is not newer than the finalized header")]
     Stale,
+    #[error(
+        "the signing domain is not proven, and the update does not show that it is this network's"
+    )]
+    UnprovenDomain,
     #[error("the sync aggregate has no signer")]
     NoSigner,
     #[error("expected signature_slot > attested slot >= finalized slot")]
@@ -57,7 +64,13 @@ impl UpdateError {
     /// Returns whether no honest server sends the update. The other errors depend on the
     /// follower's clock and progress.
     pub fn is_forgery(&self) -> bool {
-        !matches!(self, Self::FutureSlot { .. } | Self::UnknownCommittee(_) | Self::Stale)
+        !matches!(
+            self,
+            Self::FutureSlot { .. }
+                | Self::UnknownCommittee(_)
+                | Self::Stale
+                | Self::UnprovenDomain
+        )
     }
 }
 
@@ -91,6 +104,11 @@ fn is_in_state(leaf: Root, branch: &[Root], index: usize, header: &BeaconBlockHe
     fold_branch(leaf, branch, index as u64) == header.state_root
 }
 
+fn hash_committee_pair(bootstrap: &LightClientBootstrap) -> Option<Root> {
+    let next_root = *bootstrap.current_sync_committee_branch.first()?;
+    Some(hash_pair(bootstrap.current_sync_committee.tree_hash_root(), next_root))
+}
+
 fn has_finality(update: &LightClientUpdate) -> bool {
     update.finality_branch.iter().any(|node| !node.is_zero())
 }
@@ -109,6 +127,9 @@ pub struct Follower {
     next_committee: Option<SyncCommittee>,
     /// The period after the bootstrap's, and the root of its committee.
     second_committee_root: Option<(Period, Root)>,
+    /// Hashes of two successive committees, of which the first is proven. Other networks lack them.
+    committee_pair_roots: [Option<Root>; 2],
+    is_domain_proven: bool,
     min_finality_signer_count: usize,
 }
 
@@ -129,6 +150,8 @@ impl Follower {
         let sibling = bootstrap.current_sync_committee_branch.first();
         Ok(Self {
             config,
+            committee_pair_roots: [hash_committee_pair(&bootstrap), None],
+            is_domain_proven: true,
             second_committee_root: sibling.map(|root| (second_period, *root)),
             finalized_header: bootstrap.header.beacon,
             optimistic_header: bootstrap.header.beacon,
@@ -146,9 +169,34 @@ impl Follower {
         Self { min_finality_signer_count: MAJORITY_SEAT_COUNT, ..self }
     }
 
-    /// Changes the signing domain of further updates. A wrong one only makes them fail.
-    pub fn set_genesis_validators_root(&mut self, root: Root) {
-        self.config.genesis_validators_root = root;
+    /// Is for a `genesis_validators_root` that a server has supplied. The same keys can sign for
+    /// another network, so no update counts until a majority has signed, in that domain, a state with
+    /// the trusted root's committee. Period and finality updates show that; optimistic ones do not.
+    pub fn with_unproven_domain(self) -> Self {
+        Self { is_domain_proven: false, ..self }
+    }
+
+    /// Replaces the signing domain, unless it is proven.
+    pub fn offer_genesis_validators_root(&mut self, root: Root) {
+        if !self.is_domain_proven {
+            self.config.genesis_validators_root = root;
+        }
+    }
+
+    /// Returns the `genesis_validators_root`, unless it is unproven.
+    pub fn get_proven_domain(&self) -> Option<Root> {
+        self.is_domain_proven.then_some(self.config.genesis_validators_root)
+    }
+
+    /// Compares the progress of two clones that have processed different updates. Without a
+    /// proven domain, none counts.
+    pub fn is_ahead_of(&self, other: &Self) -> bool {
+        let measure_progress = |it: &Self| {
+            let (finalized_slot, has_committee) =
+                (it.finalized_header.slot, it.next_committee.is_some());
+            (it.is_domain_proven, finalized_slot, has_committee, it.optimistic_header.slot)
+        };
+        self.is_domain_proven && measure_progress(self) > measure_progress(other)
     }
 
     pub fn get_finalized_header(&self) -> BeaconBlockHeader {
@@ -169,12 +217,14 @@ impl Follower {
         }
     }
 
-    /// Takes `committee`, which may come from anywhere, as the next one if the bootstrap proves it.
-    /// A follower thus leaves its first period without the update of that period.
-    pub fn offer_next_committee(&mut self, committee: SyncCommittee) {
+    /// Takes the committee of `bootstrap`, which may come from anywhere, as the next one if the
+    /// follower's own bootstrap proves it. It thus leaves its first period without that period's update.
+    pub fn offer_next_committee(&mut self, bootstrap: LightClientBootstrap) {
         let next_period = get_period(self.finalized_header.slot).saturating_add(1);
-        if self.second_committee_root == Some((next_period, committee.tree_hash_root())) {
-            self.next_committee = Some(committee);
+        let root = bootstrap.current_sync_committee.tree_hash_root();
+        if self.second_committee_root == Some((next_period, root)) {
+            self.committee_pair_roots[1] = hash_committee_pair(&bootstrap);
+            self.next_committee = Some(bootstrap.current_sync_committee);
         }
     }
 
@@ -188,6 +238,8 @@ impl Follower {
         let signer_count = update.sync_aggregate.sync_committee_bits.num_set_bits();
         let attested_header = update.attested_header.beacon;
         let finalized_slot = update.finalized_header.beacon.slot;
+
+        self.is_domain_proven |= signer_count >= MAJORITY_SEAT_COUNT;
 
         // Altair requires half of the highest participation seen, which at the start is one seat.
         if signer_count >= MAJORITY_SEAT_COUNT && attested_header.slot > self.optimistic_header.slot
@@ -268,6 +320,10 @@ impl Follower {
             (period, Some(committee)) if Some(period) == store_period.checked_add(1) => committee,
             (period, _) => return Err(UpdateError::UnknownCommittee(period)),
         };
+        require(
+            self.is_domain_proven || self.has_own_committee(update),
+            UpdateError::UnprovenDomain,
+        )?;
         if let Some(next_committee) = self.next_committee.as_ref().filter(|_| names_next_committee)
         {
             require(*next_committee == update.next_sync_committee, UpdateError::CommitteeConflict)?;
@@ -280,6 +336,22 @@ impl Follower {
         let is_signed =
             self.config.signature_scheme.fast_aggregate_verify(keys, message, signature);
         require(is_signed, UpdateError::Signature)
+    }
+
+    /// Returns whether the verified branches of `update` show a committee of the follower's chain.
+    fn has_own_committee(&self, update: &LightClientUpdate) -> bool {
+        const { assert!((FINALIZED_CHECKPOINT_FIELD / 2) ^ 1 == CURRENT_SYNC_COMMITTEE_FIELD / 2) };
+        let pair_root = if has_next_committee(update) {
+            let next_root = update.next_sync_committee.tree_hash_root();
+            update.next_sync_committee_branch.first().map(|root| hash_pair(*root, next_root))
+        } else {
+            update
+                .finality_branch
+                .get(COMMITTEE_PAIR_INDEX)
+                .filter(|_| has_finality(update))
+                .copied()
+        };
+        pair_root.is_some() && self.committee_pair_roots.contains(&pair_root)
     }
 
     fn apply_finality(&mut self, update: LightClientUpdate) {

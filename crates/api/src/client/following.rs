@@ -104,11 +104,12 @@ impl ApiClient {
         let finalized_header = update.finalized_header.beacon;
         let mut result = follower.process_finality_update(update.clone(), clock.max_signature_slot);
         let next_period = get_finalized_period(follower) + 1;
-        if result == Err(UpdateError::UnknownCommittee(next_period))
+        if (result == Err(UpdateError::UnknownCommittee(next_period))
+            || result == Err(UpdateError::UnprovenDomain))
             && get_period(finalized_header.slot) == next_period
         {
             let bootstrap = self.get_bootstrap(finalized_header.tree_hash_root()).await?;
-            follower.offer_next_committee(bootstrap.current_sync_committee);
+            follower.offer_next_committee(bootstrap);
             result = follower.process_finality_update(update, clock.max_signature_slot);
         }
         self.check_update(result)

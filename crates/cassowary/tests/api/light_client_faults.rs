@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::process::{Output, Stdio};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::body::Body;
 use axum::extract::Request;
@@ -102,6 +102,47 @@ async fn false_signing_domain_does_not_drop_an_honest_server() {
     let arguments = ["--api", node.client.get_url(), "--finalized-count=1"];
     let output = run_light_client(&url.await, block.root, &arguments).await;
     assert_success_without_forgery(output, "finalized ");
+}
+
+#[tokio::test]
+async fn server_is_used_once_it_has_left_another_network() {
+    let (node, block) = start_node(1).await;
+    let root = Root::repeat_byte(1).to_string();
+    let genesis = edit_genesis(&node, "genesis_validators_root", root).await;
+    let count = AtomicUsize::new(0);
+    // The first server proves the domain, and has nothing else.
+    let first_url = start_proxy(&node, |path| {
+        path.contains("_update").then(|| StatusCode::SERVICE_UNAVAILABLE.into_response())
+    });
+    let second_url = start_proxy(&node, move |path| {
+        (path == GENESIS_PATH && count.fetch_add(1, Ordering::SeqCst) < 3)
+            .then(|| genesis.clone().into_response())
+    });
+    let arguments = ["--api", &second_url.await, "--finalized-count=1", "--timeout=30"];
+    let output = run_light_client(&first_url.await, block.root, &arguments).await;
+    assert_success_without_forgery(output, "finalized ");
+}
+
+#[tokio::test]
+async fn false_slot_duration_of_one_server_does_not_flood_another() {
+    let (node, block) = start_node(1).await;
+    let mut spec = node.get_json("/eth/v1/config/spec").await;
+    spec["data"]["SLOT_DURATION_MS"] = json!("50");
+    let (sender, mut poll_count) = watch::channel(0);
+    let honest_url = start_proxy(&node, move |path| {
+        sender.send_modify(|count| *count += usize::from(path.contains("optimistic")));
+        None
+    });
+    let lying_url = start_proxy(&node, move |path| {
+        path.ends_with("/spec").then(|| Json(spec.clone()).into_response())
+    });
+    let arguments = ["--api", &lying_url.await];
+    let mut command = create_client_command(&honest_url.await, block.root, &arguments);
+    let start_time = Instant::now();
+    let _client = command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+    let fifth_poll = poll_count.wait_for(|count| *count >= 5);
+    tokio::time::timeout(TEST_TIMEOUT, fifth_poll).await.unwrap().unwrap();
+    assert!(start_time.elapsed() > 2 * node.config.get_slot_duration());
 }
 
 #[tokio::test]

@@ -10,6 +10,8 @@ const CURRENT_SLOT: Slot = 10 * SLOTS_PER_PERIOD;
 /// Makes headers whose states hold only the fields that a light client reads.
 struct MockChain {
     config: NetworkConfig,
+    /// Shifts the committees that the states name, but not the keys that sign.
+    committee_offset: Period,
 }
 
 impl MockChain {
@@ -23,7 +25,7 @@ impl MockChain {
             genesis_validators_root: Root::repeat_byte(2),
             boot_nodes: Vec::new(),
         };
-        Self { config }
+        Self { config, committee_offset: 0 }
     }
 
     /// One key holds every seat of a period, which keeps BLS key generation short.
@@ -33,7 +35,9 @@ impl MockChain {
 
     fn build_committee(&self, period: Period) -> SyncCommittee {
         let scheme = self.config.signature_scheme;
-        let pubkeys = FixedVector::from_elem(scheme.derive_public_key(&Self::derive_key(period)));
+        let pubkeys = FixedVector::from_elem(
+            scheme.derive_public_key(&Self::derive_key(period + self.committee_offset)),
+        );
         SyncCommittee { aggregate_pubkey: scheme.aggregate_keys(&pubkeys).unwrap(), pubkeys }
     }
 
@@ -132,6 +136,45 @@ fn majority_finality_needs_over_half() {
         let mut follower = chain.start_follower(32).with_majority_finality();
         follower.process_update(chain.build_update(200, signer_count), CURRENT_SLOT).unwrap();
         assert_eq!(follower.get_finalized_header().slot, expected_slot);
+    }
+}
+
+#[test]
+fn unproven_domain_admits_no_header_that_the_same_keys_signed_for_another_network() {
+    let chain = MockChain::new(SignatureScheme::Bls);
+    let domain = chain.config.genesis_validators_root;
+    let mut foreign_chain = MockChain { committee_offset: 7, config: chain.config.clone() };
+    foreign_chain.config.genesis_validators_root = Root::repeat_byte(3);
+    let omit_committee = |update| LightClientUpdate {
+        next_sync_committee: Default::default(),
+        next_sync_committee_branch: Default::default(),
+        ..update
+    };
+    let omit_both = |update| LightClientUpdate {
+        finalized_header: Default::default(),
+        finality_branch: Default::default(),
+        ..omit_committee(update)
+    };
+    let (update, foreign_update) =
+        (chain.build_update(200, 512), foreign_chain.build_update(300, 512));
+    for proof in [update.clone(), omit_committee(update)] {
+        let mut follower = chain.start_follower(32).with_unproven_domain();
+        follower.offer_genesis_validators_root(Root::repeat_byte(3));
+        let copy = || foreign_update.clone();
+        for update in [copy(), omit_committee(copy()), omit_both(copy())] {
+            let result = follower.process_update(update, CURRENT_SLOT);
+            assert_eq!(result, Err(UpdateError::UnprovenDomain));
+        }
+        follower.offer_genesis_validators_root(domain);
+        follower.process_update(chain.build_update(200, 256), CURRENT_SLOT).unwrap();
+        assert_eq!(follower.get_proven_domain(), None);
+        follower.process_update(proof, CURRENT_SLOT).unwrap();
+        follower.offer_genesis_validators_root(Root::repeat_byte(3));
+        let result = follower.process_update(omit_both(foreign_update.clone()), CURRENT_SLOT);
+        assert_eq!(
+            (result, follower.get_optimistic_header().slot),
+            (Err(UpdateError::Signature), 200)
+        );
     }
 }
 

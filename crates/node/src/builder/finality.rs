@@ -5,7 +5,7 @@ use std::time::Duration;
 use cassowary_api::client::{ApiClient, ClientError, FollowClock, FollowError};
 use cassowary_light_client::{BootstrapError, Follower, HistoryRecordError};
 use cassowary_types::constants::SLOTS_PER_EPOCH;
-use cassowary_types::{BeaconBlockHeader, NetworkConfig, Root, Slot, TreeHash, read_system_time};
+use cassowary_types::{BeaconBlockHeader, NetworkConfig, Root, TreeHash, read_system_time};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -102,11 +102,8 @@ impl<'a> FinalityTracker<'a> {
     }
 
     fn share_follower(&self, follower: &Follower) {
-        let measure_progress = |follower: &Follower| {
-            (follower.get_finalized_header().slot, follower.get_next_required_period(Slot::MAX))
-        };
         let mut shared_follower = self.follower.lock();
-        if shared_follower.as_ref().map(measure_progress) < Some(measure_progress(follower)) {
+        if shared_follower.as_ref().is_none_or(|shared| follower.is_ahead_of(shared)) {
             *shared_follower = Some(follower.clone());
         }
     }

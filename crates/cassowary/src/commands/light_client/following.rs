@@ -1,15 +1,18 @@
 //! Follows the chain with Altair's updates.
 
+use std::cell::RefCell;
+use std::sync::Arc;
+use std::time::Duration;
+
 use cassowary_api::client::{ApiClient, FollowClock, FollowError};
 use cassowary_light_client::{BootstrapError, Follower, UpdateError, verify_bootstrap};
 use cassowary_types::constants::SLOTS_PER_EPOCH;
 use cassowary_types::{
-    BeaconBlockHeader, LightClientBootstrap, NetworkConfig, Root, SignatureScheme, Slot, TreeHash,
-    read_system_time,
+    LightClientBootstrap, NetworkConfig, Root, SignatureScheme, Slot, read_system_time,
 };
 
 use super::Arguments;
-use super::output::print_header;
+use super::progress::Progress;
 use super::server_config::{fetch_config, spawn_config_requests};
 use super::servers::{Failure, Server, Servers};
 use super::state_file::SavedState;
@@ -17,20 +20,16 @@ use super::state_file::SavedState;
 /// Headers beyond these ages are stale. They are usually 1 slot, and 2 to 3 epochs, old.
 const MAX_OPTIMISTIC_AGE_SLOTS: u64 = 6;
 const MAX_FINALIZED_AGE_SLOTS: u64 = 5 * SLOTS_PER_EPOCH;
+/// Bounds the wait that a server with false, long slots can cause.
+const MAX_POLL_INTERVAL: Duration = Duration::from_secs(16);
 
 pub struct LightClient<'a> {
     pub arguments: &'a Arguments,
     pub servers: Servers,
-    pub follower: Follower,
+    pub progress: RefCell<Progress<'a>>,
     signature_scheme: SignatureScheme,
     /// The contents of `--network`.
     file_config: Option<NetworkConfig>,
-    /// The `genesis_validators_root` with which a signature has been valid.
-    proven_domain: Option<Root>,
-    state: SavedState,
-    /// The finalized and the optimistic header, if headers are printed.
-    printed_headers: Option<[BeaconBlockHeader; 2]>,
-    finalized_count: u64,
 }
 
 /// Returns the bootstrap of `root`, and the scheme that it proves. Fails if that is not
@@ -52,27 +51,67 @@ pub async fn fetch_bootstrap(
     }
 }
 
-/// An invalid signature is no forgery if `node` signs for another network than that of `config`.
+fn check_domain(actual: Root, expected: Option<Root>) -> Result<(), Failure> {
+    match expected.filter(|expected| *expected != actual) {
+        Some(expected) => Err(Failure::Mismatch(format!(
+            "its genesis_validators_root is {actual}, expected {expected}"
+        ))),
+        None => Ok(()),
+    }
+}
+
+/// An update is no forgery if `node` now signs for another network than that of `config`.
 async fn classify_error(node: &ApiClient, config: &NetworkConfig, error: FollowError) -> Failure {
     let error = match error {
         FollowError::Request(error) => return error.into(),
         FollowError::Forgery(error) => error,
     };
-    let expected = config.genesis_validators_root;
-    if error == UpdateError::Signature
+    let expected = Some(config.genesis_validators_root);
+    if matches!(error, UpdateError::Signature | UpdateError::CommitteeConflict)
         && let Ok(genesis) = node.get_genesis().await
-        && genesis.genesis_validators_root != expected
+        && let Err(mismatch) = check_domain(genesis.genesis_validators_root, expected)
     {
-        let actual = genesis.genesis_validators_root;
-        return Failure::Mismatch(format!(
-            "its genesis_validators_root is {actual}, expected {expected}"
-        ));
+        return mismatch;
     }
     Failure::Forgery("update", error.to_string())
 }
 
 fn read_slot(config: &NetworkConfig) -> Slot {
     config.get_slot_at(read_system_time())
+}
+
+/// The slot's block, which carries the new signature, has arrived by a third of it.
+fn get_poll_delay(config: &NetworkConfig) -> Duration {
+    let delay = config.get_slot_time(read_slot(config) + 1, 4).saturating_sub(read_system_time());
+    delay.min(config.get_slot_duration() * 2).min(MAX_POLL_INTERVAL)
+}
+
+/// Judges `follower` by the most advanced clock that can be its network's.
+fn find_staleness(
+    follower: &Follower,
+    file_config: Option<&NetworkConfig>,
+    servers: &[Arc<Server>],
+) -> Option<String> {
+    let server_clocks =
+        servers.iter().filter_map(|it| Some((it.config.lock().clone()?, it.client.get_url())));
+    let clocks = file_config.map(|it| (it.clone(), "--network")).into_iter().chain(server_clocks);
+    let clocks = clocks.filter(|(config, _)| {
+        check_domain(config.genesis_validators_root, follower.get_proven_domain()).is_ok()
+    });
+    let (current_slot, source) =
+        clocks.map(|(config, source)| (read_slot(&config), source)).max()?;
+    let limits = [
+        ("optimistic", follower.get_optimistic_header().slot, MAX_OPTIMISTIC_AGE_SLOTS),
+        ("finalized", follower.get_finalized_header().slot, MAX_FINALIZED_AGE_SLOTS),
+    ];
+    limits.into_iter().find_map(|(name, slot, max_age)| {
+        let age = current_slot.saturating_sub(slot);
+        (age > max_age).then(|| {
+            format!(
+                "its updates are stale: the {name} header is {age} slots old by the clock of {source}"
+            )
+        })
+    })
 }
 
 impl<'a> LightClient<'a> {
@@ -91,12 +130,15 @@ impl<'a> LightClient<'a> {
             None => {
                 spawn_config_requests(&servers, proven_scheme);
                 let get_config = async |node: &ApiClient, server: &Server| {
-                    fetch_config(node, server, proven_scheme).await.cloned()
+                    fetch_config(node, server, proven_scheme).await
                 };
                 servers.fetch("the genesis and the spec", get_config).await?
             }
         };
-        let follower = Follower::new(config, root, bootstrap)?;
+        let mut follower = Follower::new(config, root, bootstrap)?;
+        if file_config.is_none() {
+            follower = follower.with_unproven_domain();
+        }
         if proven_scheme == SignatureScheme::StandIn
             && arguments
                 .slot
@@ -106,121 +148,66 @@ impl<'a> LightClient<'a> {
             tracing::warn!("this network uses stand-in signatures, which anyone can forge");
         }
         arguments.state.iter().try_for_each(|path| state.save(path))?;
-        Ok(Self {
-            arguments,
-            servers,
-            follower,
-            signature_scheme: proven_scheme,
-            file_config,
-            proven_domain: None,
-            state,
-            printed_headers: None,
-            finalized_count: 0,
-        })
+        let progress = Progress::new(arguments, follower, state).into();
+        Ok(Self { arguments, servers, progress, signature_scheme: proven_scheme, file_config })
     }
 
     pub async fn print_headers(&mut self) -> anyhow::Result<()> {
-        let header = self.follower.get_finalized_header();
-        print_header("trusted", &header, self.arguments.json)?;
-        self.printed_headers = Some([header; 2]);
-        self.follow_until(Self::has_printed_all).await
+        self.progress.get_mut().start_printing()?;
+        self.follow_until(Progress::has_printed_all).await
     }
 
-    fn has_printed_all(&self) -> bool {
-        self.arguments.finalized_count == Some(self.finalized_count)
-    }
-
-    pub async fn follow_until(&mut self, is_done: impl Fn(&Self) -> bool) -> anyhow::Result<()> {
-        while !is_done(self) {
-            if !self.fetch_updates().await? && !is_done(self) {
-                // The slot's block, which carries the new signature, has arrived by a third of it.
-                let waits = self.list_clocks().map(|(_, config)| {
-                    let poll_time = config.get_slot_time(read_slot(config) + 1, 4);
-                    poll_time.saturating_sub(read_system_time()).min(config.get_slot_duration() * 2)
-                });
-                let wait = waits.min().unwrap_or_default();
-                self.check_staleness();
-                tokio::time::sleep(wait).await;
-            }
+    pub async fn follow_until(
+        &mut self,
+        is_done: impl Fn(&Progress<'a>) -> bool,
+    ) -> anyhow::Result<()> {
+        while !is_done(self.progress.get_mut()) {
+            tokio::time::sleep(self.fetch_updates(&is_done).await?).await;
         }
         Ok(())
     }
 
-    /// Returns each known clock that can be this network's, with its source.
-    fn list_clocks(&self) -> impl Iterator<Item = (&str, &NetworkConfig)> {
-        let server_clocks =
-            self.servers.iter().filter_map(|it| Some((it.client.get_url(), it.config.get()?)));
-        let clocks = self.file_config.iter().map(|it| ("--network", it)).chain(server_clocks);
-        clocks.filter(|(_, config)| {
-            self.proven_domain.is_none_or(|root| root == config.genesis_validators_root)
-        })
-    }
-
-    /// Returns whether the follower has learnt another committee.
-    async fn fetch_updates(&mut self) -> anyhow::Result<bool> {
+    /// Applies each server's updates as they arrive, so that a stale server need not cancel the
+    /// request to a slow one, nor wait for it. Returns the delay of the next call.
+    async fn fetch_updates(
+        &mut self,
+        is_done: impl Fn(&Progress<'a>) -> bool,
+    ) -> anyhow::Result<Duration> {
+        let (progress, file_config) = (&self.progress, self.file_config.as_ref());
+        // Returns `None` for no delay.
         let process_updates = async |node: &ApiClient, server: &Server| {
-            let config = match &self.file_config {
+            let mut follower = progress.borrow().follower.clone();
+            let domain = follower.get_proven_domain();
+            let known_config = file_config.cloned().or_else(|| server.config.lock().clone());
+            let config = match known_config.filter(|it| Some(it.genesis_validators_root) == domain)
+            {
                 Some(config) => config,
                 None => fetch_config(node, server, self.signature_scheme).await?,
             };
-            let (mut follower, mut steps) = (self.follower.clone(), Vec::new());
-            follower.set_genesis_validators_root(config.genesis_validators_root);
+            check_domain(config.genesis_validators_root, domain)?;
+            follower.offer_genesis_validators_root(config.genesis_validators_root);
             // The signers' clocks outweigh the local one, so no signed header is of the future.
             let clock =
-                FollowClock { current_slot: read_slot(config), max_signature_slot: Slot::MAX };
-            let mut record_step = |follower: &Follower| {
-                steps.push([follower.get_finalized_header(), follower.get_optimistic_header()]);
-            };
-            match node.advance_follower(&mut follower, clock, &mut record_step).await {
-                Ok(has_new_committee) => {
-                    record_step(&follower);
-                    Ok((follower, steps, has_new_committee, config.genesis_validators_root))
-                }
-                Err(error) => Err(classify_error(node, config, error).await),
-            }
+                FollowClock { current_slot: read_slot(&config), max_signature_slot: Slot::MAX };
+            let mut steps = Vec::new();
+            let record_step = |follower: &Follower| steps.push(follower.clone());
+            let has_new_committee =
+                match node.advance_follower(&mut follower, clock, record_step).await {
+                    Ok(has_new_committee) => has_new_committee,
+                    Err(error) => return Err(classify_error(node, &config, error).await),
+                };
+            let mut progress = progress.borrow_mut();
+            let result =
+                steps.into_iter().chain([follower]).try_for_each(|it| progress.advance(it));
+            let must_wait = !has_new_committee && !is_done(&progress);
+            Ok(result.map(|()| must_wait.then(|| get_poll_delay(&config))))
         };
-        let (follower, steps, has_new_committee, domain) =
-            self.servers.fetch("updates", process_updates).await?;
-        if follower.get_optimistic_header() != self.follower.get_optimistic_header() {
-            self.proven_domain = Some(domain);
-        }
-        self.follower = follower;
-        steps.into_iter().try_for_each(|headers| self.report_headers(headers))?;
-        Ok(has_new_committee)
-    }
-
-    /// Saves and prints those of the finalized and the optimistic header that are new.
-    fn report_headers(&mut self, headers: [BeaconBlockHeader; 2]) -> anyhow::Result<()> {
-        let root = headers[0].tree_hash_root();
-        if std::mem::replace(&mut self.state.finalized_root, root) != root {
-            self.arguments.state.iter().try_for_each(|path| self.state.save(path))?;
-        }
-        let Some(printed_headers) = self.printed_headers else { return Ok(()) };
-        self.printed_headers = Some(headers);
-        for (index, event) in ["finalized", "optimistic"].into_iter().enumerate() {
-            if !self.has_printed_all() && printed_headers[index] != headers[index] {
-                print_header(event, &headers[index], self.arguments.json)?;
-                self.finalized_count += u64::from(index == 0);
-            }
-        }
-        Ok(())
-    }
-
-    fn check_staleness(&mut self) {
-        let limits = [
-            ("optimistic", self.follower.get_optimistic_header().slot, MAX_OPTIMISTIC_AGE_SLOTS),
-            ("finalized", self.follower.get_finalized_header().slot, MAX_FINALIZED_AGE_SLOTS),
-        ];
-        let slots = self.list_clocks().map(|(source, config)| (read_slot(config), source));
-        let Some((current_slot, source)) = slots.max() else { return };
-        for (name, slot, max_age) in limits {
-            let age = current_slot.saturating_sub(slot);
-            if age > max_age {
-                let problem = format!(
-                    "its updates are stale: the {name} header is {age} slots old by the clock of {source}"
-                );
-                return self.servers.switch_server(&problem);
-            }
-        }
+        let servers = Vec::from_iter(self.servers.iter().cloned());
+        let find_problem = |answer: &anyhow::Result<Option<Duration>>| match answer {
+            Ok(Some(_)) => find_staleness(&progress.borrow().follower, file_config, &servers),
+            _ => None,
+        };
+        let delay = self.servers.fetch_checked("updates", process_updates, find_problem).await??;
+        Ok(delay.unwrap_or_default())
     }
 }

@@ -2,6 +2,7 @@
 
 mod following;
 mod output;
+mod progress;
 mod records;
 mod server_config;
 mod servers;

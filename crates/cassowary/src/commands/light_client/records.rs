@@ -47,12 +47,12 @@ fn verify_record(record: &HistoryRecord, slot: Slot, root: Root) -> Result<(), F
 impl LightClient<'_> {
     /// Prints the records of these slots in order. It follows the chain as far as they need.
     pub async fn print_records(&mut self, mut slot: Slot, last_slot: Slot) -> anyhow::Result<()> {
-        if slot >= self.follower.get_finalized_header().slot {
+        if slot >= self.progress.get_mut().follower.get_finalized_header().slot {
             tracing::info!("following the chain until slot {slot} is finalized");
         }
         while slot <= last_slot {
-            self.follow_until(|client| client.follower.get_finalized_header().slot > slot).await?;
-            let header = self.follower.get_finalized_header();
+            self.follow_until(|it| it.follower.get_finalized_header().slot > slot).await?;
+            let header = self.progress.get_mut().follower.get_finalized_header();
             let count = (last_slot.min(header.slot - 1) - slot + 1).min(RECORDS_PER_REQUEST);
             let root = header.tree_hash_root();
             let get_records = async |node: &ApiClient, _: &Server| {

@@ -1,5 +1,4 @@
-//! The clock and the signing domain without `--network`. No root proves them, so each server's
-//! updates are checked with its own domain, and their age with the clocks of all servers.
+//! The clock and the signing domain that each server claims, for a client without `--network`.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,15 +10,12 @@ use super::servers::{Failure, Server, Servers};
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(4);
 
-/// Returns the configuration of `server`, which is requested through `node` if it is not known.
-pub async fn fetch_config<'a>(
+/// Requests the configuration of `server` through `node`, and remembers it.
+pub async fn fetch_config(
     node: &ApiClient,
-    server: &'a Server,
+    server: &Server,
     signature_scheme: SignatureScheme,
-) -> Result<&'a NetworkConfig, Failure> {
-    if let Some(config) = server.config.get() {
-        return Ok(config);
-    }
+) -> Result<NetworkConfig, Failure> {
     let (genesis, spec) = (node.get_genesis().await?, node.get_spec().await?);
     let slot_duration_ms = spec.get("SLOT_DURATION_MS").and_then(|text| text.parse().ok());
     let config = NetworkConfig {
@@ -35,7 +31,7 @@ pub async fn fetch_config<'a>(
     };
     let result = config.validate();
     result.map_err(|error| Failure::Mismatch(format!("its configuration is invalid: {error}")))?;
-    Ok(server.config.get_or_init(|| config))
+    Ok(server.config.lock().insert(config).clone())
 }
 
 /// Asks each server in the background, until it has answered or is dropped.

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::anyhow;
@@ -38,7 +38,7 @@ impl From<ClientError> for Failure {
 pub struct Server {
     pub client: ApiClient,
     /// The clock and the signing domain that the server claims.
-    pub config: OnceLock<NetworkConfig>,
+    pub config: Mutex<Option<NetworkConfig>>,
     warned_at: Mutex<Option<Instant>>,
 }
 
@@ -61,7 +61,7 @@ pub struct Servers {
 impl Servers {
     pub fn new(clients: Vec<ApiClient>, retry_timeout: Duration) -> Self {
         let create_server = |client| {
-            Arc::new(Server { client, config: OnceLock::new(), warned_at: Mutex::default() })
+            Arc::new(Server { client, config: Mutex::default(), warned_at: Mutex::default() })
         };
         let servers = clients.into_iter().map(create_server).collect();
         Self { servers, retry_timeout, has_answer: false }
@@ -69,13 +69,6 @@ impl Servers {
 
     pub fn iter(&self) -> impl Iterator<Item = &Arc<Server>> {
         self.servers.iter()
-    }
-
-    /// Moves on to the next server because of `problem`.
-    pub fn switch_server(&mut self, problem: &str) {
-        if let Some(server) = self.servers.front().cloned() {
-            self.demote_server(&server, problem);
-        }
     }
 
     fn remove_server(&mut self, server: &Arc<Server>) {
@@ -129,6 +122,17 @@ impl Servers {
         name: &str,
         request: impl AsyncFn(&ApiClient, &Server) -> Result<Answer, Failure>,
     ) -> anyhow::Result<Answer> {
+        self.fetch_checked(name, request, |_| None).await
+    }
+
+    /// Is `fetch`, except that an answer for which `find_problem` returns a text demotes its server,
+    /// and is returned only once no other server's request is in flight.
+    pub async fn fetch_checked<Answer>(
+        &mut self,
+        name: &str,
+        request: impl AsyncFn(&ApiClient, &Server) -> Result<Answer, Failure>,
+        find_problem: impl Fn(&Answer) -> Option<String>,
+    ) -> anyhow::Result<Answer> {
         let mut candidates = Vec::from_iter(self.servers.iter().map(|server| Candidate {
             server: server.clone(),
             timeout: *PROGRESS_TIMEOUTS.start(),
@@ -141,7 +145,7 @@ impl Servers {
         let (start_time, mut backoff) = (Instant::now(), Backoff::default());
         let (mut attempts, mut last_error) =
             (FuturesUnordered::new(), anyhow!("no server is left"));
-        let (mut may_send, mut may_recover) = (true, self.has_answer);
+        let (mut may_send, mut may_recover, mut fallback) = (true, self.has_answer, None);
         // A round has a turn for each server, and then a pause, which is `None`.
         let mut turns = (0..candidates.len()).map(Some).chain([None]).cycle();
         loop {
@@ -154,7 +158,7 @@ impl Servers {
                     FAILOVER_DELAY
                 }
                 None => {
-                    may_send = start_time.elapsed() < self.retry_timeout;
+                    may_send = fallback.is_some() || start_time.elapsed() < self.retry_timeout;
                     let may_retry = may_send && may_recover && !self.servers.is_empty();
                     if attempts.is_empty() && !may_retry {
                         return Err(last_error);
@@ -172,16 +176,23 @@ impl Servers {
                 candidate.is_in_flight = false;
                 match result {
                     Ok(answer) => {
-                        self.remove_server(&candidate.server);
-                        self.servers.push_front(candidate.server.clone());
                         self.has_answer = true;
-                        return Ok(answer);
+                        let Some(problem) = find_problem(&answer) else {
+                            self.remove_server(&candidate.server);
+                            self.servers.push_front(candidate.server.clone());
+                            return Ok(answer);
+                        };
+                        self.demote_server(&candidate.server, &problem);
+                        fallback = Some(answer);
                     }
                     Err(failure) => {
                         let is_transient;
                         (last_error, is_transient) = self.record_failure(name, candidate, failure);
                         may_recover |= is_transient;
                     }
+                }
+                if let Some(answer) = fallback.take_if(|_| attempts.is_empty()) {
+                    return Ok(answer);
                 }
             }
             if let Some(candidate) =
@@ -200,6 +211,9 @@ mod tests {
 
     use super::*;
 
+    /// The behaviour of a server whose answers have a problem.
+    const STALE: (u64, bool) = (0, true);
+
     /// Fetches from servers that each succeed or fail after a number of seconds. Returns the index
     /// of the one that answered, the seconds taken, and the number of requests to each.
     async fn run_fetch(behaviours: &[(u64, bool)]) -> (Option<usize>, u64, Vec<usize>) {
@@ -214,7 +228,8 @@ mod tests {
             succeeds.then_some(index).ok_or(Failure::Request(ClientError::StreamTimeout))
         };
         let mut servers = Servers::new(clients.clone(), Duration::from_secs(60));
-        let answer = servers.fetch("data", request).await.ok();
+        let find_problem = |index: &usize| (behaviours[*index] == STALE).then(String::new);
+        let answer = servers.fetch_checked("data", request, find_problem).await.ok();
         (answer, start_time.elapsed().as_secs(), counts.into_inner())
     }
 
@@ -223,6 +238,16 @@ mod tests {
         assert_eq!(run_fetch(&[(500, true)]).await, (Some(0), 500, vec![1]));
         assert_eq!(run_fetch(&[(500, true), (500, true)]).await, (Some(0), 500, vec![1, 1]));
         assert_eq!(run_fetch(&[(9999, true), (1, true)]).await, (Some(1), 11, vec![1, 1]));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn stale_answer_does_not_cancel_a_slow_request() {
+        assert_eq!(run_fetch(&[STALE, (12, true)]).await, (Some(0), 0, vec![1, 0]));
+        for (succeeds, expected_index) in [(true, 0), (false, 1)] {
+            let (answer, seconds, counts) = run_fetch(&[(100, succeeds), STALE]).await;
+            assert_eq!((answer, seconds, counts[0]), (Some(expected_index), 100, 1));
+            assert!(counts[1] > 20, "{counts:?}");
+        }
     }
 
     #[tokio::test(start_paused = true)]
