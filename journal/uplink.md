@@ -96,7 +96,6 @@ The runs beside Linux's own TCP were not repeated.
 
 ## Left open
 
-- The estimate is too high if most of a node's connections opened behind a queue.
 - Shards have no window until they overflow a path. With unsealed 10 MiB payloads on 120 nodes, queues still drop 2.1% of the run's datagrams (5.7% before), and the p99 is 3,150 ms against a bound of 1,720.
   On a later build, a window for all shards beyond 128 or 256 KiB in flight moved that from 1.4% and 2,944 ms to 1.2% and about 2,730 ms in one seed. It was not kept: many parents share one downlink, so the receiver would have to pace them.
 - Shapers that allow large bursts, Wi-Fi and cellular links are not tested.

@@ -335,7 +335,7 @@ impl Transport {
         }
         if self.uplink.take_witness_request() {
             self.ping_witness(id);
-            if !queue.is_bulk() && self.uplink.needs_survey() {
+            if self.uplink.needs_survey(queue.is_bulk()) {
                 self.survey_peers();
             }
         }

@@ -44,6 +44,20 @@ const MAX_ACKNOWLEDGEMENT_SLACK: Duration = Duration::from_secs(3);
 const MIN_PEER_DELAY_CAP: Duration = Duration::from_millis(30);
 /// After this time without a busy round, a rate that was lowered to drain a queue is restored.
 const IDLE_DURATION: Duration = Duration::from_secs(3);
+/// A drain test sends at this share of the delivered rate, for at most this time.
+const DRAIN_SHARE: f64 = 0.8;
+const DRAIN_DURATION: Duration = Duration::from_secs(2);
+/// The time from a drain test that has left the queue in place to the next.
+const DRAIN_INTERVAL: Duration = Duration::from_secs(20);
+
+/// Bulk transfers that get under `MIN_CAPACITY_SHARE` beside a queue either compete with another flow,
+/// or the capacity is too high. Only their own queue disappears when they yield.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum DrainTest {
+    Idle { allowed_at: Instant },
+    AwaitingSurvey,
+    Running { ends_at: Instant },
+}
 
 pub struct Uplink {
     pub pacer: Pacer,
@@ -57,6 +71,7 @@ pub struct Uplink {
     measurement_count: usize,
     /// A round since the last measurement has found the link without a queue.
     was_drained: bool,
+    drain_test: DrainTest,
     rounds: VecDeque<Round>,
     /// The bytes of the open round at which `take_witness_request` is next true.
     witness_bytes: u64,
@@ -78,6 +93,7 @@ impl Uplink {
             peak_bound: 0.0,
             measurement_count: 0,
             was_drained: false,
+            drain_test: DrainTest::Idle { allowed_at: now },
             rounds: VecDeque::new(),
             witness_bytes: 0,
             peer_delay: Duration::ZERO,
@@ -97,9 +113,14 @@ impl Uplink {
     }
 
     /// Returns whether the next measurement may set a much lower rate, so that all peers must be witnesses.
-    pub fn needs_survey(&self) -> bool {
-        self.get_capacity().is_none()
-            || self.recent_bounds[1] < self.peak_bound * MIN_UNSURVEYED_SHARE
+    pub fn needs_survey(&self, is_bulk: bool) -> bool {
+        match is_bulk {
+            true => self.drain_test == DrainTest::AwaitingSurvey,
+            false => {
+                self.get_capacity().is_none()
+                    || self.recent_bounds[1] < self.peak_bound * MIN_UNSURVEYED_SHARE
+            }
+        }
     }
 
     /// Returns the bytes a second that the link has been seen to deliver and that the pacer allows.
@@ -124,7 +145,7 @@ impl Uplink {
 
     pub fn get_open_round(&mut self, now: Instant) -> &mut Round {
         if !self.rounds.back().is_some_and(|round| round.is_open(now)) {
-            let previous = self.rounds.back().filter(|it| it.is_bulk() || !self.needs_survey());
+            let previous = self.rounds.back().filter(|it| !self.needs_survey(it.is_bulk()));
             let previous_bytes = previous.map_or(0, |round| round.data_bytes);
             self.witness_bytes = previous_bytes.max(BUSY_ROUND_BYTES) * 2 / 3;
             let duration = ROUND_DURATION.max(self.pacer.get_duration(MIN_ROUND_BYTES));
@@ -163,6 +184,7 @@ impl Uplink {
         }
         if now >= self.busy_at + IDLE_DURATION {
             self.pacer.rate = self.get_capacity().unwrap_or(INITIAL_RATE);
+            self.drain_test = DrainTest::Idle { allowed_at: now };
         }
     }
 
@@ -181,7 +203,7 @@ impl Uplink {
         let was_measured = self.get_capacity().is_some();
         let is_measurement = match self.get_capacity() {
             _ if is_refuted => false,
-            Some(_) if self.needs_survey() && !has_survey => false,
+            Some(_) if self.needs_survey(false) && !has_survey => false,
             // It lasts long enough to meet every phase of another flow, and has windows against overflow.
             Some(_) if round.is_bulk() => false,
             Some(_) if loss > MAX_SHARED_QUEUE_LOSS => has_queue || round.is_loss_widespread(),
@@ -202,12 +224,35 @@ impl Uplink {
         self.recent_bounds = self.recent_bounds.map(|peak| peak.max(bound));
         self.peak_bound = self.peak_bound.max(bound);
         let Some(capacity) = self.get_capacity() else { return };
-        if round.started_at >= self.lowered_at {
+        let min_rate = capacity * MIN_CAPACITY_SHARE;
+        match self.drain_test {
+            DrainTest::Idle { allowed_at }
+                if round.is_bulk() && has_queue && bound < min_rate && now >= allowed_at =>
+            {
+                self.drain_test = DrainTest::AwaitingSurvey;
+            }
+            DrainTest::Idle { .. } => {}
+            _ if delay <= burst && common_delay.is_some() || is_refuted => {
+                self.drain_test = DrainTest::Idle { allowed_at: now };
+            }
+            DrainTest::AwaitingSurvey if has_queue && round.has_survey(bound * DRAIN_SHARE) => {
+                (self.pacer.rate, self.lowered_at) = (MIN_RATE.max(bound * DRAIN_SHARE), now);
+                self.drain_test = DrainTest::Running { ends_at: now + DRAIN_DURATION };
+            }
+            DrainTest::Running { ends_at } if now >= ends_at => {
+                self.pacer.rate = min_rate;
+                self.drain_test = DrainTest::Idle { allowed_at: now + DRAIN_INTERVAL };
+            }
+            _ => {}
+        }
+        if round.started_at >= self.lowered_at
+            && !matches!(self.drain_test, DrainTest::Running { .. })
+        {
             self.pacer.rate = self.pacer.rate.max(UTILIZATION * bound);
         }
         self.pacer.rate = self.pacer.rate.min(capacity);
         if is_busy && has_queue {
-            let rate = MIN_RATE.max(UTILIZATION * bound).max(capacity * MIN_CAPACITY_SHARE);
+            let rate = MIN_RATE.max(UTILIZATION * bound).max(min_rate);
             if is_saturated && rate < self.pacer.rate {
                 (self.pacer.rate, self.lowered_at) = (rate, now);
             }

@@ -11,6 +11,8 @@ use crate::cubic::CubicFlow;
 use crate::harness::*;
 
 const SEEDS: Range<u64> = 1..4;
+/// For the tests whose limits were once missed by one seed in twelve.
+const MANY_SEEDS: Range<u64> = 1..13;
 
 /// Node 0 has `link`, and `peer_count` peers in data centres all over the world.
 fn connect_star(link: AccessLink, peer_count: usize, seed: u64) -> TestNetwork {
@@ -134,7 +136,7 @@ fn downloads_from_fast_peers_fill_the_downlink() {
 
 #[test]
 fn one_burst_a_slot_finds_the_rate_and_follows_its_changes() {
-    for seed in SEEDS {
+    for seed in MANY_SEEDS {
         let mut network = connect_star(AccessLink::HOME, 12, seed);
         subscribe_blocks(&mut network);
         for (up_mbit, burst_count) in [(50.0, 1), (25.0, 2), (200.0, 2), (10.0, 2), (50.0, 2)] {
@@ -274,7 +276,39 @@ fn path_that_drops_large_packets_does_not_lower_the_rate() {
 }
 
 #[test]
+fn block_passes_history_although_the_estimate_was_too_high() {
+    // The link slows down during the transfers, or the peers connect behind another flow's queue.
+    for (has_other_flow, seed) in
+        [false, true].into_iter().flat_map(|it| (1..5).map(move |seed| (it, seed)))
+    {
+        let link = AccessLink { queue_ms: 300, ..AccessLink::UNIFORM };
+        let first_link = if has_other_flow { link } else { AccessLink { up_mbit: 400.0, ..link } };
+        let links = [first_link].into_iter().chain([AccessLink::DATA_CENTRE; 8]);
+        let create_idle = |index| CoreConfig { boot_nodes: Vec::new(), ..create_config(index) };
+        let mut network = TestNetwork::new(Topology::new_worldwide(links, seed), create_idle);
+        network.tcp_flow = has_other_flow.then(|| CubicFlow::new(0, 1));
+        network.run_for(20 * SECOND);
+        (1..=8).for_each(|index| network.restart_node(index, create_config(index)));
+        network.run_for(4 * SECOND);
+        subscribe_blocks(&mut network);
+        (1..=8).for_each(|client| start_download(&mut network, client, 0, 500_000));
+        network.run_for(2 * SECOND);
+        network.tcp_flow = None;
+        network.links.set_link(0, link);
+        network.run_for(15 * SECOND);
+        let duration = (0..3).map(|_| publish_block(&mut network, 4000)).max().unwrap();
+        assert!(duration < Duration::from_millis(25), "{has_other_flow} {seed}: {duration:?}");
+    }
+}
+
+#[test]
 fn link_is_shared_with_a_tcp_flow() {
+    std::thread::scope(|scope| {
+        MANY_SEEDS.for_each(|seed| _ = scope.spawn(move || check_tcp_share(seed)));
+    });
+}
+
+fn check_tcp_share(seed: u64) {
     for (is_upload, peer_count, queue_ms, is_tcp_first) in [
         (true, 1, 50, true),
         (true, 1, 50, false),
@@ -285,29 +319,27 @@ fn link_is_shared_with_a_tcp_flow() {
         (false, 1, 50, true),
         (false, 4, 50, false),
     ] {
-        for seed in SEEDS {
-            let link = AccessLink { queue_ms, ..AccessLink::new(25.0, 25.0, 0.0) };
-            let links = [link].into_iter().chain([AccessLink::DATA_CENTRE; 6]);
-            let topology = Topology::new_regional(links, Region::Europe, seed);
-            let mut network = TestNetwork::new(topology, create_config).wait_for_connections();
-            let orient = |peer| if is_upload { (0, peer) } else { (peer, 0) };
-            network.probe_hosts = orient(6);
-            for is_tcp in [is_tcp_first, !is_tcp_first] {
-                match is_tcp {
-                    true => network.tcp_flow = Some(CubicFlow::new(orient(1).0, orient(1).1)),
-                    false => (1..=peer_count).map(orient).for_each(|(server, client)| {
-                        start_download(&mut network, client, server, 100_000);
-                    }),
-                }
-                network.run_for(10 * SECOND);
+        let link = AccessLink { queue_ms, ..AccessLink::new(25.0, 25.0, 0.0) };
+        let links = [link].into_iter().chain([AccessLink::DATA_CENTRE; 6]);
+        let topology = Topology::new_regional(links, Region::Europe, seed);
+        let mut network = TestNetwork::new(topology, create_config).wait_for_connections();
+        let orient = |peer| if is_upload { (0, peer) } else { (peer, 0) };
+        network.probe_hosts = orient(6);
+        for is_tcp in [is_tcp_first, !is_tcp_first] {
+            match is_tcp {
+                true => network.tcp_flow = Some(CubicFlow::new(orient(1).0, orient(1).1)),
+                false => (1..=peer_count).map(orient).for_each(|(server, client)| {
+                    start_download(&mut network, client, server, 100_000);
+                }),
             }
-            let label = format!(
-                "upload {is_upload}, {peer_count} peers, {queue_ms} ms, TCP first {is_tcp_first}"
-            );
-            let Figures { mbit_s, tcp_mbit_s, .. } = measure(&mut network, &label, 40 * SECOND);
-            assert!(mbit_s.min(tcp_mbit_s) > 0.4 * mbit_s.max(tcp_mbit_s));
-            assert!(mbit_s + tcp_mbit_s > 22.0);
+            network.run_for(10 * SECOND);
         }
+        let label = format!(
+            "upload {is_upload}, {peer_count} peers, {queue_ms} ms, TCP first {is_tcp_first}"
+        );
+        let Figures { mbit_s, tcp_mbit_s, .. } = measure(&mut network, &label, 40 * SECOND);
+        assert!(mbit_s.min(tcp_mbit_s) > 0.4 * mbit_s.max(tcp_mbit_s), "seed {seed}");
+        assert!(mbit_s + tcp_mbit_s > 22.0);
     }
 }
 

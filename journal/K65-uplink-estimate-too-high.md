@@ -1,0 +1,25 @@
+# K65: blocks wait behind history when the uplink's estimate is too high
+
+The project's own measurements had left it open. Virtual links showed it in two ways:
+
+| Case | Estimate, Mbit/s | A block's delay | With the fix |
+| --- | --- | --- | --- |
+| The peers connect behind 300 ms of another flow's queue, which then ends | 124 of 50, in 2 of 4 seeds | 29 to 51 ms, and rising | 49; 5 to 15 ms after the first 10 s |
+| The link falls from 200 to 25 Mbit/s during uploads | 98 | 27 to 358 ms | 24; 11 to 14 ms |
+
+## Cause
+
+Bulk transfers never lower the capacity, and a queue lowers the rate only to half of it, so that TCP cannot starve the node. An estimate of over twice the
+link's rate therefore lasted as long as the transfers.
+
+## Fix
+
+A node that gets under half of its capacity beside a queue yields a fifth for 2 s. Its own queue then disappears, and the rate stays. Another flow's remains, and the rate returns.
+The test needs a survey, as in [F24](F24-lossy-peers-lower-uplink-rate.md), so slow peers cannot cause it.
+
+The third symptom, 14 Mbit/s after a fall from 200 to 10, showed in none of 60 seeds after the changes of F24.
+
+Tests: `block_passes_history_although_the_estimate_was_too_high`, and 12 seeds of `one_burst_a_slot_finds_the_rate_and_follows_its_changes`, in
+`crates/network/tests/virtual_links/uplink.rs`.
+
+Cost: beside a TCP flow that has over half of the link, the node sends a fifth less for 2 s in 22. Shapers with large bursts, Wi-Fi and cellular links remain untested.
