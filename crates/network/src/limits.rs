@@ -145,6 +145,9 @@ pub const MAX_BATCH_BYTES: usize = 56 * KIB;
 /// Frames that wait to be sent. Beyond the total, the peer with the longest queue is disconnected.
 pub const MAX_QUEUED_BYTES_PER_PEER: usize = 16 * MIB;
 pub const MAX_QUEUED_BYTES: usize = 32 * MIB;
+/// One peer's limit always fits.
+pub const QUEUED_POOL: PoolLimit =
+    PoolLimit { guaranteed_bytes: MAX_QUEUED_BYTES_PER_PEER, max_bytes: MAX_QUEUED_BYTES };
 /// Messages and payloads are cached for one slot, and at least this long.
 pub const MIN_CACHE_DURATION: Duration = Duration::from_secs(5);
 /// Half the capacity of a hash table with 65,536 buckets. With more, removals make the table double.

@@ -1,4 +1,4 @@
-//! What the server allocates for a client that writes its own packets.
+//! What the server allocates for its clients, which mostly write their own packets.
 
 use super::*;
 
@@ -171,5 +171,43 @@ fn peer_that_is_not_admitted_cannot_store_data() {
         });
         assert_eq!(client.close_cause, Some(CloseCause::BufferLimit));
         assert!(usage.bytes_max < 192 << 10, "{usage:?}");
+    }
+}
+
+#[test]
+fn queued_frames_and_unvalidated_gossip_shrink_with_the_shared_budget() {
+    use cassowary_types::p2p::{PeerId, Topic};
+
+    use crate::waiting::{Admission, Unvalidated};
+
+    // The budget is global, and other tests share the process.
+    thread_local!(static FREE_BYTES: std::cell::Cell<isize> = const { std::cell::Cell::new(1 << 30) });
+    cassowary_types::memory::install_memory_budget(|| FREE_BYTES.get());
+    let record = create_record(512 << 10);
+    for (free_bytes, expected_counts) in [(1 << 30, (0, 80)), (-(1 << 30), (1, 48))] {
+        FREE_BYTES.set(free_bytes);
+        let mut star = Star::new();
+        for [_, server_id] in [star.connect_client(), star.connect_client()] {
+            for _ in 0..20 {
+                star.transports[0].send_frame(
+                    server_id,
+                    Queue::Shard,
+                    Urgency::Urgent,
+                    record.clone(),
+                );
+            }
+        }
+        star.exchange_packets(Duration::ZERO);
+
+        let (mut messages, mut message_count) = (Unvalidated::default(), 0);
+        for peer in (0..80).map(|byte| PeerId(Root::repeat_byte(byte))) {
+            if messages.check_admission(peer, Topic::Block, record.body.len())
+                == Admission::Admitted
+            {
+                messages.insert_message(peer, Topic::Block, record.body.clone(), (), star.now);
+                message_count += 1;
+            }
+        }
+        assert_eq!((star.list_closed().len(), message_count), expected_counts);
     }
 }
