@@ -1,9 +1,11 @@
 //! No peer exchange makes a peer manager exceed its limit of peers for longer than a lease, connect to
 //! itself or dial an address that no single host can have.
 
+use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
+use cassowary_network::limits::CHECKPOINT_LEASE_DURATION;
 use cassowary_network::peers::*;
 use cassowary_types::p2p::{HistoryCoverage, PeerId};
 use cassowary_types::{Decode, Encode, Root, Timestamp};
@@ -98,6 +100,7 @@ pub fn check_exchange(input: &mut Input) {
         seed: 0,
     });
     let (mut now, mut dials) = (Timestamp::ZERO, Vec::new());
+    let mut connection_times = BTreeMap::new();
     for _ in 0..MAX_STEP_COUNT {
         let peer = draw_peer(input);
         match input.draw_index(8) {
@@ -126,6 +129,14 @@ pub fn check_exchange(input: &mut Input) {
             }
         }
         assert!(!manager.is_connected(LOCAL_PEER));
+        connection_times.retain(|peer, _| manager.is_connected(*peer));
+        for entry in manager.get_peer_table().peers {
+            connection_times.entry(entry.peer).or_insert(now);
+        }
+        // With these slots, that is the longest lease.
+        let old_times =
+            connection_times.values().filter(|it| **it + CHECKPOINT_LEASE_DURATION <= now);
+        assert!(old_times.count() <= MAX_PEER_COUNT, "a peer has outlasted its lease");
     }
     manager.handle_tick(now + Duration::from_secs(60));
     assert!(manager.get_peer_table().peers.len() <= MAX_PEER_COUNT, "a lease has not ended");

@@ -66,6 +66,7 @@ pub struct Model {
     pub links: BTreeSet<(usize, usize)>,
     /// Pairs of the accuser and the offender.
     pub violations: BTreeSet<(usize, usize)>,
+    pub drops_late_stripes: bool,
     host_count: usize,
     slot: Slot,
     events: BTreeMap<(Timestamp, u64), (usize, Input)>,
@@ -119,6 +120,7 @@ impl Model {
             nodes: (0..node_count).map(create_node).collect(),
             links: BTreeSet::new(),
             violations: BTreeSet::new(),
+            drops_late_stripes: false,
             host_count: node_count.div_ceil(nodes_per_host),
             slot: 0,
             events: BTreeMap::new(),
@@ -264,6 +266,7 @@ impl Model {
                 match Frame::decode(frame.clone()) {
                     Some(Frame::Routes(_)) => node.record.route_frame_count += 1,
                     Some(Frame::RequestShards { .. }) => node.record.shard_request_count += 1,
+                    Some(Frame::LateStripes { .. }) if self.drops_late_stripes => return,
                     _ => {}
                 }
                 if node.relay.handle_frame(get_peer_id(sender), frame, now).is_err() {

@@ -14,8 +14,8 @@ fn count_route_frames(model: &mut Model, slot_count: usize) -> Vec<usize> {
     }))
 }
 
-fn create_settled_model() -> Model {
-    let mut model = Model::new(NETWORK_SIZE, 1, 0, create_config());
+fn create_settled_model(config: RelayConfig) -> Model {
+    let mut model = Model::new(NETWORK_SIZE, 1, 0, config);
     model.build_trees();
     let frame_counts = count_route_frames(&mut model, 12);
     assert_eq!(frame_counts[10..], [0, 0], "{frame_counts:?}");
@@ -24,7 +24,7 @@ fn create_settled_model() -> Model {
 
 #[test]
 fn partition_and_heal_cost_a_bounded_number_of_route_frames() {
-    let mut model = create_settled_model();
+    let mut model = create_settled_model(create_config());
     let cut_links = Vec::from_iter(model.links.iter().copied().filter(|it| it.0 % 2 != it.1 % 2));
     cut_links.iter().for_each(|(first, second)| model.disconnect_nodes(*first, *second));
     let mut frame_counts = count_route_frames(&mut model, 6);
@@ -35,6 +35,36 @@ fn partition_and_heal_cost_a_bounded_number_of_route_frames() {
     check_slot(&mut model);
     let request_count: usize = model.iter_honest_records().map(|it| it.shard_request_count).sum();
     assert!(request_count < NETWORK_SIZE, "{request_count} stripes were repaired");
+}
+
+/// Returns the requests for shards in a slot in which every tenth relay is silent.
+fn count_repair_requests(seed: u64, drops_late_stripes: bool) -> usize {
+    let mut model = create_settled_model(RelayConfig { seed, ..create_config() });
+    check_slot(&mut model);
+    let revealed_at = model.nodes.iter().filter_map(|node| node.record.payload_at).min();
+    let relays = model.nodes.iter_mut().filter(|node| node.record.payload_at != revealed_at);
+    relays.step_by(10).for_each(|node| node.behaviour = Some(RelayBehaviour::Silent));
+    model.drops_late_stripes = drops_late_stripes;
+    check_slot(&mut model);
+    model.iter_honest_records().map(|record| record.shard_request_count).sum()
+}
+
+/// The saving in one network depends on how near the root its silent relays are.
+#[test]
+fn late_stripe_reports_spare_descendants_their_own_repair() {
+    let counts = std::thread::scope(|scope| {
+        let count_both = |seed| move || [false, true].map(|it| count_repair_requests(seed, it));
+        [1, 2, 3, 4, 5, 6, 7, 8]
+            .map(|seed| scope.spawn(count_both(seed)))
+            .map(|it| it.join().unwrap())
+    });
+    assert!(
+        counts.iter().all(|[with_count, without_count]| with_count < without_count),
+        "{counts:?}"
+    );
+    let [with_count, without_count] =
+        [0, 1].map(|index| counts.iter().map(|it| it[index]).sum::<usize>());
+    assert!(with_count * 5 < without_count * 4, "{counts:?}");
 }
 
 /// Returns a relay whose parent in every stripe is `PEERS[0]`, and whose backup is `PEERS[1]`. It has
