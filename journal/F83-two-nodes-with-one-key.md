@@ -18,4 +18,6 @@ The process that started later takes a temporary identity, and logs why: see [pe
 Tests: `later_of_two_nodes_with_one_key_takes_a_new_identity` and `restarted_node_and_node_that_dials_itself_keep_their_identities` in
 `crates/network/tests/virtual_links/connections.rs`.
 
+In the reruns, heads differed in 0 of 92 slots after the split (7 before), both nodes logged the cause, and in one run of a whole copy nobody was slashed.
+
 Cost: one frame of 64 bytes in each direction of a connection. The frame kinds 3 and 4 are new, and older nodes ignore them.
