@@ -1,5 +1,5 @@
 //! Finds another running process with this node's key. Peers keep one connection for each identity, so
-//! the two would replace each other's without end. The one that started later takes a new identity.
+//! the two would replace each other's without end. One of them takes a new identity: see `Precedence`.
 //!
 //! A node sends each peer a `ProcessToken`. When a connection replaces another, the peer returns the
 //! token of the replaced one. A token of another process may be old, so the node answers with one that
@@ -14,7 +14,7 @@ use metrics::counter;
 use ring::hmac;
 use ssz_derive::{Decode, Encode};
 
-use super::{NetworkCore, OWN_TOKEN_FRAME, REPLACED_TOKEN_FRAME};
+use super::{CoreConfig, NetworkCore, OWN_TOKEN_FRAME, REPLACED_TOKEN_FRAME};
 use crate::derive_peer_id;
 use crate::quic::{CloseCause, ConnectionId};
 
@@ -25,12 +25,32 @@ struct ProcessId {
     nonce: u64,
 }
 
+/// The process with the lower value keeps the identity, or else the older. If neither is `Pinned` and
+/// one has dialled the other, the listener keeps it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+#[ssz(enum_behaviour = "tag")]
+enum Precedence {
+    /// A boot node's address pins the identity, and leads to this process.
+    Pinned,
+    Unpinned,
+    /// Such an address is not known to lead to this process.
+    PinnedElsewhere,
+}
+
+/// This node's end of a connection whose other end has proven the same identity.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Role {
+    Listener,
+    Dialer { is_pinned: bool },
+}
+
 #[derive(Clone, Copy, Encode, Decode)]
 pub(super) struct ProcessToken {
+    precedence: Precedence,
     process: ProcessId,
     /// The process whose token this one answers, or the default.
     answered: ProcessId,
-    /// An HMAC of both, with the identity's secret key.
+    /// An HMAC of the other fields, with the identity's secret key.
     tag: [u8; 32],
 }
 
@@ -38,13 +58,22 @@ pub(super) struct LocalProcess {
     identity_seed: [u8; 32],
     pub peer: PeerId,
     id: ProcessId,
+    precedence: Precedence,
     has_warned: bool,
 }
 
 impl LocalProcess {
-    pub fn new(identity_seed: [u8; 32], nonce: u64, now: Timestamp) -> Self {
+    pub fn new(config: &CoreConfig, nonce: u64, now: Timestamp) -> Self {
+        let (identity_seed, peer) = (config.identity_seed, derive_peer_id(config.identity_seed));
+        let advertised = config.advertised_address.as_ref().map(|it| (&it.host, it.port));
+        let pins = config.boot_nodes.iter().filter(|it| it.peer == Some(peer));
+        let precedences = pins.map(|it| match advertised == Some((&it.host, it.port)) {
+            true => Precedence::Pinned,
+            false => Precedence::PinnedElsewhere,
+        });
+        let precedence = precedences.min().unwrap_or(Precedence::Unpinned);
         let id = ProcessId { started_at_ms: now.as_millis() as u64, nonce };
-        Self { identity_seed, peer: derive_peer_id(identity_seed), id, has_warned: false }
+        Self { identity_seed, peer, id, precedence, has_warned: false }
     }
 
     fn derive_key(&self) -> hmac::Key {
@@ -52,16 +81,25 @@ impl LocalProcess {
     }
 
     fn create_token(&self, answered: ProcessId) -> ProcessToken {
-        let tag = hmac::sign(&self.derive_key(), &(self.id, answered).as_ssz_bytes());
-        ProcessToken { process: self.id, answered, tag: Root::from_slice(tag.as_ref()).0 }
+        let Self { precedence, id: process, .. } = *self;
+        let tag = hmac::sign(&self.derive_key(), &(precedence, process, answered).as_ssz_bytes());
+        ProcessToken { precedence, process, answered, tag: Root::from_slice(tag.as_ref()).0 }
     }
 
-    /// Returns the token in `body` if another process with this key has created it.
-    fn decode_foreign_token(&self, body: &[u8]) -> Option<ProcessToken> {
+    /// Returns the token in `body` if a process with this key has created it.
+    fn decode_token(&self, body: &[u8]) -> Option<ProcessToken> {
         let token = ProcessToken::from_ssz_bytes(body).ok()?;
-        let message = (token.process, token.answered).as_ssz_bytes();
-        hmac::verify(&self.derive_key(), &message, &token.tag).ok()?;
-        (token.process != self.id).then_some(token)
+        let message = (token.precedence, token.process, token.answered).as_ssz_bytes();
+        hmac::verify(&self.derive_key(), &message, &token.tag).ok().map(|()| token)
+    }
+
+    fn keeps_identity(&self, other: &ProcessToken, role: Option<Role>) -> bool {
+        let is_pinned = [self.precedence, other.precedence].map(|it| it == Precedence::Pinned);
+        match role {
+            // Others know the listener's address too. It may not have dialled itself yet.
+            Some(role) if is_pinned == [false; 2] => role == Role::Listener,
+            _ => (self.precedence, self.id) < (other.precedence, other.process),
+        }
     }
 }
 
@@ -90,33 +128,52 @@ impl NetworkCore {
     }
 
     pub(super) fn handle_replaced_token(&mut self, connection: ConnectionId, body: &[u8]) {
-        let Some(token) = self.process.decode_foreign_token(body) else { return };
+        let token = self.process.decode_token(body).filter(|it| it.process != self.process.id);
+        let Some(token) = token else { return };
         let answer = self.process.create_token(token.process);
         self.send_peer_frame(connection, OWN_TOKEN_FRAME, &answer);
         if token.answered == self.process.id {
-            self.resolve_conflict(token.process);
+            self.resolve_conflict(&token, None);
         }
     }
 
     /// Handles the first frame of a connection whose other end has proven this node's own identity.
-    pub(super) fn handle_direct_token(&mut self, connection: ConnectionId, body: &[u8]) {
-        match self.process.decode_foreign_token(body) {
-            Some(token) => self.resolve_conflict(token.process),
-            None => self.transport.close_connection(connection, CloseCause::ClosedLocally),
+    pub(super) fn handle_direct_token(
+        &mut self,
+        connection: ConnectionId,
+        role: Role,
+        body: &[u8],
+    ) {
+        match (self.process.decode_token(body), role) {
+            (Some(token), _) if token.process != self.process.id => {
+                return self.resolve_conflict(&token, Some(role));
+            }
+            (Some(_), Role::Listener) => return,
+            (Some(_), Role::Dialer { is_pinned: true }) => {
+                self.process.precedence = Precedence::Pinned
+            }
+            _ => {}
         }
+        self.transport.close_connection(connection, CloseCause::ClosedLocally);
     }
 
-    fn resolve_conflict(&mut self, other: ProcessId) {
+    fn resolve_conflict(&mut self, other: &ProcessToken, role: Option<Role>) {
         let LocalProcess { identity_seed, peer, id, .. } = self.process;
-        if id < other {
+        if self.process.keeps_identity(other, role) {
             if !std::mem::replace(&mut self.process.has_warned, true) {
                 counter!("cassowary_identity_conflicts_total").increment(1);
-                tracing::warn!(%peer, "a node that started later has this node's node_key; delete its copy");
+                tracing::warn!(%peer, "another running node has this node's node_key; delete node_key from the copied keys directory");
             }
             return;
         }
         let identity_seed = hash_parts(&[&identity_seed, &id.as_ssz_bytes()]).0;
-        self.process = LocalProcess::new(identity_seed, id.nonce, self.now);
+        self.process = LocalProcess {
+            identity_seed,
+            peer: derive_peer_id(identity_seed),
+            id,
+            precedence: Precedence::Unpinned,
+            has_warned: false,
+        };
         counter!("cassowary_identity_conflicts_total").increment(1);
         tracing::warn!(
             %peer,

@@ -161,11 +161,12 @@ impl NetworkCore {
             seed: random.random(),
         });
         let relay_config = RelayConfig { slot_duration, signature_scheme, seed: random.random() };
+        let process = LocalProcess::new(&config, random.random(), now);
         Self {
             #[cfg(feature = "testing")]
             frame_filter: config.frame_filter,
             now,
-            process: LocalProcess::new(identity_seed, random.random(), now),
+            process,
             transport: Transport::new(&transport_config, now),
             manager,
             relay: Relay::new(relay_config, now),
@@ -291,9 +292,9 @@ impl NetworkCore {
                 self.handle_replaced_token(connection, &body);
             }
             (OWN_TOKEN_FRAME, None)
-                if matches!(self.phases.get(&connection), Some(Phase::OwnIdentity)) =>
+                if let Some(&Phase::OwnIdentity(role)) = self.phases.get(&connection) =>
             {
-                self.handle_direct_token(connection, &body)
+                self.handle_direct_token(connection, role, &body)
             }
             (_, Some(peer)) => self.charge_messages(peer, 1),
             (_, None) => {

@@ -7,6 +7,7 @@ use cassowary_types::p2p::{NetworkEvent, PeerId};
 use cassowary_types::{Decode, Encode};
 use metrics::counter;
 
+use super::duplicates::Role;
 use super::{HELLO_FRAME, HELLO_REPLY_FRAME, NetworkCore, Peer};
 use crate::Direction;
 use crate::channel::ChannelId;
@@ -30,7 +31,7 @@ pub(super) enum Phase {
     AwaitingHello(PeerId),
     Admitted(PeerId),
     /// The other end is this process, or another with its key.
-    OwnIdentity,
+    OwnIdentity(Role),
 }
 
 fn create_handshake(peer: PeerId, path: &PathState) -> Handshake {
@@ -135,7 +136,7 @@ impl NetworkCore {
     pub(super) fn handle_authentication(&mut self, connection: ConnectionId, peer: PeerId) {
         let Some(&Phase::Dialling { target }) = self.phases.get(&connection) else {
             if peer == self.process.peer {
-                return self.compare_processes(connection);
+                return self.compare_processes(connection, Role::Listener);
             }
             self.phases.insert(connection, Phase::AwaitingHello(peer));
             return;
@@ -149,13 +150,14 @@ impl NetworkCore {
                 self.phases.insert(connection, Phase::AwaitingReply { target, peer });
                 self.send_peer_frame(connection, HELLO_FRAME, &hello);
             }
-            None if peer == self.process.peer => self.compare_processes(connection),
+            None if peer == self.process.peer => self
+                .compare_processes(connection, Role::Dialer { is_pinned: target.peer.is_some() }),
             None => self.discard_connection(connection),
         }
     }
 
-    fn compare_processes(&mut self, connection: ConnectionId) {
-        self.phases.insert(connection, Phase::OwnIdentity);
+    fn compare_processes(&mut self, connection: ConnectionId, role: Role) {
+        self.phases.insert(connection, Phase::OwnIdentity(role));
         self.send_tokens(connection, None);
     }
 

@@ -1,3 +1,6 @@
+use std::net::SocketAddr;
+use std::time::Duration;
+
 use bytes::Bytes;
 use cassowary_links::{AccessLink, Region, Topology};
 use cassowary_network::{ChannelId, CoreConfig, Crypto, PeerAddress};
@@ -132,6 +135,36 @@ fn restarted_node_resets_its_old_connections() {
     }
 }
 
+/// A heal needs at least a connection and three requests in sequence: a status, blocks and payloads.
+#[test]
+#[should_panic(expected = "the round trips of a heal exceed two slots")]
+fn long_partition_between_distant_regions_heals_within_two_slots_of_500_ms() {
+    let slot_duration = SECOND / 2;
+    let mut topology = Topology::new_regional([AccessLink::UNIFORM; 2], Region::Europe, 1);
+    topology.hosts[1].region = Region::Other;
+    let create = |index| CoreConfig { slot_duration, ..create_config(index) };
+    let mut network = TestNetwork::new(topology, create).wait_for_connections();
+    network.links.set_partition(|_, _| true);
+    network.run_for(70 * slot_duration);
+    network.links.heal_partition();
+    let mut duration = Duration::ZERO;
+    while network.count_peers(1) == 0 {
+        assert!(duration < 10 * SECOND, "the nodes do not reconnect");
+        network.run_for(SECOND / 100);
+        duration += SECOND / 100;
+    }
+    for id in 0..3 {
+        let request = create_request(id, 0, Service::Chain, 1000);
+        let (result, request_duration) = network.run_request(1, ChannelId::Live, request);
+        assert_eq!(result, Ok(1000));
+        duration += request_duration;
+    }
+    assert!(
+        duration <= 2 * slot_duration,
+        "the round trips of a heal exceed two slots: {duration:?}"
+    );
+}
+
 #[test]
 fn later_of_two_nodes_with_one_key_takes_a_new_identity() {
     // The original is another dialer, or the copy's only boot node.
@@ -151,6 +184,44 @@ fn later_of_two_nodes_with_one_key_takes_a_new_identity() {
         assert_eq!([0, 1, 2].map(|index| network.count_peers(index)), [2, 1, 1], "{original}");
         assert_eq!(network.nodes.iter().map(count_disconnections).sum::<usize>(), 0);
         assert_eq!(network.nodes[original].core.get_local_peer(), get_peer(original));
+    }
+}
+
+#[test]
+fn pinned_boot_node_keeps_its_identity_although_its_copy_started_first() {
+    let pinned_address = PeerAddress { peer: Some(get_peer(0)), ..get_address(0).into() };
+    let unspecified_address = PeerAddress::from(SocketAddr::from(([0; 4], get_address(0).port())));
+    // Node 2 is the copy. Unless it can reach node 0, the two meet only at node 1.
+    for (advertised, is_own_boot_node, is_reachable) in [
+        (&pinned_address, true, true),
+        (&pinned_address, false, true),
+        (&pinned_address, true, false),
+        (&pinned_address, false, false),
+        (&unspecified_address, true, true),
+        (&unspecified_address, true, false),
+    ] {
+        let create = |index: usize| CoreConfig {
+            identity_seed: create_config(index % 2).identity_seed,
+            advertised_address: [Some(advertised.clone()), Some(get_address(1).into()), None]
+                [index]
+                .clone(),
+            boot_nodes: [get_address(1).into(), pinned_address.clone()]
+                [..1 + usize::from(index != 0 || is_own_boot_node)]
+                .to_vec(),
+            ..create_config(index)
+        };
+        let mut network =
+            TestNetwork::new(Topology::new_worldwide([AccessLink::HOME; 3], 1), create);
+        network.links.set_partition(|source, destination| source * destination == 0);
+        network.run_for(5 * SECOND);
+        network.links.set_partition(move |source, destination| {
+            !is_reachable && source.abs_diff(destination) == 2
+        });
+        network.restart_node(0, CoreConfig { seed: 99, ..create(0) });
+        network.run_for(2 * SLOT_DURATION);
+        let label = format!("{advertised} {is_own_boot_node} {is_reachable}");
+        let has_identity = [0, 2].map(|it| network.nodes[it].core.get_local_peer() == get_peer(0));
+        assert_eq!((has_identity, network.count_peers(1)), ([true, false], 2), "{label}");
     }
 }
 
