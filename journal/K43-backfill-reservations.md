@@ -11,3 +11,12 @@ The sum of all guarantees still exceeds what the budget leaves of 256 MiB, so th
 Cost: a node with under 56 MiB of its budget free has fewer requests in flight, and at least 48.
 
 Test: `reservations_shrink_to_their_guarantee_above_the_memory_budget` in `cassowary-history`.
+
+## The network's queues
+
+Gossip that awaits its verdict now has 24 to 64 MiB by the shared budget, and unsent frames 16 to 32 MiB. That lowers the worst case by another 56 MiB.
+Received responses keep their fixed limit: their requesters reserve them from the budget, and dropping nearly complete ones would stall large transfers.
+
+Cost: above the budget, the peer with the longest queue is disconnected sooner.
+
+Test: `queued_frames_and_unvalidated_gossip_shrink_with_the_shared_budget` in `crates/network/src/quic/tests/memory.rs`.
