@@ -7,6 +7,7 @@ dropped the block with its intact descendants, and was silent until the heal.
 
 The block stays in the chain, and the node asks each peer that sends a status for it. It checks the root and the signature, derives the record from the parent's state, and appends it to the log. No repair starts unless the head or
 finality needs the block first. Test: `damaged_block_that_a_client_has_read_is_fetched_again_and_keeps_its_descendants`.
+In the rerun, a node with 31% of the stake kept reporting while it was cut off, and the network finalized after the heal.
 
 ## Open: the only copy
 
