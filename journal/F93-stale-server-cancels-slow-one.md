@@ -8,3 +8,5 @@ An independent test of the fix for F42 found it: no line in 70 s.
 server was rejected, since a server that trickles would get it too.
 
 **Test.** `stale_answer_does_not_cancel_a_slow_request` in `crates/cassowary/src/commands/light_client/servers.rs`.
+
+**Rerun** on processes: 10 lines in 70 s, as with the slow server alone.

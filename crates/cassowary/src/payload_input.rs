@@ -1,6 +1,6 @@
 //! Splits a file or a pipe into the contents of payloads.
 
-use std::io::{self, BufRead, Read};
+use std::io::{self, BufRead, ErrorKind, Read};
 
 use cassowary_types::constants::MAX_PAYLOAD_BYTES;
 
@@ -21,14 +21,26 @@ fn check_length(length: usize) -> io::Result<usize> {
 }
 
 impl Framing {
-    /// Returns the contents of `input`. The caller stops at the first error.
-    pub fn split_input(self, mut input: impl BufRead) -> impl Iterator<Item = io::Result<Vec<u8>>> {
+    /// Returns the contents of `input`. The caller stops at the first error. If `input` `may_grow`,
+    /// an incomplete last content is left out, and a line is complete only with its ending.
+    pub fn split_input(
+        self,
+        mut input: impl BufRead,
+        may_grow: bool,
+    ) -> impl Iterator<Item = io::Result<Vec<u8>>> {
         let max_count = if matches!(self, Self::Whole) { 1 } else { usize::MAX };
-        std::iter::from_fn(move || self.read_content(&mut input).transpose()).take(max_count)
+        let read_next = move || match self.read_content(&mut input, may_grow) {
+            Err(error) if may_grow && error.kind() == ErrorKind::UnexpectedEof => {
+                tracing::warn!(%error, "the last payload is incomplete, and is left to a later run");
+                None
+            }
+            result => result.transpose(),
+        };
+        std::iter::from_fn(read_next).take(max_count)
     }
 
     /// Returns `None` at the end of `input`, except that a whole input may be empty.
-    fn read_content(self, input: &mut impl BufRead) -> io::Result<Option<Vec<u8>>> {
+    fn read_content(self, input: &mut impl BufRead, may_grow: bool) -> io::Result<Option<Vec<u8>>> {
         if !matches!(self, Self::Whole) && input.fill_buf()?.is_empty() {
             return Ok(None);
         }
@@ -39,6 +51,9 @@ impl Framing {
                 input.read_until(b'\n', &mut content)?;
                 if content.pop_if(|byte| *byte == b'\n').is_some() {
                     content.pop_if(|byte| *byte == b'\r');
+                } else if may_grow {
+                    check_length(content.len())?;
+                    return Err(io::Error::new(ErrorKind::UnexpectedEof, "it has no line ending"));
                 }
             }
             Self::LengthPrefixed => {
@@ -47,9 +62,8 @@ impl Framing {
                 let expected = check_length(u32::from_le_bytes(prefix) as usize)?;
                 let length = input.take(expected as u64).read_to_end(&mut content)?;
                 if length < expected {
-                    return Err(io::Error::other(format!(
-                        "it ends after {length} of {expected} bytes"
-                    )));
+                    let message = format!("it ends after {length} of {expected} bytes");
+                    return Err(io::Error::new(ErrorKind::UnexpectedEof, message));
                 }
             }
         }
@@ -63,7 +77,7 @@ mod tests {
     use super::*;
 
     fn read_all(framing: Framing, input: &[u8]) -> io::Result<Vec<Vec<u8>>> {
-        framing.split_input(input).collect()
+        framing.split_input(input, false).collect()
     }
 
     #[test]
@@ -73,6 +87,23 @@ mod tests {
         assert!(read_all(Lines, b"").unwrap().is_empty());
         assert_eq!(read_all(Lines, b"a\r\n\nb").unwrap(), [&b"a"[..], b"", b"b"]);
         assert_eq!(read_all(LengthPrefixed, b"\x01\0\0\0\n\0\0\0\0").unwrap(), [&b"\n"[..], b""]);
+    }
+
+    #[test]
+    fn growing_input_keeps_its_incomplete_content_back() {
+        let inputs: [(_, &[u8]); 3] = [
+            (Lines, b"a\nb"),
+            (LengthPrefixed, b"\x01\0\0\0a\x02"),
+            (LengthPrefixed, b"\x01\0\0\0a\x02\0\0\0b"),
+        ];
+        for (framing, input) in inputs {
+            assert_eq!(
+                Vec::from_iter(framing.split_input(input, true).map(Result::unwrap)),
+                [b"a"]
+            );
+        }
+        let input = vec![1; MAX_PAYLOAD_BYTES + 1];
+        assert!(Lines.split_input(&input[..], true).next().unwrap().is_err());
     }
 
     #[test]

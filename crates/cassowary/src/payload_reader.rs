@@ -50,6 +50,7 @@ impl Read for PipeEnd {
 fn read_contents(
     path: &Path,
     framing: Framing,
+    may_grow: bool,
     pipe_end: PipeEnd,
     sender: &mpsc::Sender<io::Result<Bytes>>,
 ) -> anyhow::Result<()> {
@@ -59,7 +60,9 @@ fn read_contents(
     };
     let file = file.with_context(|| format!("cannot open {}", path.display()))?;
     let end = if file.metadata()?.is_file() { PipeEnd(None) } else { pipe_end };
-    for (number, content) in (1_u64..).zip(framing.split_input(BufReader::new(file.chain(end)))) {
+    for (number, content) in
+        (1_u64..).zip(framing.split_input(BufReader::new(file.chain(end)), may_grow))
+    {
         let content = content
             .with_context(|| format!("cannot read payload {number} of {}", path.display()))?;
         if sender.blocking_send(Ok(content.into())).is_err() {
@@ -74,11 +77,12 @@ fn read_contents(
 pub fn spawn_reader(
     path: PathBuf,
     framing: Framing,
+    may_grow: bool,
     hangup: Option<Signal>,
 ) -> mpsc::Receiver<io::Result<Bytes>> {
     let ((sender, receiver), pipe_end) = (mpsc::channel(1), PipeEnd::new(hangup));
     std::thread::spawn(move || {
-        if let Err(error) = read_contents(&path, framing, pipe_end, &sender)
+        if let Err(error) = read_contents(&path, framing, may_grow, pipe_end, &sender)
             && !sender.is_closed()
         {
             tracing::error!("{error:#}; exiting once the earlier ones are finalized");

@@ -1,8 +1,9 @@
 //! `cassowary builder`.
 
-use std::path::PathBuf;
+use std::fs::File;
+use std::path::{Path, PathBuf};
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 use cassowary_api::client::ApiClient;
 use cassowary_node::builder::{
     BuilderKey, BuilderPolicy, LogNormalPolicy, PayloadPlan, PublishError, PublishOptions,
@@ -39,7 +40,7 @@ pub struct Arguments {
     #[arg(long, value_name = "DIR", requires = "payloads")]
     state_dir: Option<PathBuf>,
     /// Keeps the progress after the input has ended, so that a later run publishes only what has
-    /// been appended to it.
+    /// been appended to it. An incomplete last payload is left to that run.
     #[arg(long, requires = "payloads")]
     keep_progress: bool,
     /// The block root of a finalized checkpoint, from which the finality of --payloads is proven. A
@@ -56,7 +57,7 @@ pub struct Arguments {
     #[arg(long)]
     payload_p99_bytes: Option<usize>,
     /// Seeds sizes and bid values. Keep it and the sizes across a restart, or the payload of a
-    /// bid from before it cannot be revealed [default: the builder index].
+    /// bid from before it cannot be revealed [default: the builder index, or random with --payloads].
     #[arg(long)]
     seed: Option<u64>,
     /// Send nothing before the reveal. By default the encrypted payload spreads earlier, which is
@@ -77,6 +78,17 @@ impl BuilderPolicy for Policy {
     }
 }
 
+fn lock_key(path: &Path) -> anyhow::Result<File> {
+    let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
+    file.try_lock().with_context(|| {
+        format!(
+            "cannot lock {}; with --bid-value or --seed, one process at a time may publish with a key",
+            path.display()
+        )
+    })?;
+    Ok(file)
+}
+
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let median_bytes = arguments.payload_median_bytes;
@@ -91,8 +103,15 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     );
     let config = NetworkConfig::load(&arguments.network)?;
     let key = BuilderKey::load(&arguments.key, &config)?;
+    // Two publishers that sign the same bid would both count it. Random values keep their bids
+    // apart, and a lock excludes a second one with fixed values.
+    let is_publisher = arguments.payloads.is_some();
+    let has_fixed_values = arguments.seed.or(arguments.bid_value).is_some();
+    let _key_lock =
+        (is_publisher && has_fixed_values).then(|| lock_key(&arguments.key)).transpose()?;
+    let default_seed = if is_publisher { rand::random() } else { key.builder_index };
     let base = LogNormalPolicy {
-        seed: arguments.seed.unwrap_or(key.builder_index),
+        seed: arguments.seed.unwrap_or(default_seed),
         median_bytes,
         p99_bytes,
         reveal_offset: config.get_slot_duration() * 3 / 12,
@@ -111,7 +130,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         state_directory: arguments.state_dir.unwrap_or(arguments.key.with_added_extension("state")),
         trusted_root: arguments.trusted_root,
     };
-    let contents = spawn_reader(path, arguments.framing, hangup);
+    let contents = spawn_reader(path, arguments.framing, arguments.keep_progress, hangup);
     let publication = tokio::select! {
         biased;
         result = wait_for_shutdown_signal() => {

@@ -259,6 +259,55 @@ async fn finality_of_another_network_is_ignored() {
     network.expect_success(builder, &lines).await;
 }
 
+#[tokio::test]
+async fn finality_of_an_earlier_launch_is_ignored() {
+    let (mut network, lines) = (TestNetwork::start(SLOT_MS).await, ["a", "b", "c"]);
+    let mut chain = create_chain(SEED, SLOT_MS, 60);
+    let mut foreign_node = TestNode::start(chain.get_config(), chain.get_anchor(), true).await;
+    let urls = [foreign_node.client.get_url().into(), network.get_url()];
+    let builder = network.spawn_builder(&urls, &lines);
+    network.run_until(|network| network.included.len() == lines.len()).await;
+    // The other launch finalizes the slots of the bids, which this one never does meanwhile.
+    let last_slot = network.included[lines.len() - 1].0;
+    foreign_node.extend_chain(&mut chain, 1..last_slot + 128);
+    foreign_node.archive();
+    while network.read_slot() < last_slot + 128 {
+        network.serve_until(|_| None::<()>).await;
+    }
+    network.expect_success(builder, &lines).await;
+}
+
+#[tokio::test]
+async fn publishers_with_one_key_never_sign_the_same_bid() {
+    let mut network = TestNetwork::start(SLOT_MS).await;
+    let spawn_builders = |network: &TestNetwork, options: &[&str]| {
+        ["first", "second"].map(|name| {
+            let mut command = network.create_command(&[network.get_url()], &[]);
+            std::fs::write(network.get_path("line"), "a").unwrap();
+            command.stdin(std::fs::File::open(network.get_path("line")).unwrap());
+            command.args(options).arg(format!("--state-dir={name}{}", options.len()));
+            command.spawn().unwrap()
+        })
+    };
+    let builders = spawn_builders(&network, &[]);
+    let find_pair = |network: &TestNetwork| {
+        let bids = &network.node.bids;
+        let (last, earlier) = bids.split_last()?;
+        let other = earlier.iter().find(|bid| bid.message.slot == last.message.slot)?;
+        (other != last).then_some(())
+    };
+    let wait_for_pair = async { while network.serve_until(find_pair).await.is_none() {} };
+    tokio::time::timeout(RUN_TIMEOUT, wait_for_pair).await.unwrap();
+    drop(builders);
+
+    let [mut first, mut second] = spawn_builders(&network, &["--bid-value=5"]);
+    let exit = async {
+        tokio::select! { it = first.wait() => it, it = second.wait() => it }
+    };
+    assert_eq!(tokio::time::timeout(RUN_TIMEOUT, exit).await.unwrap().unwrap().code(), Some(1));
+    assert!([first, second].iter_mut().any(|it| it.try_wait().unwrap().is_none()));
+}
+
 /// Starts a server that claims that each bid that it receives is included and finalized, that no
 /// block has the builder's bid, and that no record includes its payload.
 async fn start_lying_server(node: ApiClient) -> String {

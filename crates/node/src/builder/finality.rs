@@ -30,6 +30,8 @@ enum ProofError {
         "the newest finalized block that a majority of the sync committee attests is {0} slots old"
     )]
     Stale(u64),
+    #[error("its genesis_time is {actual}, expected {expected}")]
+    GenesisTime { actual: u64, expected: u64 },
     #[error(transparent)]
     Bootstrap(#[from] BootstrapError),
     #[error(transparent)]
@@ -76,6 +78,11 @@ impl<'a> FinalityTracker<'a> {
     }
 
     async fn follow_chain(&self, node: &ApiClient) -> Result<(), ProofError> {
+        // No signature tells two launches of one genesis state apart.
+        let (actual, expected) = (node.get_genesis().await?.genesis_time, self.config.genesis_time);
+        if actual != expected {
+            return Err(ProofError::GenesisTime { actual, expected });
+        }
         let shared_follower = self.follower.lock().clone();
         let mut follower = match shared_follower {
             Some(follower) => follower,

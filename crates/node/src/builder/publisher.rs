@@ -128,8 +128,14 @@ impl Publication {
     /// Lets the same input be published again. Call it only once success is certain to be reported.
     pub fn remove_progress(self) -> Result<(), PublishError> {
         let Some(ProgressFile { path, _directory }) = self.0 else { return Ok(()) };
-        let result = std::fs::remove_file(&path).and_then(|()| sync_parent_directory(&path));
-        result.map_err(|cause| PublishError::ProgressFile { path, cause })
+        if let Err(cause) = std::fs::remove_file(&path) {
+            return Err(PublishError::ProgressFile { path, cause });
+        }
+        // An error would make the caller repeat an input that can no longer be continued.
+        if let Err(error) = sync_parent_directory(&path) {
+            tracing::warn!(path = %path.display(), %error, "cannot sync the removal of a progress file");
+        }
+        Ok(())
     }
 }
 
@@ -200,7 +206,8 @@ async fn restore_queue(
 /// finalized.
 ///
 /// Until [`Publication::remove_progress`], a call with the same `options` and the same leading
-/// contents continues where this one stopped.
+/// contents continues where this one stopped. Calls with one `key` and different state directories
+/// need policies with different bid values, or both can count the same bid.
 pub async fn publish_payloads(
     config: NetworkConfig,
     key: BuilderKey,
@@ -295,5 +302,16 @@ mod tests {
         write_state_file(&path, PROGRESS_FORMAT_VERSION, &Progress::new(1)).unwrap();
         let error = open_queue(directory.path(), "a.json", 2).await.err().unwrap();
         assert!(error.to_string().contains("genesis_time is 1, expected 2"), "{error}");
+    }
+
+    #[test]
+    fn removal_succeeds_although_its_sync_fails() {
+        let directory = tempfile::tempdir().unwrap();
+        // The removal of this link makes the parent of `path` impossible to open.
+        std::os::unix::fs::symlink(".", directory.path().join("link")).unwrap();
+        let path = directory.path().join("link/link");
+        let lock = Arc::new(OsDisk::open(directory.path()).unwrap());
+        Publication(Some(ProgressFile { path, _directory: lock })).remove_progress().unwrap();
+        assert!(!directory.path().join("link").exists());
     }
 }

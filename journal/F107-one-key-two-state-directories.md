@@ -1,0 +1,10 @@
+# F107: Two builders with one key counted the same payloads
+
+An independent test of the builder found it. With separate state directories and equal lines, both exited with 0, and 5 of 8 payloads were in the chain.
+
+**Cause.** Both derived their bid values from the builder index, and so signed the same bids. The lock covers a directory, and not the key.
+
+**Fix.** With `--payloads`, the default values are random for each process, which also separates copies of a key on other machines. With
+`--bid-value` or `--seed`, no field of a bid is free, so the key file is locked.
+
+**Test.** `publishers_with_one_key_never_sign_the_same_bid` in `crates/cassowary/tests/api/publishing.rs`.
