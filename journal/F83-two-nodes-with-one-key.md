@@ -16,10 +16,12 @@ One of the two takes a temporary identity, and logs why: see [peers.md](../docs/
 - Times are no proof either. After a restart on a clock that was set back, the previous process's token would look current.
 - The first fix decided by the start time alone. An independent test of it started a pinned boot node after its copy, and no node could dial it any more.
   A node now knows from its list of boot nodes, or from dialling itself, whether the pin is its own. `pinned_boot_node_keeps_its_identity_although_its_copy_started_first` tests that.
+- A token first named only the process that it answered. The same test found that five copies often replaced each other in a rotation, and never noticed.
+  A node now remembers the processes, and a peer the last token. `many_nodes_with_one_key_all_get_their_own_identity` tests 3 to 20 copies.
 
 Tests: `later_of_two_nodes_with_one_key_takes_a_new_identity` and `restarted_node_and_node_that_dials_itself_keep_their_identities` in
 `crates/network/tests/virtual_links/connections.rs`.
 
 In the reruns, heads differed in 0 of 92 slots after the split (7 before), both nodes logged the cause, and in one run of a whole copy nobody was slashed.
 
-Cost: one frame of 65 bytes in each direction of a connection. The frame kinds 3 and 4 are new, and older nodes ignore them.
+Cost: one frame of 53 bytes in each direction of a connection. The frame kinds 3 and 4 are new, and older nodes ignore them.

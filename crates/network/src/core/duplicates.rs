@@ -2,9 +2,9 @@
 //! the two would replace each other's without end. One of them takes a new identity: see `Precedence`.
 //!
 //! A node sends each peer a `ProcessToken`. When a connection replaces another, the peer returns the
-//! token of the replaced one. A token of another process may be old, so the node answers with one that
-//! names that process. Finding itself named proves to a process that both run at once, without trust in
-//! a peer or a clock.
+//! last token of that identity. A token of another process may be old, so the node's later tokens
+//! name that process, and those that it named. Finding itself named proves to a process that both run
+//! at once, without trust in a peer or a clock.
 
 use bytes::Bytes;
 use cassowary_types::hash::hash_parts;
@@ -18,8 +18,11 @@ use super::{CoreConfig, NetworkCore, OWN_TOKEN_FRAME, REPLACED_TOKEN_FRAME};
 use crate::derive_peer_id;
 use crate::quic::{CloseCause, ConnectionId};
 
+/// Up to this many processes that replace each other in a fixed rotation find themselves named.
+const MAX_ANSWERED_PROCESSES: usize = 32;
+
 /// Orders the processes of one identity by their start.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
 struct ProcessId {
     started_at_ms: u64,
     nonce: u64,
@@ -44,12 +47,12 @@ pub(super) enum Role {
     Dialer { is_pinned: bool },
 }
 
-#[derive(Clone, Copy, Encode, Decode)]
+#[derive(Clone, Encode, Decode)]
 pub(super) struct ProcessToken {
     precedence: Precedence,
     process: ProcessId,
-    /// The process whose token this one answers, or the default.
-    answered: ProcessId,
+    /// The other processes that this one has heard of.
+    answered: Vec<ProcessId>,
     /// An HMAC of the other fields, with the identity's secret key.
     tag: [u8; 32],
 }
@@ -59,6 +62,8 @@ pub(super) struct LocalProcess {
     pub peer: PeerId,
     id: ProcessId,
     precedence: Precedence,
+    /// The most recently heard of comes last.
+    answered: Vec<ProcessId>,
     has_warned: bool,
 }
 
@@ -73,24 +78,33 @@ impl LocalProcess {
         });
         let precedence = precedences.min().unwrap_or(Precedence::Unpinned);
         let id = ProcessId { started_at_ms: now.as_millis() as u64, nonce };
-        Self { identity_seed, peer, id, precedence, has_warned: false }
+        Self { identity_seed, peer, id, precedence, answered: Vec::new(), has_warned: false }
     }
 
     fn derive_key(&self) -> hmac::Key {
         hmac::Key::new(hmac::HMAC_SHA256, &hash_parts(&[&self.identity_seed, b"process token"])[..])
     }
 
-    fn create_token(&self, answered: ProcessId) -> ProcessToken {
-        let Self { precedence, id: process, .. } = *self;
-        let tag = hmac::sign(&self.derive_key(), &(precedence, process, answered).as_ssz_bytes());
+    fn create_token(&self) -> ProcessToken {
+        let (precedence, process, answered) = (self.precedence, self.id, self.answered.clone());
+        let tag =
+            hmac::sign(&self.derive_key(), &(precedence, process, answered.clone()).as_ssz_bytes());
         ProcessToken { precedence, process, answered, tag: Root::from_slice(tag.as_ref()).0 }
     }
 
     /// Returns the token in `body` if a process with this key has created it.
     fn decode_token(&self, body: &[u8]) -> Option<ProcessToken> {
         let token = ProcessToken::from_ssz_bytes(body).ok()?;
-        let message = (token.precedence, token.process, token.answered).as_ssz_bytes();
+        let message = (token.precedence, token.process, token.answered.clone()).as_ssz_bytes();
         hmac::verify(&self.derive_key(), &message, &token.tag).ok().map(|()| token)
+    }
+
+    fn record_processes(&mut self, token: &ProcessToken) {
+        for process in token.answered.iter().chain([&token.process]) {
+            self.answered.retain(|other| other != process);
+            self.answered.push(*process);
+        }
+        self.answered.drain(..self.answered.len().saturating_sub(MAX_ANSWERED_PROCESSES));
     }
 
     fn keeps_identity(&self, other: &ProcessToken, role: Option<Role>) -> bool {
@@ -109,30 +123,38 @@ impl NetworkCore {
         self.process.peer
     }
 
-    pub(super) fn send_tokens(&mut self, connection: ConnectionId, replaced: Option<ProcessToken>) {
-        let token = self.process.create_token(ProcessId::default());
+    pub(super) fn send_tokens(
+        &mut self,
+        connection: ConnectionId,
+        replaced: Option<&ProcessToken>,
+    ) {
+        let token = self.process.create_token();
         self.send_peer_frame(connection, OWN_TOKEN_FRAME, &token);
         if let Some(token) = replaced {
-            self.send_peer_frame(connection, REPLACED_TOKEN_FRAME, &token);
+            self.send_peer_frame(connection, REPLACED_TOKEN_FRAME, token);
         }
     }
 
     pub(super) fn store_token(&mut self, peer: PeerId, body: &Bytes) {
         self.charge_messages(peer, 1);
-        if let Some((state, token)) =
-            self.peers.get_mut(&peer).zip(ProcessToken::from_ssz_bytes(body).ok())
+        let token = ProcessToken::from_ssz_bytes(body).ok();
+        if let Some((state, token)) = self
+            .peers
+            .get_mut(&peer)
+            .zip(token.filter(|it| it.answered.len() <= MAX_ANSWERED_PROCESSES))
         {
-            // An answer may overtake the first token.
-            state.token = state.token.into_iter().chain([token]).max_by_key(|it| it.answered);
+            // A process's later token, which names more, may overtake its first.
+            let previous = state.token.take().filter(|it| it.process == token.process);
+            state.token = previous.into_iter().chain([token]).max_by_key(|it| it.answered.len());
         }
     }
 
     pub(super) fn handle_replaced_token(&mut self, connection: ConnectionId, body: &[u8]) {
         let token = self.process.decode_token(body).filter(|it| it.process != self.process.id);
         let Some(token) = token else { return };
-        let answer = self.process.create_token(token.process);
-        self.send_peer_frame(connection, OWN_TOKEN_FRAME, &answer);
-        if token.answered == self.process.id {
+        self.process.record_processes(&token);
+        self.send_tokens(connection, None);
+        if token.answered.contains(&self.process.id) {
             self.resolve_conflict(&token, None);
         }
     }
@@ -172,6 +194,7 @@ impl NetworkCore {
             peer: derive_peer_id(identity_seed),
             id,
             precedence: Precedence::Unpinned,
+            answered: Vec::new(),
             has_warned: false,
         };
         counter!("cassowary_identity_conflicts_total").increment(1);

@@ -106,6 +106,7 @@ struct Peer {
     /// Exchanges that the peer has not answered.
     exchange_count: u8,
     next_ping_at: Timestamp,
+    /// The last one of this identity, also from a replaced connection.
     token: Option<ProcessToken>,
 }
 

@@ -223,7 +223,7 @@ impl NetworkCore {
 
     fn add_peer(&mut self, peer: PeerId, connection: ConnectionId, direction: Direction) {
         let Some(path) = self.transport.get_path_state(connection) else { return };
-        let replaced_token = self.peers.get(&peer).and_then(|state| state.token);
+        let replaced_token = self.peers.get_mut(&peer).and_then(|state| state.token.take());
         self.remove_peer(peer);
         tracing::debug!(%peer, address = %path.remote_address, ?direction, "peer connected");
         self.phases.insert(connection, Phase::Admitted(peer));
@@ -233,11 +233,11 @@ impl NetworkCore {
             received_frame_count: 0,
             exchange_count: 0,
             next_ping_at: self.now,
-            token: None,
+            token: replaced_token.clone(),
         };
         self.peers.insert(peer, state);
         self.transport.admit_connection(connection);
-        self.send_tokens(connection, replaced_token);
+        self.send_tokens(connection, replaced_token.as_ref());
         self.broadcast_event(&NetworkEvent::PeerConnected(peer));
 
         // A redial of a peer that dialled first must not make it a random provider.

@@ -188,6 +188,24 @@ fn later_of_two_nodes_with_one_key_takes_a_new_identity() {
 }
 
 #[test]
+fn many_nodes_with_one_key_all_get_their_own_identity() {
+    for copy_count in [3, 4, 8, 20] {
+        let links = vec![AccessLink::UNIFORM; 1 + copy_count];
+        let create = |index: usize| CoreConfig {
+            identity_seed: create_config(index.min(1)).identity_seed,
+            slot_duration: SECOND,
+            ..create_config(index)
+        };
+        let mut network =
+            TestNetwork::new(Topology::new_regional(links, Region::Europe, 1), create);
+        network.run_for(SECOND * (2 + copy_count as u32));
+        let peers = (1..=copy_count).map(|index| network.nodes[index].core.get_local_peer());
+        assert!(peers.filter(|peer| *peer == get_peer(1)).count() <= 1, "{copy_count} copies");
+        assert_eq!(network.count_peers(0), copy_count);
+    }
+}
+
+#[test]
 fn pinned_boot_node_keeps_its_identity_although_its_copy_started_first() {
     let pinned_address = PeerAddress { peer: Some(get_peer(0)), ..get_address(0).into() };
     let unspecified_address = PeerAddress::from(SocketAddr::from(([0; 4], get_address(0).port())));
