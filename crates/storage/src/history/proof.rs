@@ -52,21 +52,21 @@ impl Snapshot<'_> {
     /// Returns the block root of each of `slots`, which lie in one chunk.
     fn get_slot_roots(&self, slots: Range<Slot>) -> Result<Vec<Root>, HistoryError> {
         let anchor = self.get_anchor()?;
-        let is_old = |slot: &Slot| anchor.get_recent_root(*slot).is_none();
-        let start_slot = slots.start;
-        let old_roots = match slots.clone().rfind(is_old) {
-            Some(slot) => match self.open_chunk_at(slot) {
-                Ok(chunk) => chunk.read_slot_roots(start_slot..slot + 1)?,
-                Err(error) => {
-                    let roots = (start_slot..=slot).map(|it| self.coverage.get_retained_root(it));
-                    roots.collect::<Option<_>>().ok_or(error)?
-                }
-            },
+        let (start_slot, entry) = (slots.start, self.get_chunk_at(slots.start).ok());
+        let stored_roots = match entry.filter(|_| anchor.get_recent_root(start_slot).is_none()) {
+            Some(entry) => {
+                let end_slot = slots.end.min(entry.get_request().get_slots().end);
+                self.open_chunk(entry)?.read_slot_roots(start_slot..end_slot)?
+            }
             None => Vec::new(),
         };
-        let get_old_root = |slot: Slot| old_roots.get((slot - start_slot) as usize).copied();
-        let roots = slots.map(|slot| anchor.get_recent_root(slot).or_else(|| get_old_root(slot)));
-        roots.collect::<Option<_>>().ok_or(NotYetVerified)
+        let get_root = |slot: Slot| {
+            (anchor.get_recent_root(slot))
+                .or_else(|| stored_roots.get((slot - start_slot) as usize).copied())
+                .or_else(|| self.coverage.get_retained_root(slot))
+                .ok_or_else(|| self.explain_absence(slot))
+        };
+        slots.map(get_root).collect()
     }
 
     fn get_block_roots_trees<'a>(

@@ -1,7 +1,9 @@
-//! Earlier anchors, kept for the block roots of slots that `history_slots` excludes from backfill.
+//! Earlier anchors, kept for block roots that no chunk has: those that `history_slots` excludes from
+//! backfill, and those after a partial chunk that no peer has completed.
 //!
-//! A proof against a checkpoint needs the roots of the 8,192 slots before it. A retained anchor is
-//! not trusted: the tree that is built from its roots is compared with the checkpoint's state.
+//! A proof against a checkpoint needs the roots of the 8,192 slots before it, and a partial chunk needs
+//! all 256 of its own. A retained anchor is not trusted: each tree that is built from its roots is
+//! compared with the checkpoint's state or the current anchor's summary.
 
 use cassowary_history::AnchorData;
 use cassowary_types::constants::{SLOTS_PER_CHUNK, SLOTS_PER_PERIOD};
@@ -27,10 +29,22 @@ impl HistoryCoverage {
         anchors.find_map(|anchor| anchor.get_recent_root(slot))
     }
 
-    /// Returns whether the checkpoints from `anchor` to its successor at `new_slot` need block roots
-    /// that only `anchor` has. The chunk roots are in the manifests, which leaves the oldest chunk of
-    /// each checkpoint's `block_roots`.
+    /// Returns whether `anchor` has needed block roots that its successor at `new_slot` lacks.
     pub(super) fn is_anchor_needed(&self, anchor: &AnchorData, new_slot: Slot) -> bool {
+        let mut unstored_slots = self.iter_stored_chunks().flat_map(|entry| {
+            entry.get_request().get_slots().end..(entry.index + 1) * SLOTS_PER_CHUNK
+        });
+        let is_lost = |slot: Slot| {
+            slot + SLOTS_PER_PERIOD < new_slot
+                && anchor.get_recent_root(slot).is_some()
+                && self.get_retained_root(slot).is_none()
+        };
+        unstored_slots.any(is_lost) || self.is_anchor_needed_by_checkpoints(anchor, new_slot)
+    }
+
+    /// Considers the checkpoints from `anchor` to `new_slot`. The chunk roots are in the manifests,
+    /// which leaves the oldest chunk of each checkpoint's `block_roots`.
+    fn is_anchor_needed_by_checkpoints(&self, anchor: &AnchorData, new_slot: Slot) -> bool {
         let slot = anchor.header.slot;
         let last_slot = if new_slot <= slot + SLOTS_PER_PERIOD { new_slot } else { slot };
         let end_slot = (last_slot + 1).next_multiple_of(SLOTS_PER_CHUNK);
@@ -46,7 +60,10 @@ impl HistoryCoverage {
         let mut anchors = std::mem::take(&mut self.retained_anchors);
         anchors.retain(|slot, _| {
             let first_index = slot.saturating_sub(SLOTS_PER_PERIOD) / SLOTS_PER_CHUNK;
-            (first_index..=slot / SLOTS_PER_CHUNK).any(|index| self.get_chunk(index).is_none())
+            (first_index..=slot / SLOTS_PER_CHUNK).any(|index| {
+                let slot_count = SLOTS_PER_CHUNK.min(slot + 1 - index * SLOTS_PER_CHUNK);
+                u64::from(self.get_chunk_slot_count(index)) < slot_count
+            })
         });
         self.retained_anchors = anchors;
     }

@@ -48,7 +48,9 @@ impl HistoryCoverage {
             return true;
         }
         let get_stored_root = |slot: Slot| slot_roots.get((slot - start_slot) as usize).copied();
-        let root = anchor.compute_chunk_root(index, get_stored_root);
+        let root = anchor.compute_chunk_root(index, |slot| {
+            get_stored_root(slot).or_else(|| self.get_retained_root(slot))
+        });
         let Some(root) = root.filter(|root| self.find_branch(index, *root).is_some()) else {
             return false;
         };

@@ -224,6 +224,39 @@ fn one_branch_verifies_real_history_again_after_any_anchor_jump() {
 }
 
 #[test]
+fn verified_slots_stay_readable_without_a_peer_after_any_moves_within_block_roots() {
+    // The roots after the partial chunk leave `block_roots` at once, in steps, and after its own.
+    for slots in [
+        &[700, 8400, 16_310, 16_383][..],
+        &[100, 200, 8200, 8300, 8320, 8400, 8500, 16_300],
+        &[255, 8400, 16_383],
+        &[8100, 8150, 16_300, 16_320, 16_383],
+    ] {
+        for history_slots in [None, Some(0)] {
+            let (holder, disk) = CHAIN.create_holder(slots[0]);
+            let expected_range =
+                holder.get_reader().get_coverage().get_verified_ranges()[0].clone();
+            let options = HistoryOptions { history_slots, payload_retention: None };
+            for slot in &slots[1..] {
+                let mut store = CHAIN.open_store(disk.clone(), options);
+                store.set_anchor(CHAIN.get_anchor(*slot)).unwrap();
+                let reopened = CHAIN.open_store(Arc::new(disk.copy_synced()), options);
+                for reader in [store.get_reader(), reopened.get_reader()] {
+                    let ranges = reader.get_coverage().get_verified_ranges().to_vec();
+                    assert_eq!(
+                        ranges,
+                        std::slice::from_ref(&expected_range),
+                        "{slot} of {slots:?}"
+                    );
+                    check_default_records(&reader);
+                }
+            }
+            assert_eq!(audit_history(disk).unwrap().failed_count, 0, "{slots:?}");
+        }
+    }
+}
+
+#[test]
 fn jump_to_the_end_of_block_roots_keeps_every_verified_slot() {
     // In the second case, only the two anchors together have the roots of the stored partial chunk.
     for (slot, new_slot) in [(8300, 16_383), (8150, 16_330)] {
