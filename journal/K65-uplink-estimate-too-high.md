@@ -22,4 +22,13 @@ The third symptom, 14 Mbit/s after a fall from 200 to 10, showed in none of 60 s
 Tests: `block_passes_history_although_the_estimate_was_too_high`, and 12 seeds of `one_burst_a_slot_finds_the_rate_and_follows_its_changes`, in
 `crates/network/tests/virtual_links/uplink.rs`.
 
-Cost: beside a TCP flow that has over half of the link, the node sends a fifth less for 2 s in 22. Shapers with large bursts, Wi-Fi and cellular links remain untested.
+Cost: beside a TCP flow that has over half of the link, the node sends a fifth less for 2 s in 22. In a queue of 3 s, the test undershoots to under 1 Mbit/s of 5 for several seconds.
+
+## Still open
+
+A node with exactly one peer has no witness, so it keeps too high an estimate. After a fall from 400 to 5 Mbit/s, blocks waited behind history for the link's whole queue of 400 ms.
+Running the test on that peer's delay alone cut this to under 10 ms. But a server then yielded to a TCP flow on its only peer's downlink, and missed its share in 8 of 24 seeds, so it was not kept.
+`block_passes_history_to_an_only_peer_after_the_link_has_slowed_down` is expected to fail.
+
+Without history transfers, bursts that a deep queue holds without loss lower the estimate only to 40% of its peak, and with three peers often not at all. Release 0.4.0's estimator does the same.
+Shapers with large bursts, Wi-Fi and cellular links remain untested.

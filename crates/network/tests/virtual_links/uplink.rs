@@ -302,6 +302,24 @@ fn block_passes_history_although_the_estimate_was_too_high() {
 }
 
 #[test]
+#[should_panic(expected = "a block waits behind history")]
+fn block_passes_history_to_an_only_peer_after_the_link_has_slowed_down() {
+    for seed in SEEDS {
+        let mut network = connect_star(AccessLink::new(400.0, 400.0, 0.0), 1, seed);
+        subscribe_blocks(&mut network);
+        (0..2).for_each(|_| send_block(&mut network, 100_000));
+        network.links.set_link(0, AccessLink { queue_ms: 400, ..AccessLink::new(400.0, 5.0, 0.0) });
+        start_download(&mut network, 1, 0, 100_000);
+        network.run_for(15 * SECOND);
+        let duration = (0..3).map(|_| publish_block(&mut network, 1000)).max().unwrap();
+        assert!(
+            duration < Duration::from_millis(25),
+            "a block waits behind history for {duration:?}"
+        );
+    }
+}
+
+#[test]
 fn link_is_shared_with_a_tcp_flow() {
     std::thread::scope(|scope| {
         MANY_SEEDS.for_each(|seed| _ = scope.spawn(move || check_tcp_share(seed)));
