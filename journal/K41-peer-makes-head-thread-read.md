@@ -10,7 +10,7 @@ block and its table pages before any signature check, for up to 256 messages in 
 - While a peer's message is validated, a block that would need a read is unknown. The message joins the queue of early messages, with its limits and shares.
 - A disk job reads the block, which also leaves its table entries in memory. Its end releases the message, as an import does.
 - The job that serves blocks now also finds them.
-- A status's leaf that would need a read counts as held. It is, unless the Bloom filter errs; a vote or a child for it still causes a fetch.
+- The same job looks up a status's leaves that would need a read. The first version took them as held, and an independent test noted that a repair can have dropped one.
 
 A budget of reads for each slot was the other option. It was not built: attackers could use it up, and honest votes for an old block would then be dropped.
 

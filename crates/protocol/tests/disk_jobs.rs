@@ -396,6 +396,10 @@ fn no_step_uses_a_disk_for_a_peer_that_names_old_blocks_during_a_stall() {
     let mut harness = Harness::new(0);
     let parent_status = PayloadStatus::Empty;
     let options = BlockOptions { participation: 0.0, parent_status, ..Default::default() };
+    // A repair leaves this entry of a block that it drops.
+    let dropped_leaf = Leaf { slot: 5, root: Root::repeat_byte(5) };
+    let table = harness.node.get_chain().get_store().get_table();
+    table.insert(Column::Slot, (0, dropped_leaf.root), &dropped_leaf.slot);
     let mut old_blocks = Vec::new();
     for slot in 1..=8000 {
         let built = harness.receive_block(&options);
@@ -407,10 +411,10 @@ fn no_step_uses_a_disk_for_a_peer_that_names_old_blocks_during_a_stall() {
     let table = harness.node.get_chain().get_store().get_table();
     assert!(table.needs_read(Column::HeldBlock, (old_block.header.slot, old_block.root)));
 
-    let leaves = old_blocks[1..20].iter().map(|it| Leaf { slot: it.header.slot, root: it.root });
+    let leaves = old_blocks[2..20].iter().map(|it| Leaf { slot: it.header.slot, root: it.root });
     let head = Leaf { slot: 8000, root: harness.builder.get_head_root() };
     let finalized = harness.node.get_chain().get_finalized();
-    let leaves = [head].into_iter().chain(leaves).collect();
+    let leaves = [head, dropped_leaf].into_iter().chain(leaves).collect();
     harness.receive_request(&ChainRequest::Status(Status {
         finalized,
         leaves,
@@ -421,6 +425,14 @@ fn no_step_uses_a_disk_for_a_peer_that_names_old_blocks_during_a_stall() {
     harness.receive_request(&ChainRequest::Blocks(request));
     harness.run_jobs().unwrap();
     assert_eq!(harness.recorder.response_count, 2);
+    let targets =
+        harness.recorder.requests.iter().filter_map(|request| {
+            match Decode::from_ssz_bytes(&request.body) {
+                Ok(ChainRequest::Blocks(request)) => Some(request.target),
+                _ => None,
+            }
+        });
+    assert_eq!(Vec::from_iter(targets), [dropped_leaf.root]);
 
     let members = harness.builder.get_state().get_sync_committee_indices(8001).unwrap();
     let vote = SyncVote {

@@ -17,12 +17,12 @@ pub(super) struct Prefetch {
     is_enabled: bool,
     queued_roots: VecDeque<(PeerId, Root)>,
     /// The details are `None` for a block that is not held or is unreadable.
-    job_queue: JobQueue<Vec<(Root, Option<BlockDetails>)>>,
+    job_queue: JobQueue<Vec<(PeerId, Root, Option<BlockDetails>)>>,
 }
 
 impl Chain {
     /// Returns whether a lookup of `root` can read a file while the node has a head to report. The block
-    /// is then held, unless the table's Bloom filter errs.
+    /// is then usually held, but a repair can have dropped it, and the table's Bloom filter can err.
     pub fn needs_read(&self, root: Root) -> bool {
         self.sync_mode != SyncMode::Inline
             && root != self.get_head().root
@@ -55,18 +55,19 @@ impl Chain {
         let Prefetch { queued_roots, job_queue, .. } = &mut self.prefetch;
         if job_queue.is_idle() && !queued_roots.is_empty() {
             let count = queued_roots.len().min(MAX_PREFETCHES_PER_PEER);
-            let roots = Vec::from_iter(queued_roots.drain(..count).map(|(_, root)| root));
+            let roots = Vec::from_iter(queued_roots.drain(..count));
             let reader = self.tree.create_reader();
-            let read_block = move |root: &Root| (*root, reader.warm_caches(*root));
+            let read_block =
+                move |&(peer, root): &(PeerId, Root)| (peer, root, reader.warm_caches(root));
             job_queue.add_job(move || Ok(roots.iter().map(&read_block).collect()));
         }
         job_queue.take_job()
     }
 
-    /// Returns the roots whose job has ended since the last call.
-    pub(crate) fn take_prefetched_roots(&mut self) -> Result<Vec<Root>, StorageError> {
+    /// Returns the arguments of `begin_prefetch` whose job has ended since the last call.
+    pub(crate) fn take_prefetched_roots(&mut self) -> Result<Vec<(PeerId, Root)>, StorageError> {
         let blocks = self.prefetch.job_queue.take_result()?.unwrap_or_default();
-        blocks.iter().for_each(|(root, details)| self.tree.prefetched.insert(*root, *details));
-        Ok(blocks.into_iter().map(|(root, _)| root).collect())
+        blocks.iter().for_each(|(_, root, details)| self.tree.prefetched.insert(*root, *details));
+        Ok(blocks.into_iter().map(|(peer, root, _)| (peer, root)).collect())
     }
 }

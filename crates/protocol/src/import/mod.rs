@@ -366,7 +366,10 @@ impl Importer {
             self.pending.advance_to(current_slot);
             self.rejected_peers.clear();
         }
-        for root in self.chain.take_prefetched_roots()? {
+        for (holder, root) in self.chain.take_prefetched_roots()? {
+            if !self.chain.has_block(root) {
+                self.missing.push(Missing::Block { root, holder });
+            }
             self.pending.release_for_block(root);
         }
         let (mut allowance, mut needs_batch) = (MAX_READY_MESSAGES_PER_CALL, true);

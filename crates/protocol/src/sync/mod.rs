@@ -215,7 +215,7 @@ impl Sync {
         peer: PeerId,
         mut status: Status,
         round_trip: Duration,
-        importer: &Importer,
+        importer: &mut Importer,
         context: &mut Context,
     ) {
         if importer.chain.compare_finality(status.finalized) == FinalityRelation::Conflicting {
@@ -242,6 +242,12 @@ impl Sync {
             }
             if status.is_current {
                 self.exchange.current_peer_time = context.now;
+            }
+            // `set_status` skips these leaves. One that the job does not find becomes `Missing`.
+            for leaf in status.leaves.iter().skip(1) {
+                if importer.chain.needs_read(leaf.root) {
+                    importer.chain.begin_prefetch(peer, leaf.root);
+                }
             }
             claims.set_status(status, &importer.chain);
             self.exchange.record_status(peer, context.now);
