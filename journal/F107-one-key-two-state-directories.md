@@ -8,3 +8,5 @@ An independent test of the builder found it. With separate state directories and
 `--bid-value` or `--seed`, no field of a bid is free, so the key file is locked.
 
 **Test.** `publishers_with_one_key_never_sign_the_same_bid` in `crates/cassowary/tests/api/publishing.rs`.
+
+**Rerun** on processes: 8 of 8 payloads.

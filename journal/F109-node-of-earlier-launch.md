@@ -10,3 +10,5 @@ launch, still passes. All validators have then signed two conflicting finalized 
 **Cost.** One small request for each node and slot while payloads are unfinalized.
 
 **Test.** `finality_of_an_earlier_launch_is_ignored` in `crates/cassowary/tests/api/publishing.rs`.
+
+**Rerun** on processes: 10 payloads for 10 lines.

@@ -46,6 +46,8 @@ pub enum UpdateError {
         "the signing domain is not proven, and the update does not show that it is this network's"
     )]
     UnprovenDomain,
+    #[error("the attested state has the sync committees of another network or fork")]
+    ForeignCommittee,
     #[error("the sync aggregate has no signer")]
     NoSigner,
     #[error("expected signature_slot > attested slot >= finalized slot")]
@@ -70,6 +72,7 @@ impl UpdateError {
                 | Self::UnknownCommittee(_)
                 | Self::Stale
                 | Self::UnprovenDomain
+                | Self::ForeignCommittee
         )
     }
 }
@@ -324,6 +327,7 @@ impl Follower {
             self.is_domain_proven || self.has_own_committee(update),
             UpdateError::UnprovenDomain,
         )?;
+        require(!self.has_foreign_committee(update), UpdateError::ForeignCommittee)?;
         if let Some(next_committee) = self.next_committee.as_ref().filter(|_| names_next_committee)
         {
             require(*next_committee == update.next_sync_committee, UpdateError::CommitteeConflict)?;
@@ -352,6 +356,31 @@ impl Follower {
                 .copied()
         };
         pair_root.is_some() && self.committee_pair_roots.contains(&pair_root)
+    }
+
+    /// Returns whether the verified branches of `update` contradict a known committee. Networks with
+    /// the same keys have the same domain, so a signature does not tell them apart.
+    fn has_foreign_committee(&self, update: &LightClientUpdate) -> bool {
+        let store_period = get_period(self.finalized_header.slot);
+        let find_root =
+            |period: Period| match period.checked_sub(store_period)? {
+                0 => Some(self.current_committee.tree_hash_root()),
+                1 => self.next_committee.as_ref().map(TreeHash::tree_hash_root).or_else(|| {
+                    self.second_committee_root.filter(|it| it.0 == period).map(|it| it.1)
+                }),
+                _ => None,
+            };
+        let period = get_period(update.attested_header.beacon.slot);
+        let (actual, expected) = if has_next_committee(update) {
+            (update.next_sync_committee_branch.first(), find_root(period))
+        } else if has_finality(update) {
+            let roots = find_root(period).zip(find_root(period.saturating_add(1)));
+            let pair_root = roots.map(|(current, next)| hash_pair(current, next));
+            (update.finality_branch.get(COMMITTEE_PAIR_INDEX), pair_root)
+        } else {
+            return false;
+        };
+        expected.is_some_and(|root| actual != Some(&root))
     }
 
     fn apply_finality(&mut self, update: LightClientUpdate) {

@@ -118,6 +118,10 @@ impl ApiClient {
     fn check_update(&self, result: Result<(), UpdateError>) -> Result<(), FollowError> {
         match result {
             Err(error) if error.is_forgery() => return Err(FollowError::Forgery(error)),
+            // The node's other updates are of that chain too, and would look like forgeries.
+            Err(error @ UpdateError::ForeignCommittee) => {
+                return Err(ClientError::Malformed(error.to_string()).into());
+            }
             Ok(()) | Err(UpdateError::Stale) => {}
             Err(error) => tracing::warn!(node = self.get_url(), %error, "cannot use an update"),
         }

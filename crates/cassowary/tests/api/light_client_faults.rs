@@ -189,11 +189,11 @@ async fn concurrent_clients_share_a_state_file() {
     let (node, block) = start_node(1).await;
     let directory = tempfile::tempdir().unwrap();
     let option = format!("--state={}", directory.path().join("state").display());
-    let arguments = [option.as_str(), "--slot=5"];
+    let arguments = [option.as_str(), "--finalized-count=0"];
     let run_clients = async |_| {
         for _ in 0..3 {
             let output = run_light_client(node.client.get_url(), block.root, &arguments).await;
-            assert_success_without_forgery(output, "verified slot=5 ");
+            assert_success_without_forgery(output, "trusted ");
         }
     };
     // A client of release 0.4.0 is about to rename this file.

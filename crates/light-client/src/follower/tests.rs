@@ -98,6 +98,24 @@ impl MockChain {
     }
 }
 
+/// Returns what a finality update has of `update`.
+fn omit_committee(update: LightClientUpdate) -> LightClientUpdate {
+    LightClientUpdate {
+        next_sync_committee: Default::default(),
+        next_sync_committee_branch: Default::default(),
+        ..update
+    }
+}
+
+/// Returns what an optimistic update has of `update`.
+fn omit_both(update: LightClientUpdate) -> LightClientUpdate {
+    LightClientUpdate {
+        finalized_header: Default::default(),
+        finality_branch: Default::default(),
+        ..omit_committee(update)
+    }
+}
+
 #[test]
 fn follows_across_periods_under_both_schemes() {
     for scheme in [SignatureScheme::StandIn, SignatureScheme::Bls] {
@@ -145,16 +163,6 @@ fn unproven_domain_admits_no_header_that_the_same_keys_signed_for_another_networ
     let domain = chain.config.genesis_validators_root;
     let mut foreign_chain = MockChain { committee_offset: 7, config: chain.config.clone() };
     foreign_chain.config.genesis_validators_root = Root::repeat_byte(3);
-    let omit_committee = |update| LightClientUpdate {
-        next_sync_committee: Default::default(),
-        next_sync_committee_branch: Default::default(),
-        ..update
-    };
-    let omit_both = |update| LightClientUpdate {
-        finalized_header: Default::default(),
-        finality_branch: Default::default(),
-        ..omit_committee(update)
-    };
     let (update, foreign_update) =
         (chain.build_update(200, 512), foreign_chain.build_update(300, 512));
     for proof in [update.clone(), omit_committee(update)] {
@@ -261,4 +269,29 @@ fn known_issue_follower_stops_after_a_period_without_finality() {
     follower.process_update(update, CURRENT_SLOT).unwrap();
     let update = chain.build_update(2 * SLOTS_PER_PERIOD + 200, 512);
     follower.process_update(update, CURRENT_SLOT).unwrap();
+}
+
+/// Returns a follower, and an update that its committee's keys have signed, in its domain, for a
+/// network with other committees.
+fn build_replayed_update() -> (Follower, LightClientUpdate) {
+    let chain = MockChain::new(SignatureScheme::Bls);
+    let foreign_chain = MockChain { committee_offset: 7, config: chain.config.clone() };
+    (chain.start_follower(32), foreign_chain.build_update(300, 512))
+}
+
+#[test]
+fn finality_of_a_network_with_the_same_keys_is_refused() {
+    let (mut follower, update) = build_replayed_update();
+    for update in [update.clone(), omit_committee(update)] {
+        let error = follower.process_update(update, CURRENT_SLOT).unwrap_err();
+        assert!(error == UpdateError::ForeignCommittee && !error.is_forgery());
+    }
+}
+
+#[test]
+#[should_panic(expected = "accepted a header of another network")]
+fn known_issue_optimistic_update_of_a_network_with_the_same_keys_passes() {
+    let (mut follower, update) = build_replayed_update();
+    _ = follower.process_update(omit_both(update), CURRENT_SLOT);
+    assert!(follower.get_optimistic_header().slot == 32, "accepted a header of another network");
 }

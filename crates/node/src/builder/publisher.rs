@@ -175,7 +175,8 @@ async fn restore_queue(
                  has been launched again"
             )))
         }
-        progress => Ok(progress),
+        // The last process may have died before its rename was durable.
+        progress => sync_parent_directory(path).map(|()| progress),
     };
     let progress = file.access(read_progress).await?;
     let reserved_bids = file.access(read_reserved_bids).await?;

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use cassowary_types::Head;
+use cassowary_types::{Head, get_epoch};
 
 use super::record::{ExitCause, Observation};
-use super::{Analysis, Promise, Report};
+use super::{Analysis, Promise, Report, Run};
 use crate::devnet::plan::ProcessPlan;
+use crate::devnet::scenario::KeysState;
 
 /// Returns the lowest head slot that a node without any outage reported from one slot before
 /// `start_us` until `report_us`. A node that caught up in that time has at least this slot.
@@ -45,6 +46,24 @@ fn check_own_last_head(
     });
 }
 
+/// Returns the run slot from which a node that started at `start_slot` can report a head. On an old
+/// or lost keys directory, it waits for the highest finality that it can have reported.
+fn find_earliest_head_slot(run: &Run, process: &ProcessPlan, start_slot: f64) -> f64 {
+    let restores = run.plan.faults.iter().filter(|fault| {
+        fault.affects(process.index)
+            && fault.settings.keys != KeysState::Current
+            && fault.slots.start <= start_slot
+    });
+    let Some(restore_slot) = restores.map(|fault| fault.slots.end.ceil() as u64).max() else {
+        return start_slot;
+    };
+    let epoch = get_epoch(run.plan.scenario.history_slots + restore_slot).saturating_sub(1);
+    let report = run
+        .iter_statuses()
+        .find(|(_, status)| status.finalized.is_some_and(|it| it.epoch >= epoch));
+    report.map_or(f64::INFINITY, |(record, _)| run.get_run_slot(record.time_us).max(start_slot))
+}
+
 /// P5 omits a node until its first head, so that is due once no fault or start has happened for the
 /// settling time.
 fn check_first_head_times(analysis: &Analysis, report: &mut Report) {
@@ -58,7 +77,8 @@ fn check_first_head_times(analysis: &Analysis, report: &mut Report) {
         let process = &timeline.processes[plan.index];
         for &start_us in &process.start_times_us {
             let start_slot = run.get_run_slot(start_us).max(0.0);
-            let due_slot = disturbances.iter().fold(start_slot + settling_slots, |due_slot, it| {
+            let due_slot = find_earliest_head_slot(run, plan, start_slot) + settling_slots;
+            let due_slot = disturbances.iter().fold(due_slot, |due_slot, it| {
                 if it.start < due_slot { due_slot.max(it.end + settling_slots) } else { due_slot }
             });
             let is_on_time = due_slot > ends[plan.host_index].count_slots(run) as f64

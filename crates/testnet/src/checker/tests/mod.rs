@@ -437,6 +437,16 @@ fn late_first_head_fails_the_run() {
 }
 
 #[test]
+fn first_head_after_lost_keys_is_due_only_after_new_finality() {
+    let mut fixture = Fixture::with_fault(&format!("{KILL}\nkeys = 'lost'"));
+    fixture.restart_node(ExitCause::Fault { fault_index: 0 });
+    fixture.remove_records(1, 16..48);
+    fixture.assert_passes();
+    fixture.remove_records(1, 48..49);
+    fixture.assert_violates(Promise::Progress, "had no head by slot 48.6");
+}
+
+#[test]
 fn outside_restart_excuses_nothing_that_happens_later() {
     let create_fixture = || {
         let mut fixture = Fixture::new("");
