@@ -11,7 +11,7 @@ The wait ended at the signers' head. Votes do not name their signers' finality, 
 Every starting node searches, for 16 slots at most, while a peer claims finality that was possible at its start and that it lacks.
 
 That is not enough if only the restored node had the block. A node whose [record is a copy](K1-restored-majority.md) therefore reports nothing until it has finalized each justified checkpoint that a block
-up to its start can have finalized. Its validators sign meanwhile. The same block can have given its lost votes a higher source, so they wait for up to two epochs for that source.
+up to its start can have finalized. Its validators sign meanwhile. The same block can have given its lost votes a higher source, so they [wait for that source](F97-restored-node-surrounds-lost-votes.md).
 
 Seed 1177 of `file-restore` then found that a light-client update from the time of that silence could be served, with lower finality than before the restore. Such updates are now dropped until the first report.
 

@@ -18,14 +18,14 @@ A restore was assumed to be identical to an outage, after which a majority must 
 Each write of the signing record appends a stamp with those three values, under the same fsync. A start that finds other values sets a flag, which later stamps carry until the
 node has caught up. A change time that is too old is no sign, since a power loss causes it.
 
-A flagged node marks its presence, and needs over a third of the stake from unmarked signers, or all stake. Any two thirds that finalized a checkpoint include one of them.
-The mark is the top bit of the head slot, because release 0.4.0 bans the sender of a changed message. Votes count as unmarked: a node votes only after such evidence.
+A flagged node marks its presence, and needs over a third of the stake from unmarked signers, or all stake [after a short outage](F99-all-validators-restored.md). Any two thirds that finalized a checkpoint include one of them.
+The mark is the top bit of the head slot, because release 0.4.0 bans the sender of a changed message. Votes count as unmarked: a node votes only after such evidence. Keys that were added to a directory are marked, since they have voted elsewhere.
 
 The first version also marked a node whose data directory lacked its recorded head. A power loss of all nodes does that to every node, and with one validator offline
 none resumed. The head must now be over eight slots behind.
 
 Tests: `copied_and_stale_majority_is_silent_until_it_reaches_intact_nodes`, `copies_of_all_directories_resume_with_all_stake_or_after_they_are_accepted`,
-`majority_resumes_after_every_node_has_lost_its_newest_block`, `a_record_that_a_file_tool_has_restored_counts_as_a_copy`, and the simulator's `file-restore` family. In the rerun no node reported less than epoch 2.
+`majority_resumes_after_every_node_has_lost_its_newest_block`, `a_record_counts_as_a_copy_after_a_restore_by_any_file_tool_and_only_then`, and the simulator's `file-restore` family. In the rerun no node reported less than epoch 2.
 
 ## Cost
 

@@ -2,6 +2,7 @@
 
 mod commands;
 mod config_file;
+mod directory_owner;
 mod key_files;
 mod log_queue;
 mod logging;

@@ -167,3 +167,20 @@ fn invalid_public_keys_are_named() {
         assert!(!path.join("network").exists());
     }
 }
+
+#[test]
+fn accept_copy_creates_files_for_the_owner_of_the_keys_directory() {
+    use std::os::unix::fs::{MetadataExt, chown};
+    let directory = tempfile::tempdir().unwrap();
+    let (path, keys) = (directory.path(), directory.path().join("restored"));
+    run_command(path, "genesis --signatures stand-in --output-dir net").unwrap();
+    std::fs::create_dir(&keys).unwrap();
+    let key_file = keys.join("validator_keys.json");
+    std::fs::rename(path.join("net/keys/node-0/validator_keys.json"), &key_file).unwrap();
+    // Only root can give files to another user.
+    let owner = Some(65_534).filter(|_| rustix::process::geteuid().is_root());
+    [&keys, &key_file].into_iter().for_each(|path| chown(path, owner, owner).unwrap());
+    run_command(path, "keys accept-copy --network net/network.toml --keys-dir restored").unwrap();
+    let get_owner = |path: &Path| path.metadata().unwrap().uid();
+    assert_eq!(get_owner(&keys.join("signing_record.0")), get_owner(&keys));
+}

@@ -1,14 +1,13 @@
 //! `cassowary history`: works on the history of a stopped node.
 
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use cassowary_storage::{HISTORY_DIRECTORY, OsDisk, audit_history};
 use cassowary_types::TreeHash;
-use rustix::process::{Gid, Uid, geteuid};
-use rustix::thread::{set_thread_gid, set_thread_uid};
+
+use crate::directory_owner::enter_as_owner;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -26,22 +25,10 @@ pub fn run(command: Command) -> anyhow::Result<()> {
     verify_history(&data_dir.join(HISTORY_DIRECTORY))
 }
 
-/// Enters `directory`. Root continues as its owner, so that the node can open the files that the
-/// command creates. Call it before any other thread starts.
-fn enter_as_owner(directory: &Path) -> std::io::Result<()> {
-    std::env::set_current_dir(directory)?;
-    let metadata = std::fs::metadata(".")?;
-    if geteuid().is_root() {
-        set_thread_gid(Gid::from_raw(metadata.gid()))?;
-        set_thread_uid(Uid::from_raw(metadata.uid()))?;
-    }
-    Ok(())
-}
-
 fn verify_history(directory: &Path) -> anyhow::Result<()> {
     ensure!(directory.is_dir(), "{} is not a directory", directory.display());
     let describe_failure = || format!("cannot verify {}", directory.display());
-    let disk = enter_as_owner(directory).and_then(|()| OsDisk::open(Path::new(".")));
+    let disk = enter_as_owner(directory, "keys").and_then(|()| OsDisk::open(Path::new(".")));
     let report = audit_history(Arc::new(disk.with_context(describe_failure)?))
         .with_context(describe_failure)?;
     let anchor = report.coverage.get_anchor_header().unwrap_or_default();

@@ -2,7 +2,7 @@
 //! for the operator of a stopped node's keys directory.
 
 use std::collections::HashMap;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use cassowary_node::builder::BuilderKey;
@@ -13,6 +13,7 @@ use cassowary_types::{
     GENESIS_FILE, NetworkConfig, PublicKey, SecretKey, SignatureScheme, read_system_time,
 };
 
+use crate::directory_owner::enter_as_owner;
 use crate::key_files::{
     KeyWithProof, PUBLIC_KEYS_FILE, PublicKeys, SECRET_KEYS_FILE, SecretKeys,
     check_output_directory, verify_key_files,
@@ -83,8 +84,9 @@ fn open_keys_directory(arguments: &DirectoryArguments) -> anyhow::Result<KeyStor
     let DirectoryArguments { network, keys_dir } = arguments;
     ensure!(keys_dir.is_dir(), "--keys-dir {} is not a directory", keys_dir.display());
     let config = NetworkConfig::load(network)?;
-    KeyStore::open_directory(keys_dir, &config)
-        .with_context(|| format!("cannot open --keys-dir {}", keys_dir.display()))
+    let describe_failure = || format!("cannot open --keys-dir {}", keys_dir.display());
+    enter_as_owner(keys_dir, "signing_record.0").with_context(describe_failure)?;
+    KeyStore::open_directory(Path::new("."), &config).with_context(describe_failure)
 }
 
 fn accept_copy(arguments: DirectoryArguments) -> anyhow::Result<()> {

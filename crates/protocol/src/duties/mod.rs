@@ -14,7 +14,7 @@ use std::ops::Range;
 use cassowary_state::{BeaconState, BlockError, StateError};
 use cassowary_storage::{KeyStore, KeysError, StorageError};
 use cassowary_types::p2p::{NetworkCommand, Topic};
-use cassowary_types::{Head, NetworkConfig, PayloadStatus, Slot, Timestamp, get_subnet};
+use cassowary_types::{Epoch, Head, NetworkConfig, PayloadStatus, Slot, Timestamp, get_subnet};
 
 use self::outbox::{Outbox, SignedMessage};
 pub use self::proposal::{Proposal, get_bid_parents};
@@ -117,6 +117,11 @@ impl Duties {
     /// Allows signing. Call it once the node is current, and before `KeyStore::record_current`.
     pub fn enable(&mut self, permit: SigningPermit) -> Result<(), StorageError> {
         self.signer.grant_permit(permit)
+    }
+
+    /// Withholds committee and PTC votes while `epoch` names a source that a lost record can hide.
+    pub fn set_lost_source_epoch(&mut self, epoch: Option<Epoch>) {
+        self.signer.lost_source_epoch = epoch;
     }
 
     /// Withholds signatures until `enable`, for a node that must catch up again.

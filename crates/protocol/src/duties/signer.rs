@@ -22,9 +22,6 @@ pub struct SigningPermit {
     pub start_slot: Option<Slot>,
     /// The highest source that the chain justifies for a vote up to `start_slot`.
     pub min_source_epoch: Epoch,
-    /// The highest source that a vote in a lost signing record can have had. Lower sources wait for
-    /// `get_resume_epoch`, so that the other validators can justify a checkpoint that is safe to use.
-    pub lost_source_epoch: Epoch,
     /// Whether no validator whose vote a backup can hide has a later duty in the same epoch.
     pub may_vote_in_start_epoch: bool,
     /// Whether the process started before genesis, so that keys without a record have signed nothing.
@@ -38,7 +35,7 @@ impl SigningPermit {
     }
 
     /// Returns the epoch in which keys without a record resume.
-    pub fn get_resume_epoch(self) -> Epoch {
+    fn get_resume_epoch(self) -> Epoch {
         let first_whole_epoch = self.current_since_slot.div_ceil(SLOTS_PER_EPOCH);
         if self.is_launch { 0 } else { first_whole_epoch + OBSERVED_EPOCH_COUNT }
     }
@@ -48,6 +45,8 @@ impl SigningPermit {
 pub struct Signer {
     pub keys: KeyStore,
     pub detector: DuplicateDetector,
+    /// See `Duties::set_lost_source_epoch`.
+    pub lost_source_epoch: Option<Epoch>,
     /// `None` while the node is not current.
     permit: Option<SigningPermit>,
     /// The `DuplicateKeys` that has stopped signing until the next permit.
@@ -69,6 +68,7 @@ impl Signer {
         let mut signer = Self {
             keys,
             detector,
+            lost_source_epoch: None,
             permit: None,
             stop_reason: None,
             highest_justified_epoch: 0,
@@ -177,8 +177,8 @@ impl Signer {
             Some(NotSigningReason::FutureTarget { resume_epoch: bounds.min_target_epoch })
         } else if bounds.min_source_epoch > source_epoch {
             Some(NotSigningReason::SourceTooLow { source_epoch: bounds.min_source_epoch })
-        } else if permit.lost_source_epoch > source_epoch && epoch < permit.get_resume_epoch() {
-            Some(NotSigningReason::SourceTooLow { source_epoch: permit.lost_source_epoch })
+        } else if let Some(source_epoch) = self.lost_source_epoch {
+            Some(NotSigningReason::SourceTooLow { source_epoch })
         } else {
             (epoch < first_vote_epoch)
                 .then_some(NotSigningReason::StartEpoch { resume_epoch: first_vote_epoch })

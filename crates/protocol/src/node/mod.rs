@@ -317,10 +317,9 @@ impl Node {
             self.events.extend(self.importer.chain.update_head()?);
         }
         let keys = self.duties.get_key_store_mut();
-        if keys.is_copied() && self.readiness.has_recovered_record(&self.importer.chain) {
-            keys.accept_copy();
-        }
+        let lost_source_epoch = self.readiness.recover_record(&self.importer.chain, keys);
         keys.raise_finality_floor(self.importer.chain.get_finalized())?;
+        self.duties.set_lost_source_epoch(lost_source_epoch);
         Ok(self.duties.enable(permit)?)
     }
 

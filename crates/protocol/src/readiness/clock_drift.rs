@@ -4,15 +4,16 @@ use cassowary_types::Slot;
 
 use super::future_chain::BlockTiming;
 
-/// A proof of a lag lasts this long, which spans a few slots without a block.
-const LAG_PROOF_SLOTS: Slot = 4;
+/// A proof of a lag lasts this long, unless a majority signs a timely block.
+const LAG_PROOF_SLOTS: Slot = 32;
 /// Majority votes must advance, and trail the clock, in this many slots without a timely one between them.
 const LEAD_PROOF_SLOTS: Slot = 4;
 
 #[derive(Debug, Default)]
 pub struct ClockDrift {
-    /// The clock's slot at the last `BlockTiming::Early`, unless a timely block has followed.
+    /// The clock's slot at the last `BlockTiming::Early`.
     early_block_slot: Option<Slot>,
+    timely_block_slot: Option<Slot>,
     majority_slot: Option<Slot>,
     /// The slots in which the newest majority votes were new, but of an old slot.
     lead_slot_count: Slot,
@@ -20,14 +21,26 @@ pub struct ClockDrift {
 
 impl ClockDrift {
     pub fn record_block(&mut self, timing: Option<BlockTiming>, clock_slot: Slot) {
-        if let Some(timing) = timing {
-            self.early_block_slot = (timing == BlockTiming::Early).then_some(clock_slot);
+        match timing {
+            Some(BlockTiming::Early) => self.early_block_slot = Some(clock_slot),
+            // A proposer with the same lag also looks timely, but no majority signs its late block.
+            Some(BlockTiming::Timely { slot, signed_slot }) => {
+                if signed_slot.is_some() && signed_slot == self.timely_block_slot {
+                    self.early_block_slot = None;
+                }
+                self.timely_block_slot = Some(slot);
+            }
+            None => {}
         }
     }
 
     /// Returns whether the node holds back blocks for so long that it never has the others' head.
     pub fn is_behind(&self, clock_slot: Slot) -> bool {
         self.early_block_slot.is_some_and(|slot| clock_slot <= slot + LAG_PROOF_SLOTS)
+    }
+
+    pub fn has_new_lag_proof(&self, clock_slot: Slot) -> bool {
+        self.early_block_slot.is_some_and(|slot| clock_slot <= slot + 1)
     }
 
     /// Takes the newest slot with majority votes, once in each slot. Returns whether such votes keep

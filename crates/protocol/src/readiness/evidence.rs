@@ -21,7 +21,7 @@ pub fn is_evidence(chain: &Chain, start_slot: Slot, slot: Slot, root: Root) -> b
             || chain.get_block(root).is_some_and(|block| block.header.slot >= start_slot))
 }
 
-pub fn sum_stake(chain: &Chain, validators: impl Iterator<Item = usize>) -> Gwei {
+fn sum_stake(chain: &Chain, validators: impl Iterator<Item = usize>) -> Gwei {
     let state = &chain.get_finalized_anchor().state;
     validators.map(|index| state.get_vote_weight(index)).sum()
 }
@@ -162,11 +162,13 @@ impl Evidence {
         StakeShare { seen: self.intact_signers.stake, total: self.total_stake }
     }
 
-    /// Returns whether the signers hold every checkpoint that has been finalized, whichever of them
-    /// were restored. Any two thirds of the stake include one of over a third, and if all have signed,
-    /// no other validator can hold more.
+    /// Returns whether every checkpoint that has been finalized has an intact signer among its voters.
     pub fn covers_every_quorum(&self) -> bool {
-        self.intact_signers.stake > self.total_stake / 3 || self.signers.stake == self.total_stake
+        self.intact_signers.stake > self.total_stake / 3
+    }
+
+    pub fn has_all_stake(&self) -> bool {
+        self.signers.stake == self.total_stake
     }
 
     /// Estimates the stake that is voting, from the counted slots if they span an epoch.

@@ -43,7 +43,10 @@ impl FirstReport {
             let slot = wait.get_last_lost_slot(clock_lag);
             return Self {
                 head_slot: Some(slot),
-                finalized_epoch: find_max_lost_finality(chain, slot),
+                finalized_epoch: match wait.has_intact_evidence() {
+                    true => find_max_lost_finality(chain, slot),
+                    false => get_max_finalized_epoch(slot),
+                },
             };
         }
         // A lost block can have finalized what the head's state is about to.

@@ -15,8 +15,8 @@ use crate::chain::Chain;
 pub enum BlockTiming {
     /// It arrived before the clock reached its parent's slot, and a majority had signed that parent.
     Early,
-    /// It arrived in its own slot.
-    Timely,
+    /// It arrived in its own `slot`. `signed_slot` is that of its parent, if a majority has signed that.
+    Timely { slot: Slot, signed_slot: Option<Slot> },
 }
 
 /// What peers' blocks have shown since readiness last took this value.
@@ -55,11 +55,12 @@ impl FutureChain {
 
     /// Takes an imported `block` that a peer has sent in the clock's `arrival_slot`.
     pub fn record_arrival(&mut self, chain: &Chain, block: &SignedBeaconBlock, arrival_slot: Slot) {
-        let parent = chain.get_block(block.message.parent_root);
+        let parent =
+            chain.get_block(block.message.parent_root).filter(|_| has_sync_majority(block));
+        let signed_slot = parent.map(|parent| parent.header.slot);
         if block.message.slot == arrival_slot {
-            self.timing = Some(BlockTiming::Timely);
-        } else if parent.is_some_and(|it| it.header.slot > arrival_slot) && has_sync_majority(block)
-        {
+            self.timing = Some(BlockTiming::Timely { slot: arrival_slot, signed_slot });
+        } else if signed_slot > Some(arrival_slot) {
             self.timing = Some(BlockTiming::Early);
         }
     }

@@ -18,6 +18,8 @@ pub const ASSUMED_LAG_SLOTS: Slot = 2;
 pub const LAUNCH_SLOTS: Slot = 2 * SLOTS_PER_EPOCH;
 /// A data directory whose head is further behind the recorded one was restored or lost.
 pub const MAX_UNSYNCED_SLOTS: Slot = 8;
+/// A current node whose validators await a lost source asks for presence once in this many slots.
+pub const PRESENCE_INTERVAL_SLOTS: Slot = 8;
 /// The slots in which a quarter of the stake must have signed for a node not to be isolated.
 pub const ISOLATION_SLOTS: Slot = SLOTS_PER_EPOCH;
 /// The multiple of the search duration for which a head or finality that the node lacks is awaited.

@@ -11,6 +11,7 @@ mod first_report;
 mod future_chain;
 mod last_current;
 pub mod limits;
+mod lost_source;
 mod report;
 mod restore;
 mod wait;
@@ -19,7 +20,7 @@ use std::time::Duration;
 
 use cassowary_storage::KeyStore;
 use cassowary_types::p2p::{NetworkCommand, Topic};
-use cassowary_types::{Checkpoint, Slot, Timestamp, get_epoch, get_start_slot};
+use cassowary_types::{Checkpoint, Epoch, Slot, Timestamp, get_epoch, get_start_slot};
 
 use self::clock_drift::ClockDrift;
 use self::clock_lag::ClockLag;
@@ -32,8 +33,9 @@ use self::last_current::{
     find_previous_clock_slot, find_quick_start_slot, get_source_epoch, may_report_finality,
 };
 use self::limits::*;
+use self::lost_source::LostSource;
 pub use self::report::{Readiness, StakeShare, WaitReason};
-use self::restore::{SignerKind, classify_own_keys, find_lost_source_epoch, is_unused_at_launch};
+use self::restore::{SignerKind, classify_own_keys, is_unused_at_launch};
 use self::wait::Wait;
 use crate::chain::Chain;
 use crate::duties::{Duties, SigningPermit};
@@ -76,6 +78,8 @@ pub(crate) struct ReadinessMachine {
     is_launch: bool,
     /// What a current node must reach before it reports.
     first_report: Option<FirstReport>,
+    /// What the validators of a current node await before they vote.
+    lost_source: Option<LostSource>,
     clock_drift: ClockDrift,
     /// The time of the last call of any kind.
     last_time: Timestamp,
@@ -162,6 +166,7 @@ impl ReadinessMachine {
                 || (is_quick && has_fixed_committees(keys, start_slot)),
             is_launch,
             first_report: None,
+            lost_source: None,
             clock_drift: ClockDrift::default(),
             last_time: now,
             uptime: options.uptime,
@@ -182,13 +187,21 @@ impl ReadinessMachine {
         !matches!(self.readiness, Readiness::Waiting { .. })
     }
 
-    /// Returns whether the node has made up for all that a copy of its signing record can lack.
-    pub fn has_recovered_record(&self, chain: &Chain) -> bool {
-        let Phase::Current { permit, .. } = &self.phase else { return false };
-        let slot = chain.get_config().get_slot_at(self.last_time);
-        self.may_report()
-            && (chain.get_snapshot().justified.epoch >= permit.lost_source_epoch
-                || get_epoch(slot) >= permit.get_resume_epoch())
+    /// Lets the `keys` of a current node regain what a copy of their record can lack. Returns the
+    /// source that their votes still await.
+    pub fn recover_record(&mut self, chain: &Chain, keys: &mut KeyStore) -> Option<Epoch> {
+        if let Some(lost_source) = &self.lost_source {
+            let slot = chain.get_config().get_slot_at(self.last_time);
+            let Some(epoch) = lost_source.find_safe_epoch(chain, slot) else {
+                return Some(lost_source.epoch);
+            };
+            keys.raise_source_bounds(epoch);
+            self.lost_source = None;
+        }
+        if self.may_report() {
+            keys.accept_copy();
+        }
+        None
     }
 
     /// Returns the chain's next finalized checkpoint, once it is stored and may become the floor.
@@ -284,7 +297,11 @@ impl ReadinessMachine {
             let is_waived = self.is_evidence_waived && !keys.may_have_lost_record();
             let reason = wait.find_reason(chain, pools, keys, is_waived, now);
             let clock_reason = WaitReason::ClockBehind { slot: self.proven_slot };
-            if let Some(reason) = is_clock_behind.then_some(clock_reason).or(reason) {
+            // Evidence never arrives while each new block moves the start slot.
+            let names_clock = is_clock_behind
+                || (reason == Some(WaitReason::Evidence)
+                    && self.clock_drift.has_new_lag_proof(clock_slot));
+            if let Some(reason) = names_clock.then_some(clock_reason).or(reason) {
                 let stake = wait.get_stake();
                 let first_slot = get_first_recent_slot(chain.get_config(), clock_slot);
                 pools.presence.set_window(Some(first_slot), clock_slot);
@@ -294,11 +311,6 @@ impl ReadinessMachine {
             let permit = SigningPermit {
                 start_slot: Some(wait.start_slot),
                 min_source_epoch: get_source_epoch(chain, wait.start_slot),
-                lost_source_epoch: find_lost_source_epoch(
-                    chain,
-                    keys,
-                    wait.get_last_lost_slot(self.clock_lag),
-                ),
                 may_vote_in_start_epoch: std::mem::replace(&mut self.may_vote_in_start_epoch, true),
                 is_launch: self.is_launch && wait.start_slot == 0,
                 current_since_slot: clock_slot,
@@ -308,6 +320,8 @@ impl ReadinessMachine {
             if let Readiness::Waiting { stake, .. } = &mut self.readiness {
                 *stake = wait.get_stake();
             }
+            let last_slot = wait.get_last_lost_slot(self.clock_lag);
+            self.lost_source = LostSource::new(chain, keys, last_slot, wait.take_evidence());
             self.phase = Phase::Current { permit, recent_votes: Evidence::default() };
         }
         let Phase::Current { permit, recent_votes } = &mut self.phase else { return None };
@@ -318,7 +332,8 @@ impl ReadinessMachine {
         let first_slot = Some(get_first_recent_slot(chain.get_config(), clock_slot))
             .filter(|_| majority_slot.is_none_or(|slot| slot + 1 < clock_slot));
         pools.presence.set_window(first_slot, clock_slot);
-        pools.presence.take_verified();
+        let presence = pools.presence.take_verified();
+        self.lost_source.iter_mut().for_each(|it| it.count_presence(chain, &presence));
         sync.take_source_head_slot();
         sync.take_clock_offset_slots();
         self.proven_slot = self.proven_slot.max(clock_slot);
@@ -361,6 +376,9 @@ impl ReadinessMachine {
         let clock_slot = importer.chain.get_config().get_slot_at(self.last_time);
         let slots = (clock_slot + 1).saturating_sub(ISOLATION_SLOTS)..=clock_slot;
         recent_votes.count_votes(&mut importer.chain, &importer.pools, slots, None);
+        if let Some(lost_source) = &mut self.lost_source {
+            lost_source.count_votes(&mut importer.chain, &importer.pools, clock_slot);
+        }
         let stake = recent_votes.estimate_voting_share();
         let is_isolated = stake.seen < stake.total / 4
             && clock_slot >= permit.current_since_slot + ISOLATION_SLOTS;
@@ -391,7 +409,9 @@ impl ReadinessMachine {
         let keys = duties.get_key_store();
         let (chain, pool) = (&importer.chain, &mut importer.pools.presence);
         let (slot, mut messages) = (chain.get_config().get_slot_at(context.now), Vec::new());
-        if !self.is_current() && pool.add_request(slot) {
+        let needs_presence = !self.is_current()
+            || (self.lost_source.is_some() && slot.is_multiple_of(PRESENCE_INTERVAL_SLOTS));
+        if needs_presence && pool.add_request(slot) {
             messages.push((Topic::Aggregate, PresenceMessage::Request(slot).to_gossip_bytes()));
         }
         let classify_keys = || match &self.phase {
@@ -407,7 +427,8 @@ impl ReadinessMachine {
                 chain.get_finalized().max(keys.get_finality_floor().unwrap_or_default());
             let mut data =
                 PresenceData { slot, head_slot: head.slot, head_root: head.root, finalized };
-            if kind == SignerKind::Restored {
+            // Keys without a record have voted on another node, which can hold more.
+            if kind == SignerKind::Restored || !keys.has_complete_records() {
                 data.mark_restored();
             }
             messages.extend(pool.sign_presence(chain, keys.get_keys(), data, context.now));

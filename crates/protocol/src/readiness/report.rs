@@ -96,7 +96,8 @@ impl fmt::Display for WaitReason {
             Self::IntactEvidence { intact } => write!(
                 formatter,
                 "a directory of this node was copied or lost: waiting for signatures of over a third of \
-                 the stake on nodes with intact directories (seen: {intact}), or of all stake"
+                 the stake on nodes with intact directories (seen: {intact}); if there are none, \
+                 see `cassowary keys accept-copy --help`"
             ),
             Self::LostFinality { epoch } => write!(
                 formatter,

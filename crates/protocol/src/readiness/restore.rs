@@ -1,15 +1,11 @@
 //! What the node's directories show of a restore. See `journal/K1-restored-majority.md`.
 
 use cassowary_storage::KeyStore;
-use cassowary_types::{Epoch, Slot, get_epoch};
+use cassowary_types::Slot;
 
-use super::evidence::sum_stake;
 use super::last_current::has_recorded_head;
 use super::limits::{LAUNCH_SLOTS, MAX_UNSYNCED_SLOTS};
 use crate::chain::Chain;
-
-/// The votes of earlier epochs have the source 0 on every chain.
-const FIRST_EPOCH_WITH_SOURCE: Epoch = 3;
 
 /// What a signature shows of its signer's directories.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -17,19 +13,6 @@ pub enum SignerKind {
     /// The signer may lack blocks that it has voted for.
     Restored,
     Intact,
-}
-
-/// Returns the `SigningPermit::lost_source_epoch` of a node whose previous process can have run until
-/// `last_slot`. A block that only this node held can have justified the previous epoch. Waiting is of no
-/// use if the other validators cannot justify an epoch by themselves.
-pub fn find_lost_source_epoch(chain: &Chain, keys: &KeyStore, last_slot: Slot) -> Epoch {
-    let epoch = get_epoch(last_slot);
-    if !keys.may_have_lost_record() || epoch < FIRST_EPOCH_WITH_SOURCE {
-        return 0;
-    }
-    let own_stake = sum_stake(chain, keys.get_keys().iter().map(|key| key.index as usize));
-    let total_stake = chain.get_finalized_anchor().state.compute_total_vote_weight();
-    if own_stake > total_stake / 3 { 0 } else { epoch - 1 }
 }
 
 /// Returns whether `keys` are as `genesis` or `keys install` wrote them, and `start_slot` is so near to

@@ -1,7 +1,7 @@
 //! One wait for evidence: from a start, a pause or a clock jump until the node is current.
 
 use cassowary_storage::{KeyStore, LastCurrent};
-use cassowary_types::{Checkpoint, Epoch, Root, Slot, Timestamp};
+use cassowary_types::{Checkpoint, Epoch, Root, Slot, Timestamp, get_epoch};
 
 use super::clock_lag::ClockLag;
 use super::evidence::{Evidence, is_evidence};
@@ -141,6 +141,16 @@ impl Wait {
         clock_lag.map_or(0, |lag| lag.get_last_lost_slot()).max(self.start_slot)
     }
 
+    /// Returns whether the evidence includes a voter of every finalized checkpoint that was not restored.
+    pub fn has_intact_evidence(&self) -> bool {
+        self.evidence.find_majority_slot().is_some() || self.get_signers().covers_every_quorum()
+    }
+
+    /// Returns the evidence, and the slot that it is newer than.
+    pub fn take_evidence(&mut self) -> (Evidence, Slot) {
+        (std::mem::take(&mut self.evidence), self.evidence_slot)
+    }
+
     /// Counts the new signatures, and returns the first condition that does not hold.
     pub fn find_reason(
         &mut self,
@@ -198,8 +208,14 @@ impl Wait {
         if seen <= total / 2 {
             return Some(WaitReason::Evidence);
         }
-        (classify_node(chain, keys) == SignerKind::Restored && !signers.covers_every_quorum())
-            .then(|| WaitReason::IntactEvidence { intact: signers.get_intact_share() })
+        // If all stake is restored, only a node without keys can hold a later chain. Without a floor,
+        // the time since the last block must be too short to finalize a checkpoint of that chain.
+        let is_chain_recent = get_max_finalized_epoch(self.start_slot + ASSUMED_LAG_SLOTS)
+            <= get_epoch(self.progress[0]);
+        let is_sufficient = classify_node(chain, keys) == SignerKind::Intact
+            || signers.covers_every_quorum()
+            || (signers.has_all_stake() && (is_chain_recent || !keys.may_have_lost_record()));
+        (!is_sufficient).then(|| WaitReason::IntactEvidence { intact: signers.get_intact_share() })
     }
 
     /// Returns whether others claim finality that was possible at the start, and that the head's next

@@ -273,7 +273,7 @@ fn node_searches_for_peers_only_while_none_of_them_is_current() {
 
 #[test]
 fn running_node_reports_no_head_while_its_clock_is_over_a_slot_behind() {
-    for (lag_s, is_silent) in [(11, false), (14, true), (23, true), (24, true)] {
+    for (lag_s, is_silent) in [(11, false), (14, true), (23, true), (24, true), (30, true)] {
         let mut network = Network::before_genesis(&[10, 90]);
         network.hosts[0].clock_offset_s = -lag_s;
         network.run_slots(8);
@@ -281,9 +281,14 @@ fn running_node_reports_no_head_while_its_clock_is_over_a_slot_behind() {
             network.run_steps(1);
             assert_eq!(network.get_node(0).get_snapshot().is_none(), is_silent, "{lag_s}");
         }
-        assert_eq!(network.get_state_name(0).starts_with("clock_"), is_silent, "{lag_s}");
+        assert_eq!(
+            network.get_state_name(0) == "clock_behind",
+            is_silent,
+            "{lag_s}: {}",
+            network.get_readiness(0)
+        );
         network.hosts[0].clock_offset_s = 0;
-        network.run_slots(2);
+        network.run_slots(4);
         assert_eq!(network.get_snapshot(0).head, network.get_snapshot(1).head, "{lag_s}");
     }
 }
@@ -312,4 +317,15 @@ fn clock_that_drifts_ahead_of_the_majority_locks_no_validator_out() {
 #[should_panic(expected = "the validators are locked out")]
 fn clock_that_drifts_ahead_with_over_a_third_of_the_stake_locks_no_validator_out() {
     check_votes_after_clock_drift(&[40, 60]);
+}
+
+#[test]
+fn blocks_of_a_peer_with_the_same_lag_do_not_end_the_silence() {
+    let mut network = Network::before_genesis(&[15, 15, 70]);
+    network.hosts[..2].iter_mut().for_each(|host| host.clock_offset_s = -23);
+    network.run_slots(16);
+    for _ in 0..48 * 12 {
+        network.run_steps(1);
+        assert_eq!([0, 1].map(|index| network.get_state_name(index)), ["clock_behind"; 2]);
+    }
 }

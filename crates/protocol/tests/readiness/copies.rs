@@ -396,3 +396,72 @@ fn adopted_floor_changes_neither_the_head_nor_the_view_digest() {
     assert_eq!(first.head, second.head);
     assert_eq!(first.view_digest, second.view_digest, "the view digests differ");
 }
+
+/// The harness fails on a surround vote.
+#[test]
+fn copied_node_does_not_vote_while_absent_stake_can_hold_its_lost_source() {
+    for stake_percentages in [[25, 40, 35], [36, 29, 35]] {
+        let mut network = Network::new(&stake_percentages);
+        network.run_slots(100);
+        let backup = network.copy_directories(0);
+        network.run_slots(7);
+        network.hosts[2].side = 1;
+        network.run_slots(45);
+        let source_epoch = network.hosts[0].votes.last().unwrap().0.source.epoch;
+        assert!(source_epoch > network.get_snapshot(2).justified.epoch);
+        network.hosts[0].side = 1;
+        network.restore_node(0, backup);
+        network.run_slots(110);
+        assert!(!has_voted(&network, 0));
+        network.hosts[1].side = 1;
+        network.run_slots(48);
+        assert!(has_voted(&network, 0));
+    }
+}
+
+#[test]
+fn moved_nodes_that_stall_finality_vote_from_the_next_epoch() {
+    let mut network = Network::new(&[25; 4]);
+    network.run_slots(130);
+    (0..2).for_each(|index| network.stop_node(index));
+    network.run_slots(36);
+    for index in 0..2 {
+        network.restore_node(index, network.copy_directories(index));
+        network.run_slots(8);
+    }
+    network.run_slots(16);
+    assert!(has_voted(&network, 0) && has_voted(&network, 1));
+}
+
+#[test]
+fn old_copies_of_all_stake_are_silent_until_they_reach_a_holder_of_the_chain() {
+    let mut network = Network::new(&[30, 30, 40, 0]);
+    network.run_slots(40);
+    let backups = Vec::from_iter((0..3).map(|index| network.copy_directories(index)));
+    network.run_slots(125);
+    for (index, backup) in backups.into_iter().enumerate() {
+        network.hosts[index].side = 1;
+        network.restore_node(index, backup);
+    }
+    network.run_slots(20);
+    assert_silent(&network, 0, "intact_evidence");
+    network.hosts[3].side = 1;
+    network.run_slots(8);
+    assert_eq!(get_first_report(&network, 0).1, 3);
+}
+
+#[test]
+fn keys_that_are_added_to_a_stale_node_are_no_intact_signers() {
+    let mut network = Network::new(&[20, 0, 40, 40]);
+    network.run_slots(40);
+    let backup = network.copy_directories(0);
+    network.hosts[1].side = 1;
+    network.run_slots(100);
+    network.stop_node(2);
+    network.hosts[1].keys = network.hosts[2].keys.clone();
+    network.hosts[0].side = 1;
+    network.restore_node(0, backup);
+    network.start_node(1);
+    network.run_slots(20);
+    assert_silent(&network, 0, "intact_evidence");
+}

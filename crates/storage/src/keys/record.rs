@@ -2,11 +2,13 @@
 
 use std::cmp::Reverse;
 use std::sync::Arc;
+use std::time::Duration;
 
 use cassowary_types::{Checkpoint, Decode, Encode, Epoch, Root, Slot};
 use parking_lot::Mutex;
 
 use super::ValidatorKey;
+use super::files::NODE_KEY_FILE;
 use super::frame::{read_frame, write_frame};
 use super::migration::SigningRecordV1;
 use super::stamp::{STAMP_VERSION, Stamp};
@@ -17,6 +19,8 @@ pub const COPY_COUNT: usize = 3;
 const FILE_NAMES: [&str; COPY_COUNT] = ["signing_record.0", "signing_record.1", "signing_record.2"];
 const RECORD_NAME: &str = "the signing record";
 const FORMAT_VERSION: u32 = 2;
+/// A tool copies all files of a keys directory within this time.
+const MAX_COPY_DURATION: Duration = Duration::from_secs(2);
 
 /// Upper bounds of everything that the keys have signed.
 #[derive(Clone, Debug, Default, ssz_derive::Encode, ssz_derive::Decode)]
@@ -65,13 +69,15 @@ struct StoredCopy {
 
 /// Returns whether `copies`, in increasing order of sequence number, are not the files that a node
 /// wrote last. A write can have begun on any but the newest, so the others decide only if it has no stamp.
-fn detect_file_copy(copies: &[(usize, StoredCopy)]) -> bool {
-    let mut newest_first = copies.iter().rev().map(|(_, copy)| copy);
+fn detect_file_copy(copies: &[(usize, StoredCopy)], node_key: FileMetadata) -> bool {
+    let Some((_, StoredCopy { metadata: newest, .. })) = copies.last() else { return true };
     // A write sets both times. They differ after a tool has set a time, the owner or the mode.
-    let is_changed =
-        |it: &StoredCopy| it.metadata.change_time_ns != it.metadata.modification_time_ns;
-    newest_first.clone().next().is_none_or(is_changed)
-        || newest_first.find_map(|it| Some(it.stamp?.indicates_copy(it.metadata))).unwrap_or(false)
+    let is_changed = newest.change_time_ns != newest.modification_time_ns;
+    let is_stamp_foreign =
+        copies.iter().rev().find_map(|(_, copy)| Some(copy.stamp?.indicates_copy(copy.metadata)));
+    // Releases up to 0.4.0 wrote no stamp. They wrote `node_key` once, before the first record.
+    let age = newest.modification_time_ns.saturating_sub(node_key.modification_time_ns);
+    is_changed || is_stamp_foreign.unwrap_or(Duration::from_nanos(age) < MAX_COPY_DURATION)
 }
 
 #[derive(Debug)]
@@ -110,7 +116,7 @@ impl RecordFiles {
             files.push(Arc::new(CopyFile { file, sequence_number }));
         }
         copies.sort_by_key(|(_, copy)| copy.contents.sequence_number);
-        let is_copied = detect_file_copy(&copies);
+        let is_copied = detect_file_copy(&copies, disk.open_file(NODE_KEY_FILE)?.get_metadata()?);
         let newest = copies.pop().map(|(index, copy)| (index, copy.contents));
         let mut next_sequence_number = 0;
         if let Some((index, copy)) = &newest {

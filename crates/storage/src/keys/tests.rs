@@ -323,47 +323,6 @@ fn last_current_of_version_1_allows_no_quick_restart() {
     assert_eq!(open_store(&disk).get_last_current(), None);
 }
 
-/// Runs `script` in a directory in which `backup` is an earlier copy of `keys`, and returns whether
-/// `keys` then counts as a copy.
-fn detect_copy_after(script: &str) -> bool {
-    let (directory, config) = (tempfile::tempdir().unwrap(), create_config());
-    let path = directory.path().join("keys");
-    let run_script = |script: &str| {
-        let mut command = std::process::Command::new("sh");
-        assert!(command.args(["-ec", script]).current_dir(&directory).status().unwrap().success());
-    };
-    KeyStore::create_directory(&path, &config, create_keys(4), 0).unwrap();
-    run_script("cp -a keys backup");
-    let mut store = KeyStore::open_directory(&path, &config).unwrap();
-    (1..3).for_each(|epoch| store.raise_finality_floor(create_checkpoint(epoch)).unwrap());
-    drop(store);
-    std::thread::sleep(Duration::from_millis(150));
-    run_script(script);
-    KeyStore::open_directory(&path, &config).unwrap().is_copied()
-}
-
-#[test]
-fn a_record_that_a_file_tool_has_restored_counts_as_a_copy() {
-    for script in [
-        "cp backup/* keys",
-        "cp -a backup/* keys",
-        "rm -r keys; cp -a backup keys",
-        "rm -r keys; mv backup keys",
-        "tar cC backup . | tar xC keys",
-        "for name in $(ls backup); do cat backup/$name > keys/$name; done",
-        "rm keys/signing_record.*",
-    ] {
-        assert!(detect_copy_after(script), "{script}");
-    }
-}
-
-#[test]
-fn a_backup_or_a_rename_of_the_directory_is_no_restore() {
-    for script in ["true", "cp -a keys other; tar cf other.tar keys", "mv keys old; mv old keys"] {
-        assert!(!detect_copy_after(script), "{script}");
-    }
-}
-
 #[test]
 fn a_copy_stays_one_across_writes_and_power_loss_until_it_is_accepted() {
     let original = MemoryDisk::default();

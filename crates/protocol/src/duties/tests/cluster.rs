@@ -62,7 +62,6 @@ impl Node {
         let permit = SigningPermit {
             start_slot: Some(slot),
             min_source_epoch: 0,
-            lost_source_epoch: 0,
             is_launch: false,
             may_vote_in_start_epoch: is_quick_restart,
             current_since_slot: slot,

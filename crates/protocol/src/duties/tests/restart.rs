@@ -137,7 +137,6 @@ fn after_a_clock_correction_a_stopped_node_resumes_only_if_the_other_signatures_
         let permit = SigningPermit {
             start_slot: Some(50),
             min_source_epoch: 0,
-            lost_source_epoch: 0,
             is_launch: false,
             may_vote_in_start_epoch: true,
             current_since_slot: 50,

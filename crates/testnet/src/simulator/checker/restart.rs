@@ -223,8 +223,8 @@ impl RestartChecker {
         network: &mut Network,
     ) -> Result<()> {
         let (record, head) = (&mut self.hosts[driver.host], snapshot.head);
-        (record.keys.report_time, record.is_copied, record.is_rebooted) =
-            (Some(clock), false, false);
+        (record.keys.report_time, record.is_rebooted) = (Some(clock), false);
+        record.is_copied &= node.get_snapshot().is_none();
         record.keys.has_boot_time = clock == network.now && head.slot > 0;
         let finalized = &snapshot.finalized;
         if record.data_epoch != finalized.checkpoint.epoch {

@@ -1,0 +1,66 @@
+//! Which file tools make a keys directory count as a copy. This binary has one test, because a child
+//! process holds every directory lock of its parent until it executes its program.
+
+#![allow(clippy::unwrap_used, reason = "test helpers")]
+
+use std::process::Command;
+use std::time::Duration;
+
+use cassowary_storage::KeyStore;
+use cassowary_types::{Checkpoint, NETWORK_FORMAT_VERSION, NetworkConfig, Root, SignatureScheme};
+
+/// Runs `script` in a directory in which `backup` is an earlier copy of `keys`, and returns whether
+/// `keys` then counts as a copy. Without `has_stamps`, both are as release 0.3.0 leaves them.
+fn detect_copy_after(script: &str, has_stamps: bool) -> bool {
+    let config = NetworkConfig {
+        format_version: NETWORK_FORMAT_VERSION,
+        signature_scheme: SignatureScheme::StandIn,
+        genesis_time: 0,
+        slot_duration_ms: 12_000,
+        genesis_block_root: Root::repeat_byte(1),
+        genesis_validators_root: Root::repeat_byte(2),
+        boot_nodes: Vec::new(),
+    };
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("keys");
+    let run_script = |script: &str| {
+        let status = Command::new("sh").args(["-ec", script]).current_dir(&directory).status();
+        assert!(status.unwrap().success(), "{script}");
+    };
+    let raise_floor = |epoch| {
+        let mut store = KeyStore::open_directory(&path, &config).unwrap();
+        store.raise_finality_floor(Checkpoint { epoch, root: Root::repeat_byte(3) }).unwrap();
+        if !has_stamps {
+            store.downgrade_record().unwrap();
+        }
+    };
+    KeyStore::create_directory(&path, &config, Vec::new(), 0).unwrap();
+    run_script("touch -t 202001010000 keys/node_key");
+    raise_floor(1);
+    run_script("cp -a keys backup");
+    (2..4).for_each(raise_floor);
+    std::thread::sleep(Duration::from_millis(150));
+    run_script(script);
+    KeyStore::open_directory(&path, &config).unwrap().is_copied()
+}
+
+#[test]
+fn a_record_counts_as_a_copy_after_a_restore_by_any_file_tool_and_only_then() {
+    for (script, is_restore) in [
+        ("cp backup/* keys", true),
+        ("cp -a backup/* keys", true),
+        ("rm -r keys; cp -r backup keys", true),
+        ("rm -r keys; cp -a backup keys", true),
+        ("rm -r keys; mv backup keys", true),
+        ("tar cC backup . | tar xC keys", true),
+        ("for name in $(ls backup); do cat backup/$name > keys/$name; done", true),
+        ("rm keys/signing_record.*", true),
+        ("true", false),
+        ("cp -a keys other; tar cf other.tar keys", false),
+        ("mv keys old; mv old keys", false),
+    ] {
+        for has_stamps in [true, false] {
+            assert_eq!(detect_copy_after(script, has_stamps), is_restore, "{script}, {has_stamps}");
+        }
+    }
+}
