@@ -13,6 +13,10 @@ Every starting node searches, for 16 slots at most, while a peer claims finality
 That is not enough if only the restored node had the block. A node whose [record is a copy](K1-restored-majority.md) therefore reports nothing until it has finalized each justified checkpoint that a block
 up to its start can have finalized. Its validators sign meanwhile. The same block can have given its lost votes a higher source, so they [wait for that source](F97-restored-node-surrounds-lost-votes.md).
 
+That wait first made the scenario `restart-wiped` fail in one of two runs, because an earlier restart had delayed finality. A node now skips it if it holds the chains of all stake and its lost process's signatures up to the
+start epoch, since finality changes only at an epoch's first block (`node_that_was_in_contact_in_its_start_epoch_reports_while_finality_is_late`). Trusting the stored head instead failed: a first start
+after the restore advances it.
+
 Seed 1177 of `file-restore` then found that a light-client update from the time of that silence could be served, with lower finality than before the restore. Such updates are now dropped until the first report.
 
 Tests: `starting_node_awaits_finality_that_is_proven_off_the_head_chain`, `copied_node_awaits_finality_whose_block_only_it_has_held`. In the rerun the node never reported less than epoch 2.

@@ -9,4 +9,7 @@ The node keeps counting signers, and asks for presence every eighth slot. It als
 
 Test: `copied_node_does_not_vote_while_absent_stake_can_hold_its_lost_source`. In the reruns, with a copy and with the keys alone, no validator was slashed.
 
-Cost: if finality stalls and any validator is absent, such a node does not vote until the others justify an epoch or the operator runs `keys accept-copy`. Its inputs are those of the slashed node.
+In seed 50151 of `file-restore`, one removed key then kept half of the stake from voting for good. After 64 slots, 95% of the stake therefore suffices. Absent nodes below that share, like those without validators, can still hold a lost vote.
+
+Cost: if finality stalls and over 5% of the stake is absent, such a node does not vote until the others justify an epoch or the operator runs `keys accept-copy`. Its inputs are those of the slashed node.
+`copied_node_votes_in_a_stall_while_a_tenth_of_the_stake_is_absent` is expected to fail.

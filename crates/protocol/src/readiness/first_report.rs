@@ -17,6 +17,9 @@ pub struct FirstReport {
     head_slot: Option<Slot>,
     /// The highest epoch that a lost finality floor can have had.
     finalized_epoch: Epoch,
+    /// See `Wait::knows_previous_chain`. No later block of that epoch changes finality, so any higher
+    /// finality came from another node.
+    knows_previous_chain: bool,
 }
 
 /// Returns the highest epoch that any block up to `slot` can have finalized, also one that no reachable
@@ -43,6 +46,7 @@ impl FirstReport {
             let slot = wait.get_last_lost_slot(clock_lag);
             return Self {
                 head_slot: Some(slot),
+                knows_previous_chain: wait.knows_previous_chain(keys, slot),
                 finalized_epoch: match wait.has_intact_evidence() {
                     true => find_max_lost_finality(chain, slot),
                     false => get_max_finalized_epoch(slot),
@@ -65,11 +69,12 @@ impl FirstReport {
         Self {
             head_slot: head_slot.filter(|slot| chain.get_head().slot < *slot),
             finalized_epoch: 0,
+            knows_previous_chain: false,
         }
     }
 
-    /// Returns the first condition that `chain` does not meet.
-    pub fn find_reason(&self, chain: &Chain) -> Option<WaitReason> {
+    /// Returns the first condition that `chain` does not meet. `has_all_stake` is that of `Recovery`.
+    pub fn find_reason(&self, chain: &Chain, has_all_stake: bool) -> Option<WaitReason> {
         let finalized_epoch = chain.get_finalized().epoch;
         let lacks_block = |slot| {
             chain.get_head().slot < slot || finalized_epoch < predict_finalized_epoch(chain, slot)
@@ -77,7 +82,7 @@ impl FirstReport {
         if self.head_slot.is_some_and(lacks_block) {
             return Some(WaitReason::NewBlock);
         }
-        (finalized_epoch < self.finalized_epoch)
+        (finalized_epoch < self.finalized_epoch && !(self.knows_previous_chain && has_all_stake))
             .then_some(WaitReason::LostFinality { epoch: self.finalized_epoch })
     }
 }

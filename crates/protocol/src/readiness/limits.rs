@@ -18,8 +18,12 @@ pub const ASSUMED_LAG_SLOTS: Slot = 2;
 pub const LAUNCH_SLOTS: Slot = 2 * SLOTS_PER_EPOCH;
 /// A data directory whose head is further behind the recorded one was restored or lost.
 pub const MAX_UNSYNCED_SLOTS: Slot = 8;
-/// A current node whose validators await a lost source asks for presence once in this many slots.
+/// A current node that makes up for a lost record asks for presence once in this many slots.
 pub const PRESENCE_INTERVAL_SLOTS: Slot = 8;
+/// A node whose signatures of this many slots within the window have reached its peers has also given
+/// them its forks.
+pub const CONTACT_SLOT_COUNT: usize = 3;
+pub const CONTACT_WINDOW_SLOTS: Slot = 8;
 /// The slots in which a quarter of the stake must have signed for a node not to be isolated.
 pub const ISOLATION_SLOTS: Slot = SLOTS_PER_EPOCH;
 /// The multiple of the search duration for which a head or finality that the node lacks is awaited.

@@ -11,7 +11,7 @@ mod first_report;
 mod future_chain;
 mod last_current;
 pub mod limits;
-mod lost_source;
+mod recovery;
 mod report;
 mod restore;
 mod wait;
@@ -33,7 +33,7 @@ use self::last_current::{
     find_previous_clock_slot, find_quick_start_slot, get_source_epoch, may_report_finality,
 };
 use self::limits::*;
-use self::lost_source::LostSource;
+use self::recovery::Recovery;
 pub use self::report::{Readiness, StakeShare, WaitReason};
 use self::restore::{SignerKind, classify_own_keys, is_unused_at_launch};
 use self::wait::Wait;
@@ -78,8 +78,8 @@ pub(crate) struct ReadinessMachine {
     is_launch: bool,
     /// What a current node must reach before it reports.
     first_report: Option<FirstReport>,
-    /// What the validators of a current node await before they vote.
-    lost_source: Option<LostSource>,
+    /// `None` unless the node is current, and has not yet made up for a copied or lost record.
+    recovery: Option<Recovery>,
     clock_drift: ClockDrift,
     /// The time of the last call of any kind.
     last_time: Timestamp,
@@ -166,7 +166,7 @@ impl ReadinessMachine {
                 || (is_quick && has_fixed_committees(keys, start_slot)),
             is_launch,
             first_report: None,
-            lost_source: None,
+            recovery: None,
             clock_drift: ClockDrift::default(),
             last_time: now,
             uptime: options.uptime,
@@ -190,18 +190,16 @@ impl ReadinessMachine {
     /// Lets the `keys` of a current node regain what a copy of their record can lack. Returns the
     /// source that their votes still await.
     pub fn recover_record(&mut self, chain: &Chain, keys: &mut KeyStore) -> Option<Epoch> {
-        if let Some(lost_source) = &self.lost_source {
-            let slot = chain.get_config().get_slot_at(self.last_time);
-            let Some(epoch) = lost_source.find_safe_epoch(chain, slot) else {
-                return Some(lost_source.epoch);
-            };
-            keys.raise_source_bounds(epoch);
-            self.lost_source = None;
-        }
-        if self.may_report() {
+        let slot = chain.get_config().get_slot_at(self.last_time);
+        let source_epoch = self.recovery.as_mut().and_then(|recovery| {
+            recovery.update_source(chain, keys, slot);
+            recovery.source_epoch
+        });
+        if source_epoch.is_none() && self.may_report() {
+            self.recovery = None;
             keys.accept_copy();
         }
-        None
+        source_epoch
     }
 
     /// Returns the chain's next finalized checkpoint, once it is stored and may become the floor.
@@ -321,7 +319,9 @@ impl ReadinessMachine {
                 *stake = wait.get_stake();
             }
             let last_slot = wait.get_last_lost_slot(self.clock_lag);
-            self.lost_source = LostSource::new(chain, keys, last_slot, wait.take_evidence());
+            self.recovery = keys
+                .may_have_lost_record()
+                .then(|| Recovery::new(chain, keys, last_slot, wait.take_evidence()));
             self.phase = Phase::Current { permit, recent_votes: Evidence::default() };
         }
         let Phase::Current { permit, recent_votes } = &mut self.phase else { return None };
@@ -333,11 +333,12 @@ impl ReadinessMachine {
             .filter(|_| majority_slot.is_none_or(|slot| slot + 1 < clock_slot));
         pools.presence.set_window(first_slot, clock_slot);
         let presence = pools.presence.take_verified();
-        self.lost_source.iter_mut().for_each(|it| it.count_presence(chain, &presence));
+        self.recovery.iter_mut().for_each(|it| it.count_presence(chain, &presence));
         sync.take_source_head_slot();
         sync.take_clock_offset_slots();
         self.proven_slot = self.proven_slot.max(clock_slot);
-        let reason = self.first_report.as_ref().and_then(|it| it.find_reason(chain));
+        let has_all_stake = self.recovery.as_ref().is_some_and(Recovery::has_all_stake);
+        let reason = self.first_report.as_ref().and_then(|it| it.find_reason(chain, has_all_stake));
         self.first_report.take_if(|_| reason.is_none());
         let lag_reason = self.clock_drift.is_behind(clock_slot).then_some(WaitReason::EarlyBlocks);
         match (reason.or(lag_reason), self.readiness) {
@@ -376,8 +377,8 @@ impl ReadinessMachine {
         let clock_slot = importer.chain.get_config().get_slot_at(self.last_time);
         let slots = (clock_slot + 1).saturating_sub(ISOLATION_SLOTS)..=clock_slot;
         recent_votes.count_votes(&mut importer.chain, &importer.pools, slots, None);
-        if let Some(lost_source) = &mut self.lost_source {
-            lost_source.count_votes(&mut importer.chain, &importer.pools, clock_slot);
+        if let Some(recovery) = &mut self.recovery {
+            recovery.count_votes(&mut importer.chain, &importer.pools, clock_slot);
         }
         let stake = recent_votes.estimate_voting_share();
         let is_isolated = stake.seen < stake.total / 4
@@ -410,7 +411,7 @@ impl ReadinessMachine {
         let (chain, pool) = (&importer.chain, &mut importer.pools.presence);
         let (slot, mut messages) = (chain.get_config().get_slot_at(context.now), Vec::new());
         let needs_presence = !self.is_current()
-            || (self.lost_source.is_some() && slot.is_multiple_of(PRESENCE_INTERVAL_SLOTS));
+            || (self.recovery.is_some() && slot.is_multiple_of(PRESENCE_INTERVAL_SLOTS));
         if needs_presence && pool.add_request(slot) {
             messages.push((Topic::Aggregate, PresenceMessage::Request(slot).to_gossip_bytes()));
         }

@@ -1,5 +1,7 @@
 //! One wait for evidence: from a start, a pause or a clock jump until the node is current.
 
+use std::collections::BTreeSet;
+
 use cassowary_storage::{KeyStore, LastCurrent};
 use cassowary_types::{Checkpoint, Epoch, Root, Slot, Timestamp, get_epoch};
 
@@ -45,10 +47,10 @@ pub struct Wait {
     clock_offset_slots: Option<i64>,
     /// The part of `start_slot` that allows for a clock that may be behind.
     lag_slots: Slot,
-    /// The slot that evidence must be newer than: `start_slot`, or a later one that `lost_slot` shows.
+    /// The slot that evidence must be newer than: `start_slot`, or a later one that `lost_slots` show.
     evidence_slot: Slot,
-    /// The newest slot that the keys have signed although their record may be lost.
-    lost_slot: Option<Slot>,
+    /// The newest slots that the keys have signed although their record may be lost.
+    lost_slots: BTreeSet<Slot>,
     /// The record of when the node was last current, if that makes the restart quick.
     quick_record: Option<LastCurrent>,
     evidence: Evidence,
@@ -85,7 +87,7 @@ impl Wait {
             clock_offset_slots: None,
             lag_slots: 0,
             evidence_slot: start_slot,
-            lost_slot: None,
+            lost_slots: BTreeSet::new(),
             evidence: Evidence::default(),
             presence: Evidence::default(),
             is_clock_disputed: false,
@@ -107,9 +109,13 @@ impl Wait {
     /// On a slow clock, stored votes look new. A signature of the node's keys beside them shows that
     /// the previous process was still running then.
     fn update_evidence_slot(&mut self, pools: &Pools, keys: &KeyStore) {
-        let signed_slot = pools.get_last_local_signature_slot();
-        self.lost_slot = self.lost_slot.max(signed_slot.filter(|_| keys.may_have_lost_record()));
-        let slot = self.lost_slot.map_or(0, |slot| slot + self.lag_slots).max(self.start_slot);
+        self.lost_slots
+            .extend(pools.iter_local_signature_slots().filter(|_| keys.may_have_lost_record()));
+        while self.lost_slots.len() > CONTACT_SLOT_COUNT {
+            self.lost_slots.pop_first();
+        }
+        let slot =
+            self.lost_slots.last().map_or(0, |slot| slot + self.lag_slots).max(self.start_slot);
         if slot > self.evidence_slot {
             self.evidence_slot = slot;
             (self.evidence, self.presence) = Default::default();
@@ -144,6 +150,17 @@ impl Wait {
     /// Returns whether the evidence includes a voter of every finalized checkpoint that was not restored.
     pub fn has_intact_evidence(&self) -> bool {
         self.evidence.find_majority_slot().is_some() || self.get_signers().covers_every_quorum()
+    }
+
+    /// Returns whether the lost process's signatures show that it was in contact with the others, and on
+    /// their chain, until the epoch of `last_slot`. Once a copy has run, they can be that process's.
+    pub fn knows_previous_chain(&self, keys: &KeyStore, last_slot: Slot) -> bool {
+        let Some(newest_slot) = self.lost_slots.last() else { return false };
+        let recent_slots =
+            self.lost_slots.range(newest_slot.saturating_sub(CONTACT_WINDOW_SLOTS)..);
+        !keys.has_used_copy()
+            && recent_slots.count() == CONTACT_SLOT_COUNT
+            && get_epoch(*newest_slot) >= get_epoch(last_slot)
     }
 
     /// Returns the evidence, and the slot that it is newer than.

@@ -413,9 +413,9 @@ impl Pools {
         std::mem::take(&mut self.local_signatures.unread)
     }
 
-    /// Returns the highest slot of the messages that `take_local_signers` would return.
-    pub(crate) fn get_last_local_signature_slot(&self) -> Option<Slot> {
-        self.local_signatures.unread.last_key_value().map(|((slot, _), _)| *slot)
+    /// Yields the slots of the messages that `take_local_signers` would return.
+    pub(crate) fn iter_local_signature_slots(&self) -> impl Iterator<Item = Slot> {
+        self.local_signatures.unread.keys().map(|(slot, _)| *slot)
     }
 
     /// Records whether the builder that won `slot` revealed its payload in time.

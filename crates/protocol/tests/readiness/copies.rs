@@ -465,3 +465,46 @@ fn keys_that_are_added_to_a_stale_node_are_no_intact_signers() {
     network.run_slots(20);
     assert_silent(&network, 0, "intact_evidence");
 }
+
+#[test]
+fn node_that_was_in_contact_in_its_start_epoch_reports_while_finality_is_late() {
+    for is_data_lost in [false, true] {
+        let mut network = Network::new(&[40, 60]);
+        network.run_slots(128);
+        network.stop_node(0);
+        network.run_slots(34);
+        network.start_node(0);
+        network.run_slots(12);
+        assert_eq!(get_finalized_epoch(&network, 0), 2);
+        let mut directories = network.copy_directories(0);
+        if is_data_lost {
+            directories.data = Default::default();
+        }
+        network.restore_node(0, directories);
+        network.run_slots(12);
+        assert_eq!(get_first_report(&network, 0).1, 2, "{is_data_lost}");
+    }
+}
+
+/// Restores half of the stake during the stall that its absence has caused, beside `absent_percentage`.
+fn check_votes_after_restore_in_a_stall(absent_percentage: u64) {
+    let mut network = Network::new(&[50, 50 - absent_percentage, absent_percentage]);
+    network.run_slots(130);
+    [0, 2].into_iter().for_each(|index| network.stop_node(index));
+    network.run_slots(36);
+    network.restore_node(0, network.copy_directories(0));
+    network.run_slots(100);
+    assert!(has_voted(&network, 0), "the restored validators never vote");
+}
+
+#[test]
+fn a_few_absent_validators_delay_a_copied_nodes_votes_by_two_epochs() {
+    check_votes_after_restore_in_a_stall(3);
+}
+
+/// The node has the inputs of one whose lost votes the absent node holds.
+#[test]
+#[should_panic(expected = "the restored validators never vote")]
+fn copied_node_votes_in_a_stall_while_a_tenth_of_the_stake_is_absent() {
+    check_votes_after_restore_in_a_stall(10);
+}

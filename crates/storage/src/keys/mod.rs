@@ -248,6 +248,11 @@ impl KeyStore {
         self.record_files.is_copied
     }
 
+    /// Returns whether the record has been written since it became a copy or was lost.
+    pub fn has_used_copy(&self) -> bool {
+        self.record_files.has_used_copy
+    }
+
     /// Returns whether the node can have reported or signed more than the directory says. A node with
     /// neither keys nor a record is new, as far as anything shows.
     pub fn may_have_lost_record(&self) -> bool {

@@ -99,6 +99,8 @@ pub struct RecordFiles {
     next_sequence_number: u64,
     /// See `KeyStore::is_copied`. Each write stores it.
     pub is_copied: bool,
+    /// See `KeyStore::has_used_copy`.
+    pub has_used_copy: bool,
 }
 
 impl RecordFiles {
@@ -117,6 +119,8 @@ impl RecordFiles {
         }
         copies.sort_by_key(|(_, copy)| copy.contents.sequence_number);
         let is_copied = detect_file_copy(&copies, disk.open_file(NODE_KEY_FILE)?.get_metadata()?);
+        let has_used_copy =
+            copies.iter().rev().find_map(|(_, it)| it.stamp).is_some_and(|it| it.is_copied);
         let newest = copies.pop().map(|(index, copy)| (index, copy.contents));
         let mut next_sequence_number = 0;
         if let Some((index, copy)) = &newest {
@@ -146,6 +150,7 @@ impl RecordFiles {
                 genesis_block_root,
                 next_sequence_number,
                 is_copied,
+                has_used_copy,
             },
             record,
         ))
@@ -170,6 +175,7 @@ impl RecordFiles {
         let unused = self.free_indices.last().map(|index| self.files[*index].clone());
         self.next_sequence_number = self.next_sequence_number.saturating_add(1);
         let is_copied = self.is_copied;
+        self.has_used_copy = is_copied;
         let write = move || {
             if let Some(unused) = &unused {
                 let mut sequence_number = unused.sequence_number.lock();

@@ -19,7 +19,7 @@ pub struct Stamp {
     /// Of the record before it. Release 0.4.0 replaces the record and leaves the stamp.
     pub sequence_number: u64,
     /// Whether the directory is a copy whose node had not caught up at this write.
-    is_copied: bool,
+    pub is_copied: bool,
     inode: u64,
     birth_time_ns: u64,
     /// By the file system's clock, which can differ from the node's.
