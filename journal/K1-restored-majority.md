@@ -18,7 +18,7 @@ A restore was assumed to be identical to an outage, after which a majority must 
 Each write of the signing record appends a stamp with those three values, under the same fsync. A start that finds other values sets a flag, which later stamps carry until the
 node has caught up. A change time that is too old is no sign, since a power loss causes it.
 
-A flagged node marks its presence, and needs over a third of the stake from unmarked signers, or all stake [after a short outage](F99-all-validators-restored.md). Any two thirds that finalized a checkpoint include one of them.
+A flagged node marks its presence, and needs over a third of the stake from unmarked signers, or nearly all stake [after a short outage](F99-all-validators-restored.md). Any two thirds that finalized a checkpoint include one of them.
 The mark is the top bit of the head slot, because release 0.4.0 bans the sender of a changed message. Votes count as unmarked: a node votes only after such evidence. Keys that were added to a directory are marked, since they have voted elsewhere.
 
 The first version also marked a node whose data directory lacked its recorded head. A power loss of all nodes does that to every node, and with one validator offline
@@ -29,7 +29,7 @@ Tests: `copied_and_stale_majority_is_silent_until_it_reaches_intact_nodes`, `cop
 
 ## Cost
 
-A `chown` or `chmod` of the record counts as a copy. If two thirds of the stake are copied at once and any validator is offline, the network needs `keys accept-copy`.
+A `chown` or `chmod` of the record counts as a copy. If two thirds of the stake are copied at once and over 5% is offline or the outage is long, the network needs `keys accept-copy`.
 Each write of the record has one more `pwrite` and two `statx` calls.
 
 ## What stays open

@@ -8,7 +8,7 @@ use cassowary_types::constants::{PTC_SIZE, SLOTS_PER_EPOCH};
 use cassowary_types::{Checkpoint, Gwei, PositionSet, Root, Slot};
 
 use super::StakeShare;
-use super::limits::MIN_SAMPLE_SIZE;
+use super::limits::{ABSENT_STAKE_DIVISOR, MIN_SAMPLE_SIZE};
 use super::restore::SignerKind;
 use crate::chain::Chain;
 use crate::votes::{Pools, SlotSigners};
@@ -165,6 +165,10 @@ impl Evidence {
     /// Returns whether every checkpoint that has been finalized has an intact signer among its voters.
     pub fn covers_every_quorum(&self) -> bool {
         self.intact_signers.stake > self.total_stake / 3
+    }
+
+    pub fn has_nearly_all_stake(&self) -> bool {
+        self.signers.stake >= self.total_stake - self.total_stake / ABSENT_STAKE_DIVISOR
     }
 
     pub fn has_all_stake(&self) -> bool {

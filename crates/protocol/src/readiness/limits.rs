@@ -24,6 +24,8 @@ pub const PRESENCE_INTERVAL_SLOTS: Slot = 8;
 /// them its forks.
 pub const CONTACT_SLOT_COUNT: usize = 3;
 pub const CONTACT_WINDOW_SLOTS: Slot = 8;
+/// Some validator of a large network is always offline. Nearly all stake lacks at most this part of it.
+pub const ABSENT_STAKE_DIVISOR: u64 = 20;
 /// The slots in which a quarter of the stake must have signed for a node not to be isolated.
 pub const ISOLATION_SLOTS: Slot = SLOTS_PER_EPOCH;
 /// The multiple of the search duration for which a head or finality that the node lacks is awaited.

@@ -6,7 +6,6 @@ use cassowary_storage::KeyStore;
 use cassowary_types::constants::SLOTS_PER_EPOCH;
 use cassowary_types::{Epoch, PositionSet, Slot, get_epoch};
 
-use super::StakeShare;
 use super::evidence::{Evidence, is_evidence};
 use super::last_current::get_source_epoch;
 use super::limits::get_first_recent_slot;
@@ -16,10 +15,8 @@ use crate::votes::{Pools, PresenceData};
 
 /// The votes of earlier epochs have the source 0 on every chain.
 const FIRST_EPOCH_WITH_SOURCE: Epoch = 3;
-/// Some validator of a large network is always offline. After this long, the node gives up on absent
-/// validators that have under `1 / ABSENT_STAKE_DIVISOR` of the stake.
+/// After this long, nearly all stake stands for all of it.
 const ABSENCE_TIMEOUT_SLOTS: Slot = 2 * SLOTS_PER_EPOCH;
-const ABSENT_STAKE_DIVISOR: u64 = 20;
 
 #[derive(Debug)]
 pub struct Recovery {
@@ -65,11 +62,10 @@ impl Recovery {
     /// Ends the wait for `source_epoch` once the chain has justified it or the node has all stake, and
     /// then forbids `keys` any lower source.
     pub fn update_source(&mut self, chain: &Chain, keys: &mut KeyStore, clock_slot: Slot) {
-        let (epoch, StakeShare { seen, total }) =
-            (get_source_epoch(chain, clock_slot), self.evidence.get_signer_share());
+        let epoch = get_source_epoch(chain, clock_slot);
         let is_timed_out = clock_slot >= self.start_slot + ABSENCE_TIMEOUT_SLOTS;
         let has_all_stake =
-            seen + if is_timed_out { total / ABSENT_STAKE_DIVISOR } else { 0 } >= total;
+            self.has_all_stake() || (is_timed_out && self.evidence.has_nearly_all_stake());
         if let Some(lost_epoch) = self.source_epoch.take_if(|it| epoch >= *it || has_all_stake) {
             keys.raise_source_bounds(epoch.min(lost_epoch));
         }

@@ -225,13 +225,15 @@ impl Wait {
         if seen <= total / 2 {
             return Some(WaitReason::Evidence);
         }
-        // If all stake is restored, only a node without keys can hold a later chain. Without a floor,
-        // the time since the last block must be too short to finalize a checkpoint of that chain.
-        let is_chain_recent = get_max_finalized_epoch(self.start_slot + ASSUMED_LAG_SLOTS)
-            <= get_epoch(self.progress[0]);
+        // Without intact signers, an absent node can hold later finality. It cannot conflict with a chain
+        // that has justified the highest epoch that can have been finalized.
+        let justified = chain.get_head_state().get_unrealized_justified_checkpoint();
+        let is_chain_recent =
+            justified.epoch >= get_max_finalized_epoch(self.start_slot + ASSUMED_LAG_SLOTS);
         let is_sufficient = classify_node(chain, keys) == SignerKind::Intact
             || signers.covers_every_quorum()
-            || (signers.has_all_stake() && (is_chain_recent || !keys.may_have_lost_record()));
+            || (signers.has_nearly_all_stake() && is_chain_recent)
+            || (signers.has_all_stake() && !keys.may_have_lost_record());
         (!is_sufficient).then(|| WaitReason::IntactEvidence { intact: signers.get_intact_share() })
     }
 

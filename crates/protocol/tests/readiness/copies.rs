@@ -434,9 +434,11 @@ fn moved_nodes_that_stall_finality_vote_from_the_next_epoch() {
 }
 
 #[test]
-fn old_copies_of_all_stake_are_silent_until_they_reach_a_holder_of_the_chain() {
-    let mut network = Network::new(&[30, 30, 40, 0]);
+fn old_copies_of_nearly_all_stake_are_silent_until_they_reach_a_holder_of_the_chain() {
+    // The chain of the stale host 4 has recent blocks.
+    let mut network = Network::new(&[30, 30, 25, 0, 15]);
     network.run_slots(40);
+    network.hosts[4].side = 1;
     let backups = Vec::from_iter((0..3).map(|index| network.copy_directories(index)));
     network.run_slots(125);
     for (index, backup) in backups.into_iter().enumerate() {
@@ -446,7 +448,7 @@ fn old_copies_of_all_stake_are_silent_until_they_reach_a_holder_of_the_chain() {
     network.run_slots(20);
     assert_silent(&network, 0, "intact_evidence");
     network.hosts[3].side = 1;
-    network.run_slots(8);
+    network.run_slots(20);
     assert_eq!(get_first_report(&network, 0).1, 3);
 }
 
@@ -507,4 +509,15 @@ fn a_few_absent_validators_delay_a_copied_nodes_votes_by_two_epochs() {
 #[should_panic(expected = "the restored validators never vote")]
 fn copied_node_votes_in_a_stall_while_a_tenth_of_the_stake_is_absent() {
     check_votes_after_restore_in_a_stall(10);
+}
+
+#[test]
+fn recent_copies_of_nearly_all_stake_resume() {
+    let mut network = Network::new(&[48, 48, 4]);
+    network.run_slots(140);
+    (0..3).for_each(|index| network.stop_node(index));
+    network.run_slots(6);
+    (0..2).for_each(|index| network.restore_node(index, network.copy_directories(index)));
+    network.run_slots(8);
+    assert_eq!(get_first_report(&network, 0).1, 2);
 }
