@@ -4,7 +4,7 @@ The project's own measurements had left it open. Virtual links showed it in two 
 
 | Case | Estimate, Mbit/s | A block's delay | With the fix |
 | --- | --- | --- | --- |
-| The peers connect behind 300 ms of another flow's queue, which then ends | 124 of 50, in 2 of 4 seeds | 29 to 51 ms, and rising | 49; 5 to 15 ms after the first 10 s |
+| The peers connect behind 300 ms of another flow's queue, which then ends | 124 of 50, in 2 of 4 seeds | 29 to 51 ms, and rising | About 49. See below. |
 | The link falls from 200 to 25 Mbit/s during uploads | 98 | 27 to 358 ms | 24; 11 to 14 ms |
 
 ## Cause
@@ -19,12 +19,16 @@ The test needs a survey, as in [F24](F24-lossy-peers-lower-uplink-rate.md), so s
 
 The third symptom, 14 Mbit/s after a fall from 200 to 10, showed in none of 60 seeds after the changes of F24.
 
-Tests: `block_passes_history_although_the_estimate_was_too_high`, and 12 seeds of `one_burst_a_slot_finds_the_rate_and_follows_its_changes`, in
+Tests: `block_passes_history_after_the_link_has_slowed_down`, and 12 seeds of `one_burst_a_slot_finds_the_rate_and_follows_its_changes`, in
 `crates/network/tests/virtual_links/uplink.rs`.
 
 Cost: beside a TCP flow that has over half of the link, the node sends a fifth less for 2 s in 22. In a queue of 3 s, the test undershoots to under 1 Mbit/s of 5 for several seconds.
 
 ## Still open
+
+If the peers connected behind a queue, the estimate now returns, but slowly. In 7 of 32 seeds, a block still waited 24 to 54 ms between 15 and 35 s after the other flow had ended.
+Such connections have never seen the empty link, so they hide the rest of the queue. A shorter interval between drain tests changed nothing. Yielding while the connections' least round trips
+keep falling helped two of the seven. Neither was kept. `block_passes_history_after_the_peers_have_connected_behind_a_queue` is expected to fail.
 
 A node with exactly one peer has no witness, so it keeps too high an estimate. After a fall from 400 to 5 Mbit/s, blocks waited behind history for the link's whole queue of 400 ms.
 Running the test on that peer's delay alone cut this to under 10 ms. But a server then yielded to a TCP flow on its only peer's downlink, and missed its share in 8 of 24 seeds, so it was not kept.
