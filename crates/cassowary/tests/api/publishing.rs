@@ -492,3 +492,17 @@ async fn builder_warns_until_a_majority_of_the_sync_committee_signs() {
     network.sync_participation = 0.56;
     network.expect_success(builder, &["a"]).await;
 }
+
+#[tokio::test]
+async fn genesis_time_on_which_all_nodes_agree_is_accepted() {
+    let mut network = TestNetwork::start(SLOT_MS).await;
+    let (url, mut genesis) = (network.get_url(), network.node.client.get_genesis().await.unwrap());
+    genesis.genesis_time += 1;
+    let answer_request = async move |request: Request| match request.uri().path() {
+        "/eth/v1/beacon/genesis" => json!({ "data": genesis }).to_string().into_response(),
+        _ => forward_request(&url, request).await,
+    };
+    let url = start_server(Router::new().fallback(answer_request)).await;
+    let builder = network.spawn_builder(&[url], &["a"]);
+    network.expect_success(builder, &["a"]).await;
+}

@@ -48,21 +48,29 @@ pub(super) struct FinalityTracker<'a> {
     trusted_root: Root,
     /// The follower with the newest finality that any node has proven.
     follower: Mutex<Option<Follower>>,
+    /// What each node has last reported, by its index.
+    genesis_times: Mutex<Vec<Option<u64>>>,
 }
 
 impl<'a> FinalityTracker<'a> {
-    pub fn new(config: &'a NetworkConfig, queue: &'a PayloadQueue, trusted_root: Root) -> Self {
-        Self { config, queue, trusted_root, follower: Mutex::default() }
+    pub fn new(
+        config: &'a NetworkConfig,
+        queue: &'a PayloadQueue,
+        trusted_root: Root,
+        node_count: usize,
+    ) -> Self {
+        let genesis_times = vec![None; node_count].into();
+        Self { config, queue, trusted_root, follower: Mutex::default(), genesis_times }
     }
 
     /// Asks `node` once a slot, until the future is dropped.
-    pub async fn track_node(&self, node: &ApiClient, cache: &BranchCache) {
+    pub async fn track_node(&self, node_index: usize, node: &ApiClient, cache: &BranchCache) {
         let node = &node.clone().with_progress_timeout(PROGRESS_TIMEOUT);
         let mut failure_count = 0;
         loop {
             let next_round_time = Instant::now() + self.config.get_slot_duration();
             self.queue.wait_until(|state| !state.is_empty()).await;
-            let follow_result = self.follow_chain(node).await;
+            let follow_result = self.follow_chain(node_index, node).await;
             let result = self.settle_bids(node, cache).await;
             match follow_result.and(result) {
                 Ok(()) => failure_count = 0,
@@ -77,12 +85,17 @@ impl<'a> FinalityTracker<'a> {
         }
     }
 
-    async fn follow_chain(&self, node: &ApiClient) -> Result<(), ProofError> {
-        // No signature tells two launches of one genesis state apart.
-        let (actual, expected) = (node.get_genesis().await?.genesis_time, self.config.genesis_time);
-        if actual != expected {
-            return Err(ProofError::GenesisTime { actual, expected });
-        }
+    /// Excludes a node of another launch of the same genesis state, which no signature tells apart.
+    /// If all nodes are of one launch, every bid goes to it, and its finality is the one that counts.
+    fn check_genesis_time(&self, node_index: usize, actual: u64) -> Result<(), ProofError> {
+        let (mut times, expected) = (self.genesis_times.lock(), self.config.genesis_time);
+        times[node_index] = Some(actual);
+        let is_usable = actual == expected || times.iter().all(|time| *time == Some(actual));
+        is_usable.then_some(()).ok_or(ProofError::GenesisTime { actual, expected })
+    }
+
+    async fn follow_chain(&self, node_index: usize, node: &ApiClient) -> Result<(), ProofError> {
+        self.check_genesis_time(node_index, node.get_genesis().await?.genesis_time)?;
         let shared_follower = self.follower.lock().clone();
         let mut follower = match shared_follower {
             Some(follower) => follower,

@@ -229,10 +229,15 @@ pub async fn publish_payloads(
 
     let trusted_root = options.trusted_root.unwrap_or(config.genesis_block_root);
     let builder = Builder::new(PayloadSigner { config, key }, nodes, policy, Some(queue.clone()));
-    let tracker = FinalityTracker::new(builder.get_config(), &queue, trusted_root);
+    let tracker =
+        FinalityTracker::new(builder.get_config(), &queue, trusted_root, builder.nodes.len());
     let use_nodes = async {
         let trackers = join_all(
-            builder.nodes.iter().map(|node| tracker.track_node(&node.client, &node.cache)),
+            builder
+                .nodes
+                .iter()
+                .enumerate()
+                .map(|(index, node)| tracker.track_node(index, &node.client, &node.cache)),
         );
         let never: Infallible = tokio::join!(builder.run(), trackers).0;
         never
