@@ -128,10 +128,13 @@ async fn false_slot_duration_of_one_server_does_not_flood_another() {
     let (node, block) = start_node(1).await;
     let mut spec = node.get_json("/eth/v1/config/spec").await;
     spec["data"]["SLOT_DURATION_MS"] = json!("50");
+    // The test's chain does not grow, so only a later clock keeps its head fresh.
+    let genesis_time = node.config.genesis_time + 3600;
+    let genesis = edit_genesis(&node, "genesis_time", genesis_time.to_string()).await;
     let (sender, mut poll_count) = watch::channel(0);
     let honest_url = start_proxy(&node, move |path| {
         sender.send_modify(|count| *count += usize::from(path.contains("optimistic")));
-        None
+        (path == GENESIS_PATH).then(|| genesis.clone().into_response())
     });
     let lying_url = start_proxy(&node, move |path| {
         path.ends_with("/spec").then(|| Json(spec.clone()).into_response())
@@ -140,8 +143,8 @@ async fn false_slot_duration_of_one_server_does_not_flood_another() {
     let mut command = create_client_command(&honest_url.await, block.root, &arguments);
     let start_time = Instant::now();
     let _client = command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
-    let fifth_poll = poll_count.wait_for(|count| *count >= 5);
-    tokio::time::timeout(TEST_TIMEOUT, fifth_poll).await.unwrap().unwrap();
+    let fourth_poll = poll_count.wait_for(|count| *count >= 4);
+    tokio::time::timeout(TEST_TIMEOUT, fourth_poll).await.unwrap().unwrap();
     assert!(start_time.elapsed() > 2 * node.config.get_slot_duration());
 }
 

@@ -57,6 +57,12 @@ fn has_taken_effect(analysis: &Analysis, fault: &ScheduledFault, evidence: &[&Re
         Observation::Exited(ExitCause::Outside | ExitCause::LauncherLost) => {
             find_external_fault(run, FaultKind::Kill, record) == Some(index)
         }
+        // The launcher sees no exit of a process that something else has restarted.
+        Observation::Unreachable => {
+            let exit_time_us = timeline.processes[record.process].outside_exit_time_us;
+            exit_time_us.is_some_and(|time_us| time_us < record.time_us)
+                && find_external_fault(run, FaultKind::Kill, record) == Some(index)
+        }
         // A full or failing disk has an effect only once it stops the node.
         Observation::FaultApplied { fault_index } => {
             *fault_index == index && !matches!(kind, FaultKind::FullDisk | FaultKind::FailingDisk)
@@ -75,7 +81,7 @@ pub(super) fn check_faults(analysis: &Analysis, report: &mut Report) {
     let Analysis { run, timeline, .. } = analysis;
     let evidence = Vec::from_iter(run.records.iter().filter(|record| {
         use Observation::*;
-        matches!(record.observation, Exited(_) | FaultApplied { .. })
+        matches!(record.observation, Exited(_) | FaultApplied { .. } | Unreachable)
     }));
     for fault in &run.plan.faults {
         let (index, kind, slots) =

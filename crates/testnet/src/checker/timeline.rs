@@ -132,7 +132,11 @@ impl Timeline {
                 Observation::PausedFromOutside => begin_outside_fault(process, FaultKind::Pause),
                 // The launcher does not see what happens to a process that another parent started.
                 Observation::Unreachable if process.has_outside_parent => {
-                    begin_outside_fault(process, FaultKind::Kill)
+                    let is_pause = find_external_fault(run, FaultKind::Pause, record).is_some();
+                    begin_outside_fault(
+                        process,
+                        if is_pause { FaultKind::Pause } else { FaultKind::Kill },
+                    )
                 }
                 Observation::Unreachable | Observation::Exited(ExitCause::Failure { .. }) => {
                     process.set_head(time_us, None)

@@ -86,6 +86,14 @@ fn get_poll_delay(config: &NetworkConfig) -> Duration {
     delay.min(config.get_slot_duration() * 2).min(MAX_POLL_INTERVAL)
 }
 
+/// Returns the delay after an answer of the server with `config`. If its own clock shows that the
+/// answer is stale, it cannot delay the next server's turn beyond that server's delay.
+fn choose_poll_delay(config: &NetworkConfig, head_slot: Slot, servers: &[Arc<Server>]) -> Duration {
+    let is_stale = read_slot(config).saturating_sub(head_slot) > MAX_OPTIMISTIC_AGE_SLOTS;
+    let configs = servers.iter().filter(|_| is_stale).filter_map(|it| it.config.lock().clone());
+    configs.map(|it| get_poll_delay(&it)).fold(get_poll_delay(config), Duration::min)
+}
+
 /// Judges `follower` by the most advanced clock that can be its network's.
 fn find_staleness(
     follower: &Follower,
@@ -174,6 +182,7 @@ impl<'a> LightClient<'a> {
         is_done: impl Fn(&Progress<'a>) -> bool,
     ) -> anyhow::Result<Duration> {
         let (progress, file_config) = (&self.progress, self.file_config.as_ref());
+        let servers = Vec::from_iter(self.servers.iter().cloned());
         // Returns `None` for no delay.
         let process_updates = async |node: &ApiClient, server: &Server| {
             let mut follower = progress.borrow().follower.clone();
@@ -199,15 +208,40 @@ impl<'a> LightClient<'a> {
             let mut progress = progress.borrow_mut();
             let result =
                 steps.into_iter().chain([follower]).try_for_each(|it| progress.advance(it));
+            let head_slot = progress.follower.get_optimistic_header().slot;
             let must_wait = !has_new_committee && !is_done(&progress);
-            Ok(result.map(|()| must_wait.then(|| get_poll_delay(&config))))
+            Ok(result.map(|()| must_wait.then(|| choose_poll_delay(&config, head_slot, &servers))))
         };
-        let servers = Vec::from_iter(self.servers.iter().cloned());
         let find_problem = |answer: &anyhow::Result<Option<Duration>>| match answer {
             Ok(Some(_)) => find_staleness(&progress.borrow().follower, file_config, &servers),
             _ => None,
         };
         let delay = self.servers.fetch_checked("updates", process_updates, find_problem).await??;
         Ok(delay.unwrap_or_default())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_stale_server_has_its_delay_shortened_by_other_clocks() {
+        let create_config = |age_seconds, slot_duration_ms| NetworkConfig {
+            format_version: 1,
+            signature_scheme: SignatureScheme::StandIn,
+            genesis_time: read_system_time().as_secs() - age_seconds,
+            slot_duration_ms,
+            genesis_block_root: Root::ZERO,
+            genesis_validators_root: Root::ZERO,
+            boot_nodes: Vec::new(),
+        };
+        let servers = Servers::new(vec![ApiClient::new("127.0.0.1:1").unwrap()], Duration::ZERO);
+        let servers = Vec::from_iter(servers.iter().cloned());
+        *servers[0].config.lock() = Some(create_config(0, 50));
+        let get_delay =
+            |age_seconds| choose_poll_delay(&create_config(age_seconds, 60_000), 0, &servers);
+        assert_eq!(get_delay(0), MAX_POLL_INTERVAL);
+        assert!(get_delay(3600) <= Duration::from_millis(100));
     }
 }

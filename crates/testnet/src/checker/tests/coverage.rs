@@ -164,3 +164,18 @@ fn hostile_peer_must_attack_although_no_joiner_has_a_long_backfill() {
     fixture.remove_records(HOSTILE_PEER, 0..SLOT_COUNT);
     fixture.assert_violates(Promise::Coverage, "got to attack");
 }
+
+#[test]
+fn declared_fault_of_a_node_that_a_script_has_restarted_is_expected() {
+    for kind in ["kill", "pause"] {
+        let fault = "[[fault]]\nexternal = true\ntargets = ['node-1']\nslots = 5";
+        let mut fixture = Fixture::new(&format!(
+            "checks.allows_unscheduled_faults = false\n\
+             {fault}\nkind = 'kill'\nslot = 10\n{fault}\nkind = '{kind}'\nslot = 45"
+        ));
+        fixture.restart_node(ExitCause::Outside);
+        fixture.remove_records(1, 45..50);
+        fixture.add(1, 45.1, Observation::Unreachable);
+        fixture.assert_passes();
+    }
+}
