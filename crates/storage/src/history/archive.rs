@@ -57,6 +57,7 @@ impl HistoryStore {
             archiver.archive_periods(first_slot)?;
             archiver.archive_payloads(first_slot)?;
         }
+        self.check_suffixes()?;
         self.commit()?;
         Ok(needed_slot)
     }
@@ -108,7 +109,7 @@ impl Archiver<'_> {
         let mut needed_slot = Slot::MAX;
         for slots in missing_requests.iter().map(ChunkRequest::get_slots) {
             let coverage = &self.store.staged;
-            let is_needed = coverage.is_chunk_needed(slots.start / SLOTS_PER_CHUNK);
+            let is_needed = coverage.is_chunk_in_history(slots.start / SLOTS_PER_CHUNK);
             let age = anchor.get_slot().saturating_sub(slots.end);
             // Backfill normally delivers a needed chunk long before the source has grown much.
             let retention = coverage.options.payload_retention.unwrap_or(Slot::MAX);

@@ -137,7 +137,7 @@ impl Auditor<'_> {
     }
 
     fn check_payload(&self, slot: Slot) -> Result<bool, HistoryError> {
-        if self.snapshot.get_chunk_at(slot).is_err() {
+        if accept_unavailable(self.snapshot.read_slot_root(slot))?.is_none() {
             return Ok(false);
         }
         let envelope =

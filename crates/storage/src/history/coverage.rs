@@ -23,6 +23,8 @@ pub struct HistoryCoverage {
     pub(super) retained_anchors: BTreeMap<Slot, Arc<AnchorData>>,
     /// The first slot of each stored suffix of a missing chunk.
     pub(super) suffix_slots: BTreeSet<Slot>,
+    /// Those of `suffix_slots` that are damaged or not linked. Backfill fetches their chunks at any age.
+    pub(super) broken_suffix_slots: BTreeSet<Slot>,
     /// By period. A manifest is copied on write, so a changed one has a new address.
     pub(super) manifests: Vec<Arc<PeriodManifest>>,
     /// The stored chunks that no proof links to `anchor`. They count as missing.
@@ -58,6 +60,7 @@ impl HistoryCoverage {
             anchor: None,
             retained_anchors: BTreeMap::new(),
             suffix_slots: BTreeSet::new(),
+            broken_suffix_slots: BTreeSet::new(),
             manifests: Vec::new(),
             unlinked_indices: BTreeSet::new(),
             chunk_generation: 0,
@@ -146,9 +149,15 @@ impl HistoryCoverage {
         self.options.history_slots != Some(0)
     }
 
-    /// Returns whether backfill fetches chunk `index`. A stored chunk is linked and completed at any
-    /// age, so that its slots are verified again after a jump of the anchor.
+    /// Returns whether backfill fetches chunk `index`.
     pub(super) fn is_chunk_needed(&self, index: u64) -> bool {
+        let slots = index * SLOTS_PER_CHUNK..(index + 1) * SLOTS_PER_CHUNK;
+        self.is_chunk_in_history(index) || self.broken_suffix_slots.range(slots).next().is_some()
+    }
+
+    /// Returns whether chunk `index` is within `history_slots` or stored. A stored chunk is linked and
+    /// completed at any age, so that its slots are verified again after a jump of the anchor.
+    pub(super) fn is_chunk_in_history(&self, index: u64) -> bool {
         self.is_backfill_enabled() && index >= self.get_start_slot() / SLOTS_PER_CHUNK
             || self.get_stored_chunk(index).is_some()
     }

@@ -23,6 +23,7 @@ const TABLE_BYTES: u64 = SLOTS_PER_PAYLOAD_FILE * ENTRY_BYTES;
 pub struct PayloadFile {
     pub data: Arc<dyn DiskFile>,
     table_copy: Arc<dyn DiskFile>,
+    start_slot: Slot,
 }
 
 /// Returns the first slot of the payload file or table copy `name`, or `None` for another file.
@@ -65,9 +66,13 @@ fn read_entry(table: &dyn DiskFile, slot: Slot, intact_length: u64) -> io::Resul
 impl PayloadFile {
     /// Opens or creates the file that holds `slot`.
     pub fn open(disk: &dyn Disk, slot: Slot) -> io::Result<Self> {
-        let open_file =
-            |prefix| disk.open_file(&format!("{prefix}{:010}", get_payload_file_start(slot)));
-        Ok(Self { data: open_file(NAME_PREFIX)?, table_copy: open_file(TABLE_COPY_PREFIX)? })
+        let start_slot = get_payload_file_start(slot);
+        let open_file = |prefix| disk.open_file(&format!("{prefix}{start_slot:010}"));
+        Ok(Self {
+            data: open_file(NAME_PREFIX)?,
+            table_copy: open_file(TABLE_COPY_PREFIX)?,
+            start_slot,
+        })
     }
 
     pub fn sync(&self) -> io::Result<()> {
@@ -75,28 +80,42 @@ impl PayloadFile {
         self.table_copy.sync()
     }
 
-    /// Fills each blank or unreadable entry of one table from the other, and returns whether it wrote.
-    pub fn merge_tables(&self) -> io::Result<bool> {
+    /// Makes both tables equal. Returns whether it wrote, and the slots for which one had a damaged entry.
+    pub fn merge_tables(&self) -> io::Result<(bool, Vec<Slot>)> {
         let mut has_written = false;
+        let (tables, mut damaged_slots) = ([&self.data, &self.table_copy], Vec::new());
         for offset in (0..TABLE_BYTES).step_by(BLOCK_BYTES) {
-            let tables = [&self.data, &self.table_copy];
             let blocks = [read_block(&*self.data, offset)?, read_block(&*self.table_copy, offset)?];
-            for (index, table) in tables.into_iter().enumerate() {
-                let mut merged = blocks[index].unwrap_or([0; BLOCK_BYTES]);
-                let other_entries =
-                    blocks[1 - index].iter().flat_map(|it| it.chunks(ENTRY_BYTES as usize));
-                for (entry, other) in merged.chunks_mut(ENTRY_BYTES as usize).zip(other_entries) {
-                    if entry.iter().all(|byte| *byte == 0) {
-                        entry.copy_from_slice(other);
+            let [mut merged, copy] = blocks.map(|block| block.unwrap_or([0; BLOCK_BYTES]));
+            let entries =
+                merged.chunks_mut(ENTRY_BYTES as usize).zip(copy.chunks(ENTRY_BYTES as usize));
+            for (slot, (entry, copied)) in (self.start_slot + offset / ENTRY_BYTES..).zip(entries) {
+                // A blank copy is no damage, since releases up to 0.4.0 wrote none.
+                if entry != copied && copied.iter().any(|byte| *byte != 0) {
+                    let is_valid = self.is_entry_valid(&*self.data, slot)?;
+                    if !(is_valid && self.is_entry_valid(&*self.table_copy, slot)?) {
+                        damaged_slots.push(slot);
+                    }
+                    if !is_valid {
+                        entry.copy_from_slice(copied);
                     }
                 }
-                if Some(merged) != blocks[index] {
-                    table.write_at(offset, &merged)?;
-                    has_written = true;
-                }
+            }
+            for (table, _) in tables.iter().zip(blocks).filter(|(_, block)| *block != Some(merged))
+            {
+                table.write_at(offset, &merged)?;
+                has_written = true;
             }
         }
-        Ok(has_written)
+        Ok((has_written, damaged_slots))
+    }
+
+    /// Returns whether the entry of `slot` in `table` leads to a first page with the right checksum.
+    fn is_entry_valid(&self, table: &dyn DiskFile, slot: Slot) -> io::Result<bool> {
+        let Some(extent) = read_entry(table, slot, self.data.get_length()?)? else {
+            return Ok(false);
+        };
+        Ok(extent.read(&*self.data, slot, 0..1)?.is_some())
     }
 
     /// Replaces each unreadable disk block that `append` can write to with zeros: those of the table,

@@ -51,7 +51,8 @@ impl HistoryCoverage {
         let slots =
             slot.saturating_sub(SLOTS_PER_PERIOD)..end_slot.saturating_sub(SLOTS_PER_PERIOD);
         slots.take_while(|older_slot| *older_slot <= slot).any(|slot| {
-            !self.is_chunk_needed(slot / SLOTS_PER_CHUNK) && self.get_retained_root(slot).is_none()
+            !self.is_chunk_in_history(slot / SLOTS_PER_CHUNK)
+                && self.get_retained_root(slot).is_none()
         })
     }
 

@@ -252,6 +252,13 @@ impl Snapshot<'_> {
         request: &PayloadRequest,
     ) -> Result<PayloadCommitments, HistoryError> {
         let index = get_payload_chunk_index(request)?;
+        if let Some(suffix) = self.open_suffix(request.slots[0])? {
+            let rows = request.slots.iter().map(|slot| suffix.get_block_row(*slot));
+            let rows = rows.collect::<Result<Vec<_>, _>>()?.into_iter();
+            return Ok(PayloadCommitments::new(
+                rows.map(|row| (suffix.roots[row], &suffix.outlines[row])),
+            ));
+        }
         let chunk = self.open_chunk_at(index * SLOTS_PER_CHUNK)?;
         let (layout, included_slots) =
             (chunk.read_layout()?, self.coverage.get_included_slots(chunk.entry));

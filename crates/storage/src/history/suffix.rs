@@ -71,7 +71,8 @@ impl HistoryCoverage {
         let start_slot = slot - slot % SLOTS_PER_CHUNK;
         let stored_end_slot =
             start_slot + u64::from(self.get_chunk_slot_count(slot / SLOTS_PER_CHUNK));
-        let first_slot = self.suffix_slots.range(start_slot..=slot).next().copied();
+        let first_slot = (self.suffix_slots.range(start_slot..=slot).copied())
+            .rfind(|first_slot| !self.broken_suffix_slots.contains(first_slot));
         first_slot.filter(|_| (stored_end_slot..=self.get_anchor_slot()).contains(&slot))
     }
 
@@ -81,11 +82,22 @@ impl HistoryCoverage {
         slots.retain(|slot| {
             u64::from(self.get_chunk_slot_count(slot / SLOTS_PER_CHUNK)) < SLOTS_PER_CHUNK
         });
+        self.broken_suffix_slots.retain(|slot| slots.contains(slot));
         self.suffix_slots = slots;
     }
 }
 
 impl Snapshot<'_> {
+    /// Returns the records of the suffix from `first_slot`, or `None` if its file is damaged.
+    pub fn read_suffix_file(
+        &self,
+        first_slot: Slot,
+    ) -> Result<Option<Vec<SuffixRecord>>, StorageError> {
+        let file = self.shared.disk.open_file(&get_suffix_file_name(first_slot))?;
+        let metadata = Metadata { genesis_block_root: self.shared.genesis_block_root };
+        Ok(metadata.read_newest([(&*file, 0)])?.map(|stored| stored.value))
+    }
+
     /// Returns the records of the suffix from `first_slot`, if parent roots link them to the anchor's
     /// `block_roots` or to the next chunk.
     pub fn read_suffix(&self, first_slot: Slot) -> Result<Vec<SuffixRecord>, HistoryError> {
@@ -95,11 +107,7 @@ impl Snapshot<'_> {
             Some(root) => root,
             None => self.open_chunk_at(end_slot)?.index.get_preceding_header().tree_hash_root(),
         };
-        let file = self.shared.disk.open_file(&get_suffix_file_name(first_slot));
-        let file = file.map_err(StorageError::from)?;
-        let metadata = Metadata { genesis_block_root: self.shared.genesis_block_root };
-        let stored = metadata.read_newest::<Vec<SuffixRecord>>([(&*file, 0)])?;
-        let mut records = stored.ok_or_else(create_error)?.value;
+        let mut records = self.read_suffix_file(first_slot)?.ok_or_else(create_error)?;
         // The file is written before the anchor that it ends with.
         records.retain(|record| record.block.message.slot <= anchor.header.slot);
         for header in records.iter().rev().map(|record| record.block.message.compute_header()) {

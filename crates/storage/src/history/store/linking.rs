@@ -4,6 +4,8 @@
 //! another chain, and too far ahead to tell. So no link is stored or inherited: each is computed from
 //! the item's bytes and the current anchor, at each start and whenever the anchor moves.
 
+use std::collections::BTreeSet;
+
 use cassowary_history::{
     AnchorData, CHUNKS_PER_PERIOD, ChunkBranch, ChunkLayout, MAX_CHUNK_LAYOUT_BYTES, PeriodRecord,
     PeriodRequest, VerifyError,
@@ -14,10 +16,11 @@ use cassowary_types::{Decode, Period, Root, Slot};
 
 use super::HistoryStore;
 use crate::StorageError;
-use crate::history::HistoryCoverage;
 use crate::history::manifest::{ChunkEntry, Item};
 use crate::history::payload_file::{PayloadFile, is_envelope_of_block};
 use crate::history::snapshot::read_location;
+use crate::history::suffix::get_suffix_file_name;
+use crate::history::{HistoryCoverage, accept_unavailable};
 
 impl HistoryCoverage {
     /// Returns the known branch of chunk `index`, if it leads from `root` to the anchor's summary.
@@ -114,6 +117,30 @@ impl HistoryStore {
             }
         }
         self.withdraw_damaged_items(items);
+        Ok(())
+    }
+
+    /// Lists the suffixes that cannot be served. A damaged file is reported once, and stays
+    /// as an empty one, so that its chunk is still fetched after a restart.
+    pub(in crate::history) fn check_suffixes(&mut self) -> Result<(), StorageError> {
+        let (snapshot, mut broken_slots) = (self.get_staged_snapshot(), BTreeSet::new());
+        for first_slot in snapshot.coverage.suffix_slots.iter().copied() {
+            if accept_unavailable(snapshot.read_suffix(first_slot))?.is_some() {
+                continue;
+            }
+            let index = first_slot / SLOTS_PER_CHUNK;
+            broken_slots.insert(first_slot);
+            let file = snapshot.shared.disk.open_file(&get_suffix_file_name(first_slot))?;
+            // A crash can tear the suffix of the anchor's chunk, which the next archive rewrites.
+            if index < snapshot.coverage.get_anchor_slot() / SLOTS_PER_CHUNK
+                && file.get_length()? > 0
+                && snapshot.read_suffix_file(first_slot)?.is_none()
+            {
+                snapshot.shared.report_damage(format_args!("Suffix({first_slot})"));
+                file.set_length(0)?;
+            }
+        }
+        self.staged.broken_suffix_slots = broken_slots;
         Ok(())
     }
 

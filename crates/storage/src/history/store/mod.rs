@@ -55,7 +55,7 @@ pub struct HistoryStore {
     has_failed_commit: bool,
     /// Nothing proves that the stored anchor is on the chain that the node trusts, so nothing is served.
     is_anchor_unproven: bool,
-    /// Copies of the anchor and of manifests that `open` found torn or damaged.
+    /// Copies of the anchor, of manifests and of payload tables that `open` found torn or damaged.
     pub(super) damaged_copy_count: u64,
 }
 
@@ -112,6 +112,7 @@ impl HistoryStore {
     /// Moves to `anchor` and commits. An anchor older than the stored one changes nothing.
     pub fn set_anchor(&mut self, anchor: Arc<HistoryAnchor>) -> Result<(), StorageError> {
         self.stage_anchor(anchor)?;
+        self.check_suffixes()?;
         self.commit()
     }
 
@@ -340,8 +341,6 @@ impl HistoryStore {
         if accept_unavailable(stored.transpose())?.flatten().is_none() {
             let name = get_suffix_file_name(first_slot);
             self.metadata.write_file(&*self.shared.disk, &name, 0, &records)?;
-            let index = first_slot / SLOTS_PER_CHUNK;
-            self.staged.suffix_slots.retain(|slot| slot / SLOTS_PER_CHUNK != index);
             self.staged.suffix_slots.insert(first_slot);
         }
         Ok(())

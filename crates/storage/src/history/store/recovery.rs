@@ -131,6 +131,7 @@ impl HistoryStore {
         store.record_recent_chunk_roots(None);
         store.link_chunks(..)?;
         store.check_periods(0)?;
+        store.check_suffixes()?;
         store.commit()?;
         Ok(store)
     }
@@ -160,14 +161,20 @@ impl HistoryStore {
     }
 
     /// Restores each payload table and its copy from the other. Releases up to 0.4.0 wrote no copy.
-    fn restore_payload_tables(&self) -> Result<(), StorageError> {
+    fn restore_payload_tables(&mut self) -> Result<(), StorageError> {
         let indices = 0..self.staged.manifests.len() as u64 * CHUNKS_PER_PERIOD;
         let indices = indices.filter(|index| !self.staged.get_payloads(*index).slots.is_empty());
         let start_slots = indices.map(|index| get_payload_file_start(index * SLOTS_PER_CHUNK));
         for start_slot in BTreeSet::from_iter(start_slots) {
             let file = PayloadFile::open(&*self.shared.disk, start_slot)?;
-            if file.merge_tables()? {
+            let (has_written, damaged_slots) = file.merge_tables()?;
+            if has_written {
                 file.sync()?;
+            }
+            // A crash can tear the entry of a payload that was never committed.
+            if damaged_slots.into_iter().any(|slot| self.staged.has_payload(slot)) {
+                tracing::warn!(start_slot, "restoring a damaged payload table from its other copy");
+                self.damaged_copy_count += 1;
             }
         }
         Ok(())

@@ -350,7 +350,7 @@ fn damage_to_either_payload_table_loses_no_payload() {
     // The first start restores the copy, which a directory of 0.4.0 lacks.
     intact_disk.remove_file(NAMES[1]).unwrap();
     CHAIN.open_store(intact_disk.clone(), KEEP_ALL);
-    for name in NAMES {
+    for (name, other_name) in [(NAMES[0], NAMES[1]), (NAMES[1], NAMES[0])] {
         let disk = Arc::new(intact_disk.copy_synced());
         let reader = CHAIN.open_store(disk.clone(), KEEP_ALL).get_reader();
         disk.make_unreadable(name, 4096);
@@ -359,7 +359,12 @@ fn damage_to_either_payload_table_loses_no_payload() {
             let expected = holder.get_reader().get_payload(slot).ok();
             assert_eq!(reader.get_payload(slot).ok(), expected, "slot {slot} of {name}");
         }
-        assert_eq!(audit_history(disk).unwrap().failed_count, 0, "{name}");
+        // The first audit restores the table, so that the loss of the other one costs nothing.
+        let failed_counts = [(); 2].map(|()| audit_history(disk.clone()).unwrap().failed_count);
+        assert_eq!(failed_counts, [1, 0], "{name}");
+        disk.open_file(other_name).unwrap().write_at(0, &[0; 3 * 4096]).unwrap();
+        let report = audit_history(disk).unwrap();
+        assert_eq!(report.coverage.get_payload_ranges(), [0..=599], "{name}");
     }
 }
 

@@ -128,3 +128,30 @@ fn joiner_without_backfill_serves_every_slot_since_its_join() {
         }
     }
 }
+
+#[test]
+fn suffix_that_is_damaged_or_ends_at_a_rejoin_is_replaced_by_its_chunk() {
+    let options = HistoryOptions { history_slots: Some(0), payload_retention: None };
+    for rejoin_slot in [None, Some(224), Some(288)] {
+        let disk = Arc::<MemoryDisk>::default();
+        let mut store = CHAIN.open_store(disk.clone(), options);
+        CHAIN.archive(&mut store, 64, 128).unwrap();
+        CHAIN.archive(&mut store, rejoin_slot.unwrap_or(64), 320).unwrap();
+        if rejoin_slot.is_none() {
+            assert!(store.get_reader().get_coverage().is_complete());
+            assert_eq!(audit_history(disk.clone()).unwrap().unchecked_count, 0);
+            disk.open_file("chunk-suffix-64").unwrap().write_at(1000, b"damaged").unwrap();
+        }
+        let failed_counts = [(); 2].map(|()| audit_history(disk.clone()).unwrap().failed_count);
+        assert_eq!(failed_counts, [u64::from(rejoin_slot.is_none()), 0]);
+        let mut store = CHAIN.open_store(disk, options);
+        store.set_anchor(CHAIN.get_anchor(320)).unwrap();
+        backfill(&mut store, &HOLDER).unwrap();
+        let reader = store.get_reader();
+        assert!(reader.get_coverage().is_complete());
+        for slot in 64..128 {
+            CHAIN.check_record(&reader, slot, 320);
+            assert_eq!(reader.get_payload(slot).ok(), HOLDER.get_payload(slot).ok(), "slot {slot}");
+        }
+    }
+}
