@@ -11,6 +11,7 @@ use cassowary_types::constants::SLOTS_PER_CHUNK;
 use cassowary_types::{BeaconBlockHeader, Period, Slot, get_period};
 
 use super::HistoryOptions;
+use super::lost_items::LostItems;
 use super::manifest::{ChunkEntry, Item, PayloadEntry, PeriodManifest};
 use crate::DiskFile;
 
@@ -25,6 +26,7 @@ pub struct HistoryCoverage {
     pub(super) suffix_slots: BTreeSet<Slot>,
     /// Those of `suffix_slots` that are damaged or not linked. Backfill fetches their chunks at any age.
     pub(super) broken_suffix_slots: BTreeSet<Slot>,
+    pub(super) lost_items: LostItems,
     /// By period. A manifest is copied on write, so a changed one has a new address.
     pub(super) manifests: Vec<Arc<PeriodManifest>>,
     /// The stored chunks that no proof links to `anchor`. They count as missing.
@@ -61,6 +63,7 @@ impl HistoryCoverage {
             retained_anchors: BTreeMap::new(),
             suffix_slots: BTreeSet::new(),
             broken_suffix_slots: BTreeSet::new(),
+            lost_items: LostItems::default(),
             manifests: Vec::new(),
             unlinked_indices: BTreeSet::new(),
             chunk_generation: 0,
@@ -152,7 +155,9 @@ impl HistoryCoverage {
     /// Returns whether backfill fetches chunk `index`.
     pub(super) fn is_chunk_needed(&self, index: u64) -> bool {
         let slots = index * SLOTS_PER_CHUNK..(index + 1) * SLOTS_PER_CHUNK;
-        self.is_chunk_in_history(index) || self.broken_suffix_slots.range(slots).next().is_some()
+        self.is_chunk_in_history(index)
+            || self.lost_items.chunk_indices.contains(&index)
+            || self.broken_suffix_slots.range(slots).next().is_some()
     }
 
     /// Returns whether chunk `index` is within `history_slots` or stored. A stored chunk is linked and
@@ -170,22 +175,29 @@ impl HistoryCoverage {
     }
 
     fn iter_missing_periods(&self) -> impl Iterator<Item = PeriodRequest> + '_ {
-        let anchor = self.anchor.as_ref().filter(|_| self.is_backfill_enabled());
-        (get_period(self.get_start_slot())..)
-            .map_while(move |period| anchor?.get_period_request(period))
-            .filter(|request| !self.has_current_period(request.period))
+        let first_period = get_period(self.get_start_slot());
+        (0..).map_while(|period| self.anchor.as_ref()?.get_period_request(period)).filter(
+            move |request| {
+                let is_needed = self.is_backfill_enabled() && request.period >= first_period
+                    || self.lost_items.periods.contains(&request.period);
+                is_needed && !self.has_current_period(request.period)
+            },
+        )
     }
 
-    /// Yields the missing payloads from `start_slot` on.
+    /// Yields the missing payloads from `start_slot` on, and the lost ones.
     pub(super) fn iter_missing_payloads(
         &self,
         start_slot: Slot,
     ) -> impl Iterator<Item = PayloadRequest> + '_ {
-        let retained_slots = self.get_payload_start_slot().max(start_slot)..self.get_anchor_slot();
+        let lost_slots = &self.lost_items.payload_slots;
+        let first_slot = lost_slots.first().map_or(start_slot, |slot| start_slot.min(*slot));
+        let retained_slots = self.get_payload_start_slot().max(first_slot)..self.get_anchor_slot();
         self.iter_chunks(retained_slots.start / SLOTS_PER_CHUNK).filter_map(move |entry| {
             let missing_slots = self.get_missing_payload_slots(entry);
-            let slots =
-                missing_slots.iter_slots(entry.index).filter(|slot| retained_slots.contains(slot));
+            let slots = missing_slots.iter_slots(entry.index).filter(|slot| {
+                retained_slots.contains(slot) && (*slot >= start_slot || lost_slots.contains(slot))
+            });
             Some(PayloadRequest { slots: slots.collect() })
                 .filter(|request| !request.slots.is_empty())
         })
@@ -326,6 +338,7 @@ impl HistoryCoverage {
                 let (period, position) = split_chunk_index(index);
                 self.edit_manifest(period).chunks[position] = None;
                 self.unlinked_indices.remove(&index);
+                self.lost_items.chunk_indices.insert(index);
             }
             Item::Period(period, location)
                 if self
@@ -334,9 +347,11 @@ impl HistoryCoverage {
                     .is_some_and(|entry| entry.location == location) =>
             {
                 self.edit_manifest(period).record = None;
+                self.lost_items.periods.insert(period);
             }
             Item::Payload(slot) if self.has_payload(slot) => {
                 self.edit_payloads(slot / SLOTS_PER_CHUNK).slots.set(slot, false);
+                self.lost_items.payload_slots.insert(slot);
             }
             _ => return false,
         }

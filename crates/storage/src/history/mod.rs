@@ -10,6 +10,7 @@ mod coverage;
 mod extent;
 mod free_space;
 mod limits;
+mod lost_items;
 mod manifest;
 mod metadata;
 mod open_chunk;

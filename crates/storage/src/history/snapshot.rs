@@ -210,7 +210,8 @@ impl Snapshot<'_> {
     pub fn read_period_bytes(&self, period: Period) -> Result<Vec<u8>, HistoryError> {
         self.get_anchor()?.get_period_request(period).ok_or(HistoryError::NotYetVerified)?;
         let entry = self.coverage.get_manifest(period).and_then(|manifest| manifest.record);
-        let is_needed = period >= get_period(self.coverage.get_start_slot());
+        let is_needed = period >= get_period(self.coverage.get_start_slot())
+            || self.coverage.lost_items.periods.contains(&period);
         let location = entry
             .ok_or(if is_needed { HistoryError::NotYetVerified } else { HistoryError::Pruned })?
             .location;
@@ -240,6 +241,7 @@ impl Snapshot<'_> {
         if self.coverage.has_payload(slot) {
             Ok(PayloadFile::open(&*self.shared.disk, slot).map_err(StorageError::from)?)
         } else if slot < self.coverage.get_payload_start_slot().max(self.coverage.get_start_slot())
+            && !self.coverage.lost_items.payload_slots.contains(&slot)
         {
             Err(HistoryError::Pruned)
         } else {

@@ -10,6 +10,7 @@ use super::{HistoryStore, get_manifest_offset, iter_items, parse_data_file_name}
 use crate::StorageError;
 use crate::disk::BLOCK_BYTES;
 use crate::history::limits::MANIFEST_RECORD_BYTES;
+use crate::history::lost_items::LOST_ITEMS_FILE;
 use crate::history::manifest::{MAIN_FILE_ID, PayloadEntry, PeriodManifest};
 use crate::history::metadata::COPY_COUNT;
 use crate::history::payload_file::{get_payload_file_start, parse_payload_file_name};
@@ -29,6 +30,7 @@ impl HistoryStore {
             (self.staged.retained_anchors.len(), self.staged.suffix_slots.len());
         self.staged.release_anchors();
         self.staged.release_suffixes();
+        self.staged.release_lost_items();
         let pruned_slot = get_payload_file_start(self.staged.get_payload_start_slot());
         for index in self.pruned_slot / SLOTS_PER_CHUNK..pruned_slot / SLOTS_PER_CHUNK {
             if self.staged.get_payloads(index) != PayloadEntry::default() {
@@ -101,6 +103,14 @@ impl HistoryStore {
     fn write_metadata(&mut self) -> Result<(), StorageError> {
         if self.staged.anchor.is_some() {
             self.staged.extend_manifests(get_period(self.staged.get_anchor_slot()));
+        }
+        if self.staged.lost_items != self.committed.lost_items {
+            self.metadata.write_file(
+                &*self.shared.disk,
+                LOST_ITEMS_FILE,
+                0,
+                &self.staged.lost_items,
+            )?;
         }
         let is_changed = |(period, manifest): &(Period, &Arc<PeriodManifest>)| {
             let committed = self.committed.manifests.get(*period as usize);

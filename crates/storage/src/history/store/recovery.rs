@@ -13,6 +13,7 @@ use super::{
     parse_data_file_name,
 };
 use crate::history::limits::MANIFEST_RECORD_BYTES;
+use crate::history::lost_items::LOST_ITEMS_FILE;
 use crate::history::manifest::{Item, MAIN_FILE_ID, PeriodManifest};
 use crate::history::metadata::{Metadata, StoredValue, is_record_written, open_existing};
 use crate::history::payload_file::{PayloadFile, get_payload_file_start};
@@ -82,6 +83,9 @@ impl HistoryStore {
         for name in disk.list_files()? {
             if let Some(file_id) = parse_data_file_name(&name) {
                 committed.files.insert(file_id, disk.open_file(&name)?);
+            } else if name == LOST_ITEMS_FILE {
+                let items = metadata.read_newest([(&*disk.open_file(&name)?, 0)])?;
+                committed.lost_items = items.map(|items| items.value).unwrap_or_default();
             } else if let Some(first_slot) = parse_suffix_file_name(&name) {
                 committed.suffix_slots.insert(first_slot);
             } else if parse_retained_file_name(&name).is_some()

@@ -155,3 +155,25 @@ fn suffix_that_is_damaged_or_ends_at_a_rejoin_is_replaced_by_its_chunk() {
         }
     }
 }
+
+#[test]
+fn damaged_items_outside_history_slots_are_fetched_again() {
+    let (_, disk) = CHAIN.create_holder(8500);
+    let coverage = CHAIN.open_store(disk.clone(), KEEP_ALL).get_reader().get_coverage();
+    let locations =
+        [coverage.get_chunk(1).unwrap().location, coverage.manifests[0].record.unwrap().location];
+    for location in locations {
+        disk.open_file("data-0").unwrap().write_at(location.extent.offset, b"damaged").unwrap();
+    }
+    disk.open_file("payloads-0000000000").unwrap().write_at(17_000, b"damaged").unwrap();
+    assert_eq!(audit_history(disk.clone()).unwrap().failed_count, 3);
+    let options = HistoryOptions { history_slots: Some(100), payload_retention: None };
+    let mut store = CHAIN.open_store(Arc::new(disk.copy_synced()), options);
+    let reader = store.get_reader();
+    assert!(!reader.get_coverage().is_complete());
+    store.set_anchor(CHAIN.get_anchor(8500)).unwrap();
+    backfill(&mut store, &HOLDER).unwrap();
+    assert!(reader.get_coverage().is_complete());
+    assert_eq!(reader.get_coverage().get_payload_ranges(), [0..=8499]);
+    assert_eq!(reader.get_update(0).unwrap(), HOLDER.get_update(0).unwrap());
+}

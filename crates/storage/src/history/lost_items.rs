@@ -1,0 +1,28 @@
+//! The items that were stored and then withdrawn. Backfill fetches them again whatever `history_slots` is.
+
+use std::collections::BTreeSet;
+
+use cassowary_types::{Period, Slot};
+
+use super::HistoryCoverage;
+
+pub const LOST_ITEMS_FILE: &str = "lost-items";
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, ssz_derive::Encode, ssz_derive::Decode)]
+pub struct LostItems {
+    pub chunk_indices: BTreeSet<u64>,
+    pub periods: BTreeSet<Period>,
+    pub payload_slots: BTreeSet<Slot>,
+}
+
+impl HistoryCoverage {
+    /// Drops the lost items that are stored again, and the payloads that have left the retention.
+    pub(super) fn release_lost_items(&mut self) {
+        let mut items = std::mem::take(&mut self.lost_items);
+        items.chunk_indices.retain(|index| self.get_stored_chunk(*index).is_none());
+        items.periods.retain(|period| self.get_stored_period(*period).is_none());
+        let start_slot = self.get_payload_start_slot();
+        items.payload_slots.retain(|slot| *slot >= start_slot && !self.has_payload(*slot));
+        self.lost_items = items;
+    }
+}
