@@ -11,6 +11,7 @@ proofs. They are not trusted: the chunk's root must still fold to the current an
 
 Cost: one file of 300 KB, also in memory, for each such chunk.
 
-Test: `verified_slots_stay_readable_without_a_peer_after_any_moves_within_block_roots` in `cassowary-storage`.
+Tests: `verified_slots_stay_readable_after_any_anchor_jump_within_block_roots`, which is the replaced test for such moves, and
+`verified_slots_stay_readable_without_a_peer_after_any_moves_within_block_roots`, in `cassowary-storage`.
 
 On the rerun of the first case, all 416 slots were still served.

@@ -10,6 +10,9 @@ Proven and unproven peers now have separate pools for large responses, and the f
 so proven peers that turn slow do not stop it either. A peer that waits for a pool keeps later ones out of it, or smaller
 requests would starve an honest peer that is still unproven. A payload reserves at most 10 MiB instead of 16.
 
+A source that restarted came back unproven, and waited behind the silent peers again. It now stays proven across one reconnection
+for each delivery (`source_stays_proven_across_one_reconnection_for_each_delivery`).
+
 Cost: large responses can now take more of the unchanged total of 96 MiB. An honest peer that is unproven, with only large items
 missing, still waits for the timeouts of the silent peers before it.
 

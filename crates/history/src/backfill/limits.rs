@@ -71,6 +71,8 @@ pub const DOWNLOAD_STALL_TIME: Duration = Duration::from_secs(2);
 
 /// The node protects this many delivering peers from eviction. With as many, a stall starts no search.
 pub const TARGET_SOURCE_COUNT: usize = 12;
+/// Peers with a verified response that are still proven after one reconnection.
+pub const MAX_RECENT_SOURCES: usize = 64;
 /// It searches until this many peers have missing items or are downloading. Busy peers share their
 /// upload equally, so a node that accepts no inbound connection needs as many as any other.
 pub const MAX_CANDIDATE_COUNT: usize = 24;

@@ -3,7 +3,7 @@
 //! There is no retry count: an item stays missing until the caller reports it stored. With nothing
 //! missing, the scheduler emits nothing and sets no deadline.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use cassowary_types::Timestamp;
@@ -43,6 +43,8 @@ pub struct Scheduler {
     /// When a proven peer was last gained or lost. `None` if that was since `poll_actions`.
     source_change_time: Option<Timestamp>,
     protected_peers: BTreeSet<PeerId>,
+    /// The peers that have delivered since they last connected, the most recent first.
+    recent_sources: VecDeque<PeerId>,
     actions: Vec<Action>,
     deadline: Option<Timestamp>,
 }
@@ -62,6 +64,7 @@ impl Scheduler {
             next_search_time: Timestamp::ZERO,
             source_change_time: None,
             protected_peers: BTreeSet::new(),
+            recent_sources: VecDeque::new(),
             actions: Vec::new(),
             deadline: None,
         }
@@ -98,7 +101,15 @@ impl Scheduler {
     }
 
     pub fn add_peer(&mut self, peer: PeerId, now: Timestamp) {
-        self.peers.entry(peer).or_insert_with(|| Peer::new(now));
+        if self.peers.contains_key(&peer) {
+            return;
+        }
+        self.peers.insert(peer, Peer::new(now));
+        // A source that has restarted would otherwise wait behind every silent peer.
+        if let Some(index) = self.recent_sources.iter().position(|source| *source == peer) {
+            self.recent_sources.remove(index);
+            self.mark_proven(peer);
+        }
     }
 
     /// Returns whether a peer announces any of the missing items.
@@ -193,6 +204,9 @@ impl Scheduler {
         self.selector.mark_stored(request.item);
         self.last_progress_time = Some(now);
         self.probe_credit.record_verified_response();
+        self.recent_sources.retain(|source| *source != request.peer);
+        self.recent_sources.truncate(MAX_RECENT_SOURCES - 1);
+        self.recent_sources.push_front(request.peer);
         if let Some(peer) = self.peers.get_mut(&request.peer) {
             peer.verified_count += usize::from(!peer.is_unproven());
             peer.failure_backoff.reset();
@@ -207,6 +221,7 @@ impl Scheduler {
     /// Ends a request whose response was forged, and removes its peer.
     pub fn handle_invalid(&mut self, ticket: Ticket) {
         if let Some(request) = self.end_request(ticket, 1.0) {
+            self.recent_sources.retain(|source| *source != request.peer);
             self.remove_peer(request.peer);
         }
     }

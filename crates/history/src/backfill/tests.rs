@@ -105,6 +105,14 @@ fn window_follows_the_queueing_delay_and_excludes_stragglers() {
 }
 
 #[test]
+fn window_shrinks_under_delay_from_the_start_of_a_download() {
+    let (mut scheduler, delay) =
+        (create_scheduler_with_many_sources(), limits::TARGET_QUEUEING_DELAY * 2);
+    let counts = count_sources(&mut scheduler, 0..35, SHORT_ROUND, delay, |_| 1_000_000);
+    assert_eq!(counts.last(), Some(&limits::MIN_WINDOW), "{counts:?}");
+}
+
+#[test]
 fn delay_that_the_download_does_not_cause_leaves_most_sources_in_use() {
     let (mut scheduler, delay) = (create_scheduler_with_many_sources(), Duration::from_millis(100));
     let counts =
@@ -209,5 +217,18 @@ fn large_response_gets_its_turn_among_smaller_ones_of_silent_peers() {
                 "{duration:?}, {are_proven:?}, {claimed_bytes}"
             );
         }
+    }
+}
+
+#[test]
+fn source_stays_proven_across_one_reconnection_for_each_delivery() {
+    let (mut scheduler, now) = (create_scheduler_with_many_sources(), Duration::ZERO);
+    let (ticket, _, peer) = poll_requests(&mut scheduler, now)[0];
+    scheduler.handle_response(ticket, 1000, now);
+    scheduler.handle_stored(ticket, now);
+    for is_proven in [true, false] {
+        scheduler.remove_peer(peer);
+        scheduler.add_peer(peer, now);
+        assert_eq!(scheduler.iter_proven_peers().any(|proven| proven == peer), is_proven);
     }
 }

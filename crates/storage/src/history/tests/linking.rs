@@ -76,6 +76,20 @@ fn check_fork_is_replaced(mut store: HistoryStore, disk: Arc<MemoryDisk>) {
     assert_eq!((report.failed_count, report.unchecked_count), (0, 0));
 }
 
+/// Fetches all chunks, and checks the records after each one near the earlier anchors at `slots`.
+fn check_each_step_of_backfill(mut store: HistoryStore, disk: &MemoryDisk, slots: &[Slot]) {
+    for request in store.get_reader().get_coverage().get_missing_chunks().into_iter().rev() {
+        fetch_chunk(&mut store, &HOLDER, request.index).unwrap();
+        if slots.iter().any(|slot| request.index.abs_diff(slot / 256) <= 1) {
+            store.commit().unwrap();
+            check_default_records(&store.get_reader());
+        }
+    }
+    store.commit().unwrap();
+    CHAIN.check_verified_ranges(&store.get_reader(), 97);
+    assert!(!disk.list_files().unwrap().iter().any(|name| name.starts_with("retained-")));
+}
+
 #[test]
 fn fork_is_not_served_under_a_distant_anchor_of_another_chain() {
     let (mut store, disk) = FORK.create_holder(700);
@@ -207,19 +221,9 @@ fn one_branch_verifies_real_history_again_after_any_anchor_jump() {
             }
             check_default_records(&reader);
         }
-        // Every state of a whole backfill is consistent too.
         let mut store = CHAIN.open_store(disk.clone(), KEEP_ALL);
         store.set_anchor(CHAIN.get_anchor(slots[slots.len() - 1])).unwrap();
-        for request in store.get_reader().get_coverage().get_missing_chunks().into_iter().rev() {
-            fetch_chunk(&mut store, &HOLDER, request.index).unwrap();
-            if slots.iter().any(|slot| request.index.abs_diff(slot / 256) <= 1) {
-                store.commit().unwrap();
-                check_default_records(&store.get_reader());
-            }
-        }
-        store.commit().unwrap();
-        CHAIN.check_verified_ranges(&store.get_reader(), 97);
-        assert!(!disk.list_files().unwrap().iter().any(|name| name.starts_with("retained-")));
+        check_each_step_of_backfill(store, &disk, slots);
     }
 }
 
@@ -253,6 +257,26 @@ fn verified_slots_stay_readable_without_a_peer_after_any_moves_within_block_root
             }
             assert_eq!(audit_history(disk).unwrap().failed_count, 0, "{slots:?}");
         }
+    }
+}
+
+#[test]
+fn verified_slots_stay_readable_after_any_anchor_jump_within_block_roots() {
+    for slots in [&[700, 8400, 16_310][..], &[8300, 16_383]] {
+        let (mut store, disk) = CHAIN.create_holder(slots[0]);
+        let reported = store.get_reader().get_coverage();
+        for slot in &slots[1..] {
+            store.set_anchor(CHAIN.get_anchor(*slot)).unwrap();
+            fetch_chunk(&mut store, &HOLDER, slot / 256).unwrap();
+            store.commit().unwrap();
+            let reader = CHAIN.open_store(Arc::new(disk.copy_synced()), KEEP_ALL).get_reader();
+            assert_eq!(
+                reader.get_coverage().get_verified_ranges()[0],
+                reported.get_verified_ranges()[0]
+            );
+            check_default_records(&reader);
+        }
+        check_each_step_of_backfill(store, &disk, slots);
     }
 }
 
