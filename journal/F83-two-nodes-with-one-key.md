@@ -15,7 +15,8 @@ One of the two takes a temporary identity, and logs why: see [peers.md](../docs/
 - A peer's word is no proof, since any peer could then strip a boot node of the identity that others have pinned.
 - Times are no proof either. After a restart on a clock that was set back, the previous process's token would look current.
 - The first fix decided by the start time alone. An independent test of it started a pinned boot node after its copy, and no node could dial it any more.
-  A node now knows from its list of boot nodes, or from dialling itself, whether the pin is its own. `pinned_boot_node_keeps_its_identity_although_its_copy_started_first` tests that.
+  A further test did the same with a copy that also advertised the boot node's address.
+  A node now ranks first only once a dial of the pinned address has reached it, and second if it advertises that address. `pinned_boot_node_keeps_its_identity_although_its_copy_started_first` tests that.
 - A token first named only the process that it answered. The same test found that five copies often replaced each other in a rotation, and never noticed.
   A node now remembers the processes, and a peer the last token. `many_nodes_with_one_key_all_get_their_own_identity` tests 3 to 20 copies.
 

@@ -33,8 +33,10 @@ struct ProcessId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
 #[ssz(enum_behaviour = "tag")]
 enum Precedence {
-    /// A boot node's address pins the identity, and leads to this process.
+    /// A boot node's address pins the identity, and a dial of it has reached this process.
     Pinned,
+    /// The process advertises such an address. So does a copy of its whole configuration.
+    Advertised,
     Unpinned,
     /// Such an address is not known to lead to this process.
     PinnedElsewhere,
@@ -73,7 +75,7 @@ impl LocalProcess {
         let advertised = config.advertised_address.as_ref().map(|it| (&it.host, it.port));
         let pins = config.boot_nodes.iter().filter(|it| it.peer == Some(peer));
         let precedences = pins.map(|it| match advertised == Some((&it.host, it.port)) {
-            true => Precedence::Pinned,
+            true => Precedence::Advertised,
             false => Precedence::PinnedElsewhere,
         });
         let precedence = precedences.min().unwrap_or(Precedence::Unpinned);

@@ -209,19 +209,26 @@ fn many_nodes_with_one_key_all_get_their_own_identity() {
 fn pinned_boot_node_keeps_its_identity_although_its_copy_started_first() {
     let pinned_address = PeerAddress { peer: Some(get_peer(0)), ..get_address(0).into() };
     let unspecified_address = PeerAddress::from(SocketAddr::from(([0; 4], get_address(0).port())));
-    // Node 2 is the copy. Unless it can reach node 0, the two meet only at node 1.
-    for (advertised, is_own_boot_node, is_reachable) in [
-        (&pinned_address, true, true),
-        (&pinned_address, false, true),
-        (&pinned_address, true, false),
-        (&pinned_address, false, false),
-        (&unspecified_address, true, true),
-        (&unspecified_address, true, false),
+    // Node 2 is the copy. Unless it can reach node 0, the two meet only at node 1. A clone
+    // also advertises the address of node 0.
+    for (advertised, is_own_boot_node, is_reachable, is_clone) in [
+        (&pinned_address, true, true, false),
+        (&pinned_address, false, true, false),
+        (&pinned_address, true, false, false),
+        (&pinned_address, false, false, false),
+        (&unspecified_address, true, true, false),
+        (&unspecified_address, true, false, false),
+        (&pinned_address, true, true, true),
+        (&pinned_address, false, true, true),
+        (&pinned_address, true, false, true),
     ] {
         let create = |index: usize| CoreConfig {
             identity_seed: create_config(index % 2).identity_seed,
-            advertised_address: [Some(advertised.clone()), Some(get_address(1).into()), None]
-                [index]
+            advertised_address: [
+                Some(advertised.clone()),
+                Some(get_address(1).into()),
+                is_clone.then(|| advertised.clone()),
+            ][index]
                 .clone(),
             boot_nodes: [get_address(1).into(), pinned_address.clone()]
                 [..1 + usize::from(index != 0 || is_own_boot_node)]
@@ -237,7 +244,7 @@ fn pinned_boot_node_keeps_its_identity_although_its_copy_started_first() {
         });
         network.restart_node(0, CoreConfig { seed: 99, ..create(0) });
         network.run_for(2 * SLOT_DURATION);
-        let label = format!("{advertised} {is_own_boot_node} {is_reachable}");
+        let label = format!("{advertised} {is_own_boot_node} {is_reachable} {is_clone}");
         let has_identity = [0, 2].map(|it| network.nodes[it].core.get_local_peer() == get_peer(0));
         assert_eq!((has_identity, network.count_peers(1)), ([true, false], 2), "{label}");
     }
