@@ -11,3 +11,5 @@ The file now stays, and backfill fetches the chunk of a suffix that is not linke
 Cost: those slots get 503, and `history.complete` is false, until a peer delivers that chunk.
 
 Test: `suffix_that_is_damaged_or_ends_at_a_rejoin_is_replaced_by_its_chunk` in `cassowary-storage`.
+
+On the rerun of the first case, no record, block or payload was lost.

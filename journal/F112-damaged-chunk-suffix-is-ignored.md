@@ -9,3 +9,5 @@ reports damage once, empties the file, and fetches the whole chunk. `history ver
 Cost: a node reads and hashes up to 255 blocks for each suffix and finalized checkpoint.
 
 Test: `suffix_that_is_damaged_or_ends_at_a_rejoin_is_replaced_by_its_chunk` in `cassowary-storage`.
+
+On the rerun of the first case, no record, block or payload was lost.

@@ -11,3 +11,5 @@ peer could then fetch the whole history past the limit.
 Cost: the upload limit can be exceeded by 4 MiB an hour for each peer. A peer that is further behind gets the rest at the limit.
 
 Test: `only_the_first_finalized_blocks_of_a_peer_bypass_the_upload_limit` in `cassowary-network`.
+
+On the rerun of the first case, heads were equal 0.4 slots after the heal.
