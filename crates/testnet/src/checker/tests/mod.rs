@@ -321,6 +321,11 @@ fn only_a_changed_disk_excuses_lost_history() {
     restart("external = true", ExitCause::LauncherLost, 15.5)
         .assert_violates(Promise::P3, "no longer lists");
     restart("disk = 'empty'", cause(), 15.5).assert_passes();
+    let mut fixture = restart("disk = 'empty'", cause(), 15.5);
+    fixture.add(1, 15.4, Observation::Head(get_head(15)));
+    fixture.assert_passes();
+    fixture.add_status(1, 15.45, |_| {});
+    fixture.assert_violates(Promise::P3, "no longer lists");
     restart("disk = 'empty'", cause(), 30.0).assert_violates(Promise::P3, "no longer lists");
     restart("disk = 'damaged'", cause(), 30.0).assert_passes();
     restart("disk = 'damaged'\nfiles = 'chain/log-'", cause(), 30.0)
