@@ -24,5 +24,6 @@ Tests: `later_of_two_nodes_with_one_key_takes_a_new_identity` and `restarted_nod
 `crates/network/tests/virtual_links/connections.rs`.
 
 In the reruns, heads differed in 0 of 92 slots after the split (7 before), both nodes logged the cause, and in one run of a whole copy nobody was slashed.
+Both cases of the pinned boot node kept one head, and five copies had five identities from the first slot in 3 of 3 runs.
 
 Cost: one frame of 53 bytes in each direction of a connection. The frame kinds 3 and 4 are new, and older nodes ignore them.
