@@ -13,3 +13,5 @@ every signature, and so needs a new network. Until then, a launch needs one key 
 
 **Tests.** `finality_of_a_network_with_the_same_keys_is_refused`, and the expected failure
 `known_issue_optimistic_update_of_a_network_with_the_same_keys_passes`, in `crates/light-client/src/follower/tests.rs`.
+
+**Rerun** on processes: no foreign header and no accusation. That server also replays finality updates, which now end its round; one that withholds them still passes.

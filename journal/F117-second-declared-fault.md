@@ -8,3 +8,5 @@ only an exit as the effect of a kill.
 **Fix.** That silence matches a declared pause too, and shows that a declared kill took effect.
 
 **Test.** `declared_fault_of_a_node_that_a_script_has_restarted_is_expected` in `crates/testnet/src/checker/tests/`.
+
+**Rerun** on processes: exit code 0, for the kill and for the pause.
