@@ -11,7 +11,7 @@ use cassowary_protocol::history::HistoryProgress;
 use cassowary_protocol::{Chain, ChainEvent, ChainSnapshot, Readiness};
 use cassowary_storage::{ChainStore, HistoryReader, StorageError};
 use cassowary_types::p2p::Topic;
-use cassowary_types::{Checkpoint, NetworkConfig, Slot, Timestamp, read_system_time};
+use cassowary_types::{Checkpoint, Epoch, NetworkConfig, Slot, Timestamp, read_system_time};
 use metrics_exporter_prometheus::PrometheusHandle;
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -110,6 +110,8 @@ pub struct ApiContext {
     /// Lock-free, so that no request can hold up the head thread. Store a status before sending
     /// its events: a client that reacts to an event then reads a status at least as new.
     pub chain_status: Arc<ArcSwap<ChainStatus>>,
+    /// The highest finalized epoch that an earlier process of the node can have reported.
+    pub start_finalized_epoch: Epoch,
     pub events: mpsc::Receiver<QueuedEvent>,
     pub queries: mpsc::Sender<Query>,
     /// Receives unverified slots that clients asked for. A full channel drops them.

@@ -51,6 +51,8 @@ pub(crate) struct Server {
     pub indices_by_key_hash: OnceLock<Vec<ValidatorIndex>>,
     /// The lowest attested slot of the next `light_client_optimistic_update` event.
     pub next_attested_slot: AtomicU64,
+    /// The highest finalized epoch that `finality_checkpoints` can have given for a head's state.
+    pub min_head_state_epoch: AtomicU64,
     pub bid_cache: BidCache,
     pub record_cache: RecordCache,
     pub fork_choice_query: PacedQuery<(), ForkChoiceDump>,
@@ -86,6 +88,7 @@ pub async fn serve(listener: TcpListener, context: ApiContext) {
         optimistic_update: EncodingCache::default(),
         indices_by_key_hash: OnceLock::new(),
         next_attested_slot: AtomicU64::new(0),
+        min_head_state_epoch: AtomicU64::new(context.start_finalized_epoch),
         bid_cache: BidCache::new(MAX_FORK_CHOICE_BLOCK_COUNT),
         record_cache: create_record_cache(),
         fork_choice_query: PacedQuery::new(MAX_FORK_CHOICE_QUERY_INTERVAL),

@@ -67,6 +67,7 @@ static SERVER: LazyLock<(Runtime, reqwest::Client, String)> = LazyLock::new(|| {
     let ((event_sender, events), (network, channels)) =
         (mpsc::channel(1), Network::start(options).unwrap());
     let context = ApiContext {
+        start_finalized_epoch: 0,
         allowed_origins: Vec::new(),
         config,
         chain_status: Arc::new(ArcSwap::from_pointee(status)),

@@ -6,6 +6,17 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::Path;
 
 use cassowary_storage::sync_parent_directory;
+use rustix::fs::{XattrFlags, fsetxattr, getxattr};
+
+const ACCESS_LIST_ATTRIBUTE: &str = "system.posix_acl_access";
+const MAX_ATTRIBUTE_BYTES: usize = 64 * 1024;
+
+fn read_access_list(path: &Path) -> Option<Vec<u8>> {
+    let mut bytes = vec![0; MAX_ATTRIBUTE_BYTES];
+    let length = getxattr(path, ACCESS_LIST_ATTRIBUTE, &mut bytes[..]).ok()?;
+    bytes.truncate(length);
+    Some(bytes)
+}
 
 /// Makes `bytes` the durable contents of `path`, or of the file that it links to. An existing file
 /// keeps its permissions, and its owner and group as far as this user may assign them. A device or a
@@ -27,6 +38,9 @@ pub fn write_file_atomically(path: &Path, bytes: &[u8]) -> std::io::Result<()> {
         _ = fchown(file.as_file(), None, Some(existing.gid()));
         _ = fchown(file.as_file(), Some(existing.uid()), None);
         file.as_file().set_permissions(existing.permissions())?;
+        if let Some(list) = read_access_list(&path) {
+            fsetxattr(file.as_file(), ACCESS_LIST_ATTRIBUTE, &list, XattrFlags::empty())?;
+        }
     }
     file.write_all(bytes)?;
     file.as_file().sync_all()?;
@@ -48,7 +62,14 @@ mod tests {
         let user_id = path.metadata().unwrap().uid().max(1);
         std::os::unix::fs::chown(&path, Some(user_id), None).unwrap();
         std::fs::set_permissions(&path, Permissions::from_mode(0o662)).unwrap();
+        // Version 2, then the tag, permissions and ID of the owner, user 7, group, mask and others.
+        let entries = [[0x6_0001, 0], [0x4_0002, 7], [0x4, 0], [0x6_0010, 0], [0x2_0020, 0]];
+        let words = [2].iter().chain(entries.as_flattened());
+        let list = Vec::from_iter(words.copied().flat_map(u32::to_le_bytes));
+        rustix::fs::setxattr(&path, ACCESS_LIST_ATTRIBUTE, &list, XattrFlags::empty()).unwrap();
+        let expected_list = read_access_list(&path).unwrap();
         write_file_atomically(&link, b"new").unwrap();
+        assert_eq!(read_access_list(&path), Some(expected_list));
         assert!(link.is_symlink());
         assert_eq!(std::fs::read(&path).unwrap(), b"new");
         let metadata = path.metadata().unwrap();

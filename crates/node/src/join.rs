@@ -3,6 +3,8 @@
 use std::future::pending;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use cassowary_protocol::start::{Fallback, MissingAnchor};
 use cassowary_state::{Anchor, AnchorError, EncodingError, Registry};
@@ -13,12 +15,31 @@ use tokio::sync::Notify;
 use crate::history::HistoryHandle;
 use crate::{CheckpointSource, NodeError, NodeOptions};
 
+const PEER_RETRY_DELAY: Duration = Duration::from_secs(10);
+
 pub struct Join<'a> {
     pub options: &'a NodeOptions,
     pub store: &'a ChainStore,
     pub history: &'a HistoryHandle,
     pub history_reader: &'a HistoryReader,
     pub finality_floor: Option<Checkpoint>,
+}
+
+/// Peers may refuse a checkpoint that a slow or busy source still delivers, so their refusal counts
+/// only once `has_source_ended`.
+async fn retry_until_source_ends<T>(
+    download: impl AsyncFn() -> Result<T, NodeError>,
+    has_source_ended: &AtomicBool,
+) -> Result<T, NodeError> {
+    loop {
+        match download().await {
+            Err(NodeError::Checkpoint(error)) if !has_source_ended.load(Ordering::Relaxed) => {
+                tracing::warn!(%error, "peers do not serve the checkpoint; waiting for its URL");
+                tokio::time::sleep(PEER_RETRY_DELAY).await;
+            }
+            result => return result,
+        }
+    }
 }
 
 impl Join<'_> {
@@ -78,7 +99,7 @@ impl Join<'_> {
             }
             registry = Some(anchor.state.get_registry().clone());
         }
-        let download = async {
+        let download = async || {
             let origin = match checkpoint {
                 _ if is_operators || options.checkpoint == Some(checkpoint) => "--checkpoint",
                 _ if checkpoint == genesis => "genesis",
@@ -90,13 +111,13 @@ impl Join<'_> {
         // A file may hold the node's own checkpoint too, which it then proves like any other.
         let source = (options.checkpoint_source.as_ref())
             .filter(|source| is_operators || matches!(source, CheckpointSource::File(_)));
-        let Some(source) = source else { return download.await };
+        let Some(source) = source else { return download().await };
         // At the first join, a wrong file is the operator's mistake, and so is a wrong source that
         // nothing else checks. Later, the option may be left over from that join.
         let is_required = is_operators
             && !self.has_finality()
             && (options.checkpoint.is_none() || matches!(source, CheckpointSource::File(_)));
-        let source_failed = Notify::new();
+        let (source_failed, has_source_ended) = (Notify::new(), AtomicBool::new(false));
         let read_source = async {
             let anchor_file = match anchor_file {
                 Some(anchor_file) => Ok(anchor_file),
@@ -114,12 +135,13 @@ impl Join<'_> {
                 }
                 Err(_) => {}
             }
+            has_source_ended.store(true, Ordering::Relaxed);
             source_failed.notify_one();
             pending().await
         };
         let download_after_failure = async {
             source_failed.notified().await;
-            download.await
+            retry_until_source_ends(download, &has_source_ended).await
         };
         tokio::select! {
             result = read_source => result,
@@ -156,5 +178,22 @@ impl Join<'_> {
         Anchor::load(path)
             .and_then(|anchor| anchor.verify(checkpoint, &self.options.config).map(|()| anchor))
             .map_err(|cause| NodeError::AnchorFile { path: path.into(), cause })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cassowary_protocol::history::CheckpointError;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn refusal_of_peers_counts_only_after_the_source_has_ended() {
+        let refuse = async || Err::<(), _>(CheckpointError::Cancelled.into());
+        let has_source_ended = AtomicBool::new(false);
+        let mut download = std::pin::pin!(retry_until_source_ends(refuse, &has_source_ended));
+        tokio::time::timeout(Duration::from_secs(600), &mut download).await.unwrap_err();
+        has_source_ended.store(true, Ordering::Relaxed);
+        download.await.unwrap_err();
     }
 }

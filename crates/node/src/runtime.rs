@@ -114,7 +114,9 @@ fn create_api_context(
     let chain_status = Arc::new(ArcSwap::from_pointee(status));
     let (event_sender, events) = create_event_queue(MAX_PENDING_EVENT_COUNT);
     let (queries, query_receiver) = mpsc::channel(MAX_PENDING_QUERY_COUNT);
+    let start_finalized = chain_store.get_finalized().max(keys.get_finality_floor());
     let context = ApiContext {
+        start_finalized_epoch: start_finalized.map_or(0, |checkpoint| checkpoint.epoch),
         config: options.config.clone(),
         allowed_origins: options.api_allowed_origins.clone(),
         chain_status: chain_status.clone(),

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use axum::Extension;
 use axum::extract::State;
@@ -69,13 +70,17 @@ pub async fn get_finality(
         BlockId::Head => (snapshot.justified, snapshot.finalized.checkpoint),
         _ => (state.get_justified_checkpoint(), state.get_finalized_checkpoint()),
     };
-    if !is_finalized && finalized.epoch < snapshot.finalized.checkpoint.epoch {
-        let cause = "the state records less than the node has finalized; use the state `head`";
-        return Err(ApiError::NotHeld { subject: format!("the finality of state {id}"), cause });
-    }
     // A new head is reported a moment before the finality that its state records is durable.
     if finalized.epoch > snapshot.finalized.checkpoint.epoch {
         return Err(ApiError::NotYetVerified(format!("the finality of state {id}")));
+    }
+    if !is_finalized
+        && server.min_head_state_epoch.fetch_max(finalized.epoch, Ordering::Relaxed)
+            > finalized.epoch
+        && id != BlockId::Head
+    {
+        let cause = "the state records less than an earlier head's; use the state `head`";
+        return Err(ApiError::NotHeld { subject: format!("the finality of state {id}"), cause });
     }
     // The Beacon API names the checkpoint of epoch 0 by the zero root.
     let hide_genesis = |checkpoint: Checkpoint| match checkpoint.epoch {

@@ -102,6 +102,7 @@ impl TestNode {
             allowed_origins: vec![ALLOWED_ORIGIN.parse().unwrap()],
             config: self.config.clone(),
             chain_status: Arc::clone(&self.status),
+            start_finalized_epoch: self.chain.get_finalized().epoch,
             events,
             queries: query_sender,
             requested_slots: slot_sender,

@@ -1,6 +1,6 @@
 //! Answers about a chain with forks.
 
-use cassowary_api::client::ClientError;
+use cassowary_api::client::{ApiClient, ClientError};
 use cassowary_state::BlockOptions;
 
 use crate::fixture::{TestNode, create_chain_builder};
@@ -20,19 +20,32 @@ async fn list_of_heads_is_whole_or_refused() {
 }
 
 #[tokio::test]
-async fn no_name_of_the_head_state_gives_lower_finality() {
-    let mut builder = create_chain_builder(190);
-    let mut node = TestNode::start(builder.get_config(), builder.get_anchor(), true).await;
-    node.extend_chain(&mut builder, 1..=140);
-    node.extend_chain(&mut builder.clone(), 141..=161);
-    let get_path = |id: String| format!("/eth/v1/beacon/states/{id}/finality_checkpoints");
-    assert_eq!(node.get_json(&get_path("161".into())).await["data"]["finalized"]["epoch"], "3");
-    // This branch includes the votes of epoch 4 too late to finalize epoch 3.
-    let header = node.extend_chain(&mut builder, 162..=190).pop().unwrap().header;
-    assert_eq!(node.chain.get_snapshot().head_header, header);
-    assert_eq!(node.get_json(&get_path("head".into())).await["data"]["finalized"]["epoch"], "3");
-    for id in [header.slot.to_string(), header.state_root.to_string()] {
-        assert_not_yet_verified(&node, &get_path(id)).await;
+async fn no_name_of_the_head_state_gives_lower_finality_than_before() {
+    for (is_asked_before, is_restarted) in [(true, false), (true, true), (false, false)] {
+        let mut builder = create_chain_builder(190);
+        let mut node = TestNode::start(builder.get_config(), builder.get_anchor(), true).await;
+        node.extend_chain(&mut builder, 1..=140);
+        node.extend_chain(&mut builder.clone(), 141..=161);
+        let get_path = |id: &str| format!("/eth/v1/beacon/states/{id}/finality_checkpoints");
+        let read_epoch = async |node: &TestNode, id: &str| {
+            node.get_json(&get_path(id)).await["data"]["finalized"]["epoch"].clone()
+        };
+        if is_asked_before {
+            assert_eq!(read_epoch(&node, "161").await, "3");
+        }
+        // This branch includes the votes of epoch 4 too late to finalize epoch 3.
+        let header = node.extend_chain(&mut builder, 162..=190).pop().unwrap().header;
+        if is_restarted {
+            node.restart_server().await;
+            node.client = ApiClient::new(node.client.get_url()).unwrap();
+        }
+        for id in [header.slot.to_string(), header.state_root.to_string()] {
+            match is_asked_before {
+                true => assert_not_yet_verified(&node, &get_path(&id)).await,
+                false => assert_eq!(read_epoch(&node, &id).await, "2"),
+            }
+        }
+        assert_eq!(read_epoch(&node, "head").await, "3");
     }
 }
 
