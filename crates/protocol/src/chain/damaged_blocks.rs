@@ -7,8 +7,8 @@ use cassowary_state::apply_block;
 use cassowary_storage::StorageError;
 use cassowary_types::{Root, SignedBeaconBlock, Slot};
 
-use super::Chain;
 use super::states::Origin;
+use super::{Chain, LookupError};
 
 impl Chain {
     pub(super) fn refresh_damaged_blocks(&mut self) {
@@ -24,10 +24,6 @@ impl Chain {
         self.damaged_blocks.iter().filter_map(|root| Some(self.tree.get(*root)?.get_key())).min()
     }
 
-    pub fn is_block_damaged(&self, root: Root) -> bool {
-        self.damaged_blocks.contains(&root)
-    }
-
     /// Stores `block` again if it is the damaged block `root` with a valid signature.
     pub(super) fn replace_damaged_block(
         &mut self,
@@ -35,21 +31,23 @@ impl Chain {
         block: &Arc<SignedBeaconBlock>,
     ) -> Result<(), StorageError> {
         let (slot, parent_root) = (block.message.slot, block.message.parent_root);
-        if !self.is_block_damaged(root)
-            || self.find_damaged_block() != Some((slot, root))
+        if self.find_damaged_block() != Some((slot, root))
             || !self.has_block(parent_root)
             || !self.has_proposer_signature(root, block.message.proposer_index, &block.signature)
         {
             return Ok(());
         }
-        let mut state =
-            Arc::unwrap_or_clone(self.states.load(&self.tree, parent_root, slot, Origin::Local)?);
+        let mut state = match self.states.load(&self.tree, parent_root, slot, Origin::Requested) {
+            Err(LookupError::RegenerationBudget) => return Ok(()),
+            result => Arc::unwrap_or_clone(result?),
+        };
         apply_block(&mut state, block, &self.config, false).map_err(|error| {
             StorageError::Damaged(format!("block {root} does not replay: {error}"))
         })?;
         self.store_block(block, &state)?;
         self.refresh_damaged_blocks();
         self.damaged_blocks.remove(&root);
+        self.states.damage_slot = None;
         Ok(())
     }
 }

@@ -24,6 +24,7 @@ impl Chain {
     /// Call it once per batch of messages. Returns the events since the last call.
     pub fn update_head(&mut self) -> Result<Vec<ChainEvent>, StorageError> {
         self.apply_job_results()?;
+        self.refresh_damaged_blocks();
         self.begin_summary_if_due(MAX_OVERDUE_BLOCKS)?;
         if self.is_restart_due() {
             self.restart_fork_choice(self.highest_finalized)?;
@@ -123,7 +124,6 @@ impl Chain {
             self.store.begin_state(head.root, self.snapshot.head_state.clone())?;
         }
         self.refresh_withdrawn_payloads();
-        self.refresh_damaged_blocks();
         self.begin_summary_if_due(0)?;
         metrics::gauge!("cassowary_chain_held_blocks").set(self.tree.get_block_count() as f64);
         self.store.begin_reclaim();

@@ -84,3 +84,5 @@ pub const MAX_ENDORSED_ROOTS: usize = 1024;
 
 /// Restorations of a running node's chain after the same damage. One more in the same epoch stops the node.
 pub const MAX_REPAIRS_PER_EPOCH: usize = 4;
+/// For this long, a peer's message whose state needs a damaged block is ignored. It then causes a repair.
+pub const MAX_REPLACEMENT_SLOTS: Slot = 16;

@@ -8,9 +8,10 @@ use cassowary_types::{NetworkConfig, Root, Slot, get_epoch};
 
 use super::LookupError;
 use super::limits::{
-    GOSSIP_REGENERATION_SLOTS, MAX_UNCHARGED_GAP_SLOTS, MIN_GOSSIP_REGENERATION_SLOTS,
-    MIN_REQUESTED_REGENERATION_SLOTS, REPLAYED_VALIDATOR_SLOTS_PER_MS,
-    REQUESTED_REGENERATION_SLOTS, STATE_READ_COST_SLOTS, STORED_STATE_INTERVAL,
+    GOSSIP_REGENERATION_SLOTS, MAX_REPLACEMENT_SLOTS, MAX_UNCHARGED_GAP_SLOTS,
+    MIN_GOSSIP_REGENERATION_SLOTS, MIN_REQUESTED_REGENERATION_SLOTS,
+    REPLAYED_VALIDATOR_SLOTS_PER_MS, REQUESTED_REGENERATION_SLOTS, STATE_READ_COST_SLOTS,
+    STORED_STATE_INTERVAL,
 };
 use super::state_cache::StateCache;
 use super::tree::BlockTree;
@@ -49,6 +50,8 @@ pub struct States {
     unproven_crossing_slots: Slot,
     /// The slots of `extend_requested_budget`, less one full budget for each slot since.
     extended_slots: Slot,
+    /// The first budget slot in which a replay met a damaged block, since one was last replaced.
+    pub damage_slot: Option<Slot>,
     config: NetworkConfig,
     store: ChainStore,
     pub lookup_origin: Origin,
@@ -85,6 +88,7 @@ impl States {
             outage_crossing_slot: None,
             unproven_crossing_slots: 0,
             extended_slots: 0,
+            damage_slot: None,
             config,
             store,
             budget_slot: 0,
@@ -215,13 +219,24 @@ impl States {
             if self.charge(origin, block.slot - state.get_slot()).is_err() {
                 break;
             }
-            self.store.replay_block(&mut state, block.root)?;
+            let result = self.store.replay_block(&mut state, block.root);
+            if result.is_err() && origin != Origin::Local && self.awaits_replacement(block.root) {
+                return Err(LookupError::RegenerationBudget);
+            }
+            result?;
             metrics::counter!("cassowary_chain_replayed_blocks_total").increment(1);
             latest_root = block.root;
         }
         let state = Arc::new(state);
         self.cache.insert(latest_root, state.clone());
         if latest_root == root { Ok(state) } else { Err(LookupError::RegenerationBudget) }
+    }
+
+    /// Returns whether the block `root` is damaged, and sync may still replace it without a repair.
+    fn awaits_replacement(&mut self, root: Root) -> bool {
+        matches!(self.store.read_block(root), Err(StorageError::Damaged(_)))
+            && self.damage_slot.get_or_insert(self.budget_slot).abs_diff(self.budget_slot)
+                < MAX_REPLACEMENT_SLOTS
     }
 
     fn read_stored(

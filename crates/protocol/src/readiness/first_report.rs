@@ -2,7 +2,7 @@
 //! since the awaited blocks can depend on them.
 
 use cassowary_storage::KeyStore;
-use cassowary_types::{Epoch, Slot, get_epoch, get_start_slot};
+use cassowary_types::{Epoch, PayloadStatus, Slot, get_epoch, get_start_slot};
 
 use super::WaitReason;
 use super::clock_lag::ClockLag;
@@ -65,7 +65,13 @@ impl FirstReport {
                 && predict_max_finalized_epoch(chain, epoch_slot) > known_epoch;
             lag.get_claimed_slot().max(may_finalize.then_some(epoch_slot))
         });
-        let head_slot = may_lack_block.then_some(start_slot).max(lagged_slot);
+        // The PTC votes that made a head of the start slot full can be lost too.
+        let head = chain.get_head();
+        let may_lack_votes = keys.get_finality_floor().is_some()
+            && (head.slot, head.payload_status) == (start_slot, PayloadStatus::Empty)
+            && chain.has_payload(head.root);
+        let first_slot = start_slot + Slot::from(may_lack_votes);
+        let head_slot = may_lack_block.then_some(first_slot).max(lagged_slot);
         Self {
             head_slot: head_slot.filter(|slot| chain.get_head().slot < *slot),
             finalized_epoch: 0,

@@ -54,6 +54,8 @@ pub struct Claims {
     /// Payloads that the peer did not have. They are skipped until all others have been requested.
     unavailable_payloads: BTreeSet<Root>,
     is_payload_search_unfinished: bool,
+    /// Whether the peer has not been asked for `Chain::find_damaged_block` since its status.
+    may_hold_damaged_block: bool,
     /// For `Status::add_leaf_page` in the answers to the peer.
     pub leaf_cursor: Option<(Slot, Root)>,
 }
@@ -70,12 +72,7 @@ impl Claims {
             (*summary, entry.map_or(status.clock_slot, |(_, first_slot)| *first_slot))
         };
         self.vote_history = status.votes.iter().map(find_first_slot).collect();
-        if let Some((slot, root)) = chain.find_damaged_block()
-            && self.block_targets.iter().all(|target| target.root != root)
-        {
-            self.block_targets.truncate(MAX_BLOCK_TARGETS_PER_PEER - 1);
-            self.block_targets.push(Leaf { slot, root });
-        }
+        self.may_hold_damaged_block = true;
         self.status = status;
         self.failed_classes.clear();
         if !self.is_payload_search_unfinished
@@ -155,6 +152,19 @@ impl Claims {
 
     pub fn find_offer(&mut self, query: &Query, importer: &mut Importer) -> Offer {
         let (chain, finalized) = (&importer.chain, self.status.finalized);
+        // The peer's own chain can need that block, so this request waits for no other.
+        if query.class == FetchClass::OtherBlocks
+            && let Some((_, target)) = chain.find_damaged_block()
+            && std::mem::take(&mut self.may_hold_damaged_block)
+        {
+            let parent = chain.get_store().get_slot_and_parent(target);
+            let known_roots = Vec::from_iter(parent.map(|(_, parent_root)| parent_root));
+            return Offer::Available(Subject::Blocks(BlocksRequest {
+                target,
+                known_roots,
+                max_count: 1,
+            }));
+        }
         let is_far_ahead =
             finalized.epoch > chain.get_finalized().epoch && !chain.has_block(finalized.root);
         let missing_head = (self.status.leaves.first().copied())
@@ -212,15 +222,6 @@ impl Claims {
     /// Names held blocks densely from the target's slot and sparsely towards the finalized block.
     /// The server starts after the newest that is on the target's chain, so a gap is sent again.
     fn build_blocks_request(&self, target: Leaf, query: &Query, chain: &Chain) -> Subject {
-        if chain.is_block_damaged(target.root) {
-            let parent = chain.get_store().get_slot_and_parent(target.root);
-            let known_roots = Vec::from_iter(parent.map(|(_, parent_root)| parent_root));
-            return Subject::Blocks(BlocksRequest {
-                target: target.root,
-                known_roots,
-                max_count: 1,
-            });
-        }
         let (head, leaves) = (chain.get_head(), chain.get_leaves(MAX_KNOWN_LEAF_COUNT));
         let mut known_roots = BTreeSet::from([chain.get_finalized().root]);
         let own_block =
@@ -314,8 +315,7 @@ impl Claims {
 
 /// A block that was imported, finalized and pruned since it was claimed is not missing.
 fn is_missing(block: Leaf, chain: &Chain) -> bool {
-    block.slot > get_start_slot(chain.get_finalized().epoch)
-        && (!chain.has_block(block.root) || chain.is_block_damaged(block.root))
+    block.slot > get_start_slot(chain.get_finalized().epoch) && !chain.has_block(block.root)
 }
 
 fn offer_payloads(payloads: impl Iterator<Item = MissingPayload>, query: &Query) -> Offer {

@@ -116,6 +116,42 @@ fn damaged_block_that_a_client_has_read_is_fetched_again_and_keeps_its_descendan
 }
 
 #[test]
+fn fork_whose_state_needs_a_damaged_block_waits_for_that_block_and_drops_no_branch() {
+    let mut harness = Harness::start_at(50, 0, 1);
+    harness.answer_statuses(&harness.build_status(&[]));
+    let options = BlockOptions { participation: 0.0, ..Default::default() };
+    let blocks = Vec::from_iter((0..30).map(|_| harness.builder.build_block(&options).unwrap()));
+    let mut end_offsets = Vec::new();
+    for built in &blocks {
+        harness.send_gossip(Topic::Block, &built.block);
+        end_offsets.push(get_log_length(&harness));
+        harness.send_gossip(Topic::Payload, &built.envelope);
+    }
+    (1..3).for_each(|index| damage_log(&harness, end_offsets[index] - 7));
+    let options = BlockOptions { slot: Some(31), ..options };
+    let fork = harness.builder.fork_at(blocks[4].state.clone()).build_block(&options).unwrap();
+
+    for built in &blocks[1..3] {
+        harness.send_gossip(Topic::Block, &fork.block);
+        harness.send_status(0, harness.build_status(&[&blocks[29]]));
+        harness.answer_fetch(&[&built.block]);
+    }
+    harness.send_gossip(Topic::Block, &fork.block);
+    assert!([fork.root, blocks[29].root].iter().all(|it| harness.node.get_chain().has_block(*it)));
+}
+
+#[test]
+fn finality_advances_after_damage_to_the_preamble_of_an_open_segment() {
+    let mut harness = Harness::start_at(130, 0, 1);
+    harness.disk.open_file(LOG_NAME).unwrap().write_at(0, &[0; 36]).unwrap();
+    for built in harness.builder.build_blocks(130).unwrap() {
+        harness.send_gossip(Topic::Block, &built.block);
+        harness.send_gossip(Topic::Payload, &built.envelope);
+    }
+    assert_eq!(harness.node.get_chain().get_finalized().epoch, 2);
+}
+
+#[test]
 fn repaired_node_waits_as_after_a_start() {
     let mut harness = Harness::new(VALIDATOR_COUNT, 0);
     harness.advance_time(2 * SLOT_DURATION);

@@ -11,7 +11,7 @@ mod quick_restart;
 use cassowary_protocol::votes::{PresenceData, PresenceMessage};
 use cassowary_protocol::{Readiness, WaitReason};
 use cassowary_types::p2p::Topic;
-use cassowary_types::{Epoch, PositionSet, Root};
+use cassowary_types::{Epoch, PayloadStatus, PositionSet, Root};
 
 use self::network::{Directories, Network};
 
@@ -107,6 +107,23 @@ fn first_head_is_not_older_after_every_node_has_lost_its_unsynced_last_block() {
     assert!(network.get_node(0).get_chain().get_head().slot < last_slot);
     network.run_slots(4);
     assert!(get_first_report(&network, 0).0 >= last_slot);
+}
+
+#[test]
+fn full_head_does_not_return_as_empty_after_a_restart_within_its_slot() {
+    let mut network = Network::new(&[100]);
+    network.run_slots(9);
+    while network.get_snapshot(0).head.slot < 9
+        || network.get_snapshot(0).head.payload_status != PayloadStatus::Full
+    {
+        network.run_steps(1);
+    }
+    let last_head = network.get_snapshot(0).head;
+    assert_eq!(last_head.slot, network.get_slot());
+    network.start_node(0);
+    network.run_slots(5);
+    let first_head = network.hosts[0].first_snapshot.as_ref().unwrap().head;
+    assert!(first_head == last_head || first_head.slot > last_head.slot, "{first_head:?}");
 }
 
 #[test]

@@ -253,7 +253,10 @@ impl ChainStore {
     fn prepare_finality(&self, root: Root) -> Result<OldOrphans, StorageError> {
         let ((slot, _), Entry { location, .. }) = (self.find_value(Column::Block, root))
             .ok_or_else(|| describe_damage("the finalized block", "it is missing"))?;
-        let file = self.0.directory.open_required_file(&get_segment_name(location.segment))?;
+        // Opening the segment again would fail on damage to its preamble, which no repair removes.
+        let file = self.0.log.lock().find_file(location.segment);
+        let open_file = || self.0.directory.open_required_file(&get_segment_name(location.segment));
+        let file = file.map_or_else(open_file, Ok)?;
         file.read(location.offset, RecordKind::Block, root)?;
         Ok(self.0.blocks.find_old_orphans(slot))
     }

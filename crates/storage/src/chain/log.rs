@@ -159,8 +159,12 @@ impl Log {
             let tail = self.tail.as_ref().filter(|_| location.segment == self.end.segment)?;
             tail.unwritten.lock().iter().find(|it| it.0 == location.offset).map(|it| it.2.clone())
         });
-        let file = self.open_files.iter().find(|(segment, _)| *segment == location.segment);
-        body.map(RecordSource::Memory).or(file.map(|(_, file)| RecordSource::File(file.clone())))
+        body.map(RecordSource::Memory).or(self.find_file(location.segment).map(RecordSource::File))
+    }
+
+    /// Returns `None` if `segment` has to be opened.
+    pub fn find_file(&self, segment: u64) -> Option<RecordFile> {
+        self.open_files.iter().find(|(number, _)| *number == segment).map(|(_, file)| file.clone())
     }
 
     pub fn get_last_number(&self) -> u64 {
