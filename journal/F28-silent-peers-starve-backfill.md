@@ -11,7 +11,8 @@ so proven peers that turn slow do not stop it either. A peer that waits for a po
 requests would starve an honest peer that is still unproven. A payload reserves at most 10 MiB instead of 16.
 
 A source that restarted came back unproven, and waited behind the silent peers again. It now stays proven across one reconnection
-for each delivery (`source_stays_proven_across_one_reconnection_for_each_delivery`).
+for each delivery (`source_stays_proven_across_one_reconnection_for_each_delivery`). That alone left a stall of 74 s, because the old
+connection's requests fail after the new one is reported. Those failures no longer count, and the longest stall was 8 s.
 
 Cost: large responses can now take more of the unchanged total of 96 MiB. An honest peer that is unproven, with only large items
 missing, still waits for the timeouts of the silent peers before it.

@@ -31,6 +31,7 @@ impl Claims {
 
 #[derive(Debug)]
 pub(super) struct Peer {
+    pub connection_time: Timestamp,
     pub claims: Claims,
     pub claim_class: ClaimClass,
     /// `None` while an availability request is in flight.
@@ -49,6 +50,7 @@ pub(super) struct Peer {
 impl Peer {
     pub fn new(now: Timestamp) -> Self {
         Self {
+            connection_time: now,
             claims: Claims::default(),
             claim_class: ClaimClass::default(),
             next_poll_time: Some(now),

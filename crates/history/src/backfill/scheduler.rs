@@ -101,10 +101,7 @@ impl Scheduler {
     }
 
     pub fn add_peer(&mut self, peer: PeerId, now: Timestamp) {
-        if self.peers.contains_key(&peer) {
-            return;
-        }
-        self.peers.insert(peer, Peer::new(now));
+        self.peers.entry(peer).or_insert_with(|| Peer::new(now)).connection_time = now;
         // A source that has restarted would otherwise wait behind every silent peer.
         if let Some(index) = self.recent_sources.iter().position(|source| *source == peer) {
             self.recent_sources.remove(index);
@@ -234,6 +231,8 @@ impl Scheduler {
         let Some(peer) = self.peers.get_mut(&request.peer) else { return };
         match failure {
             Failure::Obsolete => return,
+            // The requests of a replaced connection fail after the new one is reported.
+            Failure::NoResponse if request.send_time < peer.connection_time => return,
             Failure::TooLarge { byte_count } if byte_count > request.reserved_bytes => {
                 if request.reserved_bytes < MAX_RESPONSE_BYTES {
                     return peer.set_response_limit(byte_count);

@@ -226,9 +226,12 @@ fn source_stays_proven_across_one_reconnection_for_each_delivery() {
     let (ticket, _, peer) = poll_requests(&mut scheduler, now)[0];
     scheduler.handle_response(ticket, 1000, now);
     scheduler.handle_stored(ticket, now);
+    let (ticket, ..) =
+        poll_requests(&mut scheduler, now).into_iter().find(|it| it.2 == peer).unwrap();
     for is_proven in [true, false] {
         scheduler.remove_peer(peer);
-        scheduler.add_peer(peer, now);
+        scheduler.add_peer(peer, SHORT_ROUND);
+        scheduler.handle_failure(ticket, Failure::NoResponse, SHORT_ROUND);
         assert_eq!(scheduler.iter_proven_peers().any(|proven| proven == peer), is_proven);
     }
 }
