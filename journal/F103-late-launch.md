@@ -5,4 +5,4 @@ An independent test of the [detection of restores](K1-restored-majority.md) copi
 This is a cost of that detection, and stays. From the third epoch on, the nodes have the inputs of nodes that are restored from backups of before the launch, cut off from a chain that has finalized.
 The launch steps now say to run `keys accept-copy` after a late start, and the log's reason names that command. With it, the test's network started.
 
-Test: `copies_of_all_directories_resume_with_all_stake_or_after_they_are_accepted`.
+`late_launch_from_copied_directories_starts_with_a_majority` is expected to fail.
