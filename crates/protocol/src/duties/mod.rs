@@ -120,6 +120,7 @@ impl Duties {
     }
 
     /// Withholds committee and PTC votes while `epoch` names a source that a lost record can hide.
+    /// In a directory that is no copy, that applies only to the keys without a record.
     pub fn set_lost_source_epoch(&mut self, epoch: Option<Epoch>) {
         self.signer.lost_source_epoch = epoch;
     }

@@ -126,7 +126,10 @@ impl Signer {
         }
         let (epoch, justified_epoch) = (get_epoch(slot), chain.get_snapshot().justified.epoch);
         self.highest_justified_epoch = self.highest_justified_epoch.max(justified_epoch);
-        if self.get_active_permit().is_some_and(|permit| epoch >= permit.get_resume_epoch()) {
+        // Added keys await their source without a record, so that the recorded keys can go on voting.
+        if self.get_active_permit().is_some_and(|permit| epoch >= permit.get_resume_epoch())
+            && (self.lost_source_epoch.is_none() || self.keys.is_copied())
+        {
             self.keys.complete_records(self.highest_justified_epoch);
         }
         self.set_status(self.compute_status(chain.get_head_state(), epoch));
@@ -171,14 +174,19 @@ impl Signer {
             true => self.keys.get_first_vote_epoch(),
             false => permit.get_epoch_after_start(),
         };
-        if !bounds.is_complete {
+        let lost_source = self
+            .lost_source_epoch
+            .map(|source_epoch| NotSigningReason::SourceTooLow { source_epoch });
+        if !bounds.is_complete && epoch >= permit.get_resume_epoch() && lost_source.is_some() {
+            lost_source
+        } else if !bounds.is_complete {
             Some(NotSigningReason::NoSigningRecord { resume_epoch: permit.get_resume_epoch() })
         } else if bounds.min_target_epoch > epoch + 1 {
             Some(NotSigningReason::FutureTarget { resume_epoch: bounds.min_target_epoch })
         } else if bounds.min_source_epoch > source_epoch {
             Some(NotSigningReason::SourceTooLow { source_epoch: bounds.min_source_epoch })
-        } else if let Some(source_epoch) = self.lost_source_epoch {
-            Some(NotSigningReason::SourceTooLow { source_epoch })
+        } else if lost_source.is_some() && self.keys.is_copied() {
+            lost_source
         } else {
             (epoch < first_vote_epoch)
                 .then_some(NotSigningReason::StartEpoch { resume_epoch: first_vote_epoch })

@@ -83,7 +83,7 @@ impl Voter<'_> {
     pub fn sign_ptc_vote(&mut self, head: Head, payload_present: bool) -> Result<(), DutyError> {
         let members = self.find_ptc_seats(head)?;
         // A majority of the PTC would make peers ignore the requests for presence that end this wait.
-        let awaits_source = self.signer.lost_source_epoch.is_some();
+        let awaits_source = self.signer.lost_source_epoch.is_some() && self.signer.keys.is_copied();
         if members.is_empty() || awaits_source || !self.signer.keys.claim_ptc_vote(head.slot) {
             return Ok(());
         }

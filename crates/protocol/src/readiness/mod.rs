@@ -319,8 +319,8 @@ impl ReadinessMachine {
                 *stake = wait.get_stake();
             }
             let last_slot = wait.get_last_lost_slot(self.clock_lag);
-            self.recovery = keys
-                .may_have_lost_record()
+            let lacks_record = keys.may_have_lost_record() || !keys.has_complete_records();
+            self.recovery = (lacks_record && !is_waived)
                 .then(|| Recovery::new(chain, keys, last_slot, wait.take_evidence()));
             self.phase = Phase::Current { permit, recent_votes: Evidence::default() };
         }

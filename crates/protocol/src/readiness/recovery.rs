@@ -1,4 +1,4 @@
-//! A current node whose signing record is a copy or lost. The evidence of its start does not show the
+//! A current node whose signing record is a copy, is lost or lacks a key. The evidence of its start does not show the
 //! highest source of its lost votes, since the block that justified it can be on any node that is out of
 //! reach. A vote with a lower source would surround them, so the node keeps counting signers.
 

@@ -464,7 +464,7 @@ fn keys_that_are_added_to_a_stale_node_are_no_intact_signers() {
     network.hosts[0].side = 1;
     network.restore_node(0, backup);
     network.start_node(1);
-    network.run_slots(20);
+    network.run_slots(130);
     assert_silent(&network, 0, "intact_evidence");
 }
 
@@ -538,4 +538,27 @@ fn late_launch_from_copied_directories_starts_with_a_majority() {
     copies.into_iter().enumerate().for_each(|(index, copy)| network.restore_node(index, copy));
     network.run_slots(12);
     assert!(network.get_node(0).get_chain().get_head().slot > 0, "the network has not started");
+}
+
+#[test]
+fn added_keys_await_their_lost_source_while_the_recorded_keys_vote() {
+    let mut network = Network::new(&[25, 40, 35]);
+    network.run_slots(107);
+    network.hosts[2].side = 1;
+    network.run_slots(45);
+    network.stop_node(0);
+    // The harness fails on a vote that surrounds one of the moved keys' earlier votes.
+    let (keys, votes) = (network.hosts[0].keys.clone(), network.hosts[0].votes.clone());
+    let host = &mut network.hosts[2];
+    host.keys.extend(keys);
+    host.keys.sort_by_key(|key| key.index);
+    host.votes.extend(votes);
+    network.start_node(2);
+    network.run_slots(110);
+    let status = network.get_node(2).get_signing_status();
+    assert_eq!(status.not_signing_count, network.hosts[0].keys.len());
+    assert_eq!(status.reason.map(|reason| reason.get_name()), Some("source_too_low"));
+    network.hosts[2].side = 0;
+    network.run_slots(48);
+    assert_eq!(network.get_node(2).get_signing_status().reason, None);
 }
