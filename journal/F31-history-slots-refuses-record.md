@@ -9,7 +9,8 @@ it builds from them with the checkpoint's state. That covers every checkpoint fr
 
 Still refused, as pruned: a checkpoint before the join whose 8,192 slots reach beyond the limit. No anchor of the node ever had
 those roots. Downloading 32 more chunks was rejected: they would be verified slots with the same problem, and a node whose peers
-have the same limit would never be complete.
+have the same limit would never be complete. `joiner_with_history_slots_proves_against_a_checkpoint_before_its_join` shows this case, and
+is expected to fail.
 
 Cost: up to two files of 300 KB for each join, which are also held in memory.
 

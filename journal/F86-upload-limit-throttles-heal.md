@@ -8,7 +8,8 @@ A node that is behind its peer's finality asks for finalized blocks. The history
 An identity's first 4 MiB of them now go out as repair, like the payloads of the same slots. Exempting all of them was rejected: any
 peer could then fetch the whole history past the limit.
 
-Cost: the upload limit can be exceeded by 4 MiB an hour for each peer. A peer that is further behind gets the rest at the limit.
+Cost: the upload limit can be exceeded by 4 MiB an hour for each peer. A peer that is further behind gets the rest at the limit, which
+`upload_limit_does_not_delay_a_long_catch_up` shows and is expected to fail.
 
 Test: `only_the_first_finalized_blocks_of_a_peer_bypass_the_upload_limit` in `cassowary-network`.
 

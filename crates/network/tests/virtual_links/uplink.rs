@@ -405,3 +405,16 @@ fn only_the_first_finalized_blocks_of_a_peer_bypass_the_upload_limit() {
         assert_eq!(duration > 3 * SECOND, is_capped, "request {id} took {duration:?}");
     }
 }
+
+#[test]
+#[should_panic(expected = "the upload limit delayed the finalized blocks")]
+fn upload_limit_does_not_delay_a_long_catch_up() {
+    let topology = Topology::new_regional([AccessLink::HOME; 2], Region::Europe, 1);
+    let create = |index| CoreConfig { upload_mbit_s: Some(4.0), ..create_config(index) };
+    let mut network = TestNetwork::new(topology, create).wait_for_connections();
+    for id in 1..=3 {
+        let request = create_request(id, 0, Service::FinalizedBlocks, 2_000_000);
+        let (_, duration) = network.run_request(1, ChannelId::History, request);
+        assert!(duration < 3 * SECOND, "the upload limit delayed the finalized blocks");
+    }
+}

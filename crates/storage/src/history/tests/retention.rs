@@ -177,3 +177,14 @@ fn damaged_items_outside_history_slots_are_fetched_again() {
     assert_eq!(reader.get_coverage().get_payload_ranges(), [0..=8499]);
     assert_eq!(reader.get_update(0).unwrap(), HOLDER.get_update(0).unwrap());
 }
+
+#[test]
+#[should_panic(expected = "slot 8200 against slot 8224: Pruned")]
+fn joiner_with_history_slots_proves_against_a_checkpoint_before_its_join() {
+    let options = HistoryOptions { history_slots: Some(8300), payload_retention: Some(0) };
+    let mut store = CHAIN.open_store(Arc::default(), options);
+    store.set_anchor(CHAIN.get_anchor(16_383)).unwrap();
+    backfill(&mut store, &HOLDER).unwrap();
+    assert!(store.get_reader().get_coverage().is_verified(8200));
+    CHAIN.check_record(&store.get_reader(), 8200, 8224);
+}
