@@ -9,6 +9,9 @@ The block stays in the chain, and the node asks each peer that sends a status fo
 finality needs the block first. Test: `damaged_block_that_a_client_has_read_is_fetched_again_and_keeps_its_descendants`.
 In the rerun, a node with 31% of the stake kept reporting while it was cut off, and the network finalized after the heal.
 
+Two limits follow from reading the code, and were not run. A damaged record header still costs the rest of its segment at the next start, as in release 0.4.0, and the replacement can be in that rest; the node then fetches those
+blocks again. And only the oldest damaged block is requested, so one that no peer has keeps later ones as they were in 0.4.0.
+
 ## Open: the only copy
 
 If no other node has the block, nobody can ever verify its descendants. Release 0.4.0 has this too. After the heal the heads stay apart until the node needs the block or restarts, and it then drops the branch. If

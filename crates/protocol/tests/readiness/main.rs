@@ -224,8 +224,10 @@ fn signed_head_that_nobody_serves_prolongs_the_search_by_a_bounded_time() {
         network.hosts[0].side = 1;
         network.run_slots(1);
     }
-    // The search has ended, and the validators sign.
+    // The search has ended, and the validators sign. The node reports with its own next block.
     assert_eq!(network.get_state_name(0), "new_block");
+    network.run_slots(20);
+    assert_eq!(network.get_readiness(0), Readiness::Current);
 }
 
 #[test]
