@@ -10,3 +10,6 @@ An independent test of the builder found it. With separate state directories and
 **Test.** `publishers_with_one_key_never_sign_the_same_bid` in `crates/cassowary/tests/api/publishing.rs`.
 
 **Rerun** on processes: 8 of 8 payloads.
+
+**Open.** No lock reaches a copy of the key on another machine, so with `--bid-value` or `--seed` both still sign the same bids. A
+nonce in the bid would change the chain's format, and was not tried. `copies_of_a_key_with_a_fixed_bid_value_never_sign_the_same_bid` is expected to fail.

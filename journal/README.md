@@ -1,6 +1,6 @@
 # Journal
 
-Each entry has one design decision or review: the problem, the options with their measurements, and what failed.
+Each entry has one design decision, review or [bug](#bugs): the problem, the options with their measurements, and what failed.
 Its figures are those of the code at the time. [performance.md](../docs/performance.md) has the current ones.
 
 ## Structure and chain
@@ -76,3 +76,226 @@ Its figures are those of the code at the time. [performance.md](../docs/performa
 - [simulated-links](simulated-links.md): The real network core in the simulator
 - [simulated-restores](simulated-restores.md): Simulating restores of several nodes
 - [figures-0.3.0](figures-0.3.0.md): The figures of release 0.3.0
+
+## Bugs
+
+Independent tests found those with an F, and a review of the project's own records those with a K. All are model-labelled.
+
+- [D4 and D5](D4-D5-builder-documents.md): The documents disagreed about the builder
+- [F1](F1-fork-history-stays-verified.md): a fork's history stayed verified under a new checkpoint
+- [F2](F2-history-slots-deletes-payloads.md): `--history-slots` deleted retained payloads
+- [F3](F3-builder-counts-equal-payloads.md): The builder counted the equal payloads of others as its own
+- [F4](F4-builder-believes-foreign-node.md): A node of another network made the builder publish payloads again
+- [F5](F5-builder-clock-correction.md): A corrected clock made the builder publish payloads again, or stop
+- [F6](F6-early-messages-block-head-thread.md): early messages of a peer without keys block the head thread
+- [F7](F7-repeated-bid-blocks-head-thread.md): copies of one early bid block the head thread
+- [F8](F8-header-of-one-signer.md): The light client printed a header of one signer
+- [F9](F9-proof-cache-across-anchors.md): a cached checkpoint gave branches that did not verify
+- [F10](F10-verify-passes-without-manifest.md): `history verify` passed without a manifest
+- [F11](F11-excluded-payload-is-finalized.md): An excluded payload was served as finalized
+- [F12](F12-head-freezes-at-finalized-block.md): the head freezes at the finalized block after an interrupted catch-up
+- [F13](F13-sync-vote-bans-honest-node.md): sync votes get an honest node banned after a partition of over a period
+- [F14](F14-stream-keeps-its-buffer.md): an open stream keeps memory that no limit counts
+- [F15](F15-records-fill-event-queue.md): empty records fill the transport's event queue
+- [F16](F16-unacknowledged-packets.md): a peer that acknowledges only old packets grows a node's memory
+- [F17](F17-restore-after-reorg.md): one restored node reverts finality beside healthy peers
+- [F18](F18-quick-restart-never-expires.md): a node with an old data directory answers before it has caught up
+- [F19](F19-failing-replay-is-never-refused.md): a restored node waited without end for a replay that could not succeed
+- [F20](F20-keys-without-record-at-launch.md): keys without a signing record never start a new network
+- [F21](F21-downgrade-halts-finality.md): the documented downgrade ends finality
+- [F22](F22-partial-write-blocks-stream.md): one lost packet blocks all later shards to a peer
+- [F23](F23-black-hole-lowers-uplink-rate.md): after a path-MTU black hole, a node paces itself at 32 kB/s
+- [F24](F24-lossy-peers-lower-uplink-rate.md): lossy peers throttle a node for all its peers
+- [F25](F25-interrupted-handshake.md): an interrupted handshake delays the heal
+- [F26](F26-heal-after-majority-outage.md): a heal after an outage of the majority takes 14 slots
+- [F27](F27-sync-keeps-all-votes.md): a node that syncs an unfinalized chain keeps the votes of every block
+- [F28](F28-silent-peers-starve-backfill.md): silent peers stopped the backfill of large payloads
+- [F29](F29-slow-readers-block-uploads.md): slow readers made a holder refuse every large payload
+- [F30](F30-lost-payload-blocks-its-group.md): one lost payload blocked the later ones of its group
+- [F31](F31-history-slots-refuses-record.md): a node with `--history-slots` refused a verified record
+- [F32](F32-joiner-lacks-old-forks.md): a joiner never fetches the forks behind its peers' 63 newest leaves
+- [F33](F33-double-votes-in-fetched-blocks.md): double votes in blocks that arrive late are not slashed
+- [F34](F34-flag-does-not-override-key.md): A flag did not override its config key
+- [F35](F35-slot-ignores-expected-scheme.md): `--slot` ignored the expected signature scheme
+- [F36](F36-usage-error-prints-url.md): A usage error printed a URL's path
+- [F37](F37-payload-of-another-fork.md): The light client took another fork's payload for a forgery
+- [F38](F38-false-signing-domain.md): A false genesis made the light client drop honest servers
+- [F39](F39-builder-stalls-after-outage.md): The builder stalled after an outage of over 8,192 slots
+- [F40](F40-builder-waits-for-paused-node.md): One paused node throttled the builder
+- [F41](F41-light-client-slow-clock.md): A slow clock stopped the light client
+- [F42](F42-write-timeout-ignores-progress.md): A large payload never reached a client on a slow link
+- [F42](F42-client-progress-timeout.md): The clients timed out transfers that made progress
+- [F43](F43-server-without-period-update.md): A node without backfill stopped the light client
+- [F44](F44-event-stream-omits-events.md): An event stream omitted events and stayed open
+- [F45](F45-optimistic-update-goes-back.md): The optimistic update's event went back
+- [F46](F46-waiting-node-has-no-validators.md): A waiting node reported no validators
+- [F47](F47-vote-metric-omits-missed-votes.md): The vote metric omitted missed votes
+- [F48](F48-two-routes-share-a-queue.md): A flood of `validators` filled the queue of `validator_balances`
+- [F49](F49-archived-envelope-gets-503.md): The envelope of an archived block got 503
+- [F50](F50-errors-break-documented-form.md): Two errors lacked the documented form
+- [F51](F51-builder-believes-false-finality.md): One lying server made the builder drop its payloads
+- [F52](F52-network-from-checkpoint-freezes.md): a network that restarts from an exported checkpoint alone never advances its head
+- [F53](F53-retired-checkpoint-url.md): A restored node exited on a retired checkpoint URL
+- [F54](F54-checkpoint-url-stops-joiner.md): One failure of the checkpoint URL stopped a joiner
+- [F55](F55-missing-join-chunk-stops-pruning.md): a join chunk that no peer had stopped the pruning of `chain/`
+- [F56](F56-no-snapshot-after-rejoin.md): a node that rejoined could not serve its checkpoints
+- [F57](F57-failed-export-destroys-file.md): A failed export destroyed the previous one
+- [F58](F58-builder-exits-0-unpublished.md): The builder exited with 0 without publishing
+- [F59](F59-config-error-prints-password.md): A config error printed a URL's password
+- [F60](F60-devnet-passes-unrecorded-slots.md): `devnet` passed slots that it had not recorded
+- [F61](F61-merge-blames-missing-host.md): `devnet-merge` blamed the nodes of a missing host
+- [F62](F62-devnet-passes-without-attack.md): `devnet` passed although its hostile peer never attacked
+- [F63](F63-light-client-exits-on-403.md): One 403 ended a running light client
+- [F64](F64-shared-state-file.md): Light clients with one `--state` file failed
+- [F65](F65-fatal-error-is-not-json.md): The cause of an exit was not JSON
+- [F66](F66-page-hides-old-head.md): The example page showed an old head without a warning
+- [F67](F67-page-names-wrong-cause.md): The example page named the wrong cause of a failure
+- [F68](F68-remaining-time-is-wrong.md): the remaining time of a backfill did not fall steadily
+- [F69](F69-stopped-pipeline-republishes.md): A stopped pipeline published its input again
+- [F70](F70-builder-needs-missing-records.md): The builder never exited on a node that had just joined
+- [F71](F71-two-inputs-count-one-payload.md): Two inputs of one key counted the same payload
+- [F72](F72-forged-blocks-stall-head.md): peers without keys stall a head with forged blocks
+- [F73](F73-damaged-block-hides-history.md): A damaged block in the chain store hid its copy in history
+- [F74](F74-outside-kill-violates-vote-times.md): One outside kill failed a run with P7
+- [F75](F75-second-outside-kill-unlisted.md): A second outside kill of a node was not listed
+- [F76](F76-old-checkpoint-file-stops-node.md): The checkpoint file of the first join refused a later checkpoint
+- [F77](F77-dangling-keys-link.md): a dangling `validator_keys.json` link gives a healthy node without validators
+- [F78](F78-verify-as-root-locks-out-node.md): `history verify` as root left a file that the node could not open
+- [F79](F79-log-lines-lost-uncounted.md): Log lines were lost without a count
+- [F80](F80-builder-low-sync-participation.md): The builder waited silently while under two thirds of the sync committee signed
+- [F81](F81-invented-blocks-fill-uplink.md): Invented blocks filled the builder's uplink
+- [F82](F82-head-state-names-lower-finality.md): The head's state, named by slot or root, gave lower finality
+- [F83](F83-two-nodes-with-one-key.md): two nodes with one `node_key` cut each other off
+- [F84](F84-liveness-of-absent-validator.md): Liveness listed a validator that does not exist
+- [F85](F85-finality-proven-by-old-fork.md): a lagging node never reaches the head if only an old fork proves its peers' finality
+- [F86](F86-upload-limit-throttles-heal.md): `--upload-limit` throttled the heal of a partition
+- [F87](F87-all-data-directories-lost.md): after the loss of all data directories, `--checkpoint-file` alone starts no node
+- [F88](F88-finality-eight-slots-late.md): after a heal, finality is reported up to eight slots late
+- [F89](F89-stopped-duplicate-signs-presence.md): a node that has stopped for duplicate keys still signs presence
+- [F90](F90-restart-loop-raises-no-alert.md): A node in a restart loop raised no alert
+- [F91](F91-install-accepts-readable-secret-keys.md): `keys install` accepted a secret keys file that others can read
+- [F92](F92-headers-of-another-network.md): A lying server made the light client print another network's headers
+- [F93](F93-stale-server-cancels-slow-one.md): A stale server beside a slow one stopped the light client
+- [F94](F94-unproven-server-configuration.md): The light client relied on its servers' unproven configurations
+- [F95](F95-export-changes-file-access.md): An export changed the owner and mode of its output
+- [F96](F96-trickling-checkpoint-url-holds-joiner.md): A trickling checkpoint URL held a joiner
+- [F97](F97-restored-node-surrounds-lost-votes.md): a node that is restored from files surrounds its lost votes
+- [F98](F98-copy-of-record-without-stamp.md): a backup of release 0.4.0 that `cp -r` restores is not detected
+- [F99](F99-all-validators-restored.md): all validators are restored while the only holder of the chain is cut off
+- [F100](F100-moved-nodes-prolong-stall.md): moved nodes stay idle for two more epochs
+- [F101](F101-commands-as-root.md): commands that root runs leave files that the node cannot open
+- [F102](F102-two-slow-clocks.md): two nodes that share a slow clock still report old heads
+- [F103](F103-late-launch.md): a late launch from copied keys directories waits while one node is absent
+- [F104](F104-slow-fsync-separates-heads.md): with fsyncs of half a slot, a synced node never reports the others' head
+- [F105](F105-read-of-damaged-block-drops-branch.md): a client's read of a damaged block makes a node drop its branch
+- [F106](F106-partial-chunk-loses-its-link.md): a partial chunk left the verified ranges 8,192 slots after a short jump
+- [F107](F107-one-key-two-state-directories.md): Two builders with one key counted the same payloads
+- [F108](F108-partial-line-of-growing-input.md): `--keep-progress` published half a line
+- [F109](F109-node-of-earlier-launch.md): A node of an earlier launch made the builder repeat its input
+- [F110](F110-failed-sync-after-removal.md): A failed fsync after success made the restart publish again
+- [F111](F111-rejoin-discards-chunk-suffix.md): a second join discarded the slots of the first join's chunk
+- [F112](F112-damaged-chunk-suffix-is-ignored.md): a damaged chunk suffix was neither reported nor fetched again
+- [F113](F113-payload-table-is-not-restored.md): a payload table with flipped bits was not restored
+- [F114](F114-networks-with-one-domain.md): The light client printed headers of a network with the same key set
+- [F115](F115-old-damage-is-never-repaired.md): damaged history outside `--history-slots` was never fetched again
+- [F116](F116-false-clock-delays-polls.md): A spare server's false clock cut the light client to one line in 16 s
+- [F117](F117-second-declared-fault.md): `devnet` failed a second declared fault of a node that a script had restarted
+- [F118](F118-peers-end-slow-checkpoint-download.md): Peers' refusal ended a slow download of the checkpoint
+- [F119](F119-export-drops-access-list.md): An export dropped the access control list of its output
+- [F120](F120-full-head-returns-as-empty.md): after a restart of all nodes within one slot, the full head returns as empty
+- [F121](F121-repair-at-heal-drops-branch.md): a damaged block that every peer holds makes a node drop its branch at a heal
+- [F122](F122-lost-preamble-stops-node.md): a running node exits if the first sector of its log is lost
+- [F123](F123-added-keys-surround-their-votes.md): keys that are added to a directory escape the rules for a lost record
+- [K1](K1-restored-majority.md): restored and stale nodes take each other for evidence
+- [K2](K2-restore-with-clock-set-back.md): a restore with the clock set back looks like a quick restart
+- [K3](K3-quick-restart-on-slow-clock.md): a quick restart on a slow clock reverts finality
+- [K4](K4-votes-of-hidden-slots.md): a restored node on a slow clock signs votes that conflict with lost ones
+- [K5](K5-unused-keys-then-recent-backup.md): a start with unused keys, then a restore from a recent backup, reverts finality
+- [K6](K6-head-reported-before-fsync.md): after a power loss of all nodes, the first head is older than the last
+- [K7](K7-duplicate-signs-before-detection.md): a second node with a copied record signs before it detects the first
+- [K8](K8-older-head-on-slow-clock.md): a restored node on a slow clock reports an older head
+- [K9](K9-clock-before-genesis.md): a wiped node whose clock is before genesis reports the genesis block
+- [K10](K10-heal-with-short-slots.md): with 500 ms slots, a heal between distant regions takes over two slots
+- [K11](K11-slow-clock-trails-head.md): a running node on a slow clock is `synced` and never has the others' head
+- [K12](K12-clock-proves-absence.md): A slow clock denied blocks that exist
+- [K13](K13-waiver-after-restore.md): `--waive-evidence` reverts finality after a restore or on a wrong clock
+- [K14](K14-downgrade-deletes-record.md): the documented downgrade deletes the slashing protection and the finality floor
+- [K15](K15-leak-finalizes-both-sides.md): in a long partition the leak finalizes both sides
+- [K16](K16-full-head-with-damaged-payload.md): a node reports a full head whose payload is damaged
+- [K17](K17-damaged-history-stays-listed.md): damaged history stayed listed, and damage to an index cost intact data
+- [K18](K18-verified-slots-after-distant-checkpoint.md): verified slots are refused after a distant checkpoint (open)
+- [K19](K19-builder-restart.md): A restarted builder published its input again
+- [K20](K20-vote-limits-depend-on-order.md): the limits on votes depend on arrival order
+- [K21](K21-ex-ante-reorgs.md): ex-ante reorgs orphan honest blocks
+- [K22](K22-heal-at-24-nodes-a-core.md): 6,000 nodes at 24 a core heal in 3.6 slots
+- [K23](K23-large-payload-misses-deadline.md): a timely payload can miss the committee's deadline
+- [K24](K24-branch-without-votes-waits-for-allowance.md): a winning branch that begins without votes waits for the fork allowance
+- [K25](K25-half-of-the-stake-gone.md): no restarted node signs while half of the stake is out of reach
+- [K26](K26-hostile-claims-delay-a-start.md): one hostile key or peer delays a start
+- [K27](K27-node-exits-on-damage.md): a running node exits on damage that its next start repairs
+- [K28](K28-repair-restores-whole-chain.md): a repair, or a start without a summary, restores the whole unfinalized chain
+- [K29](K29-wiped-node-without-a-state-source.md): a wiped node waits if no peer has a state that it trusts (open)
+- [K30](K30-stalled-disk-stops-head.md): a stalled disk stops the head
+- [K31](K31-clock-drifts-ahead.md): a clock that drifts ahead locks validators out
+- [K32](K32-false-duplicate-stop.md): a restored node on a slow clock stops for duplicate keys
+- [K33](K33-outage-counts-as-leak.md): an outage of the whole network counts as a leak
+- [K34](K34-slashing-undoes-justification.md): a slashing that undoes a justification orphans the blocks from it on
+- [K35](K35-period-without-finality.md): The light client stops after a whole period without finality
+- [K36](K36-joiners-lose-relay-peers.md): simulated joiners lost the peers that bring them blocks (not reproduced)
+- [K37](K37-install-for-used-keys.md): `keys install` claims that used keys have never signed
+- [K40](K40-old-forks-grow-memory.md): forks of old blocks grow fork choice without a bound
+- [K41](K41-peer-makes-head-thread-read.md): a peer without keys makes the head thread read from disk
+- [K42](K42-saved-votes-refill-budget.md): saved votes refill the regeneration budget without a limit
+- [K43](K43-backfill-reservations.md): backfill's 96 MiB did not shrink with the shared budget
+- [K44](K44-disk-use-has-no-bound.md): disk use has no bound (a limit of the design)
+- [K45](K45-stand-in-signatures.md): anyone can forge a signature of the stand-in scheme
+- [K46](K46-block-forwarded-before-transition.md): a slot's first block is forwarded before its state transition
+- [K47](K47-genesis-keys-are-trusted.md): a node does not check the keys of its genesis state
+- [K48](K48-checkpoint-source-is-trusted.md): a checkpoint URL or file alone is trusted entirely (a limit of the design)
+- [K49](K49-false-clock-hides-staleness.md): A server's false clock hid that it was stale
+- [K50](K50-free-identities.md): identities are free, and bans are short
+- [K51](K51-unverified-route-claims.md): delays and capacities in stripe routes are unverified claims
+- [K52](K52-slow-statuses-extend-false-claims.md): two slow peers extend the time for which a false claim reserves its data
+- [K53](K53-presence-cost.md): one presence request costs every node a round of signatures
+- [K54](K54-api-without-authentication.md): The API does not tell clients apart
+- [K55](K55-bids-are-not-paid.md): bids are not paid, so withholding costs a builder little
+- [K56](K56-slasher-limits.md): the slasher misses long surround votes, and offenders beyond 4,096
+- [K60](K60-best-update-names-lower-finality.md): A period's best update can name lower finality after a reorganization
+- [K61](K61-partial-list-of-heads.md): The list of heads could be partial
+- [K62](K62-permanent-absence-gets-503.md): data that a node will never have gets 503 (breaks no promise)
+- [K63](K63-retention-beyond-all-peers.md): a retention beyond that of all peers is never complete (breaks no promise)
+- [K64](K64-additive-view-digest.md): the view digest is a sum of hashes
+- [K65](K65-uplink-estimate-too-high.md): blocks wait behind history when the uplink's estimate is too high
+- [K66](K66-durability-fixes-never-ran.md): three durability fixes had never run against their fault
+- [K67](K67-two-unexplained-delays.md): two unexplained delays at a start
+- [K70](K70-lost-finalizing-block.md): `stale-peers` 23183130 reverts a follower's finality
+- [K71](K71-false-stop-seed.md): `clock-restore` 23180275 stops for duplicate keys
+- [K72](K72-false-stop-seed.md): `clock-restore` 27000531 stops for duplicate keys
+- [K73](K73-adopted-floor-digest.md): view digests differ after one node has adopted its floor
+- [K74](K74-commands-starve-the-socket.md): a stream of commands stops the network thread's packets
+- [K75](K75-refusal-test-fails-under-load.md): The test of refusals failed under load
+- [K76](K76-unknown-blocks-fails-under-load.md): `floods/unknown-blocks` fails under load
+- [K77](K77-old-votes-pause-failed-once.md): `pauses/old-votes` failed once under load
+- [K78](K78-overloaded-machine.md): lost epochs and slow heals on an overloaded machine
+- [K79](K79-outside-script-failed-once.md): `outside_script_…` failed once under load
+- [K80](K80-loosened-clock-test.md): the test of a corrected clock allowed a lost epoch
+- [K81](K81-window-test-was-loosened.md): the test of the source window had been loosened
+- [K82](K82-late-stripe-test.md): no test showed in a network that late-stripe reports save repairs
+- [K83](K83-lease-tests.md): two tests of leases were changed after failures
+- [K84](K84-tcp-share-seeds.md): the test beside TCP ran only seeds that pass
+- [K85](K85-extra-seeds.md): simulator tests run extra seeds, and planted bugs get 96
+- [K87](K87-scenarios-changed-after-failures.md): four scenarios had been changed after a failure
+- [K88](K88-heal-after-slow-restart.md): a node in a test of a long partition never became current
+- [K89](K89-datagram-order-test.md): the test of the datagrams' order fails under load
+- [K90](K90-excused-restores.md): the simulator excuses restores beside a stale majority
+- [K91](K91-excused-slow-clocks.md): the simulator excuses every start on a slow clock
+- [K92](K92-excused-blank-nodes.md): the simulator excuses blank nodes before genesis, and false duplicate stops
+- [K93](K93-checker-rules-after-failures.md): three rules that the simulator gained after failures
+- [K94](K94-convergence-exceptions.md): the simulator's check of P5 has exceptions
+- [K95](K95-digests-and-floods.md): the simulator never compares digests in a run with a flood
+- [K96](K96-unchecked-after-damage.md): the simulator stops checking durability after any damage
+- [K97](K97-simulator-scope.md): the simulator's scenarios have limits
+- [K98](K98-devnet-excuses-of-convergence.md): The devnet checker's excuses of convergence
+- [K99](K99-first-head-without-running-peer.md): The devnet checker compared no first head after a restart of all nodes
+- [K100](K100-devnet-excuses-of-loss.md): The devnet checker's excuses of lost history and early full heads
+- [K101](K101-devnet-excuses-of-answers.md): The devnet checker's excuses of answers

@@ -308,6 +308,46 @@ async fn publishers_with_one_key_never_sign_the_same_bid() {
     assert!([first, second].iter_mut().any(|it| it.try_wait().unwrap().is_none()));
 }
 
+#[tokio::test]
+#[should_panic(expected = "both publishers have signed the same bid")]
+async fn copies_of_a_key_with_a_fixed_bid_value_never_sign_the_same_bid() {
+    let mut network = TestNetwork::start(SLOT_MS).await;
+    let copy = tempfile::tempdir().unwrap();
+    for name in ["network.toml", "key.json"] {
+        std::fs::copy(network.get_path(name), copy.path().join(name)).unwrap();
+    }
+    let directories = [network.directory.path().to_owned(), copy.path().to_owned()];
+    let commands = [(); 2].map(|()| network.create_command(&[network.get_url()], &["a"]));
+    let spawn_builder = |(mut command, directory): (Command, &PathBuf)| {
+        command.arg("--bid-value=5").current_dir(directory).spawn().unwrap()
+    };
+    let _builders = Vec::from_iter(commands.into_iter().zip(&directories).map(spawn_builder));
+    let has_saved_bid = |directory: &PathBuf, slot: Slot| {
+        let entries = std::fs::read_dir(directory.join("key.json.state")).into_iter().flatten();
+        let mut texts =
+            entries.filter_map(|entry| std::fs::read_to_string(entry.ok()?.path()).ok());
+        texts.any(|text| text.contains(&format!("\"{slot}\"")))
+    };
+    let find_common_bid = |network: &TestNetwork| {
+        network.node.bids.iter().copied().find(|bid| {
+            bid.message.slot < network.read_slot()
+                && directories.iter().all(|directory| has_saved_bid(directory, bid.message.slot))
+        })
+    };
+    let wait_for_bid = async {
+        loop {
+            if let Some(bid) = network.serve_until(find_common_bid).await {
+                return bid;
+            }
+        }
+    };
+    let bid = tokio::time::timeout(RUN_TIMEOUT, wait_for_bid).await.unwrap();
+    assert!(
+        network.node.bids.iter().any(|it| it.message.slot == bid.message.slot && *it != bid),
+        "both publishers have signed the same bid"
+    );
+}
+
 /// Starts a server that claims that each bid that it receives is included and finalized, that no
 /// block has the builder's bid, and that no record includes its payload.
 async fn start_lying_server(node: ApiClient) -> String {
