@@ -6,7 +6,7 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::Path;
 
 use cassowary_storage::sync_parent_directory;
-use rustix::fs::{XattrFlags, fsetxattr, getxattr};
+use rustix::fs::{XattrFlags, fremovexattr, fsetxattr, getxattr};
 
 const ACCESS_LIST_ATTRIBUTE: &str = "system.posix_acl_access";
 const MAX_ATTRIBUTE_BYTES: usize = 64 * 1024;
@@ -37,10 +37,12 @@ pub fn write_file_atomically(path: &Path, bytes: &[u8]) -> std::io::Result<()> {
     if let Some(existing) = existing {
         _ = fchown(file.as_file(), None, Some(existing.gid()));
         _ = fchown(file.as_file(), Some(existing.uid()), None);
-        file.as_file().set_permissions(existing.permissions())?;
-        if let Some(list) = read_access_list(&path) {
-            fsetxattr(file.as_file(), ACCESS_LIST_ATTRIBUTE, &list, XattrFlags::empty())?;
+        match read_access_list(&path) {
+            Some(list) => fsetxattr(&file, ACCESS_LIST_ATTRIBUTE, &list, XattrFlags::empty())?,
+            // The new file can have inherited the directory's default list.
+            None => _ = fremovexattr(&file, ACCESS_LIST_ATTRIBUTE),
         }
+        file.as_file().set_permissions(existing.permissions())?;
     }
     file.write_all(bytes)?;
     file.as_file().sync_all()?;
@@ -75,5 +77,12 @@ mod tests {
         let metadata = path.metadata().unwrap();
         assert_eq!((metadata.uid(), metadata.mode() & 0o777), (user_id, 0o662));
         assert_eq!(directory.path().read_dir().unwrap().count(), 2);
+
+        rustix::fs::removexattr(&path, ACCESS_LIST_ATTRIBUTE).unwrap();
+        let default_attribute = "system.posix_acl_default";
+        rustix::fs::setxattr(directory.path(), default_attribute, &list, XattrFlags::empty())
+            .unwrap();
+        write_file_atomically(&link, b"newer").unwrap();
+        assert_eq!(read_access_list(&path), None);
     }
 }

@@ -26,14 +26,14 @@ pub struct Join<'a> {
 }
 
 /// Peers may refuse a checkpoint that a slow or busy source still delivers, so their refusal counts
-/// only once `has_source_ended`.
+/// only once `is_refusal_final`.
 async fn retry_until_source_ends<T>(
     download: impl AsyncFn() -> Result<T, NodeError>,
-    has_source_ended: &AtomicBool,
+    is_refusal_final: &AtomicBool,
 ) -> Result<T, NodeError> {
     loop {
         match download().await {
-            Err(NodeError::Checkpoint(error)) if !has_source_ended.load(Ordering::Relaxed) => {
+            Err(NodeError::Checkpoint(error)) if !is_refusal_final.load(Ordering::Relaxed) => {
                 tracing::warn!(%error, "peers do not serve the checkpoint; waiting for its URL");
                 tokio::time::sleep(PEER_RETRY_DELAY).await;
             }
@@ -117,7 +117,9 @@ impl Join<'_> {
         let is_required = is_operators
             && !self.has_finality()
             && (options.checkpoint.is_none() || matches!(source, CheckpointSource::File(_)));
-        let (source_failed, has_source_ended) = (Notify::new(), AtomicBool::new(false));
+        // The node's own floor has fallbacks, which must not wait for a source that may be retired.
+        let is_floor = self.finality_floor == Some(checkpoint);
+        let (source_failed, is_refusal_final) = (Notify::new(), AtomicBool::new(is_floor));
         let read_source = async {
             let anchor_file = match anchor_file {
                 Some(anchor_file) => Ok(anchor_file),
@@ -135,13 +137,13 @@ impl Join<'_> {
                 }
                 Err(_) => {}
             }
-            has_source_ended.store(true, Ordering::Relaxed);
+            is_refusal_final.store(true, Ordering::Relaxed);
             source_failed.notify_one();
             pending().await
         };
         let download_after_failure = async {
             source_failed.notified().await;
-            retry_until_source_ends(download, &has_source_ended).await
+            retry_until_source_ends(download, &is_refusal_final).await
         };
         tokio::select! {
             result = read_source => result,
@@ -190,10 +192,10 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn refusal_of_peers_counts_only_after_the_source_has_ended() {
         let refuse = async || Err::<(), _>(CheckpointError::Cancelled.into());
-        let has_source_ended = AtomicBool::new(false);
-        let mut download = std::pin::pin!(retry_until_source_ends(refuse, &has_source_ended));
+        let is_refusal_final = AtomicBool::new(false);
+        let mut download = std::pin::pin!(retry_until_source_ends(refuse, &is_refusal_final));
         tokio::time::timeout(Duration::from_secs(600), &mut download).await.unwrap_err();
-        has_source_ended.store(true, Ordering::Relaxed);
+        is_refusal_final.store(true, Ordering::Relaxed);
         download.await.unwrap_err();
     }
 }

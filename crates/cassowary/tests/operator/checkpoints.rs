@@ -105,6 +105,24 @@ async fn joiner_turns_to_its_peers_during_an_endless_download() {
 }
 
 #[tokio::test]
+async fn retired_url_does_not_keep_a_wiped_node_from_its_fallback() {
+    let workspace = Workspace::create().await;
+    let (mut node, _) = export_checkpoint(&workspace).await;
+    node.process.kill().await.unwrap();
+    std::fs::remove_dir_all(workspace.get_path("node-0")).unwrap();
+    let mut node = workspace.start_node("node-0", "").await;
+    let line = read_log_until(&mut node.log, "downloading the checkpoint").await;
+    node.process.kill().await.unwrap();
+
+    let (floor, peer) =
+        (line["checkpoint"].as_str().unwrap(), workspace.start_node("peer", "").await);
+    let options =
+        format!("--checkpoint {floor} --checkpoint-url {DEAD_URL} --peer {}", peer.address);
+    let mut node = workspace.start_node("node-0", &options).await;
+    read_log_until(&mut node.log, "importing blocks from an older trusted checkpoint").await;
+}
+
+#[tokio::test]
 async fn file_of_the_first_join_does_not_refuse_a_later_checkpoint() {
     let workspace = Workspace::create().await;
     let (mut holder, _) = export_checkpoint(&workspace).await;

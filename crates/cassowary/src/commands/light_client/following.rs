@@ -86,10 +86,10 @@ fn get_poll_delay(config: &NetworkConfig) -> Duration {
     delay.min(config.get_slot_duration() * 2).min(MAX_POLL_INTERVAL)
 }
 
-/// Returns the delay after an answer of the server with `config`. If its own clock shows that the
-/// answer is stale, it cannot delay the next server's turn beyond that server's delay.
+/// Returns the delay after an answer of the server with `config`. If its own clock is far from the
+/// head, on either side, it cannot delay the next server's turn beyond that server's delay.
 fn choose_poll_delay(config: &NetworkConfig, head_slot: Slot, servers: &[Arc<Server>]) -> Duration {
-    let is_stale = read_slot(config).saturating_sub(head_slot) > MAX_OPTIMISTIC_AGE_SLOTS;
+    let is_stale = read_slot(config).abs_diff(head_slot) > MAX_OPTIMISTIC_AGE_SLOTS;
     let configs = servers.iter().filter(|_| is_stale).filter_map(|it| it.config.lock().clone());
     configs.map(|it| get_poll_delay(&it)).fold(get_poll_delay(config), Duration::min)
 }
@@ -243,5 +243,7 @@ mod tests {
             |age_seconds| choose_poll_delay(&create_config(age_seconds, 60_000), 0, &servers);
         assert_eq!(get_delay(0), MAX_POLL_INTERVAL);
         assert!(get_delay(3600) <= Duration::from_millis(100));
+        let delay = choose_poll_delay(&create_config(0, 60_000), 100, &servers);
+        assert!(delay <= Duration::from_millis(100), "a clock behind the head chose {delay:?}");
     }
 }
