@@ -75,6 +75,7 @@ Its figures are those of the code at the time. [performance.md](../docs/performa
 - [link-emulation](link-emulation.md): Links in scenarios
 - [simulated-links](simulated-links.md): The real network core in the simulator
 - [simulated-restores](simulated-restores.md): Simulating restores of several nodes
+- [cost-of-0.5.0](cost-of-0.5.0.md): The main job, timed against 0.4.0
 - [figures-0.3.0](figures-0.3.0.md): The figures of release 0.3.0
 
 ## Bugs
@@ -206,6 +207,12 @@ Independent tests found those with an F, and a review of the project's own recor
 - [F121](F121-repair-at-heal-drops-branch.md): a damaged block that every peer holds makes a node drop its branch at a heal
 - [F122](F122-lost-preamble-stops-node.md): a running node exits if the first sector of its log is lost
 - [F123](F123-added-keys-surround-their-votes.md): keys that are added to a directory escape the rules for a lost record
+- [F124](F124-boot-node-yields-to-copy.md): a pinned boot node yields its identity to a copy
+- [F125](F125-many-nodes-with-one-key.md): four or more nodes with one key never notice each other
+- [F126](F126-copy-advertises-boot-address.md): a boot node yields to a copy that advertises its address
+- [F130](F130-retired-url-blocks-fallback.md): A retired checkpoint URL kept a wiped node from its fallback
+- [F132](F132-slow-clock-delays-light-client-in-stall.md): In a stall, a spare server's slow clock delayed the light client
+- [F133](F133-export-inherits-default-access-list.md): An export gave its output the directory's default access control list
 - [K1](K1-restored-majority.md): restored and stale nodes take each other for evidence
 - [K2](K2-restore-with-clock-set-back.md): a restore with the clock set back looks like a quick restart
 - [K3](K3-quick-restart-on-slow-clock.md): a quick restart on a slow clock reverts finality

@@ -1,0 +1,16 @@
+# F132: In a stall, a spare server's slow clock delayed the light client
+
+An independent test of the fix of F116 found it, before any release had it. The client printed 9 optimistic lines in 183
+slots, against 88.
+
+**Cause.** Old finality makes every answer stale, so the liar's chose the wait. By its own slow clock, the head was not
+old.
+
+**Fix.** A clock that is far behind the head loses that choice too. To shorten the wait whenever any clock finds a
+problem would let a fast false clock flood an honest server again (F94). A liar that keeps its long slots near the
+head's number was not tested.
+
+**Test.** `only_a_stale_server_has_its_delay_shortened_by_other_clocks` in
+`crates/cassowary/src/commands/light_client/following.rs`. On processes: 84 lines in 183 slots.
+
+**Cost.** None.
