@@ -56,6 +56,8 @@ fn a_record_counts_as_a_copy_after_a_restore_by_any_file_tool_and_only_then() {
         ("for name in $(ls backup); do cat backup/$name > keys/$name; done", true),
         ("rm keys/signing_record.*", true),
         ("true", false),
+        // A follower that joined in a stall wrote its only record right after its key.
+        ("touch keys/node_key; sleep 2.1; touch keys/last_current", false),
         ("cp -a keys other; tar cf other.tar keys", false),
         ("mv keys old; mv old keys", false),
     ] {

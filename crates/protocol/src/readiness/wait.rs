@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use cassowary_storage::{KeyStore, LastCurrent};
+use cassowary_types::constants::SLOTS_PER_EPOCH;
 use cassowary_types::{Checkpoint, Epoch, Root, Slot, Timestamp, get_epoch};
 
 use super::clock_lag::ClockLag;
@@ -226,14 +227,17 @@ impl Wait {
             return Some(WaitReason::Evidence);
         }
         // Without intact signers, an absent node can hold later finality. It cannot conflict with a chain
-        // that has justified the highest epoch that can have been finalized.
+        // that has justified the highest epoch that can have been finalized. An absent proposer can
+        // finalize one more epoch with the votes that it holds.
         let justified = chain.get_head_state().get_unrealized_justified_checkpoint();
-        let is_chain_recent =
-            justified.epoch >= get_max_finalized_epoch(self.start_slot + ASSUMED_LAG_SLOTS);
+        let max_epoch = |extra_slots| {
+            get_max_finalized_epoch(self.start_slot + ASSUMED_LAG_SLOTS + extra_slots)
+        };
         let is_sufficient = classify_node(chain, keys) == SignerKind::Intact
             || signers.covers_every_quorum()
-            || (signers.has_nearly_all_stake() && is_chain_recent)
-            || (signers.has_all_stake() && !keys.may_have_lost_record());
+            || (signers.has_nearly_all_stake() && justified.epoch >= max_epoch(SLOTS_PER_EPOCH))
+            || (signers.has_all_stake()
+                && (justified.epoch >= max_epoch(0) || !keys.may_have_lost_record()));
         (!is_sufficient).then(|| WaitReason::IntactEvidence { intact: signers.get_intact_share() })
     }
 

@@ -562,3 +562,41 @@ fn added_keys_await_their_lost_source_while_the_recorded_keys_vote() {
     network.run_slots(48);
     assert_eq!(network.get_node(2).get_signing_status().reason, None);
 }
+
+#[test]
+fn copies_of_nearly_all_stake_are_silent_if_an_absent_proposer_can_finalize_beyond_their_chain() {
+    let mut network = Network::new(&[48, 48, 4]);
+    network.run_slots(124);
+    let backups = Vec::from_iter((0..2).map(|index| network.copy_directories(index)));
+    network.run_slots(62);
+    for (index, backup) in backups.into_iter().enumerate() {
+        network.hosts[index].side = 1;
+        network.restore_node(index, backup);
+    }
+    network.run_slots(20);
+    assert_silent(&network, 0, "intact_evidence");
+}
+
+#[test]
+#[should_panic(expected = "finality reverted")]
+fn node_that_lost_its_data_is_no_intact_signer_on_a_stale_chain() {
+    let mut network = Network::new(&[20, 40, 15, 25]);
+    network.run_slots(40);
+    let backup = network.copy_directories(0);
+    network.hosts[2].side = 1;
+    network.run_slots(86);
+    network.stop_node(1);
+    network.run_slots(14);
+    assert_eq!(get_finalized_epoch(&network, 0), 2);
+    network.stop_node(0);
+    network.hosts[..2].iter_mut().for_each(|host| host.side = 1);
+    network.hosts[1].directories.data = Default::default();
+    network.start_node(1);
+    network.restore_node(0, backup);
+    network.run_slots(24);
+    let first_snapshot = network.hosts[0].first_snapshot.as_ref();
+    assert!(
+        first_snapshot.is_none_or(|it| it.finalized.checkpoint.epoch >= 2),
+        "finality reverted"
+    );
+}

@@ -15,7 +15,7 @@ use super::boot_clock::{BootClock, BootTime, ManualBootClock};
 use super::frame::{read_frame, write_frame};
 use crate::{Disk, DiskFile, DiskJob, JobQueue, StorageError};
 
-const FILE_NAME: &str = "last_current";
+pub const FILE_NAME: &str = "last_current";
 /// Version 1 has no limits, and is read as a missing value.
 const FORMAT_VERSION: u32 = 2;
 /// Of the second frame, which has the `EncodedSlotStart`.

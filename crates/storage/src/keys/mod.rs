@@ -352,6 +352,8 @@ impl KeyStore {
     /// Records that the node is current, without waiting for the disk. A slot's limit never rises.
     /// `slot_offset` is the time since the slot of `value` began.
     pub fn begin_current(&mut self, value: LastCurrent, slot_offset: Duration) {
+        // The new `last_current` would hide that a record without a stamp is a copy.
+        self.is_dirty |= self.is_copied() && !self.has_used_copy();
         self.last_current.set_value(value, slot_offset);
     }
 
@@ -361,8 +363,8 @@ impl KeyStore {
         value: LastCurrent,
         slot_offset: Duration,
     ) -> Result<(), StorageError> {
+        self.begin_current(value, slot_offset);
         let file = &mut self.last_current;
-        file.set_value(value, slot_offset);
         while let Some(job) = file.take_job().or_else(|| file.job_queue.get_job()) {
             job.run();
             file.job_queue.take_result()?;

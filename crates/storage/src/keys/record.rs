@@ -7,12 +7,12 @@ use std::time::Duration;
 use cassowary_types::{Checkpoint, Decode, Encode, Epoch, Root, Slot};
 use parking_lot::Mutex;
 
-use super::ValidatorKey;
 use super::files::NODE_KEY_FILE;
 use super::frame::{read_frame, write_frame};
 use super::migration::SigningRecordV1;
 use super::stamp::{STAMP_VERSION, Stamp};
 use super::vote_bounds::{VoteBounds, VoteBoundsTable};
+use super::{ValidatorKey, last_current};
 use crate::{Disk, DiskFile, FileMetadata, StorageError};
 
 pub const COPY_COUNT: usize = 3;
@@ -69,14 +69,20 @@ struct StoredCopy {
 
 /// Returns whether `copies`, in increasing order of sequence number, are not the files that a node
 /// wrote last. A write can have begun on any but the newest, so the others decide only if it has no stamp.
-fn detect_file_copy(copies: &[(usize, StoredCopy)], node_key: FileMetadata) -> bool {
+fn detect_file_copy(
+    copies: &[(usize, StoredCopy)],
+    node_key: FileMetadata,
+    last_current: FileMetadata,
+) -> bool {
     let Some((_, StoredCopy { metadata: newest, .. })) = copies.last() else { return true };
     // A write sets both times. They differ after a tool has set a time, the owner or the mode.
     let is_changed = newest.change_time_ns != newest.modification_time_ns;
     let is_stamp_foreign =
         copies.iter().rev().find_map(|(_, copy)| Some(copy.stamp?.indicates_copy(copy.metadata)));
-    // Releases up to 0.4.0 wrote no stamp. They wrote `node_key` once, before the first record.
-    let age = newest.modification_time_ns.saturating_sub(node_key.modification_time_ns);
+    // Releases up to 0.4.0 wrote no stamp. They wrote `node_key` once, before the first record, and
+    // `last_current` in every slot.
+    let write_time_ns = newest.modification_time_ns.max(last_current.modification_time_ns);
+    let age = write_time_ns.saturating_sub(node_key.modification_time_ns);
     is_changed || is_stamp_foreign.unwrap_or(Duration::from_nanos(age) < MAX_COPY_DURATION)
 }
 
@@ -118,7 +124,12 @@ impl RecordFiles {
             files.push(Arc::new(CopyFile { file, sequence_number }));
         }
         copies.sort_by_key(|(_, copy)| copy.contents.sequence_number);
-        let is_copied = detect_file_copy(&copies, disk.open_file(NODE_KEY_FILE)?.get_metadata()?);
+        let get_metadata = |name| disk.open_file(name)?.get_metadata();
+        let is_copied = detect_file_copy(
+            &copies,
+            get_metadata(NODE_KEY_FILE)?,
+            get_metadata(last_current::FILE_NAME)?,
+        );
         let has_used_copy =
             copies.iter().rev().find_map(|(_, it)| it.stamp).is_some_and(|it| it.is_copied);
         let newest = copies.pop().map(|(index, copy)| (index, copy.contents));
