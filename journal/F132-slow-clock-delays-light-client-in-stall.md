@@ -6,7 +6,8 @@ slots, against 88.
 **Cause.** Old finality makes every answer stale, so the liar's chose the wait. By its own slow clock, the head was not
 old.
 
-**Fix.** A clock that is far behind the head loses that choice too. To shorten the wait whenever any clock finds a
+**Fix.** A clock that is far behind the head loses that choice to a clock near the head. A first version let any clock
+take it, so a liar flooded an honest server if the local clock was slow; the test of F94 failed on that. To shorten the wait whenever any clock finds a
 problem would let a fast false clock flood an honest server again (F94). A liar that keeps its long slots near the
 head's number was not tested.
 

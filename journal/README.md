@@ -82,7 +82,6 @@ Its figures are those of the code at the time. [performance.md](../docs/performa
 
 Independent tests found those with an F, and a review of the project's own records those with a K. All are model-labelled.
 
-- [D4 and D5](D4-D5-builder-documents.md): The documents disagreed about the builder
 - [F1](F1-fork-history-stays-verified.md): a fork's history stayed verified under a new checkpoint
 - [F2](F2-history-slots-deletes-payloads.md): `--history-slots` deleted retained payloads
 - [F3](F3-builder-counts-equal-payloads.md): The builder counted the equal payloads of others as its own
@@ -124,8 +123,8 @@ Independent tests found those with an F, and a review of the project's own recor
 - [F39](F39-builder-stalls-after-outage.md): The builder stalled after an outage of over 8,192 slots
 - [F40](F40-builder-waits-for-paused-node.md): One paused node throttled the builder
 - [F41](F41-light-client-slow-clock.md): A slow clock stopped the light client
-- [F42](F42-write-timeout-ignores-progress.md): A large payload never reached a client on a slow link
 - [F42](F42-client-progress-timeout.md): The clients timed out transfers that made progress
+- [F42](F42-write-timeout-ignores-progress.md): A large payload never reached a client on a slow link
 - [F43](F43-server-without-period-update.md): A node without backfill stopped the light client
 - [F44](F44-event-stream-omits-events.md): An event stream omitted events and stayed open
 - [F45](F45-optimistic-update-goes-back.md): The optimistic update's event went back
@@ -210,6 +209,9 @@ Independent tests found those with an F, and a review of the project's own recor
 - [F124](F124-boot-node-yields-to-copy.md): a pinned boot node yields its identity to a copy
 - [F125](F125-many-nodes-with-one-key.md): four or more nodes with one key never notice each other
 - [F126](F126-copy-advertises-boot-address.md): a boot node yields to a copy that advertises its address
+- [F127](F127-copies-finalize-second-chain.md): copies of 96% of the stake finalize a chain that conflicts with an intact node's
+- [F128](F128-upgraded-follower-is-silent.md): a follower that joined in a stall is silent after an upgrade
+- [F129](F129-wiped-node-is-intact-on-stale-chain.md): a node that lost its data counts as intact on a stale chain
 - [F130](F130-retired-url-blocks-fallback.md): A retired checkpoint URL kept a wiped node from its fallback
 - [F132](F132-slow-clock-delays-light-client-in-stall.md): In a stall, a spare server's slow clock delayed the light client
 - [F133](F133-export-inherits-default-access-list.md): An export gave its output the directory's default access control list
@@ -306,3 +308,4 @@ Independent tests found those with an F, and a review of the project's own recor
 - [K99](K99-first-head-without-running-peer.md): The devnet checker compared no first head after a restart of all nodes
 - [K100](K100-devnet-excuses-of-loss.md): The devnet checker's excuses of lost history and early full heads
 - [K101](K101-devnet-excuses-of-answers.md): The devnet checker's excuses of answers
+- [D4 and D5](D4-D5-builder-documents.md): The documents disagreed about the builder

@@ -86,11 +86,15 @@ fn get_poll_delay(config: &NetworkConfig) -> Duration {
     delay.min(config.get_slot_duration() * 2).min(MAX_POLL_INTERVAL)
 }
 
-/// Returns the delay after an answer of the server with `config`. If its own clock is far from the
-/// head, on either side, it cannot delay the next server's turn beyond that server's delay.
+/// Returns the delay after an answer of the server with `config`. If its own clock shows that the
+/// answer is stale, any other clock can shorten the delay. If its clock is far behind the head, only
+/// a clock near the head can, since a slow local clock sets all honest ones back.
 fn choose_poll_delay(config: &NetworkConfig, head_slot: Slot, servers: &[Arc<Server>]) -> Duration {
-    let is_stale = read_slot(config).abs_diff(head_slot) > MAX_OPTIMISTIC_AGE_SLOTS;
-    let configs = servers.iter().filter(|_| is_stale).filter_map(|it| it.config.lock().clone());
+    let is_stale = read_slot(config).saturating_sub(head_slot) > MAX_OPTIMISTIC_AGE_SLOTS;
+    let is_near_head =
+        |config: &NetworkConfig| read_slot(config).abs_diff(head_slot) <= MAX_OPTIMISTIC_AGE_SLOTS;
+    let configs = servers.iter().filter_map(|it| it.config.lock().clone());
+    let configs = configs.filter(|it| is_stale || (!is_near_head(config) && is_near_head(it)));
     configs.map(|it| get_poll_delay(&it)).fold(get_poll_delay(config), Duration::min)
 }
 
@@ -243,7 +247,9 @@ mod tests {
             |age_seconds| choose_poll_delay(&create_config(age_seconds, 60_000), 0, &servers);
         assert_eq!(get_delay(0), MAX_POLL_INTERVAL);
         assert!(get_delay(3600) <= Duration::from_millis(100));
-        let delay = choose_poll_delay(&create_config(0, 60_000), 100, &servers);
-        assert!(delay <= Duration::from_millis(100), "a clock behind the head chose {delay:?}");
+        let get_delay_behind_head = || choose_poll_delay(&create_config(0, 60_000), 1000, &servers);
+        assert_eq!(get_delay_behind_head(), MAX_POLL_INTERVAL);
+        *servers[0].config.lock() = Some(create_config(4000, 4000));
+        assert!(get_delay_behind_head() <= Duration::from_secs(8));
     }
 }
