@@ -1,5 +1,4 @@
-//! Which file tools make a keys directory count as a copy. This binary has one test, because a child
-//! process holds every directory lock of its parent until it executes its program.
+//! Which file tools make a keys directory count as a copy.
 
 #![allow(clippy::unwrap_used, reason = "test helpers")]
 

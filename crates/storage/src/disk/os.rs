@@ -117,6 +117,14 @@ impl OsDisk {
     }
 }
 
+impl Drop for OsDisk {
+    /// Closing `directory` would not release the lock while a duplicate of the descriptor exists, as in
+    /// a child process that another thread has forked and that has not yet executed its program.
+    fn drop(&mut self) {
+        _ = self.directory.unlock();
+    }
+}
+
 impl Disk for OsDisk {
     fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
         let path = self.path.join(name);
@@ -230,6 +238,15 @@ mod tests {
         let disk = OsDisk::open(directory.path()).unwrap();
         let error = OsDisk::open(directory.path()).unwrap_err();
         assert!(error.to_string().contains("in use by another process"), "{error}");
+        drop(disk);
+        OsDisk::open(directory.path()).unwrap();
+    }
+
+    #[test]
+    fn inherited_descriptor_does_not_keep_the_lock_of_a_dropped_disk() {
+        let directory = tempfile::tempdir().unwrap();
+        let disk = OsDisk::open(directory.path()).unwrap();
+        let _inherited = disk.directory.try_clone().unwrap();
         drop(disk);
         OsDisk::open(directory.path()).unwrap();
     }
