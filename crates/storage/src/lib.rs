@@ -9,7 +9,7 @@ mod snapshots;
 
 pub use chain::{
     BlockKey, CHAIN_BLOCK_COLUMNS, CHAIN_FORMAT_VERSION, ChainStore, ChainSummary, Column,
-    InitializeError, SUMMARY_FORMAT_VERSION, Table,
+    DroppedRecord, InitializeError, SUMMARY_FORMAT_VERSION, Table,
 };
 #[cfg(feature = "testing")]
 pub use disk::MemoryDisk;

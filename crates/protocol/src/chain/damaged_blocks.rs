@@ -1,6 +1,7 @@
 //! Held blocks whose record a client's or a peer's read has found damaged. They stay in the chain, and
 //! sync fetches them again, since a repair would drop descendants that no peer may hold.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use cassowary_state::apply_block;
@@ -19,9 +20,18 @@ impl Chain {
             .retain(|root| tree.get(*root).and_then(|it| tree.get_parent(&it)).is_some());
     }
 
-    /// Returns the slot and root of the oldest damaged block. A later one may need it for its state.
-    pub fn find_damaged_block(&self) -> Option<(Slot, Root)> {
-        self.damaged_blocks.iter().filter_map(|root| Some(self.tree.get(*root)?.get_key())).min()
+    /// Returns the slot and root of the oldest damaged block of each branch, in ascending order. A later
+    /// one may need it for its state.
+    pub fn list_damaged_blocks(&self) -> Vec<(Slot, Root)> {
+        let keys = self.damaged_blocks.iter().filter_map(|it| Some(self.tree.get(*it)?.get_key()));
+        let mut oldest_keys = Vec::<(Slot, Root)>::new();
+        for key in BTreeSet::from_iter(keys) {
+            if oldest_keys.iter().all(|(slot, root)| self.get_ancestor(key.1, *slot) != Some(*root))
+            {
+                oldest_keys.push(key);
+            }
+        }
+        oldest_keys
     }
 
     /// Stores `block` again if it is the damaged block `root` with a valid signature.
@@ -31,7 +41,8 @@ impl Chain {
         block: &Arc<SignedBeaconBlock>,
     ) -> Result<(), StorageError> {
         let (slot, parent_root) = (block.message.slot, block.message.parent_root);
-        if self.find_damaged_block() != Some((slot, root))
+        if !self.damaged_blocks.contains(&root)
+            || !self.list_damaged_blocks().contains(&(slot, root))
             || !self.has_block(parent_root)
             || !self.has_proposer_signature(root, block.message.proposer_index, &block.signature)
         {

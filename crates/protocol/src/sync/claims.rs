@@ -54,8 +54,10 @@ pub struct Claims {
     /// Payloads that the peer did not have. They are skipped until all others have been requested.
     unavailable_payloads: BTreeSet<Root>,
     is_payload_search_unfinished: bool,
-    /// Whether the peer has not been asked for `Chain::find_damaged_block` since its status.
+    /// Whether the peer has not been asked for one of `Chain::list_damaged_blocks` since its status.
     may_hold_damaged_block: bool,
+    /// The one that it was asked for last. They take turns, since no peer may hold the oldest.
+    last_damaged_block: Option<(Slot, Root)>,
     /// For `Status::add_leaf_page` in the answers to the peer.
     pub leaf_cursor: Option<(Slot, Root)>,
 }
@@ -150,12 +152,19 @@ impl Claims {
         self.last_blocks[FetchClass::HeadBlocks as usize].take_if(|it| it.slot + 1 >= start_slot);
     }
 
+    /// Returns the next damaged block to request, at most once for each status.
+    fn take_damaged_block(&mut self, chain: &Chain) -> Option<Root> {
+        let keys = self.may_hold_damaged_block.then(|| chain.list_damaged_blocks())?;
+        let key = *keys.iter().find(|key| Some(**key) > self.last_damaged_block).or(keys.first())?;
+        (self.may_hold_damaged_block, self.last_damaged_block) = (false, Some(key));
+        Some(key.1)
+    }
+
     pub fn find_offer(&mut self, query: &Query, importer: &mut Importer) -> Offer {
         let (chain, finalized) = (&importer.chain, self.status.finalized);
         // The peer's own chain can need that block, so this request waits for no other.
         if query.class == FetchClass::OtherBlocks
-            && let Some((_, target)) = chain.find_damaged_block()
-            && std::mem::take(&mut self.may_hold_damaged_block)
+            && let Some(target) = self.take_damaged_block(chain)
         {
             let parent = chain.get_store().get_slot_and_parent(target);
             let known_roots = Vec::from_iter(parent.map(|(_, parent_root)| parent_root));

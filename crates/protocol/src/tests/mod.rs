@@ -1,6 +1,7 @@
 //! A `Node` against scripted peers. The simulator runs whole networks.
 
 mod catch_up;
+mod dropped_records;
 mod floods;
 mod repair;
 mod seals;

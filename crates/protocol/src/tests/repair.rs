@@ -6,19 +6,19 @@ use super::*;
 use crate::chain::Chain;
 use crate::chain::limits::MAX_REPAIRS_PER_EPOCH;
 
-const LOG_NAME: &str = "log-000000000001";
+pub(super) const LOG_NAME: &str = "log-000000000001";
 
-fn get_log_length(harness: &Harness) -> u64 {
+pub(super) fn get_log_length(harness: &Harness) -> u64 {
     harness.disk.open_file(LOG_NAME).unwrap().get_length().unwrap()
 }
 
-fn damage_log(harness: &Harness, offset: u64) {
+pub(super) fn damage_log(harness: &Harness, offset: u64) {
     let log = harness.disk.open_file(LOG_NAME).unwrap();
     log.write_at(offset, b"damaged").unwrap();
     log.sync().unwrap();
 }
 
-fn create_damage_error() -> ProtocolError {
+pub(super) fn create_damage_error() -> ProtocolError {
     StorageError::Damaged("a test record".into()).into()
 }
 
@@ -107,7 +107,10 @@ fn damaged_block_that_a_client_has_read_is_fetched_again_and_keeps_its_descendan
     harness.send_status(0, harness.build_status(&[&blocks[2]]));
     harness.answer_fetch(&[&blocks[1].block]);
     assert_eq!(store.read_block(blocks[1].root).unwrap().as_ref(), Some(&blocks[1].block));
-    assert_eq!((harness.count_fetches(), harness.node.get_chain().find_damaged_block()), (0, None));
+    assert_eq!(
+        (harness.count_fetches(), harness.node.get_chain().list_damaged_blocks()),
+        (0, vec![])
+    );
 
     store.sync().unwrap();
     let config = harness.builder.get_config();
@@ -138,6 +141,35 @@ fn fork_whose_state_needs_a_damaged_block_waits_for_that_block_and_drops_no_bran
     }
     harness.send_gossip(Topic::Block, &fork.block);
     assert!([fork.root, blocks[29].root].iter().all(|it| harness.node.get_chain().has_block(*it)));
+}
+
+#[test]
+fn damaged_block_that_no_peer_holds_does_not_hide_one_of_another_branch() {
+    let mut harness = Harness::start_at(3, 0, 1);
+    harness.answer_statuses(&harness.build_status(&[]));
+    let store = harness.node.get_chain().get_store().clone();
+    let [_, shared] = [1, 2].map(|slot| {
+        let options = BlockOptions { slot: Some(slot), ..Default::default() };
+        let built = harness.builder.clone().build_block(&options).unwrap();
+        harness.send_gossip(Topic::Block, &built.block);
+        let end_offset = get_log_length(&harness);
+        harness.send_gossip(Topic::Payload, &built.envelope);
+        damage_log(&harness, end_offset - 7);
+        assert!(store.read_block(built.root).is_err());
+        built
+    });
+    for _ in 0..3 {
+        harness.advance_time(SLOT_DURATION);
+        harness.send_status(0, harness.build_status(&[&shared]));
+        let is_shared = |(_, body): &(_, ChainRequest)| matches!(body, ChainRequest::Blocks(it) if it.target == shared.root);
+        match harness.requests.iter().any(is_shared) {
+            true => harness.answer_fetch(&[&shared.block]),
+            false => {
+                _ = harness.answer_requests(false, Err(RequestError::Refused(Refusal::Unavailable)))
+            }
+        }
+    }
+    assert_eq!(store.read_block(shared.root).unwrap(), Some(shared.block));
 }
 
 #[test]

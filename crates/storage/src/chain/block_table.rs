@@ -158,6 +158,14 @@ impl BlockTable {
         !self.detached_blocks.lock().is_empty()
     }
 
+    /// Returns the first segment with a block after `slot` whose parent is absent, or with its descendants.
+    pub fn find_first_detached_segment(&self, slot: Slot) -> Option<u64> {
+        let keys = Vec::from_iter(self.detached_blocks.lock().values().flatten().copied());
+        let entries =
+            keys.into_iter().filter(|key| key.0 > slot).filter_map(|it| self.get_entry(it));
+        entries.map(|(_, entry)| entry.first_segment).min()
+    }
+
     /// Does the reads for most of `remove_orphans`, on any thread. No block may be added before
     /// `finalized_slot` afterwards.
     pub fn find_old_orphans(&self, finalized_slot: Slot) -> OldOrphans {

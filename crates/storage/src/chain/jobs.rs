@@ -162,7 +162,15 @@ impl ChainStore {
         let unindexed = unindexed.chain(jobs.finality.map(|(_, pending)| pending.location));
         let end = log.get_end();
         let position = LogPosition { finality, replay_start: unindexed.fold(end, Ord::min), end };
-        let draft = SummaryDraft { number, position, segment_pin, flush, chain_bytes };
+        let first_dropped_segment = self.0.dropped.lock().as_ref().map(|it| it.first_segment);
+        let draft = SummaryDraft {
+            number,
+            position,
+            segment_pin,
+            flush,
+            chain_bytes,
+            first_dropped_segment,
+        };
         jobs.awaited_number = log.get_last_number();
         jobs.summary = Some((jobs.awaited_number, draft));
         Ok(())

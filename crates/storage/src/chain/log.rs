@@ -96,13 +96,14 @@ impl Log {
 
     /// Calls `visit` for each intact record from `start` on in the ascending `segments`, and syncs
     /// what a killed process left in the page cache. Nothing is written over a torn or unreadable
-    /// end: the next append starts a new segment.
+    /// end: the next append starts a new segment. Returns the first segment with such an end.
     pub fn recover(
         &mut self,
         segments: &[u64],
         start: Option<Location>,
         mut visit: impl FnMut(RecordKey, Location),
-    ) -> Result<(), StorageError> {
+    ) -> Result<Option<u64>, StorageError> {
+        let mut first_torn_segment = None;
         for &segment in segments.iter().filter(|it| start.is_none_or(|start| start.segment <= **it))
         {
             let locate = |offset| Location { segment, offset };
@@ -111,6 +112,9 @@ impl Log {
             if let Some(file) = self.directory.open_file(&get_segment_name(segment))? {
                 let visit_record = |offset, key| visit(key, locate(offset));
                 self.end.offset = file.scan_from(self.end.offset, visit_record)?;
+                if file.get_length()? > self.end.offset {
+                    first_torn_segment.get_or_insert(segment);
+                }
                 self.push_tail(file, true);
             }
         }
@@ -121,7 +125,7 @@ impl Log {
         {
             self.tail = None;
         }
-        Ok(())
+        Ok(first_torn_segment)
     }
 
     /// The record is readable at once, and durable after the next `prepare_sync` has run.

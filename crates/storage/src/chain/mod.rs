@@ -6,6 +6,7 @@
 
 mod anchor;
 mod block_table;
+mod dropped;
 mod index;
 mod jobs;
 mod keys;
@@ -35,6 +36,8 @@ pub use self::anchor::InitializeError;
 use self::anchor::parse_state_root;
 pub use self::block_table::CHAIN_BLOCK_COLUMNS;
 use self::block_table::{BlockTable, Entry};
+pub use self::dropped::DroppedRecord;
+use self::dropped::DroppedRecords;
 use self::index::Index;
 use self::jobs::Jobs;
 use self::log::{
@@ -67,6 +70,8 @@ struct Shared {
     config: NetworkConfig,
     /// Only the writer locks it, and before `log` or `index`.
     jobs: Mutex<Jobs>,
+    /// Only the writer locks it, after `jobs` and `log`, and before `index`.
+    dropped: Mutex<Option<DroppedRecords>>,
     log: Mutex<Log>,
     blocks: BlockTable,
     index: RwLock<Index>,
@@ -145,6 +150,7 @@ impl ChainStore {
         let body = Bytes::from(body.as_ssz_bytes());
         let location = self.0.log.lock().append(key, body.clone())?;
         self.0.blocks.insert_block(root, slot, parent_root, location);
+        self.0.dropped.lock().iter_mut().for_each(|it| it.register_stored_block(root));
         Ok((location, body))
     }
 
@@ -188,6 +194,7 @@ impl ChainStore {
             result => result?,
         }
         self.commit_finality();
+        self.retry_dropped_records(0);
         self.0.log.lock().seal_tail()
     }
 
@@ -246,8 +253,12 @@ impl ChainStore {
         self.iter_unfinalized(0..Slot::MAX).map(|(_, root)| root).collect()
     }
 
-    /// Drops the unfinalized block `root`, which is damaged, and its descendants.
+    /// Drops the unfinalized block `root`, which is damaged, and its descendants. `scan_dropped_records`
+    /// returns those once `root` is stored again.
     pub fn withdraw_block(&self, root: Root) {
+        if let Some((_, entry)) = self.find_value::<Entry>(Column::Block, root) {
+            self.register_dropped_records(entry.first_segment);
+        }
         self.0.blocks.remove_branch(root);
     }
 

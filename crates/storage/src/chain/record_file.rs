@@ -1,11 +1,13 @@
 //! The format of every file of the chain store: a preamble, then checksummed records.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use cassowary_types::{Decode, Encode, Root};
 
 use super::describe_damage;
 use super::preamble::{PREAMBLE_BYTES, Preamble};
+use crate::disk::BLOCK_BYTES;
 use crate::{Disk, DiskFile, StorageError};
 
 /// A `RecordHeader` and its CRC-32.
@@ -62,6 +64,15 @@ fn count_damaged_record() {
 impl RecordKey {
     pub fn new(kind: RecordKind, number: u64, root: Root) -> Self {
         Self { kind, number, root, linked_root: Root::ZERO }
+    }
+}
+
+impl RecordHeader {
+    /// Returns `None` unless the `HEADER_BYTES` of `bytes` are an intact header.
+    fn decode_checked(bytes: &[u8]) -> Option<Self> {
+        let (fields, checksum) = bytes.split_last_chunk()?;
+        let is_intact = crc32fast::hash(fields) == u32::from_le_bytes(*checksum);
+        is_intact.then(|| Self::from_ssz_bytes(fields).ok())?
     }
 }
 
@@ -188,6 +199,24 @@ impl RecordFile {
         Ok(intact_length)
     }
 
+    /// Returns the record at the start of `offsets` if `is_needed` accepts it and it is intact. Moves that
+    /// start past the record, or from a damaged header toward the next intact one.
+    pub fn salvage_record(
+        &self,
+        offsets: &mut Range<u64>,
+        is_needed: impl FnOnce(RecordKey) -> bool,
+    ) -> Result<Option<(RecordKind, Vec<u8>)>, StorageError> {
+        let offset = offsets.start;
+        let get_end = |it: &RecordHeader| offset + HEADER_BYTES as u64 + u64::from(it.body_length);
+        let Some(header) = self.read_header(offset)?.filter(|it| get_end(it) <= offsets.end) else {
+            offsets.start = self.find_header_offset(offset + 1..offsets.end)?;
+            return Ok(None);
+        };
+        offsets.start = get_end(&header);
+        let body = if is_needed(header.key) { self.read_body(offset, &header)? } else { None };
+        Ok(body.map(|body| (header.key.kind, body)))
+    }
+
     /// Returns the key of the record at `offset`, if its header is intact.
     pub fn read_key(&self, offset: u64) -> Result<Option<RecordKey>, StorageError> {
         Ok(self.read_header(offset)?.map(|header| header.key))
@@ -207,11 +236,23 @@ impl RecordFile {
     }
 
     fn read_header(&self, offset: u64) -> Result<Option<RecordHeader>, StorageError> {
-        Ok(self.read_bytes(offset, HEADER_BYTES)?.and_then(|bytes| {
-            let (fields, checksum) = bytes.split_last_chunk()?;
-            let is_intact = crc32fast::hash(fields) == u32::from_le_bytes(*checksum);
-            RecordHeader::from_ssz_bytes(fields).ok().filter(|_| is_intact)
-        }))
+        Ok(self.read_bytes(offset, HEADER_BYTES)?.and_then(|it| RecordHeader::decode_checked(&it)))
+    }
+
+    /// Returns the offset of the first intact header in `offsets` that starts in their first disk block,
+    /// or else that of the next disk block.
+    fn find_header_offset(&self, offsets: Range<u64>) -> Result<u64, StorageError> {
+        let block_end = (offsets.start + 1).next_multiple_of(BLOCK_BYTES as u64);
+        // The next disk block, in which such a header can end, may be unreadable.
+        for end in [block_end + HEADER_BYTES as u64 - 1, block_end] {
+            let length = end.min(offsets.end).saturating_sub(offsets.start);
+            if let Some(bytes) = self.read_bytes(offsets.start, length as usize)? {
+                let mut windows = bytes.windows(HEADER_BYTES);
+                let index = windows.position(|it| RecordHeader::decode_checked(it).is_some());
+                return Ok(index.map_or(block_end, |index| offsets.start + index as u64));
+            }
+        }
+        Ok(block_end)
     }
 
     fn read_body(

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use cassowary_types::{Checkpoint, NetworkConfig, Slot};
+use cassowary_types::{Checkpoint, NetworkConfig, Slot, get_start_slot};
 
 use super::anchor::{STATE_PREFIX, get_state_file_name, parse_state_root};
 use super::block_table::BlockTable;
@@ -38,11 +38,11 @@ impl ChainStore {
         let (mut replay_start, mut summary) = (None, None);
         for number in list_file_numbers(&names, SUMMARY_PREFIX).into_iter().rev() {
             match load_summary(&directory, number, &names, &mut table) {
-                Ok((files, position, bytes)) => {
+                Ok((files, position, loaded)) => {
                     index.segment_pin = files.segment_pin.clone();
                     (index.finality, index.summary_files) = (Some(position.finality), Some(files));
                     replay_start = Some(position.replay_start);
-                    summary = Some(ChainSummary { bytes, ..ChainSummary::default() });
+                    summary = Some(loaded);
                     break;
                 }
                 Err(error) => tracing::info!(%error, "ignoring a summary"),
@@ -54,28 +54,29 @@ impl ChainStore {
         let segments = list_file_numbers(&names, SEGMENT_PREFIX);
         // The replacement of a damaged block follows that block's payload.
         let mut early_payloads = BTreeMap::new();
-        log.recover(&segments, replay_start, |key, location| match key.kind {
-            RecordKind::Block => {
-                blocks.insert_block(key.root, key.number, key.linked_root, location);
-                if let Some(location) = early_payloads.remove(&key.root) {
-                    blocks.set_payload_location(key.root, location);
+        let first_torn_segment =
+            log.recover(&segments, replay_start, |key, location| match key.kind {
+                RecordKind::Block => {
+                    blocks.insert_block(key.root, key.number, key.linked_root, location);
+                    if let Some((_, location)) = early_payloads.remove(&key.root) {
+                        blocks.set_payload_location(key.root, location);
+                    }
+                    summary.iter_mut().for_each(|it| it.later_blocks.push((key.number, key.root)));
                 }
-                summary.iter_mut().for_each(|it| it.later_blocks.push((key.number, key.root)));
-            }
-            RecordKind::Payload => {
-                match blocks.find_key(Column::Block, key.root) {
-                    Some(_) => blocks.set_payload_location(key.root, location),
-                    None => _ = early_payloads.insert(key.root, location),
+                RecordKind::Payload => {
+                    match blocks.find_key(Column::Block, key.root) {
+                        Some(_) => blocks.set_payload_location(key.root, location),
+                        None => _ = early_payloads.insert(key.root, (key.number, location)),
+                    }
+                    summary.iter_mut().for_each(|it| it.later_payloads.push(key.root));
                 }
-                summary.iter_mut().for_each(|it| it.later_payloads.push(key.root));
-            }
-            RecordKind::Finality => finalities.push(Finality {
-                checkpoint: Checkpoint { epoch: key.number, root: key.root },
-                base_root: key.linked_root,
-                location,
-            }),
-            _ => {}
-        })?;
+                RecordKind::Finality => finalities.push(Finality {
+                    checkpoint: Checkpoint { epoch: key.number, root: key.root },
+                    base_root: key.linked_root,
+                    location,
+                }),
+                _ => {}
+            })?;
         recover_states(&directory, &names, &blocks)?;
 
         // A power loss during `finalize` can keep the finality record and lose an earlier block.
@@ -89,16 +90,27 @@ impl ChainStore {
         });
         let finality = complete.or(finalities.last()).copied();
         summary.iter_mut().for_each(|it| it.later_blocks.sort_unstable());
+        let finalized_slot = finality.map_or(0, |it| get_start_slot(it.checkpoint.epoch));
+        let first_dropped_segment = (early_payloads.into_values())
+            .filter_map(|(slot, location)| (slot > finalized_slot).then_some(location.segment))
+            .chain(blocks.find_first_detached_segment(finalized_slot))
+            .chain(first_torn_segment)
+            .chain(summary.as_ref().and_then(|it| it.first_dropped_segment))
+            .min();
         let store = Self(Arc::new(Shared {
             summary: summary.into(),
             directory,
             config: config.clone(),
             jobs: Default::default(),
+            dropped: None.into(),
             log: log.into(),
             blocks,
             index: index.into(),
             registry: None.into(),
         }));
+        if let Some(segment) = first_dropped_segment {
+            store.register_dropped_records(segment);
+        }
         match finality {
             Some(finality) => store.apply_finality(finality, Default::default()),
             // No block has this root, so none is kept.

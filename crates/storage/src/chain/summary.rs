@@ -45,6 +45,8 @@ pub struct ChainSummary {
     pub later_blocks: Vec<BlockKey>,
     /// Includes the blocks whose payload became durable after the summary.
     pub later_payloads: Vec<Root>,
+    /// As in `SummaryDraft`.
+    pub(super) first_dropped_segment: Option<u64>,
 }
 
 /// Keeps the files that a start from the summary `number` needs.
@@ -67,6 +69,8 @@ pub struct SummaryDraft {
     pub segment_pin: SegmentPin,
     pub flush: Arc<Flush>,
     pub chain_bytes: Vec<u8>,
+    /// The first segment that can have dropped records. It is an optional third record of the file.
+    pub first_dropped_segment: Option<u64>,
 }
 
 fn get_summary_name(number: u64) -> String {
@@ -95,7 +99,10 @@ impl SummaryDraft {
         let file = directory.create_file(&get_summary_name(number))?;
         let key = RecordKey::new(RecordKind::Summary, SUMMARY_FORMAT_VERSION, Root::ZERO);
         let offset = file.write(PREAMBLE_BYTES, key, &record.as_ssz_bytes())?;
-        file.write(offset, key, &self.chain_bytes)?;
+        let offset = file.write(offset, key, &self.chain_bytes)?;
+        if let Some(segment) = self.first_dropped_segment {
+            file.write(offset, key, &segment.as_ssz_bytes())?;
+        }
         file.sync()?;
         Ok(SummaryFiles { number, _runs: runs, segment_pin: segment_pin.clone() })
     }
@@ -108,7 +115,7 @@ pub fn load_summary(
     number: u64,
     names: &[String],
     table: &mut Table,
-) -> Result<(SummaryFiles, LogPosition, Vec<u8>), StorageError> {
+) -> Result<(SummaryFiles, LogPosition, ChainSummary), StorageError> {
     let (name, mut offset) = (get_summary_name(number), PREAMBLE_BYTES);
     let file = directory.open_required_file(&name)?;
     if file.read_key(offset)?.is_none_or(|key| key.number != SUMMARY_FORMAT_VERSION) {
@@ -118,6 +125,9 @@ pub fn load_summary(
     let SummaryRecord { position, first_segment, segment_count, manifest } =
         decode_stored(&read_next()?, Root::ZERO)?;
     let (chain_bytes, end) = (read_next()?, position.end);
+    let first_dropped_segment = (offset < file.get_length()?)
+        .then(|| decode_stored(&file.read(offset, RecordKind::Summary, Root::ZERO)?, Root::ZERO))
+        .transpose()?;
     if count_segments(names, first_segment, end) != segment_count
         || directory
             .disk
@@ -133,5 +143,9 @@ pub fn load_summary(
         _runs: table.load_manifest(manifest)?,
         segment_pin: Arc::new(first_segment),
     };
-    Ok((files, position, chain_bytes))
+    Ok((
+        files,
+        position,
+        ChainSummary { bytes: chain_bytes, first_dropped_segment, ..ChainSummary::default() },
+    ))
 }

@@ -83,8 +83,9 @@ fn damage_anywhere_in_the_store_is_repaired_from_the_floor() {
     }
 }
 
-/// Returns a node that holds two blocks, of which the returned first one is damaged on its disk.
-fn damage_first_of_two_blocks() -> (Harness, BuiltBlock) {
+#[test]
+#[should_panic(expected = "the branch is lost")]
+fn branch_survives_damage_to_the_only_copy_of_a_block() {
     let mut builder = create_builder();
     let (mut node, first) = (Harness::new(&builder), build_at(&mut builder, 1));
     node.import_block(&first);
@@ -94,26 +95,7 @@ fn damage_first_of_two_blocks() -> (Harness, BuiltBlock) {
     let options = BlockOptions { parent_status: PayloadStatus::Empty, ..Default::default() };
     node.import_block(&build(&mut builder, options));
     node.chain.get_store().sync().unwrap();
-    (node, first)
-}
-
-#[test]
-#[should_panic(expected = "the branch is lost")]
-fn branch_survives_damage_to_the_only_copy_of_a_block() {
-    let (node, _) = damage_first_of_two_blocks();
     assert!(node.restart_after_power_loss().chain.get_head().slot == 2, "the branch is lost");
-}
-
-#[test]
-#[should_panic(expected = "the descendant returns only at the next start")]
-fn descendants_that_a_repair_has_dropped_return_with_their_parent() {
-    let (Harness { disk, chain }, first) = damage_first_of_two_blocks();
-    let (config, store) = (chain.get_config().clone(), chain.get_store().clone());
-    drop(chain);
-    let mut node = Harness { disk, chain: Chain::open(config, store).unwrap() };
-    node.import_batch(&[first]);
-    assert_eq!(node.restart_after_power_loss().chain.get_head().slot, 2);
-    assert!(node.chain.get_head().slot == 2, "the descendant returns only at the next start");
 }
 
 #[test]

@@ -1,0 +1,129 @@
+//! Blocks and payloads that a start or a repair has dropped return from the log, without a peer.
+
+use cassowary_storage::Disk;
+
+use super::repair::{LOG_NAME, create_damage_error, damage_log, get_log_length};
+use super::*;
+
+/// Returns a node with `block_count` blocks and payloads, and the offsets of each block's record.
+fn create_node(block_count: usize) -> (Harness, Vec<BuiltBlock>, Vec<std::ops::Range<u64>>) {
+    let mut harness = Harness::start_at(block_count as Slot + 1, 0, 1);
+    let blocks = harness.builder.build_blocks(block_count).unwrap();
+    let mut offsets = Vec::new();
+    for built in &blocks {
+        let start_offset = get_log_length(&harness);
+        harness.send_gossip(Topic::Block, &built.block);
+        offsets.push(start_offset..get_log_length(&harness));
+        harness.send_gossip(Topic::Payload, &built.envelope);
+    }
+    (harness, blocks, offsets)
+}
+
+fn restart_node(mut harness: Harness) -> Harness {
+    let config = harness.builder.get_config().clone();
+    let store = ChainStore::open(harness.disk.clone(), &config).unwrap();
+    let keys = KeyStore::create(&MemoryDisk::default(), &config, Vec::new(), 0).unwrap();
+    harness.node = Node::open(config, store, keys, Default::default(), harness.now).unwrap();
+    harness.poll_node();
+    harness
+}
+
+fn repair_node(mut harness: Harness) -> Harness {
+    harness.node = harness.node.repair(create_damage_error(), harness.now).unwrap();
+    harness.poll_node();
+    harness
+}
+
+/// Returns the slots of the `blocks` that the node lacks, or whose payload it lacks.
+fn list_missing_slots(harness: &Harness, blocks: &[BuiltBlock]) -> Vec<Slot> {
+    let chain = harness.node.get_chain();
+    let missing =
+        blocks.iter().filter(|it| !chain.has_block(it.root) || !chain.has_payload(it.root));
+    missing.map(|built| built.header.slot).collect()
+}
+
+#[test]
+fn descendants_that_a_repair_or_a_start_has_dropped_return_with_their_parent() {
+    for drop_branch in [repair_node, restart_node] {
+        let (harness, blocks, offsets) = create_node(40);
+        [4, 20].into_iter().for_each(|index| damage_log(&harness, offsets[index].end - 7));
+        let mut harness = drop_branch(harness);
+        assert_eq!(list_missing_slots(&harness, &blocks), Vec::from_iter(5..=40));
+        harness.send_gossip(Topic::Block, &blocks[4].block);
+        assert_eq!(list_missing_slots(&harness, &blocks), Vec::from_iter(21..=40));
+        harness.send_gossip(Topic::Block, &blocks[20].block);
+        assert_eq!(harness.node.get_chain().get_head().root, blocks[39].root);
+        assert!(list_missing_slots(&restart_node(harness), &blocks).is_empty());
+    }
+}
+
+#[test]
+fn dropped_descendants_return_after_a_start_from_a_summary_that_lacks_them() {
+    let (harness, blocks, offsets) = create_node(10);
+    damage_log(&harness, offsets[4].end - 7);
+    let harness = repair_node(harness);
+    let store = harness.node.get_chain().get_store();
+    store.begin_summary(Vec::new()).unwrap();
+    store.finish_jobs().unwrap();
+    let mut harness = restart_node(harness);
+    harness.send_gossip(Topic::Block, &blocks[4].block);
+    assert_eq!(harness.node.get_chain().get_head().root, blocks[9].root);
+}
+
+#[test]
+fn damaged_record_header_costs_only_its_record() {
+    let (harness, blocks, offsets) = create_node(10);
+    damage_log(&harness, offsets[2].end);
+    damage_log(&harness, offsets[6].start);
+    let mut harness = restart_node(harness);
+    assert_eq!(list_missing_slots(&harness, &blocks), [3, 7, 8, 9, 10]);
+    harness.send_gossip(Topic::Block, &blocks[6].block);
+    assert_eq!(list_missing_slots(&harness, &blocks), [3]);
+}
+
+#[test]
+fn replacement_behind_a_damaged_header_survives_a_restart() {
+    let (mut harness, blocks, offsets) = create_node(10);
+    damage_log(&harness, offsets[4].start);
+    assert!(harness.node.get_chain().get_store().read_block(blocks[4].root).is_err());
+    harness.poll_node();
+    harness.send_gossip(Topic::Block, &blocks[4].block);
+    assert!(list_missing_slots(&restart_node(harness), &blocks).is_empty());
+}
+
+#[test]
+fn unreadable_disk_block_costs_only_the_records_in_it() {
+    let (harness, blocks, offsets) = create_node(30);
+    harness.disk.make_unreadable(LOG_NAME, offsets[10].start);
+    let mut harness = restart_node(harness);
+    assert!(harness.node.get_chain().get_head().slot <= 10);
+    for built in &blocks[7..14] {
+        harness.send_gossip(Topic::Block, &built.block);
+        harness.send_gossip(Topic::Payload, &built.envelope);
+    }
+    assert!(list_missing_slots(&harness, &blocks).is_empty());
+}
+
+/// A payload can contain such records, with valid checksums.
+#[test]
+fn records_behind_a_damaged_header_are_verified() {
+    let (mut harness, blocks, offsets) = create_node(32);
+    let store = harness.node.get_chain().get_store().clone();
+    let unsigned = harness.builder.clone().build_block(&BlockOptions::default()).unwrap();
+    let mut forged = (*unsigned.block).clone();
+    forged.signature = blocks[0].block.signature;
+    let options = BlockOptions { slot: Some(34), ..Default::default() };
+    let future = harness.builder.build_block(&options).unwrap();
+    store.add_block(&Arc::new(forged), &unsigned.state).unwrap();
+    store.add_block(&future.block, &future.state).unwrap();
+    store.finalize(blocks[31].to_anchor().checkpoint).unwrap();
+    damage_log(&harness, offsets[31].end);
+
+    let mut harness = restart_node(harness);
+    for is_due in [false, true] {
+        let chain = harness.node.get_chain();
+        assert_eq!([unsigned.root, future.root].map(|it| chain.has_block(it)), [false, is_due]);
+        assert_eq!(chain.get_finalized().epoch, 0);
+        harness.advance_time(SLOT_DURATION);
+    }
+}
