@@ -67,7 +67,7 @@ impl Chain {
         root: Root,
         block: &SignedBeaconBlock,
     ) -> Result<bool, LookupError> {
-        block.message.body.payload_attestations.iter().for_each(|it| _ = self.insert_ptc_vote(it));
+        block.message.body.payload_attestations.iter().for_each(|it| self.add_ptc_vote(it));
         let held_block = self.tree.get(root).ok_or(LookupError::UnknownBlock(root))?;
         if held_block.parent_status == PayloadStatus::Full
             && !self.store.has_payload(block.message.parent_root)

@@ -23,6 +23,15 @@ impl Chain {
     /// Selects the head, advances finality as far as it is durable, prunes, and replaces the snapshot.
     /// Call it once per batch of messages. Returns the events since the last call.
     pub fn update_head(&mut self) -> Result<Vec<ChainEvent>, StorageError> {
+        self.update_head_with(|_| Ok(()))
+    }
+
+    /// Like `update_head`. If fork choice has restarted since the last update, `restore_votes` first
+    /// adds the votes that no block includes.
+    pub fn update_head_with(
+        &mut self,
+        restore_votes: impl FnOnce(&mut Self) -> Result<(), StorageError>,
+    ) -> Result<Vec<ChainEvent>, StorageError> {
         self.apply_job_results()?;
         self.refresh_damaged_blocks();
         self.begin_summary_if_due(MAX_OVERDUE_BLOCKS)?;
@@ -31,6 +40,9 @@ impl Chain {
         }
         while let Some(checkpoint) = self.fork_choice.get_restart_checkpoint() {
             self.restart_fork_choice(checkpoint)?;
+        }
+        if std::mem::take(&mut self.has_lost_votes) {
+            restore_votes(self)?;
         }
         if self.snapshot_revision == Some(self.fork_choice.get_revision()) {
             self.check_head_payload(self.snapshot.head)?;

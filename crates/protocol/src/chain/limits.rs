@@ -36,8 +36,6 @@ pub const MAX_OVERDUE_BLOCKS: usize = 256;
 pub const LONG_CHAIN_BLOCK_COUNT: usize = 2048;
 /// The newest slots, which fork choice never folds.
 pub const UNFOLDED_SLOTS: Slot = 512;
-/// Gossip votes for unconnected blocks, kept in case fork choice restarts.
-pub const MAX_UNCONNECTED_VOTES: usize = 1024;
 
 /// Slots between the stored states of a branch, which bound the replay of a regeneration.
 pub const STORED_STATE_INTERVAL: Slot = 256;

@@ -57,7 +57,6 @@ pub(crate) use self::states::Origin;
 use self::states::States;
 use self::surplus::SurplusAllowance;
 use self::tree::BlockTree;
-use self::voting::GossipVote;
 
 /// After a `StorageError`, drop the chain: only what `get_snapshot` returned earlier is valid.
 pub struct Chain {
@@ -82,7 +81,6 @@ pub struct Chain {
     surplus: SurplusAllowance,
     /// The results of `verify_ahead`, for the next calls of `import_block`.
     verified_blocks: VecDeque<VerifiedBlock>,
-    unconnected_votes: VecDeque<GossipVote>,
     shufflings: RecentMap<(Root, Epoch), Shuffling>,
     ptcs: RecentMap<Root, Arc<[ValidatorIndex]>>,
     /// One event per import of the current batch.

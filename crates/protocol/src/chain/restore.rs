@@ -113,7 +113,6 @@ impl Chain {
             has_lost_votes: false,
             surplus: SurplusAllowance::default(),
             verified_blocks: VecDeque::new(),
-            unconnected_votes: VecDeque::new(),
             shufflings: RecentMap::new("shufflings", MAX_CACHED_SHUFFLINGS),
             ptcs: RecentMap::new("ptcs", MAX_CACHED_PTCS),
             pending_events: Vec::new(),

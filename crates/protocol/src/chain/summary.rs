@@ -73,7 +73,7 @@ impl Chain {
             for child_root in self.store.get_unfinalized_children(root) {
                 let child = self.store.read_required_record(child_root)?.block;
                 let ptc_votes = child.message.body.payload_attestations.iter();
-                ptc_votes.for_each(|it| _ = self.insert_ptc_vote(it));
+                ptc_votes.for_each(|it| self.add_ptc_vote(it));
             }
         }
         self.highest_finalized = record.highest_finalized;

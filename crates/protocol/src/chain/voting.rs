@@ -11,16 +11,10 @@ use cassowary_types::{
     Attestation, Checkpoint, Gwei, Head, PayloadAttestation, Root, Slot, ValidatorIndex, get_epoch,
 };
 
-use super::limits::{MAX_OVERDUE_BLOCKS, MAX_UNCONNECTED_VOTES};
+use super::limits::MAX_OVERDUE_BLOCKS;
 use super::states::{Origin, States};
 use super::tree::BlockTree;
 use super::{Chain, LookupError};
-
-#[derive(Debug)]
-pub enum GossipVote {
-    Committee(Box<Attestation>, Shuffling),
-    Ptc(Box<PayloadAttestation>),
-}
 
 struct SlotCommittee {
     shuffling: Shuffling,
@@ -80,7 +74,7 @@ impl Chain {
     pub fn add_vote(&mut self, attestation: &Attestation) -> Result<(), LookupError> {
         let root = attestation.data.beacon_block_root;
         let shuffling = self.get_shuffling(root, get_epoch(attestation.data.slot))?;
-        self.insert_vote(attestation, shuffling)
+        self.insert_vote(attestation, &shuffling)
     }
 
     /// See `ForkChoice::drop_waiting_votes`.
@@ -90,9 +84,13 @@ impl Chain {
 
     /// Adds a verified PTC vote for a held block.
     pub fn add_ptc_vote(&mut self, attestation: &PayloadAttestation) {
-        if self.insert_ptc_vote(attestation) {
-            let root = attestation.data.beacon_block_root;
-            self.keep_if_unconnected(root, || GossipVote::Ptc(attestation.clone().into()));
+        let (data, seat_bits) = (attestation.data, attestation.aggregation_bits.as_slice());
+        if self.has_block(data.beacon_block_root) {
+            _ = self.fork_choice.add_ptc_vote(
+                data.beacon_block_root,
+                data.payload_present,
+                seat_bits,
+            );
         }
     }
 
@@ -130,63 +128,25 @@ impl Chain {
         checkpoint: Checkpoint,
     ) -> Result<(), LookupError> {
         metrics::counter!("cassowary_chain_fork_choice_restarts_total").increment(1);
-        self.has_lost_votes |= self.is_connected(checkpoint.root);
+        self.has_lost_votes = true;
         self.fork_choice = start_fork_choice(&self.tree, checkpoint)?;
         self.tree.reset_connections(checkpoint.root);
         (self.snapshot_revision, self.duty_head) = (None, None);
-        self.connect_descendants(checkpoint.root)?;
-        for vote in std::mem::take(&mut self.unconnected_votes) {
-            match vote {
-                GossipVote::Committee(vote, shuffling) => self.insert_vote(&vote, shuffling)?,
-                GossipVote::Ptc(vote) => self.add_ptc_vote(&vote),
-            }
-        }
-        Ok(())
+        self.connect_descendants(checkpoint.root)
     }
 
-    /// Returns whether fork choice has lost the votes that no block includes, and resets that.
-    pub fn take_vote_loss(&mut self) -> bool {
-        std::mem::take(&mut self.has_lost_votes)
-    }
-
-    fn insert_vote(
+    /// Like `add_vote`, with the `shuffling` that verified the vote.
+    pub(crate) fn insert_vote(
         &mut self,
         attestation: &Attestation,
-        shuffling: Shuffling,
+        shuffling: &Shuffling,
     ) -> Result<(), LookupError> {
-        let root = attestation.data.beacon_block_root;
-        if self.has_block(root)
-            && self.fork_choice.add_vote(&convert_vote(attestation, &shuffling))?
+        if self.has_block(attestation.data.beacon_block_root)
+            && self.fork_choice.add_vote(&convert_vote(attestation, shuffling))?
         {
             self.unfold_named_blocks();
             self.fold_if_due(MAX_OVERDUE_BLOCKS);
-            self.keep_if_unconnected(root, || {
-                GossipVote::Committee(attestation.clone().into(), shuffling)
-            });
         }
         Ok(())
-    }
-
-    /// Returns whether a seat's vote is new.
-    pub(super) fn insert_ptc_vote(&mut self, attestation: &PayloadAttestation) -> bool {
-        let (data, seat_bits) = (attestation.data, attestation.aggregation_bits.as_slice());
-        self.has_block(data.beacon_block_root)
-            && self.fork_choice.add_ptc_vote(
-                data.beacon_block_root,
-                data.payload_present,
-                seat_bits,
-            ) == Ok(true)
-    }
-
-    /// Only unconnected blocks survive a restart of fork choice, so only their votes are kept.
-    fn keep_if_unconnected(&mut self, root: Root, build_vote: impl FnOnce() -> GossipVote) {
-        if !self.is_connected(root) {
-            if self.unconnected_votes.len() == MAX_UNCONNECTED_VOTES {
-                self.unconnected_votes.pop_front();
-            }
-            self.unconnected_votes.push_back(build_vote());
-            metrics::gauge!("cassowary_chain_unconnected_votes")
-                .set(self.unconnected_votes.len() as f64);
-        }
     }
 }

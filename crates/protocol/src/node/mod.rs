@@ -249,12 +249,9 @@ impl Node {
         Ok(std::mem::take(&mut self.events))
     }
 
-    fn restore_lost_votes(&mut self) -> Result<(), ProtocolError> {
+    fn update_chain_head(&mut self) -> Result<(), ProtocolError> {
         let Importer { chain, pools, .. } = &mut self.importer;
-        if chain.take_vote_loss() {
-            pools.restore_votes(chain)?;
-            self.events.extend(chain.update_head()?);
-        }
+        self.events.extend(chain.update_head_with(|chain| pools.restore_votes(chain))?);
         Ok(())
     }
 
@@ -270,8 +267,7 @@ impl Node {
     fn refresh_head(&mut self) -> Result<(), ProtocolError> {
         self.duties.get_key_store_mut().apply_job_result()?;
         self.update_sync_mode();
-        self.events.extend(self.importer.chain.update_head()?);
-        self.restore_lost_votes()?;
+        self.update_chain_head()?;
         let was_reporting = self.readiness.may_report();
         self.update_readiness()?;
         if !was_reporting {
@@ -313,8 +309,7 @@ impl Node {
             floor.filter(|floor| floor.epoch > self.get_chain().get_finalized().epoch)
         {
             self.importer.chain.adopt_finality(floor)?;
-            self.restore_lost_votes()?;
-            self.events.extend(self.importer.chain.update_head()?);
+            self.update_chain_head()?;
         }
         let keys = self.duties.get_key_store_mut();
         let lost_source_epoch = self.readiness.recover_record(&self.importer.chain, keys);

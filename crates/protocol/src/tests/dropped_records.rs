@@ -1,7 +1,5 @@
 //! Blocks and payloads that a start or a repair has dropped return from the log, without a peer.
 
-use cassowary_storage::Disk;
-
 use super::repair::{LOG_NAME, create_damage_error, damage_log, get_log_length};
 use super::*;
 

@@ -3,6 +3,7 @@
 mod catch_up;
 mod dropped_records;
 mod floods;
+mod fork_choice_restart;
 mod repair;
 mod seals;
 

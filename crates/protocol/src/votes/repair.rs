@@ -61,19 +61,18 @@ impl Pools {
         messages
     }
 
-    /// Gives the pooled votes that can still count to a `chain` whose fork choice has restarted.
+    /// Gives the pooled votes to a `chain` whose fork choice has restarted. The restart can move the view
+    /// slot in either direction, so they are not limited to the vote window.
     pub(crate) fn restore_votes(&self, chain: &mut Chain) -> Result<(), StorageError> {
-        for slot in self.get_first_counted_slot()..=chain.get_snapshot().view_slot {
-            for (data, aggregates) in Vec::from_iter(self.iter_live_votes(chain, slot)) {
-                let votes = aggregates.get_parts().iter().filter_map(|it| it.to_attestation(*data));
-                for vote in votes {
-                    to_outcome(chain.add_vote(&vote).map_err(Into::into))?;
-                }
+        for (data, group) in self.attestations.iter_groups(..) {
+            let parts = group.aggregates.get_parts().iter();
+            for vote in parts.filter_map(|part| part.to_attestation(*data)) {
+                to_outcome(chain.insert_vote(&vote, &group.shuffling).map_err(Into::into))?;
             }
-            for (data, aggregates) in self.ptc_votes.iter_groups(slot..=slot) {
-                for part in aggregates.get_parts() {
-                    chain.add_ptc_vote(&part.to_payload_attestation(*data));
-                }
+        }
+        for (data, aggregates) in self.ptc_votes.iter_groups(0..=Slot::MAX) {
+            for part in aggregates.get_parts() {
+                chain.add_ptc_vote(&part.to_payload_attestation(*data));
             }
         }
         Ok(())

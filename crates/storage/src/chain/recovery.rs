@@ -11,7 +11,7 @@ use super::index::{Finality, Index};
 use super::keys::KEYS_FILE_NAME;
 use super::log::{Log, SEGMENT_PREFIX};
 use super::record_file::{RecordDirectory, RecordKind};
-use super::summary::{ChainSummary, SUMMARY_PREFIX, load_summary};
+use super::summary::{SUMMARY_PREFIX, load_summary};
 use super::table::{Column, RUN_PREFIX, Table};
 use super::{ChainStore, Shared, list_file_numbers};
 use crate::{Disk, StorageError};

@@ -60,11 +60,14 @@ fn node_without_old_payloads_reaches_the_view_of_a_follower() {
         node.chain.update_head().unwrap();
     }
     blocks[280..].iter().for_each(|built| node.import_block(built));
-    // These votes arrive while their block is unconnected, and must outlive the next restart.
-    for chain in [&mut follower.chain, &mut node.chain] {
-        chain.add_vote(&builder.build_attestation(300, false, |_| true).unwrap()).unwrap();
+    // These votes arrive while their block is unconnected, and the pools restore them after a restart.
+    let add_votes = |chain: &mut Chain| {
         chain.add_ptc_vote(&builder.build_payload_attestation(true, 0..400));
-        chain.update_head().unwrap();
+        Ok(chain.add_vote(&builder.build_attestation(300, false, |_| true).unwrap())?)
+    };
+    for chain in [&mut follower.chain, &mut node.chain] {
+        add_votes(chain).unwrap();
+        chain.update_head_with(add_votes).unwrap();
     }
     assert_eq!(node.chain.get_finalized(), follower.chain.get_finalized());
     assert_eq!(node.chain.get_head().root, node.chain.get_finalized().root);

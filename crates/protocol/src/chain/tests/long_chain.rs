@@ -117,6 +117,21 @@ fn payload_after_the_summary_connects_the_blocks_before_it() {
     assert_eq!(check_restart(&node, |_| ()).1, 0);
 }
 
+/// Imports `blocks` as one batch, and returns whether fork choice has restarted.
+fn detect_restart(node: &mut Harness, blocks: &[BuiltBlock]) -> bool {
+    for built in blocks {
+        node.import_block(built);
+        node.import_payload(built);
+    }
+    let mut has_restarted = false;
+    let record_restart = |_: &mut Chain| {
+        has_restarted = true;
+        Ok(())
+    };
+    node.chain.update_head_with(record_restart).unwrap();
+    has_restarted
+}
+
 #[test]
 fn fork_that_finalizes_a_folded_block_gives_the_view_of_a_node_that_had_it_first() {
     let mut builder = create_builder();
@@ -131,8 +146,8 @@ fn fork_that_finalizes_a_folded_block_gives_the_view_of_a_node_that_had_it_first
     }
     node.follow(&blocks);
     assert_eq!(node.chain.get_finalized().epoch, 0);
-    node.import_batch(&fork_blocks);
-    assert_eq!((node.chain.get_finalized().epoch, node.chain.take_vote_loss()), (10, true));
+    let has_restarted = detect_restart(&mut node, &fork_blocks);
+    assert_eq!((node.chain.get_finalized().epoch, has_restarted), (10, true));
     assert_eq!(node.get_view(), expected.get_view());
     assert!(node.chain.is_connected(builder.get_head_root()));
     check_restart(&node, |_| ());
@@ -142,8 +157,11 @@ fn fork_that_finalizes_a_folded_block_gives_the_view_of_a_node_that_had_it_first
 fn summary_stays_until_its_blocks_are_archived() {
     let mut builder = create_builder();
     let (mut node, _) = check_restart(&follow_long_chain(&mut builder).1, |_| ());
-    node.follow(&builder.build_blocks(100).unwrap());
-    assert!(node.chain.get_finalized().epoch > 0 && !node.chain.take_vote_loss());
+    for built in builder.build_blocks(100).unwrap() {
+        node.chain.precompute(built.header.slot).unwrap();
+        assert!(!detect_restart(&mut node, &[built]));
+    }
+    assert!(node.chain.get_finalized().epoch > 0);
     assert_eq!(list_summaries(&node.disk).len(), 1);
     check_restart(&node, |_| ());
     node.follow(&builder.build_blocks(300).unwrap());
