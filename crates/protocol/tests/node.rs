@@ -125,28 +125,33 @@ fn one_invalid_block_per_relay_and_slot_is_tolerated() {
 }
 
 #[test]
-fn finality_that_a_late_payload_releases_is_in_the_floor_before_it_is_reported() {
+fn finality_of_a_block_that_awaits_a_late_payload_is_in_the_floor_before_it_is_reported() {
     let mut harness = Harness::new();
+    let check_floor = |harness: &mut Harness| {
+        harness.node.update_head().unwrap();
+        let reported = harness.node.get_snapshot().unwrap().finalized.checkpoint;
+        let (keys_disk, config) = (harness.keys_disk.copy_synced(), harness.builder.get_config());
+        let keys = KeyStore::open(&keys_disk, config, Vec::new()).unwrap();
+        assert_eq!(keys.get_finality_floor(), Some(reported));
+        reported.epoch
+    };
     let mut late_envelope = None;
-    for _ in 0..=4 * constants::SLOTS_PER_EPOCH {
+    for slot in 1..=4 * constants::SLOTS_PER_EPOCH + 1 {
         let built = harness.build_block();
         harness.receive_gossip(1, Topic::Block, &built.block);
-        if built.header.slot == 4 * constants::SLOTS_PER_EPOCH - 1 {
+        if slot == 4 * constants::SLOTS_PER_EPOCH - 1 {
+            assert_eq!(check_floor(&mut harness), 0);
             late_envelope = Some(built.envelope);
         } else {
             harness.receive_gossip(1, Topic::Payload, &built.envelope);
+            assert!(late_envelope.is_none() || check_floor(&mut harness) == 2);
         }
         harness.node.poll(harness.now).unwrap();
         harness.node.take_commands();
     }
-    let previous = harness.node.get_snapshot().unwrap().finalized.checkpoint;
     harness.receive_gossip(1, Topic::Payload, &late_envelope.unwrap());
-    harness.node.update_head().unwrap();
-    let reported = harness.node.get_snapshot().unwrap().finalized.checkpoint;
-    assert!(reported.epoch > previous.epoch, "{reported} does not follow {previous}");
-    let (keys_disk, config) = (harness.keys_disk.copy_synced(), harness.builder.get_config());
-    let keys = KeyStore::open(&keys_disk, config, Vec::new()).unwrap();
-    assert_eq!(keys.get_finality_floor(), Some(reported));
+    assert_eq!(check_floor(&mut harness), 2);
+    assert_eq!(harness.node.get_chain().get_head().root, harness.builder.get_head_root());
 }
 
 #[test]

@@ -150,12 +150,11 @@ impl Chain {
         Ok(())
     }
 
-    /// Returns whether a held block finalizes a checkpoint that extends this node's finality and
-    /// whose own block is unconnected.
+    /// Returns whether a held block finalizes a checkpoint that extends this node's finality. Fork
+    /// choice lacks that block then, and no peer may hold the payloads that would connect it.
     fn is_restart_due(&self) -> bool {
         let (candidate, finalized) = (self.highest_finalized, self.fork_choice.get_finalized());
         candidate.epoch > finalized.epoch
-            && !self.is_connected(candidate.root)
             && self.get_checkpoint(candidate.root, finalized.epoch) == Some(finalized)
     }
 

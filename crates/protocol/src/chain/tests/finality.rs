@@ -81,6 +81,30 @@ fn node_without_old_payloads_reaches_the_view_of_a_follower() {
 }
 
 #[test]
+fn finality_of_an_unconnected_block_does_not_depend_on_the_earlier_payloads() {
+    let mut builder = create_builder();
+    let mut blocks = builder.build_blocks(63).unwrap();
+    let mut fork = builder.clone();
+    let mut fork_blocks = vec![build_at(&mut fork, 65)];
+    fork_blocks.extend(build_unjustified(&mut fork, 40));
+    blocks.extend(builder.build_blocks(65).unwrap());
+    // The payloads from slot 64 on never arrive, and the earlier ones before or after the last block.
+    let [first, second] = [63, 50].map(|early_count| {
+        let mut node = Harness::new(&builder);
+        node.import_batch(&blocks[..early_count]);
+        blocks[early_count..63].iter().for_each(|built| node.import_block(built));
+        node.import_batch(&fork_blocks);
+        blocks[63..].iter().for_each(|built| node.import_block(built));
+        node.update_head();
+        blocks[..63].iter().for_each(|it| _ = node.chain.import_payload(&it.envelope).unwrap());
+        node.update_head();
+        node.get_view()
+    });
+    assert_eq!(first, second);
+    assert_eq!((first.0.root, first.3.root), (blocks[63].root, blocks[63].root));
+}
+
+#[test]
 fn joiner_at_a_skipped_slot_with_an_unused_payload_reaches_the_view_of_a_follower() {
     let mut builder = create_builder();
     let mut follower = Harness::new(&builder);
