@@ -22,6 +22,11 @@ impl SetDigest {
         self.insert(new_hash);
     }
 
+    /// Returns the hash whose insertion has the effect of all changes to `self`.
+    pub fn to_element(self) -> Root {
+        self.0.into()
+    }
+
     pub fn from_bytes(bytes: [u8; 32]) -> Self {
         Self(U256::from_le_bytes(bytes))
     }

@@ -6,7 +6,8 @@
 //! The caller verifies signatures and state transitions, defers messages from future slots, and
 //! applies these caps, because it alone knows proposers and can fetch a dropped message again:
 //!
-//! - [`MAX_VOTES_PER_VALIDATOR_SLOT`] distinct gossip votes per validator and slot;
+//! - [`MAX_VOTES_PER_VALIDATOR_SLOT`] distinct gossip votes per validator and slot, subject to
+//!   [`SATURATING_BRANCH_COUNT`];
 //! - [`MAX_BLOCKS_PER_PROPOSER_SLOT`] blocks per proposer and slot, unless a vote or a child names
 //!   the block ([`ForkChoice::is_root_awaited`]);
 //! - the number of gossip votes for unknown roots, and of blocks with an unknown parent.

@@ -4,6 +4,9 @@ use cassowary_types::{Gwei, Slot};
 
 /// Distinct gossip votes that the caller may pass per validator and slot.
 pub const MAX_VOTES_PER_VALIDATOR_SLOT: usize = 8;
+/// The caller may drop a vote for a further branch only if the validator has eligible votes for this
+/// many in the slot. The view digest does not distinguish such votes.
+pub const SATURATING_BRANCH_COUNT: usize = 4;
 /// Blocks that the caller may pass per proposer and slot, besides those that a message names.
 pub const MAX_BLOCKS_PER_PROPOSER_SLOT: usize = 8;
 /// Roots without a held block whose payload or PTC votes are kept. The oldest is evicted first.

@@ -70,7 +70,7 @@ impl ForkChoice {
             &self.finalized.epoch.to_le_bytes(),
             self.finalized.root.as_slice(),
             &blocks_digest.to_bytes(),
-            &self.votes.compute_digest().to_bytes(),
+            &self.votes.compute_view_digest().to_bytes(),
         ])
     }
 

@@ -23,6 +23,22 @@ pub(crate) struct GroupKey {
     pub committee_id: Root,
 }
 
+impl GroupKey {
+    /// Returns the digest's element for the counted votes at `positions`.
+    pub fn hash_positions(&self, positions: &PositionSet) -> Root {
+        if positions.is_empty() {
+            return Root::ZERO;
+        }
+        hash_parts(&[
+            &self.slot.to_le_bytes(),
+            self.root.as_slice(),
+            &[u8::from(self.payload_present)],
+            self.committee_id.as_slice(),
+            &positions.encode(),
+        ])
+    }
+}
+
 /// The votes that arrived outside a block. They count only within the vote window.
 enum Gossip {
     Plain(PositionSet),
@@ -223,17 +239,7 @@ impl Group {
         if key.slot < window_start {
             return Root::ZERO;
         }
-        let positions = self.collect_counted_positions(key, window_start);
-        if positions.is_empty() {
-            return Root::ZERO;
-        }
-        hash_parts(&[
-            &key.slot.to_le_bytes(),
-            key.root.as_slice(),
-            &[u8::from(key.payload_present)],
-            key.committee_id.as_slice(),
-            &positions.encode(),
-        ])
+        key.hash_positions(&self.collect_counted_positions(key, window_start))
     }
 
     fn collect_included_positions(&self) -> PositionSet {

@@ -1,10 +1,11 @@
 //! Every held vote, as bitfields per (slot, root, payload_present, committee), and the view slot.
 
+mod saturation;
 mod spilling;
 
 use std::cmp::Reverse;
 use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -104,6 +105,10 @@ pub(crate) struct VoteStore {
     pub latest: LatestVotes,
     digest: SetDigest,
     stale_keys: Vec<GroupKey>,
+    /// The results of `compute_correction` that are not zero, for the slots of the vote window.
+    corrections: BTreeMap<Slot, Root>,
+    /// The slots whose entry in `corrections` may be outdated.
+    stale_slots: BTreeSet<Slot>,
     spill: Arc<Spill>,
     /// The eligible groups of epochs before the vote window that are not in `groups`.
     spilled_epochs: BTreeMap<Epoch, SpilledVotes>,
@@ -121,6 +126,8 @@ impl VoteStore {
             latest: LatestVotes::default(),
             digest: SetDigest::default(),
             stale_keys: Vec::new(),
+            corrections: BTreeMap::new(),
+            stale_slots: BTreeSet::new(),
             spill,
             spilled_epochs: BTreeMap::new(),
             spill_queue: VecDeque::new(),
@@ -146,6 +153,9 @@ impl VoteStore {
     /// Hashes the groups that changed since the last call.
     pub fn compute_digest(&mut self) -> SetDigest {
         let window_start = self.get_window_start();
+        self.stale_slots.extend(self.stale_keys.iter().map(|key| key.slot));
+        self.stale_slots.retain(|slot| *slot >= window_start);
+        self.corrections.retain(|slot, _| *slot >= window_start);
         for key in self.stale_keys.drain(..) {
             if let Some(group) = self.groups.get_mut(&key) {
                 let hash = group.compute_hash(&key, window_start);
@@ -270,6 +280,7 @@ impl VoteStore {
     ) {
         let mut view_slot = tree.get_highest_slot();
         self.waiting.clear();
+        self.stale_slots.extend(self.corrections.keys());
         let mut prune_groups = |store: &mut Self| {
             let (end_slot, highest_slot) = store.prune_resident(new_indices, tree, finalized_slot);
             recount_end_slot = recount_end_slot.max(end_slot);

@@ -25,6 +25,8 @@ pub struct CountedInputs {
     /// Each live root, and whether its payload is stored.
     blocks: BTreeMap<Root, bool>,
     votes: BTreeSet<CountedVote>,
+    /// (validator, slot, committee) with votes for four nodes or more, which are not in `votes`.
+    saturated_voters: BTreeSet<(ValidatorIndex, Slot, Root)>,
     /// (root, payload_present, seat) for the blocks of the view slot and the slot before.
     seats: BTreeSet<(Root, bool, usize)>,
 }
@@ -130,16 +132,19 @@ impl<'a> View<'a> {
 
     pub fn collect_counted_inputs(&self) -> CountedInputs {
         let is_recent = |root| self.live.get(root).is_some_and(|block| block.slot + 1 >= self.slot);
+        // The live roots determine the counted votes before the window.
+        let votes =
+            self.votes.iter().filter(|it| self.get_epoch(it.slot) + 1 >= self.get_epoch(self.slot));
+        let get_voter = |vote: &CountedVote| (vote.validator_index, vote.slot, vote.committee_id);
+        let mut vote_counts = BTreeMap::<_, usize>::new();
+        votes.clone().for_each(|vote| *vote_counts.entry(get_voter(vote)).or_default() += 1);
+        vote_counts.retain(|_, count| *count >= 4);
+        let saturated_voters = BTreeSet::from_iter(vote_counts.into_keys());
         CountedInputs {
             finalized: self.finalized,
             blocks: self.live.keys().map(|root| (*root, self.payloads.contains(root))).collect(),
-            // The live roots determine the counted votes before the window.
-            votes: self
-                .votes
-                .iter()
-                .filter(|vote| self.get_epoch(vote.slot) + 1 >= self.get_epoch(self.slot))
-                .cloned()
-                .collect(),
+            votes: votes.filter(|it| !saturated_voters.contains(&get_voter(it))).cloned().collect(),
+            saturated_voters,
             seats: self.seats.iter().filter(|seat| is_recent(&seat.0)).copied().collect(),
         }
     }

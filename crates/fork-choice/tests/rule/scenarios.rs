@@ -247,6 +247,31 @@ fn a_chain_of_40_000_unfinalized_blocks_connects_in_any_order() {
 }
 
 #[test]
+fn digest_omits_the_votes_of_a_validator_only_while_it_is_saturated() {
+    // Blocks 1 to 3 are a chain, and finality prunes the forks 4 and 5.
+    let compute_digests = |numbers: &[u64]| {
+        let mut scenario = Scenario::new();
+        scenario.deliver(
+            (1..=5).map(|it| make_block(it, 31 + it, if it < 4 { it - 1 } else { 0 }, Empty)),
+        );
+        scenario.deliver(numbers.iter().map(|number| make_vote(40, *number, Empty, 0..1)));
+        let digest = scenario.fork_choice.get_view_digest();
+        let checkpoint = make_checkpoint(1, 1);
+        scenario.deliver([make_justifying_block(
+            make_header(6, 64, 3, Empty),
+            checkpoint,
+            checkpoint,
+        )]);
+        (digest, scenario.fork_choice.get_view_digest())
+    };
+    let (first, second) = (compute_digests(&[1, 2, 4, 5]), compute_digests(&[1, 2, 3, 4, 5]));
+    assert_eq!(first.0, second.0);
+    assert!([&[][..], &[1, 2, 4]].into_iter().all(|it| compute_digests(it).0 != first.0));
+    assert_ne!(first.1, second.1);
+    assert_eq!(first.1, compute_digests(&[1, 2]).1);
+}
+
+#[test]
 fn votes_for_unknown_and_pruned_roots_do_not_accumulate() {
     let mut scenario = Scenario::new();
     for slot in 1..=3200_u64 {

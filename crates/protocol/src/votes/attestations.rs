@@ -1,12 +1,12 @@
 //! Verified aggregates of slot committees, by slot and vote data.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{RangeBounds, RangeInclusive};
 
-use cassowary_fork_choice::MAX_VOTES_PER_VALIDATOR_SLOT;
+use cassowary_fork_choice::{MAX_VOTES_PER_VALIDATOR_SLOT, SATURATING_BRANCH_COUNT};
 use cassowary_state::Shuffling;
-use cassowary_types::{AttestationData, PositionSet, SignatureScheme, Slot};
+use cassowary_types::{Attestation, AttestationData, PositionSet, Root, SignatureScheme, Slot};
 
 use super::aggregate::{Aggregate, AggregateSet};
 use super::limits::{
@@ -14,6 +14,7 @@ use super::limits::{
     MAX_UNCOMPACTED_BYTES, MAX_VOTE_SLOTS,
 };
 use super::outcome::{Validation, check_limit, count_limit_drop};
+use super::overflow::OverflowVotes;
 use super::verify::VoteContext;
 use crate::chain::Chain;
 
@@ -32,6 +33,7 @@ struct SlotVotes {
     size_bytes: usize,
     /// The value of `size_bytes` after the last merging of aggregates.
     compacted_bytes: usize,
+    overflow: OverflowVotes,
 }
 
 /// What an aggregate added to the pool.
@@ -40,6 +42,8 @@ pub struct Insertion {
     pub new_signers: PositionSet,
     /// False if both sides of each new signer's conflict have been forwarded before.
     pub is_forwarded: bool,
+    /// Whether the votes belong to `OverflowVotes`.
+    pub is_overflow: bool,
 }
 
 #[derive(Debug, Default)]
@@ -63,6 +67,15 @@ pub fn evict_excess_slot<Votes>(
     Some(slot)
 }
 
+pub fn get_branch(data: &AttestationData) -> (Root, bool) {
+    (data.beacon_block_root, data.payload_present)
+}
+
+pub fn is_eligible(chain: &Chain, data: &AttestationData) -> bool {
+    let root = data.beacon_block_root;
+    chain.is_connected(root) && (!data.payload_present || chain.has_payload(root))
+}
+
 impl AttestationPool {
     pub fn get_signers(&self, data: &AttestationData) -> Option<&PositionSet> {
         Some(self.slots.get(&data.slot)?.groups.get(data)?.aggregates.get_signers())
@@ -79,6 +92,15 @@ impl AttestationPool {
         self.slots.range(slots).flat_map(|(_, votes)| &votes.groups)
     }
 
+    /// Yields every vote that fork choice has received. Overflow votes have no signature.
+    pub fn iter_counted_votes(&self) -> impl Iterator<Item = (Attestation, &Shuffling)> {
+        let pooled_votes = self.iter_groups(..).flat_map(|(data, group)| {
+            let parts = group.aggregates.get_parts().iter();
+            parts.filter_map(|part| Some((part.to_attestation(*data)?, &group.shuffling)))
+        });
+        pooled_votes.chain(self.slots.values().flat_map(|votes| votes.overflow.iter_votes()))
+    }
+
     pub fn get_size_bytes(&self) -> usize {
         self.slots.values().map(|votes| votes.size_bytes).sum()
     }
@@ -91,7 +113,11 @@ impl AttestationPool {
         aggregate: &Aggregate,
     ) -> Validation<Insertion> {
         let Some(votes) = self.slots.get(&context.data.slot) else {
-            return Ok(Insertion { new_signers: aggregate.signers.clone(), is_forwarded: true });
+            return Ok(Insertion {
+                new_signers: aggregate.signers.clone(),
+                is_forwarded: true,
+                is_overflow: false,
+            });
         };
         let (new_signers, group_bytes) = match votes.groups.get(&context.data) {
             Some(group) => {
@@ -102,9 +128,12 @@ impl AttestationPool {
         };
         let allowed_bytes = new_signers.count_members() * MAX_BYTES_PER_SIGNER;
         let is_dense = aggregate.get_size_bytes() + group_bytes <= allowed_bytes;
-        check_limit(votes.size_bytes < MAX_SLOT_VOTE_BYTES || is_dense, "slot_vote_bytes")?;
+        if votes.size_bytes >= MAX_SLOT_VOTE_BYTES && !is_dense {
+            votes.overflow.validate(chain, context, &new_signers)?;
+            return Ok(Insertion { new_signers, is_forwarded: true, is_overflow: true });
+        }
         let is_forwarded = votes.check_equivocations(chain, context, &new_signers)?;
-        Ok(Insertion { new_signers, is_forwarded })
+        Ok(Insertion { new_signers, is_forwarded, is_overflow: false })
     }
 
     /// Adds an aggregate that passed `validate`.
@@ -120,6 +149,11 @@ impl AttestationPool {
         if votes.size_bytes > votes.compacted_bytes + MAX_UNCOMPACTED_BYTES {
             votes.compact_groups(scheme);
         }
+    }
+
+    /// Adds the new signers of an `Insertion` with `is_overflow`.
+    pub fn insert_overflow(&mut self, context: &VoteContext, signers: &PositionSet) {
+        self.slots.entry(context.data.slot).or_default().overflow.insert(context, signers);
     }
 
     /// See `evict_excess_slot`.
@@ -139,8 +173,9 @@ impl AttestationPool {
         }
     }
 
-    /// Applies `MAX_EVIDENCE_GROUPS_PER_SLOT` to the slots before `end_slot`.
+    /// Applies `MAX_EVIDENCE_GROUPS_PER_SLOT` to the slots before `end_slot`, and drops their overflow votes.
     pub fn trim_groups(&mut self, end_slot: Slot) {
+        self.slots.range_mut(..end_slot).for_each(|(_, it)| it.overflow = OverflowVotes::default());
         let old_slots = self.slots.range_mut(..end_slot).map(|(_, votes)| votes);
         for votes in old_slots.filter(|votes| votes.groups.len() > MAX_EVIDENCE_GROUPS_PER_SLOT) {
             let mut groups = Vec::from_iter(std::mem::take(&mut votes.groups));
@@ -169,8 +204,8 @@ impl SlotVotes {
     /// Requires a new signer below the equivocation cap, and returns whether to forward the votes.
     ///
     /// One such signer is enough: otherwise an equivocator could suppress the honest votes that
-    /// were aggregated with its own. Votes for one branch fill only two of a validator's entries,
-    /// so they cannot hide its vote for another branch. Votes that cannot count have a cap of their own,
+    /// were aggregated with its own. A vote for a new branch is dropped only if its signer is
+    /// saturated, so votes for one branch cannot hide it. Votes that cannot count have a cap of their own,
     /// so a vote that could is dropped only if its signer's conflict already makes it count for nothing.
     fn check_equivocations(
         &self,
@@ -191,19 +226,16 @@ impl SlotVotes {
         if is_forwarded {
             return Ok(true);
         }
-        let get_branch = |data: &AttestationData| (data.beacon_block_root, data.payload_present);
-        let is_eligible = |data: &AttestationData| {
-            let root = data.beacon_block_root;
-            chain.is_connected(root) && (!data.payload_present || chain.has_payload(root))
-        };
-        let is_new_vote_eligible = is_eligible(&context.data);
-        groups.retain(|(data, _)| is_eligible(data) == is_new_vote_eligible);
+        let is_new_vote_eligible = is_eligible(chain, &context.data);
+        groups.retain(|(data, _)| is_eligible(chain, data) == is_new_vote_eligible);
         let is_below_cap = new_signers.iter().any(|position| {
             let votes = groups.iter().filter(|(_, signers)| signers.contains(position));
-            let same_branch_votes =
-                votes.clone().filter(|(data, _)| get_branch(data) == get_branch(&context.data));
-            votes.count() < MAX_VOTES_PER_VALIDATOR_SLOT
-                && same_branch_votes.count() < MAX_FORWARDED_VOTES
+            let branches = votes.map(|(data, _)| get_branch(data));
+            let has_capacity = branches.clone().count() < MAX_VOTES_PER_VALIDATOR_SLOT;
+            match branches.clone().filter(|it| *it == get_branch(&context.data)).count() {
+                0 => has_capacity || BTreeSet::from_iter(branches).len() < SATURATING_BRANCH_COUNT,
+                same_branch_count => has_capacity && same_branch_count < MAX_FORWARDED_VOTES,
+            }
         });
         check_limit(is_below_cap, "distinct_votes").map(|()| false)
     }

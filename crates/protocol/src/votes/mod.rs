@@ -10,7 +10,10 @@ mod bids;
 mod builder_scores;
 mod limits;
 mod local_signatures;
+#[cfg(test)]
+mod order_tests;
 mod outcome;
+mod overflow;
 mod packing;
 mod presence;
 #[cfg(test)]
@@ -244,6 +247,10 @@ impl Pools {
             DutyMessage::Vote(*data),
             validators.iter().copied(),
         );
+        if insertion.is_overflow {
+            self.attestations.insert_overflow(context, &insertion.new_signers);
+            return Ok(());
+        }
         let has_offenders = self.slasher.record_votes(data, &validators);
         let scheme = chain.get_config().signature_scheme;
         self.attestations.insert(context, aggregate, scheme);

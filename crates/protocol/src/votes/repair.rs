@@ -64,11 +64,8 @@ impl Pools {
     /// Gives the pooled votes to a `chain` whose fork choice has restarted. The restart can move the view
     /// slot in either direction, so they are not limited to the vote window.
     pub(crate) fn restore_votes(&self, chain: &mut Chain) -> Result<(), StorageError> {
-        for (data, group) in self.attestations.iter_groups(..) {
-            let parts = group.aggregates.get_parts().iter();
-            for vote in parts.filter_map(|part| part.to_attestation(*data)) {
-                to_outcome(chain.insert_vote(&vote, &group.shuffling).map_err(Into::into))?;
-            }
+        for (vote, shuffling) in self.attestations.iter_counted_votes() {
+            to_outcome(chain.insert_vote(&vote, shuffling).map_err(Into::into))?;
         }
         for (data, aggregates) in self.ptc_votes.iter_groups(0..=Slot::MAX) {
             for part in aggregates.get_parts() {

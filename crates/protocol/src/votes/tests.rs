@@ -58,16 +58,16 @@ fn create_bls_builder() -> ChainBuilder {
     })
 }
 
-struct Fixture {
-    builder: ChainBuilder,
-    chain: Chain,
-    pools: Pools,
+pub(super) struct Fixture {
+    pub builder: ChainBuilder,
+    pub chain: Chain,
+    pub pools: Pools,
     now: Timestamp,
 }
 
 impl Fixture {
     /// The blocks include no votes. The clock is an hour past the last one.
-    fn new(validator_count: usize, block_count: usize) -> Self {
+    pub fn new(validator_count: usize, block_count: usize) -> Self {
         Self::with_builder(ChainBuilder::new(SEED, validator_count), block_count)
     }
 
@@ -85,14 +85,14 @@ impl Fixture {
         built
     }
 
-    fn import_block(&mut self, built: &BuiltBlock) {
+    pub fn import_block(&mut self, built: &BuiltBlock) {
         self.chain.import_block(built.block.clone(), built.header.slot, false).unwrap();
         self.chain.import_payload(&built.envelope).unwrap();
         self.pools.handle_block(&mut self.chain, &built.block).unwrap();
         self.chain.update_head().unwrap();
     }
 
-    fn build_data(&self) -> AttestationData {
+    pub fn build_data(&self) -> AttestationData {
         let state = self.builder.get_state();
         state.build_attestation_data(state.get_slot(), false).unwrap()
     }
@@ -101,21 +101,21 @@ impl Fixture {
         sign_vote(&self.builder, self.builder.get_state(), data, positions)
     }
 
-    fn submit(&mut self, topic: Topic, message: &impl Encode) -> GossipOutcome {
+    pub fn submit(&mut self, topic: Topic, message: &impl Encode) -> GossipOutcome {
         self.submit_bytes(topic, &message.as_ssz_bytes())
     }
 
-    fn submit_bytes(&mut self, topic: Topic, bytes: &[u8]) -> GossipOutcome {
+    pub fn submit_bytes(&mut self, topic: Topic, bytes: &[u8]) -> GossipOutcome {
         let outcome = self.pools.handle_gossip(&mut self.chain, topic, bytes, self.now).unwrap();
         self.chain.update_head().unwrap();
         outcome
     }
 
-    fn submit_vote(&mut self, data: AttestationData, positions: Range<usize>) -> GossipOutcome {
+    pub fn submit_vote(&mut self, data: AttestationData, positions: Range<usize>) -> GossipOutcome {
         self.submit(Topic::Aggregate, &self.sign(data, positions))
     }
 
-    fn pack_body(&self) -> BeaconBlockBody {
+    pub fn pack_body(&self) -> BeaconBlockBody {
         let mut state = BeaconState::clone(self.builder.get_state());
         let slot = state.get_slot() + 1;
         process_slots(&mut state, slot, self.builder.get_config()).unwrap();
@@ -139,7 +139,7 @@ impl Fixture {
         SignedExecutionPayloadBid { message, signature }
     }
 
-    fn get_view_digest(&self) -> Root {
+    pub fn get_view_digest(&self) -> Root {
         self.chain.get_snapshot().view_digest
     }
 }
@@ -292,63 +292,6 @@ fn two_sides_of_a_conflict_are_forwarded_and_eight_votes_are_held() {
     assert_eq!(fixture.pack_body().attester_slashings[0].as_ssz_bytes(), *bytes);
 }
 
-/// Returns two nodes that have received `list_votes` of one validator in opposite orders, and then each
-/// other's votes. The payloads of their blocks are withheld.
-fn deliver_in_both_orders(
-    list_votes: impl Fn(AttestationData, &[Root]) -> Vec<AttestationData>,
-) -> [Fixture; 2] {
-    let mut nodes = [false, true].map(|is_reversed| {
-        let mut fixture = Fixture::new(256, 0);
-        let parent_status = cassowary_types::PayloadStatus::Empty;
-        let options = BlockOptions { participation: 0.0, parent_status, ..Default::default() };
-        let blocks =
-            Vec::from_iter((0..13).map(|_| fixture.builder.build_block(&options).unwrap()));
-        for built in &blocks {
-            fixture.chain.import_block(built.block.clone(), 13, true).unwrap();
-        }
-        fixture.chain.update_head().unwrap();
-        let data = AttestationData { slot: 12, ..fixture.build_data() };
-        let mut votes = list_votes(data, &Vec::from_iter(blocks.iter().map(|built| built.root)));
-        if is_reversed {
-            votes.reverse();
-        }
-        votes.into_iter().for_each(|data| _ = fixture.submit_vote(data, 0..1));
-        fixture
-    });
-    for (source, destination) in [(0, 1), (1, 0)] {
-        for (topic, bytes) in nodes[source].pools.get_repair_messages(&nodes[source].chain, 12) {
-            nodes[destination].submit_bytes(topic, &bytes);
-        }
-    }
-    nodes
-}
-
-#[test]
-fn votes_for_withheld_payloads_do_not_hide_a_vote_that_counts() {
-    let mut nodes = deliver_in_both_orders(|data, roots| {
-        let build_data = |index: usize| AttestationData {
-            beacon_block_root: roots[index],
-            payload_present: index > 0,
-            ..data
-        };
-        (0..9).map(build_data).collect()
-    });
-    let [first, second] = nodes.each_mut().map(|node| node.chain.dump_fork_choice().unwrap());
-    assert!(first[1].weight > 0 && first == second, "the weights differ");
-    assert_eq!(nodes[0].get_view_digest(), nodes[1].get_view_digest());
-}
-
-#[test]
-#[should_panic(expected = "the view digests differ")]
-fn nine_votes_of_one_validator_give_one_digest_in_any_order() {
-    let mut nodes = deliver_in_both_orders(|data, roots| {
-        roots[..9].iter().map(|root| AttestationData { beacon_block_root: *root, ..data }).collect()
-    });
-    let [first, second] = nodes.each_mut().map(|node| node.chain.dump_fork_choice().unwrap());
-    assert_eq!(first, second);
-    assert!(nodes[0].get_view_digest() == nodes[1].get_view_digest(), "the view digests differ");
-}
-
 #[test]
 fn a_vote_that_a_limit_drops_costs_no_signature_check() {
     let mut fixture = Fixture::new(256, 12);
@@ -480,7 +423,9 @@ fn a_committee_of_single_votes_fits_the_slot_limit_and_overlapping_floods_do_not
         fixture.submit(Topic::Aggregate, &vote);
     }
     assert!(fixture.pools.attestations.get_size_bytes() < 2 * limits::MAX_SLOT_VOTE_BYTES);
-    assert_eq!(fixture.submit_vote(data, 3000..3001), Ignore);
+    let size_bytes = fixture.pools.attestations.get_size_bytes();
+    assert_eq!(fixture.submit_vote(data, 3000..3001), Accept);
+    assert_eq!(fixture.pools.attestations.get_size_bytes(), size_bytes);
     assert_eq!(fixture.submit_vote(data, 3000..3100), Accept);
 }
 
