@@ -9,8 +9,15 @@ The block stays in the chain, and the node asks each peer that sends a status fo
 finality needs the block first. Test: `damaged_block_that_a_client_has_read_is_fetched_again_and_keeps_its_descendants`.
 In the rerun, a node with 31% of the stake kept reporting while it was cut off, and the network finalized after the heal.
 
-Two limits follow from reading the code, and were not run. A damaged record header still costs the rest of its segment at the next start, as in release 0.4.0, and the replacement can be in that rest; the node then fetches those
-blocks again. And only the oldest damaged block is requested, so one that no peer has keeps later ones as they were in 0.4.0.
+## Two limits of that fix
+
+Tests confirmed both, and both are fixed.
+
+**A damaged record header** cost the rest of its segment at the next start, and the replacement could be in that rest. The scan for [dropped records](F121-repair-at-heal-drops-branch.md#fix-of-the-repair-itself) now searches for
+the next intact header. The start's own scan must not: a builder can put a record with valid checksums into a payload, and a start would trust its finality or payload. Tests: `damaged_record_header_costs_only_its_record`,
+`replacement_behind_a_damaged_header_survives_a_restart`, `records_behind_a_damaged_header_are_verified`. Such an embedded header can still make the scan skip real records.
+
+**Only the oldest damaged block was requested**, so one that no peer held hid all others. The oldest of each branch now take turns. Test: `damaged_block_that_no_peer_holds_does_not_hide_one_of_another_branch`.
 
 ## Open: the only copy
 

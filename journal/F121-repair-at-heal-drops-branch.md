@@ -10,9 +10,19 @@ damaged blocks the earlier is replaced first. After 16 slots without a replaceme
 
 Test: `fork_whose_state_needs_a_damaged_block_waits_for_that_block_and_drops_no_branch`. In the rerun there was no repair, and finality resumed.
 
-## Open
+## Fix of the repair itself
 
-If the node's own head or finality meets the damage first, it still repairs, and descendants that no peer holds return only at its next start. The repair removes them from the table, and only a start scans the log. Keeping them
-stored but not held was considered and not built: leaves, children and finality all take a stored block for a held one.
+If the node's own head or finality met the damage first, it still repaired, and removed the descendants from its table. A start did the same, so they returned only at a start after the damaged block had been fetched again.
 
-Expected to fail: `descendants_that_a_repair_has_dropped_return_with_their_parent`.
+The store now remembers the first log segment with such *dropped records*, also in a summary. The node scans from there in steps, and again whenever it stores a block that they need. It imports each record as it would a peer's.
+Indexing the old records in place was rejected: a summary that was written in between starts after them, so the next start would lose them again.
+
+Tests: `crates/protocol/src/tests/dropped_records.rs`. In the rerun on three processes, one node was cut off and a block that all held was damaged on its disk. Of the blocks that only it held, the nodes served after the heal:
+
+| Damage | Before | After |
+| --- | --- | --- |
+| Body, found by a repair | 0 of 26 | 18 of 18 |
+| Body, found by a start | 0 of 10 | 11 of 11 |
+| Header, found by a start | 0 of 6 | 11 of 11 |
+
+Cost: the dropped records are verified and written a second time, and the head thread reads the record headers of those segments once for each damaged block.

@@ -13,15 +13,23 @@ up, so its honest votes were never fetched. A node now also fetches if the peer'
 
 Tests: `votes_for_withheld_payloads_do_not_hide_a_vote_that_counts`, `votes_of_a_peer_whose_fewer_signers_do_not_increase_are_fetched`. No script on processes exists for this bug.
 
-## Open: digests, and a full slot
+## Fixed: heads after a flood, and digests
 
-With nine eligible votes the weights are equal and the digests are not, until the slot leaves the vote window. And once a flood has filled a slot's 256 KiB, aggregates
-with few new signers are dropped in arrival order, until a block includes them. These options were compared by reasoning:
+Tests with two tied branches showed two more ways to different heads.
 
-| Option | Why not |
-| --- | --- |
-| Keep each validator's 8 lowest votes | A signature cannot leave its aggregate, so fork choice would need to remove single votes, and each removal recounts the slot. |
-| Leave conflicting votes out of the digest | Pruning one side makes the other count, so equal digests would no longer stay equal, and the digest is specified to cover every counted vote. |
-| Always hold a validator's first two votes | A third of 300,000 validators could then fill about 110 MiB with single votes. |
+| Bug | Fix | Test |
+| --- | --- | --- |
+| Overlapping aggregates, which anyone can build from subnet votes, fill a slot's 256 KiB. A sparse vote then counted only on nodes that had it earlier, and repair could not deliver it. | It becomes an *overflow vote*: it counts and is forwarded, and only its signers are kept. They are kept apart from the pool's, so that a dense aggregate of the same votes still reaches a block. | `vote_counts_also_after_a_flood_has_filled_its_slot` |
+| Aggregates with other signers gave a validator 8 votes for one branch, which hid its conflicting vote. | A validator's first 4 branches always enter. | `aggregated_votes_for_one_branch_do_not_hide_a_conflicting_vote` |
+| Nodes held different votes of a validator beyond its limit. | For a validator with 4 branches in a slot, the digest covers only that fact. It has no weight, so equal digests still imply equal heads. If pruning leaves fewer, the digest covers its votes again, and repair delivers the missing ones. | `nine_votes_of_one_validator_give_one_digest_in_any_order`, `digest_omits_the_votes_of_a_validator_only_while_it_is_saturated` |
 
-Expected to fail: `nine_votes_of_one_validator_give_one_digest_in_any_order`.
+Cost, by calculation: up to 5 MB more under a flood with 300,000 validators. Release 0.4.0 has another digest while such a validator is in the vote window.
+
+## Open: what overflow votes do not cover
+
+A slot has overflow votes for at most 32 branches. If a few members of its committee sign votes for that many, a vote for a further branch again depends on the order. And a node whose gossip has lost an overflow vote cannot
+fetch it. Either separates heads only while the branches are within those votes' weight of a tie, and until a block includes them.
+
+Without the limit, a third of 300,000 validators could fill about 110 MiB with single votes. Keeping the lowest 32 branches would need fork choice to remove counted votes.
+
+Expected to fail: `vote_counts_in_a_full_slot_with_votes_for_over_32_other_branches`.
