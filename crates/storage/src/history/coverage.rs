@@ -131,14 +131,15 @@ impl HistoryCoverage {
         self.iter_missing_periods().collect()
     }
 
-    /// Returns at most one request for each chunk. Only verified slots are listed.
+    /// Returns at most one request for each chunk. Only verified slots are listed, whatever
+    /// `history_slots` is, since sync imports finalized blocks without their payloads.
     pub fn get_missing_payloads(&self) -> Vec<PayloadRequest> {
-        self.iter_missing_payloads(self.get_start_slot()).collect()
+        self.iter_missing_payloads(0).collect()
     }
 
     /// Returns the number of slots in missing chunks whose payloads will be backfilled, if included.
     pub fn count_unverified_payload_slots(&self) -> u64 {
-        let start_slot = self.get_payload_start_slot().max(self.get_start_slot());
+        let start_slot = self.get_payload_start_slot();
         let count_slots = |request: ChunkRequest| {
             let slots = request.get_slots();
             let stored_end_slot = slots.start + u64::from(self.get_chunk_slot_count(request.index));
@@ -152,11 +153,12 @@ impl HistoryCoverage {
         self.options.history_slots != Some(0)
     }
 
-    /// Returns whether backfill fetches chunk `index`.
+    /// Returns whether backfill fetches chunk `index`. A payload that a suffix lacks needs its chunk.
     pub(super) fn is_chunk_needed(&self, index: u64) -> bool {
         let slots = index * SLOTS_PER_CHUNK..(index + 1) * SLOTS_PER_CHUNK;
         self.is_chunk_in_history(index)
             || self.lost_items.chunk_indices.contains(&index)
+            || self.lost_items.payload_slots.range(slots.clone()).next().is_some()
             || self.broken_suffix_slots.range(slots).next().is_some()
     }
 
@@ -185,19 +187,16 @@ impl HistoryCoverage {
         )
     }
 
-    /// Yields the missing payloads from `start_slot` on, and the lost ones.
+    /// Yields the missing payloads from `start_slot` on.
     pub(super) fn iter_missing_payloads(
         &self,
         start_slot: Slot,
     ) -> impl Iterator<Item = PayloadRequest> + '_ {
-        let lost_slots = &self.lost_items.payload_slots;
-        let first_slot = lost_slots.first().map_or(start_slot, |slot| start_slot.min(*slot));
-        let retained_slots = self.get_payload_start_slot().max(first_slot)..self.get_anchor_slot();
+        let retained_slots = self.get_payload_start_slot().max(start_slot)..self.get_anchor_slot();
         self.iter_chunks(retained_slots.start / SLOTS_PER_CHUNK).filter_map(move |entry| {
             let missing_slots = self.get_missing_payload_slots(entry);
-            let slots = missing_slots.iter_slots(entry.index).filter(|slot| {
-                retained_slots.contains(slot) && (*slot >= start_slot || lost_slots.contains(slot))
-            });
+            let slots =
+                missing_slots.iter_slots(entry.index).filter(|slot| retained_slots.contains(slot));
             Some(PayloadRequest { slots: slots.collect() })
                 .filter(|request| !request.slots.is_empty())
         })
@@ -207,7 +206,7 @@ impl HistoryCoverage {
         self.anchor.as_ref().map_or(0, |anchor| anchor.header.slot)
     }
 
-    /// Returns the first slot whose block and payload are backfilled.
+    /// Returns the first slot whose block is backfilled.
     pub(super) fn get_start_slot(&self) -> Slot {
         self.get_anchor_slot().saturating_sub(self.options.history_slots.unwrap_or(u64::MAX))
     }
@@ -363,8 +362,7 @@ impl HistoryCoverage {
         let are_blocks_complete = self.anchor.is_some()
             && self.iter_missing_chunks().next().is_none()
             && self.iter_missing_periods().next().is_none();
-        let is_complete = are_blocks_complete
-            && self.iter_missing_payloads(self.get_start_slot()).next().is_none();
+        let is_complete = are_blocks_complete && self.iter_missing_payloads(0).next().is_none();
         let verified_ranges = self.collect_ranges(0, |_| SlotSet::default());
         Arc::new(Self {
             version,

@@ -240,12 +240,10 @@ impl Snapshot<'_> {
     pub fn open_payload_file(&self, slot: Slot) -> Result<PayloadFile, HistoryError> {
         if self.coverage.has_payload(slot) {
             Ok(PayloadFile::open(&*self.shared.disk, slot).map_err(StorageError::from)?)
-        } else if slot < self.coverage.get_payload_start_slot().max(self.coverage.get_start_slot())
-            && !self.coverage.lost_items.payload_slots.contains(&slot)
-        {
+        } else if slot < self.coverage.get_payload_start_slot() {
             Err(HistoryError::Pruned)
         } else {
-            Err(HistoryError::NotYetVerified)
+            Err(self.explain_absence(slot))
         }
     }
 

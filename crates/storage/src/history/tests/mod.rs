@@ -107,7 +107,8 @@ impl TestChain {
         slot: Slot,
     ) -> Result<Slot, StorageError> {
         let first_slot = self.get_block_at(first_slot).map_or(0, |block| block.header.slot);
-        store.archive(self.get_anchor(slot), &TestSource { chain: self, first_slot })
+        let source = TestSource { chain: self, first_slot, absent_payload_slots: 0..0 };
+        store.archive(self.get_anchor(slot), &source)
     }
 
     /// Returns a store that archived everything up to `slot`, with its disk.
@@ -156,6 +157,7 @@ static HOLDER: LazyLock<HistoryReader> =
 struct TestSource<'a> {
     chain: &'a TestChain,
     first_slot: Slot,
+    absent_payload_slots: std::ops::Range<Slot>,
 }
 
 impl BlockSource for TestSource<'_> {
@@ -181,7 +183,10 @@ impl BlockSource for TestSource<'_> {
         &self,
         record: &BlockRecord,
     ) -> Result<Option<Arc<SignedExecutionPayloadEnvelope>>, StorageError> {
-        Ok(self.chain.get_block_at(record.block.message.slot).map(|block| block.envelope.clone()))
+        let slot = record.block.message.slot;
+        let block =
+            self.chain.get_block_at(slot).filter(|_| !self.absent_payload_slots.contains(&slot));
+        Ok(block.map(|block| block.envelope.clone()))
     }
 }
 

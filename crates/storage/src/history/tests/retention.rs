@@ -19,6 +19,27 @@ fn history_slots_deletes_no_payload() {
 }
 
 #[test]
+fn payloads_that_sync_has_skipped_are_fetched_outside_history_slots() {
+    // The second node's gap is in the chunk of its join.
+    for (join_slot, history_slots) in [(0, Some(0)), (64, Some(0)), (0, Some(100))] {
+        let disk = Arc::<MemoryDisk>::default();
+        let options = HistoryOptions { history_slots, payload_retention: None };
+        let source =
+            TestSource { chain: &CHAIN, first_slot: join_slot, absent_payload_slots: 150..220 };
+        CHAIN.open_store(disk.clone(), options).archive(CHAIN.get_anchor(700), &source).unwrap();
+        let mut store = CHAIN.open_store(Arc::new(disk.copy_synced()), options);
+        let reader = store.get_reader();
+        assert!(!reader.get_coverage().is_complete(), "join_slot {join_slot}");
+        store.set_anchor(CHAIN.get_anchor(700)).unwrap();
+        backfill(&mut store, &HOLDER).unwrap();
+        assert!(reader.get_coverage().is_complete());
+        for slot in join_slot..700 {
+            assert_eq!(reader.get_payload(slot).ok(), HOLDER.get_payload(slot).ok(), "slot {slot}");
+        }
+    }
+}
+
+#[test]
 fn joiner_with_history_slots_proves_against_each_checkpoint_since_its_join() {
     for history_slots in [Some(0), Some(300)] {
         let disk = Arc::<MemoryDisk>::default();
