@@ -72,6 +72,9 @@ impl ApiError {
     pub fn from_history(error: HistoryError, subject: std::fmt::Arguments) -> Self {
         match error {
             HistoryError::NotYetVerified => Self::NotYetVerified(subject.to_string()),
+            HistoryError::UnverifiedProofSlot(slot) => {
+                Self::NotYetVerified(format!("slot {slot}, which the proof of {subject} needs,"))
+            }
             HistoryError::NotFound(_) => Self::NotFound(format!("{subject}: {error}")),
             HistoryError::Pruned => Self::NotHeld {
                 subject: subject.to_string(),

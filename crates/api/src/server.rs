@@ -170,8 +170,10 @@ impl Server {
 
     /// Converts the error of a history read at `slot`, and asks backfill for an unverified slot.
     pub fn convert_slot_error(&self, error: HistoryError, slot: Slot) -> ApiError {
-        if matches!(error, HistoryError::NotYetVerified) {
-            self.request_slot(slot);
+        match error {
+            HistoryError::NotYetVerified => self.request_slot(slot),
+            HistoryError::UnverifiedProofSlot(proof_slot) => self.request_slot(proof_slot),
+            _ => {}
         }
         ApiError::from_history(error, format_args!("slot {slot}"))
     }

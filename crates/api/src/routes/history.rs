@@ -82,7 +82,7 @@ pub async fn get_record(
                     };
                     return server.run_read_task(explain_error).await;
                 }
-                Err(error) => return Err(server.convert_slot_error(error, slot)),
+                Err(error) => return Err(convert_error(&server, error, slot, trusted_root)),
             };
             let encoded = encode_data(record);
             server.record_cache.insert(key, encoded.clone());
@@ -119,6 +119,13 @@ fn convert_error(
         (error @ HistoryError::NotFound(_), Some(root)) => {
             server.request_slot(slot);
             BlockReader::new(server).convert_checkpoint_error(error, root)
+        }
+        // The slot of an unknown `trusted_root` is later than `slot`, so the search goes forward.
+        (HistoryError::NotYetVerified, Some(root)) if server.is_verified(slot) => {
+            let coverage = server.history.get_coverage();
+            let range = coverage.get_verified_ranges().iter().find(|range| *range.end() >= slot);
+            server.request_slot(range.map_or(slot, |range| range.end() + 1));
+            ApiError::NotYetVerified(format!("the proof of slot {slot} against {root}"))
         }
         (error, _) => server.convert_slot_error(error, slot),
     }

@@ -130,6 +130,32 @@ async fn retries_unverified_data_until_it_is_verified_or_the_timeout_ends() {
     assert!(read_last_line(output).starts_with("verified slot=7 "));
 }
 
+#[tokio::test]
+async fn request_for_a_verified_slot_prioritizes_what_its_proof_needs() {
+    let mut builder = create_chain_builder(2 * SLOTS_PER_PERIOD);
+    let mut holder = TestNode::start(builder.get_config(), builder.get_anchor(), true).await;
+    let slots = (1..=9130).filter(|slot| *slot >= 8400 || slot % 32 == 0);
+    let blocks = holder.extend_chain(&mut builder, slots);
+    holder.archive();
+    let get_block = |slot| blocks.iter().find(|block| block.header.slot == slot).unwrap();
+    let anchor = holder.chain.get_finalized_anchor();
+    let mut joiner = TestNode::start(builder.get_config(), &anchor, true).await;
+    joiner.archive();
+    let path = format!("/cassowary/v1/history/8410?trusted_root={}", get_block(8480).root);
+    let mut fetched_indices = Vec::new();
+    let url = format!("{}{path}", joiner.client.get_url());
+    while reqwest::get(&url).await.unwrap().status() == 503 {
+        // Backfill also prioritizes the chunk of the slot's child.
+        let index = (joiner.requested_slots.try_recv().unwrap() + 32) / 256;
+        assert!(!fetched_indices.contains(&index), "chunk {index} was requested again");
+        joiner.backfill_chunk(&holder, index);
+        fetched_indices.push(index);
+    }
+    // The chunks of the slot, of the trusted root, and of that checkpoint's oldest block roots.
+    assert_eq!(fetched_indices[..3], [32, 33, 1]);
+    assert_eq!(joiner.get_json(&path).await, holder.get_json(&path).await);
+}
+
 pub async fn start_server(router: Router) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());

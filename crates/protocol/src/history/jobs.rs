@@ -155,7 +155,9 @@ impl Job {
 /// A failed read costs one answer and does not stop the node.
 fn convert_to_refusal(error: HistoryError) -> Refusal {
     match error {
-        HistoryError::NotYetVerified | HistoryError::NotFound(_) => Refusal::Unavailable,
+        HistoryError::NotYetVerified
+        | HistoryError::UnverifiedProofSlot(_)
+        | HistoryError::NotFound(_) => Refusal::Unavailable,
         HistoryError::Pruned => Refusal::Expired,
         HistoryError::BadRequest(_) => Refusal::InvalidRequest,
         HistoryError::Storage(error) => {

@@ -52,6 +52,9 @@ impl Default for HistoryOptions {
 pub enum HistoryError {
     #[error("the requested history is not yet verified")]
     NotYetVerified,
+    /// The requested slot is verified, but its proof needs the block root of this one.
+    #[error("the proof needs slot {0}, which is not yet verified")]
+    UnverifiedProofSlot(cassowary_types::Slot),
     /// Verified history proves that the data does not exist.
     #[error("{0}")]
     NotFound(&'static str),

@@ -49,6 +49,13 @@ impl Snapshot<'_> {
         })
     }
 
+    fn explain_missing_root(&self, slot: Slot) -> HistoryError {
+        match self.explain_absence(slot) {
+            NotYetVerified => HistoryError::UnverifiedProofSlot(slot),
+            error => error,
+        }
+    }
+
     /// Returns the block root of each of `slots`, which lie in one chunk.
     fn get_slot_roots(&self, slots: Range<Slot>) -> Result<Vec<Root>, HistoryError> {
         let anchor = self.get_anchor()?;
@@ -64,7 +71,7 @@ impl Snapshot<'_> {
             (anchor.get_recent_root(slot))
                 .or_else(|| stored_roots.get((slot - start_slot) as usize).copied())
                 .or_else(|| self.coverage.get_retained_root(slot))
-                .ok_or_else(|| self.explain_absence(slot))
+                .ok_or_else(|| self.explain_missing_root(slot))
         };
         slots.map(get_root).collect()
     }
@@ -89,7 +96,7 @@ impl Snapshot<'_> {
             let manifest = self.coverage.get_manifest(index / CHUNKS_PER_PERIOD);
             let root = manifest.and_then(|manifest| manifest.tree.get_chunk_root(index));
             chunk_roots[(index % CHUNKS_PER_PERIOD) as usize] =
-                root.ok_or_else(|| self.explain_absence(index * SLOTS_PER_CHUNK))?;
+                root.ok_or_else(|| self.explain_missing_root(index * SLOTS_PER_CHUNK))?;
         }
         let chunk_roots = MerkleTree::new(&chunk_roots, CHUNKS_PER_PERIOD.ilog2() as usize);
         // The manifests and the retained anchors can hold roots of another chain.

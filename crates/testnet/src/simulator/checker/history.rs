@@ -123,7 +123,12 @@ impl HistoryChecker {
             match result {
                 Err(error)
                     if history.is_damaged
-                        && matches!(error.downcast_ref(), Some(HistoryError::NotYetVerified)) =>
+                        && matches!(
+                            error.downcast_ref(),
+                            Some(
+                                HistoryError::NotYetVerified | HistoryError::UnverifiedProofSlot(_)
+                            )
+                        ) =>
                 {
                     self.withdrawn_slot_count += 1;
                     return Ok(Some(slot));

@@ -1,0 +1,9 @@
+# F181: during backfill, a verified slot got 503 against an older checkpoint
+
+An independent test of the clients found it. Five of five light clients timed out on a joiner that listed their slots as verified.
+
+A proof through an older checkpoint's `block_roots` needs other chunks: that of the checkpoint, and those of its oldest roots. The API prioritized only the requested slot, so those waited for their turn.
+
+The error now names the missing slot, and the API prioritizes it. The slot of an unknown `trusted_root` cannot be known, so each retry prioritizes the next unverified chunk after the requested slot.
+
+Test: `request_for_a_verified_slot_prioritizes_what_its_proof_needs`. RERUN Cost: one retry for each missing chunk.
