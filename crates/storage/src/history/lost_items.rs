@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use cassowary_history::CHUNKS_PER_PERIOD;
+use cassowary_types::constants::SLOTS_PER_CHUNK;
 use cassowary_types::{Period, Slot};
 
 use super::HistoryCoverage;
@@ -16,6 +18,14 @@ pub struct LostItems {
 }
 
 impl HistoryCoverage {
+    /// Lists every item of `period`, since only its lost manifest named those that were stored.
+    pub(super) fn add_lost_period(&mut self, period: Period) {
+        let indices = period * CHUNKS_PER_PERIOD..(period + 1) * CHUNKS_PER_PERIOD;
+        let end_index = self.get_anchor_slot().div_ceil(SLOTS_PER_CHUNK);
+        self.lost_items.chunk_indices.extend(indices.filter(|index| *index < end_index));
+        self.lost_items.periods.insert(period);
+    }
+
     /// Drops the lost items that are stored again, and the payloads that have left the retention.
     pub(super) fn release_lost_items(&mut self) {
         let mut items = std::mem::take(&mut self.lost_items);

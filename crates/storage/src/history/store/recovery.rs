@@ -120,6 +120,7 @@ impl HistoryStore {
         };
         for period in lost_periods {
             store.shared.report_damage(format_args!("Manifest({period})"));
+            store.staged.add_lost_period(period);
         }
         if damaged_copy_count > 0 {
             tracing::warn!(

@@ -200,6 +200,26 @@ fn damaged_items_outside_history_slots_are_fetched_again() {
 }
 
 #[test]
+fn lost_manifest_or_suffix_payload_is_fetched_again_without_backfill() {
+    let options = HistoryOptions { history_slots: Some(0), payload_retention: None };
+    for file_name in ["manifest", "payloads-0000000000"] {
+        let disk = Arc::<MemoryDisk>::default();
+        CHAIN.archive(&mut CHAIN.open_store(disk.clone(), options), 64, 700).unwrap();
+        disk.open_file(file_name).unwrap().set_length(0).unwrap();
+        drop(CHAIN.open_store(disk.clone(), options));
+        let mut store = CHAIN.open_store(Arc::new(disk.copy_synced()), options);
+        store.set_anchor(CHAIN.get_anchor(700)).unwrap();
+        backfill(&mut store, &HOLDER).unwrap();
+        let reader = store.get_reader();
+        assert!(reader.get_coverage().is_complete());
+        for slot in 64..700 {
+            let expected = HOLDER.get_payload(slot).ok();
+            assert!(reader.get_payload(slot).ok() == expected, "slot {slot} without {file_name}");
+        }
+    }
+}
+
+#[test]
 #[should_panic(expected = "slot 8200 against slot 8224: Pruned")]
 fn joiner_with_history_slots_proves_against_a_checkpoint_before_its_join() {
     let options = HistoryOptions { history_slots: Some(8300), payload_retention: Some(0) };
