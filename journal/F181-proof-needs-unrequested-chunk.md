@@ -6,4 +6,4 @@ A proof through an older checkpoint's `block_roots` needs other chunks: that of 
 
 The error now names the missing slot, and the API prioritizes it. The slot of an unknown `trusted_root` cannot be known, so each retry prioritizes the next unverified chunk after the requested slot.
 
-Test: `request_for_a_verified_slot_prioritizes_what_its_proof_needs`. RERUN Cost: one retry for each missing chunk.
+Test: `request_for_a_verified_slot_prioritizes_what_its_proof_needs`. In the rerun, all five clients succeeded. Cost: one retry for each missing chunk.

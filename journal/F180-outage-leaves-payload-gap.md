@@ -1,0 +1,12 @@
+# F180: a node with `--history-slots` never fetched the payloads of its own outage
+
+An independent test of the core stopped a node with `--history-slots 0 --payload-retention all` for 144 slots. It refused 72 payloads for good, and reported a complete history.
+
+Sync imports finalized blocks without their payloads, and backfill listed only those within `--history-slots` of the current anchor.
+Backfill now lists the retained payloads of every stored chunk. A payload that a suffix lacks is recorded in `lost-items`, and makes its chunk missing.
+
+Recording each skipped payload there was rejected, since a long outage would make that set as long as the chain.
+
+Test: `payloads_that_sync_has_skipped_are_fetched_outside_history_slots`. In the rerun, none of 351 payloads was missing.
+
+Cost: up to 255 more payloads for the oldest chunk, and those of a chunk that links old history. A node whose retention is raised fetches the payloads of all its blocks.
