@@ -2,14 +2,20 @@
 
 An independent test of the builder found it. With separate state directories and equal lines, both exited with 0, and 5 of 8 payloads were in the chain.
 
-**Cause.** Both derived their bid values from the builder index, and so signed the same bids. The lock covers a directory, and not the key.
+**Cause.** Both signed the same bids, and a publisher counts each included bid that it has signed. The lock covers a directory, and not the key.
 
-**Fix.** With `--payloads`, the default values are random for each process, which also separates copies of a key on other machines. With
-`--bid-value` or `--seed`, no field of a bid is free, so the key file is locked.
+**Fix.** Signatures are deterministic, and the key, the slot, the branch and the content determine the envelope and every field of a bid but `value`.
+Each publisher therefore rounds its values up until their last six digits are its random nonce. That covers `--bid-value`, `--seed` and the library, and changes no format.
 
-**Test.** `publishers_with_one_key_never_sign_the_same_bid` in `crates/cassowary/tests/api/publishing.rs`.
+| Alternative | Why it lost |
+| --- | --- |
+| Random default values, and otherwise a lock of the key file | It was the first fix. No lock reaches a copy on another machine |
+| A nonce in the seal, or a node that tells which process was first | The chain proves neither, and the builder believes no node |
+| The value shifted left, with a longer nonce | Any publisher would outbid every other builder |
 
-**Rerun** on processes: 8 of 8 payloads.
+**Tests.** The four `copies_of_a_key_…` in `crates/cassowary/tests/api/publishing.rs`. Those with `--bid-value` and `--seed` fail without the fix.
 
-**Open.** No lock reaches a copy of the key on another machine, so with `--bid-value` or `--seed` both still sign the same bids. A
-nonce in the bid would change the chain's format, and was not tried. `copies_of_a_key_with_a_fixed_bid_value_never_sign_the_same_bid` is expected to fail.
+**Rerun** on processes, under BLS with `--bid-value 5`: 16 of 16 payloads, against 8 before.
+
+**Cost.** A publisher's bid is up to 999,999 Gwei above `--bid-value`, so closer values no longer rank publishers. Nothing is paid. One pair of processes in a million
+draws the same nonce, and then has the bug.

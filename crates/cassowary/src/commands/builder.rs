@@ -1,9 +1,8 @@
 //! `cassowary builder`.
 
-use std::fs::File;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{bail, ensure};
 use cassowary_api::client::ApiClient;
 use cassowary_node::builder::{
     BuilderKey, BuilderPolicy, LogNormalPolicy, PayloadPlan, PublishError, PublishOptions,
@@ -47,7 +46,8 @@ pub struct Arguments {
     /// node without the whole history needs a recent one [default: the genesis block].
     #[arg(long, value_name = "ROOT", value_parser = parse_root, requires = "payloads")]
     trusted_root: Option<Root>,
-    /// The value of each bid. The highest wins, and nothing is paid [default: random, below 10^9].
+    /// The value of each bid. The highest wins, and nothing is paid. With --payloads, it is rounded up
+    /// until its last six digits are a random nonce of the process [default: random, below 10^9].
     #[arg(long, value_name = "GWEI")]
     bid_value: Option<Gwei>,
     /// The median of the log-normal payload sizes.
@@ -78,17 +78,6 @@ impl BuilderPolicy for Policy {
     }
 }
 
-fn lock_key(path: &Path) -> anyhow::Result<File> {
-    let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
-    file.try_lock().with_context(|| {
-        format!(
-            "cannot lock {}; with --bid-value or --seed, one process at a time may publish with a key",
-            path.display()
-        )
-    })?;
-    Ok(file)
-}
-
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let median_bytes = arguments.payload_median_bytes;
@@ -103,13 +92,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     );
     let config = NetworkConfig::load(&arguments.network)?;
     let key = BuilderKey::load(&arguments.key, &config)?;
-    // Two publishers that sign the same bid would both count it. Random values keep their bids
-    // apart, and a lock excludes a second one with fixed values.
-    let is_publisher = arguments.payloads.is_some();
-    let has_fixed_values = arguments.seed.or(arguments.bid_value).is_some();
-    let _key_lock =
-        (is_publisher && has_fixed_values).then(|| lock_key(&arguments.key)).transpose()?;
-    let default_seed = if is_publisher { rand::random() } else { key.builder_index };
+    let default_seed =
+        if arguments.payloads.is_some() { rand::random() } else { key.builder_index };
     let base = LogNormalPolicy {
         seed: arguments.seed.unwrap_or(default_seed),
         median_bytes,
