@@ -116,6 +116,23 @@ fn another_party_joins_without_revealing_its_secret_keys() {
 }
 
 #[test]
+fn launches_with_the_same_public_keys_have_different_signing_domains() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path();
+    run_command(path, GENERATE_KEYS).unwrap();
+    let [first_domain, second_domain] = ["first", "second"].map(|name| {
+        let keys = "--validators 0 --builders 0 --public-keys party/public_keys.json";
+        run_command(path, &format!("genesis --signatures bls {keys} --output-dir {name}")).unwrap();
+        let files = format!("--network {name}/network.toml --secret-keys party/secret_keys.json");
+        run_command(path, &format!("keys install {files} --output-dir {name}-party")).unwrap();
+        assert!(path.join(format!("{name}-party/builder-0.json")).exists());
+        assert_eq!(path.join(name).join("keys").read_dir().unwrap().count(), 0);
+        NetworkConfig::load(&path.join(name).join("network.toml")).unwrap().genesis_validators_root
+    });
+    assert_ne!(first_domain, second_domain);
+}
+
+#[test]
 fn keys_that_are_installed_after_genesis_have_no_signing_record() {
     for (genesis_delay_s, has_record) in [(3600, true), (0, false)] {
         let directory = tempfile::tempdir().unwrap();

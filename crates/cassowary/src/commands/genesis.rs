@@ -71,6 +71,14 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         key_files.push((path.display().to_string(), keys));
     }
     GenesisParameters::check_counts(validator_count, builder_count)?;
+    if *validators == 0 && *builders == 0 {
+        // The signing domain is the root of all keys, so each network needs a key that no other has.
+        // This one is last, which moves no index, and its secret is discarded.
+        GenesisParameters::check_counts(validator_count, builder_count + 1)
+            .context("cannot add the builder key that makes the signing domain unique")?;
+        let keys = SecretKeys::generate(*scheme, 0, 1)?.derive_public_keys();
+        key_files.push(("the key of the signing domain".into(), keys));
+    }
     ensure!(
         *validators == 0 || (1..=*validators).contains(nodes),
         "--nodes is {nodes}, expected 1 to {validators}; a node without validators needs no keys"
