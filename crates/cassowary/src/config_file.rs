@@ -12,7 +12,7 @@ use clap::parser::ValueSource;
 use clap::{ArgAction, ArgMatches, Command};
 use toml::Value;
 
-use crate::redaction::redact_urls;
+use crate::redaction::{check_url_usage, redact_urls};
 
 /// The argument whose flags add to its key.
 const ADDITIVE_ID: &str = "peers";
@@ -51,6 +51,7 @@ fn convert_value(
 ) -> anyhow::Result<Vec<OsString>> {
     let flag = format!("--{}", argument.get_long().unwrap_or_default());
     let is_path = argument.get_value_parser().type_id() == std::any::TypeId::of::<PathBuf>();
+    check_url_usage(argument, value.as_str().unwrap_or_default()).map_err(anyhow::Error::msg)?;
     let text: OsString = match (argument.get_action(), value) {
         (ArgAction::SetTrue, Value::Boolean(is_set)) => {
             return Ok(is_set.then(|| flag.into()).into_iter().collect());

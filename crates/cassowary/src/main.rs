@@ -14,9 +14,10 @@ mod slot_count;
 
 use std::process::ExitCode;
 
+use clap::error::ErrorKind;
 use clap::{CommandFactory, Parser};
 
-use crate::redaction::redact_urls;
+use crate::redaction::{create_url_checker, redact_message, redact_urls};
 
 /// A beacon-style chain node with separate payloads and provable history.
 #[derive(Parser)]
@@ -31,6 +32,11 @@ struct CommandLine {
 
 fn run_command_line() -> anyhow::Result<()> {
     let argv: Vec<_> = std::env::args_os().collect();
+    if let Err(error) = create_url_checker(CommandLine::command()).try_get_matches_from(&argv)
+        && error.kind() == ErrorKind::ValueValidation
+    {
+        redact_urls(error).exit();
+    }
     // An error in the config file is logged in the format of the flag.
     let matches = config_file::match_leniently(CommandLine::command(), &argv);
     logging::set_format(
@@ -54,7 +60,7 @@ fn format_error(error: &anyhow::Error) -> String {
 
 fn main() -> ExitCode {
     cassowary_node::configure_allocator();
-    let cause = run_command_line().err().map(|error| format_error(&error));
+    let cause = run_command_line().err().map(|error| redact_message(&format_error(&error)));
     logging::finish_log(cause.as_deref());
     if cause.is_some() { ExitCode::FAILURE } else { ExitCode::SUCCESS }
 }

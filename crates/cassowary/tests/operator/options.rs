@@ -1,5 +1,6 @@
 //! Flags override config keys, and errors keep their format and hide secrets.
 
+use cassowary_types::NetworkConfig;
 use serde_json::Value;
 
 use crate::fixture::{DEAD_URL, Workspace};
@@ -67,6 +68,58 @@ async fn config_errors_name_the_key_or_line_and_hide_the_url() {
         std::fs::write(workspace.get_path("node.toml"), text).unwrap();
         let log = workspace.run_to_failure(&format!("{NODE} --config node.toml")).await;
         assert!(log.contains(expected) && !log.contains("SECRET"), "{log}");
+    }
+}
+
+const SECRET_URLS: [&str; 3] =
+    ["http://user:SECRET@127.0.0.1:0", "user:SECRET@127.0.0.1:0", "http://127.0.0.1:0/SECRET"];
+
+#[tokio::test]
+async fn url_in_any_other_option_or_config_key_is_refused_and_hidden() {
+    let workspace = Workspace::create().await;
+    let mut option_count = 0;
+    for command in
+        ["node", "builder", "light-client", "genesis", "keys install", "checkpoint export"]
+    {
+        let help = workspace.create_command(&format!("{command} --help")).output().await.unwrap();
+        let help = String::from_utf8(help.stdout).unwrap();
+        let options =
+            help.lines().filter_map(|line| line.trim().strip_prefix("--")?.split_once(" <"));
+        for (name, _) in options.filter(|(_, value)| !["URL>", "ORIGIN>"].contains(value)) {
+            option_count += 1;
+            for url in SECRET_URLS {
+                let mut command_lines = vec![format!("{command} --{name} {url}")];
+                if command == "node" && name != "config" {
+                    std::fs::write(workspace.get_path("node.toml"), format!("{name} = '{url}'"))
+                        .unwrap();
+                    command_lines.push("node --config node.toml".into());
+                }
+                for command_line in command_lines {
+                    let log = workspace.run_to_failure(&command_line).await;
+                    assert!(
+                        log.contains("takes no URL") && !log.contains("SECRET"),
+                        "{name}: {log}"
+                    );
+                }
+            }
+        }
+    }
+    assert!(option_count > 50, "found {option_count} options");
+}
+
+#[tokio::test]
+async fn errors_hide_a_url_that_they_quote_from_a_file() {
+    let workspace = Workspace::create().await;
+    let path = workspace.get_path("net/network.toml");
+    let config = NetworkConfig::load(&path).unwrap();
+    for url in SECRET_URLS {
+        NetworkConfig { boot_nodes: vec![url.into()], ..config.clone() }.save(&path).unwrap();
+        let log = workspace.run_to_failure(NODE).await;
+        assert!(log.contains("boot_nodes") && !log.contains("SECRET"), "{log}");
+
+        std::fs::write(&path, format!("checkpoint_url = '{url}'")).unwrap();
+        let log = workspace.run_to_failure(NODE).await;
+        assert!(log.contains("invalid network file") && !log.contains("SECRET"), "{log}");
     }
 }
 
