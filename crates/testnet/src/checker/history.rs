@@ -22,13 +22,15 @@ fn is_loss_excused(Analysis { run, timeline, .. }: &Analysis, record: &Record) -
         DiskState::Old | DiskState::Empty => {
             // A loss shows only in a status, and a head event can precede the first one.
             let fault_time_us = run.get_time_us(fault.slots.start);
+            let end_time_us = run.get_time_us(fault.slots.end);
             let start_time_us = process.start_times_us.iter().find(|it| **it >= fault_time_us);
             let is_first_status = start_time_us.is_some_and(|start_time_us| {
-                let times_us = *start_time_us..record.time_us;
+                // After an early external fault, `start_time_us` can be that of another restart.
+                let times_us = end_time_us.min(*start_time_us)..record.time_us;
                 let mut statuses = run.iter_statuses().map(|(status_record, _)| status_record);
                 !statuses.any(|it| it.process == record.process && times_us.contains(&it.time_us))
             });
-            let times_us = run.get_time_us(fault.slots.end)..record.time_us;
+            let times_us = end_time_us..record.time_us;
             is_first_status || process.find_first_head(&times_us).is_none()
         }
     })

@@ -6,6 +6,7 @@ use std::ops::Range;
 use super::record::{ExitCause, Observation, Record};
 use super::timeline::{EXTERNAL_FAULT_TOLERANCE_US, find_external_fault};
 use super::{Analysis, Promise, Report, Run};
+use crate::devnet::gap_detector::get_min_gap;
 use crate::devnet::plan::Plan;
 use crate::devnet::scenario::FaultKind;
 
@@ -53,6 +54,7 @@ pub fn find_missed_slots(
         (time_us.saturating_sub(start_time_us) as f64 / slot_us).min(plan.scenario.slots as f64)
     });
     let tolerance_slots = EXTERNAL_FAULT_TOLERANCE_US as f64 / slot_us;
+    let min_gap_slots = get_min_gap(plan.scenario.get_slot_duration()).as_micros() as f64 / slot_us;
     let is_scheduled = plan.faults.iter().any(|fault| {
         let mut processes = plan.processes.iter().filter(|it| it.host_index == host_index);
         fault.settings.external
@@ -60,6 +62,9 @@ pub fn find_missed_slots(
             && processes.all(|process| fault.affects(process.index))
             && (start_slot - fault.slots.start).abs() <= tolerance_slots
             && end_slot <= fault.slots.end + tolerance_slots
+            // A pause may be shifted, but not extended. Only a kill is followed by a boot.
+            && (fault.settings.kind == FaultKind::Kill
+                || end_slot - start_slot <= fault.slots.end - fault.slots.start + min_gap_slots)
     });
     (start_slot < end_slot && !is_scheduled).then_some(start_slot..end_slot)
 }

@@ -11,6 +11,11 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 /// A busy machine can delay the launcher this long. The nodes' events wait in their sockets.
 const MAX_SCHEDULING_DELAY: Duration = Duration::from_secs(2);
 
+/// Returns the longest time without a sample that is no gap.
+pub fn get_min_gap(slot_duration: Duration) -> Duration {
+    slot_duration.max(MAX_SCHEDULING_DELAY)
+}
+
 struct State {
     sample_time: Timestamp,
     min_gap: Duration,
@@ -32,7 +37,7 @@ pub struct GapDetector(Arc<Mutex<State>>);
 impl GapDetector {
     /// Watches from `start_time` on, on a thread of its own that never waits for a disk.
     pub fn start(start_time: Timestamp, slot_duration: Duration) -> Self {
-        let min_gap = slot_duration.max(MAX_SCHEDULING_DELAY);
+        let min_gap = get_min_gap(slot_duration);
         let state = Arc::new(Mutex::new(State { sample_time: start_time, min_gap, gaps: vec![] }));
         let weak_state = Arc::downgrade(&state);
         std::thread::spawn(move || {

@@ -7,7 +7,7 @@ mod clients;
 mod disk;
 pub mod environment;
 mod faulty_disk;
-mod gap_detector;
+pub(crate) mod gap_detector;
 pub mod html_report;
 pub(crate) mod layout;
 mod links;

@@ -210,7 +210,7 @@ impl Recorder {
                 continue;
             };
             let sample = convert_status(&status);
-            self.record_ranges(&mut ranges, status.history.verified_ranges).await;
+            self.record_ranges(response_time, &mut ranges, status.history.verified_ranges).await;
             if previous_stage != Some(get_stage(&sample)) {
                 self.record_status(response_time, sample).await;
                 if sample.is_history_complete
@@ -255,13 +255,15 @@ impl Recorder {
         self.sink.record_at(time.as_micros() as u64, Observation::Status(sample.into())).await;
     }
 
-    /// A joiner has thousands of ranges, so the record has only those that it loses.
-    async fn record_ranges(&self, ranges: &mut Ranges, current: Ranges) {
+    /// A joiner has thousands of ranges, so the record has only those that it loses. A loss has the
+    /// `time` of its status, or the checker would take it for that of a later one.
+    async fn record_ranges(&self, time: Timestamp, ranges: &mut Ranges, current: Ranges) {
         if *ranges == current {
             return;
         }
         if let Some((first_slot, last_slot)) = find_lost_range(ranges, &current) {
-            self.sink.record(Observation::RangeLost { first_slot, last_slot }).await;
+            let observation = Observation::RangeLost { first_slot, last_slot };
+            self.sink.record_at(time.as_micros() as u64, observation).await;
         }
         *ranges = current;
         if let Err(error) = super::layout::write_json(&self.ranges_file, ranges) {

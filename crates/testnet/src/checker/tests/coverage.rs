@@ -123,10 +123,14 @@ fn gap_in_the_records_is_incomplete_unless_the_host_is_scheduled_to_be_down() {
     let report = fixture.assert_waives("host 0 recorded nothing from slot 10.5 to slot 20.0");
     assert_eq!(report.counts["slots_recorded"], SLOT_COUNT - 10);
 
-    for (target, end_slot, expected_count) in
-        [("host:0", 20, 0), ("host:0", 50, 1), ("node-1", 20, 1)]
-    {
-        let fields = format!("kind = 'pause'\nexternal = true\ntargets = ['{target}']");
+    for (kind, target, end_slot, expected_count) in [
+        ("pause", "host:0", 17, 0),
+        ("pause", "host:0", 18, 1),
+        ("pause", "node-1", 17, 1),
+        ("kill", "host:0", 20, 0),
+        ("kill", "host:0", 50, 1),
+    ] {
+        let fields = format!("kind = '{kind}'\nexternal = true\ntargets = ['{target}']");
         let mut fixture = Fixture::with_fault(&fields);
         add_gap(&mut fixture, end_slot);
         assert_eq!(*fixture.check().counts.get("hosts_incomplete").unwrap_or(&0), expected_count);

@@ -333,6 +333,23 @@ fn only_a_changed_disk_excuses_lost_history() {
 }
 
 #[test]
+fn replaced_disk_excuses_no_loss_in_a_later_restart() {
+    let mut fixture = Fixture::with_fault(&format!(
+        "{KILL}\nexternal = true\ndisk = 'empty'\n[[fault]]\nslot = 40\nslots = 2\n{KILL}"
+    ));
+    // The external kill precedes its declared slot.
+    fixture.remove_records(1, 10..16);
+    fixture.add(1, 9.9, Observation::Exited(ExitCause::LauncherLost));
+    fixture.add(1, 9.95, Observation::Started);
+    fixture.remove_records(1, 40..43);
+    fixture.add(1, 40.0, Observation::Exited(ExitCause::Fault { fault_index: 1 }));
+    fixture.add(1, 42.0, Observation::Started);
+    fixture.assert_passes();
+    fixture.add(1, 42.5, LOST_RANGE);
+    fixture.assert_violates(Promise::P3, "no longer lists");
+}
+
+#[test]
 fn heal_is_measured_from_the_return_of_the_links() {
     let mut fixture = Fixture::with_fault(PARTITION);
     fixture.remove_records(1, 10..16);
