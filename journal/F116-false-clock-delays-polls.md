@@ -9,6 +9,6 @@ the head look old does so for its own server too.
 
 **Cost.** While an honest server is really stale, another's false, short slots can raise the rate of requests to 20 rounds a second.
 
-**Test.** `only_a_stale_server_has_its_delay_shortened_by_other_clocks` in `crates/cassowary/src/commands/light_client/following.rs`.
+**Test.** `stale_server_is_polled_by_its_own_clock_whatever_another_claims`, since [F170](F170-false-slots-flood-a-server.md) replaced this fix.
 
 **Rerun** on processes: 51 lines in 100 slots, at most 2 slots apart.

@@ -11,7 +11,6 @@ take it, so a liar flooded an honest server if the local clock was slow; the tes
 problem would let a fast false clock flood an honest server again (F94). A liar that keeps its long slots near the
 head's number was not tested.
 
-**Test.** `only_a_stale_server_has_its_delay_shortened_by_other_clocks` in
-`crates/cassowary/src/commands/light_client/following.rs`. On processes: 84 lines in 183 slots.
+**Test.** `stale_server_is_polled_by_its_own_clock_whatever_another_claims`, since [F170](F170-false-slots-flood-a-server.md) replaced this fix. On processes: 84 lines in 183 slots.
 
 **Cost.** None.

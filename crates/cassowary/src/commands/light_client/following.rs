@@ -10,6 +10,7 @@ use cassowary_types::constants::SLOTS_PER_EPOCH;
 use cassowary_types::{
     LightClientBootstrap, NetworkConfig, Root, SignatureScheme, Slot, read_system_time,
 };
+use tokio::time::Instant;
 
 use super::Arguments;
 use super::progress::Progress;
@@ -84,18 +85,6 @@ fn read_slot(config: &NetworkConfig) -> Slot {
 fn get_poll_delay(config: &NetworkConfig) -> Duration {
     let delay = config.get_slot_time(read_slot(config) + 1, 4).saturating_sub(read_system_time());
     delay.min(config.get_slot_duration() * 2).min(MAX_POLL_INTERVAL)
-}
-
-/// Returns the delay after an answer of the server with `config`. If its own clock shows that the
-/// answer is stale, any other clock can shorten the delay. If its clock is far behind the head, only
-/// a clock near the head can, since a slow local clock sets all honest ones back.
-fn choose_poll_delay(config: &NetworkConfig, head_slot: Slot, servers: &[Arc<Server>]) -> Duration {
-    let is_stale = read_slot(config).saturating_sub(head_slot) > MAX_OPTIMISTIC_AGE_SLOTS;
-    let is_near_head =
-        |config: &NetworkConfig| read_slot(config).abs_diff(head_slot) <= MAX_OPTIMISTIC_AGE_SLOTS;
-    let configs = servers.iter().filter_map(|it| it.config.lock().clone());
-    let configs = configs.filter(|it| is_stale || (!is_near_head(config) && is_near_head(it)));
-    configs.map(|it| get_poll_delay(&it)).fold(get_poll_delay(config), Duration::min)
 }
 
 /// Judges `follower` by the most advanced clock that can be its network's.
@@ -174,21 +163,22 @@ impl<'a> LightClient<'a> {
         is_done: impl Fn(&Progress<'a>) -> bool,
     ) -> anyhow::Result<()> {
         while !is_done(self.progress.get_mut()) {
-            tokio::time::sleep(self.fetch_updates(&is_done).await?).await;
+            tokio::time::sleep_until(self.fetch_updates(&is_done).await?).await;
         }
         Ok(())
     }
 
     /// Applies each server's updates as they arrive, so that a stale server need not cancel the
-    /// request to a slow one, nor wait for it. Returns the delay of the next call.
+    /// request to a slow one, nor wait for it. Returns the time of the next call.
     async fn fetch_updates(
         &mut self,
         is_done: impl Fn(&Progress<'a>) -> bool,
-    ) -> anyhow::Result<Duration> {
+    ) -> anyhow::Result<Instant> {
         let (progress, file_config) = (&self.progress, self.file_config.as_ref());
         let servers = Vec::from_iter(self.servers.iter().cloned());
-        // Returns `None` for no delay.
+        // Returns the server's next poll time with its clock, or `None` for no delay.
         let process_updates = async |node: &ApiClient, server: &Server| {
+            *server.poll_time.lock() = None;
             let mut follower = progress.borrow().follower.clone();
             let domain = follower.get_proven_domain();
             let known_config = file_config.cloned().or_else(|| server.config.lock().clone());
@@ -212,44 +202,22 @@ impl<'a> LightClient<'a> {
             let mut progress = progress.borrow_mut();
             let result =
                 steps.into_iter().chain([follower]).try_for_each(|it| progress.advance(it));
-            let head_slot = progress.follower.get_optimistic_header().slot;
             let must_wait = !has_new_committee && !is_done(&progress);
-            Ok(result.map(|()| must_wait.then(|| choose_poll_delay(&config, head_slot, &servers))))
+            let poll_time =
+                *server.poll_time.lock().insert(Instant::now() + get_poll_delay(&config));
+            Ok(result.map(|()| must_wait.then_some((poll_time, config))))
         };
-        let find_problem = |answer: &anyhow::Result<Option<Duration>>| match answer {
-            Ok(Some(_)) => find_staleness(&progress.borrow().follower, file_config, &servers),
+        let describe_staleness =
+            || find_staleness(&progress.borrow().follower, file_config, &servers);
+        let find_problem = |answer: &anyhow::Result<Option<_>>| match answer {
+            Ok(Some(_)) => describe_staleness(),
             _ => None,
         };
-        let delay = self.servers.fetch_checked("updates", process_updates, find_problem).await??;
-        Ok(delay.unwrap_or_default())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_a_stale_server_has_its_delay_shortened_by_other_clocks() {
-        let create_config = |age_seconds, slot_duration_ms| NetworkConfig {
-            format_version: 1,
-            signature_scheme: SignatureScheme::StandIn,
-            genesis_time: read_system_time().as_secs() - age_seconds,
-            slot_duration_ms,
-            genesis_block_root: Root::ZERO,
-            genesis_validators_root: Root::ZERO,
-            boot_nodes: Vec::new(),
-        };
-        let servers = Servers::new(vec![ApiClient::new("127.0.0.1:1").unwrap()], Duration::ZERO);
-        let servers = Vec::from_iter(servers.iter().cloned());
-        *servers[0].config.lock() = Some(create_config(0, 50));
-        let get_delay =
-            |age_seconds| choose_poll_delay(&create_config(age_seconds, 60_000), 0, &servers);
-        assert_eq!(get_delay(0), MAX_POLL_INTERVAL);
-        assert!(get_delay(3600) <= Duration::from_millis(100));
-        let get_delay_behind_head = || choose_poll_delay(&create_config(0, 60_000), 1000, &servers);
-        assert_eq!(get_delay_behind_head(), MAX_POLL_INTERVAL);
-        *servers[0].config.lock() = Some(create_config(4000, 4000));
-        assert!(get_delay_behind_head() <= Duration::from_secs(8));
+        let answer = self.servers.fetch_checked("updates", process_updates, find_problem).await??;
+        let Some((poll_time, config)) = answer else { return Ok(Instant::now()) };
+        let head_slot = progress.borrow().follower.get_optimistic_header().slot;
+        let is_current = describe_staleness().is_none()
+            && read_slot(&config).abs_diff(head_slot) <= MAX_OPTIMISTIC_AGE_SLOTS;
+        Ok(if is_current { poll_time } else { self.servers.select_due_server(poll_time) })
     }
 }

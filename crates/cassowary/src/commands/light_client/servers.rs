@@ -39,6 +39,8 @@ pub struct Server {
     pub client: ApiClient,
     /// The clock and the signing domain that the server claims.
     pub config: Mutex<Option<NetworkConfig>>,
+    /// When the server is due for the next request of updates. `None` after a failed one.
+    pub poll_time: Mutex<Option<Instant>>,
     warned_at: Mutex<Option<Instant>>,
 }
 
@@ -61,7 +63,8 @@ pub struct Servers {
 impl Servers {
     pub fn new(clients: Vec<ApiClient>, retry_timeout: Duration) -> Self {
         let create_server = |client| {
-            Arc::new(Server { client, config: Mutex::default(), warned_at: Mutex::default() })
+            let (config, poll_time, warned_at) = Default::default();
+            Arc::new(Server { client, config, poll_time, warned_at })
         };
         let servers = clients.into_iter().map(create_server).collect();
         Self { servers, retry_timeout, has_answer: false }
@@ -69,6 +72,15 @@ impl Servers {
 
     pub fn iter(&self) -> impl Iterator<Item = &Arc<Server>> {
         self.servers.iter()
+    }
+
+    /// Puts the server with the earliest `poll_time` in use, and returns that time. A server without
+    /// one gets `default_time`. No server's clock can thus delay or hasten the requests to another.
+    pub fn select_due_server(&mut self, default_time: Instant) -> Instant {
+        let times = self.servers.iter().map(|it| *it.poll_time.lock().get_or_insert(default_time));
+        let (time, index) = times.zip(0..).min().unwrap_or((default_time, 0));
+        self.servers.rotate_left(index);
+        time
     }
 
     fn remove_server(&mut self, server: &Arc<Server>) {
