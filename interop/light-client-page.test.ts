@@ -70,6 +70,17 @@ test("follows the head with a slow clock, and after a 404 for each route", async
   await head.filter({ hasNotText: await head.innerText() }).waitFor();
 });
 
+test("shows a failed request for a period's update until it succeeds", async () => {
+  const page = await context.newPage();
+  const pattern = /light_client\/updates/;
+  await page.route(pattern, (route) => route.fulfill({ status: 503, json: { message: "busy" } }));
+  await page.goto(pageUrl);
+  const problem = page.locator("#problem").getByText(/updates.*HTTP 503, busy/);
+  await problem.waitFor();
+  await page.unroute(pattern);
+  await problem.waitFor({ state: "detached" });
+});
+
 test("names the cause of a failed request", async () => {
   const server = createServer((_, response) => response.end("{}")).listen(0, "127.0.0.1");
   await once(server, "listening");

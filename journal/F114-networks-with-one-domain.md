@@ -5,13 +5,21 @@ to a client of the other, also with `--network`. An honest node of the other net
 
 **Cause.** The signing domain is the root of the keys alone, so each validator's signature is valid on both networks.
 
-**Partial fix.** A period or finality update whose branch contradicts a known committee is refused, and is no forgery.
+**Fix for new networks.** If `genesis` generates no key, it appends a builder key and discards the secret. Each launch then has its own domain, for every client
+and every kind of message. No format, index or existing network changes.
 
-**Still open.** An optimistic update has no branch, and a finality update of the next period shows only the hash of that period's committee with an
-unknown one. For those, the client gets the same bytes as for a real header. The whole fix is a domain that includes the genesis block, which changes
-every signature, and so needs a new network. Until then, a launch needs one key that no other has.
+**Fix for existing networks.** A signed header counts only if a branch of its update shows a committee of the client's chain, or if its ancestors lead to a
+header that the client has. An update that contradicts a known committee is refused, and is no forgery. Usually the finality update has the optimistic
+update's header or its parent, so no request is added.
 
-**Tests.** `finality_of_a_network_with_the_same_keys_is_refused`, and the expected failure
-`known_issue_optimistic_update_of_a_network_with_the_same_keys_passes`, in `crates/light-client/src/follower/tests.rs`.
+**Tests.** `launches_with_the_same_public_keys_have_different_signing_domains` in `crates/cassowary/tests/genesis.rs`; the three tests with `same_keys` in
+their names and `optimistic_header_counts_only_if_…` at the end of `crates/light-client/src/follower/tests.rs`; and `optimistic_header_is_linked_by_its_ancestors_…` on the command.
 
-**Rerun** on processes: no foreign header and no accusation. That server also replays finality updates, which now end its round; one that withholds them still passes.
+**Rerun** on processes, with two BLS networks of the earlier `genesis` and a server that withholds finality updates: no foreign line, against 111 of 112 before.
+Through an honest node, both versions printed 117 lines.
+
+**Cost.** While only 50 to 67% of the committee sign, a node keeps its last stronger finality update. The client then requests each header that it has missed
+since that one: up to a period's, once. A library caller that skips optimistic updates needs a finality update or `process_ancestor` to move its optimistic header.
+A `genesis` of only others' keys takes at most 4,095 builders.
+
+**Limit.** As in [F92](F92-headers-of-another-network.md), networks whose only validator is the same key have equal committees. A second launch of one `genesis.ssz` is the same network.

@@ -52,6 +52,9 @@ async function requestJson(path) {
   return { cause: `HTTP ${response.status}, ${body?.message ?? "no JSON"}${advice}` };
 }
 
+/** @type {(path: string, cause?: string) => string} */
+const describeFailure = (path, cause) => `Retrying ${path}: ${cause ?? "the answer has no data"}.`;
+
 /**
  * Returns the `data` of `path`. Retries each failure, and shows it in the element `problemId`.
  * @param {string} path
@@ -60,9 +63,23 @@ async function fetchData(path, problemId = "problem") {
   for (;;) {
     const { body, cause } = await requestJson(path);
     if (body?.data) return body.data;
-    showText(problemId, `Retrying ${path}: ${cause ?? "the answer has no data"}.`);
+    showText(problemId, describeFailure(path, cause));
     await sleep(RETRY_INTERVAL_MS);
   }
+}
+
+/**
+ * Links the newest signed header to the chain of `client`. Returns the problem of a failed request.
+ * @param {LightClient} client
+ */
+async function fetchAncestors(client) {
+  for (let root = client.getRequiredAncestor(); root; root = client.getRequiredAncestor()) {
+    const path = `/eth/v1/beacon/headers/${root}`;
+    const { body, cause } = await requestJson(path);
+    if (!body?.data) return describeFailure(path, cause);
+    client.processAncestor(JSON.stringify(body.data.header.message));
+  }
+  return "";
 }
 
 /** @param {string} root */
@@ -84,23 +101,31 @@ async function followHead(root) {
     },
     Math.min(slotMs, RETRY_INTERVAL_MS),
   );
+  let signatureSlot = 0n;
   for (;;) {
-    const period = client.getRequiredPeriod(readSlot());
+    let periodProblem = "";
+    // A slow clock would select too few periods.
+    const currentSlot = readSlot() > signatureSlot ? readSlot() : signatureSlot;
+    const period = client.getRequiredPeriod(currentSlot);
     if (period !== undefined) {
       // A node that lacks this update can still have the latest ones.
-      const { body } = await requestJson(`${ROUTE_PREFIX}/updates?start_period=${period}&count=1`);
+      const path = `${ROUTE_PREFIX}/updates?start_period=${period}&count=1`;
+      const { body, cause } = await requestJson(path);
       if (body?.[0]) client.processUpdate(JSON.stringify(body[0].data), MAX_SLOT);
-      if (client.getRequiredPeriod(readSlot()) !== period) continue;
+      else periodProblem = describeFailure(path, cause);
+      if (client.getRequiredPeriod(currentSlot) !== period) continue;
     }
     const finalityUpdate = await fetchData(`${ROUTE_PREFIX}/finality_update`);
     client.processFinalityUpdate(JSON.stringify(finalityUpdate), MAX_SLOT);
+    signatureSlot = BigInt(finalityUpdate.signature_slot);
     const optimisticUpdate = await fetchData(`${ROUTE_PREFIX}/optimistic_update`);
     client.processOptimisticUpdate(JSON.stringify(optimisticUpdate), MAX_SLOT);
+    const ancestorProblem = await fetchAncestors(client);
 
     const [head, finalized] = [client.getOptimisticHeader(), client.getFinalizedHeader()];
     showText("head", `Slot ${head.slot}, root ${head.root}`);
     showText("finalized", `Slot ${finalized.slot}, root ${finalized.root}`);
-    showText("problem", "");
+    showText("problem", periodProblem || ancestorProblem);
     await sleep(slotMs);
   }
 }

@@ -48,6 +48,8 @@ pub enum UpdateError {
     UnprovenDomain,
     #[error("the attested state has the sync committees of another network or fork")]
     ForeignCommittee,
+    #[error("nothing links the attested header to the chain of the trusted root")]
+    UnprovenChain,
     #[error("the sync aggregate has no signer")]
     NoSigner,
     #[error("expected signature_slot > attested slot >= finalized slot")]
@@ -73,6 +75,7 @@ impl UpdateError {
                 | Self::Stale
                 | Self::UnprovenDomain
                 | Self::ForeignCommittee
+                | Self::UnprovenChain
         )
     }
 }
@@ -120,7 +123,29 @@ fn has_next_committee(update: &LightClientUpdate) -> bool {
     update.next_sync_committee_branch.iter().any(|node| !node.is_zero())
 }
 
+/// Returns the hash of the attested state's two committees, if a branch of `update` has it.
+fn find_committee_pair_root(update: &LightClientUpdate) -> Option<Root> {
+    const { assert!((FINALIZED_CHECKPOINT_FIELD / 2) ^ 1 == CURRENT_SYNC_COMMITTEE_FIELD / 2) };
+    if has_next_committee(update) {
+        let next_root = update.next_sync_committee.tree_hash_root();
+        update.next_sync_committee_branch.first().map(|root| hash_pair(*root, next_root))
+    } else {
+        update.finality_branch.get(COMMITTEE_PAIR_INDEX).filter(|_| has_finality(update)).copied()
+    }
+}
+
+/// A header that a majority has signed, and that can be of another network with the same keys.
+#[derive(Clone, Copy, Debug)]
+struct UnlinkedHeader {
+    header: BeaconBlockHeader,
+    /// The root of its newest ancestor whose header is not known.
+    ancestor_root: Root,
+}
+
 /// Verifies updates with Altair's rules and keeps the newest headers that they prove.
+///
+/// Networks with the same keys have one signing domain. A signed header therefore counts only if its
+/// state has a committee of the follower's chain, or if it descends from a header of that chain.
 #[derive(Clone, Debug)]
 pub struct Follower {
     config: NetworkConfig,
@@ -132,6 +157,7 @@ pub struct Follower {
     second_committee_root: Option<(Period, Root)>,
     /// Hashes of two successive committees, of which the first is proven. Other networks lack them.
     committee_pair_roots: [Option<Root>; 2],
+    unlinked_header: Option<UnlinkedHeader>,
     is_domain_proven: bool,
     min_finality_signer_count: usize,
 }
@@ -154,6 +180,7 @@ impl Follower {
         Ok(Self {
             config,
             committee_pair_roots: [hash_committee_pair(&bootstrap), None],
+            unlinked_header: None,
             is_domain_proven: true,
             second_committee_root: sibling.map(|root| (second_period, *root)),
             finalized_header: bootstrap.header.beacon,
@@ -220,15 +247,37 @@ impl Follower {
         }
     }
 
-    /// Takes the committee of `bootstrap`, which may come from anywhere, as the next one if the
-    /// follower's own bootstrap proves it. It thus leaves its first period without that period's update.
+    /// Takes the committee of `bootstrap`, which may come from anywhere, as the next one if its
+    /// root is proven. The follower thus enters the next period without a period's update.
     pub fn offer_next_committee(&mut self, bootstrap: LightClientBootstrap) {
         let next_period = get_period(self.finalized_header.slot).saturating_add(1);
         let root = bootstrap.current_sync_committee.tree_hash_root();
-        if self.second_committee_root == Some((next_period, root)) {
+        if self.find_committee_root(next_period) == Some(root) {
             self.committee_pair_roots[1] = hash_committee_pair(&bootstrap);
             self.next_committee = Some(bootstrap.current_sync_committee);
         }
+    }
+
+    /// Returns the root of the block whose header [`Self::process_ancestor`] needs before the last
+    /// optimistic update counts. There is none if that update directly follows a known header.
+    pub fn get_required_ancestor(&self) -> Option<Root> {
+        self.unlinked_header.map(|unlinked| unlinked.ancestor_root)
+    }
+
+    /// Takes the header that [`Self::get_required_ancestor`] names. An error discards the update.
+    pub fn process_ancestor(&mut self, ancestor: BeaconBlockHeader) -> Result<(), UpdateError> {
+        let unlinked = self.unlinked_header.take().filter(|unlinked| {
+            unlinked.ancestor_root == ancestor.tree_hash_root()
+                && ancestor.slot > self.finalized_header.slot
+        });
+        let header = unlinked.ok_or(UpdateError::UnprovenChain)?.header;
+        if self.is_linked(&ancestor) {
+            self.optimistic_header = header;
+        } else {
+            self.unlinked_header =
+                Some(UnlinkedHeader { header, ancestor_root: ancestor.parent_root });
+        }
+        Ok(())
     }
 
     /// Validates `update` and applies it. An error changes nothing.
@@ -242,12 +291,31 @@ impl Follower {
         let attested_header = update.attested_header.beacon;
         let finalized_slot = update.finalized_header.beacon.slot;
 
-        self.is_domain_proven |= signer_count >= MAJORITY_SEAT_COUNT;
-
         // Altair requires half of the highest participation seen, which at the start is one seat.
-        if signer_count >= MAJORITY_SEAT_COUNT && attested_header.slot > self.optimistic_header.slot
-        {
+        let has_majority = signer_count >= MAJORITY_SEAT_COUNT;
+        let is_new_head = has_majority && attested_header.slot > self.optimistic_header.slot;
+
+        if !self.is_of_own_chain(&update) {
+            if finalized_slot > self.finalized_header.slot {
+                return Err(UpdateError::UnprovenChain);
+            }
+            self.unlinked_header = is_new_head.then_some(UnlinkedHeader {
+                header: attested_header,
+                ancestor_root: attested_header.parent_root,
+            });
+            return Ok(());
+        }
+        self.unlinked_header = None;
+        self.is_domain_proven |= has_majority;
+        if is_new_head {
             self.optimistic_header = attested_header;
+        }
+        // A minority can sign an invented child of a known header, with any committees.
+        if has_majority
+            && get_period(attested_header.slot) > get_period(self.finalized_header.slot)
+            && let Some(root) = find_committee_pair_root(&update)
+        {
+            self.committee_pair_roots[1] = Some(root);
         }
 
         let finalizes_next_committee = self.next_committee.is_none()
@@ -278,6 +346,7 @@ impl Follower {
         self.process_update(update, current_slot)
     }
 
+    /// The update has no branch, so its header can need [`Self::process_ancestor`] before it counts.
     pub fn process_optimistic_update(
         &mut self,
         update: LightClientOptimisticUpdate,
@@ -327,7 +396,7 @@ impl Follower {
             self.is_domain_proven || self.has_own_committee(update),
             UpdateError::UnprovenDomain,
         )?;
-        require(!self.has_foreign_committee(update), UpdateError::ForeignCommittee)?;
+        require(self.compare_committees(update) != Some(false), UpdateError::ForeignCommittee)?;
         if let Some(next_committee) = self.next_committee.as_ref().filter(|_| names_next_committee)
         {
             require(*next_committee == update.next_sync_committee, UpdateError::CommitteeConflict)?;
@@ -342,34 +411,42 @@ impl Follower {
         require(is_signed, UpdateError::Signature)
     }
 
+    /// Returns whether `header` is the finalized or the optimistic header, or a child of one.
+    fn is_linked(&self, header: &BeaconBlockHeader) -> bool {
+        [self.finalized_header, self.optimistic_header]
+            .iter()
+            .any(|known| known == header || known.tree_hash_root() == header.parent_root)
+    }
+
+    /// Returns whether the attested header of the valid `update` is provably of the follower's chain.
+    fn is_of_own_chain(&self, update: &LightClientUpdate) -> bool {
+        self.is_linked(&update.attested_header.beacon)
+            || self.has_own_committee(update)
+            || self.compare_committees(update) == Some(true)
+    }
+
     /// Returns whether the verified branches of `update` show a committee of the follower's chain.
     fn has_own_committee(&self, update: &LightClientUpdate) -> bool {
-        const { assert!((FINALIZED_CHECKPOINT_FIELD / 2) ^ 1 == CURRENT_SYNC_COMMITTEE_FIELD / 2) };
-        let pair_root = if has_next_committee(update) {
-            let next_root = update.next_sync_committee.tree_hash_root();
-            update.next_sync_committee_branch.first().map(|root| hash_pair(*root, next_root))
-        } else {
-            update
-                .finality_branch
-                .get(COMMITTEE_PAIR_INDEX)
-                .filter(|_| has_finality(update))
-                .copied()
-        };
+        let pair_root = find_committee_pair_root(update);
         pair_root.is_some() && self.committee_pair_roots.contains(&pair_root)
     }
 
-    /// Returns whether the verified branches of `update` contradict a known committee. Networks with
-    /// the same keys have the same domain, so a signature does not tell them apart.
-    fn has_foreign_committee(&self, update: &LightClientUpdate) -> bool {
-        let store_period = get_period(self.finalized_header.slot);
-        let find_root =
-            |period: Period| match period.checked_sub(store_period)? {
-                0 => Some(self.current_committee.tree_hash_root()),
-                1 => self.next_committee.as_ref().map(TreeHash::tree_hash_root).or_else(|| {
+    fn find_committee_root(&self, period: Period) -> Option<Root> {
+        match period.checked_sub(get_period(self.finalized_header.slot))? {
+            0 => Some(self.current_committee.tree_hash_root()),
+            1 => {
+                self.next_committee.as_ref().map(TreeHash::tree_hash_root).or_else(|| {
                     self.second_committee_root.filter(|it| it.0 == period).map(|it| it.1)
-                }),
-                _ => None,
-            };
+                })
+            }
+            _ => None,
+        }
+    }
+
+    /// Returns whether the verified branches of `update` show the known committees of its period, or
+    /// `None` if they show none that is known.
+    fn compare_committees(&self, update: &LightClientUpdate) -> Option<bool> {
+        let find_root = |period| self.find_committee_root(period);
         let period = get_period(update.attested_header.beacon.slot);
         let (actual, expected) = if has_next_committee(update) {
             (update.next_sync_committee_branch.first(), find_root(period))
@@ -378,9 +455,9 @@ impl Follower {
             let pair_root = roots.map(|(current, next)| hash_pair(current, next));
             (update.finality_branch.get(COMMITTEE_PAIR_INDEX), pair_root)
         } else {
-            return false;
+            return None;
         };
-        expected.is_some_and(|root| actual != Some(&root))
+        expected.map(|root| actual == Some(&root))
     }
 
     fn apply_finality(&mut self, update: LightClientUpdate) {

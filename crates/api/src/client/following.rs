@@ -4,6 +4,7 @@ use cassowary_light_client::{Follower, UpdateError};
 use cassowary_types::{LightClientFinalityUpdate, Period, Slot, TreeHash, get_period};
 
 use super::{ApiClient, ClientError};
+use crate::BlockId;
 
 /// Each has about 55 KB.
 const UPDATES_PER_REQUEST: u64 = 8;
@@ -26,14 +27,6 @@ pub struct FollowClock {
     pub max_signature_slot: Slot,
 }
 
-/// Maps 404, which means that the chain has no such update yet, to `None`.
-fn allow_absent<T>(result: Result<T, ClientError>) -> Result<Option<T>, ClientError> {
-    match result {
-        Err(error) if error.is_not_found() => Ok(None),
-        result => result.map(Some),
-    }
-}
-
 impl ApiClient {
     /// Applies one batch of period updates to `follower`, and the latest updates unless that batch
     /// supplied a committee. Returns whether it did, so that the next call is due at once.
@@ -42,31 +35,56 @@ impl ApiClient {
         &self,
         follower: &mut Follower,
         clock: FollowClock,
-        observe_step: impl FnMut(&Follower),
+        mut observe_step: impl FnMut(&Follower),
     ) -> Result<bool, FollowError> {
-        let period_error = match self.apply_period_updates(follower, clock, observe_step).await {
+        let finalized_header = follower.get_finalized_header();
+        let period_error = match self.apply_period_updates(follower, clock, &mut observe_step).await
+        {
             Ok(true) => return Ok(true),
             Ok(false) => None,
             // A node without history may lack a period's update, and still have the latest ones.
             Err(error @ FollowError::Request(ClientError::Status { .. })) => Some(error),
             Err(error) => return Err(error),
         };
-        if let Some(update) = allow_absent(self.get_finality_update().await)? {
-            let signature_period = get_period(update.signature_slot);
-            self.apply_finality_update(follower, clock, update).await?;
-            // The latest updates alone lead at most into the next period.
-            if signature_period > get_finalized_period(follower) + 1
-                && let Some(error) = period_error
-            {
-                return Err(error);
+        let update = self.get_finality_update().await?;
+        let signature_period = get_period(update.signature_slot);
+        if signature_period > get_period(clock.current_slot) {
+            // The caller's clock is slow, and has selected too few periods.
+            let clock = FollowClock { current_slot: update.signature_slot, ..clock };
+            match self.apply_period_updates(follower, clock, observe_step).await {
+                Ok(false) | Err(FollowError::Request(ClientError::Status { .. })) => {}
+                result => return result,
             }
         }
-        if let Some(update) = allow_absent(self.get_optimistic_update().await)? {
-            self.check_update(
-                follower.process_optimistic_update(update, clock.max_signature_slot),
-            )?;
+        self.apply_finality_update(follower, clock, update).await?;
+        // The latest updates alone lead at most into the next period.
+        if signature_period > get_finalized_period(follower) + 1
+            && let Some(error) = period_error
+        {
+            return Err(error);
+        }
+        let update = self.get_optimistic_update().await?;
+        self.check_update(follower.process_optimistic_update(update, clock.max_signature_slot))?;
+        // The search can take many requests, and must not delay new finality.
+        if follower.get_finalized_header() == finalized_header {
+            self.apply_ancestors(follower).await?;
         }
         Ok(false)
+    }
+
+    /// Links the newest signed header to the follower's chain, if no update has done so.
+    async fn apply_ancestors(&self, follower: &mut Follower) -> Result<(), FollowError> {
+        while let Some(root) = follower.get_required_ancestor() {
+            match self.get_header(BlockId::Root(root)).await {
+                Ok(entry) => self.check_update(follower.process_ancestor(entry.header.message))?,
+                // The other updates of this node remain valid.
+                Err(error) => {
+                    tracing::warn!(node = self.get_url(), %root, %error, "cannot get an ancestor of the optimistic header");
+                    break;
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Returns whether the follower has learnt another committee.
@@ -105,7 +123,7 @@ impl ApiClient {
         let mut result = follower.process_finality_update(update.clone(), clock.max_signature_slot);
         let next_period = get_finalized_period(follower) + 1;
         if (result == Err(UpdateError::UnknownCommittee(next_period))
-            || result == Err(UpdateError::UnprovenDomain))
+            || matches!(result, Err(UpdateError::UnprovenDomain | UpdateError::UnprovenChain)))
             && get_period(finalized_header.slot) == next_period
         {
             let bootstrap = self.get_bootstrap(finalized_header.tree_hash_root()).await?;

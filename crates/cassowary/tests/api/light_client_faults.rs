@@ -12,10 +12,12 @@ use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::{Json, Router};
 use cassowary_api::client::{ApiClient, ClientError};
-use cassowary_types::{NetworkConfig, Root, SignatureScheme};
+use cassowary_state::BlockOptions;
+use cassowary_types::{NetworkConfig, Root, SignatureScheme, read_system_time};
 use futures::StreamExt;
 use futures::future::join_all;
 use serde_json::{Value, json};
+use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::sync::watch;
 
 use crate::fixture::{TEST_TIMEOUT, TestNode, create_chain_builder};
@@ -149,6 +151,37 @@ async fn false_slot_duration_of_one_server_does_not_flood_another() {
 }
 
 #[tokio::test]
+async fn stale_server_is_polled_by_its_own_clock_whatever_another_claims() {
+    let (node, _, root, _) = start_stale_server().await;
+    // The last two false clocks are behind the head, and at its slot.
+    let cases = [(50, 3000), (60_000, 60_000), (60_000, 0), (60_000, 170 * 60)];
+    let check_case = async |(slot_ms, age_seconds): (u64, u64)| {
+        let mut spec = node.get_json("/eth/v1/config/spec").await;
+        spec["data"]["SLOT_DURATION_MS"] = json!(slot_ms.to_string());
+        let genesis_time = read_system_time().as_secs() - age_seconds;
+        let genesis = edit_genesis(&node, "genesis_time", genesis_time.to_string()).await;
+        let lying_url = start_proxy(&node, move |path| match path {
+            GENESIS_PATH => Some(genesis.clone().into_response()),
+            _ => path.ends_with("/spec").then(|| Json(spec.clone()).into_response()),
+        });
+        let (sender, mut poll_count) = watch::channel(0);
+        let honest_url = start_proxy(&node, move |path| {
+            sender.send_modify(|count| *count += usize::from(path.contains("optimistic")));
+            None
+        });
+        let arguments = ["--api", &lying_url.await];
+        let mut command = create_client_command(&honest_url.await, root, &arguments);
+        let start_time = Instant::now();
+        let _client = command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+        let fifth_poll = poll_count.wait_for(|count| *count >= 5);
+        // Four waits by the long slots would take 64 s.
+        tokio::time::timeout(Duration::from_secs(40), fifth_poll).await.unwrap().unwrap();
+        assert!(start_time.elapsed() > 3 * node.config.get_slot_duration(), "{slot_ms} ms");
+    };
+    join_all(cases.map(check_case)).await;
+}
+
+#[tokio::test]
 async fn slow_clock_does_not_reject_signed_updates() {
     let (node, block) = start_node(1).await;
     let genesis_time = node.config.genesis_time + 3600;
@@ -156,6 +189,26 @@ async fn slow_clock_does_not_reject_signed_updates() {
     let arguments = ["--network", path.to_str().unwrap(), "--finalized-count=1"];
     let output = run_light_client(node.client.get_url(), block.root, &arguments).await;
     assert_success_without_forgery(output, "finalized ");
+}
+
+#[tokio::test]
+async fn clock_that_is_periods_behind_does_not_stop_the_client() {
+    let (node, block) = start_node(3).await;
+    let genesis_time = read_system_time().as_secs();
+    let path = save_config(&NetworkConfig { genesis_time, ..node.config.clone() });
+    let arguments = ["--network", path.to_str().unwrap(), "--slot=16400"];
+    let output = run_light_client(node.client.get_url(), block.root, &arguments).await;
+    assert_success_without_forgery(output, "verified slot=16400 ");
+}
+
+#[tokio::test]
+async fn timeout_ends_the_retries_of_a_404() {
+    let (node, block) = start_node(1).await;
+    let url = start_proxy(&node, |path| {
+        path.contains("update").then(|| StatusCode::NOT_FOUND.into_response())
+    });
+    let arguments = ["--finalized-count=1", "--timeout=1"];
+    assert_failure(run_light_client(&url.await, block.root, &arguments).await, "404");
 }
 
 #[tokio::test]
@@ -170,6 +223,24 @@ async fn missing_period_updates_do_not_stop_the_client() {
         let output = run_light_client(&url.await, block.root, &arguments).await;
         assert_success_without_forgery(output, "verified slot=8200 ");
     }
+}
+
+#[tokio::test]
+async fn optimistic_header_is_linked_by_its_ancestors_while_under_two_thirds_sign() {
+    let mut builder = create_chain_builder(190);
+    let mut node = TestNode::start(builder.get_config(), builder.get_anchor(), true).await;
+    let trusted_root = node.extend_chain(&mut builder, 1..=170)[63].root;
+    let options = BlockOptions { sync_participation: 0.58, ..BlockOptions::default() };
+    let blocks = Vec::from_iter((0..20).map(|_| node.add_block(&mut builder, &options)));
+    node.archive();
+    assert!(node.client.get_finality_update().await.unwrap().attested_header.beacon.slot < 180);
+
+    let mut command = create_client_command(node.client.get_url(), trusted_root, &[]);
+    let mut client = command.stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(client.stdout.take().unwrap()).lines();
+    let expected = format!("optimistic slot=189 root={}", blocks[18].root);
+    let read_lines = async { while lines.next_line().await.unwrap().unwrap() != expected {} };
+    tokio::time::timeout(TEST_TIMEOUT, read_lines).await.unwrap();
 }
 
 #[tokio::test]

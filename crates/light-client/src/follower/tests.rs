@@ -68,6 +68,18 @@ impl MockChain {
         Follower::new(self.config.clone(), root, bootstrap).unwrap()
     }
 
+    fn sign_header(&self, header: &BeaconBlockHeader, signer_count: usize) -> SyncAggregate {
+        let message = self.config.get_signing_root(Domain::SyncCommittee, header.tree_hash_root());
+        let scheme = self.config.signature_scheme;
+        let signature = scheme.sign(&Self::derive_key(get_period(header.slot + 1)), message);
+        let mut sync_aggregate = SyncAggregate::default();
+        (0..signer_count)
+            .for_each(|seat| sync_aggregate.sync_committee_bits.set(seat, true).unwrap());
+        sync_aggregate.sync_committee_signature =
+            scheme.aggregate(std::iter::repeat_n(&signature, signer_count)).unwrap();
+        sync_aggregate
+    }
+
     /// Returns an update that attests `slot` and finalizes the block 64 slots earlier.
     fn build_update(&self, slot: Slot, signer_count: usize) -> LightClientUpdate {
         let (finalized_header, _) = self.build_state(slot - 64, Root::ZERO);
@@ -77,22 +89,13 @@ impl MockChain {
         finality_branch.extend(compute_branch(&fields, FINALIZED_CHECKPOINT_FIELD, 5));
         let committee_branch = compute_branch(&fields, NEXT_SYNC_COMMITTEE_FIELD, 5);
 
-        let attested_root = attested_header.beacon.tree_hash_root();
-        let message = self.config.get_signing_root(Domain::SyncCommittee, attested_root);
-        let scheme = self.config.signature_scheme;
-        let signature = scheme.sign(&Self::derive_key(get_period(slot + 1)), message);
-        let mut sync_aggregate = SyncAggregate::default();
-        (0..signer_count)
-            .for_each(|seat| sync_aggregate.sync_committee_bits.set(seat, true).unwrap());
-        sync_aggregate.sync_committee_signature =
-            scheme.aggregate(std::iter::repeat_n(&signature, signer_count)).unwrap();
         LightClientUpdate {
             attested_header,
             next_sync_committee: self.build_committee(get_period(slot) + 1),
             next_sync_committee_branch: committee_branch.try_into().unwrap(),
             finalized_header,
             finality_branch: finality_branch.try_into().unwrap(),
-            sync_aggregate,
+            sync_aggregate: self.sign_header(&attested_header.beacon, signer_count),
             signature_slot: slot + 1,
         }
     }
@@ -289,9 +292,62 @@ fn finality_of_a_network_with_the_same_keys_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "accepted a header of another network")]
-fn known_issue_optimistic_update_of_a_network_with_the_same_keys_passes() {
+fn optimistic_update_of_a_network_with_the_same_keys_moves_no_header() {
     let (mut follower, update) = build_replayed_update();
-    _ = follower.process_update(omit_both(update), CURRENT_SLOT);
-    assert!(follower.get_optimistic_header().slot == 32, "accepted a header of another network");
+    let trusted_header = follower.get_finalized_header();
+    follower.process_update(omit_both(update), CURRENT_SLOT).unwrap();
+    let result = follower.process_ancestor(create_child(&trusted_header));
+    assert_eq!(follower.get_optimistic_header(), trusted_header);
+    assert_eq!((result, follower.get_required_ancestor()), (Err(UpdateError::UnprovenChain), None));
+}
+
+#[test]
+fn next_period_finality_of_a_network_with_the_same_keys_is_refused() {
+    let chain = MockChain::new(SignatureScheme::Bls);
+    let foreign_chain = MockChain { committee_offset: 7, config: chain.config.clone() };
+    let mut follower = chain.start_follower(32);
+    let mut process = |update| {
+        let result = follower.process_update(update, CURRENT_SLOT);
+        (result, follower.get_finalized_header().slot)
+    };
+    assert_eq!(process(chain.build_update(200, 512)), (Ok(()), 136));
+    let slot = SLOTS_PER_PERIOD + 200;
+    let foreign_update = omit_committee(foreign_chain.build_update(slot, 512));
+    assert_eq!(process(foreign_update), (Err(UpdateError::UnprovenChain), 136));
+    // The period's first update finalizes none of its blocks, but identifies its later states.
+    assert_eq!(process(chain.build_update(SLOTS_PER_PERIOD, 512)), (Ok(()), SLOTS_PER_PERIOD - 64));
+    assert_eq!(process(omit_committee(chain.build_update(slot, 512))), (Ok(()), slot - 64));
+}
+
+fn create_child(parent: &BeaconBlockHeader) -> BeaconBlockHeader {
+    BeaconBlockHeader { slot: parent.slot + 1, parent_root: parent.tree_hash_root(), ..*parent }
+}
+
+#[test]
+fn optimistic_header_counts_only_if_its_ancestors_lead_to_a_known_header() {
+    let chain = MockChain::new(SignatureScheme::StandIn);
+    for (is_foreign, slot, expected_slot, expected_request_count) in
+        [(false, 33, 33, 0), (false, 36, 36, 3), (true, 36, 32, 4)]
+    {
+        let mut follower = chain.start_follower(32);
+        let first_header =
+            if is_foreign { BeaconBlockHeader::default() } else { follower.get_finalized_header() };
+        let headers = std::iter::successors(Some(first_header), |it| Some(create_child(it)));
+        let mut headers = Vec::from_iter(headers.take_while(|header| header.slot <= slot));
+        let beacon = headers.pop().unwrap();
+        let update = LightClientOptimisticUpdate {
+            attested_header: LightClientHeader { beacon },
+            sync_aggregate: chain.sign_header(&beacon, 257),
+            signature_slot: slot + 1,
+        };
+        follower.process_optimistic_update(update, CURRENT_SLOT).unwrap();
+        let mut request_count = 0;
+        while follower.get_required_ancestor().is_some() {
+            assert_eq!(follower.get_optimistic_header().slot, 32);
+            _ = follower.process_ancestor(headers.pop().unwrap());
+            request_count += 1;
+        }
+        assert_eq!(follower.get_optimistic_header().slot, expected_slot);
+        assert_eq!(request_count, expected_request_count);
+    }
 }

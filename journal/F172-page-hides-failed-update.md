@@ -1,0 +1,9 @@
+# F172: The example page hid a failed request for a period's update
+
+A review of the page found it. The head stayed old, and the page named no cause.
+
+**Cause.** The page goes on after that request, since a node can have the latest updates without it, and cleared its message after each round.
+
+**Fix.** The message stays until the request succeeds or is no longer needed.
+
+**Test.** "shows a failed request for a period's update until it succeeds" in `interop/light-client-page.test.ts`, in a browser against running nodes.

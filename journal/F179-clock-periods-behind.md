@@ -1,0 +1,9 @@
+# F179: A clock that was over a period slow stopped the light client
+
+An independent test of the clients found it. The client stayed at its trusted root, and warned of an unknown committee.
+
+**Cause.** Only the local clock selected the periods to request.
+
+**Fix.** The finality update's `signature_slot` selects them if it is later, also in the example page.
+
+**Test.** `clock_that_is_periods_behind_does_not_stop_the_client` in `crates/cassowary/tests/api/light_client_faults.rs`. The page's change has none.
