@@ -132,12 +132,13 @@ impl HistoryStore {
         unmirrored_periods.into_iter().for_each(|period| _ = store.staged.edit_manifest(period));
         store.committed.anchor.take_if(|_| !is_anchor_mirrored);
         store.withdraw_truncated_items()?;
-        store.restore_payload_tables()?;
         store.record_recent_chunk_roots(None);
         store.link_chunks(..)?;
         store.check_periods(0)?;
         store.check_suffixes()?;
         store.commit()?;
+        // On a full disk, the copies need the space that the commit has freed.
+        store.restore_payload_tables()?;
         Ok(store)
     }
 

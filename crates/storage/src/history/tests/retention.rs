@@ -220,6 +220,31 @@ fn lost_manifest_or_suffix_payload_is_fetched_again_without_backfill() {
 }
 
 #[test]
+fn lower_retention_frees_space_before_any_table_copy_is_written() {
+    let (_, old_disk) = CHAIN.create_holder(8500);
+    let list_files = |disk: &MemoryDisk, prefix: &str| {
+        Vec::from_iter(disk.list_files().unwrap().into_iter().filter(|it| it.starts_with(prefix)))
+    };
+    // Release 0.4.0 wrote no copies.
+    list_files(&old_disk, "payload-table-").iter().for_each(|it| old_disk.remove_file(it).unwrap());
+    let options = HistoryOptions { history_slots: None, payload_retention: Some(100) };
+    let genesis_root = CHAIN.builder.get_config().genesis_block_root;
+    for write_count in 0.. {
+        let disk = Arc::new(old_disk.copy_written());
+        disk.fail_after(write_count);
+        let result = HistoryStore::open(disk.clone(), genesis_root, options);
+        let disk = disk.copy_written();
+        let has_copy = (list_files(&disk, "payload-table-").iter())
+            .any(|name| disk.open_file(name).unwrap().get_length().unwrap() > 0);
+        assert!(!has_copy || list_files(&disk, "payloads-").len() == 1, "write {write_count}");
+        if result.is_ok() {
+            assert!(has_copy);
+            break;
+        }
+    }
+}
+
+#[test]
 #[should_panic(expected = "slot 8200 against slot 8224: Pruned")]
 fn joiner_with_history_slots_proves_against_a_checkpoint_before_its_join() {
     let options = HistoryOptions { history_slots: Some(8300), payload_retention: Some(0) };
