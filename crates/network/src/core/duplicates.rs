@@ -5,6 +5,11 @@
 //! last token of that identity. A token of another process may be old, so the node's later tokens
 //! name that process, and those that it named. Finding itself named proves to a process that both run
 //! at once, without trust in a peer or a clock.
+//!
+//! The outcome is not final, since the other process can stop and a pinned address can move: see
+//! `Conflict`.
+
+use std::time::Duration;
 
 use bytes::Bytes;
 use cassowary_types::hash::hash_parts;
@@ -16,10 +21,17 @@ use ssz_derive::{Decode, Encode};
 
 use super::{CoreConfig, NetworkCore, OWN_TOKEN_FRAME, REPLACED_TOKEN_FRAME};
 use crate::derive_peer_id;
+use crate::peers::DialTarget;
 use crate::quic::{CloseCause, ConnectionId};
 
 /// Up to this many processes that replace each other in a fixed rotation find themselves named.
 const MAX_ANSWERED_PROCESSES: usize = 32;
+const PROBE_INTERVAL_SLOTS: u32 = 2;
+const MIN_PROBE_INTERVAL: Duration = Duration::from_secs(2);
+/// The result of a probe expires after this many probe intervals.
+const PROBE_EXPIRY_INTERVALS: u32 = 4;
+const INITIAL_RETRY_INTERVALS: u32 = 16;
+const MAX_RETRY_INTERVALS: u32 = 128;
 
 /// Orders the processes of one identity by their start.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
@@ -59,14 +71,32 @@ pub(super) struct ProcessToken {
     tag: [u8; 32],
 }
 
+/// Exists from a process's first conflict on. The process then probes: it dials the addresses of its
+/// configured identity at intervals, to learn who answers there.
+struct Conflict {
+    next_probe_at: Timestamp,
+    /// When another process last proved the configured identity, since this one lost it.
+    holder_seen_at: Option<Timestamp>,
+    /// When to restore the identity if the probes are inconclusive. That may repeat the conflict.
+    retry_at: Timestamp,
+    /// The probe intervals from the next loss of the identity to `retry_at`. Each loss doubles it.
+    retry_interval_count: u32,
+}
+
 pub(super) struct LocalProcess {
+    /// The secret key of `configured_peer`.
     identity_seed: [u8; 32],
+    configured_peer: PeerId,
     pub peer: PeerId,
     id: ProcessId,
-    precedence: Precedence,
+    /// Applies while `pinned_at` is `None`.
+    configured_precedence: Precedence,
+    /// When a dial of a pinned address last reached this process.
+    pinned_at: Option<Timestamp>,
+    probe_interval: Duration,
     /// The most recently heard of comes last.
     answered: Vec<ProcessId>,
-    has_warned: bool,
+    conflict: Option<Conflict>,
 }
 
 impl LocalProcess {
@@ -78,17 +108,35 @@ impl LocalProcess {
             true => Precedence::Advertised,
             false => Precedence::PinnedElsewhere,
         });
-        let precedence = precedences.min().unwrap_or(Precedence::Unpinned);
-        let id = ProcessId { started_at_ms: now.as_millis() as u64, nonce };
-        Self { identity_seed, peer, id, precedence, answered: Vec::new(), has_warned: false }
+        Self {
+            identity_seed,
+            configured_peer: peer,
+            peer,
+            id: ProcessId { started_at_ms: now.as_millis() as u64, nonce },
+            configured_precedence: precedences.min().unwrap_or(Precedence::Unpinned),
+            pinned_at: None,
+            probe_interval: (config.slot_duration * PROBE_INTERVAL_SLOTS).max(MIN_PROBE_INTERVAL),
+            answered: Vec::new(),
+            conflict: None,
+        }
+    }
+
+    fn get_precedence(&self) -> Precedence {
+        self.pinned_at.map_or(self.configured_precedence, |_| Precedence::Pinned)
+    }
+
+    fn has_temporary_identity(&self) -> bool {
+        self.peer != self.configured_peer
     }
 
     fn derive_key(&self) -> hmac::Key {
-        hmac::Key::new(hmac::HMAC_SHA256, &hash_parts(&[&self.identity_seed, b"process token"])[..])
+        let secret = hash_parts(&[&self.identity_seed, &self.peer.0[..], b"process token"]);
+        hmac::Key::new(hmac::HMAC_SHA256, &secret[..])
     }
 
     fn create_token(&self) -> ProcessToken {
-        let (precedence, process, answered) = (self.precedence, self.id, self.answered.clone());
+        let (precedence, process, answered) =
+            (self.get_precedence(), self.id, self.answered.clone());
         let tag =
             hmac::sign(&self.derive_key(), &(precedence, process, answered.clone()).as_ssz_bytes());
         ProcessToken { precedence, process, answered, tag: Root::from_slice(tag.as_ref()).0 }
@@ -110,11 +158,12 @@ impl LocalProcess {
     }
 
     fn keeps_identity(&self, other: &ProcessToken, role: Option<Role>) -> bool {
-        let is_pinned = [self.precedence, other.precedence].map(|it| it == Precedence::Pinned);
+        let is_pinned =
+            [self.get_precedence(), other.precedence].map(|it| it == Precedence::Pinned);
         match role {
             // Others know the listener's address too. It may not have dialled itself yet.
             Some(role) if is_pinned == [false; 2] => role == Role::Listener,
-            _ => (self.precedence, self.id) < (other.precedence, other.process),
+            _ => (self.get_precedence(), self.id) < (other.precedence, other.process),
         }
     }
 }
@@ -173,32 +222,39 @@ impl NetworkCore {
                 return self.resolve_conflict(&token, Some(role));
             }
             (Some(_), Role::Listener) => return,
-            (Some(_), Role::Dialer { is_pinned: true }) => {
-                self.process.precedence = Precedence::Pinned
-            }
+            (Some(_), Role::Dialer { is_pinned: true }) => self.process.pinned_at = Some(self.now),
             _ => {}
         }
         self.transport.close_connection(connection, CloseCause::ClosedLocally);
     }
 
     fn resolve_conflict(&mut self, other: &ProcessToken, role: Option<Role>) {
-        let LocalProcess { identity_seed, peer, id, .. } = self.process;
-        if self.process.keeps_identity(other, role) {
-            if !std::mem::replace(&mut self.process.has_warned, true) {
+        let (process, now) = (&mut self.process, self.now);
+        let (peer, is_first) = (process.peer, process.conflict.is_none());
+        if is_first {
+            // No probe has renewed it so far.
+            process.pinned_at = process.pinned_at.and(Some(now));
+        }
+        let keeps_identity = process.keeps_identity(other, role);
+        let conflict = process.conflict.get_or_insert(Conflict {
+            next_probe_at: now,
+            holder_seen_at: None,
+            retry_at: now,
+            retry_interval_count: INITIAL_RETRY_INTERVALS,
+        });
+        if keeps_identity {
+            if is_first {
                 counter!("cassowary_identity_conflicts_total").increment(1);
                 tracing::warn!(%peer, "another running node has this node's node_key; delete node_key from the copied keys directory");
             }
             return;
         }
-        let identity_seed = hash_parts(&[&identity_seed, &id.as_ssz_bytes()]).0;
-        self.process = LocalProcess {
-            identity_seed,
-            peer: derive_peer_id(identity_seed),
-            id,
-            precedence: Precedence::Unpinned,
-            answered: Vec::new(),
-            has_warned: false,
-        };
+        let interval_count = conflict.retry_interval_count;
+        conflict.retry_at = now + process.probe_interval * interval_count;
+        conflict.retry_interval_count = (2 * interval_count).min(MAX_RETRY_INTERVALS);
+        conflict.holder_seen_at = None;
+        let temporary_seed = hash_parts(&[&process.identity_seed, &process.id.as_ssz_bytes()]).0;
+        self.replace_identity(temporary_seed);
         counter!("cassowary_identity_conflicts_total").increment(1);
         tracing::warn!(
             %peer,
@@ -206,7 +262,61 @@ impl NetworkCore {
             "another running node has this node's node_key, so this one uses a temporary identity; \
              delete node_key from the copied keys directory, and check that no validator runs twice"
         );
+    }
+
+    fn replace_identity(&mut self, identity_seed: [u8; 32]) {
+        self.process.peer = derive_peer_id(identity_seed);
+        self.process.answered.clear();
         self.transport.replace_identity(identity_seed);
         self.manager.replace_identity(self.process.peer);
+    }
+
+    /// Records, under a temporary identity, that the dial of `target` has reached `peer`.
+    pub(super) fn record_probe_result(&mut self, target: DialTarget, peer: PeerId) {
+        let process = &mut self.process;
+        let is_probe =
+            process.has_temporary_identity() && target.peer == Some(process.configured_peer);
+        let Some(conflict) = process.conflict.as_mut().filter(|_| is_probe) else { return };
+        if peer == process.configured_peer {
+            conflict.holder_seen_at = Some(self.now);
+        } else if peer == process.peer && self.manager.is_pinned(target) {
+            // A process that has lost although it was `Pinned` would lose again at once.
+            if process.pinned_at.replace(self.now).is_none() {
+                conflict.retry_at = self.now;
+                // The address's previous process stays `Pinned` until its last probe expires.
+                conflict.retry_interval_count = PROBE_EXPIRY_INTERVALS;
+            }
+        }
+    }
+
+    /// Probes after a conflict, and ends a temporary identity that is no longer needed. Runs once a tick.
+    pub(super) fn update_identity(&mut self) {
+        let (process, now) = (&mut self.process, self.now);
+        let is_temporary = process.has_temporary_identity();
+        let Some(conflict) = &mut process.conflict else { return };
+        let is_expired = |time| now >= time + process.probe_interval * PROBE_EXPIRY_INTERVALS;
+        process.pinned_at.take_if(|time| is_expired(*time));
+        if self.manager.is_connected(process.configured_peer) {
+            conflict.holder_seen_at = Some(now);
+        }
+        let is_holder_gone = conflict.holder_seen_at.is_some_and(is_expired);
+        let may_retry = process.pinned_at.is_some() || conflict.holder_seen_at.is_none();
+        if is_temporary && (is_holder_gone || (may_retry && now >= conflict.retry_at)) {
+            self.restore_identity();
+        } else if now >= conflict.next_probe_at {
+            conflict.next_probe_at = now + process.probe_interval;
+            self.manager.probe_identity(process.configured_peer, now);
+        }
+    }
+
+    fn restore_identity(&mut self) {
+        // Peers keep tokens that name the previous id. With the latest possible start, the process does
+        // not displace a holder that has only restarted.
+        let nonce = self.process.id.nonce.wrapping_add(1);
+        self.process.id = ProcessId { started_at_ms: u64::MAX, nonce };
+        self.replace_identity(self.process.identity_seed);
+        tracing::info!(peer = %self.process.peer, "this node uses the identity of its node_key again");
+        // The peer manager learns of the closed connections, and redials in this tick.
+        self.run_transport();
     }
 }

@@ -307,6 +307,7 @@ impl NetworkCore {
     fn handle_tick(&mut self) {
         let interval = self.manager.get_tick_interval();
         self.next_tick_at = self.now + interval;
+        self.update_identity();
         self.update_peers(interval);
         self.measure_uplink();
         self.manager.handle_tick(self.now);

@@ -141,6 +141,7 @@ impl NetworkCore {
             self.phases.insert(connection, Phase::AwaitingHello(peer));
             return;
         };
+        self.record_probe_result(target, peer);
         if target.peer.is_some_and(|expected| expected != peer) {
             return self.transport.close_connection(connection, CloseCause::OtherIdentity);
         }
@@ -150,8 +151,10 @@ impl NetworkCore {
                 self.phases.insert(connection, Phase::AwaitingReply { target, peer });
                 self.send_peer_frame(connection, HELLO_FRAME, &hello);
             }
-            None if peer == self.process.peer => self
-                .compare_processes(connection, Role::Dialer { is_pinned: target.peer.is_some() }),
+            None if peer == self.process.peer => {
+                let is_pinned = self.manager.is_pinned(target);
+                self.compare_processes(connection, Role::Dialer { is_pinned });
+            }
             None => self.discard_connection(connection),
         }
     }

@@ -147,6 +147,23 @@ impl PeerManager {
         }
     }
 
+    /// Returns whether `target` is a boot node whose configured address names its identity.
+    pub fn is_pinned(&self, target: DialTarget) -> bool {
+        target.peer.is_some() && self.boot_nodes.iter().any(|boot| boot.target == target)
+    }
+
+    /// Dials the addresses that pin `peer` and, if it is another node and not connected, its last
+    /// known address.
+    pub fn probe_identity(&mut self, peer: PeerId, now: Timestamp) {
+        let pins = self.boot_nodes.iter().filter(|boot| boot.target.peer == Some(peer));
+        let known_address = (self.known_peers.get(peer))
+            .filter(|_| peer != self.config.local_peer && !self.is_connected(peer))
+            .and_then(|state| state.record.get_address());
+        for address in Vec::from_iter(pins.map(|boot| boot.target.address).chain(known_address)) {
+            self.start_dial(DialTarget { address, peer: Some(peer) }, None, false, now);
+        }
+    }
+
     /// Lets a new need query the boot nodes at once.
     pub(super) fn reset_boot_queries(&mut self) {
         let reachable_nodes = self.boot_nodes.iter_mut().filter(|boot| !boot.is_unreachable);

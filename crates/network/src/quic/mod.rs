@@ -226,6 +226,8 @@ impl Transport {
     pub fn replace_identity(&mut self, identity_seed: [u8; 32]) {
         self.close_all_connections();
         self.config.identity_seed = identity_seed;
+        // An identity that returns must not repeat its connection ids.
+        self.config.seed = self.config.seed.wrapping_add(1);
         (self.endpoint, self.client_config) = self.config.create_endpoint(self.token_clock.clone());
     }
 

@@ -250,6 +250,116 @@ fn pinned_boot_node_keeps_its_identity_although_its_copy_started_first() {
     }
 }
 
+/// Node 2 is a later copy of node 0. Node 1 is a boot node of both, and node 3 is stopped.
+fn start_node_and_copy(is_own_boot_node: bool, is_reachable: bool) -> TestNetwork {
+    let links = Topology::new_worldwide([AccessLink::HOME; 4], 1);
+    let mut network = TestNetwork::new(links, create_stopped_config);
+    network.links.set_partition(move |source, destination| {
+        !is_reachable && [source.min(destination), source.max(destination)] == [0, 2]
+    });
+    for index in 0..3 {
+        network.restart_node(index, create_copy_config(index, is_own_boot_node));
+        network.run_for(2 * SLOT_DURATION);
+    }
+    assert_eq!(find_identity_holders(&network), [0]);
+    network
+}
+
+fn create_copy_config(index: usize, is_own_boot_node: bool) -> CoreConfig {
+    let pinned_address = (is_own_boot_node && index != 1).then(get_pinned_address);
+    CoreConfig {
+        identity_seed: create_config(index % 2).identity_seed,
+        advertised_address: Some(SocketAddr::from(([0; 4], get_address(0).port())).into()),
+        boot_nodes: pinned_address.into_iter().chain([get_address(1).into()]).collect(),
+        ..create_config(index)
+    }
+}
+
+/// The node neither listens nor dials.
+fn create_stopped_config(index: usize) -> CoreConfig {
+    CoreConfig { boot_nodes: Vec::new(), ..create_config(100 + index) }
+}
+
+fn get_pinned_address() -> PeerAddress {
+    PeerAddress { peer: Some(get_peer(0)), ..get_address(0).into() }
+}
+
+fn find_identity_holders(network: &TestNetwork) -> Vec<usize> {
+    let indices = 0..network.nodes.len();
+    indices.filter(|index| network.nodes[*index].core.get_local_peer() == get_peer(0)).collect()
+}
+
+/// Runs for `slot_count` slots, and returns the number of slots in which a node lost a peer.
+fn count_slots_with_disconnections(network: &mut TestNetwork, slot_count: usize) -> usize {
+    let run_slot = |_: &usize| {
+        network.nodes.iter_mut().for_each(|node| node.events.clear());
+        network.run_for(SLOT_DURATION);
+        network.nodes.iter().any(|node| count_disconnections(node) > 0)
+    };
+    (0..slot_count).filter(run_slot).count()
+}
+
+#[test]
+fn copy_takes_the_pinned_identity_when_the_address_moves_to_it() {
+    for (is_original_stopped, slot_count) in [(true, 4), (false, 16)] {
+        let mut network = start_node_and_copy(true, true);
+        network.nodes.swap(0, 2);
+        if is_original_stopped {
+            network.restart_node(2, create_stopped_config(2));
+        }
+        network.run_for(slot_count * SLOT_DURATION);
+        assert_eq!(find_identity_holders(&network), [0], "{is_original_stopped}");
+        let boot_nodes = vec![get_pinned_address()];
+        network.restart_node(3, CoreConfig { boot_nodes, ..create_config(3) });
+        network.run_for(4 * SLOT_DURATION);
+        assert_ne!(network.count_peers(3), 0);
+        assert_eq!(count_slots_with_disconnections(&mut network, 300), 0);
+    }
+}
+
+#[test]
+fn copy_takes_its_identity_back_until_the_stopped_original_returns() {
+    for (is_own_boot_node, is_reachable, slot_count) in
+        [(true, true, 13), (false, true, 13), (true, false, 33), (false, false, 33)]
+    {
+        let label = format!("{is_own_boot_node} {is_reachable}");
+        let mut network = start_node_and_copy(is_own_boot_node, is_reachable);
+        network.restart_node(0, create_stopped_config(0));
+        network.run_for(slot_count * SLOT_DURATION);
+        assert_eq!(find_identity_holders(&network), [2], "{label}");
+        network.restart_node(0, CoreConfig { seed: 99, ..create_copy_config(0, is_own_boot_node) });
+        network.run_for(2 * SLOT_DURATION);
+        assert_eq!(find_identity_holders(&network), [0], "{label}");
+    }
+}
+
+#[test]
+fn copy_rarely_repeats_the_conflict_while_the_original_runs() {
+    // Without a path between the two, three retries fall into 300 slots. Each can span two slots.
+    for (is_own_boot_node, is_reachable, max_slot_count) in
+        [(true, true, 0), (false, true, 0), (true, false, 6), (false, false, 6)]
+    {
+        let mut network = start_node_and_copy(is_own_boot_node, is_reachable);
+        let slot_count = count_slots_with_disconnections(&mut network, 300);
+        assert!(slot_count <= max_slot_count, "{is_own_boot_node} {is_reachable}: {slot_count}");
+        assert_eq!(find_identity_holders(&network), [0]);
+    }
+}
+
+#[test]
+fn two_pinned_nodes_with_one_key_rarely_repeat_their_conflict() {
+    let second_pin = PeerAddress { peer: Some(get_peer(0)), ..get_address(2).into() };
+    let create = |index| {
+        let mut config = create_copy_config(index, true);
+        config.boot_nodes.push(second_pin.clone());
+        config
+    };
+    let mut network = TestNetwork::new(Topology::new_worldwide([AccessLink::HOME; 3], 1), create);
+    network.run_for(8 * SLOT_DURATION);
+    assert!(count_slots_with_disconnections(&mut network, 300) <= 6);
+    assert_eq!(find_identity_holders(&network).len(), 1);
+}
+
 #[test]
 fn restarted_node_and_node_that_dials_itself_keep_their_identities() {
     let topology = Topology::new_worldwide([AccessLink::HOME; 2], 1);
