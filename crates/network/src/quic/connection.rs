@@ -211,6 +211,10 @@ impl Connection {
         }
     }
 
+    pub fn get_acknowledgement_slack(&self, uplink: &Uplink) -> Duration {
+        self.path.get_acknowledgement_slack(uplink, self.quic.min_rtt())
+    }
+
     /// Returns when to look for lost packets. A peer acknowledges deferrable ones up to `max_deferral` late.
     pub fn get_loss_deadline(
         &mut self,
@@ -238,7 +242,7 @@ impl Connection {
     }
 
     pub fn detect_losses(&mut self, uplink: &mut Uplink, max_deferral: Duration, now: Instant) {
-        let slack = uplink.get_acknowledgement_slack();
+        let slack = self.get_acknowledgement_slack(uplink);
         if self.get_loss_deadline(max_deferral, slack).is_none_or(|deadline| deadline > now) {
             return;
         }

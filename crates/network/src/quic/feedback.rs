@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use super::controller::{FeedbackController, get_controller};
 use super::delay::DelayMeter;
-use super::uplink::Uplink;
+use super::uplink::{SLACK_FACTOR, Uplink};
 use super::window::Window;
 use crate::limits::*;
 
@@ -14,6 +14,8 @@ use crate::limits::*;
 /// is repeated. quinn's own timer allows for deferred packets, so it only follows these.
 const PROBE_DELAYS: [Duration; 3] =
     [Duration::from_millis(20), Duration::from_millis(10), Duration::from_millis(40)];
+/// The slack that the delays of other peers can add for a peer that acknowledges at once.
+const MAX_SHARED_SLACK: Duration = Duration::from_millis(200);
 
 /// Urgent packets of one `Transmit`.
 struct SentBatch {
@@ -95,6 +97,13 @@ impl Path {
             sent_at,
             unacknowledged_bytes,
         });
+    }
+
+    /// Returns the further wait for this peer's acknowledgements. Its own delays limit that, since any
+    /// peer that causes most of the samples sets the mean in `uplink`.
+    pub fn get_acknowledgement_slack(&self, uplink: &Uplink, min_round_trip: Duration) -> Duration {
+        let own_slack = self.round_trip.saturating_sub(min_round_trip) * SLACK_FACTOR;
+        uplink.get_acknowledgement_slack().min(MAX_SHARED_SLACK + own_slack)
     }
 
     /// Returns when the acknowledgement of an urgent packet is overdue by `slack`.

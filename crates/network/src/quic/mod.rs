@@ -145,12 +145,10 @@ impl Transport {
     /// Updates the connection's timer and its entries in the scheduler.
     fn refresh_connection(&mut self, id: ConnectionId) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
+        let slack = connection.get_acknowledgement_slack(&self.uplink);
         let deadlines = [
             self.scheduler.schedule_connection(connection, self.now),
-            connection.get_loss_deadline(
-                self.config.max_deferral,
-                self.uplink.get_acknowledgement_slack(),
-            ),
+            connection.get_loss_deadline(self.config.max_deferral, slack),
             connection.requests.get_deadline(),
             connection.get_request_read_deadline(),
             connection.get_expiry(self.config.timeout).map(|(time, _)| time),
@@ -460,7 +458,7 @@ impl Transport {
                 false => Duration::ZERO,
             },
             overdue_duration: self.now
-                - (sent_at + min_round_trip + self.uplink.get_acknowledgement_slack()),
+                - (sent_at + min_round_trip + connection.get_acknowledgement_slack(&self.uplink)),
         })
     }
 

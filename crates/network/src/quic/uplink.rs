@@ -40,6 +40,8 @@ const BOUND_TOLERANCE: f64 = 1.1;
 const MAX_SHARED_QUEUE_LOSS: f64 = 0.7;
 /// A round that uses this share of the rate had enough data.
 const SATURATION: f64 = 0.6;
+/// The acknowledgement slack is this multiple of the peers' delay.
+pub const SLACK_FACTOR: u32 = 6;
 const MAX_ACKNOWLEDGEMENT_SLACK: Duration = Duration::from_secs(3);
 const MIN_PEER_DELAY_CAP: Duration = Duration::from_millis(30);
 /// After this time without a busy round, a rate that was lowered to drain a queue is restored.
@@ -136,7 +138,7 @@ impl Uplink {
 
     /// Returns the further wait for any acknowledgement. Without it, overloaded hosts would probe each other.
     pub fn get_acknowledgement_slack(&self) -> Duration {
-        MAX_ACKNOWLEDGEMENT_SLACK.min(self.peer_delay * 6)
+        MAX_ACKNOWLEDGEMENT_SLACK.min(self.peer_delay * SLACK_FACTOR)
     }
 
     pub fn get_burst(&self) -> Duration {

@@ -64,6 +64,8 @@ pub struct TestNode {
     pub downloaded_bytes: usize,
     /// It leaves its events in the core.
     pub is_consumer_stopped: bool,
+    /// It runs only at multiples of this time, and so acknowledges late.
+    pub run_interval: Option<Duration>,
     deadline: Timestamp,
     overdue_count: usize,
 }
@@ -102,6 +104,7 @@ impl TestNetwork {
             is_downloading: false,
             downloaded_bytes: 0,
             is_consumer_stopped: false,
+            run_interval: None,
             deadline: now,
             overdue_count: 0,
         };
@@ -231,6 +234,13 @@ impl TestNetwork {
 
     fn run_node(&mut self, index: usize, buffer: &mut Vec<u8>) {
         let (node, now) = (&mut self.nodes[index], self.now);
+        if let Some(interval) = node.run_interval {
+            let nanoseconds = now.as_nanos().next_multiple_of(interval.as_nanos());
+            node.deadline = Duration::from_nanos(nanoseconds as u64);
+            if node.deadline > now {
+                return;
+            }
+        }
         node.core.run_timers(now);
         while let Some((channel, event)) = ChannelId::ALL
             .into_iter()

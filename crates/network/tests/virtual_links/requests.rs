@@ -111,3 +111,27 @@ fn slowest_reader_gives_way_at_the_total_limit() {
     network.run_for(SECOND);
     assert_eq!(count_finished_responses(&network), 2);
 }
+
+#[test]
+fn late_acknowledgements_of_other_peers_do_not_delay_the_repair_of_a_loss() {
+    for late_count in [8, 1] {
+        let links = vec![AccessLink::DATA_CENTRE; 2 + late_count];
+        let topology = Topology::new_regional(links, Region::Europe, 1);
+        let mut network = TestNetwork::new(topology, create_config).wait_for_connections();
+        for id in 0..100 {
+            let interval = Some(SECOND / 100 * (1 + id as u32));
+            network.nodes[2..].iter_mut().for_each(|node| node.run_interval = interval);
+            let request = create_request(id, 2 + id as usize % late_count, Service::Chain, 100);
+            assert_eq!(network.run_request(0, ChannelId::Live, request).0, Ok(100));
+        }
+        network.links.set_partition(|_, destination| destination == 1);
+        let request = create_request(100, 1, Service::Chain, 100);
+        network.send_command(0, ChannelId::Live, NetworkCommand::Request(request));
+        network.run_for(SECOND / 100);
+        network.links.heal_partition();
+        network.run_for(SECOND / 2);
+        let is_response =
+            |(_, it): &(_, _)| matches!(it, NetworkEvent::Response { result: Ok(_), .. });
+        assert!(network.nodes[0].events.iter().any(is_response), "{late_count} late peers");
+    }
+}
