@@ -1,6 +1,7 @@
 //! The scheduler's open requests, and the totals that its limits apply to.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use cassowary_types::Timestamp;
 use cassowary_types::p2p::PeerId;
@@ -16,11 +17,15 @@ pub(super) struct Request {
     pub peer: PeerId,
     pub item: Item,
     pub send_time: Timestamp,
+    /// Only the request of a peer that has timed out before can outlast it.
+    pub timeout: Duration,
     /// The peer's requests in flight when this one was sent, itself included.
     pub concurrency: usize,
     /// The response limit while in flight, then the response's length.
     pub reserved_bytes: usize,
     pub is_probe: bool,
+    /// It counts towards no `Pool`: see `Scheduler::assign_extra_probe`.
+    pub is_extra: bool,
     pub claim_class: ClaimClass,
     pub is_in_flight: bool,
     /// From this time on the item may be requested again. `None` once it has been.
@@ -84,7 +89,8 @@ pub(super) struct Loads {
 impl Loads {
     pub fn add_request(&mut self, request: &Request, now: Timestamp) {
         self.total.add_request(request, now);
-        for pool in Pool::iter_pools(request.is_probe, request.reserved_bytes) {
+        let pools = Pool::iter_pools(request.is_probe, request.reserved_bytes);
+        for pool in pools.filter(|_| !request.is_extra) {
             self.by_pool[pool as usize].add_request(request, now);
         }
         let load = self.by_peer.entry(request.peer).or_default();

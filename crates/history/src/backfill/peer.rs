@@ -41,6 +41,8 @@ pub(super) struct Peer {
     /// Moving average of the responses delivered per second.
     pub response_rate: f64,
     pub response_limit: usize,
+    /// A request has ended without a response, so later ones may get more time than their timeout.
+    pub has_timed_out: bool,
     pub failure_backoff: Backoff,
     pub busy_backoff: Backoff,
     /// The connection or the end of the last failure's pause. Unproven peers take turns in its order.
@@ -57,6 +59,7 @@ impl Peer {
             verified_count: 0,
             response_rate: 0.0,
             response_limit: DEFAULT_RESPONSE_BYTES,
+            has_timed_out: false,
             failure_backoff: Backoff::default(),
             busy_backoff: Backoff::default(),
             turn_time: now,

@@ -254,7 +254,9 @@ impl Scheduler {
                 peer.claims.items.remove(request.item);
                 self.selector.update_holders(&old_items, peer.claims.get_counted_items());
             }
-            Failure::NoResponse => (peer.verified_count, peer.response_rate) = (0, 0.0),
+            Failure::NoResponse => {
+                (peer.verified_count, peer.response_rate, peer.has_timed_out) = (0, 0.0, true);
+            }
         }
         if self.protected_peers.remove(&request.peer) {
             self.actions.push(Action::Protect { peer: request.peer, is_protected: false });
@@ -400,20 +402,54 @@ impl Scheduler {
                 if is_idle && peer.claims.items.intersects(&self.selector.missing) {
                     full_pools.push(pool);
                 }
-            } else if let Some(action) = self.assign_item(id, &mut loads, now) {
+            } else if self.is_within_limits(id, peer, &loads)
+                && let Some(action) = self.assign_item(id, false, &mut loads, now)
+            {
                 actions.push(action);
                 ready_peers.insert(get_rank(id, &self.peers[&id], &loads));
             }
         }
+        actions.extend(self.assign_extra_probe(&mut loads, now));
 
         let ready_times = self.peers.values().map(Peer::get_ready_time);
         let straggler_times = self.requests.values().filter_map(|request| request.straggler_time);
         let credit_time =
             self.probe_credit.is_any_exhausted().then_some(now + STALLED_PROBE_INTERVAL);
-        let times = ready_times.chain(straggler_times).chain(credit_time);
+        let probes = self.requests.values().filter(|request| request.is_probe);
+        let timeout_times = probes.map(|request| request.send_time + request.timeout);
+        let times = ready_times.chain(straggler_times).chain(timeout_times).chain(credit_time);
         if let Some(time) = times.filter(|time| *time > now).min() {
             self.set_deadline(time);
         }
+    }
+
+    /// A peer's time for a request doubles with each expiry, so trickling peers can fill a `Pool` for ever
+    /// longer. While a probe outlasts its timeout, the peers whose requests cannot do so take turns at one
+    /// probe outside the pools.
+    fn assign_extra_probe(&mut self, loads: &mut Loads, now: Timestamp) -> Option<Action> {
+        let is_overdue =
+            |it: &Request| it.is_probe && it.is_in_flight && now >= it.send_time + it.timeout;
+        if !self.requests.values().any(is_overdue)
+            || self.requests.values().any(|request| request.is_extra)
+            || loads.total.in_flight_count >= MAX_REQUESTS
+            || loads.total.open_count >= MAX_OPEN_REQUESTS
+        {
+            return None;
+        }
+        let proven_bytes = self.iter_proven_peers().next().map_or(0, |_| PROVEN_RESERVED_BYTES);
+        let free_bytes =
+            self.max_reserved_bytes.saturating_sub(loads.total.reserved_bytes + proven_bytes);
+        let candidates = self.peers.iter().filter(|(id, peer)| {
+            peer.is_unproven()
+                && !peer.has_timed_out
+                && peer.get_ready_time() <= now
+                && peer.response_limit <= free_bytes
+                && loads.get_peer_load(**id).open_count == 0
+                && self.probe_credit.has_credit(peer.claim_class)
+                && peer.claims.items.intersects(&self.selector.missing)
+        });
+        let candidates = BTreeSet::from_iter(candidates.map(|(id, peer)| (peer.turn_time, *id)));
+        candidates.into_iter().find_map(|(_, id)| self.assign_item(id, true, loads, now))
     }
 
     /// Returns the proven peer with the highest rate among those that can deliver a missing item now.
@@ -480,8 +516,14 @@ impl Scheduler {
         stragglers.min_by_key(|(_, request)| is_ordinary(request)).map(|(ticket, _)| *ticket)
     }
 
-    fn assign_item(&mut self, id: PeerId, loads: &mut Loads, now: Timestamp) -> Option<Action> {
-        let peer = self.peers.get(&id).filter(|peer| self.is_within_limits(id, peer, loads))?;
+    fn assign_item(
+        &mut self,
+        id: PeerId,
+        is_extra: bool,
+        loads: &mut Loads,
+        now: Timestamp,
+    ) -> Option<Action> {
+        let peer = self.peers.get(&id)?;
         let own_load = loads.get_peer_load(id);
         let straggler = self.find_straggler(id, peer, now);
         let straggler_item = straggler.map(|ticket| self.requests[&ticket].item);
@@ -500,21 +542,23 @@ impl Scheduler {
         self.next_ticket += 1;
         self.probe_credit.add_credit(peer.claim_class, -f64::from(is_probe));
         self.selector.requested.insert(item);
+        let timeout =
+            BASE_REQUEST_TIMEOUT + Duration::from_secs((max_bytes / MIN_BYTES_PER_SECOND) as u64);
         let request = Request {
             peer: id,
             item,
             send_time: now,
+            timeout,
             concurrency: own_load.in_flight_count + 1,
             reserved_bytes: max_bytes,
             is_probe,
+            is_extra,
             claim_class: peer.claim_class,
             is_in_flight: true,
             straggler_time: Some(now + straggler_age),
         };
         loads.add_request(&request, now);
         self.requests.insert(ticket, request);
-        let timeout =
-            BASE_REQUEST_TIMEOUT + Duration::from_secs((max_bytes / MIN_BYTES_PER_SECOND) as u64);
         Some(Action::Request { ticket, peer: id, item, max_bytes, timeout })
     }
 }

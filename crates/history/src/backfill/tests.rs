@@ -1,6 +1,6 @@
 //! The scheduler against scripted peers. `tests/swarm` runs many schedulers together.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use cassowary_types::Root;
@@ -233,5 +233,51 @@ fn source_stays_proven_across_one_reconnection_for_each_delivery() {
         scheduler.add_peer(peer, SHORT_ROUND);
         scheduler.handle_failure(ticket, Failure::NoResponse, SHORT_ROUND);
         assert_eq!(scheduler.iter_proven_peers().any(|proven| proven == peer), is_proven);
+    }
+}
+
+#[test]
+fn requests_that_outlast_their_timeout_do_not_exclude_a_new_peer() {
+    // The trickling peers fill the pool of large probes, the bytes of all probes, or their count.
+    for (trickler_count, claimed_bytes, item_bytes) in
+        [(2, limits::MAX_RESPONSE_BYTES, 10 << 20), (14, 4 << 20, 1000), (40, 1000, 1000)]
+    {
+        let mut items = Inventory::default();
+        items[ItemKind::Chunk] = (0..1000).collect();
+        let mut scheduler = create_scheduler(&items, 0);
+        let add_peer = |scheduler: &mut Scheduler, peer, now| {
+            scheduler.add_peer(peer, now);
+            scheduler.set_claims(peer, Claims { items: items.clone(), ..Claims::default() });
+        };
+        for byte in 1..=trickler_count {
+            add_peer(&mut scheduler, PeerId(Root::repeat_byte(byte)), Duration::ZERO);
+        }
+        let (honest_peer, connection_time) = (PeerId(Root::ZERO), Duration::from_secs(3000));
+        let (mut deadlines, mut timeout_factors) = (BTreeMap::new(), BTreeMap::new());
+        let served_time = (0..6000).map(Duration::from_secs).find(|&now| {
+            if now == connection_time {
+                add_peer(&mut scheduler, honest_peer, now);
+            }
+            for (ticket, _) in deadlines.extract_if(.., |_, deadline| *deadline <= now) {
+                scheduler.handle_failure(ticket, Failure::NoResponse, now);
+            }
+            for action in scheduler.poll_actions(now) {
+                let Action::Request { ticket, peer, max_bytes, timeout, .. } = action else {
+                    continue;
+                };
+                let byte_count = if peer == honest_peer { item_bytes } else { claimed_bytes };
+                if byte_count > max_bytes {
+                    scheduler.handle_failure(ticket, Failure::TooLarge { byte_count }, now);
+                } else if peer == honest_peer {
+                    return true;
+                } else {
+                    let factor = timeout_factors.entry(peer).and_modify(|it| *it *= 2).or_insert(1);
+                    deadlines.insert(ticket, now + timeout * *factor);
+                }
+            }
+            false
+        });
+        let delay = served_time.unwrap() - connection_time;
+        assert!(delay <= Duration::from_secs(5), "{trickler_count} peers: {delay:?}");
     }
 }

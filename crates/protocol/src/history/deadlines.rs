@@ -4,12 +4,22 @@
 
 use std::collections::BTreeMap;
 
+use cassowary_history::messages::MAX_AVAILABILITY_BYTES;
 use cassowary_types::Timestamp;
-use cassowary_types::p2p::{OutboundRequest, PeerId, RequestId};
+use cassowary_types::p2p::{OutboundRequest, PeerId, RequestId, Service};
+
+/// The requests that share a timeout factor. A scheduler sees only the expiries of its own items, and
+/// relies on a factor of 1 until the first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct RequestClass {
+    peer: PeerId,
+    service: Service,
+    is_item: bool,
+}
 
 struct Deadline {
     time: Timestamp,
-    peer: PeerId,
+    class: RequestClass,
     timeout_factor: u32,
 }
 
@@ -17,14 +27,16 @@ struct Deadline {
 pub(super) struct RequestDeadlines {
     deadlines: BTreeMap<RequestId, Deadline>,
     /// The multiple of a request's `timeout` that a connected peer gets in all, unless it is 1.
-    timeout_factors: BTreeMap<PeerId, u32>,
+    timeout_factors: BTreeMap<RequestClass, u32>,
 }
 
 impl RequestDeadlines {
     pub fn add_request(&mut self, request: &OutboundRequest, now: Timestamp) {
-        let timeout_factor = self.timeout_factors.get(&request.peer).copied().unwrap_or(1);
+        let is_item = request.max_response_bytes > MAX_AVAILABILITY_BYTES;
+        let class = RequestClass { peer: request.peer, service: request.service, is_item };
+        let timeout_factor = self.timeout_factors.get(&class).copied().unwrap_or(1);
         let time = now + request.timeout * timeout_factor;
-        self.deadlines.insert(request.id, Deadline { time, peer: request.peer, timeout_factor });
+        self.deadlines.insert(request.id, Deadline { time, class, timeout_factor });
     }
 
     pub fn remove_request(&mut self, id: RequestId) {
@@ -32,14 +44,14 @@ impl RequestDeadlines {
     }
 
     pub fn remove_peer(&mut self, peer: PeerId) {
-        self.deadlines.retain(|_, deadline| deadline.peer != peer);
-        self.timeout_factors.remove(&peer);
+        self.deadlines.retain(|_, deadline| deadline.class.peer != peer);
+        self.timeout_factors.retain(|class, _| class.peer != peer);
     }
 
     pub fn take_expired(&mut self, now: Timestamp) -> Option<(RequestId, PeerId)> {
         let (id, deadline) = self.deadlines.extract_if(.., |_, it| it.time <= now).next()?;
-        self.timeout_factors.insert(deadline.peer, deadline.timeout_factor.saturating_mul(2));
-        Some((id, deadline.peer))
+        self.timeout_factors.insert(deadline.class, deadline.timeout_factor.saturating_mul(2));
+        Some((id, deadline.class.peer))
     }
 
     pub fn get_deadline(&self) -> Option<Timestamp> {
@@ -52,7 +64,6 @@ mod tests {
     use std::time::Duration;
 
     use cassowary_types::Root;
-    use cassowary_types::p2p::Service;
 
     use super::*;
 
@@ -74,6 +85,23 @@ mod tests {
             now = deadlines.get_deadline().unwrap();
             assert_eq!(now.as_secs(), expected_seconds);
             assert_eq!(std::iter::from_fn(|| deadlines.take_expired(now)).count(), 2);
+        }
+    }
+
+    #[test]
+    fn expiry_of_a_poll_or_of_another_service_does_not_extend_the_time_for_an_item() {
+        let (mut deadlines, mut now) = (RequestDeadlines::default(), Timestamp::ZERO);
+        let (id, peer, timeout) = (RequestId(0), PeerId(Root::ZERO), Duration::from_secs(10));
+        for (service, max_response_bytes) in [
+            (Service::History, MAX_AVAILABILITY_BYTES),
+            (Service::Checkpoint, 1 << 20),
+            (Service::History, 1 << 20),
+        ] {
+            let body = Default::default();
+            let request = OutboundRequest { id, peer, service, body, max_response_bytes, timeout };
+            deadlines.add_request(&request, now);
+            now += timeout;
+            assert_eq!(deadlines.take_expired(now), Some((id, peer)));
         }
     }
 }
