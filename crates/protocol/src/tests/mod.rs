@@ -83,7 +83,7 @@ impl Harness {
         }
         for command in self.node.take_commands() {
             match command {
-                NetworkCommand::Request(request) => {
+                NetworkCommand::Request(request) if request.service == Service::Chain => {
                     let body = ChainRequest::from_ssz_bytes(&request.body).unwrap();
                     self.requests.push((request, body));
                 }
