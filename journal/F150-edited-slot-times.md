@@ -16,9 +16,10 @@ An edit acts like a wrong clock that a majority shares ([K31](K31-clock-drifts-a
 and refuses to start with others once it has been current with them after genesis. Until then they may change, so a launch can be moved, and a wrong file corrected.
 A directory of an earlier release gets the file at its first start.
 
-The handshake is unchanged. A new node with wrong values needs its peers' statuses and blocks to notice that its slots are wrong.
+The handshake is unchanged. A new node with wrong values needs its peers' statuses and blocks to notice that its slots are wrong. Its log now names both values beside the clock.
 
 Test: `slot_times_may_change_only_until_the_node_has_followed_the_chain` in `crates/cassowary/tests/refusals.rs`.
 In the rerun, the three nodes exited and named both values, and the network finalized again once the edit was undone.
+Two nodes that were upgraded from 0.4.0 kept finalizing with two that were not.
 
 Cost: a deliberate change for a whole network needs that file deleted on each node.

@@ -76,12 +76,17 @@ impl WaitReason {
     }
 }
 
+const SLOT_TIMES_HINT: &str = "if it is right, check genesis_time and slot_duration_ms";
+
 impl fmt::Display for WaitReason {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         match self {
             Self::Chain => write!(formatter, "waiting for the chain to load"),
             Self::ClockBehind { slot } => {
-                write!(formatter, "the system clock is behind: slot {slot} has already been signed")
+                write!(
+                    formatter,
+                    "the system clock is behind: slot {slot} has already been signed; {SLOT_TIMES_HINT}"
+                )
             }
             Self::Evidence => {
                 write!(formatter, "waiting for new signatures of more than half of the stake")
@@ -89,7 +94,7 @@ impl fmt::Display for WaitReason {
             Self::ClockMismatch { offset_slots } => {
                 write!(
                     formatter,
-                    "the system clock differs from every peer's, by {offset_slots:+} slots"
+                    "the system clock differs from every peer's, by {offset_slots:+} slots; {SLOT_TIMES_HINT}"
                 )
             }
             Self::NewBlock => write!(formatter, "waiting for a block of the start slot or later"),
