@@ -109,10 +109,12 @@ impl HistoryChecker {
         for slot in
             verified.iter().flat_map(|range| [range.start().wrapping_sub(1), range.end() + 1])
         {
-            ensure!(
-                reader.get_record(slot, None).is_err(),
-                "P4: answered for the unverified slot {slot}"
-            );
+            // A chunk suffix answers for the node's own finalized blocks outside the verified ranges.
+            if reader.get_record(slot, None).is_ok() {
+                ensure!(coverage.is_served(slot), "P4: answered for the unverified slot {slot}");
+                check_record(slot, reader, finality, ledger)
+                    .with_context(|| format!("P4: the answer of a chunk suffix for slot {slot}"))?;
+            }
         }
         let records = iter_new_slots(&verified, &history.verified)
             .map(|slot| (slot, check_record(slot, reader, finality, ledger)));
