@@ -108,8 +108,7 @@ impl Chain {
 
     /// Returns every live block with its weights and PTC counts, in slot order.
     pub fn dump_fork_choice(&mut self) -> Result<Vec<BlockWeights>, StorageError> {
-        let load = |checkpoint| load_weights(&mut self.states, &self.tree, checkpoint);
-        Ok(self.fork_choice.dump_tree(load)?)
+        Ok(self.dump_newest_blocks(usize::MAX)?.1)
     }
 
     /// Returns the number of omitted blocks, and the last `max_count` of `dump_fork_choice`.
@@ -118,7 +117,16 @@ impl Chain {
         max_count: usize,
     ) -> Result<(usize, Vec<BlockWeights>), StorageError> {
         let load = |checkpoint| load_weights(&mut self.states, &self.tree, checkpoint);
-        Ok(self.fork_choice.dump_newest_blocks(max_count, load)?)
+        let (omitted_count, mut blocks) = self.fork_choice.dump_newest_blocks(max_count, load)?;
+        // Fork choice has placeholders in these fields of its anchor.
+        if let Some(BlockWeights { block, .. }) = blocks.first_mut()
+            && let Some(held_block) =
+                self.tree.get(block.root).filter(|_| block.parent_root.is_zero())
+        {
+            block.parent_root = self.store.get_slot_and_parent(block.root).unwrap_or_default().1;
+            block.finalized = held_block.get_context().finalized;
+        }
+        Ok((omitted_count, blocks))
     }
 
     /// Replaces fork choice with one that starts at the held block of `checkpoint`. The payloads before

@@ -152,3 +152,16 @@ fn payloads_of_one_response_share_one_fsync() {
     let restarted = node.restart_after_power_loss();
     assert!(blocks.iter().all(|built| restarted.chain.has_payload(built.root)));
 }
+
+#[test]
+fn dump_has_the_real_parent_and_checkpoints_of_the_finalized_block_after_a_restart() {
+    let mut builder = create_builder();
+    let mut node = Harness::new(&builder);
+    let blocks = builder.build_blocks(200).unwrap();
+    node.follow(&blocks);
+    let block = node.restart_after_power_loss().chain.dump_newest_blocks(100).unwrap().1[0].block;
+    let BuiltBlock { root, header, state, .. } = &blocks[127];
+    assert_eq!((block.root, block.parent_root), (*root, header.parent_root));
+    assert_eq!(block.justified, state.get_justified_checkpoint());
+    assert_eq!(block.finalized, state.get_finalized_checkpoint());
+}
