@@ -19,5 +19,6 @@ Tests, in `crates/network/tests/virtual_links/connections.rs`: `copy_takes_the_p
 `copy_takes_its_identity_back_until_the_stopped_original_returns`. Two further tests there bound the repeated conflicts.
 
 On processes with 500 ms slots, a joiner connected 0.4 s after the move, also if the old node kept running. Before, it had no peer after 45 s.
+Of five unpinned copies, exactly one took the identity after its holder had stopped, and no conflict repeated in 330 slots.
 
 Cost: after a conflict, one handshake for each such address every two slots. A copy that cannot reach the running original reconnects to its peers twice in 256 slots.

@@ -1,6 +1,6 @@
 # F151: a claim of impossible finality delays a start
 
-The scenario `floods/combined` finalized no epoch, also on idle cores. Release 0.4.0 passed it.
+The scenario `floods/combined` finalized no epoch, also in two of two runs on idle cores. Release 0.4.0 passed its one run.
 
 ## Cause
 

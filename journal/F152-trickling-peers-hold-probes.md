@@ -17,4 +17,4 @@ A cap on the doubling was rejected, since items would never arrive over a slow l
 Two waits can still grow: that of an honest peer that has itself timed out, and any wait while the trickling requests leave no memory, as under a shrunken shared budget.
 
 Tests: `requests_that_outlast_their_timeout_do_not_exclude_a_new_peer` in `crates/history/src/backfill/tests.rs`, in which the wait is now at most 5 s, and
-`expiry_of_a_poll_or_of_another_service_does_not_extend_the_time_for_an_item` in `crates/protocol`. It was not run on processes. Cost: one more request, within the total limits.
+`expiry_of_a_poll_or_of_another_service_does_not_extend_the_time_for_an_item` in `crates/protocol`. The long wait was not run on processes; `wasteful-peers` and `only-hostile` still pass. Cost: one more request, within the total limits.
