@@ -10,16 +10,13 @@ A review of the code suspected it: neither the genesis root nor a signature cove
 
 No validator was slashed, and no two nodes reported conflicting heads.
 
-## Fix
+## Fixed: the message
 
-An edit acts like a wrong clock that a majority shares ([K31](K31-clock-drifts-ahead.md)), but a node can detect it. It records both values in `slot_times.json` in its keys directory,
-and refuses to start with others once it has been current with them after genesis. Until then they may change, so a launch can be moved, and a wrong file corrected.
-A directory of an earlier release gets the file at its first start.
+A node with other values than its peers now names both beside the system clock.
 
-The handshake is unchanged. A new node with wrong values needs its peers' statuses and blocks to notice that its slots are wrong. Its log now names both values beside the clock.
+## Tried and undone: a refusal
 
-Test: `slot_times_may_change_only_until_the_node_has_followed_the_chain` in `crates/cassowary/tests/refusals.rs`.
-In the rerun, the three nodes exited and named both values, and the network finalized again once the edit was undone.
-Two nodes that were upgraded from 0.4.0 kept finalizing with two that were not.
+Commit dfd875f recorded both values in the keys directory, and refused to start with others. The three edited nodes then exited, and the network recovered.
+But existing fault tests change both values for a whole running network, to skip time, and release 0.4.0 allows that. A node cannot tell that change from the mistake, so the refusal was undone.
 
-Cost: a deliberate change for a whole network needs that file deleted on each node.
+An edit on over a third of the stake therefore still acts like a wrong clock that they share. That is [K31](K31-clock-drifts-ahead.md), which has the expected failure.

@@ -12,7 +12,7 @@ use cassowary_storage::{
     CHAIN_DIRECTORY, ChainStore, HISTORY_DIRECTORY, HistoryOptions, HistoryStore, OsDisk,
     SnapshotStore,
 };
-use cassowary_types::{NetworkConfig, Root, read_system_time};
+use cassowary_types::{NetworkConfig, Root};
 
 const NODE: &str = "node --listen 127.0.0.1:0 --api 127.0.0.1:0 --data-dir data";
 const FIRST_NETWORK: &str = "--network first/network.toml --keys-dir first/keys/node-0";
@@ -98,40 +98,4 @@ fn second_process_other_network_and_conflicting_checkpoint_are_refused() {
     let checkpoint = format!("{FIRST_NETWORK} --checkpoint {}:0", Root::repeat_byte(1));
     assert_refused(path, &checkpoint, "conflicts with checkpoint");
     assert!(read_files(&path.join("data")) == files, "a refused node changed the data directory");
-}
-
-#[test]
-fn slot_times_may_change_only_until_the_node_has_followed_the_chain() {
-    let directory = tempfile::tempdir().unwrap();
-    let path = directory.path();
-    let arguments = "genesis --output-dir first --signatures stand-in --nodes 1 --slot-ms 200 --genesis-delay 3600";
-    assert!(run_until_line(path, arguments, "error").0.0.wait().unwrap().success());
-    let assert_started = |text| {
-        let (_, log) = run_until_line(path, &format!("{NODE} {FIRST_NETWORK}"), text);
-        assert!(log.contains(text), "{log}");
-    };
-    assert_started("head_slot=0");
-
-    let network_path = path.join("first/network.toml");
-    let genesis_time = read_system_time().as_secs();
-    let config = NetworkConfig { genesis_time, ..NetworkConfig::load(&network_path).unwrap() };
-    config.save(&network_path).unwrap();
-    assert_started("payload=Full");
-
-    for edited_config in [
-        NetworkConfig { genesis_time: genesis_time - 60, ..config.clone() },
-        NetworkConfig { slot_duration_ms: 100, ..config.clone() },
-    ] {
-        edited_config.save(&network_path).unwrap();
-        let cause = format!("expected genesis_time = {genesis_time} and slot_duration_ms = 200");
-        assert_refused(path, FIRST_NETWORK, &cause);
-    }
-
-    // Release 0.4.0 has left no such file. Wrong values at the upgrade can still be corrected.
-    std::fs::remove_file(path.join("first/keys/node-0/slot_times.json")).unwrap();
-    let wrong_config = NetworkConfig { genesis_time: genesis_time + 3600, ..config.clone() };
-    wrong_config.save(&network_path).unwrap();
-    assert_started("started the node");
-    config.save(&network_path).unwrap();
-    assert_started("head_slot");
 }

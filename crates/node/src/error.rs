@@ -10,7 +10,6 @@ use cassowary_state::AnchorError;
 use cassowary_storage::{KeysError, StorageError};
 
 use crate::history::CheckpointError;
-use crate::slot_times::SlotTimes;
 
 #[derive(Debug, thiserror::Error)]
 pub enum NodeError {
@@ -24,11 +23,6 @@ pub enum NodeError {
         "the keys directory {0} is inside the data directory; it must survive that directory's loss"
     )]
     KeysInDataDirectory(PathBuf),
-    #[error(
-        "the network file has {found}, expected {expected}, with which this node has followed the \
-         chain; restore those values, or delete {path} if the rest of the network uses the new ones"
-    )]
-    SlotTimes { path: PathBuf, found: SlotTimes, expected: SlotTimes },
     #[error("invalid entry in boot_nodes: {0}")]
     BootNode(#[from] AddressError),
     #[error(transparent)]

@@ -13,7 +13,6 @@ mod memory;
 mod options;
 mod priority;
 mod runtime;
-mod slot_times;
 pub mod state_file;
 mod status_line;
 mod vote_metrics;

@@ -28,7 +28,6 @@ use crate::join::Join;
 use crate::key_cache::start_caching_keys;
 use crate::memory::start_memory_budget;
 use crate::priority::{API_NICENESS, create_priority_hook, prioritize_head_threads};
-use crate::slot_times::bind_slot_times;
 use crate::status_line::log_status_lines;
 use crate::vote_metrics::VoteMetrics;
 use crate::{Environment, NodeError, NodeOptions};
@@ -213,7 +212,6 @@ pub async fn run_node(options: NodeOptions, environment: Environment) -> Result<
     let (chain_store, history_reader) = (stores.chain.clone(), stores.history.get_reader());
     let keys_disk = environment.open_disk(&options.keys_directory).map_err(KeysError::from)?;
     let keys = KeyStore::open_locked_directory(keys_disk, &options.keys_directory, &config)?;
-    bind_slot_times(&options.keys_directory, &keys, &config)?;
     // No earlier process is running once the directories are locked.
     let start_time = Instant::now();
     let address = options.api_address;
