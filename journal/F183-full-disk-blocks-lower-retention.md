@@ -4,4 +4,4 @@ An independent test of the operator's tools found it before any release had it. 
 
 The copies were written before the commit that deletes the payloads outside the retention. They are now written after it.
 
-Test: `lower_retention_frees_space_before_any_table_copy_is_written`. RERUN Cost: none.
+Test: `lower_retention_frees_space_before_any_table_copy_is_written`. In the rerun, the node deleted the payloads and ran. Cost: none.

@@ -150,6 +150,8 @@ impl Disk for OsDisk {
 
     fn list_files(&self) -> io::Result<Vec<String>> {
         let mut names = name_path(fs::read_dir(&self.path), &self.path)?
+            // The root of a volume has `lost+found`.
+            .filter(|entry| !entry.as_ref().is_ok_and(|entry| entry.path().is_dir()))
             .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
             .collect::<io::Result<Vec<_>>>()?;
         names.sort();
@@ -249,6 +251,14 @@ mod tests {
         let _inherited = disk.directory.try_clone().unwrap();
         drop(disk);
         OsDisk::open(directory.path()).unwrap();
+    }
+
+    #[test]
+    fn subdirectory_is_not_listed() {
+        let directory = tempfile::tempdir().unwrap();
+        fs::create_dir(directory.path().join("lost+found")).unwrap();
+        fs::write(directory.path().join("manifest"), "").unwrap();
+        assert_eq!(OsDisk::open(directory.path()).unwrap().list_files().unwrap(), ["manifest"]);
     }
 
     #[test]

@@ -176,12 +176,23 @@ impl HistoryCoverage {
         })
     }
 
+    /// Returns whether the record of `period` was lost, or the period has ended with stored blocks and without one.
+    /// A node cannot build the record of its join's period if the best update precedes the join.
+    pub(super) fn is_period_needed_at_any_age(&self, period: Period) -> bool {
+        let has_blocks = self.suffix_slots.iter().any(|slot| get_period(*slot) == period)
+            || self.get_manifest(period).is_some_and(|it| it.chunks.iter().any(Option::is_some));
+        has_blocks
+            && self.get_stored_period(period).is_none()
+            && period < get_period(self.get_anchor_slot())
+            || self.lost_items.periods.contains(&period)
+    }
+
     fn iter_missing_periods(&self) -> impl Iterator<Item = PeriodRequest> + '_ {
         let first_period = get_period(self.get_start_slot());
         (0..).map_while(|period| self.anchor.as_ref()?.get_period_request(period)).filter(
             move |request| {
                 let is_needed = self.is_backfill_enabled() && request.period >= first_period
-                    || self.lost_items.periods.contains(&request.period);
+                    || self.is_period_needed_at_any_age(request.period);
                 is_needed && !self.has_current_period(request.period)
             },
         )

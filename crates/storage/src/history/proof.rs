@@ -6,8 +6,8 @@ use std::sync::{Arc, OnceLock};
 use cassowary_history::{BlockOutline, CHUNK_DEPTH, CHUNKS_PER_PERIOD, get_root_prefix};
 use cassowary_light_client::{BlockProof, ChildProof, HistoryRecord, SlotPosition};
 use cassowary_types::constants::{
-    BLOCK_ROOTS_FIELD, HISTORICAL_SUMMARIES_FIELD, SLOTS_PER_CHUNK, SLOTS_PER_PERIOD,
-    STATE_FIELD_COUNT,
+    BLOCK_ROOTS_FIELD, CURRENT_SYNC_COMMITTEE_FIELD, HISTORICAL_SUMMARIES_FIELD, SLOTS_PER_CHUNK,
+    SLOTS_PER_PERIOD, STATE_FIELD_COUNT,
 };
 use cassowary_types::merkle::{MerkleTree, get_zero_root, pack_u64};
 use cassowary_types::{BeaconBlockHeader, PayloadStatus, Root, Slot, TreeHash, get_period};
@@ -20,6 +20,7 @@ use super::snapshot::Snapshot;
 pub struct TrustedState {
     pub header: BeaconBlockHeader,
     pub field_tree: MerkleTree,
+    pub sync_committee_root: Root,
     summaries_tree: MerkleTree,
     block_roots_root: Root,
     /// Built on first use, because it can need chunks that other proofs do not.
@@ -42,6 +43,7 @@ impl Snapshot<'_> {
             Ok(TrustedState {
                 header,
                 field_tree: MerkleTree::new(&field_roots, STATE_FIELD_COUNT.ilog2() as usize),
+                sync_committee_root: field_roots[CURRENT_SYNC_COMMITTEE_FIELD],
                 summaries_tree: self.get_anchor()?.compute_summaries_tree(header.slot),
                 block_roots_root: field_roots[BLOCK_ROOTS_FIELD],
                 block_roots: OnceLock::new(),

@@ -171,7 +171,14 @@ impl HistoryReader {
         let current_sync_committee = if period == get_period(anchor.header.slot) {
             anchor.sync_committees.current.clone()
         } else {
-            snapshot.read_period(period)?.sync_committee.ok_or(HistoryError::NotYetVerified)?
+            match snapshot.read_period(period) {
+                Ok(record) => record.sync_committee.ok_or(HistoryError::NotYetVerified)?,
+                Err(error) => snapshot
+                    .coverage
+                    .find_retained_committee(period, state.sync_committee_root)
+                    .ok_or(error)?
+                    .clone(),
+            }
         };
         let branch = state.field_tree.iter_branch(CURRENT_SYNC_COMMITTEE_FIELD).collect();
         Ok(LightClientBootstrap {

@@ -7,7 +7,7 @@
 
 use cassowary_history::AnchorData;
 use cassowary_types::constants::{SLOTS_PER_CHUNK, SLOTS_PER_PERIOD};
-use cassowary_types::{Root, Slot};
+use cassowary_types::{Period, Root, Slot, SyncCommittee, TreeHash, get_period};
 
 use super::HistoryCoverage;
 
@@ -27,6 +27,19 @@ impl HistoryCoverage {
     pub(super) fn get_retained_root(&self, slot: Slot) -> Option<Root> {
         let mut anchors = self.retained_anchors.values().rev();
         anchors.find_map(|anchor| anchor.get_recent_root(slot))
+    }
+
+    /// Returns the committee of `period` from a retained anchor, if it has `expected_root`.
+    pub(super) fn find_retained_committee(
+        &self,
+        period: Period,
+        expected_root: Root,
+    ) -> Option<&SyncCommittee> {
+        let anchors =
+            self.retained_anchors.values().filter(|it| get_period(it.header.slot) == period);
+        anchors
+            .map(|it| &it.sync_committees.current)
+            .find(|it| it.tree_hash_root() == expected_root)
     }
 
     /// Returns whether `anchor` has needed block roots that its successor at `new_slot` lacks.

@@ -211,7 +211,7 @@ impl Snapshot<'_> {
         self.get_anchor()?.get_period_request(period).ok_or(HistoryError::NotYetVerified)?;
         let entry = self.coverage.get_manifest(period).and_then(|manifest| manifest.record);
         let is_needed = period >= get_period(self.coverage.get_start_slot())
-            || self.coverage.lost_items.periods.contains(&period);
+            || self.coverage.is_period_needed_at_any_age(period);
         let location = entry
             .ok_or(if is_needed { HistoryError::NotYetVerified } else { HistoryError::Pruned })?
             .location;

@@ -245,6 +245,24 @@ fn lower_retention_frees_space_before_any_table_copy_is_written() {
 }
 
 #[test]
+fn joiner_without_backfill_keeps_the_bootstraps_of_its_first_period() {
+    for join_slot in [608, 8128] {
+        let options = HistoryOptions { history_slots: Some(0), payload_retention: Some(0) };
+        let mut store = CHAIN.open_store(Arc::default(), options);
+        let mut first_slot = join_slot;
+        for slot in [join_slot, 8160, 8500] {
+            first_slot = first_slot.max(CHAIN.archive(&mut store, first_slot, slot).unwrap());
+        }
+        let reader = store.get_reader();
+        for root in [join_slot, 8160].map(|slot| CHAIN.get_root_at(slot)) {
+            assert!(reader.get_bootstrap(root).unwrap() == HOLDER.get_bootstrap(root).unwrap());
+        }
+        backfill(&mut store, &HOLDER).unwrap();
+        assert!(reader.get_update(0).unwrap() == HOLDER.get_update(0).unwrap());
+    }
+}
+
+#[test]
 #[should_panic(expected = "slot 8200 against slot 8224: Pruned")]
 fn joiner_with_history_slots_proves_against_a_checkpoint_before_its_join() {
     let options = HistoryOptions { history_slots: Some(8300), payload_retention: Some(0) };

@@ -1,0 +1,9 @@
+# F184: a node with `--history-slots 0` lost the bootstraps of its first period
+
+An independent test of the clients found it. Once the next period had a finalized block, 20 bootstraps went from 200 to 503, and a light client could not resume.
+
+The committee came from the anchor, and later from the period's record. A node cannot build that record if the best update precedes its join, and this one never fetched it.
+
+It now fetches the record when the period has ended. Until then, or if no peer has it, the committee comes from a retained anchor, and is compared with the checkpoint's state.
+
+Test: `joiner_without_backfill_keeps_the_bootstraps_of_its_first_period`. RERUN Cost: one request.
