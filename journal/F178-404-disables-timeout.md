@@ -7,3 +7,5 @@ An independent test of the clients found it. Behind a proxy that answered 404, t
 **Fix.** It is an error like any other, and is retried until the timeout.
 
 **Test.** `timeout_ends_the_retries_of_a_404` in `crates/cassowary/tests/api/light_client_faults.rs`.
+
+**Rerun** on processes: exit code 1 after 6 s, with the 404 in the log.

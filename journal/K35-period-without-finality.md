@@ -2,14 +2,13 @@
 
 It is a documented limit, and it is still open. The client stops with warnings, and gives no wrong answer. A newer trusted root continues it.
 
-**Cause.** A committee is accepted only from an update that two thirds of its predecessor have signed, and that finalizes a block of the same period.
+**Cause.** A committee is accepted only from an update that two thirds of its predecessor have signed.
 
 **Why it stays.** Finality stops when over a third of the stake is absent, and about that share of the committee is absent with it. No update of
 such a period has two thirds. Altair's forced update then accepts the best one after a timeout. But a server with a minority of the keys can
 withhold the real updates for that time and send its own, and the client's inputs are then the same as in a real stall. That would give up the
 promise that a committee needs two thirds of signatures, on which the builder's exit code also rests.
 
-**Not tried.** If two thirds sign although nothing is finalized, the next committee could be taken from the unfinalized header. That would not
-help in the usual case, and a committee of an orphaned fork would make honest servers look like forgers.
+**Partial fix.** If two thirds sign although nothing is finalized, the client continues, as does the builder with over half: see [F177](F177-update-without-period-finality.md).
 
 **Test.** The expected failure `known_issue_follower_stops_after_a_period_without_finality` in `crates/light-client/src/follower/tests.rs`.

@@ -4,6 +4,7 @@ import loadModule, { LightClient, verifyRecord } from "./wasm/cassowary.js";
 
 const REQUEST_TIMEOUT_MS = 30_000;
 const RETRY_INTERVAL_MS = 1000;
+const SLOTS_PER_PERIOD = 8192n;
 const MAX_HEAD_AGE_SLOTS = 6n;
 /** The signers' clocks outweigh the browser's, so no update counts as one of the future. */
 const MAX_SLOT = 2n ** 64n - 1n;
@@ -69,6 +70,25 @@ async function fetchData(path, problemId = "problem") {
 }
 
 /**
+ * Applies period updates until one finalizes a committee. Returns the problem of a failed request.
+ * @param {LightClient} client
+ * @param {bigint} currentSlot
+ */
+async function fetchPeriodUpdates(client, currentSlot) {
+  const requiredPeriod = client.getRequiredPeriod(currentSlot);
+  if (requiredPeriod === undefined) return "";
+  for (let period = requiredPeriod; client.hasCommittee(period); period++) {
+    const path = `${ROUTE_PREFIX}/updates?start_period=${period}&count=1`;
+    const { body, cause } = await requestJson(path);
+    if (!body?.[0]) return describeFailure(path, cause);
+    client.processUpdate(JSON.stringify(body[0].data), MAX_SLOT);
+    const hasAdvanced = client.getRequiredPeriod(currentSlot) !== requiredPeriod;
+    if (hasAdvanced || period >= currentSlot / SLOTS_PER_PERIOD) break;
+  }
+  return "";
+}
+
+/**
  * Links the newest signed header to the chain of `client`. Returns the problem of a failed request.
  * @param {LightClient} client
  */
@@ -103,18 +123,12 @@ async function followHead(root) {
   );
   let signatureSlot = 0n;
   for (;;) {
-    let periodProblem = "";
     // A slow clock would select too few periods.
     const currentSlot = readSlot() > signatureSlot ? readSlot() : signatureSlot;
     const period = client.getRequiredPeriod(currentSlot);
-    if (period !== undefined) {
-      // A node that lacks this update can still have the latest ones.
-      const path = `${ROUTE_PREFIX}/updates?start_period=${period}&count=1`;
-      const { body, cause } = await requestJson(path);
-      if (body?.[0]) client.processUpdate(JSON.stringify(body[0].data), MAX_SLOT);
-      else periodProblem = describeFailure(path, cause);
-      if (client.getRequiredPeriod(currentSlot) !== period) continue;
-    }
+    // A node that lacks these updates can still have the latest ones.
+    const periodProblem = await fetchPeriodUpdates(client, currentSlot);
+    if (client.getRequiredPeriod(currentSlot) !== period) continue;
     const finalityUpdate = await fetchData(`${ROUTE_PREFIX}/finality_update`);
     client.processFinalityUpdate(JSON.stringify(finalityUpdate), MAX_SLOT);
     signatureSlot = BigInt(finalityUpdate.signature_slot);

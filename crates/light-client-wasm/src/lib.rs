@@ -77,6 +77,13 @@ impl LightClient {
         self.0.get_next_required_period(get_period(current_slot))
     }
 
+    /// If the required period stays the same after its update, continue with the later periods for
+    /// which this holds.
+    #[wasm_bindgen(js_name = hasCommittee)]
+    pub fn has_committee(&self, period: u64) -> bool {
+        self.0.has_committee(period)
+    }
+
     /// Returns the root of the block whose header `processAncestor` needs before the last optimistic
     /// update counts, if any.
     #[wasm_bindgen(js_name = getRequiredAncestor)]

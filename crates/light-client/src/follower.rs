@@ -1,7 +1,9 @@
 //! Altair's light-client store, which follows the chain from a trusted block root.
 //!
 //! Altair's forced update is not implemented: it would report an unfinalized header as finalized.
-//! After a whole period without finality, the follower needs a newer trusted root.
+//! After a whole period in which too few seats have signed, the follower needs a newer trusted root.
+
+use std::collections::BTreeMap;
 
 use cassowary_types::constants::{
     CURRENT_SYNC_COMMITTEE_FIELD, FINALIZED_CHECKPOINT_FIELD, NEXT_SYNC_COMMITTEE_FIELD,
@@ -153,6 +155,9 @@ pub struct Follower {
     optimistic_header: BeaconBlockHeader,
     current_committee: SyncCommittee,
     next_committee: Option<SyncCommittee>,
+    /// Committees of states that enough seats have signed, and that are not known to be finalized.
+    /// Each is a real sample of the stake, but can be that of an orphaned fork.
+    unfinalized_committees: BTreeMap<Period, SyncCommittee>,
     /// The period after the bootstrap's, and the root of its committee.
     second_committee_root: Option<(Period, Root)>,
     /// Hashes of two successive committees, of which the first is proven. Other networks lack them.
@@ -187,6 +192,7 @@ impl Follower {
             optimistic_header: bootstrap.header.beacon,
             current_committee: bootstrap.current_sync_committee,
             next_committee: None,
+            unfinalized_committees: BTreeMap::new(),
             min_finality_signer_count: SUPERMAJORITY_SEAT_COUNT,
         })
     }
@@ -245,6 +251,24 @@ impl Follower {
             None => Some(store_period),
             Some(_) => (store_period < signature_period).then_some(store_period.saturating_add(1)),
         }
+    }
+
+    /// Returns whether signatures of `period` can be verified. If the required period's update
+    /// finalizes no block of that period, continue with the later periods for which this holds.
+    pub fn has_committee(&self, period: Period) -> bool {
+        self.find_committee(period).is_some()
+    }
+
+    fn find_finalized_committee(&self, period: Period) -> Option<&SyncCommittee> {
+        match period.checked_sub(get_period(self.finalized_header.slot))? {
+            0 => Some(&self.current_committee),
+            1 => self.next_committee.as_ref(),
+            _ => None,
+        }
+    }
+
+    fn find_committee(&self, period: Period) -> Option<&SyncCommittee> {
+        self.find_finalized_committee(period).or(self.unfinalized_committees.get(&period))
     }
 
     /// Takes the committee of `bootstrap`, which may come from anywhere, as the next one if its
@@ -322,9 +346,14 @@ impl Follower {
             && has_next_committee(&update)
             && has_finality(&update)
             && get_period(finalized_slot) == get_period(attested_header.slot);
-        if signer_count >= self.min_finality_signer_count
-            && (finalized_slot > self.finalized_header.slot || finalizes_next_committee)
-        {
+        if signer_count < self.min_finality_signer_count {
+            return Ok(());
+        }
+        if has_next_committee(&update) {
+            let period = get_period(attested_header.slot).saturating_add(1);
+            self.unfinalized_committees.insert(period, update.next_sync_committee.clone());
+        }
+        if finalized_slot > self.finalized_header.slot || finalizes_next_committee {
             self.apply_finality(update);
         }
         Ok(())
@@ -387,11 +416,9 @@ impl Follower {
             || (names_next_committee && self.next_committee.is_none());
         require(is_relevant, UpdateError::Stale)?;
 
-        let committee = match (get_period(signature_slot), &self.next_committee) {
-            (period, _) if period == store_period => &self.current_committee,
-            (period, Some(committee)) if Some(period) == store_period.checked_add(1) => committee,
-            (period, _) => return Err(UpdateError::UnknownCommittee(period)),
-        };
+        let signature_period = get_period(signature_slot);
+        let unknown_committee = UpdateError::UnknownCommittee(signature_period);
+        let committee = self.find_committee(signature_period).ok_or(unknown_committee.clone())?;
         require(
             self.is_domain_proven || self.has_own_committee(update),
             UpdateError::UnprovenDomain,
@@ -408,7 +435,8 @@ impl Follower {
         let signature = &update.sync_aggregate.sync_committee_signature;
         let is_signed =
             self.config.signature_scheme.fast_aggregate_verify(keys, message, signature);
-        require(is_signed, UpdateError::Signature)
+        let is_finalized = self.find_finalized_committee(signature_period).is_some();
+        require(is_signed, if is_finalized { UpdateError::Signature } else { unknown_committee })
     }
 
     /// Returns whether `header` is the finalized or the optimistic header, or a child of one.
@@ -431,16 +459,10 @@ impl Follower {
         pair_root.is_some() && self.committee_pair_roots.contains(&pair_root)
     }
 
+    /// Returns the root of the finalized committee of `period`, whose keys can be unknown.
     fn find_committee_root(&self, period: Period) -> Option<Root> {
-        match period.checked_sub(get_period(self.finalized_header.slot))? {
-            0 => Some(self.current_committee.tree_hash_root()),
-            1 => {
-                self.next_committee.as_ref().map(TreeHash::tree_hash_root).or_else(|| {
-                    self.second_committee_root.filter(|it| it.0 == period).map(|it| it.1)
-                })
-            }
-            _ => None,
-        }
+        let second_root = self.second_committee_root.filter(|it| it.0 == period).map(|it| it.1);
+        self.find_finalized_committee(period).map(TreeHash::tree_hash_root).or(second_root)
     }
 
     /// Returns whether the verified branches of `update` show the known committees of its period, or
@@ -449,7 +471,9 @@ impl Follower {
         let find_root = |period| self.find_committee_root(period);
         let period = get_period(update.attested_header.beacon.slot);
         let (actual, expected) = if has_next_committee(update) {
-            (update.next_sync_committee_branch.first(), find_root(period))
+            let root = find_root(period)
+                .or_else(|| self.find_committee(period).map(TreeHash::tree_hash_root));
+            (update.next_sync_committee_branch.first(), root)
         } else if has_finality(update) {
             let roots = find_root(period).zip(find_root(period.saturating_add(1)));
             let pair_root = roots.map(|(current, next)| hash_pair(current, next));
@@ -462,18 +486,16 @@ impl Follower {
 
     fn apply_finality(&mut self, update: LightClientUpdate) {
         let finalized_header = update.finalized_header.beacon;
-        let update_committee = has_next_committee(&update).then_some(update.next_sync_committee);
-        let enters_next_period =
-            get_period(finalized_header.slot) > get_period(self.finalized_header.slot);
-        self.next_committee = match self.next_committee.take() {
-            // Validation has confined the update to the store's period.
-            None => update_committee,
-            Some(next_committee) if enters_next_period => {
-                self.current_committee = next_committee;
-                update_committee
-            }
-            next_committee => next_committee,
-        };
+        let period = get_period(finalized_header.slot);
+        if period > get_period(self.finalized_header.slot) {
+            // The known committees are consecutive, and include that of the signature.
+            let Some(committee) = self.find_committee(period).cloned() else { return };
+            (self.current_committee, self.next_committee) = (committee, None);
+            self.unfinalized_committees.retain(|other_period, _| *other_period > period);
+        }
+        if has_next_committee(&update) && get_period(update.attested_header.beacon.slot) == period {
+            self.next_committee = Some(update.next_sync_committee);
+        }
         if finalized_header.slot > self.finalized_header.slot {
             self.finalized_header = finalized_header;
             if finalized_header.slot > self.optimistic_header.slot {

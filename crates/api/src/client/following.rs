@@ -87,7 +87,7 @@ impl ApiClient {
         Ok(())
     }
 
-    /// Returns whether the follower has learnt another committee.
+    /// Returns whether the follower has learnt another finalized committee.
     async fn apply_period_updates(
         &self,
         follower: &mut Follower,
@@ -98,17 +98,29 @@ impl ApiClient {
         let Some(period) = follower.get_next_required_period(current_period) else {
             return Ok(false);
         };
-        // A node refuses a whole range for one period that it lacks, which is often the current one.
-        let count = current_period.saturating_sub(period).clamp(1, UPDATES_PER_REQUEST);
-        let updates = match self.get_updates(period, count).await {
-            Err(ClientError::Status { .. }) if count > 1 => self.get_updates(period, 1).await?,
-            result => result?,
-        };
-        for update in updates.into_iter().take(count as usize) {
-            self.check_update(follower.process_update(update, clock.max_signature_slot))?;
-            observe_step(follower);
+        let mut start = period;
+        // An update without finality in its period supplies a committee that can be orphaned, so each
+        // call starts from the finalized ones.
+        loop {
+            // A node refuses a whole range for one period that it lacks, which is often the current one.
+            let mut count = current_period.saturating_sub(start).clamp(1, UPDATES_PER_REQUEST);
+            let updates = match self.get_updates(start, count).await {
+                Err(ClientError::Status { .. }) if count > 1 => {
+                    count = 1;
+                    self.get_updates(start, count).await?
+                }
+                result => result?,
+            };
+            for update in updates.into_iter().take(count as usize) {
+                self.check_update(follower.process_update(update, clock.max_signature_slot))?;
+                observe_step(follower);
+            }
+            start += count;
+            let has_advanced = follower.get_next_required_period(current_period) != Some(period);
+            if has_advanced || start > current_period || !follower.has_committee(start) {
+                return Ok(has_advanced);
+            }
         }
-        Ok(follower.get_next_required_period(current_period) != Some(period))
     }
 
     /// If no period update has supplied the committee that signed `update`, takes it from the

@@ -13,6 +13,7 @@ use axum::response::{IntoResponse, Response};
 use axum::{Json, Router};
 use cassowary_api::client::{ApiClient, ClientError};
 use cassowary_state::BlockOptions;
+use cassowary_types::constants::SLOTS_PER_PERIOD;
 use cassowary_types::{NetworkConfig, Root, SignatureScheme, read_system_time};
 use futures::StreamExt;
 use futures::future::join_all;
@@ -199,6 +200,21 @@ async fn clock_that_is_periods_behind_does_not_stop_the_client() {
     let arguments = ["--network", path.to_str().unwrap(), "--slot=16400"];
     let output = run_light_client(node.client.get_url(), block.root, &arguments).await;
     assert_success_without_forgery(output, "verified slot=16400 ");
+}
+
+#[tokio::test]
+async fn client_crosses_periods_whose_updates_finalize_none_of_their_blocks() {
+    let last_slot = 3 * SLOTS_PER_PERIOD + 200;
+    let mut builder = create_chain_builder(last_slot);
+    let mut node = TestNode::start(builder.get_config(), builder.get_anchor(), true).await;
+    let stalled_slots = (192..3 * SLOTS_PER_PERIOD).step_by(64);
+    let slots = (1..=170).chain(stalled_slots).chain(3 * SLOTS_PER_PERIOD..=last_slot);
+    let trusted_root = node.extend_chain(&mut builder, slots)[63].root;
+    node.archive();
+    let update = node.client.get_updates(2, 1).await.unwrap().remove(0);
+    assert!(update.finalized_header.beacon.slot < SLOTS_PER_PERIOD);
+    let output = run_light_client(node.client.get_url(), trusted_root, &["--slot=24600"]).await;
+    assert_success_without_forgery(output, "verified slot=24600 ");
 }
 
 #[tokio::test]

@@ -257,6 +257,44 @@ fn bootstrap_proves_the_committee_and_the_scheme() {
     assert_eq!(verify_bootstrap(root, &bootstrap), Err(BootstrapError::CommitteeBranch));
 }
 
+#[test]
+fn two_thirds_supply_a_committee_without_finality_and_can_replace_it() {
+    let chain = MockChain::new(SignatureScheme::StandIn);
+    let mut follower = chain.start_follower(32);
+    let mut process = |update| {
+        follower.process_update(update, CURRENT_SLOT).map(|()| follower.get_finalized_header().slot)
+    };
+    assert_eq!(process(chain.build_update(200, 512)), Ok(136));
+    let build_stalled_update = |committee_period, signer_count| {
+        let next_sync_committee = chain.build_committee(committee_period);
+        let (mut attested_header, mut fields) = chain.build_state(SLOTS_PER_PERIOD, Root::ZERO);
+        fields[NEXT_SYNC_COMMITTEE_FIELD] = next_sync_committee.tree_hash_root();
+        attested_header.beacon.state_root = merkleize(&fields, 5);
+        let branch = compute_branch(&fields, NEXT_SYNC_COMMITTEE_FIELD, 5);
+        LightClientUpdate {
+            attested_header,
+            next_sync_committee,
+            next_sync_committee_branch: branch.try_into().unwrap(),
+            sync_aggregate: chain.sign_header(&attested_header.beacon, signer_count),
+            signature_slot: SLOTS_PER_PERIOD + 1,
+            ..LightClientUpdate::default()
+        }
+    };
+    let update = chain.build_update(2 * SLOTS_PER_PERIOD + 200, 512);
+    assert_eq!(process(build_stalled_update(2, 341)), Ok(136));
+    assert_eq!(process(update.clone()), Err(UpdateError::UnknownCommittee(2)));
+
+    // An orphaned fork has another committee.
+    assert_eq!(process(build_stalled_update(9, 342)), Ok(136));
+    for update in [update.clone(), omit_committee(update.clone()), omit_both(update.clone())] {
+        assert!(!process(update).unwrap_err().is_forgery());
+    }
+    assert_eq!(process(build_stalled_update(2, 342)), Ok(136));
+    assert_eq!(process(update), Ok(2 * SLOTS_PER_PERIOD + 136));
+    let update = chain.build_update(3 * SLOTS_PER_PERIOD + 200, 512);
+    assert_eq!(process(update), Ok(3 * SLOTS_PER_PERIOD + 136));
+}
+
 /// Period 1 has no finality, and only half of its committee signs.
 #[test]
 #[should_panic(expected = "UnknownCommittee(2)")]
