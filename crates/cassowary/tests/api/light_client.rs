@@ -139,7 +139,7 @@ async fn request_for_a_verified_slot_prioritizes_what_its_proof_needs() {
     holder.archive();
     let get_block = |slot| blocks.iter().find(|block| block.header.slot == slot).unwrap();
     let anchor = holder.chain.get_finalized_anchor();
-    let mut joiner = TestNode::start(builder.get_config(), &anchor, true).await;
+    let mut joiner = TestNode::start(builder.get_config(), anchor, true).await;
     joiner.archive();
     let path = format!("/cassowary/v1/history/8410?trusted_root={}", get_block(8480).root);
     let mut fetched_indices = Vec::new();
