@@ -5,7 +5,7 @@
 use std::process::Command;
 use std::time::Duration;
 
-use cassowary_storage::KeyStore;
+use cassowary_storage::{KeyStore, LastCurrent};
 use cassowary_types::{Checkpoint, NETWORK_FORMAT_VERSION, NetworkConfig, Root, SignatureScheme};
 
 /// Runs `script` in a directory in which `backup` is an earlier copy of `keys`, and returns whether
@@ -29,6 +29,9 @@ fn detect_copy_after(script: &str, has_stamps: bool) -> bool {
     let raise_floor = |epoch| {
         let mut store = KeyStore::open_directory(&path, &config).unwrap();
         store.raise_finality_floor(Checkpoint { epoch, root: Root::repeat_byte(3) }).unwrap();
+        let (slot, limits) = (32 * epoch, Default::default());
+        let last_current = LastCurrent { slot, head_slot: slot, head_root: Root::ZERO, limits };
+        store.record_current(last_current, Duration::ZERO).unwrap();
         if !has_stamps {
             store.downgrade_record().unwrap();
         }
@@ -54,6 +57,10 @@ fn a_record_counts_as_a_copy_after_a_restore_by_any_file_tool_and_only_then() {
         ("tar cC backup . | tar xC keys", true),
         ("for name in $(ls backup); do cat backup/$name > keys/$name; done", true),
         ("rm keys/signing_record.*", true),
+        // Release 0.3.0 writes no `last_current`.
+        ("rm -r keys backup/last_current; cp -r backup keys; sleep 2.1", true),
+        // A second start finds the empty one that the first has created.
+        ("rm -r keys; cp -r backup keys; sleep 2.1; : > keys/last_current", true),
         ("true", false),
         // A follower that joined in a stall wrote its only record right after its key.
         ("touch keys/node_key; sleep 2.1; touch keys/last_current", false),

@@ -72,7 +72,7 @@ struct StoredCopy {
 fn detect_file_copy(
     copies: &[(usize, StoredCopy)],
     node_key: FileMetadata,
-    last_current: FileMetadata,
+    last_current: Option<FileMetadata>,
 ) -> bool {
     let Some((_, StoredCopy { metadata: newest, .. })) = copies.last() else { return true };
     // A write sets both times. They differ after a tool has set a time, the owner or the mode.
@@ -81,7 +81,8 @@ fn detect_file_copy(
         copies.iter().rev().find_map(|(_, copy)| Some(copy.stamp?.indicates_copy(copy.metadata)));
     // Releases up to 0.4.0 wrote no stamp. They wrote `node_key` once, before the first record, and
     // `last_current` in every slot.
-    let write_time_ns = newest.modification_time_ns.max(last_current.modification_time_ns);
+    let write_time_ns =
+        newest.modification_time_ns.max(last_current.map_or(0, |it| it.modification_time_ns));
     let age = write_time_ns.saturating_sub(node_key.modification_time_ns);
     is_changed || is_stamp_foreign.unwrap_or(Duration::from_nanos(age) < MAX_COPY_DURATION)
 }
@@ -124,11 +125,12 @@ impl RecordFiles {
             files.push(Arc::new(CopyFile { file, sequence_number }));
         }
         copies.sort_by_key(|(_, copy)| copy.contents.sequence_number);
-        let get_metadata = |name| disk.open_file(name)?.get_metadata();
+        // Release 0.3.0 has no `last_current`. The time of an empty one is that of `open_file`.
+        let last_current = disk.open_file(last_current::FILE_NAME)?;
         let is_copied = detect_file_copy(
             &copies,
-            get_metadata(NODE_KEY_FILE)?,
-            get_metadata(last_current::FILE_NAME)?,
+            disk.open_file(NODE_KEY_FILE)?.get_metadata()?,
+            (last_current.get_length()? > 0).then_some(last_current.get_metadata()?),
         );
         let has_used_copy =
             copies.iter().rev().find_map(|(_, it)| it.stamp).is_some_and(|it| it.is_copied);
