@@ -286,6 +286,7 @@ impl Importer {
         let root = import.root;
         if import.outcome == ImportOutcome::Imported {
             self.unpooled_block = Some(block.clone());
+            self.future_chain.record_import(&self.chain, &block);
             self.pending.release_for_block(root);
             if !has_child && self.chain.get_block(root).is_some_and(|block| !block.is_connected) {
                 self.missing.push(Missing::Payload { sender: source.get_peer() });

@@ -2,7 +2,7 @@
 
 use cassowary_types::Slot;
 
-use super::future_chain::BlockTiming;
+use super::future_chain::{BlockTiming, FutureChain};
 
 /// A proof of a lag lasts this long, unless a majority signs a timely block.
 const LAG_PROOF_SLOTS: Slot = 32;
@@ -14,14 +14,17 @@ pub struct ClockDrift {
     /// The clock's slot at the last `BlockTiming::Early`.
     early_block_slot: Option<Slot>,
     timely_block_slot: Option<Slot>,
+    /// The highest `FutureChain::signed_slot`.
+    pub signed_slot: Option<Slot>,
     majority_slot: Option<Slot>,
     /// The slots in which the newest majority votes were new, but of an old slot.
     lead_slot_count: Slot,
 }
 
 impl ClockDrift {
-    pub fn record_block(&mut self, timing: Option<BlockTiming>, clock_slot: Slot) {
-        match timing {
+    pub fn record_block(&mut self, blocks: FutureChain, clock_slot: Slot) {
+        self.signed_slot = self.signed_slot.max(blocks.signed_slot);
+        match blocks.timing {
             Some(BlockTiming::Early) => self.early_block_slot = Some(clock_slot),
             // A proposer with the same lag also looks timely, but no majority signs its late block.
             Some(BlockTiming::Timely { slot, signed_slot }) => {

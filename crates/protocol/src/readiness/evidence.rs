@@ -5,11 +5,11 @@ use std::ops::RangeInclusive;
 
 use cassowary_storage::KeyStore;
 use cassowary_types::constants::{PTC_SIZE, SLOTS_PER_EPOCH};
-use cassowary_types::{Checkpoint, Gwei, PositionSet, Root, Slot};
+use cassowary_types::{Checkpoint, Epoch, Gwei, PositionSet, Root, Slot};
 
 use super::StakeShare;
 use super::limits::{ABSENT_STAKE_DIVISOR, MIN_SAMPLE_SIZE};
-use super::restore::SignerKind;
+use super::restore::{SignerKind, get_head_justified_epoch, group_keys_by_kind};
 use crate::chain::Chain;
 use crate::votes::{Pools, SlotSigners};
 
@@ -56,18 +56,21 @@ pub struct Evidence {
     signers: SignerSet,
     /// The `signers` of `SignerKind::Intact`.
     intact_signers: SignerSet,
-    /// How the node's own keys have been counted.
-    own_kind: Option<SignerKind>,
+    /// The kind of the directories and the head's justified epoch at the last count of the node's own keys.
+    own_key_inputs: Option<(SignerKind, Epoch)>,
     slots: BTreeMap<Slot, SlotTally>,
 }
 
 impl Evidence {
-    /// Counts the node's keys as signers of `kind`, or not at all.
+    /// Counts the keys of a node whose directories are of `kind`. `None` counts no key.
     pub fn count_own_keys(&mut self, chain: &Chain, keys: &KeyStore, kind: Option<SignerKind>) {
-        if let Some(kind) = kind.filter(|kind| self.own_kind < Some(*kind)) {
-            self.own_kind = Some(kind);
-            let validators = keys.get_keys().iter().map(|key| key.index as usize);
-            self.add_signers(chain, &PositionSet::from_positions(validators), kind);
+        let Some(directory_kind) = kind else { return };
+        let inputs = (directory_kind, get_head_justified_epoch(chain));
+        if self.own_key_inputs.replace(inputs) != Some(inputs) {
+            for (kind, keys) in group_keys_by_kind(chain, keys, directory_kind) {
+                let validators = keys.iter().map(|key| key.index as usize);
+                self.add_signers(chain, &PositionSet::from_positions(validators), kind);
+            }
         }
     }
 

@@ -17,25 +17,15 @@ pub struct FirstReport {
     head_slot: Option<Slot>,
     /// The highest epoch that a lost finality floor can have had.
     finalized_epoch: Epoch,
-    /// See `Wait::knows_previous_chain`. No later block of that epoch changes finality, so any higher
-    /// finality came from another node.
-    knows_previous_chain: bool,
 }
 
-/// Returns the highest epoch that any block up to `slot` can have finalized, also one that no reachable
-/// node holds. Two thirds of the stake have voted with that epoch as their source, so the evidence
-/// brings a chain that has justified it.
-fn find_max_lost_finality(chain: &Chain, slot: Slot) -> Epoch {
-    let (state, max_epoch) = (chain.get_head_state(), get_max_finalized_epoch(slot));
-    let later_checkpoints = [
-        state.get_justified_checkpoint(),
-        state.get_unrealized_justified_checkpoint(),
-        chain.get_snapshot().justified,
-    ];
-    // The state does not say which epochs before its previous justified one are justified.
-    let oldest_epoch = state.get_previous_justified_checkpoint().epoch.min(max_epoch);
-    let epochs = later_checkpoints.into_iter().map(|checkpoint| checkpoint.epoch);
-    epochs.filter(|epoch| *epoch <= max_epoch).fold(oldest_epoch, Epoch::max)
+/// Returns whether `StartOptions::is_evidence_waived` also waives a `FirstReport`. A reboot can take both the
+/// newest blocks and their record. A node without keys ignores that, since no new block need ever come.
+pub fn may_waive_first_report(chain: &Chain, keys: &KeyStore) -> bool {
+    let is_head_older =
+        keys.get_last_current().is_some_and(|it| it.head_slot > chain.get_head().slot);
+    let is_same_boot = keys.measure_last_current_age().is_some();
+    !is_head_older && (is_same_boot || keys.get_keys().is_empty())
 }
 
 impl FirstReport {
@@ -46,11 +36,9 @@ impl FirstReport {
             let slot = wait.get_last_lost_slot(clock_lag);
             return Self {
                 head_slot: Some(slot),
-                knows_previous_chain: wait.knows_previous_chain(keys, slot),
-                finalized_epoch: match wait.has_intact_evidence() {
-                    true => find_max_lost_finality(chain, slot),
-                    false => get_max_finalized_epoch(slot),
-                },
+                // The evidence gives no tighter bound: a restored snapshot claims to be intact, and
+                // after an inactivity leak a quorum can lack every member of the intact third.
+                finalized_epoch: get_max_finalized_epoch(slot),
             };
         }
         // A lost block can have finalized what the head's state is about to.
@@ -75,12 +63,11 @@ impl FirstReport {
         Self {
             head_slot: head_slot.filter(|slot| chain.get_head().slot < *slot),
             finalized_epoch: 0,
-            knows_previous_chain: false,
         }
     }
 
-    /// Returns the first condition that `chain` does not meet. `has_all_stake` is that of `Recovery`.
-    pub fn find_reason(&self, chain: &Chain, has_all_stake: bool) -> Option<WaitReason> {
+    /// Returns the first condition that `chain` does not meet.
+    pub fn find_reason(&self, chain: &Chain) -> Option<WaitReason> {
         let finalized_epoch = chain.get_finalized().epoch;
         let lacks_block = |slot| {
             chain.get_head().slot < slot || finalized_epoch < predict_finalized_epoch(chain, slot)
@@ -88,7 +75,7 @@ impl FirstReport {
         if self.head_slot.is_some_and(lacks_block) {
             return Some(WaitReason::NewBlock);
         }
-        (finalized_epoch < self.finalized_epoch && !(self.knows_previous_chain && has_all_stake))
+        (finalized_epoch < self.finalized_epoch)
             .then_some(WaitReason::LostFinality { epoch: self.finalized_epoch })
     }
 }

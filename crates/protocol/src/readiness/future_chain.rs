@@ -28,6 +28,8 @@ pub struct FutureChain {
     pub(super) unproven_lag_slots: Slot,
     /// Of the last block that was early or timely.
     pub(super) timing: Option<BlockTiming>,
+    /// The highest slot of an imported block's parent that a majority has signed, however late it arrived.
+    pub(super) signed_slot: Option<Slot>,
 }
 
 impl FutureChain {
@@ -53,17 +55,26 @@ impl FutureChain {
         }
     }
 
+    /// Takes an imported `block` from any source, also the node's own.
+    pub fn record_import(&mut self, chain: &Chain, block: &SignedBeaconBlock) {
+        self.signed_slot = self.signed_slot.max(find_signed_slot(chain, block));
+    }
+
     /// Takes an imported `block` that a peer has sent in the clock's `arrival_slot`.
     pub fn record_arrival(&mut self, chain: &Chain, block: &SignedBeaconBlock, arrival_slot: Slot) {
-        let parent =
-            chain.get_block(block.message.parent_root).filter(|_| has_sync_majority(block));
-        let signed_slot = parent.map(|parent| parent.header.slot);
+        let signed_slot = find_signed_slot(chain, block);
         if block.message.slot == arrival_slot {
             self.timing = Some(BlockTiming::Timely { slot: arrival_slot, signed_slot });
         } else if signed_slot > Some(arrival_slot) {
             self.timing = Some(BlockTiming::Early);
         }
     }
+}
+
+/// Returns the slot of the parent of the imported `block`, if a majority has signed that parent.
+fn find_signed_slot(chain: &Chain, block: &SignedBeaconBlock) -> Option<Slot> {
+    let parent = chain.get_block(block.message.parent_root).filter(|_| has_sync_majority(block));
+    parent.map(|parent| parent.header.slot)
 }
 
 /// Returns the newest slot that a majority of the sync committee has signed, among the last epoch's

@@ -20,10 +20,6 @@ pub const LAUNCH_SLOTS: Slot = 2 * SLOTS_PER_EPOCH;
 pub const MAX_UNSYNCED_SLOTS: Slot = 8;
 /// A current node that makes up for a lost record asks for presence once in this many slots.
 pub const PRESENCE_INTERVAL_SLOTS: Slot = 8;
-/// A node whose signatures of this many slots within the window have reached its peers has also given
-/// them its forks.
-pub const CONTACT_SLOT_COUNT: usize = 3;
-pub const CONTACT_WINDOW_SLOTS: Slot = 8;
 /// Some validator of a large network is always offline. Nearly all stake lacks at most this part of it.
 pub const ABSENT_STAKE_DIVISOR: u64 = 20;
 /// The slots in which a quarter of the stake must have signed for a node not to be isolated.

@@ -25,7 +25,7 @@ use cassowary_types::{Checkpoint, Epoch, Slot, Timestamp, get_epoch, get_start_s
 use self::clock_drift::ClockDrift;
 use self::clock_lag::ClockLag;
 use self::evidence::Evidence;
-use self::first_report::FirstReport;
+use self::first_report::{FirstReport, may_waive_first_report};
 pub(crate) use self::future_chain::FutureChain;
 use self::future_chain::find_stored_majority_slot;
 pub(crate) use self::last_current::build_last_current;
@@ -35,7 +35,7 @@ use self::last_current::{
 use self::limits::*;
 use self::recovery::Recovery;
 pub use self::report::{Readiness, StakeShare, WaitReason};
-use self::restore::{SignerKind, classify_own_keys, is_unused_at_launch};
+use self::restore::{SignerKind, classify_own_keys, group_keys_by_kind, is_unused_at_launch};
 use self::wait::Wait;
 use crate::chain::Chain;
 use crate::duties::{Duties, SigningPermit};
@@ -268,7 +268,7 @@ impl ReadinessMachine {
         let (now, future_chain) = (self.last_time, std::mem::take(future_chain));
         let clock_slot = chain.get_config().get_slot_at(now);
         self.proven_slot = self.proven_slot.max(future_chain.proven_slot);
-        self.clock_drift.record_block(future_chain.timing, clock_slot);
+        self.clock_drift.record_block(future_chain, clock_slot);
         let is_clock_behind = self.proven_slot > clock_slot + 1;
         let is_wait_outdated = match &self.phase {
             Phase::Waiting(wait) => wait.start_slot < self.proven_slot,
@@ -313,14 +313,13 @@ impl ReadinessMachine {
                 is_launch: self.is_launch && wait.start_slot == 0,
                 current_since_slot: clock_slot,
             };
-            self.first_report =
-                (!is_waived).then(|| FirstReport::new(chain, keys, wait, self.clock_lag));
+            self.first_report = (!is_waived || !may_waive_first_report(chain, keys))
+                .then(|| FirstReport::new(chain, keys, wait, self.clock_lag));
             if let Readiness::Waiting { stake, .. } = &mut self.readiness {
                 *stake = wait.get_stake();
             }
             let last_slot = wait.get_last_lost_slot(self.clock_lag);
-            let lacks_record = keys.may_have_lost_record() || !keys.has_complete_records();
-            self.recovery = (lacks_record && !is_waived)
+            self.recovery = (keys.may_lack_signatures() && !is_waived)
                 .then(|| Recovery::new(chain, keys, last_slot, wait.take_evidence()));
             self.phase = Phase::Current { permit, recent_votes: Evidence::default() };
         }
@@ -337,8 +336,7 @@ impl ReadinessMachine {
         sync.take_source_head_slot();
         sync.take_clock_offset_slots();
         self.proven_slot = self.proven_slot.max(clock_slot);
-        let has_all_stake = self.recovery.as_ref().is_some_and(Recovery::has_all_stake);
-        let reason = self.first_report.as_ref().and_then(|it| it.find_reason(chain, has_all_stake));
+        let reason = self.first_report.as_ref().and_then(|it| it.find_reason(chain));
         self.first_report.take_if(|_| reason.is_none());
         let lag_reason = self.clock_drift.is_behind(clock_slot).then_some(WaitReason::EarlyBlocks);
         match (reason.or(lag_reason), self.readiness) {
@@ -375,8 +373,13 @@ impl ReadinessMachine {
     pub fn measure_participation(&mut self, importer: &mut Importer, keys: &KeyStore, sync: &Sync) {
         let Phase::Current { permit, recent_votes } = &mut self.phase else { return };
         let clock_slot = importer.chain.get_config().get_slot_at(self.last_time);
-        let slots = (clock_slot + 1).saturating_sub(ISOLATION_SLOTS)..=clock_slot;
-        recent_votes.count_votes(&mut importer.chain, &importer.pools, slots, None);
+        let first_slot = (clock_slot + 1).saturating_sub(ISOLATION_SLOTS);
+        recent_votes.count_votes(
+            &mut importer.chain,
+            &importer.pools,
+            first_slot..=clock_slot,
+            None,
+        );
         if let Some(recovery) = &mut self.recovery {
             recovery.count_votes(&mut importer.chain, &importer.pools, clock_slot);
         }
@@ -386,9 +389,13 @@ impl ReadinessMachine {
         // A vote under a fast clock locks its validator out until the real time reaches its epoch.
         let max_offset_slots = get_max_clock_offset_slots(importer.chain.get_config());
         let first_timely_slot = clock_slot.saturating_sub(max_offset_slots + 1);
-        if self.clock_drift.detect_lead(recent_votes.find_majority_slot(), first_timely_slot)
-            && !sync.has_status_after(first_timely_slot)
-        {
+        let has_timely_peer = sync.has_status_after(first_timely_slot);
+        // A longer lead puts the majority's votes before `first_slot`, but its blocks are still imported.
+        let is_ahead_of_peers = !has_timely_peer && sync.has_status_after(0);
+        let signed_slot =
+            self.clock_drift.signed_slot.filter(|slot| is_ahead_of_peers && *slot < first_slot);
+        let majority_slot = recent_votes.find_majority_slot().or(signed_slot);
+        if self.clock_drift.detect_lead(majority_slot, first_timely_slot) && !has_timely_peer {
             tracing::warn!("the clock is ahead of the majority's votes and of every peer");
             self.restart_wait(&importer.chain, keys);
         } else if self.may_report() {
@@ -421,18 +428,19 @@ impl ReadinessMachine {
         };
         if pool.is_signature_due()
             && !duties.is_stopped()
-            && let Some(kind) = classify_keys()
+            && let Some(directory_kind) = classify_keys()
         {
             let head = chain.get_head();
             let finalized =
                 chain.get_finalized().max(keys.get_finality_floor().unwrap_or_default());
-            let mut data =
-                PresenceData { slot, head_slot: head.slot, head_root: head.root, finalized };
-            // Keys without a record have voted on another node, which can hold more.
-            if kind == SignerKind::Restored || !keys.has_complete_records() {
-                data.mark_restored();
+            for (kind, keys) in group_keys_by_kind(chain, keys, directory_kind) {
+                let mut data =
+                    PresenceData { slot, head_slot: head.slot, head_root: head.root, finalized };
+                if kind == SignerKind::Restored {
+                    data.mark_restored();
+                }
+                messages.extend(pool.sign_presence(chain, &keys, data, context.now));
             }
-            messages.extend(pool.sign_presence(chain, keys.get_keys(), data, context.now));
         }
         for (topic, bytes) in messages {
             context.commands.push(NetworkCommand::Publish { topic, body: bytes.into() });

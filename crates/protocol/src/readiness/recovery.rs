@@ -41,11 +41,6 @@ impl Recovery {
         Self { source_epoch: has_source.then(|| epoch - 1), evidence, start_slot }
     }
 
-    /// Returns whether no validator can hold a chain that the node lacks.
-    pub fn has_all_stake(&self) -> bool {
-        self.evidence.has_all_stake()
-    }
-
     pub fn count_presence(&mut self, chain: &Chain, presence: &[(PresenceData, PositionSet)]) {
         for (data, signers) in presence {
             if is_evidence(chain, self.start_slot, data.slot, data.head_root) {
@@ -65,7 +60,7 @@ impl Recovery {
         let epoch = get_source_epoch(chain, clock_slot);
         let is_timed_out = clock_slot >= self.start_slot + ABSENCE_TIMEOUT_SLOTS;
         let has_all_stake =
-            self.has_all_stake() || (is_timed_out && self.evidence.has_nearly_all_stake());
+            self.evidence.has_all_stake() || (is_timed_out && self.evidence.has_nearly_all_stake());
         if let Some(lost_epoch) = self.source_epoch.take_if(|it| epoch >= *it || has_all_stake) {
             keys.raise_source_bounds(epoch.min(lost_epoch));
         }

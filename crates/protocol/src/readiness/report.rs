@@ -101,8 +101,9 @@ impl fmt::Display for WaitReason {
             Self::IntactEvidence { intact } => write!(
                 formatter,
                 "a directory of this node was copied or lost: waiting for signatures of over a third of \
-                 the stake on nodes with intact directories (seen: {intact}); if there are none, \
-                 see `cassowary keys accept-copy --help`"
+                 the stake on nodes with intact directories (seen: {intact}); if too few exist, \
+                 see \"When a node waits\" in docs/operating.md for `cassowary keys accept-copy` and \
+                 --waive-evidence"
             ),
             Self::LostFinality { epoch } => write!(
                 formatter,

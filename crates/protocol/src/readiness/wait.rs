@@ -1,16 +1,14 @@
 //! One wait for evidence: from a start, a pause or a clock jump until the node is current.
 
-use std::collections::BTreeSet;
-
 use cassowary_storage::{KeyStore, LastCurrent};
 use cassowary_types::constants::SLOTS_PER_EPOCH;
-use cassowary_types::{Checkpoint, Epoch, Root, Slot, Timestamp, get_epoch};
+use cassowary_types::{Checkpoint, Epoch, Root, Slot, Timestamp};
 
 use super::clock_lag::ClockLag;
 use super::evidence::{Evidence, is_evidence};
 use super::last_current::{covers_record, may_report_finality, predict_finalized_epoch};
 use super::limits::*;
-use super::restore::{SignerKind, classify_node, classify_own_keys};
+use super::restore::{SignerKind, classify_node, classify_own_keys, get_head_justified_epoch};
 use super::{StakeShare, WaitReason};
 use crate::chain::Chain;
 use crate::sync::Sync;
@@ -48,10 +46,10 @@ pub struct Wait {
     clock_offset_slots: Option<i64>,
     /// The part of `start_slot` that allows for a clock that may be behind.
     lag_slots: Slot,
-    /// The slot that evidence must be newer than: `start_slot`, or a later one that `lost_slots` show.
+    /// The slot that evidence must be newer than: `start_slot`, or a later one that `lost_signature_slot` shows.
     evidence_slot: Slot,
-    /// The newest slots that the keys have signed although their record may be lost.
-    lost_slots: BTreeSet<Slot>,
+    /// The newest slot that the keys have signed although their record may be lost.
+    lost_signature_slot: Option<Slot>,
     /// The record of when the node was last current, if that makes the restart quick.
     quick_record: Option<LastCurrent>,
     evidence: Evidence,
@@ -88,7 +86,7 @@ impl Wait {
             clock_offset_slots: None,
             lag_slots: 0,
             evidence_slot: start_slot,
-            lost_slots: BTreeSet::new(),
+            lost_signature_slot: None,
             evidence: Evidence::default(),
             presence: Evidence::default(),
             is_clock_disputed: false,
@@ -110,13 +108,10 @@ impl Wait {
     /// On a slow clock, stored votes look new. A signature of the node's keys beside them shows that
     /// the previous process was still running then.
     fn update_evidence_slot(&mut self, pools: &Pools, keys: &KeyStore) {
-        self.lost_slots
-            .extend(pools.iter_local_signature_slots().filter(|_| keys.may_have_lost_record()));
-        while self.lost_slots.len() > CONTACT_SLOT_COUNT {
-            self.lost_slots.pop_first();
-        }
+        let lost_slots = pools.iter_local_signature_slots().filter(|_| keys.may_have_lost_record());
+        self.lost_signature_slot = self.lost_signature_slot.max(lost_slots.max());
         let slot =
-            self.lost_slots.last().map_or(0, |slot| slot + self.lag_slots).max(self.start_slot);
+            self.lost_signature_slot.map_or(0, |slot| slot + self.lag_slots).max(self.start_slot);
         if slot > self.evidence_slot {
             self.evidence_slot = slot;
             (self.evidence, self.presence) = Default::default();
@@ -146,22 +141,6 @@ impl Wait {
     /// Returns the last slot in which the previous process can have run.
     pub fn get_last_lost_slot(&self, clock_lag: Option<ClockLag>) -> Slot {
         clock_lag.map_or(0, |lag| lag.get_last_lost_slot()).max(self.start_slot)
-    }
-
-    /// Returns whether the evidence includes a voter of every finalized checkpoint that was not restored.
-    pub fn has_intact_evidence(&self) -> bool {
-        self.evidence.find_majority_slot().is_some() || self.get_signers().covers_every_quorum()
-    }
-
-    /// Returns whether the lost process's signatures show that it was in contact with the others, and on
-    /// their chain, until the epoch of `last_slot`. Once a copy has run, they can be that process's.
-    pub fn knows_previous_chain(&self, keys: &KeyStore, last_slot: Slot) -> bool {
-        let Some(newest_slot) = self.lost_slots.last() else { return false };
-        let recent_slots =
-            self.lost_slots.range(newest_slot.saturating_sub(CONTACT_WINDOW_SLOTS)..);
-        !keys.has_used_copy()
-            && recent_slots.count() == CONTACT_SLOT_COUNT
-            && get_epoch(*newest_slot) >= get_epoch(last_slot)
     }
 
     /// Returns the evidence, and the slot that it is newer than.
@@ -197,7 +176,7 @@ impl Wait {
             self.evidence_time = None;
             return Some(WaitReason::ClockMismatch { offset_slots });
         }
-        let majority_slot = self.evidence.find_majority_slot();
+        let majority_slot = self.find_majority_slot(chain, keys);
         if !majority_slot.is_some_and(|slot| self.is_at_tip(chain, slot)) {
             let needs_signers = !(majority_slot.is_some() || is_intact || is_evidence_waived);
             if needs_signers && let Some(reason) = self.find_missing_signers(chain, keys) {
@@ -210,8 +189,7 @@ impl Wait {
             }
         }
         // Below an adopted floor, fork choice would drop a branch that has not justified it.
-        let justified = chain.get_head_state().get_unrealized_justified_checkpoint();
-        let justified_epoch = justified.epoch.max(chain.get_finalized().epoch);
+        let justified_epoch = get_head_justified_epoch(chain);
         let is_reached =
             |floor: &Checkpoint| has_reached(chain, *floor) && floor.epoch <= justified_epoch;
         if let Some(floor) = keys.get_finality_floor().filter(|floor| !is_reached(floor)) {
@@ -219,6 +197,21 @@ impl Wait {
         }
         let epoch = chain.get_finalized().epoch;
         (!may_report_finality(keys, epoch, clock_slot)).then_some(WaitReason::FinalityLimit)
+    }
+
+    /// Returns the highest epoch that can have been finalized at the start.
+    fn get_max_lost_epoch(&self) -> Epoch {
+        get_max_finalized_epoch(self.start_slot + ASSUMED_LAG_SLOTS)
+    }
+
+    /// Returns the newest slot with majority votes, if they are sufficient. A PTC vote names no source, so
+    /// its signer can have lost the chain too. On a stalled chain, a lost record needs intact signers.
+    fn find_majority_slot(&self, chain: &Chain, keys: &KeyStore) -> Option<Slot> {
+        self.evidence.find_majority_slot().filter(|_| {
+            !keys.may_lack_signatures()
+                || get_head_justified_epoch(chain) >= self.get_max_lost_epoch()
+                || self.evidence.covers_every_quorum()
+        })
     }
 
     fn find_missing_signers(&self, chain: &Chain, keys: &KeyStore) -> Option<WaitReason> {
@@ -237,15 +230,14 @@ impl Wait {
             || signers.covers_every_quorum()
             || (signers.has_nearly_all_stake() && justified.epoch >= max_epoch(SLOTS_PER_EPOCH))
             || (signers.has_all_stake()
-                && (justified.epoch >= max_epoch(0) || !keys.may_have_lost_record()));
+                && (justified.epoch >= max_epoch(0) || !keys.may_lack_signatures()));
         (!is_sufficient).then(|| WaitReason::IntactEvidence { intact: signers.get_intact_share() })
     }
 
     /// Returns whether others claim finality that was possible at the start, and that the head's next
     /// block would not bring. The block that proves it can be on any branch.
     fn lacks_claimed_finality(&self, chain: &Chain) -> bool {
-        let max_epoch = get_max_finalized_epoch(self.start_slot + ASSUMED_LAG_SLOTS);
-        let epoch = self.claimed_finalized_epoch.min(max_epoch);
+        let epoch = self.claimed_finalized_epoch.min(self.get_max_lost_epoch());
         epoch > chain.get_finalized().epoch
             && epoch > predict_finalized_epoch(chain, self.start_slot)
     }

@@ -109,7 +109,7 @@ struct TopicRecord {
 struct SubnetRound {
     subnet_topic: TopicRecord,
     aggregate_topic: TopicRecord,
-    /// The messages of the subnet's topic, until this node's turn or the end of the next slot.
+    /// The messages of the subnet's topic, until this node merges them or the end of the next slot.
     parts: Vec<(PresenceData, Aggregate)>,
 }
 
@@ -224,7 +224,7 @@ impl PresencePool {
     pub fn sign_presence(
         &mut self,
         chain: &Chain,
-        keys: &[ValidatorKey],
+        keys: &[&ValidatorKey],
         data: PresenceData,
         now: Timestamp,
     ) -> Vec<(Topic, Vec<u8>)> {
@@ -238,7 +238,7 @@ impl PresencePool {
             let secret_keys = keys.iter().map(|key| &key.secret_key);
             let signature = config.signature_scheme.sign_aggregate(secret_keys, signing_root);
             let signers = PositionSet::from_positions(keys.iter().map(|key| key.index as usize));
-            let (subnet, draw) = (find_subnet(&keys[0]), hash_parts(&[&signature.0.0])[0]);
+            let (subnet, draw) = (find_subnet(keys[0]), hash_parts(&[&signature.0.0])[0]);
             let time = now + turn_delay + turn_delay * u32::from(draw) / 256;
             self.turns.push(Turn { time, subnet, data });
             let round = self.rounds.entry((data.slot, subnet)).or_default();
@@ -261,10 +261,9 @@ impl PresencePool {
         let mut messages = Vec::new();
         for Turn { subnet, data, .. } in self.turns.extract_if(.., |turn| turn.time <= now) {
             let Some(round) = self.rounds.get_mut(&(data.slot, subnet)) else { continue };
-            let parts = std::mem::take(&mut round.parts);
+            let parts = Vec::from_iter(round.parts.extract_if(.., |(other, _)| *other == data));
             let published = &round.aggregate_topic.signers;
-            let new_parts = (parts.iter())
-                .filter(|(other, part)| *other == data && !part.signers.is_subset(published));
+            let new_parts = parts.iter().filter(|(_, part)| !part.signers.is_subset(published));
             for aggregate in merge_aggregates(new_parts.map(|(_, part)| part), scheme) {
                 messages.extend(round.publish_if_new(Topic::Aggregate, data, aggregate));
             }

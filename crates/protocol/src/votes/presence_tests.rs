@@ -96,7 +96,8 @@ fn subnet_of_94_nodes_publishes_one_distinct_aggregate_per_head() {
     for (index, keys) in keys.chunks(40).enumerate() {
         let data = PresenceData { head_root: Root::repeat_byte(index as u8 % 2), ..DATA };
         let mut pools = create_open_pools();
-        in_transit.extend(pools.presence.sign_presence(&chain, keys, data, Timestamp::ZERO));
+        let keys = Vec::from_iter(keys);
+        in_transit.extend(pools.presence.sign_presence(&chain, &keys, data, Timestamp::ZERO));
         nodes.push(pools);
     }
     let mut observer = create_open_pools();

@@ -310,13 +310,14 @@ fn check_votes_after_clock_drift(stake_percentages: &[u64]) {
 #[test]
 fn clock_that_drifts_ahead_of_the_majority_locks_no_validator_out() {
     check_votes_after_clock_drift(&[20, 80]);
+    check_votes_after_clock_drift(&[40, 60]);
 }
 
 /// Without majority votes of others, nothing signed shows which clock is wrong.
 #[test]
 #[should_panic(expected = "the validators are locked out")]
-fn clock_that_drifts_ahead_with_over_a_third_of_the_stake_locks_no_validator_out() {
-    check_votes_after_clock_drift(&[40, 60]);
+fn clock_that_drifts_ahead_with_over_half_of_the_stake_locks_no_validator_out() {
+    check_votes_after_clock_drift(&[60, 40]);
 }
 
 #[test]
@@ -327,5 +328,29 @@ fn blocks_of_a_peer_with_the_same_lag_do_not_end_the_silence() {
     for _ in 0..48 * 12 {
         network.run_steps(1);
         assert_eq!([0, 1].map(|index| network.get_state_name(index)), ["clock_behind"; 2]);
+    }
+}
+
+#[test]
+fn clock_that_leads_by_over_an_epoch_since_the_launch_stops_the_node() {
+    for lead_slots in [31, 33, 45, 150] {
+        let mut network = Network::before_genesis(&[25; 4]);
+        network.hosts[1..].iter_mut().for_each(|host| host.clock_offset_slots = -lead_slots);
+        network.run_slots(lead_slots as u64 + 24);
+        assert_eq!(network.get_state_name(0), "clock_mismatch", "{lead_slots}");
+        network.hosts[0].published.clear();
+        network.run_slots(8);
+        assert!(!has_voted(&network, 0));
+        assert_eq!(network.get_state_name(1), "current", "{lead_slots}");
+    }
+}
+
+#[test]
+fn minority_whose_clock_lags_by_over_an_epoch_since_the_launch_stops_no_node() {
+    let mut network = Network::before_genesis(&[60, 40]);
+    network.hosts[1].clock_offset_slots = -45;
+    for _ in 0..120 {
+        network.run_slots(1);
+        assert_eq!(network.get_state_name(0), "current");
     }
 }

@@ -126,7 +126,7 @@ fn majority_with_old_data_directories_is_silent_until_it_has_its_last_head() {
 }
 
 /// Restarts a host after `cassowary keys accept-copy`.
-fn accept_copy(network: &mut Network, index: usize) {
+pub fn accept_copy(network: &mut Network, index: usize) {
     network.stop_node(index);
     let host = &network.hosts[index];
     let mut keys =
@@ -433,10 +433,10 @@ fn moved_nodes_that_stall_finality_vote_from_the_next_epoch() {
     assert!(has_voted(&network, 0) && has_voted(&network, 1));
 }
 
-#[test]
-fn old_copies_of_nearly_all_stake_are_silent_until_they_reach_a_holder_of_the_chain() {
-    // The chain of the stale host 4 has recent blocks.
-    let mut network = Network::new(&[30, 30, 25, 0, 15]);
+/// Restores all validators but those of the stale host 4. They must report within `timeout_slots` of
+/// reaching host 3, which holds the chain.
+fn check_old_copies_beside_a_stale_host(stale_percentage: u64, timeout_slots: u64) {
+    let mut network = Network::new(&[30, 30, 40 - stale_percentage, 0, stale_percentage]);
     network.run_slots(40);
     network.hosts[4].side = 1;
     let backups = Vec::from_iter((0..3).map(|index| network.copy_directories(index)));
@@ -448,8 +448,19 @@ fn old_copies_of_nearly_all_stake_are_silent_until_they_reach_a_holder_of_the_ch
     network.run_slots(20);
     assert_silent(&network, 0, "intact_evidence");
     network.hosts[3].side = 1;
-    network.run_slots(20);
+    network.run_slots(timeout_slots);
     assert_eq!(get_first_report(&network, 0).1, 3);
+}
+
+#[test]
+fn old_copies_of_all_stake_are_silent_until_they_reach_a_holder_of_the_chain() {
+    check_old_copies_beside_a_stale_host(0, 8);
+}
+
+/// The stale chain has newer blocks than the holder's, so the search takes up to 16 slots instead of 2.
+#[test]
+fn old_copies_of_nearly_all_stake_are_silent_until_they_reach_a_holder_of_the_chain() {
+    check_old_copies_beside_a_stale_host(15, 20);
 }
 
 #[test]
@@ -469,7 +480,7 @@ fn keys_that_are_added_to_a_stale_node_are_no_intact_signers() {
 }
 
 #[test]
-fn node_that_was_in_contact_in_its_start_epoch_reports_while_finality_is_late() {
+fn node_that_is_restored_while_finality_is_late_reports_at_the_next_finalization() {
     for is_data_lost in [false, true] {
         let mut network = Network::new(&[40, 60]);
         network.run_slots(128);
@@ -484,7 +495,10 @@ fn node_that_was_in_contact_in_its_start_epoch_reports_while_finality_is_late() 
         }
         network.restore_node(0, directories);
         network.run_slots(12);
-        assert_eq!(get_first_report(&network, 0).1, 2, "{is_data_lost}");
+        assert_silent(&network, 0, "lost_finality");
+        // Its validators vote from epoch 6, which slot 256 finalizes.
+        network.run_slots(257 - network.get_slot());
+        assert_eq!(get_first_report(&network, 0), (256, 6), "{is_data_lost}");
     }
 }
 
@@ -577,26 +591,81 @@ fn copies_of_nearly_all_stake_are_silent_if_an_absent_proposer_can_finalize_beyo
     assert_silent(&network, 0, "intact_evidence");
 }
 
-#[test]
-#[should_panic(expected = "finality reverted")]
-fn node_that_lost_its_data_is_no_intact_signer_on_a_stale_chain() {
-    let mut network = Network::new(&[20, 40, 15, 25]);
+/// Restores host 0 from files and host 1 from a snapshot, which claims to be intact. Host 2 holds the chain.
+fn restore_copy_beside_a_snapshot(is_holder_reachable: bool) -> Network {
+    let mut network = Network::new(&[20, 40, 40]);
     network.run_slots(40);
-    let backup = network.copy_directories(0);
-    network.hosts[2].side = 1;
-    network.run_slots(86);
-    network.stop_node(1);
-    network.run_slots(14);
+    let backups = [network.copy_directories(0), network.create_backup(1)];
+    network.run_slots(100);
     assert_eq!(get_finalized_epoch(&network, 0), 2);
-    network.stop_node(0);
-    network.hosts[..2].iter_mut().for_each(|host| host.side = 1);
-    network.hosts[1].directories.data = Default::default();
-    network.start_node(1);
-    network.restore_node(0, backup);
-    network.run_slots(24);
-    let first_snapshot = network.hosts[0].first_snapshot.as_ref();
-    assert!(
-        first_snapshot.is_none_or(|it| it.finalized.checkpoint.epoch >= 2),
-        "finality reverted"
-    );
+    if !is_holder_reachable {
+        network.hosts[2].side = 1;
+        // The snapshot's new votes conflict with these, which would end the test.
+        network.hosts[1].votes.clear();
+    }
+    backups.into_iter().enumerate().for_each(|(index, it)| network.restore_node(index, it));
+    network.run_slots(40);
+    network
+}
+
+#[test]
+fn signers_that_falsely_claim_to_be_intact_do_not_revert_a_copys_finality() {
+    assert_silent(&restore_copy_beside_a_snapshot(false), 0, "lost_finality");
+}
+
+#[test]
+fn one_honest_holder_suffices_for_a_copy_beside_signers_that_falsely_claim_to_be_intact() {
+    let network = restore_copy_beside_a_snapshot(true);
+    assert!(get_first_report(&network, 0).1 >= 2 && has_voted(&network, 0));
+}
+
+/// Host 1 is in contact with host 2 in its start epoch, and then gets the finality of host 0's fork.
+#[test]
+fn copied_node_awaits_finality_of_its_start_epoch_whose_other_holder_has_lost_it_too() {
+    for is_record_restored in [false, true] {
+        let (mut network, mut backups) = create_network_with_finality_on_a_fork();
+        [1, 3].into_iter().for_each(|index| network.hosts[index].side = 1);
+        network.run_slots(5);
+        assert_eq!([1, 3].map(|index| get_finalized_epoch(&network, index)), [2, 2]);
+        (0..2).for_each(|index| network.stop_node(index));
+        if !is_record_restored {
+            backups[0].keys = network.hosts[0].directories.keys.clone();
+        }
+        for (index, backup) in backups.into_iter().enumerate().take(2) {
+            network.hosts[index].side = 0;
+            // Only host 3 holds the source of the last votes, so they can be surrounded.
+            network.hosts[index].votes.clear();
+            network.restore_node(index, backup);
+        }
+        network.run_slots(28);
+        assert_eq!(network.get_state_name(1), "lost_finality", "{is_record_restored}");
+        network.hosts[3].side = 0;
+        network.run_slots(12);
+        assert_eq!(get_first_report(&network, 1).1, 2, "{is_record_restored}");
+    }
+}
+
+/// After the leak, the quorum has no member in the intact third of the backup's finalized state.
+#[test]
+fn copied_node_awaits_finality_that_an_inactivity_leak_has_allowed() {
+    let mut network = Network::new(&[44, 22, 34]);
+    network.run_slots(168);
+    network.stop_node(2);
+    network.run_slots(200);
+    let backup = Directories { data: Default::default(), ..network.copy_directories(1) };
+    let stalled_epoch = get_finalized_epoch(&network, 1);
+    // An outage raises the rate of the leak, which shortens the test.
+    (0..2).for_each(|index| network.stop_node(index));
+    network.run_slots(64_000);
+    (0..2).for_each(|index| network.start_node(index));
+    network.run_slots(32);
+    while get_finalized_epoch(&network, 1) == stalled_epoch {
+        assert!(network.get_slot() < 68_000, "the leak has not restored finality");
+        network.run_slots(32);
+    }
+    network.hosts[0].side = 1;
+    network.restore_node(1, backup);
+    network.start_node(2);
+    network.run_slots(40);
+    assert_silent(&network, 1, "lost_finality");
 }

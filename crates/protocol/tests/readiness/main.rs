@@ -5,8 +5,11 @@
 mod clocks;
 mod copies;
 mod duplicates;
+mod lost_data;
+mod moved_keys;
 mod network;
 mod quick_restart;
+mod restored_supermajority;
 
 use cassowary_protocol::votes::{PresenceData, PresenceMessage};
 use cassowary_protocol::{Readiness, WaitReason};
@@ -291,11 +294,17 @@ fn floor_whose_finalizing_block_is_lost_becomes_the_finalized_checkpoint() {
     // Without its keys, the other host only serves its chain.
     network.hosts[1].keys.clear();
     network.start_node(1);
-    network.run_slots(20);
+    let mut adoption_head_slot = None;
+    for _ in 0..20 * 12 {
+        network.run_steps(1);
+        let chain = network.get_node(0).get_chain();
+        adoption_head_slot =
+            adoption_head_slot.or((chain.get_finalized() == floor).then(|| chain.get_head().slot));
+    }
+    assert_eq!(adoption_head_slot, Some(127), "no block before slot 128 finalizes the floor");
     let first = network.hosts[0].first_snapshot.as_ref().unwrap();
-    assert_eq!(first.head_state.get_finalized_checkpoint().epoch, 0);
-    assert_eq!((first.head.slot, first.finalized.checkpoint), (127, floor));
-    assert!(network.get_snapshot(0).head.slot > 127);
+    assert_eq!(first.finalized.checkpoint, floor);
+    assert!(first.head.slot >= 137);
 }
 
 #[test]

@@ -249,7 +249,7 @@ impl KeyStore {
     }
 
     /// Returns whether the record has been written since it became a copy or was lost.
-    pub fn has_used_copy(&self) -> bool {
+    fn has_used_copy(&self) -> bool {
         self.record_files.has_used_copy
     }
 
@@ -257,6 +257,11 @@ impl KeyStore {
     /// neither keys nor a record is new, as far as anything shows.
     pub fn may_have_lost_record(&self) -> bool {
         self.is_copied() && (self.has_record() || !self.keys.is_empty())
+    }
+
+    /// Returns whether `may_have_lost_record` holds, or a key can have signed on another node.
+    pub fn may_lack_signatures(&self) -> bool {
+        self.may_have_lost_record() || !self.has_complete_records()
     }
 
     /// States that the node holds all that it has reported. The next write stores that.

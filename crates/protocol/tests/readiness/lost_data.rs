@@ -1,0 +1,89 @@
+//! Nodes with an intact keys directory that have lost the chain on which they voted.
+
+use crate::network::Network;
+use crate::{assert_silent, get_finalized_epoch, get_first_report};
+
+/// Host 1 votes with source 2, and stops before host 0 reports that epoch as finalized. It then starts
+/// without its data beside host 0, which is restored from slot 40, and host 2, which has been cut off
+/// since. Only host 3 holds the chain, and it is out of reach.
+fn wipe_data_beside_a_stale_host(stake_percentages: [u64; 4]) -> Network {
+    let mut network = Network::new(&stake_percentages);
+    network.run_slots(40);
+    let backup = network.copy_directories(0);
+    network.hosts[2].side = 1;
+    network.run_slots(86);
+    network.stop_node(1);
+    network.run_slots(14);
+    assert_eq!(get_finalized_epoch(&network, 0), 2);
+    network.stop_node(0);
+    network.hosts[..2].iter_mut().for_each(|host| host.side = 1);
+    network.hosts[1].directories.data = Default::default();
+    network.start_node(1);
+    network.restore_node(0, backup);
+    network.run_slots(24);
+    network
+}
+
+#[test]
+fn node_that_lost_its_data_is_no_intact_signer_on_a_stale_chain() {
+    let mut network = wipe_data_beside_a_stale_host([20, 40, 15, 25]);
+    (0..2).for_each(|index| assert_silent(&network, index, "intact_evidence"));
+    // The second process finds recent blocks in its data directory.
+    network.start_node(1);
+    network.run_slots(24);
+    (0..2).for_each(|index| assert_silent(&network, index, "intact_evidence"));
+    network.hosts[3].side = 1;
+    network.run_slots(140);
+    assert!((0..2).all(|index| get_first_report(&network, index).1 >= 2));
+}
+
+/// Host 1 resumes because all stake has signed, and its PTC votes are then majority votes.
+#[test]
+fn majority_votes_of_a_node_that_lost_its_data_are_no_intact_evidence() {
+    let mut network = wipe_data_beside_a_stale_host([15, 75, 10, 0]);
+    network.run_slots(40);
+    assert_eq!(get_finalized_epoch(&network, 1), 0);
+    assert_silent(&network, 0, "intact_evidence");
+}
+
+#[test]
+fn majority_resumes_after_every_node_has_lost_the_block_that_justified_its_source() {
+    let mut network = Network::new(&[24, 24, 24, 28]);
+    network.stop_node(3);
+    network.run_slots(90);
+    let backups = Vec::from_iter((0..3).map(|index| network.create_backup(index)));
+    let state = network.get_snapshot(0).head_state.clone();
+    network.run_slots(7);
+    for host in &network.hosts[..3] {
+        let source_epoch = host.votes.last().unwrap().0.source.epoch;
+        assert!(source_epoch > state.get_unrealized_justified_checkpoint().epoch);
+    }
+    (0..3).for_each(|index| network.stop_node(index));
+    network.run_slots(10);
+    for (index, backup) in backups.into_iter().enumerate() {
+        network.hosts[index].directories.data = backup.data;
+        network.start_node(index);
+    }
+    network.run_slots(24);
+    assert!((0..3).all(|index| get_first_report(&network, index).0 >= 108));
+}
+
+#[test]
+fn waiver_reports_no_older_head_after_the_newest_blocks_are_lost() {
+    for is_last_current_lost in [false, true] {
+        let mut network = Network::new(&[100]);
+        network.run_slots(10);
+        let backup = network.create_backup(0);
+        network.run_slots(2);
+        let last_head_slot = network.get_snapshot(0).head.slot;
+        let host = &mut network.hosts[0];
+        (host.directories.data, host.options.is_evidence_waived) = (backup.data, true);
+        if is_last_current_lost {
+            (host.directories.keys, host.boot_count) =
+                (host.directories.keys.copy_synced().into(), 1);
+        }
+        network.start_node(0);
+        network.run_slots(24);
+        assert!(get_first_report(&network, 0).0 >= last_head_slot, "{is_last_current_lost}");
+    }
+}

@@ -1,0 +1,63 @@
+//! One node with over two thirds of the stake is restored from an old backup. It can have finalized alone,
+//! so the other stake does not show what it has lost. See `journal/F140-restored-supermajority-waits.md`.
+
+use crate::copies::accept_copy;
+use crate::network::Network;
+use crate::{assert_silent, get_finalized_epoch, get_first_report, has_voted};
+
+/// Host 0 is backed up in slot 140, and leaves host 1 in `leave_slot`. It either stops, or runs on beside
+/// host 2, which has no validators and stays out of reach. It is restored beside host 1 in slot 240.
+fn restore_supermajority(leave_slot: u64, is_stopped: bool) -> Network {
+    let mut network = Network::new(&[70, 30, 0]);
+    network.run_slots(140);
+    let backup = network.copy_directories(0);
+    network.run_slots(leave_slot - 140);
+    [0, 2].into_iter().for_each(|index| network.hosts[index].side = 1);
+    if is_stopped {
+        network.stop_node(0);
+    }
+    network.run_slots(240 - leave_slot);
+    network.hosts[0].side = 0;
+    network.restore_node(0, backup);
+    network.run_slots(100);
+    network
+}
+
+#[test]
+fn supermajority_resumes_from_an_old_backup_after_a_short_outage() {
+    let network = restore_supermajority(200, true);
+    assert!(get_first_report(&network, 0).1 >= 4 && has_voted(&network, 0));
+}
+
+/// The node has the inputs of `supermajority_that_has_finalized_beside_an_absent_follower_is_silent`.
+#[test]
+#[should_panic(expected = "the restored node still waits")]
+fn supermajority_resumes_from_an_old_backup_after_a_long_outage() {
+    let network = restore_supermajority(144, true);
+    assert!(network.hosts[0].first_snapshot.is_some(), "the restored node still waits");
+}
+
+#[test]
+fn supermajority_that_has_finalized_beside_an_absent_follower_is_silent() {
+    let mut network = restore_supermajority(144, false);
+    let lost_epoch = get_finalized_epoch(&network, 2);
+    assert!(lost_epoch > network.get_snapshot(1).justified.epoch);
+    assert_silent(&network, 0, "intact_evidence");
+    let get_digest = |network: &Network| network.get_snapshot(1).view_digest;
+    assert_eq!(get_digest(&network), get_digest(&restore_supermajority(144, true)));
+    network.hosts[2].side = 0;
+    network.run_slots(140);
+    assert!(get_first_report(&network, 0).1 >= lost_epoch && has_voted(&network, 0));
+}
+
+/// The steps of `docs/operating.md`. The harness fails on a slashable vote.
+#[test]
+fn supermajority_resumes_after_a_long_outage_once_its_copy_is_accepted() {
+    let mut network = restore_supermajority(170, true);
+    assert_silent(&network, 0, "intact_evidence");
+    let lost_epoch = get_finalized_epoch(&network, 2);
+    accept_copy(&mut network, 0);
+    network.run_slots(90);
+    assert!(get_first_report(&network, 0).1 >= lost_epoch);
+    assert!(get_finalized_epoch(&network, 1) > lost_epoch);
+}
