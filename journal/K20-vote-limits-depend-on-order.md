@@ -28,8 +28,8 @@ Cost, by calculation: up to 5 MB more under a flood with 300,000 validators. Rel
 ## Open: what overflow votes do not cover
 
 A slot has overflow votes for at most 32 branches. If a few members of its committee sign votes for that many, a vote for a further branch again depends on the order. And a node whose gossip has lost an overflow vote cannot
-fetch it. Either separates heads only while the branches are within those votes' weight of a tie, and until a block includes them.
+fetch it. Either separates heads only while the branches are within those votes' weight of a tie, which can be the attacker's whole stake, and until a block includes them or they expire.
 
-Without the limit, a third of 300,000 validators could fill about 110 MiB with single votes. Keeping the lowest 32 branches would need fork choice to remove counted votes.
+By calculation, without the limit a third of 300,000 validators could fill about 110 MiB with single votes. Keeping the lowest 32 branches would need fork choice to remove counted votes.
 
 Expected to fail: `vote_counts_in_a_full_slot_with_votes_for_over_32_other_branches`.

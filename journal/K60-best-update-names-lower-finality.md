@@ -6,11 +6,13 @@ best update is again an older one. Both updates are valid, and both name checkpo
 **Cause.** Every node must serve Altair's best update of the period. That choice ranks signers above finality, so on the branch that
 wins it can name less finality than one that was served before.
 
-**Options, by reasoning; none was built.**
+**No fix can keep answering.** Once the winning branch is final, its state commits to the lower update, and every node must serve that one. So the answer
+falls unless the higher one was never served. A node cannot know beforehand that its block will be orphaned, so it must not serve any unfinalized best update that raises finality.
+It must then serve one that is not Altair's choice, or none.
 
-- Keep the earlier answer, as `finality_update` does. Nodes then differ, and the answer still falls once the period is final.
-- Answer 503 while the best update is lower. That too ends with the lower answer.
-- Serve only updates whose signature block is finalized. No answer falls then, but a period has no update for its first three
-  epochs, or for as long as finality stalls. A client that asks for the current period at its start would wait that long.
+**The attempt** served only the finalized state's best update. A period then has none until one of its blocks is finalized: three epochs, or a whole stall. On processes, just after a period boundary,
+`updates` answered 503, and Lodestar stayed at its trusted slot 0 for the 25 s of the run. Without the change it reached the head, slot 8,223. The change was not kept.
+
+The lower answer reverts no client's finality: Altair's rules, and this project's follower, never lower the finalized header. `docs/api.md` excepts these entries from the rule that finality never falls.
 
 **Test.** `best_update_keeps_its_finality_across_a_reorganization` in `crates/cassowary/tests/api` is expected to fail.

@@ -3,6 +3,10 @@
 The simulator found it in `blackout` 25280383: heads were equal, and one digest differed for over four slots. It stays open.
 
 `adopted_floor_changes_neither_the_head_nor_the_view_digest` confirms the cause without a seed, and is expected to fail. The block that finalized a checkpoint is lost everywhere, and only one node's floor remembers it. The digest
-hashes the finalized checkpoint, so it differs until the network finalizes again. The heads are equal, since every node has justified that checkpoint.
+hashes the finalized checkpoint, so it differs until the network finalizes again. The heads are equal there.
 
-The others cannot adopt it, because a floor has no proof. The node cannot drop it, because finality would revert. Leaving finality out of the digest would let equal digests have different inputs of fork choice.
+The others cannot adopt the checkpoint, because its proof is lost. The node cannot drop it, because finality would revert. So the nodes have different inputs of fork choice.
+
+**The attempt** left the finalized checkpoint out of the digest. The digests still differed, because finality also decides which blocks and votes count. Leaving those out too would let equal digests have different heads:
+in `finality_alone_can_change_the_head_below_the_justified_block`, pruning a fork uncovers its voters' earlier votes, although the justified checkpoint is the same. The different digest is therefore the right answer,
+and the heads can differ in that way until the next finalization.

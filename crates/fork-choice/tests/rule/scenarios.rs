@@ -271,6 +271,30 @@ fn digest_omits_the_votes_of_a_validator_only_while_it_is_saturated() {
     assert_eq!(first.1, compute_digests(&[1, 2]).1);
 }
 
+/// The digest must therefore cover finality, also if the justified block descends from it.
+#[test]
+fn finality_alone_can_change_the_head_below_the_justified_block() {
+    let digests = [(0, 3), (1, 2)].map(|(finalized_epoch, head_number)| {
+        let mut scenario = Scenario::new();
+        let finalized = make_checkpoint(finalized_epoch, finalized_epoch);
+        scenario.deliver([make_block(1, 32, 0, Empty), make_block(4, 33, 0, Empty)]);
+        scenario.deliver([2, 3].map(|number| {
+            make_justifying_block(
+                make_header(number, 64, 1, Empty),
+                make_checkpoint(1, 1),
+                finalized,
+            )
+        }));
+        // Two voters for block 2 have moved to the fork that finality prunes.
+        let votes = [(65, 2, 0..2), (65, 3, 2..3), (96, 4, 0..2), (97, 3, 3..4)];
+        scenario
+            .deliver(votes.map(|(slot, number, voters)| make_vote(slot, number, Empty, voters)));
+        scenario.assert_head(0, head_number, Empty);
+        scenario.fork_choice.get_view_digest()
+    });
+    assert_ne!(digests[0], digests[1]);
+}
+
 #[test]
 fn votes_for_unknown_and_pruned_roots_do_not_accumulate() {
     let mut scenario = Scenario::new();
