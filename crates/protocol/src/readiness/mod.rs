@@ -313,8 +313,10 @@ impl ReadinessMachine {
                 is_launch: self.is_launch && wait.start_slot == 0,
                 current_since_slot: clock_slot,
             };
-            self.first_report = (!is_waived || !may_waive_first_report(chain, keys))
-                .then(|| FirstReport::new(chain, keys, wait, self.clock_lag));
+            let is_late_launch = wait.is_late_launch(chain, keys);
+            let may_report = is_late_launch || (is_waived && may_waive_first_report(chain, keys));
+            self.first_report =
+                (!may_report).then(|| FirstReport::new(chain, keys, wait, self.clock_lag));
             if let Readiness::Waiting { stake, .. } = &mut self.readiness {
                 *stake = wait.get_stake();
             }

@@ -8,7 +8,9 @@ use super::clock_lag::ClockLag;
 use super::evidence::{Evidence, is_evidence};
 use super::last_current::{covers_record, may_report_finality, predict_finalized_epoch};
 use super::limits::*;
-use super::restore::{SignerKind, classify_node, classify_own_keys, get_head_justified_epoch};
+use super::restore::{
+    SignerKind, classify_node, classify_own_keys, get_head_justified_epoch, precedes_launch,
+};
 use super::{StakeShare, WaitReason};
 use crate::chain::Chain;
 use crate::sync::Sync;
@@ -143,6 +145,13 @@ impl Wait {
         clock_lag.map_or(0, |lag| lag.get_last_lost_slot()).max(self.start_slot)
     }
 
+    /// Returns whether all stake has signed, and neither this node nor a peer knows of an earlier chain.
+    pub fn is_late_launch(&self, chain: &Chain, keys: &KeyStore) -> bool {
+        self.get_signers().has_all_stake()
+            && self.claimed_finalized_epoch == 0
+            && precedes_launch(chain, keys, self.start_slot)
+    }
+
     /// Returns the evidence, and the slot that it is newer than.
     pub fn take_evidence(&mut self) -> (Evidence, Slot) {
         (std::mem::take(&mut self.evidence), self.evidence_slot)
@@ -228,6 +237,7 @@ impl Wait {
         };
         let is_sufficient = classify_node(chain, keys) == SignerKind::Intact
             || signers.covers_every_quorum()
+            || self.is_late_launch(chain, keys)
             || (signers.has_nearly_all_stake() && justified.epoch >= max_epoch(SLOTS_PER_EPOCH))
             || (signers.has_all_stake()
                 && (justified.epoch >= max_epoch(0) || !keys.may_lack_signatures()));

@@ -536,24 +536,6 @@ fn recent_copies_of_nearly_all_stake_resume() {
     assert_eq!(get_first_report(&network, 0).1, 2);
 }
 
-/// The nodes have the inputs of restored ones that are cut off from a chain that has finalized.
-#[test]
-#[should_panic(expected = "the network has not started")]
-fn late_launch_from_copied_directories_starts_with_a_majority() {
-    let mut network = Network::before_genesis(&[25; 4]);
-    let create_copy = |host: &crate::network::Host| {
-        let directories = Directories::default();
-        KeyStore::create(&*directories.keys, &network.config, host.keys.clone(), 0).unwrap();
-        Directories { keys: directories.keys.copy_files().into(), ..directories }
-    };
-    let copies = Vec::from_iter(network.hosts[..3].iter().map(create_copy));
-    (0..4).for_each(|index| network.stop_node(index));
-    network.run_slots(70);
-    copies.into_iter().enumerate().for_each(|(index, copy)| network.restore_node(index, copy));
-    network.run_slots(12);
-    assert!(network.get_node(0).get_chain().get_head().slot > 0, "the network has not started");
-}
-
 #[test]
 fn added_keys_await_their_lost_source_while_the_recorded_keys_vote() {
     let mut network = Network::new(&[25, 40, 35]);

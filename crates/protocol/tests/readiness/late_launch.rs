@@ -1,0 +1,87 @@
+//! Networks that start epochs after genesis, from copies of the keys directories that `genesis` wrote.
+
+use cassowary_storage::KeyStore;
+
+use crate::network::{Directories, Network};
+use crate::{assert_silent, get_finalized_epoch, get_first_report};
+
+fn start_from_unused_copy(network: &mut Network, index: usize) {
+    let (directories, keys) = (Directories::default(), network.hosts[index].keys.clone());
+    KeyStore::create(&*directories.keys, &network.config, keys, 0).unwrap();
+    let copy = Directories { keys: directories.keys.copy_files().into(), ..directories };
+    network.restore_node(index, copy);
+}
+
+/// Returns a network in `slot` in which no node has run since genesis.
+fn create_stopped_network(stake_percentages: &[u64], slot: u64) -> Network {
+    let mut network = Network::before_genesis(stake_percentages);
+    (0..stake_percentages.len()).for_each(|index| network.stop_node(index));
+    network.run_slots(slot);
+    network
+}
+
+#[test]
+fn late_launch_from_copied_directories_starts_with_all_stake() {
+    for (stake_percentages, interval_slots) in [(&[100][..], 0), (&[25; 4], 0), (&[70, 20, 10], 40)]
+    {
+        let mut network = create_stopped_network(stake_percentages, 1000);
+        for index in 0..stake_percentages.len() {
+            network.run_slots(interval_slots);
+            start_from_unused_copy(&mut network, index);
+        }
+        network.run_slots(6);
+        assert!(
+            network.hosts.iter().all(|it| it.first_snapshot.is_some()),
+            "{stake_percentages:?}"
+        );
+        network.run_slots(130);
+        assert!(get_finalized_epoch(&network, 0) > 0, "{stake_percentages:?}");
+    }
+}
+
+/// The nodes have the inputs of restored ones that are cut off from a chain that has finalized.
+#[test]
+#[should_panic(expected = "the network has not started")]
+fn late_launch_from_copied_directories_starts_with_a_majority() {
+    let mut network = create_stopped_network(&[25; 4], 70);
+    (0..3).for_each(|index| start_from_unused_copy(&mut network, index));
+    network.run_slots(12);
+    assert!(network.get_node(0).get_chain().get_head().slot > 0, "the network has not started");
+}
+
+/// Restores all validators from before the launch in slot 140. Host 2 has followed them until `cut_slot`,
+/// and is then on `follower_side`.
+fn restore_all_stake_from_before_the_launch(cut_slot: u64, follower_side: u8) -> Network {
+    let mut network = Network::new(&[50, 50, 0]);
+    network.run_slots(cut_slot);
+    network.hosts[2].side = 1;
+    network.run_slots(140 - cut_slot);
+    assert_eq!(get_finalized_epoch(&network, 0), 2);
+    (0..2).for_each(|index| network.stop_node(index));
+    network.hosts[2].side = follower_side;
+    (0..2).for_each(|index| start_from_unused_copy(&mut network, index));
+    network.run_slots(12);
+    network
+}
+
+#[test]
+fn unused_copies_of_all_stake_continue_the_chain_of_a_reachable_follower() {
+    assert_eq!(get_first_report(&restore_all_stake_from_before_the_launch(140, 0), 0).1, 2);
+}
+
+#[test]
+fn any_earlier_block_rules_out_a_launch() {
+    assert_silent(&restore_all_stake_from_before_the_launch(3, 0), 0, "intact_evidence");
+}
+
+/// The nodes have the inputs of a late launch.
+#[test]
+#[should_panic(expected = "finality reverted")]
+fn unused_copies_of_all_stake_keep_their_finality_while_every_holder_is_cut_off() {
+    let network = restore_all_stake_from_before_the_launch(140, 1);
+    let first_snapshot = network.hosts[0].first_snapshot.as_ref();
+    assert!(
+        first_snapshot.is_none_or(|it| it.finalized.checkpoint.epoch >= 2),
+        "finality reverted"
+    );
+}
