@@ -201,3 +201,16 @@ fn accept_copy_creates_files_for_the_owner_of_the_keys_directory() {
     let get_owner = |path: &Path| path.metadata().unwrap().uid();
     assert_eq!(get_owner(&keys.join("signing_record.0")), get_owner(&keys));
 }
+
+#[test]
+fn key_commands_refuse_the_parent_of_a_keys_directory() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path();
+    run_command(path, "genesis --signatures stand-in --output-dir net").unwrap();
+    for command in ["accept-copy", "downgrade"] {
+        let arguments = format!("keys {command} --network net/network.toml --keys-dir net/keys");
+        let error = run_command(path, &arguments).unwrap_err();
+        assert!(error.contains("has neither validator_keys.json nor signing_record.0"), "{error}");
+        assert!(!path.join("net/keys/node_key").exists());
+    }
+}

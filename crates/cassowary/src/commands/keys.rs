@@ -86,6 +86,11 @@ fn open_keys_directory(arguments: &DirectoryArguments) -> anyhow::Result<KeyStor
     let config = NetworkConfig::load(network)?;
     let describe_failure = || format!("cannot open --keys-dir {}", keys_dir.display());
     enter_as_owner(keys_dir, "signing_record.0").with_context(describe_failure)?;
+    ensure!(
+        ["validator_keys.json", "signing_record.0"].iter().any(|name| Path::new(name).exists()),
+        "--keys-dir {} has neither validator_keys.json nor signing_record.0",
+        keys_dir.display()
+    );
     KeyStore::open_directory(Path::new("."), &config).with_context(describe_failure)
 }
 
