@@ -10,12 +10,10 @@ The wait ended at the signers' head. Votes do not name their signers' finality, 
 
 Every starting node searches, for 16 slots at most, while a peer claims finality that was possible at its start and that it lacks.
 
-That is not enough if only the restored node had the block. A node whose [record is a copy](K1-restored-majority.md) therefore reports nothing until it has finalized each justified checkpoint that a block
+That is not enough if only the restored node had the block. A node whose [record is a copy](K1-restored-majority.md) therefore reports nothing until it has finalized the highest epoch that a block
 up to its start can have finalized. Its validators sign meanwhile. The same block can have given its lost votes a higher source, so they [wait for that source](F97-restored-node-surrounds-lost-votes.md).
 
-That wait first made the scenario `restart-wiped` fail in one of two runs, because an earlier restart had delayed finality. A node now skips it if it holds the chains of all stake and its lost process's signatures up to the
-start epoch, since finality changes only at an epoch's first block (`node_that_was_in_contact_in_its_start_epoch_reports_while_finality_is_late`). Trusting the stored head instead failed: a first start
-after the restore advances it.
+Two shortcuts of that wait reverted finality, and are gone: [F142](F142-contact-skips-lost-finality.md) and [F149](F149-restore-after-leak.md).
 
 Seed 1177 of `file-restore` then found that a light-client update from the time of that silence could be served, with lower finality than before the restore. Such updates are now dropped until the first report.
 

@@ -8,5 +8,5 @@ Test: `clock_that_drifts_ahead_of_the_majority_locks_no_validator_out`, in which
 
 ## What stays open
 
-If the drifting nodes have over a third of the stake, there are no majority votes. Only peers' claims remain, and a false claim would then stop any node.
-`clock_that_drifts_ahead_with_over_a_third_of_the_stake_locks_no_validator_out` is expected to fail. Nothing slashable is signed.
+If the drifting nodes have over a third of the stake, there are no majority votes, and they [stop only at a lead of over 32 slots](F146-clock-lead-over-an-epoch.md). With over half, only peers' claims remain, and a false claim would then stop any node.
+`clock_that_drifts_ahead_with_over_half_of_the_stake_locks_no_validator_out` is expected to fail. Nothing slashable is signed.

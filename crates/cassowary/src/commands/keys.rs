@@ -27,8 +27,8 @@ pub enum Command {
     /// builders read. After genesis the keys may have signed, so they first wait for two whole epochs.
     Install(InstallArguments),
     /// Declares that a stopped node's copied or lost signing record lacks nothing. The node then needs
-    /// only the evidence of an intact one, and obeys --waive-evidence. If the node has run since the copy
-    /// was made, finality can revert and its validators can be slashed.
+    /// only the evidence of an intact one, and obeys --waive-evidence. If its chain lacks anything that
+    /// it has signed or reported since the copy was made, finality can revert and its validators can be slashed.
     AcceptCopy(DirectoryArguments),
     /// Rewrites a stopped node's signing record and finality floor in the format of release 0.3.0.
     /// Later releases read that format too.
