@@ -274,8 +274,9 @@ impl Importer {
             ImportOutcome::Ignored(IgnoreReason::ProposalLimit) => {
                 self.pending.iter_for_block(import.root).next().is_some()
             }
-            // The last block of a response is within the proposal limit, and has the sync budget.
-            _ => is_over_shared_limit(&import.outcome) && matches!(source, Source::Response(_)),
+            // An own block and the last of a response are within the proposal limit, and have the
+            // sync budget.
+            _ => is_over_shared_limit(&import.outcome) && !matches!(source, Source::Gossip(_)),
         };
         if is_exempt && !has_child {
             import = self.chain.import_block(block.clone(), latest_slot, true)?;

@@ -342,3 +342,23 @@ fn votes_of_a_peer_whose_fewer_signers_do_not_increase_are_fetched() {
     });
     assert_eq!(fetch_counts, [0, 0, 1]);
 }
+
+/// A heal can evict the parent's state while the proposal waits for the signing record's fsync.
+#[test]
+fn own_block_does_not_depend_on_the_regeneration_budget_of_gossip() {
+    let mut harness = Harness::start_at(201, 0, 1);
+    let options = BlockOptions { participation: 0.0, ..Default::default() };
+    let blocks = Vec::from_iter((0..200).map(|_| harness.builder.build_block(&options).unwrap()));
+    for built in &blocks {
+        harness.send_gossip(Topic::Block, &built.block);
+        harness.send_gossip(Topic::Payload, &built.envelope);
+    }
+    let [flood, own] = [30, 180].map(|index| {
+        let options = BlockOptions { slot: Some(201), ..options.clone() };
+        harness.builder.fork_at(blocks[index].state.clone()).build_block(&options).unwrap()
+    });
+    harness.send_gossip(Topic::Block, &flood.block);
+    harness.node.submit(Topic::Block, own.block.as_ssz_bytes().into(), harness.now).unwrap();
+    harness.poll_node();
+    assert_eq!([flood, own].map(|it| harness.node.get_chain().has_block(it.root)), [false, true]);
+}
