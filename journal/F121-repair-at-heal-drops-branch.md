@@ -25,4 +25,6 @@ Tests: `crates/protocol/src/tests/dropped_records.rs`. In the rerun on three pro
 | Body, found by a start | 0 of 10 | 11 of 11 |
 | Header, found by a start | 0 of 6 | 11 of 11 |
 
+An independent test of this fix found that the segment was deleted between two scans if the start had downloaded its anchor. It now stays until its records have returned or finality has passed them.
+
 Cost: the dropped records are verified and written a second time, and the head thread reads the record headers of those segments once for each damaged block.

@@ -1,5 +1,7 @@
 //! Blocks and payloads that a start or a repair has dropped return from the log, without a peer.
 
+use cassowary_storage::Disk;
+
 use super::repair::{LOG_NAME, create_damage_error, damage_log, get_log_length};
 use super::*;
 
@@ -66,6 +68,30 @@ fn dropped_descendants_return_after_a_start_from_a_summary_that_lacks_them() {
     let mut harness = restart_node(harness);
     harness.send_gossip(Topic::Block, &blocks[4].block);
     assert_eq!(harness.node.get_chain().get_head().root, blocks[9].root);
+}
+
+#[test]
+fn segment_with_dropped_records_stays_until_they_return_or_finality_passes_them() {
+    for is_replaced in [true, false] {
+        let (harness, blocks, offsets) = create_node(50);
+        damage_log(&harness, offsets[20].start);
+        damage_log(&harness, offsets[40].end - 7);
+        // The start has downloaded its finality floor, whose block is in a new segment.
+        let store = ChainStore::open(harness.disk.clone(), harness.builder.get_config()).unwrap();
+        store.initialize(&blocks[31].to_anchor()).unwrap();
+        let mut harness = restart_node(harness);
+        let store = harness.node.get_chain().get_store().clone();
+        store.reclaim_space().unwrap();
+        assert_eq!(list_missing_slots(&harness, &blocks[31..]), Vec::from_iter(41..=50));
+        if is_replaced {
+            harness.send_gossip(Topic::Block, &blocks[40].block);
+            assert!(list_missing_slots(&harness, &blocks[31..]).is_empty());
+        } else {
+            store.initialize(&harness.builder.build_blocks(14).unwrap()[13].to_anchor()).unwrap();
+        }
+        store.reclaim_space().unwrap();
+        assert!(!harness.disk.list_files().unwrap().contains(&LOG_NAME.into()));
+    }
 }
 
 #[test]

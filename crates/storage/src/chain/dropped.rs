@@ -31,14 +31,15 @@ pub enum DroppedRecord {
 /// The part of the log that can have dropped records.
 #[derive(Debug)]
 pub struct DroppedRecords {
-    pub first_segment: u64,
+    /// It can precede the segments of all stored blocks, as after the download of an anchor.
+    pub first_segment: SegmentPin,
     last_segment: u64,
+    /// The highest slot of a scanned record, but at most the clock's slot during that scan.
+    last_slot: Slot,
     /// The clock slot from which another scan is due.
     due_slot: Option<Slot>,
     /// The absent blocks that the last scan's records need. Storing one makes a scan due.
     missing_roots: BTreeSet<Root>,
-    /// Held until a scan ends, because its imports can finalize past the unread segments.
-    segment_pin: Option<SegmentPin>,
     scan: Option<Scan>,
 }
 
@@ -68,15 +69,15 @@ impl ChainStore {
     /// Makes a scan due that covers the log from `first_segment` on.
     pub(super) fn register_dropped_records(&self, first_segment: u64) {
         let last_segment = self.0.log.lock().get_end().segment;
-        let segment_pin = self.0.index.read().segment_pin.clone();
         let dropped = &mut *self.0.dropped.lock();
-        let previous = dropped.take();
+        let first_segment =
+            dropped.iter().map(|it| *it.first_segment).fold(first_segment, u64::min);
         *dropped = Some(DroppedRecords {
-            first_segment: previous.iter().map(|it| it.first_segment).fold(first_segment, u64::min),
+            first_segment: self.0.index.write().pin_segments(first_segment),
             last_segment,
+            last_slot: 0,
             due_slot: Some(0),
             missing_roots: BTreeSet::new(),
-            segment_pin: previous.and_then(|it| it.segment_pin).or(Some(segment_pin)),
             scan: None,
         });
     }
@@ -86,6 +87,14 @@ impl ChainStore {
         if let Some(dropped) = &mut *self.0.dropped.lock() {
             dropped.due_slot = Some(dropped.due_slot.map_or(slot, |other| other.min(slot)));
         }
+    }
+
+    /// Releases the segments of the waiting records once finality has passed them all.
+    pub(super) fn expire_dropped_records(&self, finalized_slot: Slot) {
+        self.0
+            .dropped
+            .lock()
+            .take_if(|it| !it.is_due(finalized_slot) && it.last_slot < finalized_slot);
     }
 
     /// Returns whether `scan_dropped_records` has work in `current_slot`.
@@ -107,8 +116,10 @@ impl ChainStore {
             return self.begin_scan(dropped).map(|()| None);
         };
         if let Some((file, offsets)) = scan.segment.as_mut().filter(|it| !it.1.is_empty()) {
-            let is_needed =
-                |key| self.select_record(key, &mut scan.skipped_roots, &mut dropped.missing_roots);
+            let is_needed = |key: RecordKey| {
+                dropped.last_slot = dropped.last_slot.max(key.number.min(current_slot));
+                self.select_record(key, &mut scan.skipped_roots, &mut dropped.missing_roots)
+            };
             let record = file.salvage_record(offsets, is_needed)?;
             return Ok(record.and_then(|(kind, body)| match kind {
                 RecordKind::Block => {
@@ -124,15 +135,13 @@ impl ChainStore {
             }
             return Ok(None);
         }
-        (dropped.scan, dropped.segment_pin) = (None, None);
+        dropped.scan = None;
         state.take_if(|dropped| dropped.due_slot.is_none() && dropped.missing_roots.is_empty());
         Ok(None)
     }
 
     fn begin_scan(&self, dropped: &mut DroppedRecords) -> Result<(), StorageError> {
-        let pin =
-            dropped.segment_pin.get_or_insert_with(|| self.0.index.read().segment_pin.clone());
-        let segments = dropped.first_segment.max(**pin)..=dropped.last_segment;
+        let segments = *dropped.first_segment..=dropped.last_segment;
         let numbers = list_file_numbers(&self.0.directory.disk.list_files()?, SEGMENT_PREFIX);
         let unopened_segments =
             numbers.into_iter().rev().filter(|it| segments.contains(it)).collect();

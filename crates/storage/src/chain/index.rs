@@ -44,6 +44,13 @@ pub struct Index {
 }
 
 impl Index {
+    /// No `reclaim_space` may be removing `first_segment` or a later one.
+    pub fn pin_segments(&mut self, first_segment: u64) -> SegmentPin {
+        let pin = Arc::new(first_segment);
+        self.earlier_pins.push(Arc::downgrade(&pin));
+        pin
+    }
+
     pub fn get_first_used_segment(&self) -> u64 {
         let pins = self.earlier_pins.iter().filter_map(Weak::upgrade);
         pins.fold(*self.segment_pin, |number, pin| number.min(*pin))
@@ -95,6 +102,7 @@ impl ChainStore {
             index.finality = Some(finality);
             index.first_unfinalized_slot = key.map_or(0, |key| key.0.saturating_add(1));
         }
+        self.expire_dropped_records(key.map_or(0, |key| key.0));
         blocks.table.remove_before(Column::State, base_key.or(key).map_or(0, |key| key.0));
         self.0.index.write().is_reclaim_due = true;
     }

@@ -162,7 +162,7 @@ impl ChainStore {
         let unindexed = unindexed.chain(jobs.finality.map(|(_, pending)| pending.location));
         let end = log.get_end();
         let position = LogPosition { finality, replay_start: unindexed.fold(end, Ord::min), end };
-        let first_dropped_segment = self.0.dropped.lock().as_ref().map(|it| it.first_segment);
+        let first_dropped_segment = self.0.dropped.lock().as_ref().map(|it| *it.first_segment);
         let draft = SummaryDraft {
             number,
             position,
