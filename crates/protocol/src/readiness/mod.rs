@@ -195,9 +195,13 @@ impl ReadinessMachine {
             recovery.update_source(chain, keys, slot);
             recovery.source_epoch
         });
+        let is_recovered = self.recovery.is_some() && source_epoch.is_none();
         if source_epoch.is_none() && self.may_report() {
             self.recovery = None;
             keys.accept_copy();
+        }
+        if is_recovered {
+            keys.mark_recovered();
         }
         source_epoch
     }

@@ -42,15 +42,19 @@ pub fn get_head_justified_epoch(chain: &Chain) -> Epoch {
 }
 
 /// Returns whether no vote of a key with `bounds` has a source after `justified_epoch`.
-fn covers_sources(justified_epoch: Epoch, bounds: VoteBounds) -> bool {
-    bounds.is_complete && bounds.min_source_epoch <= justified_epoch
+fn covers_sources(keys: &KeyStore, justified_epoch: Epoch, bounds: VoteBounds) -> bool {
+    (bounds.is_complete || keys.is_recovered()) && bounds.min_source_epoch <= justified_epoch
 }
 
 /// Returns the kind of a node that waits for evidence.
 pub fn classify_node(chain: &Chain, keys: &KeyStore) -> SignerKind {
     // A stale peer's chain has recent blocks, but does not justify the source of the keys' votes.
     let justified_epoch = get_head_justified_epoch(chain);
-    match keys.count_keys_by_bounds().into_keys().all(|it| covers_sources(justified_epoch, it)) {
+    match keys
+        .count_keys_by_bounds()
+        .into_keys()
+        .all(|it| covers_sources(keys, justified_epoch, it))
+    {
         true => classify_directories(chain, keys),
         false => SignerKind::Restored,
     }
@@ -88,7 +92,9 @@ pub fn group_keys_by_kind<'a>(
     let justified_epoch = get_head_justified_epoch(chain);
     let (intact_keys, restored_keys) = keys.get_keys().iter().partition(|key| {
         directory_kind == SignerKind::Intact
-            && keys.get_vote_bounds(key.index).is_some_and(|it| covers_sources(justified_epoch, it))
+            && keys
+                .get_vote_bounds(key.index)
+                .is_some_and(|it| covers_sources(keys, justified_epoch, it))
     });
     [(SignerKind::Intact, intact_keys), (SignerKind::Restored, restored_keys)]
 }

@@ -57,3 +57,23 @@ fn moved_keys_surround_no_vote_that_only_their_former_node_holds() {
     move_keys(&mut network);
     network.run_slots(130);
 }
+
+/// The chain stalls while the keys are observed, so the second start has no recently justified epoch.
+#[test]
+fn restart_before_the_first_vote_of_keys_without_a_record_needs_no_new_intact_evidence() {
+    for (stake_percentages, is_record_lost) in [([100, 0, 0], false), ([70, 0, 30], true)] {
+        let mut network = Network::new(&stake_percentages);
+        network.run_slots(132);
+        if is_record_lost {
+            network.hosts[1].directories.keys = Default::default();
+        }
+        move_keys(&mut network);
+        network.run_slots(70);
+        network.stop_node(1);
+        network.run_slots(6);
+        network.start_node(1);
+        network.run_slots(170);
+        assert_eq!(network.get_state_name(1), "current", "{is_record_lost}");
+        assert!(get_finalized_epoch(&network, 0) > 2, "{is_record_lost}");
+    }
+}

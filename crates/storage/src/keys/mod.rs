@@ -34,6 +34,7 @@ use self::last_current::LastCurrentFile;
 pub use self::last_current::{CheckpointLimit, LastCurrent};
 use self::migration::SigningRecordV1;
 use self::record::{RecordFiles, SigningRecord};
+use self::stamp::RecordState;
 pub use self::vote_bounds::VoteBounds;
 use crate::{Disk, OsDisk, StorageError};
 
@@ -89,6 +90,8 @@ pub struct KeyStore {
     durable_floor: Checkpoint,
     /// The validators in `record` whose keys have been removed.
     removed_indices: Vec<ValidatorIndex>,
+    /// Whether another node can be signing with a key of `record`.
+    has_foreign_signer: bool,
     record_files: RecordFiles,
     last_current: LastCurrentFile,
     /// The lowest slots that are still free for a block and for a PTC vote.
@@ -189,7 +192,7 @@ impl KeyStore {
             min_target_epoch,
             min_source_epoch: 0,
         });
-        store.record_files.is_copied = false;
+        store.record_files.state = RecordState::Original;
         store.record.first_unreserved_slot = first_signing_slot;
         (store.next_block_slot, store.next_ptc_slot) = (first_signing_slot, first_signing_slot);
         store.commit_record()?;
@@ -206,13 +209,18 @@ impl KeyStore {
         if let Some(pair) = keys.windows(2).find(|pair| pair[0].index == pair[1].index) {
             return Err(KeysError::DuplicateValidator(pair[0].index));
         }
-        let (record_files, record) = RecordFiles::open(disk, config.genesis_block_root, &keys)?;
+        let (mut record_files, record) = RecordFiles::open(disk, config.genesis_block_root, &keys)?;
         let mut record = record.unwrap_or_default();
         record.bind_keys(&keys);
         let removed_indices: Vec<_> = (record.vote_bounds.iter_entries().map(|(index, _)| index))
             .filter(|index| keys.binary_search_by_key(index, |key| key.index).is_err())
             .collect();
+        let has_foreign_signer = !removed_indices.is_empty();
+        if has_foreign_signer {
+            record_files.leave_state(RecordState::Recovered);
+        }
         Ok(Self {
+            has_foreign_signer,
             is_dirty: !removed_indices.is_empty(),
             has_waiting_claim: false,
             job_queues: Default::default(),
@@ -245,7 +253,7 @@ impl KeyStore {
     /// Returns whether the signing record is missing or a copy, and so may lack what the node has
     /// signed and reported. It stays so, also across restarts, until `accept_copy`.
     pub fn is_copied(&self) -> bool {
-        self.record_files.is_copied
+        self.record_files.state == RecordState::Copied
     }
 
     /// Returns whether the record has been written since it became a copy or was lost.
@@ -261,12 +269,25 @@ impl KeyStore {
 
     /// Returns whether `may_have_lost_record` holds, or a key can have signed on another node.
     pub fn may_lack_signatures(&self) -> bool {
-        self.may_have_lost_record() || !self.has_complete_records()
+        self.may_have_lost_record() || !(self.is_recovered() || self.has_complete_records())
+    }
+
+    /// Returns whether `mark_recovered` holds for the present keys, also across restarts.
+    pub fn is_recovered(&self) -> bool {
+        self.record_files.state == RecordState::Recovered
+    }
+
+    /// States that the bounds of each key, complete or not, cover the sources of all its votes. It has no
+    /// effect on a copy, nor while another node can sign with a key of the record.
+    pub fn mark_recovered(&mut self) {
+        if self.record_files.state == RecordState::Original && !self.has_foreign_signer {
+            (self.record_files.state, self.is_dirty) = (RecordState::Recovered, true);
+        }
     }
 
     /// States that the node holds all that it has reported. The next write stores that.
     pub fn accept_copy(&mut self) {
-        self.is_dirty |= std::mem::take(&mut self.record_files.is_copied);
+        self.is_dirty |= self.record_files.leave_state(RecordState::Copied);
     }
 
     /// Rewrites the signing record and the finality floor in the format of release 0.3.0.
@@ -428,6 +449,8 @@ impl KeyStore {
 
     /// States that the keys sign votes that this record will not cover.
     pub fn mark_records_incomplete(&mut self) {
+        self.has_foreign_signer = true;
+        self.record_files.leave_state(RecordState::Recovered);
         self.update_vote_bounds(|bounds| VoteBounds { is_complete: false, ..bounds });
     }
 

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use super::files::NODE_KEY_FILE;
 use super::frame::{read_frame, write_frame};
 use super::migration::SigningRecordV1;
-use super::stamp::{STAMP_VERSION, Stamp};
+use super::stamp::{RecordState, STAMP_VERSION, Stamp};
 use super::vote_bounds::{VoteBounds, VoteBoundsTable};
 use super::{ValidatorKey, last_current};
 use crate::{Disk, DiskFile, FileMetadata, StorageError};
@@ -104,8 +104,8 @@ pub struct RecordFiles {
     free_indices: Vec<usize>,
     genesis_block_root: Root,
     next_sequence_number: u64,
-    /// See `KeyStore::is_copied`. Each write stores it.
-    pub is_copied: bool,
+    /// Each write stores it.
+    pub state: RecordState,
     /// See `KeyStore::has_used_copy`.
     pub has_used_copy: bool,
 }
@@ -132,8 +132,23 @@ impl RecordFiles {
             disk.open_file(NODE_KEY_FILE)?.get_metadata()?,
             (last_current.get_length()? > 0).then_some(last_current.get_metadata()?),
         );
-        let has_used_copy =
-            copies.iter().rev().find_map(|(_, it)| it.stamp).is_some_and(|it| it.is_copied);
+        let has_used_copy = copies
+            .iter()
+            .rev()
+            .find_map(|(_, it)| it.stamp)
+            .is_some_and(|it| it.state == RecordState::Copied);
+        let is_recovered = copies.last().is_some_and(|(_, copy)| {
+            let has_entry = |key: &ValidatorKey| {
+                copy.contents.record.vote_bounds.get_bounds(key.index).is_some()
+            };
+            copy.stamp.is_some_and(|it| it.state == RecordState::Recovered)
+                && keys.iter().all(has_entry)
+        });
+        let state = match (is_copied, is_recovered) {
+            (true, _) => RecordState::Copied,
+            (false, true) => RecordState::Recovered,
+            (false, false) => RecordState::Original,
+        };
         let newest = copies.pop().map(|(index, copy)| (index, copy.contents));
         let mut next_sequence_number = 0;
         if let Some((index, copy)) = &newest {
@@ -162,11 +177,20 @@ impl RecordFiles {
                 free_indices,
                 genesis_block_root,
                 next_sequence_number,
-                is_copied,
+                state,
                 has_used_copy,
             },
             record,
         ))
+    }
+
+    /// Replaces `state` with `RecordState::Original`. Returns false if the state is another.
+    pub fn leave_state(&mut self, state: RecordState) -> bool {
+        let is_changed = self.state == state;
+        if is_changed {
+            self.state = RecordState::Original;
+        }
+        is_changed
     }
 
     pub fn has_record(&self) -> bool {
@@ -187,8 +211,8 @@ impl RecordFiles {
         let target = self.files[index].clone();
         let unused = self.free_indices.last().map(|index| self.files[*index].clone());
         self.next_sequence_number = self.next_sequence_number.saturating_add(1);
-        let is_copied = self.is_copied;
-        self.has_used_copy = is_copied;
+        let state = self.state;
+        self.has_used_copy = state == RecordState::Copied;
         let write = move || {
             if let Some(unused) = &unused {
                 let mut sequence_number = unused.sequence_number.lock();
@@ -198,7 +222,7 @@ impl RecordFiles {
             }
             *target.sequence_number.lock() = Some(copy.sequence_number);
             let end_offset = write_frame(&*target.file, 0, FORMAT_VERSION, &copy)?;
-            Stamp::write_to(&*target.file, end_offset, copy.sequence_number, is_copied)?;
+            Stamp::write_to(&*target.file, end_offset, copy.sequence_number, state)?;
             target.file.sync()?;
             metrics::counter!("cassowary_signing_record_writes_total").increment(1);
             Ok(())

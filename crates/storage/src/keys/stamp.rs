@@ -14,12 +14,22 @@ const MAX_WRITE_DELAY: Duration = Duration::from_millis(100);
 /// If every attempt is delayed, the next start takes the file for a copy, which is safe.
 const MAX_WRITE_ATTEMPT_COUNT: usize = 4;
 
+/// What a node knows of the signatures that its record can lack.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ssz_derive::Encode, ssz_derive::Decode)]
+#[ssz(enum_behaviour = "tag")]
+pub enum RecordState {
+    Original,
+    /// The directory is a copy whose node has not caught up.
+    Copied,
+    /// No copy, and the bounds of the incomplete keys also cover the sources of their earlier votes.
+    Recovered,
+}
+
 #[derive(Clone, Copy, Debug, ssz_derive::Encode, ssz_derive::Decode)]
 pub struct Stamp {
     /// Of the record before it. Release 0.4.0 replaces the record and leaves the stamp.
     pub sequence_number: u64,
-    /// Whether the directory is a copy whose node had not caught up at this write.
-    pub is_copied: bool,
+    pub state: RecordState,
     inode: u64,
     birth_time_ns: u64,
     /// By the file system's clock, which can differ from the node's.
@@ -32,12 +42,12 @@ impl Stamp {
         file: &dyn DiskFile,
         offset: u64,
         sequence_number: u64,
-        is_copied: bool,
+        state: RecordState,
     ) -> io::Result<()> {
         let mut metadata = file.get_metadata()?;
         for _ in 0..MAX_WRITE_ATTEMPT_COUNT {
             let FileMetadata { inode, birth_time_ns, change_time_ns: write_time_ns, .. } = metadata;
-            let stamp = Self { sequence_number, is_copied, inode, birth_time_ns, write_time_ns };
+            let stamp = Self { sequence_number, state, inode, birth_time_ns, write_time_ns };
             write_frame(file, offset, STAMP_VERSION, &stamp)?;
             metadata = file.get_metadata()?;
             if stamp.matches_file(metadata) {
@@ -56,6 +66,6 @@ impl Stamp {
 
     /// Returns whether the file with `metadata` is a copy, or was written in a directory that is one.
     pub fn indicates_copy(self, metadata: FileMetadata) -> bool {
-        self.is_copied || !self.matches_file(metadata)
+        self.state == RecordState::Copied || !self.matches_file(metadata)
     }
 }

@@ -342,6 +342,33 @@ fn a_copy_stays_one_across_writes_and_power_loss_until_it_is_accepted() {
 }
 
 #[test]
+fn a_recovery_lasts_until_another_node_can_have_signed() {
+    let disk = MemoryDisk::default();
+    create_store(&disk);
+    let open_with_keys = |disk: &MemoryDisk, key_count| {
+        KeyStore::open(disk, &create_config(), create_keys(key_count)).unwrap()
+    };
+    let mut store = open_with_keys(&disk, 6);
+    assert!(store.may_lack_signatures());
+    store.mark_recovered();
+    store.commit_record().unwrap();
+    assert!(open_with_keys(&disk.copy_files(), 6).may_lack_signatures());
+    for (key_counts, has_duplicate, expected) in
+        [([6, 6], false, false), ([6, 6], true, true), ([7, 7], false, true), ([5, 6], false, true)]
+    {
+        let disk = disk.copy_synced();
+        let mut store = open_with_keys(&disk, key_counts[0]);
+        if has_duplicate {
+            store.mark_records_incomplete();
+            store.mark_recovered();
+        }
+        store.raise_finality_floor(create_checkpoint(1)).unwrap();
+        let actual = open_with_keys(&disk, key_counts[1]).may_lack_signatures();
+        assert_eq!(actual, expected, "{key_counts:?}, {has_duplicate}");
+    }
+}
+
+#[test]
 fn a_downgrade_keeps_the_floor_and_the_bounds_whichever_write_fails() {
     for (write_count, failing_write) in (1..4).flat_map(|count| (0..9).map(move |it| (count, it))) {
         let disk = MemoryDisk::default();
