@@ -100,8 +100,7 @@ fn accept_copy(arguments: DirectoryArguments) -> anyhow::Result<()> {
         println!("the signing record is not a copy");
         return Ok(());
     }
-    keys.accept_copy();
-    keys.commit_record()?;
+    keys.commit_accepted_copy()?;
     println!("accepted the keys directory {}", arguments.keys_dir.display());
     Ok(())
 }

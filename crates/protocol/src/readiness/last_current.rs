@@ -68,8 +68,7 @@ pub fn find_quick_start_slot(
     clock_slot: Slot,
     uptime: Duration,
 ) -> Option<Slot> {
-    let is_record_intact = !keys.is_copied() && !keys.may_lack_signatures();
-    let record = keys.get_last_current().filter(|it| it.slot <= clock_slot && is_record_intact)?;
+    let record = keys.get_last_current().filter(|it| it.slot <= clock_slot && !keys.is_copied())?;
     let age_slots = measure_age_slots(config, keys, uptime)?.max(clock_slot - record.slot);
     (age_slots < QUICK_RESTART_SLOTS).then_some(record.slot + age_slots)
 }

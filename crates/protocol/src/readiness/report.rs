@@ -100,8 +100,8 @@ impl fmt::Display for WaitReason {
             Self::NewBlock => write!(formatter, "waiting for a block of the start slot or later"),
             Self::IntactEvidence { intact } => write!(
                 formatter,
-                "a directory of this node was copied or lost: waiting for signatures of over a third of \
-                 the stake on nodes with intact directories (seen: {intact}); if too few exist, \
+                "a directory of this node was copied or lost, or has added keys: waiting for signatures of \
+                 over a third of the stake on nodes with intact directories (seen: {intact}); if too few exist, \
                  see \"When a node waits\" in docs/operating.md for `cassowary keys accept-copy` and \
                  --waive-evidence"
             ),

@@ -187,7 +187,10 @@ impl Wait {
         }
         let majority_slot = self.find_majority_slot(chain, keys);
         if !majority_slot.is_some_and(|slot| self.is_at_tip(chain, slot)) {
-            let needs_signers = !(majority_slot.is_some() || is_intact || is_evidence_waived);
+            // Nearly all stake ends a `Recovery`, so moved keys must first pass the rules for that stake.
+            let is_quick = is_intact
+                && !(keys.may_lack_signatures() && self.get_signers().has_nearly_all_stake());
+            let needs_signers = !(majority_slot.is_some() || is_quick || is_evidence_waived);
             if needs_signers && let Some(reason) = self.find_missing_signers(chain, keys) {
                 self.evidence_time = None;
                 return Some(reason);
@@ -235,9 +238,15 @@ impl Wait {
         let max_epoch = |extra_slots| {
             get_max_finalized_epoch(self.start_slot + ASSUMED_LAG_SLOTS + extra_slots)
         };
+        // A move of much stake stalls the chain itself. Its former node is then a current peer.
+        let has_moved_keys = keys.may_lack_signatures() && !keys.is_copied();
+        let has_current_peer = self.lowest_peer_head_slot.is_some();
+        let is_move_covered = justified.epoch >= max_epoch(SLOTS_PER_EPOCH)
+            || (has_current_peer && signers.has_nearly_all_stake());
         let is_sufficient = classify_node(chain, keys) == SignerKind::Intact
             || signers.covers_every_quorum()
             || self.is_late_launch(chain, keys)
+            || (has_moved_keys && is_move_covered)
             || (signers.has_nearly_all_stake() && justified.epoch >= max_epoch(SLOTS_PER_EPOCH))
             || (signers.has_all_stake()
                 && (justified.epoch >= max_epoch(0) || !keys.may_lack_signatures()));

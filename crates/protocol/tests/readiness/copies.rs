@@ -131,8 +131,7 @@ pub fn accept_copy(network: &mut Network, index: usize) {
     let host = &network.hosts[index];
     let mut keys =
         KeyStore::open(&*host.directories.keys, &network.config, host.keys.clone()).unwrap();
-    keys.accept_copy();
-    keys.commit_record().unwrap();
+    keys.commit_accepted_copy().unwrap();
     network.start_node(index);
 }
 

@@ -1,13 +1,15 @@
 //! Keys that are added to another node's intact keys directory.
 
+use crate::copies::accept_copy;
 use crate::network::Network;
-use crate::{assert_silent, get_finalized_epoch, get_first_report};
+use crate::{assert_silent, get_finalized_epoch, get_first_report, has_voted};
 
 /// Moves the keys of host 0 to host 1. The harness fails on a vote that conflicts with their earlier ones.
-fn move_keys(network: &mut Network) {
+fn move_keys(network: &mut Network, delay_slots: u64) {
     let source = &mut network.hosts[0];
     let (keys, votes) = (std::mem::take(&mut source.keys), std::mem::take(&mut source.votes));
     network.start_node(0);
+    network.run_slots(delay_slots);
     let target = &mut network.hosts[1];
     target.keys.extend(keys);
     target.keys.sort_by_key(|key| key.index);
@@ -17,33 +19,86 @@ fn move_keys(network: &mut Network) {
 
 #[test]
 fn moved_keys_are_no_intact_evidence_for_their_new_node() {
-    for stake_percentages in [[100, 0, 0], [96, 0, 4], [47, 12, 41]] {
-        for is_target_stopped in [false, true] {
-            let mut network = Network::new(&stake_percentages);
-            network.run_slots(40);
-            network.hosts[1].side = 1;
-            if is_target_stopped {
-                network.stop_node(1);
-            }
-            network.run_slots(125);
-            move_keys(&mut network);
-            network.run_slots(130);
-            assert_silent(&network, 1, "intact_evidence");
-            network.hosts[1].side = 0;
-            network.run_slots(200);
-            assert!(get_first_report(&network, 1).1 >= 3);
-            assert!(get_finalized_epoch(&network, 0) > 3, "{stake_percentages:?}");
+    // A running target with under 95% of the stake continues, since its restart is quick.
+    for (stake_percentages, is_target_stopped) in [
+        ([100, 0, 0], false),
+        ([100, 0, 0], true),
+        ([96, 0, 4], false),
+        ([96, 0, 4], true),
+        ([47, 12, 41], true),
+    ] {
+        let mut network = Network::new(&stake_percentages);
+        network.run_slots(40);
+        network.hosts[1].side = 1;
+        if is_target_stopped {
+            network.stop_node(1);
         }
+        network.run_slots(125);
+        move_keys(&mut network, 0);
+        network.run_slots(130);
+        assert_silent(&network, 1, "intact_evidence");
+        network.hosts[1].side = 0;
+        network.run_slots(200);
+        assert!(get_first_report(&network, 1).1 >= 3);
+        assert!(get_finalized_epoch(&network, 0) > 3, "{stake_percentages:?}");
     }
 }
 
 #[test]
-fn finality_resumes_after_all_keys_move_to_a_connected_node() {
-    let mut network = Network::new(&[100, 0]);
-    network.run_slots(159);
-    move_keys(&mut network);
+fn finality_resumes_after_most_keys_move_to_a_connected_node() {
+    for (stake_percentages, slot, delay_slots) in [
+        ([100, 0, 0], 159, 0),
+        ([100, 0, 0], 140, 100),
+        ([75, 25, 0], 140, 62),
+        ([70, 27, 3], 146, 13),
+        ([70, 20, 10], 140, 4),
+    ] {
+        let mut network = Network::new(&stake_percentages);
+        network.stop_node(2);
+        network.run_slots(slot);
+        move_keys(&mut network, delay_slots);
+        network.run_slots(200);
+        assert!(get_finalized_epoch(&network, 0) > 3, "{stake_percentages:?}, {delay_slots}");
+    }
+}
+
+#[test]
+fn added_key_leaves_a_quick_restart_to_the_recorded_keys() {
+    let mut network = Network::new(&[55, 45]);
+    network.run_slots(140);
+    network.stop_node(0);
+    let key = network.hosts[0].keys.pop();
+    network.hosts[1].keys.extend(key);
+    network.hosts[1].keys.sort_by_key(|key| key.index);
+    network.start_node(1);
+    network.run_slots(16);
+    assert!(get_first_report(&network, 1).0 >= 140 && has_voted(&network, 1));
+}
+
+#[test]
+fn network_without_records_resumes_after_a_long_outage_once_they_are_accepted() {
+    let mut network = Network::new(&[50, 50]);
+    network.run_slots(136);
+    (0..2).for_each(|index| network.stop_node(index));
+    network.run_slots(70);
+    for index in 0..2 {
+        network.hosts[index].directories.keys = Default::default();
+        accept_copy(&mut network, index);
+    }
     network.run_slots(170);
-    assert!(get_finalized_epoch(&network, 0) > 3);
+    assert!(network.get_node(0).get_chain().get_finalized().epoch > 2);
+}
+
+/// Host 1 has the inputs of a slow move from host 2.
+#[test]
+#[should_panic(expected = "is slashable with")]
+fn keys_of_all_stake_that_move_to_a_stale_node_beside_a_stale_follower_do_not_vote() {
+    let mut network = Network::new(&[100, 0, 0]);
+    network.run_slots(40);
+    network.hosts[1..].iter_mut().for_each(|host| host.side = 1);
+    network.run_slots(125);
+    move_keys(&mut network, 0);
+    network.run_slots(130);
 }
 
 /// Host 1 has the inputs of a move after host 0 has stopped in slot 140, after which its keys must vote.
@@ -54,7 +109,7 @@ fn moved_keys_surround_no_vote_that_only_their_former_node_holds() {
     network.run_slots(140);
     network.hosts[1].side = 1;
     network.run_slots(30);
-    move_keys(&mut network);
+    move_keys(&mut network, 0);
     network.run_slots(130);
 }
 
@@ -67,7 +122,7 @@ fn restart_before_the_first_vote_of_keys_without_a_record_needs_no_new_intact_ev
         if is_record_lost {
             network.hosts[1].directories.keys = Default::default();
         }
-        move_keys(&mut network);
+        move_keys(&mut network, 0);
         network.run_slots(70);
         network.stop_node(1);
         network.run_slots(6);

@@ -290,6 +290,13 @@ impl KeyStore {
         self.is_dirty |= self.record_files.leave_state(RecordState::Copied);
     }
 
+    /// Stores the operator's statement that a copied or lost record hides nothing.
+    pub fn commit_accepted_copy(&mut self) -> Result<(), StorageError> {
+        self.accept_copy();
+        self.mark_recovered();
+        self.commit_record()
+    }
+
     /// Rewrites the signing record and the finality floor in the format of release 0.3.0.
     pub fn downgrade_record(self) -> Result<(), StorageError> {
         self.record_files.write_version_1(SigningRecordV1::from_record(&self.record, &self.keys))
