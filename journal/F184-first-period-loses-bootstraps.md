@@ -6,4 +6,4 @@ The committee came from the anchor, and later from the period's record. A node c
 
 It now fetches the record when the period has ended. Until then, or if no peer has it, the committee comes from a retained anchor, and is compared with the checkpoint's state.
 
-Test: `joiner_without_backfill_keeps_the_bootstraps_of_its_first_period`. RERUN Cost: one request.
+Test: `joiner_without_backfill_keeps_the_bootstraps_of_its_first_period`. In the rerun, no bootstrap was lost. Cost: one request.

@@ -2,4 +2,4 @@
 
 An independent test of the operator's tools found it. The audit opened every entry of the directory as a file. A disk now lists no directory.
 
-Test: `subdirectory_is_not_listed`. RERUN Cost: none.
+Test: `subdirectory_is_not_listed`. In the rerun, the command passed. Cost: none.
