@@ -3,6 +3,7 @@
 use axum::extract::State;
 use cassowary_light_client::HistoryRecord;
 use cassowary_storage::{HistoryError, MAX_RECORD_RANGE_SLOTS, read_from_page_cache};
+use cassowary_types::constants::SLOTS_PER_PERIOD;
 use cassowary_types::{Root, Slot};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
@@ -120,11 +121,19 @@ fn convert_error(
             server.request_slot(slot);
             BlockReader::new(server).convert_checkpoint_error(error, root)
         }
-        // The slot of an unknown `trusted_root` is later than `slot`, so the search goes forward.
+        // An unknown `trusted_root` lies between `slot` and the anchor's `block_roots`, usually near one.
         (HistoryError::NotYetVerified, Some(root)) if server.is_verified(slot) => {
             let coverage = server.history.get_coverage();
-            let range = coverage.get_verified_ranges().iter().find(|range| *range.end() >= slot);
-            server.request_slot(range.map_or(slot, |range| range.end() + 1));
+            let find_range =
+                |slot| coverage.get_verified_ranges().iter().find(|it| it.contains(&slot));
+            server.request_slot(find_range(slot).map_or(slot, |range| range.end() + 1));
+            let anchor_slot = coverage.get_anchor_header().map_or(0, |header| header.slot);
+            let last_slot = anchor_slot.saturating_sub(SLOTS_PER_PERIOD);
+            let last_slot =
+                find_range(last_slot).map_or(last_slot, |it| it.start().saturating_sub(1));
+            if last_slot > slot {
+                server.request_slot(last_slot);
+            }
             ApiError::NotYetVerified(format!("the proof of slot {slot} against {root}"))
         }
         (error, _) => server.convert_slot_error(error, slot),

@@ -141,7 +141,7 @@ async fn request_for_a_verified_slot_prioritizes_what_its_proof_needs() {
     let anchor = holder.chain.get_finalized_anchor();
     let mut joiner = TestNode::start(builder.get_config(), anchor, true).await;
     joiner.archive();
-    let path = format!("/cassowary/v1/history/8410?trusted_root={}", get_block(8480).root);
+    let path = format!("/cassowary/v1/history/4000?trusted_root={}", get_block(8480).root);
     let mut fetched_indices = Vec::new();
     let url = format!("{}{path}", joiner.client.get_url());
     while reqwest::get(&url).await.unwrap().status() == 503 {
@@ -152,7 +152,7 @@ async fn request_for_a_verified_slot_prioritizes_what_its_proof_needs() {
         fetched_indices.push(index);
     }
     // The chunks of the slot, of the trusted root, and of that checkpoint's oldest block roots.
-    assert_eq!(fetched_indices[..3], [32, 33, 1]);
+    assert_eq!(fetched_indices[..3], [15, 33, 1]);
     assert_eq!(joiner.get_json(&path).await, holder.get_json(&path).await);
 }
 

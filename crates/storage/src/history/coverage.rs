@@ -176,14 +176,12 @@ impl HistoryCoverage {
         })
     }
 
-    /// Returns whether the record of `period` was lost, or the period has ended with stored blocks and without one.
+    /// Returns whether the record of `period` was lost, or the period has ended and has stored blocks.
     /// A node cannot build the record of its join's period if the best update precedes the join.
     pub(super) fn is_period_needed_at_any_age(&self, period: Period) -> bool {
         let has_blocks = self.suffix_slots.iter().any(|slot| get_period(*slot) == period)
             || self.get_manifest(period).is_some_and(|it| it.chunks.iter().any(Option::is_some));
-        has_blocks
-            && self.get_stored_period(period).is_none()
-            && period < get_period(self.get_anchor_slot())
+        has_blocks && period < get_period(self.get_anchor_slot())
             || self.lost_items.periods.contains(&period)
     }
 

@@ -176,7 +176,14 @@ impl Snapshot<'_> {
         slots: Range<Slot>,
         trusted_root: Option<Root>,
     ) -> Result<Vec<HistoryRecord>, HistoryError> {
-        let state = self.get_trusted_state(trusted_root.unwrap_or(self.get_anchor()?.root))?;
+        let anchor = self.get_anchor()?;
+        let root = trusted_root.unwrap_or(anchor.root);
+        let state = self.get_trusted_state(root).map_err(|error| match error {
+            NotYetVerified if slots.clone().all(|slot| self.coverage.is_served(slot)) => {
+                anchor.find_recent_slot(root).map_or(error, HistoryError::UnverifiedProofSlot)
+            }
+            error => error,
+        })?;
         if trusted_root.is_some() && slots.end > state.header.slot {
             return Err(HistoryError::BadRequest(format!(
                 "slot {} is not before slot {}, the slot of trusted_root",

@@ -214,7 +214,7 @@ fn one_branch_verifies_real_history_again_after_any_anchor_jump() {
             }
             let reader = CHAIN.open_store(Arc::new(disk.copy_synced()), options).get_reader();
             let coverage = reader.get_coverage();
-            assert!(coverage.are_blocks_complete(), "{slots:?}");
+            assert!(coverage.get_missing_chunks().is_empty(), "{slots:?}");
             assert!(coverage.get_missing_payloads().iter().all(|it| it.slots[0] >= slots[0]));
             for slot in 0..slots[0] {
                 assert!(coverage.is_verified(slot), "slot {slot} of {slots:?}");

@@ -263,6 +263,15 @@ fn joiner_without_backfill_keeps_the_bootstraps_of_its_first_period() {
 }
 
 #[test]
+fn period_record_that_a_rejoin_outdates_is_fetched_without_backfill() {
+    let options = HistoryOptions { history_slots: Some(0), payload_retention: Some(0) };
+    let mut store = CHAIN.open_store(CHAIN.create_holder(255).1, options);
+    store.set_anchor(CHAIN.get_anchor(16_383)).unwrap();
+    backfill(&mut store, &HOLDER).unwrap();
+    assert!(store.get_reader().get_update(0).unwrap() == HOLDER.get_update(0).unwrap());
+}
+
+#[test]
 #[should_panic(expected = "slot 8200 against slot 8224: Pruned")]
 fn joiner_with_history_slots_proves_against_a_checkpoint_before_its_join() {
     let options = HistoryOptions { history_slots: Some(8300), payload_retention: Some(0) };
