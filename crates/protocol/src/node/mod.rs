@@ -320,7 +320,7 @@ impl Node {
 
     /// Records the slot, the head and the checkpoint limits in the keys directory, for a quick restart.
     fn record_current(&mut self, now: Timestamp) -> Result<(), ProtocolError> {
-        if self.readiness.is_current() {
+        if self.readiness.may_record_current() {
             let slot = self.config.get_slot_at(now);
             let slot_offset = now.saturating_sub(self.config.get_slot_start(slot));
             let record = build_last_current(&self.importer.chain, slot);

@@ -183,6 +183,12 @@ impl ReadinessMachine {
         !matches!(self.readiness, Readiness::Waiting { reason, .. } if !reason.allows_signing())
     }
 
+    /// Returns whether the node may replace `last_current`. Under a waiver, the previous value is what
+    /// makes the next start await a new block too.
+    pub fn may_record_current(&self) -> bool {
+        self.is_current() && !(self.is_evidence_waived && self.first_report.is_some())
+    }
+
     pub fn may_report(&self) -> bool {
         !matches!(self.readiness, Readiness::Waiting { .. })
     }

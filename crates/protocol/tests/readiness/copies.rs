@@ -626,14 +626,17 @@ fn copied_node_awaits_finality_of_its_start_epoch_whose_other_holder_has_lost_it
     }
 }
 
-/// After the leak, the quorum has no member in the intact third of the backup's finalized state.
-#[test]
-fn copied_node_awaits_finality_that_an_inactivity_leak_has_allowed() {
-    let mut network = Network::new(&[44, 22, 34]);
+/// Restores host 1 beside host 2, which has been leaked, and out of reach of host 0. The last quorum has
+/// no member in the intact third of the backup's finalized state.
+fn restore_beside_a_leaked_host(stake_percentages: [u64; 3], is_data_lost: bool) -> Network {
+    let mut network = Network::new(&stake_percentages);
     network.run_slots(168);
     network.stop_node(2);
     network.run_slots(200);
-    let backup = Directories { data: Default::default(), ..network.copy_directories(1) };
+    let mut backup = network.copy_directories(1);
+    if is_data_lost {
+        backup.data = Default::default();
+    }
     let stalled_epoch = get_finalized_epoch(&network, 1);
     // An outage raises the rate of the leak, which shortens the test.
     (0..2).for_each(|index| network.stop_node(index));
@@ -648,5 +651,17 @@ fn copied_node_awaits_finality_that_an_inactivity_leak_has_allowed() {
     network.restore_node(1, backup);
     network.start_node(2);
     network.run_slots(40);
-    assert_silent(&network, 1, "lost_finality");
+    network
+}
+
+#[test]
+fn copied_node_awaits_finality_that_an_inactivity_leak_has_allowed() {
+    assert_silent(&restore_beside_a_leaked_host([44, 22, 34], true), 1, "lost_finality");
+}
+
+/// The nodes have the inputs of a restore after an outage of the whole network.
+#[test]
+#[should_panic(expected = "is slashable with")]
+fn copied_node_that_has_finalized_alone_after_a_leak_does_not_vote_beside_the_leaked_stake() {
+    restore_beside_a_leaked_host([0, 66, 34], false).run_slots(40);
 }

@@ -87,3 +87,19 @@ fn waiver_reports_no_older_head_after_the_newest_blocks_are_lost() {
         assert!(get_first_report(&network, 0).0 >= last_head_slot, "{is_last_current_lost}");
     }
 }
+
+#[test]
+fn second_start_with_a_waiver_reports_no_older_head() {
+    let mut network = Network::new(&[100, 0]);
+    network.run_slots(10);
+    let backup = network.create_backup(1);
+    network.run_slots(6);
+    network.stop_node(0);
+    let host = &mut network.hosts[1];
+    (host.directories.data, host.options.is_evidence_waived) = (backup.data, true);
+    for _ in 0..2 {
+        network.start_node(1);
+        network.run_slots(24);
+        assert_silent(&network, 1, "new_block");
+    }
+}

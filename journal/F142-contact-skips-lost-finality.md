@@ -1,0 +1,10 @@
+# F142: a restored node that was in contact in its start epoch reverts finality
+
+It was found by reading the shortcut that [F17](F17-restore-after-reorg.md) had added. A node got finalized epoch 2 from another node's fork, and both were restored. It then reported epoch 0.
+
+Its signatures showed contact with the others until its start epoch, and all stake had signed, so it skipped `lost_finality`. That assumed that the source of any later finality still held it. The shortcut is gone.
+
+Test: `copied_node_awaits_finality_of_its_start_epoch_whose_other_holder_has_lost_it_too`. On processes the node reported epoch 0 after 2 without the fix, and with it was silent until it had epoch 2 again.
+
+Cost: a node that is restored while finality is late reports at the next finalization. In the scenario `restart-wiped` that takes 80 slots.
+`node_that_is_restored_while_finality_is_late_reports_at_the_next_finalization` replaces the shortcut's test.

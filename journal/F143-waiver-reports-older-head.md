@@ -1,0 +1,13 @@
+# F143: `--waive-evidence` reports an older head
+
+It was found by reading. The flag also skipped the wait for a new block, so a node that had lost its newest blocks reported slot 19 after 33.
+
+That wait now stays if the head is before the recorded one, or if a node with validators has rebooted, which can lose that record too. An independent test found that the waiting process overwrote the record,
+so that a second start reported the older head. Under the waiver, it is now written only from the first report on.
+
+Tests: `waiver_reports_no_older_head_after_the_newest_blocks_are_lost`, `second_start_with_a_waiver_reports_no_older_head`. `floor_whose_finalizing_block_is_lost_becomes_the_finalized_checkpoint` had asserted the older head, and now asserts a new one.
+In the rerun on processes, the first head was of slot 70 after 35.
+
+The waiver still reports an older head if a follower's power loss takes the record too, or if a start without the flag has overwritten it.
+
+Cost: such a node reports with the next block that it sees or proposes.
