@@ -74,6 +74,17 @@ impl RecordHeader {
         let is_intact = crc32fast::hash(fields) == u32::from_le_bytes(*checksum);
         is_intact.then(|| Self::from_ssz_bytes(fields).ok())?
     }
+
+    /// Returns the intact header that differs from `bytes` in one bit. CRC-32 allows at most one.
+    fn decode_corrected(mut bytes: Vec<u8>) -> Option<Self> {
+        (0..8 * bytes.len()).find_map(|bit_index| {
+            let (index, mask) = (bit_index / 8, 1 << (bit_index % 8));
+            bytes[index] ^= mask;
+            let header = Self::decode_checked(&bytes);
+            bytes[index] ^= mask;
+            header
+        })
+    }
 }
 
 impl RecordDirectory {
@@ -172,8 +183,8 @@ impl RecordFile {
         Ok(body)
     }
 
-    /// Calls `visit` with the offset and key of each intact record. Skips a damaged body, stops at
-    /// a damaged header, and returns the offset after the last intact record.
+    /// Calls `visit` with the offset and key of each intact record. Skips one with a damaged body or a
+    /// flipped bit in its header, stops at other damage, and returns the offset after the last intact record.
     pub fn scan(&self, visit: impl FnMut(u64, RecordKey)) -> Result<u64, StorageError> {
         self.scan_from(PREAMBLE_BYTES, visit)
     }
@@ -185,9 +196,14 @@ impl RecordFile {
         mut visit: impl FnMut(u64, RecordKey),
     ) -> Result<u64, StorageError> {
         let mut intact_length = offset;
-        while let Some(header) = self.read_header(offset)? {
+        while let Some(bytes) = self.read_bytes(offset, HEADER_BYTES)? {
+            let header = RecordHeader::decode_checked(&bytes);
+            let is_header_intact = header.is_some();
+            let Some(header) = header.or_else(|| RecordHeader::decode_corrected(bytes)) else {
+                break;
+            };
             let end_offset = offset + HEADER_BYTES as u64 + u64::from(header.body_length);
-            if self.read_body(offset, &header)?.is_some() {
+            if is_header_intact && self.read_body(offset, &header)?.is_some() {
                 visit(offset, header.key);
                 intact_length = end_offset;
             } else {

@@ -170,6 +170,34 @@ fn finality_record_without_its_blocks_yields_the_previous_checkpoint() {
     assert_eq!(anchor.checkpoint.root, blocks[31].root);
 }
 
+/// XORs each of `masks` with each byte of the header of a payload before the finality record.
+fn check_finality_after_header_damage(masks: &[u8]) {
+    let (intact_disk, builder, store, blocks) = create_store(32);
+    let checkpoint = blocks[31].to_anchor().checkpoint;
+    store.finalize(checkpoint).unwrap();
+    let (_, location) = store.find_value::<Location>(Column::Payload, blocks[5].root).unwrap();
+    for offset in (location.offset..).take(record_file::HEADER_BYTES) {
+        for mask in masks {
+            let (disk, mut byte) = (Arc::new(intact_disk.copy_synced()), [0]);
+            let file = disk.open_file(&get_segment_name(location.segment)).unwrap();
+            file.read_at(offset, &mut byte).unwrap();
+            file.write_at(offset, &[byte[0] ^ mask]).unwrap();
+            assert!(open(&disk, &builder).get_finalized() == Some(checkpoint), "finality is lost");
+        }
+    }
+}
+
+#[test]
+fn finality_survives_a_flipped_bit_in_an_earlier_header() {
+    check_finality_after_header_damage(&[1, 16, 128]);
+}
+
+#[test]
+#[should_panic(expected = "finality is lost")]
+fn finality_survives_several_flipped_bits_in_an_earlier_header() {
+    check_finality_after_header_damage(&[255]);
+}
+
 #[test]
 fn torn_tail_is_dropped_at_every_length() {
     let (disk, mut builder, store, blocks) = create_store(1);
