@@ -135,10 +135,9 @@ impl Archiver<'_> {
         while record.block.message.slot >= slots.start {
             let block = &record.block.message;
             let bid = block.get_bid();
-            let is_retained = included_hash == Some(bid.payload_hash)
-                && block.slot >= self.store.staged.get_payload_start_slot();
-            if is_retained
+            if included_hash == Some(bid.payload_hash)
                 && !self.store.staged.has_payload(block.slot)
+                && block.slot >= self.store.staged.get_payload_start_slot()
                 && let Some(envelope) =
                     accept_unavailable(require_present(self.source.get_payload(&record)))?
                 && (self
@@ -160,10 +159,6 @@ impl Archiver<'_> {
             let Some(parent) = accept_unavailable(parent.unwrap_or(Err(NotYetVerified)))? else {
                 break;
             };
-            // This excludes the block of the join's checkpoint, which has no parent in the source.
-            if is_retained && !self.store.staged.has_payload(block.slot) {
-                self.store.staged.lost_items.payload_slots.insert(block.slot);
-            }
             record = parent;
         }
         records.reverse();

@@ -12,7 +12,7 @@ use cassowary_types::{BeaconBlockHeader, FieldRoots, Root, SignedBeaconBlock, Sl
 
 use super::metadata::Metadata;
 use super::snapshot::Snapshot;
-use super::{HistoryCoverage, HistoryError, HistoryReader};
+use super::{HistoryCoverage, HistoryError, HistoryReader, accept_unavailable};
 use crate::StorageError;
 
 const NAME_PREFIX: &str = "chunk-suffix-";
@@ -132,6 +132,25 @@ impl Snapshot<'_> {
             Ok(Suffix { outlines, roots, field_roots })
         });
         suffix.map(Some)
+    }
+
+    /// Returns the slots of `records` whose payloads are included, retained and absent. The first block
+    /// is that of the join's checkpoint, whose payload no joiner has.
+    pub fn list_missing_suffix_payloads(
+        &self,
+        records: &[SuffixRecord],
+    ) -> Result<Vec<Slot>, StorageError> {
+        let mut slots = Vec::new();
+        for slot in records.iter().skip(1).map(|record| record.block.message.slot) {
+            if slot >= self.coverage.get_payload_start_slot()
+                && !self.coverage.has_payload(slot)
+                && let Some(suffix) = accept_unavailable(self.open_suffix(slot))?.flatten()
+                && accept_unavailable(self.is_payload_included(&suffix, slot))? == Some(true)
+            {
+                slots.push(slot);
+            }
+        }
+        Ok(slots)
     }
 
     /// Returns whether the child of the block in `slot` of `suffix` includes its payload.

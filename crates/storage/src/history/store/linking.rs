@@ -120,12 +120,14 @@ impl HistoryStore {
         Ok(())
     }
 
-    /// Lists the suffixes that cannot be served. A damaged file is reported once, and stays
-    /// as an empty one, so that its chunk is still fetched after a restart.
+    /// Lists the suffixes that cannot be served, and the payloads that the others lack. A damaged file is
+    /// reported once, and stays as an empty one, so that its chunk is still fetched after a restart.
     pub(in crate::history) fn check_suffixes(&mut self) -> Result<(), StorageError> {
         let (snapshot, mut broken_slots) = (self.get_staged_snapshot(), BTreeSet::new());
+        let mut payload_slots = Vec::new();
         for first_slot in snapshot.coverage.suffix_slots.iter().copied() {
-            if accept_unavailable(snapshot.read_suffix(first_slot))?.is_some() {
+            if let Some(records) = accept_unavailable(snapshot.read_suffix(first_slot))? {
+                payload_slots.extend(snapshot.list_missing_suffix_payloads(&records)?);
                 continue;
             }
             let index = first_slot / SLOTS_PER_CHUNK;
@@ -141,6 +143,7 @@ impl HistoryStore {
             }
         }
         self.staged.broken_suffix_slots = broken_slots;
+        self.staged.lost_items.payload_slots.extend(payload_slots);
         Ok(())
     }
 

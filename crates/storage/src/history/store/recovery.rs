@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use cassowary_history::{AnchorData, CHUNKS_PER_PERIOD};
-use cassowary_types::constants::{MAX_PERIOD_COUNT, SLOTS_PER_CHUNK};
+use cassowary_types::constants::{MAX_PERIOD_COUNT, SLOTS_PER_CHUNK, SLOTS_PER_PERIOD};
 use cassowary_types::{Period, Root, get_period};
 
 use super::{
@@ -17,7 +17,7 @@ use crate::history::lost_items::LOST_ITEMS_FILE;
 use crate::history::manifest::{Item, MAIN_FILE_ID, PeriodManifest};
 use crate::history::metadata::{Metadata, StoredValue, is_record_written, open_existing};
 use crate::history::payload_file::{PayloadFile, get_payload_file_start};
-use crate::history::retained::parse_retained_file_name;
+use crate::history::retained::{get_retained_file_name, parse_retained_file_name};
 use crate::history::snapshot::Shared;
 use crate::history::suffix::parse_suffix_file_name;
 use crate::history::{HistoryCoverage, HistoryOptions};
@@ -80,6 +80,7 @@ impl HistoryStore {
         // A killed process may have written a manifest without syncing it.
         file.map_or(Ok(()), |file| file.sync())?;
         committed.unlinked_indices = committed.iter_stored_chunks().map(|it| it.index).collect();
+        let mut lost_anchor_slots = Vec::new();
         for name in disk.list_files()? {
             if let Some(file_id) = parse_data_file_name(&name) {
                 committed.files.insert(file_id, disk.open_file(&name)?);
@@ -88,11 +89,13 @@ impl HistoryStore {
                 committed.lost_items = items.map(|items| items.value).unwrap_or_default();
             } else if let Some(first_slot) = parse_suffix_file_name(&name) {
                 committed.suffix_slots.insert(first_slot);
-            } else if parse_retained_file_name(&name).is_some()
-                && let Some(StoredValue { value: anchor, .. }) =
-                    metadata.read_anchor_files(&*disk, &[&name])?
-            {
-                committed.retained_anchors.insert(anchor.header.slot, Arc::new(anchor));
+            } else if let Some(slot) = parse_retained_file_name(&name) {
+                match metadata.read_anchor_files(&*disk, &[&name])? {
+                    Some(StoredValue { value: anchor, .. }) => {
+                        committed.retained_anchors.insert(anchor.header.slot, Arc::new(anchor));
+                    }
+                    None => lost_anchor_slots.push(slot),
+                }
             }
         }
         let last_file_id = committed.files.keys().copied().max().unwrap_or(MAIN_FILE_ID);
@@ -122,6 +125,14 @@ impl HistoryStore {
             store.shared.report_damage(format_args!("Manifest({period})"));
             store.staged.add_lost_period(period);
         }
+        // A crash can tear a retained anchor only before its successor is committed.
+        let anchor_slot = store.staged.get_anchor_slot();
+        for slot in lost_anchor_slots.iter().filter(|slot| **slot < anchor_slot) {
+            store.shared.report_damage(format_args!("RetainedAnchor({slot})"));
+            let indices =
+                slot.saturating_sub(SLOTS_PER_PERIOD) / SLOTS_PER_CHUNK..=slot / SLOTS_PER_CHUNK;
+            store.staged.lost_items.chunk_indices.extend(indices);
+        }
         if damaged_copy_count > 0 {
             tracing::warn!(
                 damaged_copy_count,
@@ -137,6 +148,9 @@ impl HistoryStore {
         store.check_periods(0)?;
         store.check_suffixes()?;
         store.commit()?;
+        for slot in lost_anchor_slots {
+            store.shared.disk.remove_file(&get_retained_file_name(slot))?;
+        }
         // On a full disk, the copies need the space that the commit has freed.
         store.restore_payload_tables()?;
         Ok(store)

@@ -77,10 +77,31 @@ fn damaged_retained_anchor_withdraws_no_slot() {
     let names = disk.list_files().unwrap();
     let name = names.iter().find(|name| name.starts_with("retained-anchor-")).unwrap();
     disk.open_file(name).unwrap().write_at(100, b"damaged").unwrap();
-    let reader = CHAIN.open_store(disk, options).get_reader();
+    assert_eq!([(); 2].map(|()| audit_history(disk.clone()).unwrap().failed_count), [1, 0]);
+    let mut store = CHAIN.open_store(disk, options);
+    let reader = store.get_reader();
     assert_eq!(reader.get_coverage().get_verified_ranges(), [7936..=8499]);
     CHAIN.check_verified_ranges(&reader, 31);
     assert!(reader.get_record(8310, Some(CHAIN.get_root_at(8320))).is_err());
+    store.set_anchor(CHAIN.get_anchor(8500)).unwrap();
+    backfill(&mut store, &HOLDER).unwrap();
+    CHAIN.check_record(&reader, 8310, 8320);
+}
+
+#[test]
+fn higher_retention_fetches_the_payloads_of_a_suffix() {
+    let disk = Arc::<MemoryDisk>::default();
+    let options = HistoryOptions { history_slots: Some(0), payload_retention: Some(0) };
+    CHAIN.archive(&mut CHAIN.open_store(disk.clone(), options), 64, 700).unwrap();
+    let mut store = CHAIN.open_store(disk, HistoryOptions { payload_retention: None, ..options });
+    store.set_anchor(CHAIN.get_anchor(700)).unwrap();
+    backfill(&mut store, &HOLDER).unwrap();
+    for slot in 64..700 {
+        assert!(
+            store.get_reader().get_payload(slot).ok() == HOLDER.get_payload(slot).ok(),
+            "slot {slot}"
+        );
+    }
 }
 
 #[test]
