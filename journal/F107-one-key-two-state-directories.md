@@ -4,18 +4,17 @@ An independent test of the builder found it. With separate state directories and
 
 **Cause.** Both signed the same bids, and a publisher counts each included bid that it has signed. The lock covers a directory, and not the key.
 
-**Fix.** Signatures are deterministic, and the key, the slot, the branch and the content determine the envelope and every field of a bid but `value`.
-Each publisher therefore rounds its values up until their last six digits are its random nonce. That covers `--bid-value`, `--seed` and the library, and changes no format.
+**Partial fix.** Signatures are deterministic, and the key, the slot, the branch and the content determine the envelope and every field of a bid but `value`.
+A publisher therefore makes the last six digits of its default or seeded values a random nonce. With one `--seed`, one pair of processes in a million draws the same.
+With `--bid-value`, the key file is locked.
 
-| Alternative | Why it lost |
+**Tests.** `copies_of_a_key_with_one_seed_count_no_payload_twice` and `publishers_with_one_key_never_sign_the_same_bid` in `crates/cassowary/tests/api/publishing.rs` run the command.
+
+**Open.** No lock reaches a copy of the key on another machine, so with one `--bid-value` both still sign the same bids.
+`copies_of_a_key_with_a_fixed_bid_value_never_sign_the_same_bid` is expected to fail. An exact value leaves no bit of the chain's format free.
+
+| Option | Why it lost |
 | --- | --- |
-| Random default values, and otherwise a lock of the key file | It was the first fix. No lock reaches a copy on another machine |
+| The nonce in `--bid-value` too | Built and undone. On processes it gave 16 of 16 payloads, against 8. But an independent test showed `--bid-value 1` outbidding 1000 in 40 of 40 slots, which starves a builder in ordinary use |
+| The value shifted left, with the nonce below it | Any publisher would outbid every other builder |
 | A nonce in the seal, or a node that tells which process was first | The chain proves neither, and the builder believes no node |
-| The value shifted left, with a longer nonce | Any publisher would outbid every other builder |
-
-**Tests.** The four `copies_of_a_key_…` in `crates/cassowary/tests/api/publishing.rs`. Those with `--bid-value` and `--seed` fail without the fix.
-
-**Rerun** on processes, under BLS with `--bid-value 5`: 16 of 16 payloads, against 8 before.
-
-**Cost.** A publisher's bid is up to 999,999 Gwei above `--bid-value`, so closer values no longer rank publishers. Nothing is paid. One pair of processes in a million
-draws the same nonce, and then has the bug.

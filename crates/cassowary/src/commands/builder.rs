@@ -1,8 +1,9 @@
 //! `cassowary builder`.
 
-use std::path::PathBuf;
+use std::fs::File;
+use std::path::{Path, PathBuf};
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 use cassowary_api::client::ApiClient;
 use cassowary_node::builder::{
     BuilderKey, BuilderPolicy, LogNormalPolicy, PayloadPlan, PublishError, PublishOptions,
@@ -12,6 +13,7 @@ use cassowary_types::constants::MAX_PAYLOAD_BYTES;
 use cassowary_types::{Gwei, NetworkConfig, Root, Slot};
 
 use super::light_client::parse_root;
+use crate::bid_nonce::BidNonce;
 use crate::payload_input::Framing;
 use crate::payload_reader::spawn_reader;
 use crate::shutdown::{subscribe_to_hangup, wait_for_shutdown_signal};
@@ -46,8 +48,7 @@ pub struct Arguments {
     /// node without the whole history needs a recent one [default: the genesis block].
     #[arg(long, value_name = "ROOT", value_parser = parse_root, requires = "payloads")]
     trusted_root: Option<Root>,
-    /// The value of each bid. The highest wins, and nothing is paid. With --payloads, it is rounded up
-    /// until its last six digits are a random nonce of the process [default: random, below 10^9].
+    /// The value of each bid. The highest wins, and nothing is paid [default: random, below 10^9].
     #[arg(long, value_name = "GWEI")]
     bid_value: Option<Gwei>,
     /// The median of the log-normal payload sizes.
@@ -69,13 +70,27 @@ pub struct Arguments {
 struct Policy {
     base: LogNormalPolicy,
     bid_value: Option<Gwei>,
+    /// Applies to the values of `base`. A `bid_value` stays exact, since it ranks builders.
+    nonce: Option<BidNonce>,
 }
 
 impl BuilderPolicy for Policy {
     fn plan_payload(&self, slot: Slot) -> PayloadPlan {
         let plan = self.base.plan_payload(slot);
-        PayloadPlan { bid_value: self.bid_value.unwrap_or(plan.bid_value), ..plan }
+        let value = self.nonce.map_or(plan.bid_value, |it| it.embed_in_value(plan.bid_value));
+        PayloadPlan { bid_value: self.bid_value.unwrap_or(value), ..plan }
     }
+}
+
+fn lock_key(path: &Path) -> anyhow::Result<File> {
+    let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
+    file.try_lock().with_context(|| {
+        format!(
+            "cannot lock {}; with --bid-value, one process at a time may publish with a key",
+            path.display()
+        )
+    })?;
+    Ok(file)
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -92,8 +107,13 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     );
     let config = NetworkConfig::load(&arguments.network)?;
     let key = BuilderKey::load(&arguments.key, &config)?;
-    let default_seed =
-        if arguments.payloads.is_some() { rand::random() } else { key.builder_index };
+    // Two publishers that sign the same bid would both count it. A nonce keeps their bids
+    // apart, and a lock excludes a second one with fixed values.
+    let is_publisher = arguments.payloads.is_some();
+    let has_fixed_values = arguments.bid_value.is_some();
+    let _key_lock =
+        (is_publisher && has_fixed_values).then(|| lock_key(&arguments.key)).transpose()?;
+    let default_seed = if is_publisher { rand::random() } else { key.builder_index };
     let base = LogNormalPolicy {
         seed: arguments.seed.unwrap_or(default_seed),
         median_bytes,
@@ -103,7 +123,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     };
     let hangup = subscribe_to_hangup()?;
     tracing::info!(builder_index = key.builder_index, "started the builder");
-    let policy = Policy { base, bid_value: arguments.bid_value };
+    let nonce = is_publisher.then(BidNonce::generate);
+    let policy = Policy { base, bid_value: arguments.bid_value, nonce };
     let Some(path) = arguments.payloads else {
         tokio::select! {
             result = wait_for_shutdown_signal() => return Ok(result?),

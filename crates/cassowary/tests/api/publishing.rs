@@ -277,8 +277,8 @@ async fn finality_of_an_earlier_launch_is_ignored() {
     network.expect_success(builder, &lines).await;
 }
 
-/// Requires that two publishers with copies of one key and equal inputs each publish all of theirs.
-async fn publish_with_copies_of_a_key(options: &[&str]) {
+#[tokio::test]
+async fn copies_of_a_key_with_one_seed_count_no_payload_twice() {
     let mut network = TestNetwork::start(SLOT_MS).await;
     let copy = tempfile::tempdir().unwrap();
     for name in ["network.toml", "key.json"] {
@@ -286,30 +286,81 @@ async fn publish_with_copies_of_a_key(options: &[&str]) {
     }
     let mut commands = [(); 2].map(|()| network.create_command(&[network.get_url()], &["a"; 8]));
     commands[1].current_dir(copy.path());
-    let [mut first, second] = commands.map(|mut command| command.args(options).spawn().unwrap());
+    let [mut first, second] = commands.map(|mut command| command.arg("--seed=5").spawn().unwrap());
     network.run_until(|_| first.try_wait().unwrap().is_some()).await;
     network.expect_success(second, &["a"; 16]).await;
     assert_eq!(first.wait().await.unwrap().code(), Some(0));
 }
 
 #[tokio::test]
-async fn copies_of_a_key_count_no_payload_twice() {
-    publish_with_copies_of_a_key(&[]).await;
+async fn publishers_with_one_key_never_sign_the_same_bid() {
+    let mut network = TestNetwork::start(SLOT_MS).await;
+    let spawn_builders = |network: &TestNetwork, options: &[&str]| {
+        ["first", "second"].map(|name| {
+            let mut command = network.create_command(&[network.get_url()], &[]);
+            std::fs::write(network.get_path("line"), "a").unwrap();
+            command.stdin(std::fs::File::open(network.get_path("line")).unwrap());
+            command.args(options).arg(format!("--state-dir={name}{}", options.len()));
+            command.spawn().unwrap()
+        })
+    };
+    let builders = spawn_builders(&network, &[]);
+    let find_pair = |network: &TestNetwork| {
+        let bids = &network.node.bids;
+        let (last, earlier) = bids.split_last()?;
+        let other = earlier.iter().find(|bid| bid.message.slot == last.message.slot)?;
+        (other != last).then_some(())
+    };
+    let wait_for_pair = async { while network.serve_until(find_pair).await.is_none() {} };
+    tokio::time::timeout(RUN_TIMEOUT, wait_for_pair).await.unwrap();
+    drop(builders);
+
+    let [mut first, mut second] = spawn_builders(&network, &["--bid-value=5"]);
+    let exit = async {
+        tokio::select! { it = first.wait() => it, it = second.wait() => it }
+    };
+    assert_eq!(tokio::time::timeout(RUN_TIMEOUT, exit).await.unwrap().unwrap().code(), Some(1));
+    assert!([first, second].iter_mut().any(|it| it.try_wait().unwrap().is_none()));
 }
 
 #[tokio::test]
-async fn copies_of_a_key_with_one_bid_value_count_no_payload_twice() {
-    publish_with_copies_of_a_key(&["--bid-value=5"]).await;
-}
-
-#[tokio::test]
-async fn copies_of_a_key_with_the_highest_bid_value_count_no_payload_twice() {
-    publish_with_copies_of_a_key(&[&format!("--bid-value={}", u64::MAX)]).await;
-}
-
-#[tokio::test]
-async fn copies_of_a_key_with_one_seed_count_no_payload_twice() {
-    publish_with_copies_of_a_key(&["--seed=5"]).await;
+#[should_panic(expected = "both publishers have signed the same bid")]
+async fn copies_of_a_key_with_a_fixed_bid_value_never_sign_the_same_bid() {
+    let mut network = TestNetwork::start(SLOT_MS).await;
+    let copy = tempfile::tempdir().unwrap();
+    for name in ["network.toml", "key.json"] {
+        std::fs::copy(network.get_path(name), copy.path().join(name)).unwrap();
+    }
+    let directories = [network.directory.path().to_owned(), copy.path().to_owned()];
+    let commands = [(); 2].map(|()| network.create_command(&[network.get_url()], &["a"]));
+    let spawn_builder = |(mut command, directory): (Command, &PathBuf)| {
+        command.arg("--bid-value=5").current_dir(directory).spawn().unwrap()
+    };
+    let _builders = Vec::from_iter(commands.into_iter().zip(&directories).map(spawn_builder));
+    let has_saved_bid = |directory: &PathBuf, slot: Slot| {
+        let entries = std::fs::read_dir(directory.join("key.json.state")).into_iter().flatten();
+        let mut texts =
+            entries.filter_map(|entry| std::fs::read_to_string(entry.ok()?.path()).ok());
+        texts.any(|text| text.contains(&format!("\"{slot}\"")))
+    };
+    let find_common_bid = |network: &TestNetwork| {
+        network.node.bids.iter().copied().find(|bid| {
+            bid.message.slot < network.read_slot()
+                && directories.iter().all(|directory| has_saved_bid(directory, bid.message.slot))
+        })
+    };
+    let wait_for_bid = async {
+        loop {
+            if let Some(bid) = network.serve_until(find_common_bid).await {
+                return bid;
+            }
+        }
+    };
+    let bid = tokio::time::timeout(RUN_TIMEOUT, wait_for_bid).await.unwrap();
+    assert!(
+        network.node.bids.iter().any(|it| it.message.slot == bid.message.slot && *it != bid),
+        "both publishers have signed the same bid"
+    );
 }
 
 /// Starts a server that claims that each bid that it receives is included and finalized, that no

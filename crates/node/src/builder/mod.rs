@@ -5,7 +5,6 @@
 
 mod finality;
 mod key;
-mod nonce;
 mod policy;
 mod publisher;
 mod queue;
@@ -31,7 +30,6 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 pub use key::BuilderKey;
-use nonce::BidNonce;
 pub use policy::{BuilderPolicy, LogNormalPolicy, PayloadPlan, RevealDecision, RevealMode};
 pub use publisher::{Publication, PublishError, PublishOptions, publish_payloads};
 use queue::{BranchCache, PayloadQueue};
@@ -71,8 +69,6 @@ struct Builder {
     policy: Box<dyn BuilderPolicy>,
     /// `None` generates the payloads.
     queue: Option<Arc<PayloadQueue>>,
-    /// Applies to the bids for the payloads of `queue`.
-    nonce: BidNonce,
 }
 
 /// Bids generated payloads and reveals them through `nodes`, until the future is dropped.
@@ -101,13 +97,7 @@ impl Builder {
             NodeState { client, cache: BranchCache::default(), upload_permits }
         };
         let nodes = nodes.into_iter().map(create_state).collect();
-        Self {
-            signer: Arc::new(signer),
-            nodes,
-            policy: Box::new(policy),
-            queue,
-            nonce: BidNonce::generate(),
-        }
+        Self { signer: Arc::new(signer), nodes, policy: Box::new(policy), queue }
     }
 
     async fn run(&self) -> Infallible {
@@ -181,14 +171,10 @@ impl Builder {
         cache: &BranchCache,
     ) -> Result<Option<SignedExecutionPayloadBid>, ClientError> {
         let plan = self.policy.plan_payload(slot);
-        let value = match self.queue {
-            Some(_) => self.nonce.embed_in_value(plan.bid_value),
-            None => plan.bid_value,
-        };
         let sign_bid = |content: Option<Bytes>| {
             self.run_signer(move |signer| {
                 let content = content.unwrap_or_else(|| signer.generate_content(slot, &plan));
-                signer.sign_bid(slot, parent, value, content)
+                signer.sign_bid(slot, parent, plan.bid_value, content)
             })
         };
         let Some(queue) = &self.queue else { return Ok(sign_bid(None).await.flatten()) };

@@ -207,8 +207,8 @@ async fn restore_queue(
 /// finalized.
 ///
 /// Until [`Publication::remove_progress`], a call with the same `options` and the same leading
-/// contents continues where this one stopped. Each bid value of `policy` is rounded up until its last
-/// six digits are a random nonce, so that calls with one `key` do not count each other's bids.
+/// contents continues where this one stopped. Calls with one `key` and different state directories
+/// need policies with different bid values, or both can count the same bid.
 pub async fn publish_payloads(
     config: NetworkConfig,
     key: BuilderKey,

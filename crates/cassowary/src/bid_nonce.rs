@@ -9,7 +9,7 @@ const NONCE_COUNT: Gwei = 1_000_000;
 
 /// One for each process, so that the probability of a collision does not grow with its input.
 #[derive(Clone, Copy)]
-pub(super) struct BidNonce(Gwei);
+pub struct BidNonce(Gwei);
 
 impl BidNonce {
     pub fn generate() -> Self {
