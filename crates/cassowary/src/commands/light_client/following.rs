@@ -216,8 +216,11 @@ impl<'a> LightClient<'a> {
         let answer = self.servers.fetch_checked("updates", process_updates, find_problem).await??;
         let Some((poll_time, config)) = answer else { return Ok(Instant::now()) };
         let head_slot = progress.borrow().follower.get_optimistic_header().slot;
-        let is_current = describe_staleness().is_none()
-            && read_slot(&config).abs_diff(head_slot) <= MAX_OPTIMISTIC_AGE_SLOTS;
+        let is_near_head = read_slot(&config).abs_diff(head_slot) <= MAX_OPTIMISTIC_AGE_SLOTS;
+        // A slow local clock sets every server's back. Only false, long slots are a reason to leave one.
+        let mut configs = servers.iter().filter_map(|it| it.config.lock().clone());
+        let has_shortest_slots = configs.all(|it| config.slot_duration_ms <= it.slot_duration_ms);
+        let is_current = describe_staleness().is_none() && (is_near_head || has_shortest_slots);
         Ok(if is_current { poll_time } else { self.servers.select_due_server(poll_time) })
     }
 }
