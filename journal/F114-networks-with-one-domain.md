@@ -8,18 +8,17 @@ to a client of the other, also with `--network`. An honest node of the other net
 **Fix for new networks.** If `genesis` generates no key, it appends a builder key and discards the secret. Each launch then has its own domain, for every client
 and every kind of message. No format, index or existing network changes.
 
-**Fix for existing networks.** A signed header counts only if a branch of its update shows a committee of the client's chain, or if its ancestors lead to a
-header that the client has. An update that contradicts a known committee is refused, and is no forgery. Usually the finality update has the optimistic
-update's header or its parent, so no request is added.
+**Partial fix for existing networks.** Finality counts only if a branch of its update shows a committee of the client's chain, also in the next period. An update that
+contradicts a known committee is refused, and is no forgery.
 
-**Tests.** `launches_with_the_same_public_keys_have_different_signing_domains` in `crates/cassowary/tests/genesis.rs`; the three tests with `same_keys` in
-their names and `optimistic_header_counts_only_if_…` at the end of `crates/light-client/src/follower/tests.rs`; and `optimistic_header_is_linked_by_its_ancestors_…` on the command.
+**Tests.** `launches_with_the_same_public_keys_have_different_signing_domains` in `crates/cassowary/tests/genesis.rs`, which runs the command, and the two
+`…finality_of_a_network_with_the_same_keys_is_refused` in `crates/light-client/src/follower/tests.rs`.
 
-**Rerun** on processes, with two BLS networks of the earlier `genesis` and a server that withholds finality updates: no foreign line, against 111 of 112 before.
-Through an honest node, both versions printed 117 lines.
+**Cost.** A `genesis` of only others' keys takes at most 4,095 builders. Finality that is attested in a new period needs that period's update, or a bootstrap of one of its checkpoints.
 
-**Cost.** While only 50 to 67% of the committee sign, a node keeps its last stronger finality update. The client then requests each header that it has missed
-since that one: up to a period's, once. A library caller that skips optimistic updates needs a finality update or `process_ancestor` to move its optimistic header.
-A `genesis` of only others' keys takes at most 4,095 builders.
+**Still open** for two networks of an earlier `genesis`: an optimistic update has no branch, and a single validator gives equal committees.
+`known_issue_optimistic_update_of_a_network_with_the_same_keys_passes` is expected to fail.
 
-**Limit.** As in [F92](F92-headers-of-another-network.md), networks whose only validator is the same key have equal committees. A second launch of one `genesis.ssz` is the same network.
+**Built and undone.** The client required a chain of parents from each optimistic header to a known one. On two BLS networks it printed no foreign line, against 111 of 112.
+But while 50 to 67% of the committee sign, a node keeps its last stronger finality update, so the chain grows to thousands of requests. An independent test found a client behind a
+rate limit, and a browser program of 0.4.0, 1,202 slots behind in such a stall. That harms every network. `optimistic_header_needs_no_ancestors_while_under_two_thirds_sign` guards against it.

@@ -9,3 +9,5 @@ An independent test of the clients found it, on a node that lacked a period's up
 **Test.** "shows a failed request for a period's update until it succeeds" in `interop/light-client-page.test.ts`, in a browser against running nodes.
 
 **Limit.** Unlike the command, the page takes no committee from a bootstrap, so it needs a server with that update.
+
+**Rerun** in Chromium, on a node without the update: the page shows the route and the node's 503.

@@ -88,20 +88,6 @@ async function fetchPeriodUpdates(client, currentSlot) {
   return "";
 }
 
-/**
- * Links the newest signed header to the chain of `client`. Returns the problem of a failed request.
- * @param {LightClient} client
- */
-async function fetchAncestors(client) {
-  for (let root = client.getRequiredAncestor(); root; root = client.getRequiredAncestor()) {
-    const path = `/eth/v1/beacon/headers/${root}`;
-    const { body, cause } = await requestJson(path);
-    if (!body?.data) return describeFailure(path, cause);
-    client.processAncestor(JSON.stringify(body.data.header.message));
-  }
-  return "";
-}
-
 /** @param {string} root */
 async function followHead(root) {
   const genesis = await fetchData("/eth/v1/beacon/genesis");
@@ -134,12 +120,11 @@ async function followHead(root) {
     signatureSlot = BigInt(finalityUpdate.signature_slot);
     const optimisticUpdate = await fetchData(`${ROUTE_PREFIX}/optimistic_update`);
     client.processOptimisticUpdate(JSON.stringify(optimisticUpdate), MAX_SLOT);
-    const ancestorProblem = await fetchAncestors(client);
 
     const [head, finalized] = [client.getOptimisticHeader(), client.getFinalizedHeader()];
     showText("head", `Slot ${head.slot}, root ${head.root}`);
     showText("finalized", `Slot ${finalized.slot}, root ${finalized.root}`);
-    showText("problem", periodProblem || ancestorProblem);
+    showText("problem", periodProblem);
     await sleep(slotMs);
   }
 }

@@ -84,18 +84,6 @@ impl LightClient {
         self.0.has_committee(period)
     }
 
-    /// Returns the root of the block whose header `processAncestor` needs before the last optimistic
-    /// update counts, if any.
-    #[wasm_bindgen(js_name = getRequiredAncestor)]
-    pub fn get_required_ancestor(&self) -> Option<String> {
-        self.0.get_required_ancestor().map(|root| root.to_string())
-    }
-
-    #[wasm_bindgen(js_name = processAncestor)]
-    pub fn process_ancestor(&mut self, header: &str) -> Result<(), JsError> {
-        throw_forgery(self.0.process_ancestor(from_str(header)?))
-    }
-
     #[wasm_bindgen(js_name = processUpdate)]
     pub fn process_update(&mut self, update: &str, current_slot: u64) -> Result<(), JsError> {
         throw_forgery(self.0.process_update(from_str(update)?, current_slot))

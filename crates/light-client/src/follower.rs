@@ -136,18 +136,10 @@ fn find_committee_pair_root(update: &LightClientUpdate) -> Option<Root> {
     }
 }
 
-/// A header that a majority has signed, and that can be of another network with the same keys.
-#[derive(Clone, Copy, Debug)]
-struct UnlinkedHeader {
-    header: BeaconBlockHeader,
-    /// The root of its newest ancestor whose header is not known.
-    ancestor_root: Root,
-}
-
 /// Verifies updates with Altair's rules and keeps the newest headers that they prove.
 ///
-/// Networks with the same keys have one signing domain. A signed header therefore counts only if its
-/// state has a committee of the follower's chain, or if it descends from a header of that chain.
+/// Networks with the same keys have one signing domain. Finality therefore counts only if the
+/// attested state has a committee of the follower's chain. An optimistic update cannot show that.
 #[derive(Clone, Debug)]
 pub struct Follower {
     config: NetworkConfig,
@@ -162,7 +154,6 @@ pub struct Follower {
     second_committee_root: Option<(Period, Root)>,
     /// Hashes of two successive committees, of which the first is proven. Other networks lack them.
     committee_pair_roots: [Option<Root>; 2],
-    unlinked_header: Option<UnlinkedHeader>,
     is_domain_proven: bool,
     min_finality_signer_count: usize,
 }
@@ -185,7 +176,6 @@ impl Follower {
         Ok(Self {
             config,
             committee_pair_roots: [hash_committee_pair(&bootstrap), None],
-            unlinked_header: None,
             is_domain_proven: true,
             second_committee_root: sibling.map(|root| (second_period, *root)),
             finalized_header: bootstrap.header.beacon,
@@ -282,28 +272,6 @@ impl Follower {
         }
     }
 
-    /// Returns the root of the block whose header [`Self::process_ancestor`] needs before the last
-    /// optimistic update counts. There is none if that update directly follows a known header.
-    pub fn get_required_ancestor(&self) -> Option<Root> {
-        self.unlinked_header.map(|unlinked| unlinked.ancestor_root)
-    }
-
-    /// Takes the header that [`Self::get_required_ancestor`] names. An error discards the update.
-    pub fn process_ancestor(&mut self, ancestor: BeaconBlockHeader) -> Result<(), UpdateError> {
-        let unlinked = self.unlinked_header.take().filter(|unlinked| {
-            unlinked.ancestor_root == ancestor.tree_hash_root()
-                && ancestor.slot > self.finalized_header.slot
-        });
-        let header = unlinked.ok_or(UpdateError::UnprovenChain)?.header;
-        if self.is_linked(&ancestor) {
-            self.optimistic_header = header;
-        } else {
-            self.unlinked_header =
-                Some(UnlinkedHeader { header, ancestor_root: ancestor.parent_root });
-        }
-        Ok(())
-    }
-
     /// Validates `update` and applies it. An error changes nothing.
     pub fn process_update(
         &mut self,
@@ -319,23 +287,17 @@ impl Follower {
         let has_majority = signer_count >= MAJORITY_SEAT_COUNT;
         let is_new_head = has_majority && attested_header.slot > self.optimistic_header.slot;
 
-        if !self.is_of_own_chain(&update) {
-            if finalized_slot > self.finalized_header.slot {
-                return Err(UpdateError::UnprovenChain);
-            }
-            self.unlinked_header = is_new_head.then_some(UnlinkedHeader {
-                header: attested_header,
-                ancestor_root: attested_header.parent_root,
-            });
-            return Ok(());
+        let is_of_own_chain = self.is_of_own_chain(&update);
+        if !is_of_own_chain && finalized_slot > self.finalized_header.slot {
+            return Err(UpdateError::UnprovenChain);
         }
-        self.unlinked_header = None;
         self.is_domain_proven |= has_majority;
         if is_new_head {
             self.optimistic_header = attested_header;
         }
-        // A minority can sign an invented child of a known header, with any committees.
+        // A minority can sign an invented state, with any next committee.
         if has_majority
+            && is_of_own_chain
             && get_period(attested_header.slot) > get_period(self.finalized_header.slot)
             && let Some(root) = find_committee_pair_root(&update)
         {
@@ -375,7 +337,6 @@ impl Follower {
         self.process_update(update, current_slot)
     }
 
-    /// The update has no branch, so its header can need [`Self::process_ancestor`] before it counts.
     pub fn process_optimistic_update(
         &mut self,
         update: LightClientOptimisticUpdate,
@@ -439,18 +400,9 @@ impl Follower {
         require(is_signed, if is_finalized { UpdateError::Signature } else { unknown_committee })
     }
 
-    /// Returns whether `header` is the finalized or the optimistic header, or a child of one.
-    fn is_linked(&self, header: &BeaconBlockHeader) -> bool {
-        [self.finalized_header, self.optimistic_header]
-            .iter()
-            .any(|known| known == header || known.tree_hash_root() == header.parent_root)
-    }
-
     /// Returns whether the attested header of the valid `update` is provably of the follower's chain.
     fn is_of_own_chain(&self, update: &LightClientUpdate) -> bool {
-        self.is_linked(&update.attested_header.beacon)
-            || self.has_own_committee(update)
-            || self.compare_committees(update) == Some(true)
+        self.has_own_committee(update) || self.compare_committees(update) == Some(true)
     }
 
     /// Returns whether the verified branches of `update` show a committee of the follower's chain.

@@ -4,7 +4,6 @@ use cassowary_light_client::{Follower, UpdateError};
 use cassowary_types::{LightClientFinalityUpdate, Period, Slot, TreeHash, get_period};
 
 use super::{ApiClient, ClientError};
-use crate::BlockId;
 
 /// Each has about 55 KB.
 const UPDATES_PER_REQUEST: u64 = 8;
@@ -37,7 +36,6 @@ impl ApiClient {
         clock: FollowClock,
         mut observe_step: impl FnMut(&Follower),
     ) -> Result<bool, FollowError> {
-        let finalized_header = follower.get_finalized_header();
         let period_error = match self.apply_period_updates(follower, clock, &mut observe_step).await
         {
             Ok(true) => return Ok(true),
@@ -65,26 +63,7 @@ impl ApiClient {
         }
         let update = self.get_optimistic_update().await?;
         self.check_update(follower.process_optimistic_update(update, clock.max_signature_slot))?;
-        // The search can take many requests, and must not delay new finality.
-        if follower.get_finalized_header() == finalized_header {
-            self.apply_ancestors(follower).await?;
-        }
         Ok(false)
-    }
-
-    /// Links the newest signed header to the follower's chain, if no update has done so.
-    async fn apply_ancestors(&self, follower: &mut Follower) -> Result<(), FollowError> {
-        while let Some(root) = follower.get_required_ancestor() {
-            match self.get_header(BlockId::Root(root)).await {
-                Ok(entry) => self.check_update(follower.process_ancestor(entry.header.message))?,
-                // The other updates of this node remain valid.
-                Err(error) => {
-                    tracing::warn!(node = self.get_url(), %root, %error, "cannot get an ancestor of the optimistic header");
-                    break;
-                }
-            }
-        }
-        Ok(())
     }
 
     /// Returns whether the follower has learnt another finalized committee.

@@ -183,6 +183,27 @@ async fn stale_server_is_polled_by_its_own_clock_whatever_another_claims() {
 }
 
 #[tokio::test]
+async fn slow_clock_is_no_reason_to_poll_a_spare_server() {
+    let (node, block) = start_node(1).await;
+    let genesis_time = node.config.genesis_time + 3600;
+    let path = save_config(&NetworkConfig { genesis_time, ..node.config.clone() });
+    let (sender, mut poll_counts) = watch::channel([0, 0]);
+    let urls = join_all([0, 1].map(|index| {
+        let sender = sender.clone();
+        start_proxy(&node, move |path| {
+            sender.send_modify(|counts| counts[index] += usize::from(path.contains("optimistic")));
+            None
+        })
+    }))
+    .await;
+    let arguments = ["--api", &urls[1], "--network", path.to_str().unwrap()];
+    let mut command = create_client_command(&urls[0], block.root, &arguments);
+    let _client = command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+    let third_poll = poll_counts.wait_for(|counts| counts[0] >= 3);
+    assert_eq!(tokio::time::timeout(TEST_TIMEOUT, third_poll).await.unwrap().unwrap()[1], 0);
+}
+
+#[tokio::test]
 async fn slow_clock_does_not_reject_signed_updates() {
     let (node, block) = start_node(1).await;
     let genesis_time = node.config.genesis_time + 3600;
@@ -242,7 +263,7 @@ async fn missing_period_updates_do_not_stop_the_client() {
 }
 
 #[tokio::test]
-async fn optimistic_header_is_linked_by_its_ancestors_while_under_two_thirds_sign() {
+async fn optimistic_header_needs_no_ancestors_while_under_two_thirds_sign() {
     let mut builder = create_chain_builder(190);
     let mut node = TestNode::start(builder.get_config(), builder.get_anchor(), true).await;
     let trusted_root = node.extend_chain(&mut builder, 1..=170)[63].root;
@@ -251,7 +272,10 @@ async fn optimistic_header_is_linked_by_its_ancestors_while_under_two_thirds_sig
     node.archive();
     assert!(node.client.get_finality_update().await.unwrap().attested_header.beacon.slot < 180);
 
-    let mut command = create_client_command(node.client.get_url(), trusted_root, &[]);
+    let url = start_proxy(&node, |path| {
+        path.contains("/headers/").then(|| StatusCode::TOO_MANY_REQUESTS.into_response())
+    });
+    let mut command = create_client_command(&url.await, trusted_root, &[]);
     let mut client = command.stdout(Stdio::piped()).spawn().unwrap();
     let mut lines = BufReader::new(client.stdout.take().unwrap()).lines();
     let expected = format!("optimistic slot=189 root={}", blocks[18].root);
