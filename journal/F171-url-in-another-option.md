@@ -5,7 +5,7 @@ and a config file that was given as `--network` had it too.
 
 **Cause.** Only the value that a usage error quotes was hidden. A parser's own message, and any later error about a path, repeated it.
 
-**Fix.** Before any parser sees it, a value with `://` or a leading `USER:PASSWORD@` is refused for every option and key that takes no URL. The cause of an exit
+**Fix.** Before any parser sees it, a value with `://` or a leading `USER:PASSWORD@` or `TOKEN@HOST:PORT` is refused for every option and key that takes no URL. The cause of an exit
 hides a URL that it quotes from a file.
 
 **Tests.** `url_in_any_other_option_or_config_key_is_refused_and_hidden`, which takes the options from `--help`, and `errors_hide_a_url_that_they_quote_from_a_file`,
@@ -13,4 +13,4 @@ in `crates/cassowary/tests/operator/options.rs`. Both run the command.
 
 **Cost.** A relative path such as `a:b@c` needs a leading `./`.
 
-**Limit.** `HOST/TOKEN`, without a scheme or a password, cannot be told from a path.
+**Limit.** `HOST/TOKEN` or `TOKEN@HOST`, without a scheme or a password, cannot be told from a path.

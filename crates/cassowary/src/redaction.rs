@@ -8,9 +8,11 @@ const PLACEHOLDER: &str = "***";
 /// The value names of the options that take a URL, and that never log its secrets.
 const URL_VALUE_NAMES: [&str; 2] = ["URL", "ORIGIN"];
 
-/// Returns whether `text` begins with `USER:PASSWORD@`, as a URL without its scheme can.
+/// Returns whether `text` begins with `USER:PASSWORD@` or `TOKEN@HOST:PORT`, as a URL without its scheme can.
 fn has_credentials(text: &str) -> bool {
-    text.split_once(':').is_some_and(|(user, rest)| !user.contains('/') && rest.contains('@'))
+    let Some((start, rest)) = text.split_once(':') else { return false };
+    let has_token = start.contains('@') && rest.starts_with(|it: char| it.is_ascii_digit());
+    !start.contains('/') && (has_token || rest.contains('@'))
 }
 
 /// Fails if `value` is a URL and `argument` takes none, since a path or an address is logged whole.
@@ -20,6 +22,7 @@ pub fn check_url_usage(argument: &Arg, value: &str) -> Result<(), &'static str> 
     match value {
         _ if takes_url => Ok(()),
         _ if value.contains("://") => Err("this option takes no URL"),
+        _ if names == ["ADDRESS"] && value.contains('@') => Err("this option takes no URL"),
         _ if has_credentials(value) => Err("this option takes no URL; begin such a path with ./"),
         _ => Ok(()),
     }

@@ -71,8 +71,12 @@ async fn config_errors_name_the_key_or_line_and_hide_the_url() {
     }
 }
 
-const SECRET_URLS: [&str; 3] =
-    ["http://user:SECRET@127.0.0.1:0", "user:SECRET@127.0.0.1:0", "http://127.0.0.1:0/SECRET"];
+const SECRET_URLS: [&str; 4] = [
+    "SECRET@127.0.0.1:0",
+    "http://user:SECRET@127.0.0.1:0",
+    "user:SECRET@127.0.0.1:0",
+    "http://127.0.0.1:0/SECRET",
+];
 
 #[tokio::test]
 async fn url_in_any_other_option_or_config_key_is_refused_and_hidden() {
