@@ -14,8 +14,8 @@ use cassowary_protocol::start::{Fallback, MissingAnchor};
 use cassowary_protocol::{Admission, ChainEvent, Driver, Node, ProtocolError, StartOptions};
 use cassowary_state::{Anchor, derive_secret_key};
 use cassowary_storage::{
-    ChainStore, DiskJob, HistoryOptions, HistoryReader, HistoryStore, KeyStore, SnapshotStore,
-    ValidatorKey,
+    ChainStore, DiskJob, HistoryOptions, HistoryReader, HistoryStore, KeyStore, MemoryDisk,
+    SnapshotStore, ValidatorKey,
 };
 use cassowary_types::constants::SLOTS_PER_PERIOD;
 use cassowary_types::p2p::{NetworkCommand, NetworkEvent, PeerId, Refusal, Topic};
@@ -71,6 +71,7 @@ struct Join {
 pub struct NodeProcess {
     pub node: Option<Node>,
     pub history_reader: HistoryReader,
+    history_disk: Arc<MemoryDisk>,
     /// Set while a Byzantine host lies about what it holds.
     pub false_status: Option<FalseStatus>,
     fixture: &'static Fixture,
@@ -110,6 +111,7 @@ impl NodeProcess {
         let mut process = Self {
             node: None,
             history_reader,
+            history_disk: disks.history.clone(),
             false_status: None,
             fixture,
             start_time: environment.network.now,
@@ -282,9 +284,11 @@ impl NodeProcess {
                 }
             }
         }
-        if let Some(slot) =
-            environment.checker.check_history(environment.driver.host, &self.history_reader)?
-        {
+        if let Some(slot) = environment.checker.check_history(
+            environment.driver.host,
+            &self.history_reader,
+            &*self.history_disk,
+        )? {
             self.prioritize_slot(slot);
         }
         Ok(())

@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use anyhow::{Context, Result, bail, ensure};
-use cassowary_storage::{HistoryError, HistoryReader};
+use cassowary_storage::{Disk, HistoryError, HistoryReader};
+use cassowary_types::constants::SLOTS_PER_CHUNK;
 use cassowary_types::{LightClientUpdate, PayloadStatus, Period, Root, Slot, get_period};
 
 use super::finality::FinalityChecker;
@@ -91,6 +92,7 @@ impl HistoryChecker {
         &mut self,
         host: HostIndex,
         reader: &HistoryReader,
+        disk: &dyn Disk,
         finality: &FinalityChecker,
         ledger: &Ledger,
     ) -> Result<Option<Slot>> {
@@ -111,7 +113,7 @@ impl HistoryChecker {
         {
             // A chunk suffix answers for the node's own finalized blocks outside the verified ranges.
             if reader.get_record(slot, None).is_ok() {
-                ensure!(coverage.is_served(slot), "P4: answered for the unverified slot {slot}");
+                check_suffix_file(&disk.list_files()?, slot)?;
                 check_record(slot, reader, finality, ledger)
                     .with_context(|| format!("P4: the answer of a chunk suffix for slot {slot}"))?;
             }
@@ -169,6 +171,17 @@ fn find_block(
     Ok((root, Some(finality.find_child_status(root, ledger)?)))
 }
 
+/// Requires among `file_names` a chunk suffix that starts in the chunk of `slot`, at or before `slot`.
+fn check_suffix_file(file_names: &[String], slot: Slot) -> Result<()> {
+    let mut first_slots =
+        file_names.iter().filter_map(|name| name.strip_prefix("chunk-suffix-")?.parse().ok());
+    ensure!(
+        first_slots.any(|first_slot| (slot - slot % SLOTS_PER_CHUNK..=slot).contains(&first_slot)),
+        "P4: answered for the unverified slot {slot}"
+    );
+    Ok(())
+}
+
 fn check_record(
     slot: Slot,
     reader: &HistoryReader,
@@ -210,4 +223,16 @@ fn check_payload(
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn answer_outside_the_verified_ranges_is_a_violation_unless_a_suffix_file_has_its_slot() {
+        let file_names = ["chunk-suffix-300", "anchor-0"].map(String::from);
+        let allowed_slots = (0..1024).filter(|slot| check_suffix_file(&file_names, *slot).is_ok());
+        assert!(allowed_slots.eq(300..512));
+    }
 }
