@@ -1,0 +1,21 @@
+# F147: keys that move to a stale, cut-off node finalize a second chain
+
+An independent test of the operator's tools moved all keys to a follower that had stopped in slot 40 and reached no peer. It reported epoch 0 after the network's 3, and finalized its own fork.
+
+The fix of [F123](F123-added-keys-surround-their-votes.md) marked such keys only towards other nodes. They are now no intact signers for their own node either, which then needs an intact third.
+
+That alone halted healthy networks, as a second independent test and seed 71000035 of `lost-records` showed:
+
+| Case | Rule |
+| --- | --- |
+| A move of two thirds of the stake stalls the chain itself | A justified previous epoch suffices, and so does 95% of the stake beside a current peer, such as the former node |
+| A restart before the keys' first vote | The record's stamp stores that they have regained their source |
+| `keys accept-copy` on a lost record | It stores the same |
+| One added key ruled out a quick restart | It does so only once 95% of the stake has signed |
+
+The tests are in `crates/protocol/tests/readiness/moved_keys.rs`, with `a_recovery_lasts_until_another_node_can_have_signed`. In the reruns on processes, a stopped and a running target were silent until the heal, and there was one chain. Finality resumed after three moves and one `accept-copy`, and a node with an added key restarted quickly.
+
+A stale node that gets 95% of the stake while it is cut off together with another stale node has the inputs of a slow move, and still builds a second chain.
+`keys_of_all_stake_that_move_to_a_stale_node_beside_a_stale_follower_do_not_vote` is expected to fail.
+
+Cost: after a slow move of two thirds of the stake, the node needs `--waive-evidence` if over 5% is absent or it has no peer.
