@@ -11,3 +11,4 @@ Recording each skipped payload there was rejected, since a long outage would mak
 Tests: `payloads_that_sync_has_skipped_are_fetched_outside_history_slots`, `higher_retention_fetches_the_payloads_of_a_suffix`. In the rerun, none of 351 payloads was missing.
 
 Cost: up to 255 more payloads for the oldest chunk, and those of a chunk that links old history. A node whose retention is raised fetches the payloads of all its blocks.
+Its history is incomplete while no peer has them, so two older tests now await only its blocks.

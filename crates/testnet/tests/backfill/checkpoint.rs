@@ -231,7 +231,8 @@ fn checkpoint_whose_replay_fails_is_refused_until_its_blocks_arrive() {
         network.remove_node(joiner);
     }
     let holder = network.add_holder();
-    network.run_until_complete(node);
+    // The holder is 257 epochs ahead, and has pruned the payloads of these blocks.
+    network.run_until(|network| network.nodes[&node].service.get_progress().are_blocks_complete);
     network.remove_node(holder);
     let joiner = start_download(&mut network, get_anchor(5).checkpoint, true);
     assert_anchor_is_real(&wait_for_result(&mut network, joiner).unwrap());

@@ -293,6 +293,20 @@ fn period_record_that_a_rejoin_outdates_is_fetched_without_backfill() {
 }
 
 #[test]
+fn suffix_keeps_its_records_after_a_distant_rejoin() {
+    let options = HistoryOptions { history_slots: Some(0), payload_retention: Some(0) };
+    let mut store = CHAIN.open_store(Arc::default(), options);
+    for slot in [600, 8400] {
+        CHAIN.archive(&mut store, 600, slot).unwrap();
+    }
+    store.set_anchor(CHAIN.get_anchor(33_000)).unwrap();
+    backfill(&mut store, &HOLDER).unwrap();
+    for slot in 600..700 {
+        CHAIN.check_record(&store.get_reader(), slot, 33_000);
+    }
+}
+
+#[test]
 #[should_panic(expected = "slot 8200 against slot 8224: Pruned")]
 fn joiner_with_history_slots_proves_against_a_checkpoint_before_its_join() {
     let options = HistoryOptions { history_slots: Some(8300), payload_retention: Some(0) };

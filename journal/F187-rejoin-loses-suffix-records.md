@@ -1,0 +1,7 @@
+# F187: a distant rejoin lost the records of an earlier chunk suffix
+
+An independent test of the history fixes rejoined a node with `--history-slots 0` over 8,192 slots ahead. The records of its first join's chunk went from 200 to 503 for good.
+
+Only the outgoing anchor had that chunk's later block roots. It is now retained for them, as for a partial chunk.
+
+Test: `suffix_keeps_its_records_after_a_distant_rejoin`. RERUN Cost: one more file of 300 KB.
