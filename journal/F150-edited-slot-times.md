@@ -19,4 +19,4 @@ A node with other values than its peers now names both beside the system clock.
 Commit dfd875f recorded both values in the keys directory, and refused to start with others. The three edited nodes then exited, and the network recovered.
 But existing fault tests change both values for a whole running network, to skip time, and release 0.4.0 allows that. A node cannot tell that change from the mistake, so the refusal was undone.
 
-An edit on over a third of the stake therefore still acts like a wrong clock that they share. That is [K31](K31-clock-drifts-ahead.md), which has the expected failure.
+An edit on over half of the stake therefore still acts like a wrong clock that they share. That is [K31](K31-clock-drifts-ahead.md), which has the expected failure.

@@ -13,5 +13,6 @@ The header's CRC-32 identifies a single flipped bit, and with it the record's tr
 ## Open: larger damage
 
 The start cannot search for the next header, because it would trust a finality record that a builder has embedded in a payload. The finality floor could authenticate the later blocks and the state file. That was not tried.
+The log tells the operator to keep that data directory.
 
 Expected to fail: `finality_survives_several_flipped_bits_in_an_earlier_header`.

@@ -213,8 +213,46 @@ Independent tests found those with an F, and a review of the project's own recor
 - [F128](F128-upgraded-follower-is-silent.md): a follower that joined in a stall is silent after an upgrade
 - [F129](F129-wiped-node-is-intact-on-stale-chain.md): a node that lost its data counts as intact on a stale chain
 - [F130](F130-retired-url-blocks-fallback.md): A retired checkpoint URL kept a wiped node from its fallback
+- [F131](F131-moved-boot-node-keeps-temporary-identity.md): a moved boot node never takes its pinned identity back
 - [F132](F132-slow-clock-delays-light-client-in-stall.md): In a stall, a spare server's slow clock delayed the light client
 - [F133](F133-export-inherits-default-access-list.md): An export gave its output the directory's default access control list
+- [F140](F140-restored-supermajority-waits.md): two thirds of the stake that are restored after a long outage wait for the operator
+- [F141](F141-lost-vote-on-node-without-stake.md): moved keys surround a vote that only their former node holds
+- [F142](F142-contact-skips-lost-finality.md): a restored node that was in contact in its start epoch reverts finality
+- [F143](F143-waiver-reports-older-head.md): `--waive-evidence` reports an older head
+- [F144](F144-late-launch-with-all-stake.md): a late launch from copied keys directories waits although all stake signs
+- [F145](F145-accept-copy-on-parent-directory.md): `keys accept-copy` accepts a directory that is no keys directory
+- [F146](F146-clock-lead-over-an-epoch.md): a clock that leads by over 32 slots since the launch never stops its node
+- [F147](F147-moved-keys-are-own-evidence.md): keys that move to a stale, cut-off node finalize a second chain
+- [F148](F148-copy-without-last-current.md): a backup of release 0.3.0 that `cp -r` restores is not detected
+- [F149](F149-restore-after-leak.md): a node that is restored after an inactivity leak reverts finality
+- [F150](F150-edited-slot-times.md): an edited `genesis_time` or `slot_duration_ms` halts a network
+- [F151](F151-impossible-finality-delays-start.md): a claim of impossible finality delays a start
+- [F152](F152-trickling-peers-hold-probes.md): trickling peers keep a new source from getting a request
+- [F153](F153-late-peers-delay-loss-repair.md): peers that acknowledge late delay the repair of losses to all others
+- [F160](F160-restart-of-fork-choice-loses-votes.md): a restart of fork choice loses votes, and the head differs
+- [F161](F161-inherited-directory-lock.md): a test finds its own directory in use by another process
+- [F162](F162-checker-refuses-chunk-suffix.md): the simulator reports a right answer of a chunk suffix as a violation of P4
+- [F163](F163-own-block-on-gossip-budget.md): a node drops its own proposal while the gossip budget is used up
+- [F164](F164-damaged-header-hides-finality.md): a damaged header of an archived record stops the only node that has finalized
+- [F168](F168-fork-choice-dump-of-anchor.md): `/eth/v2/debug/fork_choice` gives a false parent and finality for the finalized block
+- [F169](F169-finality-of-unconnected-block.md): heads stay apart once nobody holds the payloads of a finalized chain
+- [F170](F170-false-slots-flood-a-server.md): In a stall, one server's false slots made the light client flood another
+- [F171](F171-url-in-another-option.md): A URL that was given to the wrong option was logged with its password
+- [F173](F173-checker-excuses.md): The devnet checker misjudged a replaced disk and a long pause
+- [F174](F174-slow-clock-leaves-healthy-server.md): With a slow clock, the light client left a healthy server for a hanging one
+- [F176](F176-page-hides-failed-update.md): The example page hid a failed request for a period's update
+- [F177](F177-update-without-period-finality.md): A period's update without finality in that period stopped builders and light clients
+- [F178](F178-404-disables-timeout.md): A 404 disabled the light client's `--timeout`
+- [F179](F179-clock-periods-behind.md): A clock that was over a period slow stopped the light client
+- [F180](F180-outage-leaves-payload-gap.md): a node with `--history-slots` never fetched the payloads of its own outage
+- [F181](F181-proof-needs-unrequested-chunk.md): during backfill, a verified slot got 503 against an older checkpoint
+- [F182](F182-lost-manifest-is-not-fetched.md): with `--history-slots`, a lost manifest and a suffix's damaged payload were never replaced
+- [F183](F183-full-disk-blocks-lower-retention.md): on a full disk, an upgraded node could not lower its retention
+- [F184](F184-first-period-loses-bootstraps.md): a node with `--history-slots 0` lost the bootstraps of its first period
+- [F185](F185-verify-fails-on-subdirectory.md): `history verify` failed on a volume's `lost+found`
+- [F186](F186-damaged-retained-anchor.md): a damaged retained anchor was neither reported nor replaced
+- [F187](F187-rejoin-loses-suffix-records.md): a distant rejoin lost the records of an earlier chunk suffix
 - [K1](K1-restored-majority.md): restored and stale nodes take each other for evidence
 - [K2](K2-restore-with-clock-set-back.md): a restore with the clock set back looks like a quick restart
 - [K3](K3-quick-restart-on-slow-clock.md): a quick restart on a slow clock reverts finality

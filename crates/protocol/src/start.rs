@@ -91,8 +91,8 @@ impl MissingAnchor {
             _ if self.has_stored_anchor => "importing blocks from the stored state up to the floor",
             Some(_) => "importing blocks from an older trusted checkpoint up to the floor",
             None => {
-                "asking again; start with a recent --checkpoint, or with genesis.ssz and an empty \
-                 data directory"
+                "asking again; start with a recent --checkpoint, or with genesis.ssz and another, \
+                 empty data directory; keep this one, which can hold the only copy of its blocks"
             }
         };
         tracing::warn!(
