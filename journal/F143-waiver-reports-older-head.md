@@ -6,7 +6,7 @@ That wait now stays if the head is before the recorded one, or if a node with va
 so that a second start reported the older head. Under the waiver, it is now written only from the first report on.
 
 Tests: `waiver_reports_no_older_head_after_the_newest_blocks_are_lost`, `second_start_with_a_waiver_reports_no_older_head`. `floor_whose_finalizing_block_is_lost_becomes_the_finalized_checkpoint` had asserted the older head, and now asserts a new one.
-In the rerun on processes, the first head was of slot 70 after 35.
+In the rerun on processes, the first head was of slot 70 after 35, and a follower stayed silent across a second start.
 
 The waiver still reports an older head if a follower's power loss takes the record too, or if a start without the flag has overwritten it.
 

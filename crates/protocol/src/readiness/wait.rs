@@ -249,6 +249,7 @@ impl Wait {
             || (has_moved_keys && is_move_covered)
             || (signers.has_nearly_all_stake() && justified.epoch >= max_epoch(SLOTS_PER_EPOCH))
             || (signers.has_all_stake()
+                && !has_moved_keys
                 && (justified.epoch >= max_epoch(0) || !keys.may_lack_signatures()));
         (!is_sufficient).then(|| WaitReason::IntactEvidence { intact: signers.get_intact_share() })
     }

@@ -101,16 +101,30 @@ fn keys_of_all_stake_that_move_to_a_stale_node_beside_a_stale_follower_do_not_vo
     network.run_slots(130);
 }
 
-/// Host 1 has the inputs of a move after host 0 has stopped in slot 140, after which its keys must vote.
-#[test]
-#[should_panic(expected = "is slashable with")]
-fn moved_keys_surround_no_vote_that_only_their_former_node_holds() {
-    let mut network = Network::new(&[100, 0]);
+fn move_keys_across_a_short_partition(stake_percentages: &[u64]) -> Network {
+    let mut network = Network::new(stake_percentages);
     network.run_slots(140);
-    network.hosts[1].side = 1;
+    network.hosts[0].side = 1;
     network.run_slots(30);
     move_keys(&mut network, 0);
     network.run_slots(130);
+    network
+}
+
+#[test]
+fn keys_that_move_to_a_node_without_peers_await_the_source_of_the_previous_epoch() {
+    let mut network = move_keys_across_a_short_partition(&[100, 0]);
+    assert_silent(&network, 1, "intact_evidence");
+    network.hosts[0].side = 0;
+    network.run_slots(110);
+    assert!(has_voted(&network, 1));
+}
+
+/// Host 1 has the inputs of a move from host 2 after that has stopped in slot 140. Its keys must then vote.
+#[test]
+#[should_panic(expected = "is slashable with")]
+fn moved_keys_surround_no_vote_that_only_their_former_node_holds() {
+    move_keys_across_a_short_partition(&[100, 0, 0]);
 }
 
 /// The chain stalls while the keys are observed, so the second start has no recently justified epoch.
