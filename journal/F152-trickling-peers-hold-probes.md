@@ -15,6 +15,7 @@ the plain timeout at most. For that, availability requests, history items and ch
 A cap on the doubling was rejected, since items would never arrive over a slow link or under a low `--download-limit`. So was cancelling the overdue request, with which new identities could starve a slow honest peer.
 
 Two waits can still grow: that of an honest peer that has itself timed out, and any wait while the trickling requests leave no memory, as under a shrunken shared budget.
+`requests_that_outlast_their_timeout_do_not_exclude_a_peer_that_has_timed_out_once` shows the first, with 1,681 s, and is expected to fail.
 
 Tests: `requests_that_outlast_their_timeout_do_not_exclude_a_new_peer` in `crates/history/src/backfill/tests.rs`, in which the wait is now at most 5 s, and
 `expiry_of_a_poll_or_of_another_service_does_not_extend_the_time_for_an_item` in `crates/protocol`. The long wait was not run on processes; `wasteful-peers` and `only-hostile` still pass. Cost: one more request, within the total limits.

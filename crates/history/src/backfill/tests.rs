@@ -242,42 +242,59 @@ fn requests_that_outlast_their_timeout_do_not_exclude_a_new_peer() {
     for (trickler_count, claimed_bytes, item_bytes) in
         [(2, limits::MAX_RESPONSE_BYTES, 10 << 20), (14, 4 << 20, 1000), (40, 1000, 1000)]
     {
-        let mut items = Inventory::default();
-        items[ItemKind::Chunk] = (0..1000).collect();
-        let mut scheduler = create_scheduler(&items, 0);
-        let add_peer = |scheduler: &mut Scheduler, peer, now| {
-            scheduler.add_peer(peer, now);
-            scheduler.set_claims(peer, Claims { items: items.clone(), ..Claims::default() });
-        };
-        for byte in 1..=trickler_count {
-            add_peer(&mut scheduler, PeerId(Root::repeat_byte(byte)), Duration::ZERO);
-        }
-        let (honest_peer, connection_time) = (PeerId(Root::ZERO), Duration::from_secs(3000));
-        let (mut deadlines, mut timeout_factors) = (BTreeMap::new(), BTreeMap::new());
-        let served_time = (0..6000).map(Duration::from_secs).find(|&now| {
-            if now == connection_time {
-                add_peer(&mut scheduler, honest_peer, now);
-            }
-            for (ticket, _) in deadlines.extract_if(.., |_, deadline| *deadline <= now) {
-                scheduler.handle_failure(ticket, Failure::NoResponse, now);
-            }
-            for action in scheduler.poll_actions(now) {
-                let Action::Request { ticket, peer, max_bytes, timeout, .. } = action else {
-                    continue;
-                };
-                let byte_count = if peer == honest_peer { item_bytes } else { claimed_bytes };
-                if byte_count > max_bytes {
-                    scheduler.handle_failure(ticket, Failure::TooLarge { byte_count }, now);
-                } else if peer == honest_peer {
-                    return true;
-                } else {
-                    let factor = timeout_factors.entry(peer).and_modify(|it| *it *= 2).or_insert(1);
-                    deadlines.insert(ticket, now + timeout * *factor);
-                }
-            }
-            false
-        });
-        let delay = served_time.unwrap() - connection_time;
+        let delay = measure_honest_peer_delay(trickler_count, claimed_bytes, item_bytes, false);
         assert!(delay <= Duration::from_secs(5), "{trickler_count} peers: {delay:?}");
     }
+}
+
+#[test]
+#[should_panic(expected = "the honest peer waited for")]
+fn requests_that_outlast_their_timeout_do_not_exclude_a_peer_that_has_timed_out_once() {
+    let delay = measure_honest_peer_delay(2, limits::MAX_RESPONSE_BYTES, 10 << 20, true);
+    assert!(delay <= Duration::from_secs(600), "the honest peer waited for {delay:?}");
+}
+
+/// Returns the time from an honest peer's connection to the first request that it answers.
+fn measure_honest_peer_delay(
+    trickler_count: u8,
+    claimed_bytes: usize,
+    item_bytes: usize,
+    mut is_first_response_lost: bool,
+) -> Duration {
+    let mut items = Inventory::default();
+    items[ItemKind::Chunk] = (0..1000).collect();
+    let mut scheduler = create_scheduler(&items, 0);
+    let add_peer = |scheduler: &mut Scheduler, peer, now| {
+        scheduler.add_peer(peer, now);
+        scheduler.set_claims(peer, Claims { items: items.clone(), ..Claims::default() });
+    };
+    for byte in 1..=trickler_count {
+        add_peer(&mut scheduler, PeerId(Root::repeat_byte(byte)), Duration::ZERO);
+    }
+    let (honest_peer, connection_time) = (PeerId(Root::ZERO), Duration::from_secs(3000));
+    let (mut deadlines, mut timeout_factors) = (BTreeMap::new(), BTreeMap::new());
+    let served_time = (0..6000).map(Duration::from_secs).find(|&now| {
+        if now == connection_time {
+            add_peer(&mut scheduler, honest_peer, now);
+        }
+        for (ticket, _) in deadlines.extract_if(.., |_, deadline| *deadline <= now) {
+            scheduler.handle_failure(ticket, Failure::NoResponse, now);
+        }
+        for action in scheduler.poll_actions(now) {
+            let Action::Request { ticket, peer, max_bytes, timeout, .. } = action else {
+                continue;
+            };
+            let byte_count = if peer == honest_peer { item_bytes } else { claimed_bytes };
+            if byte_count > max_bytes {
+                scheduler.handle_failure(ticket, Failure::TooLarge { byte_count }, now);
+            } else if peer == honest_peer && !std::mem::take(&mut is_first_response_lost) {
+                return true;
+            } else {
+                let factor = timeout_factors.entry(peer).and_modify(|it| *it *= 2).or_insert(1);
+                deadlines.insert(ticket, now + timeout * *factor);
+            }
+        }
+        false
+    });
+    served_time.unwrap() - connection_time
 }

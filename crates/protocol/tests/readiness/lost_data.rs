@@ -103,3 +103,20 @@ fn second_start_with_a_waiver_reports_no_older_head() {
         assert_silent(&network, 1, "new_block");
     }
 }
+
+#[test]
+#[should_panic(expected = "the first head is older")]
+fn waiver_reports_no_older_head_after_a_follower_has_lost_its_record_of_it() {
+    let mut network = Network::new(&[100, 0]);
+    network.run_slots(10);
+    let backup = network.create_backup(1);
+    network.run_slots(2);
+    let last_head_slot = network.get_snapshot(1).head.slot;
+    network.stop_node(0);
+    let host = &mut network.hosts[1];
+    (host.directories.data, host.options.is_evidence_waived) = (backup.data, true);
+    (host.directories.keys, host.boot_count) = (host.directories.keys.copy_synced().into(), 1);
+    network.start_node(1);
+    network.run_slots(24);
+    assert!(get_first_report(&network, 1).0 >= last_head_slot, "the first head is older");
+}
