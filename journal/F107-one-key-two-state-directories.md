@@ -12,6 +12,7 @@ With `--bid-value`, the key file is locked.
 
 **Open.** No lock reaches a copy of the key on another machine, so with one `--bid-value` both still sign the same bids.
 `copies_of_a_key_with_a_fixed_bid_value_never_sign_the_same_bid` is expected to fail. An exact value leaves no bit of the chain's format free.
+An independent test showed the same with one key file, if a publisher with another `--state-dir` starts while a killed one's bid is still valid. Skipping those slots was not tried.
 
 | Option | Why it lost |
 | --- | --- |

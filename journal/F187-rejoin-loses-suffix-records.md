@@ -2,6 +2,6 @@
 
 An independent test of the history fixes rejoined a node with `--history-slots 0` over 8,192 slots ahead. The records of its first join's chunk went from 200 to 503 for good.
 
-Only the outgoing anchor had that chunk's later block roots. It is now retained for them, as for a partial chunk.
+Only the outgoing anchor had that chunk's later block roots. They now come from the suffix itself, and an anchor is retained if only it has the earlier ones.
 
-Test: `suffix_keeps_its_records_after_a_distant_rejoin`. In the rerun, all 80 records were served. Cost: one more file of 300 KB.
+Test: `suffix_keeps_its_records_after_a_distant_rejoin`. In the rerun, all 80 records were served. Cost: at most one more file of 300 KB.

@@ -13,6 +13,7 @@ use cassowary_types::merkle::{MerkleTree, get_zero_root, pack_u64};
 use cassowary_types::{BeaconBlockHeader, PayloadStatus, Root, Slot, TreeHash, get_period};
 
 use super::HistoryError::{self, NotYetVerified};
+use super::accept_unavailable;
 use super::open_chunk::OpenChunk;
 use super::snapshot::Snapshot;
 
@@ -69,9 +70,16 @@ impl Snapshot<'_> {
             }
             None => Vec::new(),
         };
+        let suffix = match anchor.get_recent_root(start_slot) {
+            None if !slots.is_empty() => {
+                accept_unavailable(self.open_suffix(slots.end - 1))?.flatten()
+            }
+            _ => None,
+        };
         let get_root = |slot: Slot| {
             (anchor.get_recent_root(slot))
                 .or_else(|| stored_roots.get((slot - start_slot) as usize).copied())
+                .or_else(|| suffix.as_ref()?.get_slot_root(slot))
                 .or_else(|| self.coverage.get_retained_root(slot))
                 .ok_or_else(|| self.explain_missing_root(slot))
         };

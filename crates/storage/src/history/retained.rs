@@ -47,15 +47,14 @@ impl HistoryCoverage {
         let unstored_slots = self.iter_stored_chunks().flat_map(|entry| {
             entry.get_request().get_slots().end..(entry.index + 1) * SLOTS_PER_CHUNK
         });
-        let suffix_slots = self.suffix_slots.iter().flat_map(|slot| {
-            slot - slot % SLOTS_PER_CHUNK..(slot + 1).next_multiple_of(SLOTS_PER_CHUNK)
-        });
+        let slots_before_suffixes =
+            self.suffix_slots.iter().flat_map(|slot| slot - slot % SLOTS_PER_CHUNK..*slot);
         let is_lost = |slot: Slot| {
             slot + SLOTS_PER_PERIOD < new_slot
                 && anchor.get_recent_root(slot).is_some()
                 && self.get_retained_root(slot).is_none()
         };
-        unstored_slots.chain(suffix_slots).any(is_lost)
+        unstored_slots.chain(slots_before_suffixes).any(is_lost)
             || self.is_anchor_needed_by_checkpoints(anchor, new_slot)
     }
 

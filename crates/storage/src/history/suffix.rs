@@ -38,6 +38,11 @@ impl Suffix {
         self.outlines.partition_point(|it| it.header.message.slot <= slot).saturating_sub(1)
     }
 
+    /// Returns the root of the last block at or before `slot`, or `None` before the suffix.
+    pub fn get_slot_root(&self, slot: Slot) -> Option<Root> {
+        (self.outlines[0].header.message.slot <= slot).then(|| self.roots[self.get_row(slot)])
+    }
+
     /// Returns the row of the block in `slot`. `NotFound` for a skipped slot.
     pub fn get_block_row(&self, slot: Slot) -> Result<usize, HistoryError> {
         Some(self.get_row(slot))
