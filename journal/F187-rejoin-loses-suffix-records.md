@@ -5,3 +5,8 @@ An independent test of the history fixes rejoined a node with `--history-slots 0
 Only the outgoing anchor had that chunk's later block roots. They now come from the suffix itself, and an anchor is retained if only it has the earlier ones.
 
 Test: `suffix_keeps_its_records_after_a_distant_rejoin`. In the rerun, all 80 records were served. Cost: at most one more file of 300 KB.
+
+## Open
+
+A second independent test stopped the network for 8,600 slots within the chunk of the join. No anchor ever had that chunk's root, so its branch is missing, and its records stay refused.
+Fetching such a chunk was not tried. `suffix_keeps_its_records_after_one_finalization_of_over_a_period` is expected to fail.

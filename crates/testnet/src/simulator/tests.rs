@@ -30,6 +30,12 @@ fn check_seeds(
 }
 
 #[test]
+#[should_panic(expected = "P6: reported although only")]
+fn restart_on_a_fast_clock_that_is_soon_corrected_awaits_a_majority() {
+    check_seeds(Family::ClockRestore, [91_000_288], "");
+}
+
+#[test]
 fn one_seed_gives_one_run() {
     let [first, second, other] = [1, 1, 2].map(|seed| run_seed(Family::Mixed, seed));
     assert_eq!(first, second);

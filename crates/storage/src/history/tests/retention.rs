@@ -316,3 +316,15 @@ fn joiner_with_history_slots_proves_against_a_checkpoint_before_its_join() {
     assert!(store.get_reader().get_coverage().is_verified(8200));
     CHAIN.check_record(&store.get_reader(), 8200, 8224);
 }
+
+#[test]
+#[should_panic(expected = "slot 8110 against slot 24600")]
+fn suffix_keeps_its_records_after_one_finalization_of_over_a_period() {
+    let options = HistoryOptions { history_slots: Some(0), payload_retention: Some(0) };
+    let mut store = CHAIN.open_store(Arc::default(), options);
+    for slot in [8100, 8160, 24_600] {
+        CHAIN.archive(&mut store, 8100, slot).unwrap();
+    }
+    backfill(&mut store, &HOLDER).unwrap();
+    CHAIN.check_record(&store.get_reader(), 8110, 24_600);
+}
