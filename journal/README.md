@@ -254,6 +254,8 @@ Independent tests found those with an F, and a review of the project's own recor
 - [F186](F186-damaged-retained-anchor.md): a damaged retained anchor was neither reported nor replaced
 - [F187](F187-rejoin-loses-suffix-records.md): a distant rejoin lost the records of an earlier chunk suffix
 - [F188](F188-corrected-clock-skips-evidence.md): a cut-off node reports after a restart on a fast clock that is soon corrected
+- [F189](F189-moved-keys-pass-for-a-launch.md): keys that move to a cut-off standby can start a second chain
+- [F190](F190-late-launch-misses-a-node.md): a late launch with all stake can leave the larger node waiting
 - [K1](K1-restored-majority.md): restored and stale nodes take each other for evidence
 - [K2](K2-restore-with-clock-set-back.md): a restore with the clock set back looks like a quick restart
 - [K3](K3-quick-restart-on-slow-clock.md): a quick restart on a slow clock reverts finality

@@ -85,3 +85,18 @@ fn unused_copies_of_all_stake_keep_their_finality_while_every_holder_is_cut_off(
         "finality reverted"
     );
 }
+
+#[test]
+#[should_panic(expected = "the larger node still waits")]
+fn late_launch_with_all_stake_survives_a_restart_of_the_larger_node() {
+    let mut network = create_stopped_network(&[31, 69], 200);
+    start_from_unused_copy(&mut network, 0);
+    network.run_slots(4);
+    start_from_unused_copy(&mut network, 1);
+    network.run_slots(1);
+    network.stop_node(1);
+    network.run_slots(24);
+    network.start_node(1);
+    network.run_slots(100);
+    assert_ne!(network.get_state_name(1), "intact_evidence", "the larger node still waits");
+}

@@ -146,3 +146,15 @@ fn restart_before_the_first_vote_of_keys_without_a_record_needs_no_new_intact_ev
         assert!(get_finalized_epoch(&network, 0) > 2, "{is_record_lost}");
     }
 }
+
+#[test]
+#[should_panic(expected = "the standby has stopped waiting")]
+fn keys_that_move_to_a_cut_off_standby_without_blocks_are_no_launch() {
+    let mut network = Network::new(&[100, 0]);
+    network.stop_node(1);
+    network.hosts[1].side = 1;
+    network.run_slots(165);
+    move_keys(&mut network, 0);
+    network.run_slots(30);
+    assert_eq!(network.get_state_name(1), "intact_evidence", "the standby has stopped waiting");
+}
