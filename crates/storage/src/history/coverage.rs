@@ -153,13 +153,16 @@ impl HistoryCoverage {
         self.options.history_slots != Some(0)
     }
 
-    /// Returns whether backfill fetches chunk `index`. A payload that a suffix lacks needs its chunk.
+    /// Returns whether backfill fetches chunk `index`. A payload or branch that a suffix lacks needs its chunk.
     pub(super) fn is_chunk_needed(&self, index: u64) -> bool {
         let slots = index * SLOTS_PER_CHUNK..(index + 1) * SLOTS_PER_CHUNK;
         self.is_chunk_in_history(index)
             || self.lost_items.chunk_indices.contains(&index)
             || self.lost_items.payload_slots.range(slots.clone()).next().is_some()
-            || self.broken_suffix_slots.range(slots).next().is_some()
+            || self.broken_suffix_slots.range(slots.clone()).next().is_some()
+            || self.suffix_slots.range(slots.clone()).next().is_some()
+                && get_period(slots.start) < get_period(self.get_anchor_slot())
+                && self.get_branch(index).is_none()
     }
 
     /// Returns whether chunk `index` is within `history_slots` or stored. A stored chunk is linked and

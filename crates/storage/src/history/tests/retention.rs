@@ -318,13 +318,17 @@ fn joiner_with_history_slots_proves_against_a_checkpoint_before_its_join() {
 }
 
 #[test]
-#[should_panic(expected = "slot 8110 against slot 24600")]
 fn suffix_keeps_its_records_after_one_finalization_of_over_a_period() {
-    let options = HistoryOptions { history_slots: Some(0), payload_retention: Some(0) };
-    let mut store = CHAIN.open_store(Arc::default(), options);
-    for slot in [8100, 8160, 24_600] {
-        CHAIN.archive(&mut store, 8100, slot).unwrap();
+    // Only the first sequence has no anchor with the block roots of slots 8,161 to 8,191.
+    for (slots, is_fetched) in [([8100, 8160, 24_600], true), ([8100, 8210, 24_600], false)] {
+        let options = HistoryOptions { history_slots: Some(0), payload_retention: Some(0) };
+        let mut store = CHAIN.open_store(Arc::default(), options);
+        for slot in slots {
+            CHAIN.archive(&mut store, 8100, slot).unwrap();
+        }
+        backfill(&mut store, &HOLDER).unwrap();
+        let reader = store.get_reader();
+        CHAIN.check_record(&reader, 8110, 24_600);
+        assert_eq!(reader.get_coverage().is_verified(8110), is_fetched);
     }
-    backfill(&mut store, &HOLDER).unwrap();
-    CHAIN.check_record(&store.get_reader(), 8110, 24_600);
 }
