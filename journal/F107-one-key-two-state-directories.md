@@ -6,16 +6,21 @@ An independent test of the builder found it. With separate state directories and
 
 **Partial fix.** Signatures are deterministic, and the key, the slot, the branch and the content determine the envelope and every field of a bid but `value`.
 A publisher therefore makes the last six digits of its default or seeded values a random nonce. With one `--seed`, one pair of processes in a million draws the same.
-With `--bid-value`, the key file is locked.
+With `--bid-value`, the key file is locked, and an abstract Unix socket, named by a hash of the key and the value, excludes a copy on the same machine.
 
-**Tests.** `copies_of_a_key_with_one_seed_count_no_payload_twice` and `publishers_with_one_key_never_sign_the_same_bid` in `crates/cassowary/tests/api/publishing.rs` run the command.
+Another independent test killed a publisher after its bid, and started one with another `--state-dir`, which signed the same bid. A bid outlives the lock by up to
+a slot, so a new holder now signs none for one slot. It still reveals its own earlier bids. On processes, that case gave two payloads, against one. Cost: one slot at each start with `--bid-value`.
+
+**Tests.** `copies_of_a_key_with_one_seed_count_no_payload_twice`, `publishers_with_one_key_never_sign_the_same_bid`, `successive_publishers_with_one_bid_value_bid_for_different_slots` and
+`copy_of_a_key_on_one_machine_publishes_only_with_another_bid_value` in `crates/cassowary/tests/api/publishing.rs` run the command.
 
 **Open.** No lock reaches a copy of the key on another machine, so with one `--bid-value` both still sign the same bids.
 `copies_of_a_key_with_a_fixed_bid_value_never_sign_the_same_bid` is expected to fail. An exact value leaves no bit of the chain's format free.
-An independent test showed the same with one key file, if a publisher with another `--state-dir` starts while a killed one's bid is still valid. Skipping those slots was not tried.
+The wait also assumes that the clock does not step back by over two thirds of a slot between the two holders.
 
 | Option | Why it lost |
 | --- | --- |
 | The nonce in `--bid-value` too | Built and undone. On processes it gave 16 of 16 payloads, against 8. But an independent test showed `--bid-value 1` outbidding 1000 in 40 of 40 slots, which starves a builder in ordinary use |
 | The value shifted left, with the nonce below it | Any publisher would outbid every other builder |
 | A nonce in the seal, or a node that tells which process was first | The chain proves neither, and the builder believes no node |
+| Each process bids in a random one of every K slots | It divides the throughput by K, and one pair in K still collides |

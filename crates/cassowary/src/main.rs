@@ -1,5 +1,6 @@
 //! The `cassowary` command line.
 
+mod bid_lock;
 mod bid_nonce;
 mod commands;
 mod config_file;

@@ -1,9 +1,9 @@
 //! `cassowary builder`.
 
-use std::fs::File;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
+use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{bail, ensure};
 use cassowary_api::client::ApiClient;
 use cassowary_node::builder::{
     BuilderKey, BuilderPolicy, LogNormalPolicy, PayloadPlan, PublishError, PublishOptions,
@@ -13,6 +13,7 @@ use cassowary_types::constants::MAX_PAYLOAD_BYTES;
 use cassowary_types::{Gwei, NetworkConfig, Root, Slot};
 
 use super::light_client::parse_root;
+use crate::bid_lock::BidLock;
 use crate::bid_nonce::BidNonce;
 use crate::payload_input::Framing;
 use crate::payload_reader::spawn_reader;
@@ -72,6 +73,7 @@ struct Policy {
     bid_value: Option<Gwei>,
     /// Applies to the values of `base`. A `bid_value` stays exact, since it ranks builders.
     nonce: Option<BidNonce>,
+    first_bid_delay: Duration,
 }
 
 impl BuilderPolicy for Policy {
@@ -80,17 +82,10 @@ impl BuilderPolicy for Policy {
         let value = self.nonce.map_or(plan.bid_value, |it| it.embed_in_value(plan.bid_value));
         PayloadPlan { bid_value: self.bid_value.unwrap_or(value), ..plan }
     }
-}
 
-fn lock_key(path: &Path) -> anyhow::Result<File> {
-    let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
-    file.try_lock().with_context(|| {
-        format!(
-            "cannot lock {}; with --bid-value, one process at a time may publish with a key",
-            path.display()
-        )
-    })?;
-    Ok(file)
+    fn get_first_bid_delay(&self) -> Duration {
+        self.first_bid_delay
+    }
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -110,9 +105,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     // Two publishers that sign the same bid would both count it. A nonce keeps their bids
     // apart, and a lock excludes a second one with fixed values.
     let is_publisher = arguments.payloads.is_some();
-    let has_fixed_values = arguments.bid_value.is_some();
-    let _key_lock =
-        (is_publisher && has_fixed_values).then(|| lock_key(&arguments.key)).transpose()?;
+    let acquire_lock = |value| BidLock::acquire(&arguments.key, &key, value, &config);
+    let lock = arguments.bid_value.filter(|_| is_publisher).map(acquire_lock).transpose()?;
+    // The last holder of the lock can have bid for the next slot, and counts that bid when it resumes.
+    let first_bid_delay = if lock.is_some() { config.get_slot_duration() } else { Duration::ZERO };
     let default_seed = if is_publisher { rand::random() } else { key.builder_index };
     let base = LogNormalPolicy {
         seed: arguments.seed.unwrap_or(default_seed),
@@ -124,7 +120,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let hangup = subscribe_to_hangup()?;
     tracing::info!(builder_index = key.builder_index, "started the builder");
     let nonce = is_publisher.then(BidNonce::generate);
-    let policy = Policy { base, bid_value: arguments.bid_value, nonce };
+    let policy = Policy { base, bid_value: arguments.bid_value, nonce, first_bid_delay };
     let Some(path) = arguments.payloads else {
         tokio::select! {
             result = wait_for_shutdown_signal() => return Ok(result?),

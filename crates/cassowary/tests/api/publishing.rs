@@ -1,5 +1,6 @@
 //! `cassowary builder --payloads`, against a chain that the test extends with the builder's bids.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::process::Stdio;
 use std::sync::Arc;
@@ -12,12 +13,15 @@ use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use cassowary_api::BlockId;
 use cassowary_api::client::ApiClient;
-use cassowary_node::builder::BuilderKey;
+use cassowary_node::builder::{
+    BuilderKey, BuilderPolicy, PayloadPlan, PublishOptions, RevealMode, publish_payloads,
+};
 use cassowary_state::{
     BlockOptions, ChainBuilder, GenesisOptions, complete_block, derive_builder_secret_key,
 };
 use cassowary_types::{
-    Decode, Domain, Encode, PayloadStatus, Root, SignedExecutionPayloadBid, Slot, read_system_time,
+    Decode, Domain, Encode, Gwei, PayloadStatus, Root, SignedExecutionPayloadBid, Slot,
+    read_system_time,
 };
 use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
@@ -118,6 +122,16 @@ impl TestNetwork {
         paths.filter_map(|path| std::fs::read_to_string(path).ok()).collect()
     }
 
+    /// Returns the slots of the saved bids in `state_directory`, or `None` if it has none.
+    fn read_bid_slots(&self, state_directory: &str) -> Option<BTreeSet<Slot>> {
+        let entries = std::fs::read_dir(self.get_path(state_directory)).ok()?;
+        let mut paths = entries.map(|entry| entry.unwrap().path());
+        let path = paths.find(|path| path.extension().is_some_and(|it| it == "json"))?;
+        let progress: Value = serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap();
+        let slots = progress["bids"].as_object().unwrap().keys().map(|it| it.parse().unwrap());
+        Some(BTreeSet::from_iter(slots)).filter(|slots| !slots.is_empty())
+    }
+
     fn read_slot(&self) -> Slot {
         self.node.config.get_slot_at(read_system_time())
     }
@@ -133,6 +147,17 @@ impl TestNetwork {
             _ = tokio::time::timeout(Duration::from_millis(10), self.node.answer_query()).await;
         }
         find(self)
+    }
+
+    /// Answers queries until `find` succeeds, and does not extend the chain.
+    async fn serve_until_found<T>(&mut self, find: impl Fn(&Self) -> Option<T>) -> T {
+        let deadline = Instant::now() + RUN_TIMEOUT;
+        loop {
+            if let Some(result) = self.serve_until(&find).await {
+                return result;
+            }
+            assert!(Instant::now() < deadline, "{}", self.read_log());
+        }
     }
 
     fn find_bid(&self) -> Option<SignedExecutionPayloadBid> {
@@ -223,6 +248,11 @@ impl TestNetwork {
     }
 }
 
+/// Tests share a key, and one process on a machine can publish with a key and a `--bid-value`.
+fn generate_bid_value() -> Gwei {
+    rand::random()
+}
+
 fn send_signal(process: &Child, signal: Signal) {
     kill_process(Pid::from_raw(process.id().unwrap() as i32).unwrap(), signal).unwrap();
 }
@@ -311,11 +341,11 @@ async fn publishers_with_one_key_never_sign_the_same_bid() {
         let other = earlier.iter().find(|bid| bid.message.slot == last.message.slot)?;
         (other != last).then_some(())
     };
-    let wait_for_pair = async { while network.serve_until(find_pair).await.is_none() {} };
-    tokio::time::timeout(RUN_TIMEOUT, wait_for_pair).await.unwrap();
+    network.serve_until_found(find_pair).await;
     drop(builders);
 
-    let [mut first, mut second] = spawn_builders(&network, &["--bid-value=5"]);
+    let [mut first, mut second] =
+        spawn_builders(&network, &[&format!("--bid-value={}", generate_bid_value())]);
     let exit = async {
         tokio::select! { it = first.wait() => it, it = second.wait() => it }
     };
@@ -324,39 +354,89 @@ async fn publishers_with_one_key_never_sign_the_same_bid() {
 }
 
 #[tokio::test]
+async fn successive_publishers_with_one_bid_value_bid_for_different_slots() {
+    let mut network = TestNetwork::start(3000).await;
+    let value_option = format!("--bid-value={}", generate_bid_value());
+    for name in ["first", "second", "first"] {
+        let earlier_slots = network.read_bid_slots(name);
+        let mut command = network.create_command(&[network.get_url()], &["a"]);
+        let mut builder = command.args([&value_option, "--state-dir", name]).spawn().unwrap();
+        let find_new_bid =
+            |it: &TestNetwork| (it.read_bid_slots(name) != earlier_slots).then_some(());
+        network.serve_until_found(find_new_bid).await;
+        builder.kill().await.unwrap();
+    }
+    let [first, second] = ["first", "second"].map(|name| network.read_bid_slots(name).unwrap());
+    assert!(first.is_disjoint(&second), "bids for the slots {first:?} and {second:?}");
+}
+
+#[tokio::test]
+async fn copy_of_a_key_on_one_machine_publishes_only_with_another_bid_value() {
+    let (mut network, bid_value) = (TestNetwork::start(SLOT_MS).await, generate_bid_value());
+    let copy = network.get_path("copy");
+    std::fs::create_dir(&copy).unwrap();
+    for name in ["network.toml", "key.json"] {
+        std::fs::copy(network.get_path(name), copy.join(name)).unwrap();
+    }
+    let create_command = |network: &TestNetwork, bid_value: Gwei| {
+        let mut command = network.create_command(&[network.get_url()], &["a"]);
+        command.arg(format!("--bid-value={bid_value}"));
+        command
+    };
+    let _first = create_command(&network, bid_value).spawn().unwrap();
+    network.serve_until_found(|it| it.read_bid_slots("key.json.state")).await;
+
+    let exit = create_command(&network, bid_value).current_dir(&copy).status();
+    assert_eq!(tokio::time::timeout(RUN_TIMEOUT, exit).await.unwrap().unwrap().code(), Some(1));
+    assert!(network.read_log().contains("a copy of the key"), "{}", network.read_log());
+
+    let _second = create_command(&network, bid_value ^ 1).current_dir(&copy).spawn().unwrap();
+    network.serve_until_found(|it| it.read_bid_slots("copy/key.json.state")).await;
+}
+
+struct FixedValuePolicy(Gwei);
+
+impl BuilderPolicy for FixedValuePolicy {
+    fn plan_payload(&self, _: Slot) -> PayloadPlan {
+        PayloadPlan {
+            byte_count: 0,
+            is_compressible: false,
+            bid_value: self.0,
+            reveal_offset: Some(Duration::ZERO),
+            reveal_mode: RevealMode::Sealed,
+        }
+    }
+}
+
+#[tokio::test]
 #[should_panic(expected = "both publishers have signed the same bid")]
 async fn copies_of_a_key_with_a_fixed_bid_value_never_sign_the_same_bid() {
-    let mut network = TestNetwork::start(SLOT_MS).await;
-    let copy = tempfile::tempdir().unwrap();
-    for name in ["network.toml", "key.json"] {
-        std::fs::copy(network.get_path(name), copy.path().join(name)).unwrap();
-    }
-    let directories = [network.directory.path().to_owned(), copy.path().to_owned()];
-    let commands = [(); 2].map(|()| network.create_command(&[network.get_url()], &["a"]));
-    let spawn_builder = |(mut command, directory): (Command, &PathBuf)| {
-        command.arg("--bid-value=5").current_dir(directory).spawn().unwrap()
-    };
-    let _builders = Vec::from_iter(commands.into_iter().zip(&directories).map(spawn_builder));
-    let has_saved_bid = |directory: &PathBuf, slot: Slot| {
-        let entries = std::fs::read_dir(directory.join("key.json.state")).into_iter().flatten();
-        let mut texts =
-            entries.filter_map(|entry| std::fs::read_to_string(entry.ok()?.path()).ok());
-        texts.any(|text| text.contains(&format!("\"{slot}\"")))
-    };
+    let (mut network, bid_value) = (TestNetwork::start(SLOT_MS).await, generate_bid_value());
+    let mut command = network.create_command(&[network.get_url()], &["a"]);
+    let _builder = command.arg(format!("--bid-value={bid_value}")).spawn().unwrap();
+
+    // The library shares no lock with the command, and so acts as the command on another machine.
+    let (config, nodes) = (network.node.config.clone(), vec![network.node.client.clone()]);
+    let key = BuilderKey::load(&network.get_path("key.json"), &config).unwrap();
+    let (sender, contents) = tokio::sync::mpsc::channel(1);
+    sender.send(Ok("a".into())).await.unwrap();
+    let options = PublishOptions { state_directory: network.get_path("other"), trusted_root: None };
+    tokio::spawn(publish_payloads(
+        config,
+        key,
+        nodes,
+        FixedValuePolicy(bid_value),
+        contents,
+        options,
+    ));
+
     let find_common_bid = |network: &TestNetwork| {
-        network.node.bids.iter().copied().find(|bid| {
-            bid.message.slot < network.read_slot()
-                && directories.iter().all(|directory| has_saved_bid(directory, bid.message.slot))
-        })
+        let slots =
+            &network.read_bid_slots("key.json.state")? & &network.read_bid_slots("other")?;
+        let is_common = |slot| slot < network.read_slot() && slots.contains(&slot);
+        network.node.bids.iter().copied().find(|bid| is_common(bid.message.slot))
     };
-    let wait_for_bid = async {
-        loop {
-            if let Some(bid) = network.serve_until(find_common_bid).await {
-                return bid;
-            }
-        }
-    };
-    let bid = tokio::time::timeout(RUN_TIMEOUT, wait_for_bid).await.unwrap();
+    let bid = network.serve_until_found(find_common_bid).await;
     assert!(
         network.node.bids.iter().any(|it| it.message.slot == bid.message.slot && *it != bid),
         "both publishers have signed the same bid"

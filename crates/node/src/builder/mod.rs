@@ -131,6 +131,7 @@ impl Builder {
         let node = node.clone().with_timeout(config.get_slot_duration());
         let mut submitted_bids = HashSet::new();
         let mut schedule = BidSchedule::default();
+        tokio::time::sleep(self.policy.get_first_bid_delay()).await;
         loop {
             let slot = schedule.wait_for_round(config, read_system_time).await;
             submitted_bids.retain(|(bid_slot, _)| *bid_slot == slot);

@@ -84,6 +84,11 @@ pub trait BuilderPolicy: Send + Sync + 'static {
     /// because the builder stores no payload and generates it again for the reveal.
     fn plan_payload(&self, slot: Slot) -> PayloadPlan;
 
+    /// Returns how long after its start the builder signs no bid. It reveals earlier bids meanwhile.
+    fn get_first_bid_delay(&self) -> Duration {
+        Duration::ZERO
+    }
+
     /// Called once per block with this builder's bid, and again after a restart.
     fn observe_decision(&self, _decision: RevealDecision) {}
 }
