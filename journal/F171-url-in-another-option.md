@@ -6,11 +6,13 @@ and a config file that was given as `--network` had it too.
 **Cause.** Only the value that a usage error quotes was hidden. A parser's own message, and any later error about a path, repeated it.
 
 **Fix.** Before any parser sees it, a value with `://` or a leading `USER:PASSWORD@` or `TOKEN@HOST:PORT` is refused for every option and key that takes no URL. The cause of an exit
-hides a URL that it quotes from a file.
+hides a URL that it quotes from a file. The host can be an IPv6 address.
 
-**Tests.** `url_in_any_other_option_or_config_key_is_refused_and_hidden`, which takes the options from `--help`, and `errors_hide_a_url_that_they_quote_from_a_file`,
-in `crates/cassowary/tests/operator/options.rs`. Both run the command.
+`TOKEN@HOST`, `HOST/TOKEN` and `HOST?TOKEN` are valid paths too, so they are not refused. An error hides the token if the first component that does not exist has an `@`, or looks like a host.
 
-**Cost.** A relative path such as `a:b@c` needs a leading `./`.
+**Tests.** `url_in_any_other_option_or_config_key_is_refused_and_hidden`, which takes the options from `--help`, `errors_hide_the_token_of_a_url_that_is_a_valid_path` and `errors_hide_a_url_that_they_quote_from_a_file`,
+in `crates/cassowary/tests/operator/options.rs`. All run the command.
 
-**Limit.** `HOST/TOKEN` or `TOKEN@HOST`, without a scheme or a password, cannot be told from a path.
+**Cost.** A relative path such as `a:b@c` needs a leading `./`. An error shows a file in an absent directory `net.1` as `net.1/***`.
+
+An option that creates its file or directory, such as `--data-dir`, takes `TOKEN@HOST` or `HOST/TOKEN` as that name.

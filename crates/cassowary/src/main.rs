@@ -19,7 +19,7 @@ use std::process::ExitCode;
 use clap::error::ErrorKind;
 use clap::{CommandFactory, Parser};
 
-use crate::redaction::{create_url_checker, redact_message, redact_urls};
+use crate::redaction::{create_url_checker, exit_with_usage, redact_message};
 
 /// A beacon-style chain node with separate payloads and provable history.
 #[derive(Parser)]
@@ -37,7 +37,7 @@ fn run_command_line() -> anyhow::Result<()> {
     if let Err(error) = create_url_checker(CommandLine::command()).try_get_matches_from(&argv)
         && error.kind() == ErrorKind::ValueValidation
     {
-        redact_urls(error).exit();
+        exit_with_usage(error);
     }
     // An error in the config file is logged in the format of the flag.
     let matches = config_file::match_leniently(CommandLine::command(), &argv);
@@ -46,7 +46,7 @@ fn run_command_line() -> anyhow::Result<()> {
     );
     let argv = config_file::expand_arguments(CommandLine::command(), argv)?;
     let command_line =
-        CommandLine::try_parse_from(argv).unwrap_or_else(|error| redact_urls(error).exit());
+        CommandLine::try_parse_from(argv).unwrap_or_else(|error| exit_with_usage(error));
     logging::set_format(command_line.log_format);
     logging::install_subscriber(command_line.command.is_real_time())?;
     commands::run(command_line.command)

@@ -1,17 +1,23 @@
 //! Keeps the password and the path of a URL, either of which can be a secret, out of errors and logs.
 
+use std::path::Path;
+
 use clap::builder::{OsStringValueParser, TypedValueParser};
 use clap::error::{ContextKind, ContextValue, ErrorKind};
 use clap::{Arg, Command};
 
 const PLACEHOLDER: &str = "***";
+const AUTHORITY_DELIMITERS: [char; 3] = ['/', '?', '#'];
+/// What a message puts around a value.
+const VALUE_DELIMITERS: [char; 8] = ['"', '\'', '`', '(', ')', ':', ';', ','];
 /// The value names of the options that take a URL, and that never log its secrets.
 const URL_VALUE_NAMES: [&str; 2] = ["URL", "ORIGIN"];
 
 /// Returns whether `text` begins with `USER:PASSWORD@` or `TOKEN@HOST:PORT`, as a URL without its scheme can.
 fn has_credentials(text: &str) -> bool {
     let Some((start, rest)) = text.split_once(':') else { return false };
-    let has_token = start.contains('@') && rest.starts_with(|it: char| it.is_ascii_digit());
+    let has_token = start.contains("@[")
+        || start.contains('@') && rest.starts_with(|it: char| it.is_ascii_digit());
     !start.contains('/') && (has_token || rest.contains('@'))
 }
 
@@ -42,17 +48,45 @@ pub fn create_url_checker(command: Command) -> Command {
     command.mut_args(replace_parser).mut_subcommands(create_url_checker)
 }
 
-/// Replaces each word of `message` that has a URL with more than its origin. An error can quote one
-/// from a file.
+/// Hides the token of `TOKEN@HOST` and `HOST/TOKEN`. Either is a valid path too, and can follow a
+/// config file's directory, so only the first component that does not exist counts as a host.
+fn redact_ambiguous_path(text: &str) -> Option<String> {
+    let mut ends = text.match_indices(AUTHORITY_DELIMITERS).map(|it| it.0).chain([text.len()]);
+    let end =
+        ends.find(|end| *end > 0 && matches!(Path::new(&text[..*end]).try_exists(), Ok(false)))?;
+    let (directory, authority) =
+        text[..end].split_at(text[..end].rfind('/').map_or(0, |it| it + 1));
+    let is_host = authority == "localhost" || authority.trim_matches('.').contains(['.', ':']);
+    match authority.rsplit_once('@') {
+        Some((_, host)) => Some(format!("{directory}{PLACEHOLDER}@{host}")),
+        None => {
+            (is_host && end + 1 < text.len()).then(|| format!("{}{PLACEHOLDER}", &text[..=end]))
+        }
+    }
+}
+
+/// Hides the secrets of each word of `message` that can be a URL. An error can quote one from a
+/// file or from an option.
 pub fn redact_message(message: &str) -> String {
-    let redact_word = |word: &str| {
-        let is_secret = match word.split_once("://") {
-            Some((_, rest)) => rest.contains(['@', '/', '?', '#']),
-            None => has_credentials(word),
-        };
-        if is_secret { word.replace(word.trim_end(), PLACEHOLDER) } else { word.into() }
+    let redact_word = |word: &str| match word.split_once("://") {
+        Some((_, rest)) if !rest.contains(['@', '/', '?', '#']) => word.into(),
+        None if !has_credentials(word) => {
+            let value = word.trim_end().trim_matches(VALUE_DELIMITERS);
+            redact_ambiguous_path(value).map_or(word.into(), |it| word.replace(value, &it))
+        }
+        _ => word.replace(word.trim_end(), PLACEHOLDER),
     };
     message.split_inclusive(char::is_whitespace).map(redact_word).collect()
+}
+
+/// Prints the help or the usage error `error` without secrets, and exits with its code.
+pub fn exit_with_usage(error: clap::Error) -> ! {
+    let error = redact_urls(error);
+    let message = redact_message(&error.to_string());
+    if error.use_stderr() && message != error.to_string() {
+        clap::Error::raw(error.kind(), message.trim_start_matches("error: ")).exit();
+    }
+    error.exit()
 }
 
 /// Replaces each argument that `error` quotes and that can be a URL.
@@ -76,4 +110,27 @@ pub fn redact_urls(mut error: clap::Error) -> clap::Error {
         }
     }
     error
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn message_keeps_multiaddrs_and_paths_that_are_no_url() {
+        let directory = tempfile::tempdir().unwrap();
+        std::fs::create_dir_all(directory.path().join("node@1/key.json.state")).unwrap();
+        let path = directory.path().join("node@1/key.json.state/absent.json");
+        for value in [
+            path.to_str().unwrap(),
+            "absent/keys/builder-0.json",
+            "../absent.toml",
+            ".absent/node.toml",
+            "/ip4/127.0.0.1/udp/9000/quic-v1",
+            "[::1]:9000",
+        ] {
+            let message = format!("cannot use {value}: expected '{value}'");
+            assert_eq!(redact_message(&message), message);
+        }
+    }
 }

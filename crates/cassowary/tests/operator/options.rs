@@ -71,7 +71,8 @@ async fn config_errors_name_the_key_or_line_and_hide_the_url() {
     }
 }
 
-const SECRET_URLS: [&str; 4] = [
+const SECRET_URLS: [&str; 5] = [
+    "SECRET@[::1]:0",
     "SECRET@127.0.0.1:0",
     "http://user:SECRET@127.0.0.1:0",
     "user:SECRET@127.0.0.1:0",
@@ -111,12 +112,51 @@ async fn url_in_any_other_option_or_config_key_is_refused_and_hidden() {
     assert!(option_count > 50, "found {option_count} options");
 }
 
+/// Each is a valid path too.
+const AMBIGUOUS_URLS: [&str; 7] = [
+    "SECRET@api.invalid",
+    "SECRET@localhost",
+    "api.invalid/v1/SECRET",
+    "localhost/SECRET",
+    "127.0.0.1:0/SECRET",
+    "[::1]:0/SECRET",
+    "api.invalid?token=SECRET",
+];
+
+#[tokio::test]
+async fn errors_hide_the_token_of_a_url_that_is_a_valid_path() {
+    let workspace = Workspace::create().await;
+    let node = format!("{NODE} --listen 127.0.0.1:0 --api 127.0.0.1:0");
+    for url in AMBIGUOUS_URLS {
+        for name in [
+            "network",
+            "checkpoint",
+            "checkpoint-file",
+            "peer",
+            "advertise",
+            "api",
+            "history-slots",
+            "backfill-order",
+        ] {
+            std::fs::write(workspace.get_path("net/node.toml"), format!("{name} = '{url}'"))
+                .unwrap();
+            let mut command_lines = vec![format!("{node} --{name} {url}")];
+            command_lines
+                .extend((name != "network").then(|| format!("{node} --config net/node.toml")));
+            for command_line in command_lines {
+                let log = workspace.run_to_failure(&command_line).await;
+                assert!(!log.contains("SECRET"), "{command_line}: {log}");
+            }
+        }
+    }
+}
+
 #[tokio::test]
 async fn errors_hide_a_url_that_they_quote_from_a_file() {
     let workspace = Workspace::create().await;
     let path = workspace.get_path("net/network.toml");
     let config = NetworkConfig::load(&path).unwrap();
-    for url in SECRET_URLS {
+    for url in SECRET_URLS.into_iter().chain(AMBIGUOUS_URLS) {
         NetworkConfig { boot_nodes: vec![url.into()], ..config.clone() }.save(&path).unwrap();
         let log = workspace.run_to_failure(NODE).await;
         assert!(log.contains("boot_nodes") && !log.contains("SECRET"), "{log}");
