@@ -6,15 +6,25 @@ import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { after, test } from "node:test";
 
-import { chromium } from "playwright-core";
+import { chromium, type Page } from "playwright-core";
 
+const TIMEOUT_MS = 120_000;
+const SLOTS_PER_PERIOD = 8192;
+const firstLiveSlot = Number(process.env.FIRST_LIVE_SLOT);
+const lastPeriodStart = firstLiveSlot - (firstLiveSlot % SLOTS_PER_PERIOD);
 const pageUrl = process.env.PAGE_URL ?? "";
 const apiUrl = new URL(pageUrl).searchParams.get("api");
 const browser = await chromium.launch({ executablePath: process.env.CHROMIUM_PATH });
 after(() => browser.close());
 // The test's certificate is self-signed.
 const context = await browser.newContext({ ignoreHTTPSErrors: true });
-context.setDefaultTimeout(120_000);
+context.setDefaultTimeout(TIMEOUT_MS);
+
+/** Waits until `page` shows a finalized header of the network's last period. */
+async function waitForLastPeriod(page: Page): Promise<void> {
+  const slot = `Number(/\\d+/.exec(document.getElementById("finalized").textContent))`;
+  await page.waitForFunction(`${slot} >= ${lastPeriodStart}`);
+}
 
 test("follows the head from an old root, and verifies an old record", async () => {
   const page = await context.newPage();
@@ -22,7 +32,7 @@ test("follows the head from an old root, and verifies an old record", async () =
   await page.locator("#record").getByText("Verified: slot 5 has").waitFor();
   const head = page.locator("#head").getByText("root 0x");
   const [, slot, root] = /(\d+), root (.*)/.exec(await head.innerText()) ?? [];
-  assert.ok(Number(slot) >= Number(process.env.FIRST_LIVE_SLOT));
+  assert.ok(Number(slot) >= firstLiveSlot);
   const response = await context.request.get(`${apiUrl}/eth/v1/beacon/headers/${root}`);
   assert.equal((await response.json()).data.header.message.slot, slot);
   await head.filter({ hasNotText: root }).waitFor();
@@ -79,6 +89,46 @@ test("shows a failed request for a period's update until it succeeds", async () 
   await problem.waitFor();
   await page.unroute(pattern);
   await problem.waitFor({ state: "detached" });
+});
+
+test("enters the next period without a period's update", async () => {
+  const [page, url] = [await context.newPage(), new URL(pageUrl)];
+  const checkpointUrl = `${apiUrl}/eth/v1/beacon/blocks/${lastPeriodStart - 64}/root`;
+  url.searchParams.set("root", (await (await context.request.get(checkpointUrl)).json()).data.root);
+  await page.route(/light_client\/updates/, (route) => route.fulfill({ status: 503, json: {} }));
+  await page.goto(url.href);
+  await waitForLastPeriod(page);
+  await page.close();
+});
+
+test("crosses periods whose updates finalize none of their blocks", async () => {
+  const page = await context.newPage();
+  const zeroRoot = `0x${"0".repeat(64)}`;
+  const roots = { parent_root: zeroRoot, state_root: zeroRoot, body_root: zeroRoot };
+  await page.route(/light_client\/updates/, async (route) => {
+    const response = await route.fetch();
+    if (!response.ok()) return route.fulfill({ response });
+    const json = await response.json();
+    for (const { data } of json) {
+      data.finalized_header.beacon = { slot: "0", proposer_index: "0", ...roots };
+      data.finality_branch.fill(zeroRoot);
+    }
+    await route.fulfill({ response, json });
+  });
+  await page.goto(pageUrl);
+  await waitForLastPeriod(page);
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  await page.close();
+});
+
+test("follows the head with a clock that is periods behind", async () => {
+  // A clock belongs to a context, so this page has its own.
+  const page = await browser.newPage({ ignoreHTTPSErrors: true });
+  page.setDefaultTimeout(TIMEOUT_MS);
+  await page.clock.install({ time: 0 });
+  await page.goto(pageUrl);
+  await waitForLastPeriod(page);
+  await page.close();
 });
 
 test("names the cause of a failed request", async () => {

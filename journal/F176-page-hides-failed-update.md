@@ -4,10 +4,9 @@ An independent test of the clients found it, on a node that lacked a period's up
 
 **Cause.** The page goes on after that request, since a node can have the latest updates without it, and cleared its message after each round.
 
-**Fix.** The message stays until the request succeeds or is no longer needed.
+**Fix.** The message stays until the request succeeds or is no longer needed. Like the command, the page takes the next committee from the bootstrap of the
+newest finalized block, so it no longer needs that update.
 
-**Test.** "shows a failed request for a period's update until it succeeds" in `interop/light-client-page.test.ts`, in a browser against running nodes.
+**Tests.** "shows a failed request for a period's update until it succeeds" and "enters the next period without a period's update" in `interop/light-client-page.test.ts`, in a browser against running nodes.
 
-**Limit.** Unlike the command, the page takes no committee from a bootstrap, so it needs a server with that update.
-
-**Rerun** in Chromium, on a node without the update: the page shows the route and the node's 503.
+**Rerun** in Chromium, on a node without the update: the page follows the head into the next period.

@@ -8,7 +8,7 @@ An independent test of the clients found it. A third of the seats stopped 20 slo
 a block of its period is finalized, another update therefore replaces it, a mismatch is no forgery, and each round requests its update again.
 
 **Tests.** `client_crosses_periods_whose_updates_finalize_none_of_their_blocks` in `crates/cassowary/tests/api/light_client_faults.rs`, and
-`two_thirds_supply_a_committee_without_finality_and_can_replace_it` in `crates/light-client`. No test takes the example page across such a period.
+`two_thirds_supply_a_committee_without_finality_and_can_replace_it` in `crates/light-client`. For the example page, "crosses periods whose updates finalize none of their blocks" in `interop/light-client-page.test.ts`.
 
 **Cost.** During a stall, each poll requests the update of every unfinalized period, of 55 KB.
 

@@ -6,6 +6,6 @@ An independent test of the clients found it. The client stayed at its trusted ro
 
 **Fix.** The finality update's `signature_slot` selects them if it is later, also in the example page.
 
-**Test.** `clock_that_is_periods_behind_does_not_stop_the_client` in `crates/cassowary/tests/api/light_client_faults.rs`. The page's change has none.
+**Test.** `clock_that_is_periods_behind_does_not_stop_the_client` in `crates/cassowary/tests/api/light_client_faults.rs`. For the page, "follows the head with a clock that is periods behind" in `interop/light-client-page.test.ts`.
 
 **Rerun** on processes: with a clock 8,800 slots slow, the client reached the head.

@@ -88,6 +88,23 @@ async function fetchPeriodUpdates(client, currentSlot) {
   return "";
 }
 
+/**
+ * Takes the next committee from a bootstrap if no period's update has supplied it. Returns the
+ * problem of a failed request.
+ * @param {LightClient} client
+ * @param {string} update
+ */
+async function applyFinalityUpdate(client, update) {
+  const root = client.processFinalityUpdate(update, MAX_SLOT);
+  if (root === undefined) return "";
+  const path = `${ROUTE_PREFIX}/bootstrap/${root}`;
+  const { body, cause } = await requestJson(path);
+  if (!body?.data) return describeFailure(path, cause);
+  client.offerNextCommittee(JSON.stringify(body.data));
+  client.processFinalityUpdate(update, MAX_SLOT);
+  return "";
+}
+
 /** @param {string} root */
 async function followHead(root) {
   const genesis = await fetchData("/eth/v1/beacon/genesis");
@@ -116,7 +133,7 @@ async function followHead(root) {
     const periodProblem = await fetchPeriodUpdates(client, currentSlot);
     if (client.getRequiredPeriod(currentSlot) !== period) continue;
     const finalityUpdate = await fetchData(`${ROUTE_PREFIX}/finality_update`);
-    client.processFinalityUpdate(JSON.stringify(finalityUpdate), MAX_SLOT);
+    const finalityProblem = await applyFinalityUpdate(client, JSON.stringify(finalityUpdate));
     signatureSlot = BigInt(finalityUpdate.signature_slot);
     const optimisticUpdate = await fetchData(`${ROUTE_PREFIX}/optimistic_update`);
     client.processOptimisticUpdate(JSON.stringify(optimisticUpdate), MAX_SLOT);
@@ -124,7 +141,7 @@ async function followHead(root) {
     const [head, finalized] = [client.getOptimisticHeader(), client.getFinalizedHeader()];
     showText("head", `Slot ${head.slot}, root ${head.root}`);
     showText("finalized", `Slot ${finalized.slot}, root ${finalized.root}`);
-    showText("problem", periodProblem);
+    showText("problem", periodProblem || finalityProblem);
     await sleep(slotMs);
   }
 }

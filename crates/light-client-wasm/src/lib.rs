@@ -2,7 +2,8 @@
 //! fields, and a failed check throws. See `docs/light-client.md`.
 
 use cassowary_light_client::types::{
-    BeaconBlockHeader, NETWORK_FORMAT_VERSION, NetworkConfig, SignatureScheme, TreeHash, get_period,
+    BeaconBlockHeader, LightClientFinalityUpdate, NETWORK_FORMAT_VERSION, NetworkConfig,
+    SignatureScheme, TreeHash, get_period,
 };
 use cassowary_light_client::{Follower, HistoryRecord, Root, UpdateError, verify_bootstrap};
 use serde_json::from_str;
@@ -89,13 +90,26 @@ impl LightClient {
         throw_forgery(self.0.process_update(from_str(update)?, current_slot))
     }
 
+    /// If the update needs a committee that no period's update has supplied, this can return a root.
+    /// Pass that root's bootstrap to `offerNextCommittee`, and repeat the call.
     #[wasm_bindgen(js_name = processFinalityUpdate)]
     pub fn process_finality_update(
         &mut self,
         update: &str,
         current_slot: u64,
-    ) -> Result<(), JsError> {
-        throw_forgery(self.0.process_finality_update(from_str(update)?, current_slot))
+    ) -> Result<Option<String>, JsError> {
+        let update: LightClientFinalityUpdate = from_str(update)?;
+        let header = update.finalized_header.beacon;
+        let result = self.0.process_finality_update(update, current_slot);
+        let root = result.as_ref().err().and_then(|it| self.0.find_required_bootstrap(it, &header));
+        throw_forgery(result).map(|()| root.map(|root| root.to_string()))
+    }
+
+    /// Ignores a bootstrap whose committee is not proven to be the next one.
+    #[wasm_bindgen(js_name = offerNextCommittee)]
+    pub fn offer_next_committee(&mut self, bootstrap: &str) -> Result<(), JsError> {
+        self.0.offer_next_committee(from_str(bootstrap)?);
+        Ok(())
     }
 
     #[wasm_bindgen(js_name = processOptimisticUpdate)]

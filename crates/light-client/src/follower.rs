@@ -261,6 +261,20 @@ impl Follower {
         self.find_finalized_committee(period).or(self.unfinalized_committees.get(&period))
     }
 
+    /// Returns the block whose bootstrap `offer_next_committee` needs, if that can resolve the `error`
+    /// of an update that finalizes `finalized_header`.
+    pub fn find_required_bootstrap(
+        &self,
+        error: &UpdateError,
+        finalized_header: &BeaconBlockHeader,
+    ) -> Option<Root> {
+        let next_period = get_period(self.finalized_header.slot).saturating_add(1);
+        let lacks_committee = *error == UpdateError::UnknownCommittee(next_period)
+            || matches!(error, UpdateError::UnprovenDomain | UpdateError::UnprovenChain);
+        (lacks_committee && get_period(finalized_header.slot) == next_period)
+            .then(|| finalized_header.tree_hash_root())
+    }
+
     /// Takes the committee of `bootstrap`, which may come from anywhere, as the next one if its
     /// root is proven. The follower thus enters the next period without a period's update.
     pub fn offer_next_committee(&mut self, bootstrap: LightClientBootstrap) {

@@ -1,7 +1,7 @@
 //! Feeds a [`Follower`] with the light-client updates of one node.
 
 use cassowary_light_client::{Follower, UpdateError};
-use cassowary_types::{LightClientFinalityUpdate, Period, Slot, TreeHash, get_period};
+use cassowary_types::{LightClientFinalityUpdate, Period, Slot, get_period};
 
 use super::{ApiClient, ClientError};
 
@@ -112,13 +112,10 @@ impl ApiClient {
     ) -> Result<(), FollowError> {
         let finalized_header = update.finalized_header.beacon;
         let mut result = follower.process_finality_update(update.clone(), clock.max_signature_slot);
-        let next_period = get_finalized_period(follower) + 1;
-        if (result == Err(UpdateError::UnknownCommittee(next_period))
-            || matches!(result, Err(UpdateError::UnprovenDomain | UpdateError::UnprovenChain)))
-            && get_period(finalized_header.slot) == next_period
+        if let Err(error) = &result
+            && let Some(root) = follower.find_required_bootstrap(error, &finalized_header)
         {
-            let bootstrap = self.get_bootstrap(finalized_header.tree_hash_root()).await?;
-            follower.offer_next_committee(bootstrap);
+            follower.offer_next_committee(self.get_bootstrap(root).await?);
             result = follower.process_finality_update(update, clock.max_signature_slot);
         }
         self.check_update(result)
