@@ -11,7 +11,7 @@ use cassowary_protocol::history::HistoryProgress;
 use cassowary_protocol::{Chain, ChainEvent, ChainSnapshot, Readiness};
 use cassowary_storage::{ChainStore, HistoryReader, StorageError};
 use cassowary_types::p2p::Topic;
-use cassowary_types::{Checkpoint, Epoch, NetworkConfig, Slot, Timestamp, read_system_time};
+use cassowary_types::{Checkpoint, Epoch, NetworkConfig, Root, Slot, Timestamp, read_system_time};
 use metrics_exporter_prometheus::PrometheusHandle;
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -116,6 +116,8 @@ pub struct ApiContext {
     pub queries: mpsc::Sender<Query>,
     /// Receives unverified slots that clients asked for. A full channel drops them.
     pub requested_slots: mpsc::Sender<Slot>,
+    /// Roots that clients trust, and that no verified chunk has yet. The API never waits for space.
+    pub requested_roots: mpsc::Sender<Root>,
     pub chain_store: ChainStore,
     pub history: HistoryReader,
     pub history_progress: watch::Receiver<HistoryProgress>,

@@ -9,7 +9,8 @@ use cassowary_protocol::ChainSnapshot;
 use cassowary_storage::{ChainStore, HistoryError, HistoryReader};
 use cassowary_types::memory::is_over_budget;
 use cassowary_types::{
-    LightClientFinalityUpdate, LightClientOptimisticUpdate, NetworkConfig, Slot, ValidatorIndex,
+    LightClientFinalityUpdate, LightClientOptimisticUpdate, NetworkConfig, Root, Slot,
+    ValidatorIndex,
 };
 use metrics_exporter_prometheus::PrometheusHandle;
 use tokio::net::TcpListener;
@@ -39,6 +40,7 @@ pub(crate) struct Server {
     pub chain_status: Arc<ArcSwap<ChainStatus>>,
     pub queries: mpsc::Sender<Query>,
     requested_slots: mpsc::Sender<Slot>,
+    requested_roots: mpsc::Sender<Root>,
     pub chain_store: ChainStore,
     pub history: HistoryReader,
     pub network: Network,
@@ -79,6 +81,7 @@ pub async fn serve(listener: TcpListener, context: ApiContext) {
         chain_status: context.chain_status,
         queries: context.queries,
         requested_slots: context.requested_slots,
+        requested_roots: context.requested_roots,
         chain_store: context.chain_store,
         history: context.history,
         network: context.network,
@@ -166,6 +169,11 @@ impl Server {
         if self.requested_slots.try_send(slot).is_err() {
             metrics::counter!("cassowary_history_dropped_priorities_total").increment(1);
         }
+    }
+
+    /// Like `request_slot`, for the checkpoint block `root`, whose slot is unknown.
+    pub fn request_root(&self, root: Root) {
+        _ = self.requested_roots.try_send(root);
     }
 
     /// Converts the error of a history read at `slot`, and asks backfill for an unverified slot.

@@ -2,7 +2,7 @@
 #![cfg_attr(not(test), deny(clippy::arithmetic_side_effects, clippy::indexing_slicing))]
 
 use bytes::Bytes;
-use cassowary_types::{Checkpoint, Slot};
+use cassowary_types::{Checkpoint, Root, Slot};
 use ssz_derive::{Decode, Encode};
 
 use crate::backfill::{Item, ItemKind, ItemSet};
@@ -30,6 +30,8 @@ pub enum HistoryQuery {
     /// Answered with `CheckpointStatus`.
     CheckpointStatus(CheckpointStatusRequest),
     CheckpointPiece(CheckpointPieceRequest),
+    /// Answered with the `BeaconBlockHeader` of the finalized checkpoint block with this root.
+    Header(Root),
 }
 
 impl HistoryQuery {
@@ -41,7 +43,10 @@ impl HistoryQuery {
             Self::Payloads(request) => {
                 Some(ItemKind::Payloads.get_item_at(*request.slots.first()?))
             }
-            Self::Availability(_) | Self::CheckpointStatus(_) | Self::CheckpointPiece(_) => None,
+            Self::Availability(_)
+            | Self::CheckpointStatus(_)
+            | Self::CheckpointPiece(_)
+            | Self::Header(_) => None,
         }
     }
 }

@@ -123,6 +123,7 @@ fn create_api_context(
         events,
         queries,
         requested_slots: history.get_priority_sender(),
+        requested_roots: history.get_root_priority_sender(),
         chain_store: chain_store.clone(),
         history: history_reader.clone(),
         history_progress: history.watch_progress(),

@@ -121,8 +121,10 @@ fn convert_error(
             server.request_slot(slot);
             BlockReader::new(server).convert_checkpoint_error(error, root)
         }
-        // An unknown `trusted_root` lies between `slot` and the anchor's `block_roots`, usually near one.
         (HistoryError::NotYetVerified, Some(root)) if server.is_verified(slot) => {
+            server.request_root(root);
+            // Peers before 0.5.1 look up no root. It lies between `slot` and the anchor's
+            // `block_roots`, usually near one.
             let coverage = server.history.get_coverage();
             let find_range =
                 |slot| coverage.get_verified_ranges().iter().find(|it| it.contains(&slot));

@@ -36,6 +36,12 @@ pub async fn get_bootstrap(
     let root = parse_parameter("block_root", &root)?;
     let encode = move |server: &Server| {
         let bootstrap = server.history.get_bootstrap(root);
+        if matches!(bootstrap, Err(HistoryError::NotYetVerified)) {
+            match server.history.find_block_slot(root) {
+                Ok(slot) => server.request_slot(slot),
+                Err(_) => server.request_root(root),
+            }
+        }
         let bootstrap = bootstrap
             .map_err(|error| BlockReader::new(server).convert_checkpoint_error(error, root))?;
         let body = Annotated::new(&bootstrap).with_version(LIGHT_CLIENT_VERSION);

@@ -17,7 +17,7 @@ use cassowary_protocol::chain::ImportOutcome;
 use cassowary_state::{Anchor, BlockOptions, BuiltBlock, ChainBuilder, GenesisOptions};
 use cassowary_storage::{ChainStore, HistoryOptions, HistoryStore, MemoryDisk};
 use cassowary_types::{
-    Decode, NetworkConfig, PayloadStatus, SignedBeaconBlock, SignedExecutionPayloadBid,
+    Decode, NetworkConfig, PayloadStatus, Root, SignedBeaconBlock, SignedExecutionPayloadBid,
     SignedExecutionPayloadEnvelope, Slot, Timestamp, read_system_time,
 };
 use metrics_exporter_prometheus::PrometheusBuilder;
@@ -49,6 +49,7 @@ pub struct TestNode {
     pub chain_disk: Arc<MemoryDisk>,
     pub config: NetworkConfig,
     pub requested_slots: mpsc::Receiver<Slot>,
+    pub requested_roots: mpsc::Receiver<Root>,
     pub bids: Vec<SignedExecutionPayloadBid>,
     /// The start-up gate. It applies at the next `publish_head`.
     pub is_synced: bool,
@@ -80,6 +81,7 @@ impl TestNode {
             chain_disk,
             config: config.clone(),
             requested_slots: mpsc::channel(1).1,
+            requested_roots: mpsc::channel(1).1,
             bids: Vec::new(),
             is_synced,
             history: HistoryStore::open(disk, genesis_root, HistoryOptions::default()).unwrap(),
@@ -98,6 +100,7 @@ impl TestNode {
         event_sender.set_current(self.is_synced);
         let (query_sender, queries) = mpsc::channel(CHANNEL_CAPACITY);
         let (slot_sender, requested_slots) = mpsc::channel(CHANNEL_CAPACITY);
+        let (root_sender, requested_roots) = mpsc::channel(CHANNEL_CAPACITY);
         let context = ApiContext {
             allowed_origins: vec![ALLOWED_ORIGIN.parse().unwrap()],
             config: self.config.clone(),
@@ -106,6 +109,7 @@ impl TestNode {
             events,
             queries: query_sender,
             requested_slots: slot_sender,
+            requested_roots: root_sender,
             chain_store: self.chain.get_store().clone(),
             history: self.history.get_reader(),
             history_progress: tokio::sync::watch::channel(Default::default()).1,
@@ -117,7 +121,7 @@ impl TestNode {
             TcpListener::from_std(listener.try_clone().unwrap()).unwrap(),
             context,
         ));
-        self.requested_slots = requested_slots;
+        (self.requested_slots, self.requested_roots) = (requested_slots, requested_roots);
         self.server = Some(RunningServer { listener, task, events: event_sender, queries });
     }
 

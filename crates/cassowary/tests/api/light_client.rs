@@ -1,3 +1,4 @@
+use std::collections::{BTreeMap, BTreeSet};
 use std::process::Output;
 
 use axum::Router;
@@ -154,6 +155,57 @@ async fn request_for_a_verified_slot_prioritizes_what_its_proof_needs() {
     // The chunks of the slot, of the trusted root, and of that checkpoint's oldest block roots.
     assert_eq!(fetched_indices[..3], [15, 33, 1]);
     assert_eq!(joiner.get_json(&path).await, holder.get_json(&path).await);
+}
+
+/// Returns a node with 81 chunks of history, and the root of the checkpoint that begins each chunk.
+async fn start_long_history_holder() -> (TestNode, BTreeMap<u64, Root>) {
+    let mut builder = create_chain_builder(3 * SLOTS_PER_PERIOD);
+    let mut holder = TestNode::start(builder.get_config(), builder.get_anchor(), true).await;
+    let slots = (1..=20_700).filter(|slot| *slot >= 20_480 || slot % 32 == 0);
+    let blocks = holder.extend_chain(&mut builder, slots);
+    holder.archive();
+    let first_blocks = blocks.iter().filter(|block| block.header.slot % 256 == 0);
+    (holder, first_blocks.map(|block| (block.header.slot / 256, block.root)).collect())
+}
+
+#[tokio::test]
+async fn trusted_root_before_the_anchors_block_roots_is_searched_from_both_ends() {
+    let (holder, roots) = start_long_history_holder().await;
+    // The slot is in chunk 2, and the anchor's `block_roots` begin in chunk 48.
+    for root in [roots[&5], roots[&45]] {
+        let anchor = holder.chain.get_finalized_anchor();
+        let mut joiner = TestNode::start(&holder.config, anchor, true).await;
+        let path = format!("/cassowary/v1/history/600?trusted_root={root}");
+        let mut fetched_indices = BTreeSet::new();
+        while joiner.client.get_bytes(&path).await.is_err() {
+            let previous_count = fetched_indices.len();
+            while let Ok(slot) = joiner.requested_slots.try_recv() {
+                // Backfill also prioritizes the chunk of the slot's child.
+                for index in [slot / 256, (slot + 32) / 256] {
+                    if fetched_indices.insert(index) {
+                        joiner.backfill_chunk(&holder, index);
+                    }
+                }
+            }
+            assert!(fetched_indices.len() > previous_count, "stuck with {fetched_indices:?}");
+        }
+        assert!(fetched_indices.len() <= 10, "fetched the chunks {fetched_indices:?}");
+        assert_eq!(joiner.get_json(&path).await, holder.get_json(&path).await);
+        assert_eq!(joiner.requested_roots.try_recv(), Ok(root));
+    }
+}
+
+#[tokio::test]
+async fn request_for_a_bootstrap_prioritizes_its_checkpoint() {
+    let (holder, roots) = start_long_history_holder().await;
+    let mut joiner =
+        TestNode::start(&holder.config, holder.chain.get_finalized_anchor(), true).await;
+    for root in [roots[&25], roots[&60]] {
+        let path = format!("/eth/v1/beacon/light_client/bootstrap/{root}");
+        assert_eq!(joiner.get_error(&path).await.0, 503);
+    }
+    assert_eq!(joiner.requested_roots.try_recv(), Ok(roots[&25]));
+    assert_eq!(joiner.requested_slots.try_recv(), Ok(60 * 256));
 }
 
 pub async fn start_server(router: Router) -> String {

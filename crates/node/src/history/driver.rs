@@ -9,7 +9,7 @@ use cassowary_protocol::history::{
 };
 use cassowary_state::Anchor;
 use cassowary_storage::StorageError;
-use cassowary_types::{NetworkConfig, Slot};
+use cassowary_types::{NetworkConfig, Root, Slot};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 
@@ -24,6 +24,7 @@ pub(super) struct Channels {
     pub network: Channel,
     pub finalized: watch::Receiver<Option<Anchor>>,
     pub prioritized_slots: mpsc::Receiver<Slot>,
+    pub prioritized_roots: mpsc::Receiver<Root>,
     pub checkpoint_requests: mpsc::Receiver<CheckpointRequest>,
     pub progress: watch::Sender<HistoryProgress>,
     pub failure: watch::Sender<Option<Arc<StorageError>>>,
@@ -106,6 +107,9 @@ async fn run_service(
                 }
             }
             Some(slot) = channels.prioritized_slots.recv() => service.prioritize_slot(slot),
+            Some(root) = channels.prioritized_roots.recv() => {
+                service.prioritize_root(root, start_time.elapsed());
+            }
             Some(request) = channels.checkpoint_requests.recv() => {
                 checkpoint_reply = Some(request.reply);
                 let now = start_time.elapsed();

@@ -13,11 +13,12 @@ pub use cassowary_protocol::history::{
 };
 use cassowary_state::{Anchor, Registry};
 use cassowary_storage::StorageError;
-use cassowary_types::{Checkpoint, NetworkConfig, Slot};
+use cassowary_types::{Checkpoint, NetworkConfig, Root, Slot};
 use tokio::sync::{mpsc, oneshot, watch};
 
 /// Slots that clients asked for and that the service has not read yet. Further ones are dropped.
 const MAX_QUEUED_PRIORITIZED_SLOTS: usize = 256;
+const MAX_QUEUED_PRIORITIZED_ROOTS: usize = 16;
 
 #[derive(Clone, Copy, Debug)]
 pub struct HistoryDriverOptions {
@@ -44,6 +45,7 @@ struct CheckpointRequest {
 pub struct HistoryHandle {
     finalized: watch::Sender<Option<Anchor>>,
     prioritized_slots: mpsc::Sender<Slot>,
+    prioritized_roots: mpsc::Sender<Root>,
     checkpoint_requests: mpsc::Sender<CheckpointRequest>,
     progress: watch::Receiver<HistoryProgress>,
     failure: watch::Receiver<Option<Arc<StorageError>>>,
@@ -60,6 +62,7 @@ impl HistoryHandle {
     ) -> std::io::Result<Self> {
         let (finalized, finalized_receiver) = watch::channel(None);
         let (prioritized_slots, slot_receiver) = mpsc::channel(MAX_QUEUED_PRIORITIZED_SLOTS);
+        let (prioritized_roots, root_receiver) = mpsc::channel(MAX_QUEUED_PRIORITIZED_ROOTS);
         let (checkpoint_requests, request_receiver) = mpsc::channel(1);
         let (progress_sender, progress) = watch::channel(HistoryProgress::default());
         let (failure_sender, failure) = watch::channel(None);
@@ -67,12 +70,20 @@ impl HistoryHandle {
             network,
             finalized: finalized_receiver,
             prioritized_slots: slot_receiver,
+            prioritized_roots: root_receiver,
             checkpoint_requests: request_receiver,
             progress: progress_sender,
             failure: failure_sender,
         };
         driver::spawn_service(config, options, stores, channels)?;
-        Ok(Self { finalized, prioritized_slots, checkpoint_requests, progress, failure })
+        Ok(Self {
+            finalized,
+            prioritized_slots,
+            prioritized_roots,
+            checkpoint_requests,
+            progress,
+            failure,
+        })
     }
 
     /// Downloads and verifies the block and state of `checkpoint`. With the network's `registry`,
@@ -100,6 +111,11 @@ impl HistoryHandle {
     /// The service fetches first what is missing of each slot that is sent to the result.
     pub fn get_priority_sender(&self) -> mpsc::Sender<Slot> {
         self.prioritized_slots.clone()
+    }
+
+    /// Like `get_priority_sender`, for the roots of checkpoint blocks whose slots are unknown.
+    pub fn get_root_priority_sender(&self) -> mpsc::Sender<Root> {
+        self.prioritized_roots.clone()
     }
 
     pub fn watch_progress(&self) -> watch::Receiver<HistoryProgress> {

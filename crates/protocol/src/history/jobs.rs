@@ -16,7 +16,7 @@ use cassowary_storage::{
 use cassowary_types::constants::SLOTS_PER_CHUNK;
 use cassowary_types::p2p::{InboundId, MAX_FINALIZED_BLOCKS_RESPONSE_BYTES, PeerId, Refusal};
 use cassowary_types::{
-    Checkpoint, Encode, Epoch, NetworkConfig, SignedBeaconBlock, Slot, get_start_slot,
+    Checkpoint, Encode, Epoch, NetworkConfig, Root, SignedBeaconBlock, Slot, get_start_slot,
 };
 use parking_lot::Mutex;
 
@@ -79,6 +79,7 @@ pub(super) enum Read {
     Item { query: HistoryQuery, max_bytes: usize },
     CheckpointPiece { anchor: Anchor, index: u32 },
     FinalizedBlocks { start_slot: Slot, max_count: u64 },
+    Header { root: Root },
 }
 
 pub(super) enum Task {
@@ -276,6 +277,11 @@ impl JobContext {
                     .read_finalized_blocks(start_slot, max_count)
                     .map_err(convert_to_refusal)?;
                 Ok(blocks.as_ssz_bytes().into())
+            }
+            Read::Header { root } => {
+                let slot = self.reader.find_block_slot(root).map_err(convert_to_refusal)?;
+                let header = self.reader.get_header(slot).map_err(convert_to_refusal)?;
+                Ok(header.message.as_ssz_bytes().into())
             }
         }
     }

@@ -7,6 +7,7 @@
 mod backfill;
 mod coverage;
 mod deadlines;
+mod header_lookup;
 mod jobs;
 mod older_states;
 mod outbox;
@@ -29,11 +30,12 @@ use cassowary_state::{Anchor, MAX_MANIFEST_BYTES, MAX_PIECE_BYTES, Registry};
 use cassowary_storage::StorageError;
 use cassowary_types::constants::MAX_BLOCK_BYTES;
 use cassowary_types::p2p::{NetworkCommand, NetworkEvent, PeerId, Refusal, RequestError};
-use cassowary_types::{Checkpoint, Decode, Slot, Timestamp};
+use cassowary_types::{Checkpoint, Decode, Root, Slot, Timestamp};
 
 use self::backfill::Backfill;
 pub use self::coverage::build_availability;
 use self::deadlines::RequestDeadlines;
+use self::header_lookup::HeaderLookups;
 pub use self::jobs::{HistoryStores, Job, JobContext, JobResult};
 use self::jobs::{Outcome, ReplayBase, Task};
 use self::older_states::find_missing_snapshot;
@@ -61,6 +63,7 @@ pub struct HistoryService {
     /// The finalized anchor, until `add_older_snapshot` has taken its step.
     unplanned_anchor: Option<Anchor>,
     backfill: Backfill,
+    header_lookups: HeaderLookups,
     server: Server,
     scrubber: Scrubber,
     deadline: Option<Timestamp>,
@@ -70,6 +73,7 @@ impl HistoryService {
     pub fn new(context: Arc<JobContext>, options: SchedulerOptions) -> Self {
         Self {
             backfill: Backfill::new(context.reader.clone(), options),
+            header_lookups: HeaderLookups::default(),
             server: Server::new(context.snapshots.clone()),
             scrubber: Scrubber::default(),
             context,
@@ -137,6 +141,11 @@ impl HistoryService {
     /// Fetches what is missing of `slot` first.
     pub fn prioritize_slot(&mut self, slot: Slot) {
         self.backfill.prioritize_slot(slot);
+    }
+
+    /// Like `prioritize_slot`, for the checkpoint block `root`, whose slot only peers know.
+    pub fn prioritize_root(&mut self, root: Root, now: Timestamp) {
+        self.header_lookups.start_lookup(root, &self.peers, &mut self.outbox, now);
     }
 
     pub fn get_progress(&self) -> HistoryProgress {
@@ -207,6 +216,11 @@ impl HistoryService {
             }
             (Purpose::Item(request), _) => {
                 self.backfill.handle_item(request, result, &mut self.outbox, now);
+            }
+            (Purpose::Header(root), _) => {
+                if let Some(slot) = self.header_lookups.handle_response(root, peer, result.ok()) {
+                    self.backfill.prioritize_slot(slot);
+                }
             }
             (Purpose::CheckpointStatus, Some(download)) if self.peers.contains(&peer) => {
                 let status = match result {
@@ -327,6 +341,7 @@ impl HistoryService {
         self.peers.remove(&peer);
         self.request_deadlines.remove_peer(peer);
         self.backfill.remove_peer(peer);
+        self.header_lookups.remove_peer(peer);
         self.server.remove_peer(peer);
         self.download.iter_mut().for_each(|download| download.remove_peer(peer));
     }

@@ -8,10 +8,10 @@ use cassowary_history::backfill::{Action, Item, Ticket};
 use cassowary_history::checkpoint::CheckpointError;
 use cassowary_history::messages::{HistoryQuery, HistoryRequest};
 use cassowary_state::Anchor;
-use cassowary_types::Encode;
 use cassowary_types::p2p::{
     InboundId, NetworkCommand, Offense, OutboundRequest, PeerId, Refusal, RequestId, Service,
 };
+use cassowary_types::{Encode, Root};
 
 use super::jobs::{ItemRequest, Job, Task};
 
@@ -32,12 +32,13 @@ pub(super) enum Purpose {
     Item(ItemRequest),
     CheckpointStatus,
     CheckpointPiece(Ticket, Item),
+    Header(Root),
 }
 
 #[derive(Default)]
 pub(super) struct Outbox {
     outputs: Vec<Output>,
-    /// Bounded by the schedulers' limits on requests and polls.
+    /// Bounded by the limits of the schedulers and of `HeaderLookups`.
     purposes: BTreeMap<RequestId, Purpose>,
     next_request_id: u64,
 }
@@ -71,7 +72,9 @@ impl Outbox {
         self.next_request_id += 1;
         let service = match purpose {
             Purpose::Availability | Purpose::Item(_) => Service::History,
-            Purpose::CheckpointStatus | Purpose::CheckpointPiece(..) => Service::Checkpoint,
+            Purpose::CheckpointStatus | Purpose::CheckpointPiece(..) | Purpose::Header(_) => {
+                Service::Checkpoint
+            }
         };
         self.purposes.insert(id, purpose);
         let request = HistoryRequest { max_response_bytes: max_response_bytes as u32, query };
@@ -86,8 +89,9 @@ impl Outbox {
 
     /// Makes the service ignore the responses to an ended checkpoint download.
     pub fn forget_checkpoint_requests(&mut self) {
-        self.purposes
-            .retain(|_, purpose| matches!(purpose, Purpose::Availability | Purpose::Item(_)));
+        self.purposes.retain(|_, purpose| {
+            !matches!(purpose, Purpose::CheckpointStatus | Purpose::CheckpointPiece(..))
+        });
     }
 
     pub fn respond(&mut self, id: InboundId, result: Result<Bytes, Refusal>) {

@@ -12,7 +12,7 @@ use cassowary_types::p2p::{
     FinalizedBlocksRequest, InboundId, MAX_FINALIZED_BLOCKS_RESPONSE_BYTES, PeerId, Refusal,
     Service, TransferAccount,
 };
-use cassowary_types::{Decode, Encode, Timestamp};
+use cassowary_types::{BeaconBlockHeader, Decode, Encode, Timestamp};
 
 use super::jobs::{Read, Task};
 use super::outbox::Outbox;
@@ -100,6 +100,10 @@ impl Server {
                 let anchor = anchor.ok_or(Refusal::Unavailable)?;
                 let read = Read::CheckpointPiece { anchor, index: request.index };
                 Answer::Queued(UploadClass::Joining, MAX_PIECE_BYTES, read)
+            }
+            HistoryQuery::Header(root) => {
+                let byte_count = <BeaconBlockHeader as Encode>::ssz_fixed_len();
+                Answer::Queued(UploadClass::Joining, byte_count, Read::Header { root })
             }
             _ if request.service == Service::Checkpoint => return Err(Refusal::InvalidRequest),
             HistoryQuery::Availability(waits_for_change) => {

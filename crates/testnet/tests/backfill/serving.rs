@@ -90,6 +90,24 @@ fn requested_slot_is_fetched_first() {
 }
 
 #[test]
+fn requested_checkpoint_is_fetched_early_although_its_slot_is_unknown() {
+    let root = get_anchor(12).checkpoint.root;
+    for seed in 0..4 {
+        let mut network = Network::new(seed);
+        let joiner = network.add_joiner(LAST_EPOCH);
+        network.run_for(std::time::Duration::from_secs(1));
+        network.add_holder();
+        network.run_for(std::time::Duration::from_millis(1));
+        let now = network.now;
+        assert!(network.nodes[&joiner].reader.find_block_slot(root).is_err());
+        network.get_node(joiner).service.prioritize_root(root, now);
+        network.run_until(|network| network.nodes[&joiner].reader.find_block_slot(root).is_ok());
+        let missing_count = network.nodes[&joiner].service.get_progress().missing_chunk_count;
+        assert!(missing_count >= 32, "{missing_count} of 35 chunks are missing");
+    }
+}
+
+#[test]
 fn payload_request_far_beyond_the_anchor_leaves_the_holder_serving() {
     let mut network = Network::new(8);
     let holder = network.add_holder();

@@ -169,6 +169,7 @@ impl Forger {
                 let piece = encode_checkpoint_piece(&self.anchor, request.index);
                 piece.filter(|_| has_checkpoint(request.checkpoint)).map(Bytes::from)
             }
+            HistoryQuery::Header(_) => None,
         }
     }
 
