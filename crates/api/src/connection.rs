@@ -8,7 +8,7 @@ use std::future::poll_fn;
 use std::io::{self, ErrorKind::TimedOut};
 use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll};
 
 use axum::Router;
@@ -38,6 +38,7 @@ use crate::limits::{
     MAX_REQUEST_HEAD_BYTES, REQUEST_HEAD_TIMEOUT, SMALL_BODY_BYTES, UNADMITTED_INPUT_BYTES,
 };
 use crate::memory::{Account, Admission, MemoryBudget};
+use crate::request_body::RequestBody;
 use crate::socket::Socket;
 use crate::subscribers::ClientAddress;
 
@@ -204,9 +205,10 @@ async fn answer_request(
 ) -> Result<Response, Infallible> {
     account.renew_deadline();
     request.extensions_mut().insert(Arc::clone(&account));
-    // Only hyper knows where a request's body ends, and whether HTTP/1.0 keeps a connection.
     let is_plain = request.body().is_end_stream() && request.method() == Method::GET;
     let is_http_11 = request.version() == Version::HTTP_11;
+    let is_consumed = Arc::new(AtomicBool::new(request.body().is_end_stream()));
+    let request = request.map(|body| RequestBody { body, is_consumed: Arc::clone(&is_consumed) });
     let mut response = TowerToHyperService::new(context.router.clone()).call(request).await?;
     match response.body().size_hint().exact() {
         Some(byte_count) if byte_count as usize > SMALL_BODY_BYTES => {
@@ -222,7 +224,9 @@ async fn answer_request(
         }
         _ => {}
     }
-    if !(is_plain && is_http_11) {
+    // Only hyper knows where an unread body ends, and it would keep its buffers while it is idle.
+    if !is_consumed.load(Ordering::Relaxed) {
+        response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         return Ok(response);
     }
     if !context.idle_connections.allows_keep_alive() {

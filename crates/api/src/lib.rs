@@ -19,6 +19,7 @@ mod memory;
 mod negotiation;
 mod parameters;
 mod query;
+mod request_body;
 mod routes;
 pub mod schema;
 mod server;

@@ -35,7 +35,10 @@ async fn start_server_with_memory(
     };
     let router = Router::new()
         .route("/events", get(subscribe))
-        .route("/", get(async || "answer").post(async || "ignored"))
+        .route(
+            "/",
+            get(async || "answer").post(async |_: bytes::Bytes| "read").put(async || "ignored"),
+        )
         .route("/slow", get(async || tokio::time::sleep(ACCEPT_RETRY_INTERVAL).await))
         .route("/large", get(async || "x".repeat(LARGE_BODY_BYTES)))
         .route(
@@ -113,9 +116,7 @@ async fn pipelined_requests_are_answered_wherever_the_input_is_split() {
     let address = start_server(1).await;
     let input = "GET / HTTP/1.1\r\n\r\nPOST / HTTP/1.1\r\nContent-Length: 3\r\n\r\nGET\
         GET / HTTP/1.1\r\n\r\nGET /stream HTTP/1.1\r\n\r\n";
-    let body_range = input.find("\r\nGETGET").map(|index| index + 2..index + 5).unwrap();
-    // hyper closes a connection whose unread request body has not arrived.
-    for index in (1..input.len()).filter(|index| !body_range.contains(index)) {
+    for index in 1..input.len() {
         let mut stream = TcpStream::connect(address).await.unwrap();
         stream.set_nodelay(true).unwrap();
         stream.write_all(&input.as_bytes()[..index]).await.unwrap();
@@ -125,7 +126,7 @@ async fn pipelined_requests_are_answered_wherever_the_input_is_split() {
         let bodies = output.split("HTTP/1.1 200").skip(1);
         let bodies: Vec<_> = bodies.map(|text| text.split_once("\r\n\r\n").unwrap().1).collect();
         let chunks = "5\r\nfirst\r\n6\r\nsecond\r\n0\r\n\r\n";
-        assert_eq!(bodies, ["answer", "ignored", "answer", chunks], "split at {index}");
+        assert_eq!(bodies, ["answer", "read", "answer", chunks], "split at {index}");
     }
 }
 
@@ -169,6 +170,40 @@ async fn connections_without_a_request_are_not_charged() {
         assert!(read_response(&mut stream).await.ends_with("answer"));
         assert_eq!(memory.get_used_bytes(), 0);
     }
+}
+
+#[tokio::test]
+async fn idle_connection_is_not_charged_after_any_kind_of_request() {
+    let memory = MemoryBudget::new(MAX_REQUEST_MEMORY_BYTES);
+    let address = start_server_with_memory(100, Arc::clone(&memory)).await;
+    for (request, suffix) in [
+        ("POST / HTTP/1.1\r\nContent-Length: 3\r\n\r\nGET", "read"),
+        ("POST / HTTP/1.1\r\nContent-Length: 3\r\nExpect: 100-continue\r\n\r\nGET", "read"),
+        (
+            "POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n1\r\nG\r\n0\r\nA: b\r\n\r\n",
+            "read",
+        ),
+        ("HEAD /stream HTTP/1.1\r\n\r\n", "\r\n\r\n"),
+        ("OPTIONS / HTTP/1.1\r\n\r\n", "\r\n\r\n"),
+        ("GET / HTTP/1.0\r\nConnection: keep-alive\r\n\r\n", "answer"),
+    ] {
+        let mut stream = send_request(address, request.as_bytes()).await;
+        read_until(&mut stream, suffix).await;
+        assert_eq!(memory.get_used_bytes(), 0, "{request}");
+        stream.write_all(REQUEST).await.unwrap();
+        let response = read_response(&mut stream).await;
+        assert!(response.starts_with("HTTP/1.1 200") && response.ends_with("answer"), "{request}");
+    }
+}
+
+#[tokio::test]
+async fn connection_closes_after_an_unread_body_or_an_http_1_0_request() {
+    let address = start_server(100).await;
+    let request = [b"PUT / HTTP/1.1\r\nContent-Length: 18\r\n\r\n", KEEP_ALIVE_REQUEST].concat();
+    let response = read_response(&mut send_request(address, &request).await).await;
+    assert!(response.contains("connection: close") && response.ends_with("ignored"), "{response}");
+    let request = b"GET / HTTP/1.0\r\n\r\nPOST / HTTP/1.0\r\n\r\n";
+    assert!(read_response(&mut send_request(address, request).await).await.ends_with("answer"));
 }
 
 #[tokio::test]
