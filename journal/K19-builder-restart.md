@@ -2,8 +2,8 @@
 
 It was a documented limit. The builder stored nothing, so a restart included payloads twice, and could not reveal a bid that had won.
 
-**Fix.** A progress file holds the finalized count, the bids of unfinalized slots and a hash of the offered payloads. It is written beside
-each bid, and a reveal waits until it is durable. Only a revealed payload can be included, so the bid itself need not wait for the disk.
+**Fix.** A progress file holds the finalized count, the bids of unfinalized slots and a hash of the offered payloads. A reveal waits
+until it is durable. Only a revealed payload can be included, so the bid itself waits only [for a limited time](F241-bid-precedes-its-record.md).
 The first payload names the file, so another input can run in between. The directory is locked, because two processes with one key could
 sign the same bid and both count it. Success removes the file, so that a repeated command publishes again; see also
 [F69](F69-stopped-pipeline-republishes.md) and [F71](F71-two-inputs-count-one-payload.md).

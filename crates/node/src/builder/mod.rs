@@ -10,6 +10,8 @@ mod publisher;
 mod queue;
 mod schedule;
 mod signer;
+#[cfg(test)]
+mod tests;
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -36,6 +38,7 @@ use queue::{BranchCache, PayloadQueue};
 use schedule::BidSchedule;
 pub use signer::PayloadSigner;
 use tokio::sync::{Semaphore, mpsc};
+use tokio::time::Instant;
 
 /// Parents that the builder bids on per node and round.
 const MAX_BID_PARENT_COUNT: usize = 4;
@@ -149,10 +152,14 @@ impl Builder {
         submitted_bids: &mut HashSet<(Slot, BidParent)>,
         cache: &BranchCache,
     ) -> Result<(), ClientError> {
+        // A slower disk would make every bid late, although the record is in time for the reveal.
+        let remaining_time =
+            self.get_config().get_slot_start(slot).saturating_sub(read_system_time());
+        let save_deadline = Instant::now() + remaining_time / 2;
         let mut result = Ok(());
         for parent in node.get_bid_parents(slot).await?.into_iter().take(MAX_BID_PARENT_COUNT) {
             if !submitted_bids.contains(&(slot, parent))
-                && let Some(bid) = self.create_bid(node, slot, parent, cache).await?
+                && let Some(bid) = self.create_bid(node, slot, parent, cache, save_deadline).await?
             {
                 match node.submit_bid(&bid).await {
                     Ok(()) => drop(submitted_bids.insert((slot, parent))),
@@ -164,12 +171,14 @@ impl Builder {
     }
 
     /// Returns `None` if the branch `parent` has all of the queue's payloads, or the queue refuses the bid.
+    /// A restart can reveal only a bid whose record is durable, so this awaits that until `save_deadline`.
     async fn create_bid(
         &self,
         node: &ApiClient,
         slot: Slot,
         parent: BidParent,
         cache: &BranchCache,
+        save_deadline: Instant,
     ) -> Result<Option<SignedExecutionPayloadBid>, ClientError> {
         let plan = self.policy.plan_payload(slot);
         let sign_bid = |content: Option<Bytes>| {
@@ -181,7 +190,10 @@ impl Builder {
         let Some(queue) = &self.queue else { return Ok(sign_bid(None).await.flatten()) };
         let index = queue.count_included(node, slot, parent, cache).await?;
         let content @ Some(_) = queue.get_content(index) else { return Ok(None) };
-        Ok(sign_bid(content).await.flatten().filter(|bid| queue.record_bid(&bid.message, index)))
+        let bid =
+            sign_bid(content).await.flatten().filter(|bid| queue.record_bid(&bid.message, index));
+        _ = tokio::time::timeout_at(save_deadline, queue.wait_for_save()).await;
+        Ok(bid)
     }
 
     async fn run_watcher(&self, node_index: usize, sender: &mpsc::Sender<WinningBlock>) {

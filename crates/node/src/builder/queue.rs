@@ -201,12 +201,17 @@ impl PayloadQueue {
     /// Returns the content of `bid` once the record of the bid is durable. Only a revealed payload
     /// can be included, so a later process knows every bid that it has to count.
     pub async fn release_content(&self, bid: &ExecutionPayloadBid) -> Option<Bytes> {
-        let (content, version) = {
-            let state = self.state.borrow();
-            (state.get_payload(state.progress.find_index(bid)?)?.content.clone(), state.version)
-        };
-        self.saved_version.subscribe().wait_for(|saved| *saved >= version).await.ok()?;
+        let index = self.state.borrow().progress.find_index(bid)?;
+        let content = self.get_content(index)?;
+        self.wait_for_save().await;
         Some(content)
+    }
+
+    /// Waits until every bid that has been recorded so far is durable.
+    pub async fn wait_for_save(&self) {
+        let version = self.state.borrow().version;
+        // `self` holds the sender, so the channel stays open.
+        _ = self.saved_version.subscribe().wait_for(|saved| *saved >= version).await;
     }
 
     /// Returns the number of the queue's payloads on `branch`, whose block precedes `slot`. For a
