@@ -261,6 +261,11 @@ impl Follower {
         self.find_finalized_committee(period).or(self.unfinalized_committees.get(&period))
     }
 
+    /// Returns whether `update` claims a state whose committee differs from the follower's.
+    pub fn has_foreign_committee(&self, update: &LightClientUpdate) -> bool {
+        self.compare_committees(update) == Some(false)
+    }
+
     /// Returns the block whose bootstrap `offer_next_committee` needs, if that can resolve the `error`
     /// of an update that finalizes `finalized_header`.
     pub fn find_required_bootstrap(
@@ -398,7 +403,7 @@ impl Follower {
             self.is_domain_proven || self.has_own_committee(update),
             UpdateError::UnprovenDomain,
         )?;
-        require(self.compare_committees(update) != Some(false), UpdateError::ForeignCommittee)?;
+        require(!self.has_foreign_committee(update), UpdateError::ForeignCommittee)?;
         if let Some(next_committee) = self.next_committee.as_ref().filter(|_| names_next_committee)
         {
             require(*next_committee == update.next_sync_committee, UpdateError::CommitteeConflict)?;

@@ -62,7 +62,9 @@ impl ApiClient {
             return Err(error);
         }
         let update = self.get_optimistic_update().await?;
-        self.check_update(follower.process_optimistic_update(update, clock.max_signature_slot))?;
+        let signature_slot = update.signature_slot;
+        let result = follower.process_optimistic_update(update, clock.max_signature_slot);
+        self.check_latest_update(follower, signature_slot, result).await?;
         Ok(false)
     }
 
@@ -110,13 +112,31 @@ impl ApiClient {
         clock: FollowClock,
         update: LightClientFinalityUpdate,
     ) -> Result<(), FollowError> {
-        let finalized_header = update.finalized_header.beacon;
+        let (finalized_header, signature_slot) =
+            (update.finalized_header.beacon, update.signature_slot);
         let mut result = follower.process_finality_update(update.clone(), clock.max_signature_slot);
         if let Err(error) = &result
             && let Some(root) = follower.find_required_bootstrap(error, &finalized_header)
         {
             follower.offer_next_committee(self.get_bootstrap(root).await?);
             result = follower.process_finality_update(update, clock.max_signature_slot);
+        }
+        self.check_latest_update(follower, signature_slot, result).await
+    }
+
+    /// The latest updates need not show the committee that signed them, and a fork of over a period has
+    /// its own. An invalid signature is therefore a forgery only if the node claims the follower's.
+    async fn check_latest_update(
+        &self,
+        follower: &Follower,
+        signature_slot: Slot,
+        mut result: Result<(), UpdateError>,
+    ) -> Result<(), FollowError> {
+        if result == Err(UpdateError::Signature) {
+            let updates = self.get_updates(get_period(signature_slot), 1).await?;
+            if updates.first().is_some_and(|update| follower.has_foreign_committee(update)) {
+                result = Err(UpdateError::ForeignCommittee);
+            }
         }
         self.check_update(result)
     }

@@ -11,7 +11,8 @@ use axum::extract::Request;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::{Json, Router};
-use cassowary_api::client::{ApiClient, ClientError};
+use cassowary_api::client::{ApiClient, ClientError, FollowClock, FollowError};
+use cassowary_light_client::Follower;
 use cassowary_state::BlockOptions;
 use cassowary_types::constants::SLOTS_PER_PERIOD;
 use cassowary_types::{NetworkConfig, Root, SignatureScheme, read_system_time};
@@ -236,6 +237,44 @@ async fn client_crosses_periods_whose_updates_finalize_none_of_their_blocks() {
     assert!(update.finalized_header.beacon.slot < SLOTS_PER_PERIOD);
     let output = run_light_client(node.client.get_url(), trusted_root, &["--slot=24600"]).await;
     assert_success_without_forgery(output, "verified slot=24600 ");
+}
+
+#[tokio::test]
+async fn signature_of_a_fork_with_its_own_committee_is_no_forgery() {
+    let current_slot = 2 * SLOTS_PER_PERIOD + 200;
+    let mut builder = create_chain_builder(current_slot);
+    let mut fork_builder = builder.clone();
+    let mut node = TestNode::start(builder.get_config(), builder.get_anchor(), true).await;
+    let mut fork = TestNode::start(builder.get_config(), builder.get_anchor(), true).await;
+    let sparse_slots = (192..2 * SLOTS_PER_PERIOD).step_by(64);
+    let slots = (1..=170).chain(sparse_slots).chain(2 * SLOTS_PER_PERIOD..=current_slot);
+    let trusted_root = node.extend_chain(&mut builder, slots)[63].root;
+    node.archive();
+    fork.extend_chain(&mut fork_builder, 1..=170);
+    for slot in (200..current_slot).step_by(64).chain([current_slot]) {
+        let options =
+            BlockOptions { slot: Some(slot), sync_participation: 0.25, ..BlockOptions::default() };
+        fork.add_block(&mut fork_builder, &options);
+    }
+
+    let bootstrap = node.client.get_bootstrap(trusted_root).await.unwrap();
+    let mut follower = Follower::new(node.config.clone(), trusted_root, bootstrap).unwrap();
+    let clock = FollowClock { current_slot, max_signature_slot: current_slot };
+    while node.client.advance_follower(&mut follower, clock, |_| {}).await.unwrap() {}
+    let result = fork.client.advance_follower(&mut follower, clock, |_| {}).await;
+    assert!(
+        matches!(&result, Err(FollowError::Request(error)) if error.to_string().contains("fork")),
+        "{result:?}"
+    );
+
+    // A server that shows the client's committee has no such excuse.
+    let update = Json(fork.get_json("/eth/v1/beacon/light_client/optimistic_update").await);
+    let url = start_proxy(&node, move |path| {
+        path.contains("optimistic").then(|| update.clone().into_response())
+    });
+    let forger = ApiClient::new(&url.await).unwrap();
+    let result = forger.advance_follower(&mut follower, clock, |_| {}).await;
+    assert!(matches!(result, Err(FollowError::Forgery(_))), "{result:?}");
 }
 
 #[tokio::test]

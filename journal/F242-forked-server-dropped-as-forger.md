@@ -1,0 +1,12 @@
+# F242: The light client dropped an honest node of a long fork as a forger
+
+An independent test of the clients found it. A node was cut off for over a period. The client asked it once, dropped it, and stalled when its other server stopped after the heal.
+
+**Cause.** Such a fork has its own sync committee. An optimistic update does not show the committee, so its signature looked invalid.
+
+**Fix.** After an invalid signature in one of the latest updates, the client requests that server's update of the period. If that shows another committee, or the request fails,
+the client only warns and moves on. The builder shares this code.
+
+**Test.** `signature_of_a_fork_with_its_own_committee_is_no_forgery` in `crates/cassowary/tests/api/light_client_faults.rs`.
+
+**Cost.** One request. A forger can claim a fork and stay in the list, as it can by answering 503. A server that changes forks between the two requests is still dropped.
