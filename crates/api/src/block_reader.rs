@@ -225,7 +225,10 @@ impl<'a> BlockReader<'a> {
     fn locate_canonical_child(&self, parent: BlockLocation) -> ApiResult<Option<BlockLocation>> {
         let slot = parent.slot;
         let store = &self.server.chain_store;
-        if slot >= self.require_snapshot()?.finalized.block.message.slot {
+        let Some(snapshot) = &self.snapshot else {
+            return self.locate_archived_child(slot).map(Some);
+        };
+        if slot >= snapshot.finalized.block.message.slot {
             let roots = parent
                 .stored_root
                 .into_iter()
@@ -241,11 +244,15 @@ impl<'a> BlockReader<'a> {
             let successors = store.get_finalized_roots(slot + 1..Slot::MAX, 1);
             return Ok(successors.first().and_then(|(_, root)| self.locate_stored_root(*root)));
         }
+        self.locate_archived_child(slot).map(Some)
+    }
+
+    fn locate_archived_child(&self, slot: Slot) -> ApiResult<BlockLocation> {
         let blocks = self.server.history.get_blocks(slot + 1);
         let blocks = blocks.map_err(|error| self.server.convert_slot_error(error, slot + 1))?;
         let successor =
             blocks.first().ok_or(ApiError::NotYetVerified(format!("slot {}", slot + 1)))?;
-        Ok(Some(BlockLocation::in_history(successor.message.slot)))
+        Ok(BlockLocation::in_history(successor.message.slot))
     }
 
     /// Returns the headers that match both filters, or the head without a filter. The list is empty
@@ -256,7 +263,8 @@ impl<'a> BlockReader<'a> {
         parent_root: Option<Root>,
     ) -> ApiResult<Vec<(HeaderEntry, bool)>> {
         let mut locations = match (slot, parent_root) {
-            (Some(slot), _) => Vec::from_iter(allow_absent(self.locate_slot(slot))?),
+            // Another branch can have a block in a slot that the head's chain skips.
+            (Some(slot), _) => Vec::from_iter(self.locate_slot(slot).ok()),
             (None, Some(Root::ZERO)) => vec![self.locate_slot(0)?],
             (None, Some(root)) => {
                 Vec::from_iter(self.locate_canonical_child(self.locate_root(root)?)?)

@@ -138,3 +138,16 @@ async fn old_data_without_an_index_or_beyond_the_retention_is_not_denied() {
         assert_not_yet_verified(&node, &format!("/eth/v1/beacon/{path}")).await;
     }
 }
+
+#[tokio::test]
+async fn verified_child_is_found_before_the_node_is_current() {
+    let mut builder = create_chain_builder(HEAD_SLOT);
+    let mut node = TestNode::start(builder.get_config(), builder.get_anchor(), false).await;
+    let blocks = node.extend_chain(&mut builder, 1..=HEAD_SLOT);
+    node.archive();
+    let get_path =
+        |slot: usize| format!("/eth/v1/beacon/headers?parent_root={}", blocks[slot - 1].root);
+    assert_eq!(node.get_json(&get_path(40)).await["data"][0]["root"], json!(blocks[40].root));
+    // The child of the finalized block would reveal the head's chain.
+    assert_not_yet_verified(&node, &get_path(96)).await;
+}

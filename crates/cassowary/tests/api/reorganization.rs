@@ -1,6 +1,7 @@
 //! Answers about a chain with forks.
 
 use cassowary_api::client::{ApiClient, ClientError};
+use cassowary_api::schema::HeaderEntry;
 use cassowary_state::BlockOptions;
 
 use crate::fixture::{TestNode, create_chain_builder};
@@ -17,6 +18,19 @@ async fn list_of_heads_is_whole_or_refused() {
     let request = client.get_data::<Vec<serde_json::Value>>("/eth/v2/debug/beacon/heads");
     let result = tokio::join!(request, node.answer_query()).0.map(|heads| heads.len());
     assert!(matches!(result, Err(ClientError::Status { code: 503, .. })), "{result:?}");
+}
+
+#[tokio::test]
+async fn orphaned_block_is_listed_in_a_slot_that_the_head_skips() {
+    let mut builder = create_chain_builder(20);
+    let mut node = TestNode::start(builder.get_config(), builder.get_anchor(), true).await;
+    node.extend_chain(&mut builder, 1..=9);
+    let root = node.extend_chain(&mut builder.clone(), [10])[0].root;
+    node.extend_chain(&mut builder, 12..=20);
+    let path = "/eth/v1/beacon/headers?slot=";
+    let entries: Vec<HeaderEntry> = node.client.get_data(&format!("{path}10")).await.unwrap();
+    assert_eq!(Vec::from_iter(entries.iter().map(|it| (it.root, it.canonical))), [(root, false)]);
+    assert_not_yet_verified(&node, &format!("{path}11")).await;
 }
 
 #[tokio::test]
