@@ -318,6 +318,7 @@ Independent tests found those with an F, and a review of the project's own recor
 - [K65](K65-uplink-estimate-too-high.md): blocks wait behind history when the uplink's estimate is too high
 - [K66](K66-durability-fixes-never-ran.md): three durability fixes had never run against their fault
 - [K67](K67-two-unexplained-delays.md): two unexplained delays at a start
+- [K68](K68-documents-contradict.md): the documents contradicted each other in twelve places
 - [K70](K70-lost-finalizing-block.md): `stale-peers` 23183130 reverts a follower's finality
 - [K71](K71-false-stop-seed.md): `clock-restore` 23180275 stops for duplicate keys
 - [K72](K72-false-stop-seed.md): `clock-restore` 27000531 stops for duplicate keys
@@ -334,6 +335,7 @@ Independent tests found those with an F, and a review of the project's own recor
 - [K83](K83-lease-tests.md): two tests of leases were changed after failures
 - [K84](K84-tcp-share-seeds.md): the test beside TCP ran only seeds that pass
 - [K85](K85-extra-seeds.md): simulator tests run extra seeds, and planted bugs get 96
+- [K86](K86-restart-scenarios-were-changed.md): two restart scenarios had been changed after a failure
 - [K87](K87-scenarios-changed-after-failures.md): four scenarios had been changed after a failure
 - [K88](K88-heal-after-slow-restart.md): a node in a test of a long partition never became current
 - [K89](K89-datagram-order-test.md): the test of the datagrams' order fails under load

@@ -47,7 +47,8 @@ fn open_stores(
     if let Some(checkpoint) = options.checkpoint {
         history.expect_checkpoint(checkpoint);
     }
-    let snapshots = SnapshotStore::open(history_disk, genesis_root)?;
+    let snapshots = SnapshotStore::open(history_disk, genesis_root)?
+        .with_genesis_file(options.genesis_file.clone());
     Ok(HistoryStores { history, snapshots, chain })
 }
 

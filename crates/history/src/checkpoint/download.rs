@@ -23,6 +23,8 @@ pub const REFUSAL_TIMEOUT: Duration = Duration::from_secs(30);
 const REPLAY_REQUEST_INTERVAL: Duration = Duration::from_millis(1500);
 /// While a peer offers the state, the node looks for others only after this time without a piece.
 const SEARCH_DELAY: Duration = Duration::from_secs(3);
+/// After this time of refusals, a required download asks all peers to replay from any older state.
+const LONG_REPLAY_DELAY: Duration = POLL_RETRY_INTERVAL;
 /// Above the piece count of the largest state.
 const MAX_PIECE_COUNT: u64 = 4096;
 
@@ -120,8 +122,13 @@ impl CheckpointDownload {
     }
 
     /// Returns the query for an `Action::Poll`. A replay costs its server seconds of CPU time, so
-    /// few peers are asked for one.
-    pub fn build_status_query(&mut self, peer: PeerId, now: Timestamp) -> HistoryQuery {
+    /// few peers are asked for one. `is_optional` says that the node can run without this state.
+    pub fn build_status_query(
+        &mut self,
+        peer: PeerId,
+        is_optional: bool,
+        now: Timestamp,
+    ) -> HistoryQuery {
         let stall_time = now.saturating_sub(self.last_progress_time);
         let is_any_ready =
             self.answers.values().any(|answer| *answer == Ok(CheckpointStatus::Ready));
@@ -132,7 +139,9 @@ impl CheckpointDownload {
         {
             self.replaying_peers.insert(peer);
         }
-        let start_replay = self.replaying_peers.contains(&peer);
+        let start_replay = self.replaying_peers.contains(&peer)
+            || !is_optional
+                && self.refusal_time.is_some_and(|time| now >= time + LONG_REPLAY_DELAY);
         let checkpoint = self.checkpoint;
         HistoryQuery::CheckpointStatus(CheckpointStatusRequest { checkpoint, start_replay })
     }

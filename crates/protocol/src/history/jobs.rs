@@ -9,7 +9,7 @@ use cassowary_history::messages::HistoryQuery;
 use cassowary_history::{
     HistoryAnchor, VerifiedChunk, VerifiedPayloads, VerifiedPeriod, VerifyError,
 };
-use cassowary_state::{Anchor, Registry, apply_block};
+use cassowary_state::Anchor;
 use cassowary_storage::{
     ChainStore, HistoryError, HistoryReader, HistoryStore, SnapshotStore, StorageError,
 };
@@ -20,6 +20,7 @@ use cassowary_types::{
 };
 use parking_lot::Mutex;
 
+use super::replay::{ReplayBase, ReplayResult};
 use super::scrubber::SCRUB_STEP_BYTES;
 
 pub struct HistoryStores {
@@ -88,13 +89,8 @@ pub(super) enum Task {
     Read { id: InboundId, read: Read },
     Replay { checkpoint: Checkpoint, base: ReplayBase },
     WriteSnapshot { checkpoint: Checkpoint, base: ReplayBase },
+    AdvanceSnapshot { epoch: Epoch, finalized: Anchor },
     Scrub { start_slot: Slot },
-}
-
-/// The earlier finalized state from which a replay starts.
-pub(super) enum ReplayBase {
-    Cached(Anchor),
-    Snapshot { epoch: Epoch, registry: Arc<Registry> },
 }
 
 pub(super) struct Written {
@@ -122,7 +118,7 @@ pub(super) enum Outcome {
         id: InboundId,
         result: Result<Bytes, Refusal>,
     },
-    Replayed(Option<Anchor>),
+    Replayed(ReplayResult),
     SnapshotWritten(Result<(), StorageError>),
     Scrubbed {
         next_slot: Option<Slot>,
@@ -136,7 +132,11 @@ impl Job {
             Task::Write { items, finalized } => Outcome::Written(context.write(items, finalized)),
             Task::Read { id, read } => Outcome::Read { id, result: context.read(read) },
             Task::Replay { checkpoint, base } => {
-                Outcome::Replayed(context.replay(checkpoint, base))
+                let anchor = context.replay(checkpoint, base);
+                Outcome::Replayed(anchor.map_or(ReplayResult::Failed, ReplayResult::Finished))
+            }
+            Task::AdvanceSnapshot { epoch, finalized } => {
+                Outcome::Replayed(context.advance_snapshot(epoch, &finalized))
             }
             Task::WriteSnapshot { checkpoint, base } => {
                 let anchor = context.replay(checkpoint, base);
@@ -236,7 +236,9 @@ impl JobContext {
             self.chain.prune_archived(store.archive(anchor, &self.chain)?);
         }
         if let Some(anchor) = &finalized {
-            if !self.has_replay_blocks(anchor.checkpoint.epoch) {
+            let epoch = anchor.checkpoint.epoch;
+            let base_epoch = self.snapshots.find_base_epoch(epoch);
+            if !base_epoch.is_some_and(|base_epoch| self.has_replay_blocks(base_epoch, epoch)) {
                 self.snapshots.write_snapshot(anchor)?;
             }
             self.snapshots.record_finalized(anchor)?;
@@ -249,12 +251,11 @@ impl JobContext {
         })
     }
 
-    /// Returns whether a snapshot at or before `epoch` exists, with all the blocks after it.
-    fn has_replay_blocks(&self, epoch: Epoch) -> bool {
+    /// Returns whether all blocks from `base_epoch` to `epoch` are stored.
+    pub(super) fn has_replay_blocks(&self, base_epoch: Epoch, epoch: Epoch) -> bool {
         let end_slot =
             self.chain.get_first_finalized_slot().unwrap_or(0).min(get_start_slot(epoch));
-        (self.snapshots.find_base_epoch(epoch))
-            .is_some_and(|base| self.reader.has_blocks(get_start_slot(base)..end_slot))
+        self.reader.has_blocks(get_start_slot(base_epoch)..end_slot)
     }
 
     fn read(&self, read: Read) -> Result<Bytes, Refusal> {
@@ -288,7 +289,7 @@ impl JobContext {
 
     /// Returns consecutive finalized blocks from `start_slot` on that fit in one response. The list
     /// is empty only if the finalized block is before `start_slot`.
-    fn read_finalized_blocks(
+    pub(super) fn read_finalized_blocks(
         &self,
         start_slot: Slot,
         max_count: u64,
@@ -317,32 +318,5 @@ impl JobContext {
             .take(max_count)
             .take_while(has_room)
             .collect())
-    }
-
-    /// Rebuilds the anchor of `checkpoint` from `base` and the later blocks.
-    fn replay(&self, checkpoint: Checkpoint, base: ReplayBase) -> Option<Anchor> {
-        let Anchor { mut block, state, checkpoint: base_checkpoint } = match base {
-            ReplayBase::Cached(anchor) => anchor,
-            ReplayBase::Snapshot { epoch, registry } => (self.snapshots.load(epoch, &registry))
-                .inspect_err(|error| tracing::warn!(%error, "cannot read a snapshot"))
-                .ok()??,
-        };
-        let mut state = Arc::unwrap_or_clone(state);
-        while state.get_latest_block_root() != checkpoint.root {
-            let mut blocks =
-                self.read_finalized_blocks(state.get_slot() + 1, SLOTS_PER_CHUNK).ok()?;
-            // Only a snapshot from before a `--checkpoint` on another chain is no parent of these.
-            if blocks.first()?.message.parent_root != state.get_latest_block_root() {
-                tracing::warn!(%base_checkpoint, "removing a state snapshot of another chain");
-                self.snapshots.remove(base_checkpoint.epoch).ok()?;
-                return None;
-            }
-            blocks.retain(|block| block.message.slot <= get_start_slot(checkpoint.epoch));
-            for block in &blocks {
-                apply_block(&mut state, block, &self.config, false).ok()?;
-            }
-            block = Arc::new(blocks.pop()?);
-        }
-        Some(Anchor { checkpoint, block, state: Arc::new(state) })
     }
 }

@@ -12,6 +12,7 @@ mod jobs;
 mod older_states;
 mod outbox;
 mod progress;
+mod replay;
 mod scrubber;
 mod server;
 mod states;
@@ -37,11 +38,12 @@ pub use self::coverage::build_availability;
 use self::deadlines::RequestDeadlines;
 use self::header_lookup::HeaderLookups;
 pub use self::jobs::{HistoryStores, Job, JobContext, JobResult};
-use self::jobs::{Outcome, ReplayBase, Task};
+use self::jobs::{Outcome, Task};
 use self::older_states::find_missing_snapshot;
 pub use self::outbox::Output;
 use self::outbox::{Outbox, POLL_TIMEOUT, Purpose};
 pub use self::progress::HistoryProgress;
+use self::replay::ReplayBase;
 use self::scrubber::Scrubber;
 use self::server::Server;
 
@@ -259,7 +261,7 @@ impl HistoryService {
             }
             Outcome::Written(result) => self.backfill.handle_written(result?, now),
             Outcome::Read { id, result } => self.server.send(id, result, &mut self.outbox),
-            Outcome::Replayed(anchor) => self.server.states.handle_replayed(anchor, now),
+            Outcome::Replayed(result) => self.server.states.handle_replayed(result, now),
             Outcome::Scrubbed { next_slot } => self.scrubber.finish_step(next_slot),
             Outcome::SnapshotWritten(result) => {
                 self.is_writing_snapshot = false;
@@ -317,7 +319,7 @@ impl HistoryService {
         for action in download.poll_actions(now) {
             match action {
                 Action::Poll { peer } => {
-                    let query = download.build_status_query(peer, now);
+                    let query = download.build_status_query(peer, self.is_snapshot_download, now);
                     self.outbox.send_query(peer, query, 1, POLL_TIMEOUT, Purpose::CheckpointStatus);
                 }
                 Action::Request { ticket, peer, item, max_bytes, timeout } => {

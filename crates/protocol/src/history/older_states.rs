@@ -10,7 +10,7 @@ use cassowary_storage::{
 };
 use cassowary_types::{Checkpoint, get_start_slot};
 
-use super::jobs::ReplayBase;
+use super::replay::ReplayBase;
 
 /// Peers whose finality is this far ahead still serve the oldest snapshot.
 const FINALITY_MARGIN_EPOCHS: u64 = 2;

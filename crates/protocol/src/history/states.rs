@@ -6,15 +6,14 @@ use std::time::Duration;
 use cassowary_history::checkpoint::StateCache;
 use cassowary_history::messages::{CheckpointStatus, CheckpointStatusRequest};
 use cassowary_state::Anchor;
-use cassowary_storage::{SERVED_CHECKPOINT_EPOCHS, SNAPSHOT_INTERVAL_EPOCHS, SnapshotStore};
+use cassowary_storage::{SERVED_CHECKPOINT_EPOCHS, SnapshotStore};
 use cassowary_types::p2p::Refusal;
 use cassowary_types::{Checkpoint, Epoch, Timestamp, get_start_slot};
 
-use super::jobs::{ReplayBase, Task};
+use super::jobs::Task;
 use super::outbox::Outbox;
+use super::replay::{MAX_REPLAY_EPOCHS, ReplayBase, ReplayResult};
 
-/// Snapshots lie further apart than this only where finality jumped.
-const MAX_REPLAY_EPOCHS: u64 = 4 * SNAPSHOT_INTERVAL_EPOCHS;
 /// The pause after a replay, as a multiple of its duration. Replays use half of a core at most.
 const REPLAY_PAUSE_FACTOR: u32 = 1;
 /// The pause before a failed replay is repeated. Its blocks may be backfilled meanwhile.
@@ -24,7 +23,8 @@ const REPLAY_REQUEST_TIMEOUT: Duration = Duration::from_millis(1500);
 
 struct QueuedReplay {
     checkpoint: Checkpoint,
-    base_epoch: Epoch,
+    /// `None` if no snapshot is near enough.
+    base_epoch: Option<Epoch>,
     request_time: Timestamp,
 }
 
@@ -80,15 +80,14 @@ impl ServedStates {
             return Err(Refusal::Expired);
         }
         let root = finalized.state.get_block_root(get_start_slot(checkpoint.epoch));
-        if root.is_some_and(|root| root != checkpoint.root) {
+        if root.ok_or(Refusal::Unavailable)? != checkpoint.root {
             return Err(Refusal::InvalidRequest);
         }
         let base_epoch = (self.snapshots.find_base_epoch(checkpoint.epoch))
-            .filter(|base_epoch| checkpoint.epoch - base_epoch <= MAX_REPLAY_EPOCHS)
-            .filter(|_| root == Some(checkpoint.root))
-            .ok_or(Refusal::Unavailable)?;
+            .filter(|base_epoch| checkpoint.epoch - base_epoch <= MAX_REPLAY_EPOCHS);
         let is_running = self.replay.is_some_and(|(running, _)| running == checkpoint);
-        // A peer falls back to other means only after steady refusals, so a retry is not announced.
+        // A peer falls back to other means only after steady refusals, so only a first, short replay
+        // is announced.
         let retry_time = self.retry_times.get(&checkpoint.epoch).copied();
         if retry_time.map_or(request.start_replay, |time| time <= now) && !is_running {
             let replay = QueuedReplay { checkpoint, base_epoch, request_time: now };
@@ -97,7 +96,8 @@ impl ServedStates {
                 None => self.queue.push_back(replay),
             }
         }
-        retry_time.map_or(Ok(CheckpointStatus::NeedsReplay), |_| Err(Refusal::Unavailable))
+        let is_announced = base_epoch.is_some() && retry_time.is_none();
+        is_announced.then_some(CheckpointStatus::NeedsReplay).ok_or(Refusal::Unavailable)
     }
 
     /// Starts the oldest queued replay if the limits allow it, and drops idle states. The repeated
@@ -112,27 +112,34 @@ impl ServedStates {
             self.replay = Some((checkpoint, now));
             metrics::counter!("cassowary_history_state_replays_total").increment(1);
             let registry = finalized.state.get_registry().clone();
-            let base = match self.cache.find_base(base_epoch..checkpoint.epoch) {
-                Some(anchor) => ReplayBase::Cached(anchor.clone()),
-                None => ReplayBase::Snapshot { epoch: base_epoch, registry },
-            };
-            outbox.start_job(Task::Replay { checkpoint, base });
+            let base =
+                base_epoch.map(|epoch| match self.cache.find_base(epoch..checkpoint.epoch) {
+                    Some(anchor) => ReplayBase::Cached(anchor.clone()),
+                    None => ReplayBase::Snapshot { epoch, registry },
+                });
+            outbox.start_job(match base {
+                Some(base) => Task::Replay { checkpoint, base },
+                None => {
+                    Task::AdvanceSnapshot { epoch: checkpoint.epoch, finalized: finalized.clone() }
+                }
+            });
         }
         self.cache.remove_idle(now);
         metrics::gauge!("cassowary_history_cached_state_bytes")
             .set(self.cache.count_bytes() as f64);
     }
 
-    pub fn handle_replayed(&mut self, anchor: Option<Anchor>, now: Timestamp) {
+    pub fn handle_replayed(&mut self, result: ReplayResult, now: Timestamp) {
         let Some((checkpoint, start_time)) = self.replay.take() else { return };
         tracing::debug!(%checkpoint, duration = ?now.saturating_sub(start_time), "replayed a state");
         self.next_replay_time = now + now.saturating_sub(start_time) * REPLAY_PAUSE_FACTOR;
-        match anchor {
-            Some(anchor) => {
-                self.retry_times.remove(&checkpoint.epoch);
-                self.cache.insert(anchor, now);
+        self.retry_times.remove(&checkpoint.epoch);
+        match result {
+            ReplayResult::Finished(anchor) => self.cache.insert(anchor, now),
+            ReplayResult::SnapshotAdvanced => {}
+            ReplayResult::Failed => {
+                self.retry_times.insert(checkpoint.epoch, now + REPLAY_RETRY_INTERVAL);
             }
-            None => _ = self.retry_times.insert(checkpoint.epoch, now + REPLAY_RETRY_INTERVAL),
         }
     }
 

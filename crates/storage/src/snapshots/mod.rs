@@ -5,10 +5,11 @@
 //! damaged one is removed when it is read.
 
 use std::collections::BTreeSet;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use cassowary_state::{Anchor, Registry};
-use cassowary_types::{Decode, Encode, Epoch, Root};
+use cassowary_types::{Checkpoint, Decode, Encode, Epoch, Root};
 use parking_lot::Mutex;
 
 use crate::{Disk, StorageError};
@@ -29,6 +30,7 @@ pub struct SnapshotStore {
     disk: Arc<dyn Disk>,
     genesis_block_root: Root,
     epochs: Arc<Mutex<BTreeSet<Epoch>>>,
+    genesis_file: Option<PathBuf>,
 }
 
 fn get_file_name(epoch: Epoch) -> String {
@@ -39,7 +41,19 @@ impl SnapshotStore {
     pub fn open(disk: Arc<dyn Disk>, genesis_block_root: Root) -> Result<Self, StorageError> {
         let names = disk.list_files()?;
         let epochs = names.iter().filter_map(|name| name.strip_prefix(FILE_PREFIX)?.parse().ok());
-        Ok(Self { disk, genesis_block_root, epochs: Arc::new(Mutex::new(epochs.collect())) })
+        let epochs = Arc::new(Mutex::new(epochs.collect()));
+        Ok(Self { disk, genesis_block_root, epochs, genesis_file: None })
+    }
+
+    pub fn with_genesis_file(self, genesis_file: PathBuf) -> Self {
+        Self { genesis_file: Some(genesis_file), ..self }
+    }
+
+    /// Returns `None` if the genesis file is absent, damaged or of another network.
+    pub fn load_genesis(&self, registry: &Arc<Registry>) -> Option<Anchor> {
+        let bytes = std::fs::read(self.genesis_file.as_ref()?).ok()?;
+        let expected = Checkpoint { epoch: 0, root: self.genesis_block_root };
+        Anchor::decode(&bytes, Some(registry)).ok().filter(|anchor| anchor.checkpoint == expected)
     }
 
     /// Stores the finalized `anchor` unless a snapshot is less than `SNAPSHOT_INTERVAL_EPOCHS`
@@ -49,7 +63,13 @@ impl SnapshotStore {
         if self.find_base_epoch(epoch).is_none_or(|base| epoch - base >= SNAPSHOT_INTERVAL_EPOCHS) {
             self.write_snapshot(anchor)?;
         }
-        let oldest_base = self.find_base_epoch(epoch.saturating_sub(SERVED_CHECKPOINT_EPOCHS));
+        self.remove_unused(epoch)
+    }
+
+    /// Removes the snapshots that no checkpoint needs which is served at `finalized_epoch`.
+    pub fn remove_unused(&self, finalized_epoch: Epoch) -> Result<(), StorageError> {
+        let oldest_base =
+            self.find_base_epoch(finalized_epoch.saturating_sub(SERVED_CHECKPOINT_EPOCHS));
         let unused: Vec<_> =
             self.epochs.lock().range(..oldest_base.unwrap_or(0)).copied().collect();
         unused.into_iter().try_for_each(|epoch| self.remove(epoch))

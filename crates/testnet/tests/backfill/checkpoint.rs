@@ -1,15 +1,17 @@
 //! Joining from a checkpoint.
 
+use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use cassowary_protocol::history::CheckpointError;
 use cassowary_state::Anchor;
-use cassowary_storage::{Disk, HistoryOptions};
+use cassowary_storage::{Disk, HistoryOptions, MemoryDisk, SnapshotStore};
 use cassowary_testnet::hostile::history::Behaviour;
 use cassowary_types::p2p::PeerId;
 use cassowary_types::{Checkpoint, Epoch, Root, get_start_slot};
 
-use crate::fixture::{LAST_EPOCH, SKIPPED_EPOCH, WITHHELD_EPOCH, get_anchor};
+use crate::fixture::{LAST_EPOCH, Node, SKIPPED_EPOCH, WITHHELD_EPOCH, get_anchor};
 use crate::network::Network;
 
 fn start_download(network: &mut Network, checkpoint: Checkpoint, has_keys: bool) -> PeerId {
@@ -166,26 +168,23 @@ fn one_holder_rebuilds_many_checkpoints_at_once() {
     }
 }
 
+fn list_snapshots(disk: &MemoryDisk) -> Vec<String> {
+    disk.list_files().unwrap().into_iter().filter(|name| name.starts_with("snapshot-")).collect()
+}
+
 #[test]
 fn damaged_snapshot_is_removed_and_never_served() {
     let mut network = Network::new(4);
     let holder = network.add_holder();
     let disk = network.nodes[&holder].history_disk.clone();
-    let list_snapshots = || -> Vec<_> {
-        disk.list_files()
-            .unwrap()
-            .into_iter()
-            .filter(|name| name.starts_with("snapshot-"))
-            .collect()
-    };
-    let snapshot_count = list_snapshots().len();
-    assert!((9..=10).contains(&snapshot_count), "{:?}", list_snapshots());
-    list_snapshots()
+    let snapshot_count = list_snapshots(&disk).len();
+    assert!((9..=10).contains(&snapshot_count), "{:?}", list_snapshots(&disk));
+    list_snapshots(&disk)
         .iter()
         .for_each(|name| disk.open_file(name).unwrap().write_at(900, b"x").unwrap());
     let joiner = start_download(&mut network, get_anchor(100).checkpoint, true);
     assert!(matches!(wait_for_result(&mut network, joiner), Err(CheckpointError::Unknown { .. })));
-    assert!(list_snapshots().len() < snapshot_count);
+    assert!(list_snapshots(&disk).len() < snapshot_count);
 }
 
 /// Adds a node without backfill that joins at each of `join_epochs` and finalizes two epochs after
@@ -251,4 +250,51 @@ fn expired_checkpoint_is_obtained_from_a_peer_that_has_only_the_later_blocks() {
     let joiner = start_download(&mut network, get_anchor(20).checkpoint, true);
     let anchor = wait_for_result(&mut network, joiner).unwrap_or_else(|error| panic!("{error}"));
     assert_anchor_is_real(&anchor);
+}
+
+/// Leaves one node, which has joined at each of `join_epochs` and has all blocks. Returns its disk.
+fn add_only_holder(
+    network: &mut Network,
+    join_epochs: &[Epoch],
+    genesis_file: &Path,
+) -> Arc<MemoryDisk> {
+    let disk = Arc::<MemoryDisk>::default();
+    let snapshots = SnapshotStore::open(disk.clone(), get_anchor(0).checkpoint.root).unwrap();
+    let snapshots = snapshots.with_genesis_file(genesis_file.into());
+    let options = HistoryOptions::default();
+    let node = Node::open_with_snapshots(disk.clone(), Arc::default(), snapshots, options, 1);
+    let node = network.add_node(node);
+    for epoch in join_epochs {
+        network.get_node(node).initialize(get_anchor(*epoch));
+        network.run_for(Duration::from_secs(1));
+    }
+    let holder = network.add_holder();
+    network.run_until_complete(node);
+    network.remove_node(holder);
+    disk
+}
+
+#[test]
+fn checkpoint_before_the_join_of_its_only_holder_is_replayed_from_any_older_state() {
+    for (join_epochs, has_genesis) in [(&[LAST_EPOCH][..], true), (&[3, LAST_EPOCH], false)] {
+        let (mut network, file) = (Network::new(10), tempfile::NamedTempFile::new().unwrap());
+        if has_genesis {
+            get_anchor(0).save(file.path()).unwrap();
+        }
+        add_only_holder(&mut network, join_epochs, file.path());
+        let joiner = start_download(&mut network, get_anchor(SKIPPED_EPOCH).checkpoint, true);
+        assert_anchor_is_real(&wait_for_result(&mut network, joiner).unwrap());
+    }
+}
+
+#[test]
+fn download_of_an_older_snapshot_starts_no_replay_from_genesis() {
+    let (mut network, file) = (Network::new(11), tempfile::NamedTempFile::new().unwrap());
+    get_anchor(0).save(file.path()).unwrap();
+    let disk = add_only_holder(&mut network, &[LAST_EPOCH], file.path());
+    let joiner = network.add_joiner(LAST_EPOCH);
+    network.run_until_complete(joiner);
+    network.get_node(joiner).service.set_finalized(get_anchor(LAST_EPOCH).clone());
+    network.run_for(Duration::from_secs(40));
+    assert_eq!(list_snapshots(&disk), [format!("snapshot-{LAST_EPOCH}")]);
 }

@@ -109,10 +109,21 @@ impl Node {
         options: HistoryOptions,
         seed: u64,
     ) -> Self {
+        let root = FIXTURE.config.genesis_block_root;
+        let snapshots = SnapshotStore::open(history_disk.clone(), root).unwrap();
+        Self::open_with_snapshots(history_disk, chain_disk, snapshots, options, seed)
+    }
+
+    pub fn open_with_snapshots(
+        history_disk: Arc<MemoryDisk>,
+        chain_disk: Arc<MemoryDisk>,
+        snapshots: SnapshotStore,
+        options: HistoryOptions,
+        seed: u64,
+    ) -> Self {
         let config = &FIXTURE.config;
         let root = config.genesis_block_root;
         let history = HistoryStore::open(history_disk.clone(), root, options).unwrap();
-        let snapshots = SnapshotStore::open(history_disk.clone(), root).unwrap();
         let chain = ChainStore::open(chain_disk.clone(), config).unwrap();
         let reader = history.get_reader();
         let stores = HistoryStores { history, snapshots, chain: chain.clone() };

@@ -1,0 +1,81 @@
+//! Rebuilds finalized states from an earlier one and the stored blocks.
+
+use std::sync::Arc;
+
+use cassowary_state::{Anchor, Registry, apply_block};
+use cassowary_storage::SNAPSHOT_INTERVAL_EPOCHS;
+use cassowary_types::constants::SLOTS_PER_CHUNK;
+use cassowary_types::{Checkpoint, Epoch, TreeHash, get_start_slot};
+
+use super::jobs::JobContext;
+
+/// Bounds the work of one job.
+pub(super) const MAX_REPLAY_EPOCHS: u64 = 4 * SNAPSHOT_INTERVAL_EPOCHS;
+
+/// The earlier finalized state from which a replay starts.
+pub(super) enum ReplayBase {
+    Cached(Anchor),
+    Snapshot { epoch: Epoch, registry: Arc<Registry> },
+}
+
+pub(super) enum ReplayResult {
+    Finished(Anchor),
+    SnapshotAdvanced,
+    Failed,
+}
+
+impl JobContext {
+    /// Writes the next snapshot on the way to `epoch`, before which the store has no near one.
+    pub(super) fn advance_snapshot(&self, epoch: Epoch, finalized: &Anchor) -> ReplayResult {
+        let Some(anchor) = self.compute_next_snapshot(epoch, finalized) else {
+            return ReplayResult::Failed;
+        };
+        let result = (self.snapshots.write_snapshot(&anchor))
+            .and_then(|()| self.snapshots.remove_unused(finalized.checkpoint.epoch))
+            .inspect_err(|error| tracing::warn!(%error, "cannot write a snapshot for a peer"));
+        result.map_or(ReplayResult::Failed, |()| ReplayResult::SnapshotAdvanced)
+    }
+
+    fn compute_next_snapshot(&self, epoch: Epoch, finalized: &Anchor) -> Option<Anchor> {
+        let registry = finalized.state.get_registry().clone();
+        let snapshot_epoch = self.snapshots.find_base_epoch(epoch);
+        let base_epoch = snapshot_epoch.unwrap_or(0);
+        let base = match snapshot_epoch {
+            _ if !self.has_replay_blocks(base_epoch, epoch) => return None,
+            Some(epoch) => ReplayBase::Snapshot { epoch, registry },
+            None => ReplayBase::Cached(self.snapshots.load_genesis(&registry)?),
+        };
+        let epoch = epoch.min(base_epoch + MAX_REPLAY_EPOCHS);
+        let slot = get_start_slot(epoch);
+        let root = (finalized.state.get_block_root(slot))
+            .or_else(|| Some(self.reader.get_record(slot, None).ok()?.header.tree_hash_root()))?;
+        self.replay(Checkpoint { epoch, root }, base)
+    }
+
+    /// Rebuilds the anchor of `checkpoint` from `base` and the later blocks.
+    pub(super) fn replay(&self, checkpoint: Checkpoint, base: ReplayBase) -> Option<Anchor> {
+        let Anchor { mut block, state, checkpoint: base_checkpoint } = match base {
+            ReplayBase::Cached(anchor) => anchor,
+            ReplayBase::Snapshot { epoch, registry } => (self.snapshots.load(epoch, &registry))
+                .inspect_err(|error| tracing::warn!(%error, "cannot read a snapshot"))
+                .ok()??,
+        };
+        let mut state = Arc::unwrap_or_clone(state);
+        while state.get_latest_block_root() != checkpoint.root {
+            let mut blocks =
+                self.read_finalized_blocks(state.get_slot() + 1, SLOTS_PER_CHUNK).ok()?;
+            // Only a snapshot from before a `--checkpoint` on another chain is no parent of these.
+            if blocks.first()?.message.parent_root != state.get_latest_block_root() {
+                tracing::warn!(%base_checkpoint, "removing a state snapshot of another chain");
+                self.snapshots.remove(base_checkpoint.epoch).ok()?;
+                return None;
+            }
+            blocks.retain(|block| block.message.slot <= get_start_slot(checkpoint.epoch));
+            for block in &blocks {
+                apply_block(&mut state, block, &self.config, false).ok()?;
+            }
+            block = Arc::new(blocks.pop()?);
+        }
+        Some(Anchor { checkpoint, block, state: Arc::new(state) })
+    }
+}
