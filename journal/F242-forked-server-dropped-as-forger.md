@@ -9,4 +9,6 @@ the client only warns and moves on. The builder shares this code.
 
 **Test.** `signature_of_a_fork_with_its_own_committee_is_no_forgery` in `crates/cassowary/tests/api/light_client_faults.rs`.
 
+**Rerun** on processes: the client accused no server, and continued with the healed node.
+
 **Cost.** One request. A forger can claim a fork and stay in the list, as it can by answering 503. A server that changes forks between the two requests is still dropped.
