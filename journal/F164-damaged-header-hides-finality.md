@@ -10,9 +10,16 @@ A start read a segment only up to a damaged header, and so lost the finality rec
 
 The header's CRC-32 identifies a single flipped bit, and with it the record's true length. The start now skips that record and continues. Test: `finality_survives_a_flipped_bit_in_an_earlier_header`. In the rerun, the node was current after 0.4 s.
 
-## Open: larger damage
+## Fix for larger damage
 
-The start cannot search for the next header, because it would trust a finality record that a builder has embedded in a payload. The finality floor could authenticate the later blocks and the state file. That was not tried.
-The log tells the operator to keep that data directory.
+A search for the next header also finds records that a builder has embedded in a payload, so their checksums prove nothing. The start now follows parent roots from the finality floor, or from the last intact finality record.
+It verifies each hidden block's root, signature, field roots and committees, and each payload against its bid, and copies them to the end of the log. It trusts no hidden finality record, and writes a new one for the floor.
 
-Expected to fail: `finality_survives_several_flipped_bits_in_an_earlier_header`.
+The same change covers two more cases of the kind: damage to the newest finality record itself, and a segment whose preamble is lost.
+
+Tests: `finality_survives_several_flipped_bits_in_an_earlier_header`, `finalized_chain_survives_a_lost_header_disk_block_or_preamble`, `salvage_continues_after_a_kill_or_a_power_loss_at_any_write`,
+`forged_records_behind_a_damaged_header_are_not_salvaged`. RERUN
+
+Cost: a start whose floor is ahead of its log reads the log twice. After damage, it verifies and copies the rest of that segment once.
+
+A peer is still needed if the damage has destroyed a block between the base state and the floor. The same holds if the damaged record is a payload in which its builder has embedded a header whose length skips such a block.

@@ -210,10 +210,11 @@ pub async fn run_node(options: NodeOptions, environment: Environment) -> Result<
     options.check_directories()?;
     prioritize_head_threads();
     let metrics = PrometheusBuilder::new().install_recorder()?;
-    let stores = open_stores(&options, &environment)?;
-    let (chain_store, history_reader) = (stores.chain.clone(), stores.history.get_reader());
+    let mut stores = open_stores(&options, &environment)?;
     let keys_disk = environment.open_disk(&options.keys_directory).map_err(KeysError::from)?;
     let keys = KeyStore::open_locked_directory(keys_disk, &options.keys_directory, &config)?;
+    stores.chain = stores.chain.recover_floor(keys.get_finality_floor())?;
+    let (chain_store, history_reader) = (stores.chain.clone(), stores.history.get_reader());
     // No earlier process is running once the directories are locked.
     let start_time = Instant::now();
     let address = options.api_address;

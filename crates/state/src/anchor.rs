@@ -39,13 +39,7 @@ impl Anchor {
         if actual != expected {
             return Err(EncodingError::WrongNetwork { actual, expected }.into());
         }
-        let SignedBeaconBlock { message: block, signature } = &*self.block;
-        let message = config.get_signing_root(Domain::Proposer, checkpoint.root);
-        let is_valid = match block.slot {
-            0 => *signature == Signature::default(),
-            _ => (registry.get_validator_key(block.proposer_index))
-                .is_some_and(|key| config.signature_scheme.verify(key, message, signature)),
-        };
+        let is_valid = registry.is_block_signature_valid(&self.block, checkpoint.root, config);
         is_valid.then_some(()).ok_or(AnchorError::InvalidSignature)
     }
 

@@ -2,7 +2,9 @@
 
 use cassowary_types::constants::SELF_BUILD_INDEX;
 use cassowary_types::hash::hash_pair;
-use cassowary_types::{PublicKey, Root, ValidatorIndex};
+use cassowary_types::{
+    Domain, NetworkConfig, PublicKey, Root, Signature, SignedBeaconBlock, ValidatorIndex,
+};
 
 use crate::committee_key::CommitteeKeys;
 use crate::gather::gather_keys;
@@ -94,6 +96,22 @@ impl Registry {
         match builder_index {
             SELF_BUILD_INDEX => self.get_validator_key(proposer_index),
             _ => self.builders.keys.get(usize::try_from(builder_index).ok()?),
+        }
+    }
+
+    /// Returns whether the proposer has signed `block`, whose root is `root`. Genesis has a zero signature.
+    pub fn is_block_signature_valid(
+        &self,
+        block: &SignedBeaconBlock,
+        root: Root,
+        config: &NetworkConfig,
+    ) -> bool {
+        let SignedBeaconBlock { message: block, signature } = block;
+        let message = config.get_signing_root(Domain::Proposer, root);
+        match block.slot {
+            0 => *signature == Signature::default(),
+            _ => (self.get_validator_key(block.proposer_index))
+                .is_some_and(|key| config.signature_scheme.verify(key, message, signature)),
         }
     }
 

@@ -127,7 +127,7 @@ impl ChainStore {
 
     /// Returns the slot of the newest stored state of `root` or an ancestor. `finalize` needs one.
     pub fn find_base_slot(&self, root: Root) -> Option<Slot> {
-        self.find_base_key(root).map(|(slot, _)| slot)
+        self.0.blocks.find_base_key(root).map(|(slot, _)| slot)
     }
 
     /// Yields the slot and root of each block in `slots` whose post-state is stored.

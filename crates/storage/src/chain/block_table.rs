@@ -101,6 +101,11 @@ impl BlockTable {
         std::iter::successors(self.find_value(Column::Block, root), get_parent).map(|it| it.0)
     }
 
+    /// Returns the newest of `root` and its ancestors whose post-state has a file.
+    pub fn find_base_key(&self, root: Root) -> Option<BlockKey> {
+        self.iter_ancestors(root).find(|key| self.table.has_key(Column::State, *key))
+    }
+
     /// Yields the blocks that a search from `root` for its ancestor at `slot` visits.
     pub fn iter_search_path(&self, root: Root, slot: Slot) -> impl Iterator<Item = BlockKey> {
         let get_next = move |((block_slot, _), entry): &(BlockKey, Entry)| {

@@ -129,10 +129,9 @@ impl ChainStore {
             }));
         }
         if let Some(segment) = scan.unopened_segments.pop() {
-            if let Some(file) = self.0.directory.open_file(&get_segment_name(segment))? {
-                let offsets = PREAMBLE_BYTES..file.get_length()?;
-                scan.segment = Some((file, offsets));
-            }
+            let file = self.0.directory.open_unchecked_file(&get_segment_name(segment))?;
+            let offsets = PREAMBLE_BYTES..file.get_length()?;
+            scan.segment = Some((file, offsets));
             return Ok(None);
         }
         dropped.scan = None;

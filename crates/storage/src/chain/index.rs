@@ -9,6 +9,7 @@ use cassowary_types::{Checkpoint, Root, Slot, get_epoch, get_start_slot};
 use super::ChainStore;
 use super::block_table::OldOrphans;
 use super::log::Location;
+use super::record_file::{RecordKey, RecordKind};
 use super::summary::SummaryFiles;
 use super::table::{BlockKey, Column};
 
@@ -18,6 +19,17 @@ pub struct Finality {
     /// The finalized block whose post-state is on disk. Replay from it yields the finalized state.
     pub base_root: Root,
     pub location: Location,
+}
+
+impl Finality {
+    pub fn from_record(key: RecordKey, location: Location) -> Self {
+        let checkpoint = Checkpoint { epoch: key.number, root: key.root };
+        Self { checkpoint, base_root: key.linked_root, location }
+    }
+
+    pub fn build_key(Checkpoint { epoch, root }: Checkpoint, base_root: Root) -> RecordKey {
+        RecordKey { kind: RecordKind::Finality, number: epoch, root, linked_root: base_root }
+    }
 }
 
 /// Keeps the log segments from this number on.
@@ -80,11 +92,6 @@ impl ChainStore {
     pub(super) fn find_held_key(&self, root: Root) -> Option<BlockKey> {
         let key = self.0.blocks.find_key(Column::Block, root)?;
         (key.0.saturating_add(1) >= self.0.index.read().first_unfinalized_slot).then_some(key)
-    }
-
-    /// Returns the newest of `root` and its ancestors whose post-state has a file.
-    pub(super) fn find_base_key(&self, root: Root) -> Option<BlockKey> {
-        self.0.blocks.iter_ancestors(root).find(|key| self.get_table().has_key(Column::State, *key))
     }
 
     /// Finalizes the ancestors of the checkpoint and drops every block that conflicts with it.

@@ -84,12 +84,11 @@ impl ChainStore {
 
     /// Appends the record that finalizes `checkpoint`, a stored descendant of the finalized block.
     pub fn begin_finality(&self, checkpoint: Checkpoint) -> Result<(), StorageError> {
-        let (_, base_root) = self.find_base_key(checkpoint.root).ok_or_else(|| {
+        let (_, base_root) = self.0.blocks.find_base_key(checkpoint.root).ok_or_else(|| {
             StorageError::Damaged(format!("no stored state precedes checkpoint {checkpoint}"))
         })?;
-        let key = RecordKey::new(RecordKind::Finality, checkpoint.epoch, checkpoint.root);
         let (number, location) =
-            self.append_awaited(RecordKey { linked_root: base_root, ..key }, Bytes::new())?;
+            self.append_awaited(Finality::build_key(checkpoint, base_root), Bytes::new())?;
         self.0.jobs.lock().finality = Some((number, Finality { checkpoint, base_root, location }));
         Ok(())
     }

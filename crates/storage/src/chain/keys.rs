@@ -7,13 +7,26 @@ use cassowary_types::constants::MAX_VALIDATOR_COUNT;
 use cassowary_types::{Encode, PublicKey, Root};
 
 use super::preamble::PREAMBLE_BYTES;
-use super::record_file::{RecordKey, RecordKind};
+use super::record_file::{RecordDirectory, RecordKey, RecordKind};
 use super::{ChainStore, decode_stored, describe_damage};
 use crate::StorageError;
 
 pub const KEYS_FILE_NAME: &str = "keys";
 /// Small records avoid a buffer as large as the keys, which the allocator would keep.
 const KEYS_PER_RECORD: usize = 2048;
+
+pub fn read_registry(directory: &RecordDirectory) -> Result<Registry, StorageError> {
+    let file = directory.open_required_file(KEYS_FILE_NAME)?;
+    let mut offset = PREAMBLE_BYTES;
+    let mut read_next = || file.read_next(&mut offset, RecordKind::Keys, Root::ZERO);
+    let (validator_count, builder_keys): (u32, _) = decode_stored(&read_next()?, Root::ZERO)?;
+    let mut validator_keys = Vec::with_capacity(MAX_VALIDATOR_COUNT.min(validator_count as usize));
+    while validator_keys.len() < validator_count as usize {
+        validator_keys.extend(decode_stored::<Vec<PublicKey>>(&read_next()?, Root::ZERO)?);
+    }
+    Registry::from_keys(validator_keys, builder_keys)
+        .map_err(|error| describe_damage(KEYS_FILE_NAME, error))
+}
 
 impl ChainStore {
     /// Returns the keys that every state read from this store shares. Fails before `initialize`.
@@ -22,18 +35,7 @@ impl ChainStore {
         if let Some(registry) = &*registry {
             return Ok(registry.clone());
         }
-        let file = self.0.directory.open_required_file(KEYS_FILE_NAME)?;
-        let mut offset = PREAMBLE_BYTES;
-        let mut read_next = || file.read_next(&mut offset, RecordKind::Keys, Root::ZERO);
-        let (validator_count, builder_keys): (u32, _) = decode_stored(&read_next()?, Root::ZERO)?;
-        let mut validator_keys =
-            Vec::with_capacity(MAX_VALIDATOR_COUNT.min(validator_count as usize));
-        while validator_keys.len() < validator_count as usize {
-            validator_keys.extend(decode_stored::<Vec<PublicKey>>(&read_next()?, Root::ZERO)?);
-        }
-        let loaded_registry = Registry::from_keys(validator_keys, builder_keys)
-            .map_err(|error| describe_damage(KEYS_FILE_NAME, error))?;
-        Ok(registry.insert(Arc::new(loaded_registry)).clone())
+        Ok(registry.insert(Arc::new(read_registry(&self.0.directory)?)).clone())
     }
 
     /// Makes `registry` the shared one, and writes it durably unless its file is intact.

@@ -96,26 +96,27 @@ impl Log {
 
     /// Calls `visit` for each intact record from `start` on in the ascending `segments`, and syncs
     /// what a killed process left in the page cache. Nothing is written over a torn or unreadable
-    /// end: the next append starts a new segment. Returns the first segment with such an end.
+    /// end: the next append starts a new segment. Returns where each such end begins.
     pub fn recover(
         &mut self,
         segments: &[u64],
         start: Option<Location>,
         mut visit: impl FnMut(RecordKey, Location),
-    ) -> Result<Option<u64>, StorageError> {
-        let mut first_torn_segment = None;
+    ) -> Result<Vec<Location>, StorageError> {
+        let mut torn_ends = Vec::new();
         for &segment in segments.iter().filter(|it| start.is_none_or(|start| start.segment <= **it))
         {
             let locate = |offset| Location { segment, offset };
             let first = locate(PREAMBLE_BYTES);
             (self.tail, self.end) = (None, first.max(start.unwrap_or(first)));
-            if let Some(file) = self.directory.open_file(&get_segment_name(segment))? {
+            let name = get_segment_name(segment);
+            if let Some(file) = self.directory.open_file(&name)? {
                 let visit_record = |offset, key| visit(key, locate(offset));
                 self.end.offset = file.scan_from(self.end.offset, visit_record)?;
-                if file.get_length()? > self.end.offset {
-                    first_torn_segment.get_or_insert(segment);
-                }
                 self.push_tail(file, true);
+            }
+            if self.directory.open_unchecked_file(&name)?.get_length()? > self.end.offset {
+                torn_ends.push(self.end);
             }
         }
         // An empty file, which was prepared as the next segment, can follow the unsynced one.
@@ -125,7 +126,7 @@ impl Log {
         {
             self.tail = None;
         }
-        Ok(first_torn_segment)
+        Ok(torn_ends)
     }
 
     /// The record is readable at once, and durable after the next `prepare_sync` has run.

@@ -15,6 +15,9 @@ mod lookup;
 mod preamble;
 mod record_file;
 mod recovery;
+mod salvage;
+#[cfg(test)]
+mod salvage_tests;
 mod summary;
 mod table;
 #[cfg(test)]

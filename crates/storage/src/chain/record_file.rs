@@ -112,7 +112,7 @@ impl RecordDirectory {
 
     /// Creates or truncates the file `name`. The preamble is durable with the first `sync`.
     pub fn create_file(&self, name: &str) -> Result<RecordFile, StorageError> {
-        let file = RecordFile::new(name, self.disk.open_file(name)?);
+        let file = self.open_unchecked_file(name)?;
         self.initialize_file(&file).map(|()| file)
     }
 
@@ -131,6 +131,11 @@ impl RecordDirectory {
         let file = self.disk.open_file(name)?;
         let found = Preamble::read(&*file)?.filter(|found| self.preamble.matches_network(found));
         Ok(found.map(|_| RecordFile::new(name, file)))
+    }
+
+    /// Opens the file `name` whatever its preamble is, for a caller that verifies what it reads.
+    pub fn open_unchecked_file(&self, name: &str) -> Result<RecordFile, StorageError> {
+        Ok(RecordFile::new(name, self.disk.open_file(name)?))
     }
 
     pub fn open_required_file(&self, name: &str) -> Result<RecordFile, StorageError> {

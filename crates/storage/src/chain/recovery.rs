@@ -10,7 +10,8 @@ use super::block_table::BlockTable;
 use super::index::{Finality, Index};
 use super::keys::KEYS_FILE_NAME;
 use super::log::{Log, SEGMENT_PREFIX};
-use super::record_file::{RecordDirectory, RecordKind};
+use super::record_file::{RecordDirectory, RecordKey, RecordKind};
+use super::salvage::SalvagedRecords;
 use super::summary::{SUMMARY_PREFIX, load_summary};
 use super::table::{Column, RUN_PREFIX, Table};
 use super::{ChainStore, Shared, list_file_numbers};
@@ -20,6 +21,25 @@ impl ChainStore {
     /// Opens the store in `disk`, which may be empty. The files of another network or format
     /// version are refused before anything is written.
     pub fn open(disk: Arc<dyn Disk>, config: &NetworkConfig) -> Result<Self, StorageError> {
+        Self::open_with_floor(disk, config, None)
+    }
+
+    /// Makes `finality_floor` the finalized checkpoint if it is newer and the files hold its state, as after
+    /// damage to its finality record or to an earlier header. Call it before any other use of the store.
+    pub fn recover_floor(self, finality_floor: Option<Checkpoint>) -> Result<Self, StorageError> {
+        if finality_floor.map(|it| it.epoch) <= self.get_finalized().map(|it| it.epoch) {
+            return Ok(self);
+        }
+        let (disk, config) = (self.0.directory.disk.clone(), self.0.config.clone());
+        drop(self);
+        Self::open_with_floor(disk, &config, finality_floor)
+    }
+
+    fn open_with_floor(
+        disk: Arc<dyn Disk>,
+        config: &NetworkConfig,
+        finality_floor: Option<Checkpoint>,
+    ) -> Result<Self, StorageError> {
         let names = disk.list_files()?;
         let mut checked_names = names.clone();
         checked_names.retain(|name| {
@@ -54,29 +74,39 @@ impl ChainStore {
         let segments = list_file_numbers(&names, SEGMENT_PREFIX);
         // The replacement of a damaged block follows that block's payload.
         let mut early_payloads = BTreeMap::new();
-        let first_torn_segment =
-            log.recover(&segments, replay_start, |key, location| match key.kind {
-                RecordKind::Block => {
-                    blocks.insert_block(key.root, key.number, key.linked_root, location);
-                    if let Some((_, location)) = early_payloads.remove(&key.root) {
-                        blocks.set_payload_location(key.root, location);
-                    }
-                    summary.iter_mut().for_each(|it| it.later_blocks.push((key.number, key.root)));
+        let mut index_record = |key: RecordKey, location| match key.kind {
+            RecordKind::Block => {
+                blocks.insert_block(key.root, key.number, key.linked_root, location);
+                if let Some((_, location)) = early_payloads.remove(&key.root) {
+                    blocks.set_payload_location(key.root, location);
                 }
-                RecordKind::Payload => {
-                    match blocks.find_key(Column::Block, key.root) {
-                        Some(_) => blocks.set_payload_location(key.root, location),
-                        None => _ = early_payloads.insert(key.root, (key.number, location)),
-                    }
-                    summary.iter_mut().for_each(|it| it.later_payloads.push(key.root));
+                summary.iter_mut().for_each(|it| it.later_blocks.push((key.number, key.root)));
+            }
+            RecordKind::Payload => {
+                match blocks.find_key(Column::Block, key.root) {
+                    Some(_) => blocks.set_payload_location(key.root, location),
+                    None => _ = early_payloads.insert(key.root, (key.number, location)),
                 }
-                RecordKind::Finality => finalities.push(Finality {
-                    checkpoint: Checkpoint { epoch: key.number, root: key.root },
-                    base_root: key.linked_root,
-                    location,
-                }),
-                _ => {}
+                summary.iter_mut().for_each(|it| it.later_payloads.push(key.root));
+            }
+            _ => {}
+        };
+        let torn_ends = log.recover(&segments, replay_start, |key, location| match key.kind {
+            RecordKind::Finality => finalities.push(Finality::from_record(key, location)),
+            _ => index_record(key, location),
+        })?;
+        let mut has_salvaged_records = false;
+        if let Some(checkpoint) = finality_floor.or(finalities.last().map(|it| it.checkpoint))
+            && let Some(records) =
+                SalvagedRecords::scan(&directory, config, &blocks, &torn_ends, checkpoint)?
+        {
+            records.restore_chain(checkpoint.root, |key, body| {
+                has_salvaged_records = true;
+                index_record(key, log.append(key, body)?);
+                log.prepare_write()()
             })?;
+            log.prepare_sync()()?;
+        }
         recover_states(&directory, &names, &blocks)?;
 
         // A power loss during `finalize` can keep the finality record and lose an earlier block.
@@ -88,17 +118,22 @@ impl ChainStore {
                     .any(|it| it == base_key)
             })
         });
-        let finality = complete.or(finalities.last()).copied();
+        let mut finality = complete.or(finalities.last()).copied();
+        if let Some(key) = finality_floor.and_then(|it| build_floor_key(&blocks, it, finality)) {
+            finality = Some(Finality::from_record(key, log.append(key, Default::default())?));
+            log.prepare_sync()()?;
+        }
         summary.iter_mut().for_each(|it| it.later_blocks.sort_unstable());
         let finalized_slot = finality.map_or(0, |it| get_start_slot(it.checkpoint.epoch));
         let first_dropped_segment = (early_payloads.into_values())
             .filter_map(|(slot, location)| (slot > finalized_slot).then_some(location.segment))
             .chain(blocks.find_first_detached_segment(finalized_slot))
-            .chain(first_torn_segment)
+            .chain(torn_ends.first().map(|it| it.segment))
             .chain(summary.as_ref().and_then(|it| it.first_dropped_segment))
             .min();
         let store = Self(Arc::new(Shared {
-            summary: summary.into(),
+            // The chain expects only unfinalized blocks among a summary's later ones.
+            summary: summary.filter(|_| !has_salvaged_records).into(),
             directory,
             config: config.clone(),
             jobs: Default::default(),
@@ -119,6 +154,22 @@ impl ChainStore {
         store.release_files();
         Ok(store)
     }
+}
+
+/// Returns the key of a finality record for `floor`, unless no stored state precedes it or it conflicts
+/// with `stored`.
+fn build_floor_key(
+    blocks: &BlockTable,
+    floor: Checkpoint,
+    stored: Option<Finality>,
+) -> Option<RecordKey> {
+    let has_conflict = stored.is_some_and(|Finality { checkpoint, .. }| {
+        let slot = get_start_slot(checkpoint.epoch);
+        let ancestor = blocks.iter_search_path(floor.root, slot).last();
+        ancestor.is_some_and(|key| key.0 <= slot && key.1 != checkpoint.root)
+    });
+    let (_, base_root) = blocks.find_base_key(floor.root).filter(|_| !has_conflict)?;
+    Some(Finality::build_key(floor, base_root))
 }
 
 /// Makes `Column::State` list the intact state files among the sorted `names`. Those that a summary

@@ -3,12 +3,12 @@ use cassowary_state::{BlockOptions, BuiltBlock, ChainBuilder};
 use super::*;
 use crate::{Disk, MemoryDisk};
 
-fn open(disk: &Arc<MemoryDisk>, builder: &ChainBuilder) -> ChainStore {
+pub fn open(disk: &Arc<MemoryDisk>, builder: &ChainBuilder) -> ChainStore {
     ChainStore::open(disk.clone(), builder.get_config()).unwrap()
 }
 
 /// Returns a store at genesis with `block_count` blocks and their payloads. Block `i` has slot `i + 1`.
-fn create_store(
+pub fn create_store(
     block_count: usize,
 ) -> (Arc<MemoryDisk>, ChainBuilder, ChainStore, Vec<BuiltBlock>) {
     let (disk, mut builder) = (Arc::default(), ChainBuilder::new(1, 64));
@@ -19,12 +19,12 @@ fn create_store(
     (disk, builder, store, blocks)
 }
 
-fn add_with_payload(store: &ChainStore, built: &BuiltBlock) {
+pub fn add_with_payload(store: &ChainStore, built: &BuiltBlock) {
     store.add_block(&built.block, &built.state).unwrap();
     store.add_payload(&built.envelope).unwrap();
 }
 
-fn read_files(disk: &MemoryDisk) -> Vec<(String, Vec<u8>)> {
+pub fn read_files(disk: &MemoryDisk) -> Vec<(String, Vec<u8>)> {
     let read_file = |name: String| {
         let file = disk.open_file(&name).unwrap();
         let mut bytes = vec![0; file.get_length().unwrap() as usize];
@@ -168,34 +168,6 @@ fn finality_record_without_its_blocks_yields_the_previous_checkpoint() {
     flip_bit(&disk, blocks[60].block.signature.0.as_slice());
     let anchor = open(&disk, &builder).load_anchor().unwrap().unwrap();
     assert_eq!(anchor.checkpoint.root, blocks[31].root);
-}
-
-/// XORs each of `masks` with each byte of the header of a payload before the finality record.
-fn check_finality_after_header_damage(masks: &[u8]) {
-    let (intact_disk, builder, store, blocks) = create_store(32);
-    let checkpoint = blocks[31].to_anchor().checkpoint;
-    store.finalize(checkpoint).unwrap();
-    let (_, location) = store.find_value::<Location>(Column::Payload, blocks[5].root).unwrap();
-    for offset in (location.offset..).take(record_file::HEADER_BYTES) {
-        for mask in masks {
-            let (disk, mut byte) = (Arc::new(intact_disk.copy_synced()), [0]);
-            let file = disk.open_file(&get_segment_name(location.segment)).unwrap();
-            file.read_at(offset, &mut byte).unwrap();
-            file.write_at(offset, &[byte[0] ^ mask]).unwrap();
-            assert!(open(&disk, &builder).get_finalized() == Some(checkpoint), "finality is lost");
-        }
-    }
-}
-
-#[test]
-fn finality_survives_a_flipped_bit_in_an_earlier_header() {
-    check_finality_after_header_damage(&[1, 16, 128]);
-}
-
-#[test]
-#[should_panic(expected = "finality is lost")]
-fn finality_survives_several_flipped_bits_in_an_earlier_header() {
-    check_finality_after_header_damage(&[255]);
 }
 
 #[test]

@@ -103,6 +103,7 @@ impl NodeProcess {
         environment.checker.check_recovery(host, &store, &history_reader, &keys)?;
         environment.checker.signatures.activities[host].keys_disk = disks.keys.clone();
 
+        let store = store.recover_floor(floor)?;
         let stores = HistoryStores { history, snapshots, chain: store.clone() };
         let job_context = Arc::new(JobContext::new(config.clone(), stores));
         let options =
