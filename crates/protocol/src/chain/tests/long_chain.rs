@@ -47,7 +47,15 @@ fn start_reads_only_what_follows_an_intact_summary() {
     let (_, node) = follow_long_chain(&mut create_builder());
     let [name] = &list_summaries(&node.disk)[..] else { panic!("expected one summary") };
     assert_eq!(check_restart(&node, |_| ()).1, 21);
-    assert!(check_restart(&node, |disk| disk.make_unreadable("index-000000000000", 9000)).1 > 21);
+    let run_name = "index-000000000000";
+    assert_eq!(check_restart(&node, |disk| disk.make_unreadable(run_name, 9000)).1, 21);
+    let count_replays_with_run_length = |length| {
+        check_restart(&node, |disk| disk.open_file(run_name).unwrap().set_length(length).unwrap()).1
+    };
+    // Without its mirrors, the run is one of release 0.5.0.
+    let run_length = node.disk.open_file(run_name).unwrap().get_length().unwrap();
+    assert_eq!(count_replays_with_run_length(run_length / 2), 21);
+    assert!(count_replays_with_run_length(9000) > 21);
     let length = node.disk.open_file(name).unwrap().get_length().unwrap();
     for offset in [100, length / 3, length - 200, length - 1] {
         assert!(

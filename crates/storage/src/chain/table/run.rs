@@ -1,22 +1,27 @@
 //! A run: an immutable file of sorted entries, as a B-tree whose pages are checksummed records.
+//!
+//! A lookup has no other source for an entry, so a second copy of every page, its *mirror*, follows the tree.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
-use cassowary_types::Root;
+use cassowary_types::{Root, TreeHash};
 use parking_lot::Mutex;
 
 use super::key::Key;
 use crate::StorageError;
 use crate::chain::describe_damage;
 use crate::chain::preamble::PREAMBLE_BYTES;
-use crate::chain::record_file::{RecordDirectory, RecordFile, RecordKey, RecordKind};
+use crate::chain::record_file::{HEADER_BYTES, RecordDirectory, RecordFile, RecordKey, RecordKind};
+use crate::disk::BLOCK_BYTES;
 
 pub const RUN_PREFIX: &str = "index-";
 /// A page ends with the entry that reaches this length.
 const PAGE_TARGET_BYTES: usize = 8 * 1024;
 const MAX_CACHED_PAGE_COUNT: usize = 256;
+/// Between the tree and the mirrors, so that no disk block holds both copies of a page.
+const MIRROR_GAP_BYTES: u64 = BLOCK_BYTES as u64;
 const TOMBSTONE_LENGTH: u32 = u32::MAX;
 
 /// A value of `None` is a tombstone, which hides the key in older runs.
@@ -38,6 +43,8 @@ pub(super) struct RunLayout {
 pub(super) struct Run {
     pub layout: RunLayout,
     file: RecordFile,
+    /// From the offset of a page to that of its mirror.
+    mirror_distance: u64,
 }
 
 /// The most recently read pages, by run number and offset.
@@ -49,6 +56,12 @@ pub(super) struct PageCache {
 
 fn get_run_name(number: u64) -> String {
     format!("{RUN_PREFIX}{number:012}")
+}
+
+/// Returns the root in the header of the mirror of the page at `offset`. No other record has it, so the
+/// read of a mirror fails in a truncated run, and in one that a release before 0.5.1 has written.
+fn get_mirror_root(offset: u64) -> Root {
+    offset.tree_hash_root()
 }
 
 fn decode_entry(bytes: &mut Bytes) -> Option<Entry> {
@@ -63,12 +76,16 @@ impl Run {
     pub fn open(directory: &RecordDirectory, layout: RunLayout) -> Result<Self, StorageError> {
         let name = get_run_name(layout.number);
         let file = directory.open_required_file(&name)?;
+        let mirror_distance = (file.get_length()? + MIRROR_GAP_BYTES - PREAMBLE_BYTES) / 2;
+        let run = Self { layout, file, mirror_distance };
         let (mut offset, mut hasher) = (PREAMBLE_BYTES, crc32fast::Hasher::new());
         while offset <= layout.root_offset {
-            hasher.update(&file.read_next(&mut offset, RecordKind::Page, Root::ZERO)?);
+            let page = run.read_page_bytes(offset)?;
+            hasher.update(&page);
+            offset += (HEADER_BYTES + page.len()) as u64;
         }
         match hasher.finalize() == layout.checksum {
-            true => Ok(Self { layout, file }),
+            true => Ok(run),
             false => Err(describe_damage(&name, "its checksum differs from the summary's")),
         }
     }
@@ -129,8 +146,19 @@ impl Run {
     }
 
     fn read_page(&self, offset: u64) -> Result<VecDeque<Entry>, StorageError> {
-        let mut bytes = Bytes::from(self.file.read(offset, RecordKind::Page, Root::ZERO)?);
+        let mut bytes = Bytes::from(self.read_page_bytes(offset)?);
         Ok(std::iter::from_fn(|| decode_entry(&mut bytes)).collect())
+    }
+
+    fn read_page_bytes(&self, offset: u64) -> Result<Vec<u8>, StorageError> {
+        match self.file.read(offset, RecordKind::Page, Root::ZERO) {
+            Err(StorageError::Damaged(cause)) => {
+                tracing::warn!(cause, "reading the mirror of a damaged index page");
+                let mirror_offset = offset.saturating_add(self.mirror_distance);
+                self.file.read(mirror_offset, RecordKind::Page, get_mirror_root(offset))
+            }
+            result => result,
+        }
     }
 }
 
@@ -182,7 +210,8 @@ pub(super) struct RunWriter {
 impl RunWriter {
     pub fn create(directory: &RecordDirectory, number: u64) -> Result<Self, StorageError> {
         let file = directory.create_file(&get_run_name(number))?;
-        let run = Run { layout: RunLayout { number, ..RunLayout::default() }, file };
+        let run =
+            Run { layout: RunLayout { number, ..RunLayout::default() }, file, mirror_distance: 0 };
         let hasher = crc32fast::Hasher::new();
         Ok(Self { run, end_offset: PREAMBLE_BYTES, hasher, pages: vec![Vec::new()] })
     }
@@ -201,9 +230,22 @@ impl RunWriter {
         }
         let root_page = std::mem::take(&mut self.pages[level]);
         self.run.layout.root_offset = self.write_page(&root_page)?;
+        self.write_mirrors()?;
         (self.run.layout.height, self.run.layout.checksum) = (level as u8, self.hasher.finalize());
         self.run.file.sync()?;
         Ok(self.run)
+    }
+
+    fn write_mirrors(&mut self) -> Result<(), StorageError> {
+        self.run.mirror_distance = self.end_offset - PREAMBLE_BYTES + MIRROR_GAP_BYTES;
+        let (file, mut offset) = (&self.run.file, PREAMBLE_BYTES);
+        while offset < self.end_offset {
+            let key = RecordKey::new(RecordKind::Page, 0, get_mirror_root(offset));
+            let mirror_offset = offset + self.run.mirror_distance;
+            let page = file.read_next(&mut offset, RecordKind::Page, Root::ZERO)?;
+            file.write(mirror_offset, key, &page)?;
+        }
+        Ok(())
     }
 
     fn push_at_level(

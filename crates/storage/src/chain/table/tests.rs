@@ -81,7 +81,6 @@ fn full_disk_loses_no_entry_and_fails_the_next_flush() {
 }
 
 #[test]
-#[should_panic(expected = "the chain store's index is unreadable")]
 fn lookup_continues_after_damage_to_a_run() {
     let disk = Arc::new(MemoryDisk::default());
     let table = create_table(&disk);
@@ -90,4 +89,33 @@ fn lookup_continues_after_damage_to_a_run() {
         disk.open_file(&name).unwrap().write_at(200, b"damaged").unwrap();
     }
     assert!((0..20_000).all(|slot| table.get(Column::Block, (slot, Root::ZERO)) == Some(slot)));
+}
+
+#[test]
+fn start_and_merge_continue_after_the_loss_of_any_disk_block_of_a_run() {
+    for entry_count in [1, 500] {
+        let intact_disk = Arc::new(MemoryDisk::default());
+        let table = create_table(&intact_disk);
+        (0..entry_count).for_each(|slot| table.insert(Column::Block, (slot, Root::ZERO), &slot));
+        let flush = table.begin_flush().unwrap();
+        let runs = flush.complete().unwrap();
+        let name = &intact_disk.list_files().unwrap()[0];
+        let length = intact_disk.open_file(name).unwrap().get_length().unwrap();
+        for offset in (0..length).step_by(crate::disk::BLOCK_BYTES) {
+            let disk = Arc::new(intact_disk.copy_synced());
+            let mut table = create_table(&disk);
+            table.contents.get_mut().next_run_number = 2;
+            table.load_manifest(flush.create_manifest(&runs)).unwrap();
+            disk.make_unreadable(name, offset);
+            // A start needs the preamble.
+            let start_result = create_table(&disk).load_manifest(flush.create_manifest(&runs));
+            assert_eq!(start_result.is_ok(), offset > 0);
+            (entry_count..1500).for_each(|it| table.insert(Column::Block, (it, Root::ZERO), &it));
+            table.flush_inline().unwrap();
+            assert!(!disk.list_files().unwrap().contains(name));
+            assert!(
+                (0..1500).all(|slot| table.get(Column::Block, (slot, Root::ZERO)) == Some(slot))
+            );
+        }
+    }
 }
