@@ -1,15 +1,18 @@
 # K28: a repair, or a start without a summary, restores the whole unfinalized chain
 
-The project's own measurements listed it: after 1,000,000 blocks without finality, the node is silent for 748 s. It is open. It costs time and no answer, and a chain that finalizes has about 100 blocks to restore.
+The project's own measurements listed it: after 1,000,000 blocks without finality, the node is silent for 748 s. It costs time and no answer, and a chain that finalizes has about 100 blocks to restore.
 
-No fix was built. These options were compared by reasoning:
+## Fix for damage after the summary
 
-| Option | Why not |
-| --- | --- |
-| Repair from the last summary | The table in memory is ahead of the summary, and the API and the archiver read it meanwhile, so it cannot be set back. The summary also counts the damaged block or payload, and fork choice cannot forget one. |
-| Keep two summaries | They share their runs, so most damage hits both. |
-| Report from the newest blocks while the rest is restored | Old forks and votes can decide the head, so it could differ from the other nodes'. |
+The runs change only when a summary is written, so the table in memory is the newest summary plus its changed entries. A repair now drops those entries from the chain's columns, and replays the blocks and payloads that the
+store's columns have gained. The API and the archiver go on reading the store's columns. This covers a damaged payload of the head, and damaged new blocks at a start. A [damaged page](K27-node-exits-on-damage.md) no longer costs a start its summary either.
 
-A start without a summary has to read every block: the summary is the only record of what they yield.
+Tests: `repair_reads_only_what_follows_the_summary`, `repair_uses_the_summary_unless_it_covers_the_damage`, `repair_undoes_an_unfolding_that_followed_the_summary`. The last two compare the result with a start without a summary. RERUN
 
-Expected to fail: `repair_reads_only_what_follows_the_summary`.
+The first test was wrong as an expected failure: it allowed 2,068 disk calls, one for each block, and a start from an intact summary needs 2,315. The repair there fell from about 4,800 calls to 2,284. The test now keeps its rule on a chain of 6,164 blocks.
+
+## Open: damage that the summary covers
+
+The summary's fork choice counts such a block or payload, and cannot forget it. The whole chain is also restored if the summary file is damaged, or if finality has advanced since.
+
+Expected to fail: `repair_of_a_payload_that_the_summary_covers_uses_the_summary`.

@@ -35,11 +35,18 @@ impl Chain {
     ) -> Result<(Self, usize), OpenError> {
         let anchor = store.load_anchor()?.ok_or(OpenError::Uninitialized)?;
         'attempts: loop {
-            let summary = store.take_summary();
+            let summary = match store.take_summary() {
+                None => store.reload_summary()?,
+                summary => summary,
+            };
+            if summary.is_none() {
+                store.invalidate_summary();
+            }
             let later_blocks = summary.as_ref().map(|summary| summary.later_blocks.clone());
             let mut chain = match Self::start_at(config.clone(), &store, anchor.clone(), summary) {
                 Err(error) if later_blocks.is_some() => {
                     tracing::warn!(%error, "restoring the unfinalized chain without its summary");
+                    store.invalidate_summary();
                     continue 'attempts;
                 }
                 result => result.map_err(StorageError::from)?,
@@ -59,7 +66,16 @@ impl Chain {
                     result => replayed_count += usize::from(result?),
                 }
             }
-            chain.update_head()?;
+            match chain.update_head() {
+                // Finality can have advanced, so `anchor` is loaded again.
+                Err(StorageError::Damaged(cause)) if later_blocks.is_some() => {
+                    tracing::warn!(cause, "restoring the unfinalized chain without its summary");
+                    drop(chain);
+                    store.invalidate_summary();
+                    return Self::restore(config, store.clone());
+                }
+                result => result?,
+            };
             // The state file of a dropped block must be gone before that block is imported again.
             store.reclaim_space()?;
             store.take_damaged_blocks();

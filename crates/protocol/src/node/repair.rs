@@ -20,7 +20,8 @@ impl Node {
         };
         let epoch = get_epoch(self.config.get_slot_at(now));
         self.recent_repairs.retain(|(repair_epoch, _)| *repair_epoch == epoch);
-        if self.recent_repairs.iter().filter(|it| it.1 == *cause).count() >= MAX_REPAIRS_PER_EPOCH {
+        let repeat_count = self.recent_repairs.iter().filter(|it| it.1 == *cause).count();
+        if repeat_count >= MAX_REPAIRS_PER_EPOCH {
             return Err(error);
         }
         self.recent_repairs.push((epoch, cause.clone()));
@@ -29,6 +30,10 @@ impl Node {
         let (store, anchor) =
             (self.get_chain().get_store().clone(), self.get_chain().get_finalized_anchor().clone());
         store.seal_log()?;
+        // Damage that recurs can lie in what the summary covers.
+        if repeat_count > 0 {
+            store.invalidate_summary();
+        }
         // The error may have left both half updated, and new pools let peers redeliver every vote.
         drop(self.importer);
         let chain = match Chain::open(self.config.clone(), store.clone()) {

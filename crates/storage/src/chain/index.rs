@@ -44,6 +44,10 @@ pub struct Index {
     /// Blocks whose damaged payload was dropped since the writer last asked.
     pub withdrawn_payloads: BTreeSet<Root>,
     pub damaged_blocks: BTreeSet<Root>,
+    /// The oldest block or payload whose read has failed since the last `reload_summary`.
+    pub first_damaged_location: Option<Location>,
+    /// Earlier summaries can hold blocks that the store has dropped.
+    pub first_valid_summary_number: u64,
     /// Covers every stored record. A reader clones it before its lookup.
     pub segment_pin: SegmentPin,
     earlier_pins: Vec<Weak<u64>>,

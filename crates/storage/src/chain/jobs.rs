@@ -264,7 +264,8 @@ impl ChainStore {
         let file = self.0.log.lock().find_file(location.segment);
         let open_file = || self.0.directory.open_required_file(&get_segment_name(location.segment));
         let file = file.map_or_else(open_file, Ok)?;
-        file.read(location.offset, RecordKind::Block, root)?;
+        file.read(location.offset, RecordKind::Block, root)
+            .inspect_err(|_| self.register_damage(location))?;
         Ok(self.0.blocks.find_old_orphans(slot))
     }
 

@@ -86,6 +86,13 @@ fn describe_damage(subject: &str, cause: impl std::fmt::Display) -> StorageError
     StorageError::Damaged(format!("{subject}: {cause}"))
 }
 
+fn ignore_damage<T>(result: Result<T, StorageError>) -> Result<Option<T>, StorageError> {
+    match result {
+        Err(StorageError::Damaged(_)) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
 fn decode_stored<T: Decode>(bytes: &[u8], root: Root) -> Result<T, StorageError> {
     T::from_ssz_bytes(bytes)
         .map_err(|error| StorageError::Damaged(format!("record {root} is invalid: {error:?}")))
@@ -292,12 +299,12 @@ impl ChainStore {
         Some(self.find_value::<Entry>(Column::Block, root)?.1.location)
     }
 
-    /// Returns the block or payload record of `root`, and its offset.
+    /// Returns the block or payload record of `root`, and its location.
     fn open_record(
         &self,
         kind: RecordKind,
         root: Root,
-    ) -> Result<Option<(RecordSource, u64)>, StorageError> {
+    ) -> Result<Option<(RecordSource, Location)>, StorageError> {
         let _segment_pin = self.0.index.read().segment_pin.clone();
         let location = match kind {
             RecordKind::Block => self.find_block_location(root),
@@ -306,14 +313,21 @@ impl ChainStore {
         let Some(location) = location else { return Ok(None) };
         let source = self.0.log.lock().find_source(location);
         let open_file = || self.0.directory.open_required_file(&get_segment_name(location.segment));
-        let source = source.map_or_else(|| open_file().map(RecordSource::File), Ok)?;
-        Ok(Some((source, location.offset)))
+        let source = source.map_or_else(|| open_file().map(RecordSource::File), Ok);
+        Ok(Some((source.inspect_err(|_| self.register_damage(location))?, location)))
+    }
+
+    fn register_damage(&self, location: Location) {
+        let first_location = &mut self.0.index.write().first_damaged_location;
+        *first_location = Some(first_location.map_or(location, |other| other.min(location)));
     }
 
     fn read_body(&self, kind: RecordKind, root: Root) -> Result<Option<Vec<u8>>, StorageError> {
-        let read_source = |(source, offset)| match source {
+        let read_source = |(source, location): (_, Location)| match source {
             RecordSource::Memory(body) => Ok(body.into()),
-            RecordSource::File(file) => file.read(offset, kind, root),
+            RecordSource::File(file) => file
+                .read(location.offset, kind, root)
+                .inspect_err(|_| self.register_damage(location)),
         };
         self.open_record(kind, root)?.map(read_source).transpose()
     }
@@ -353,9 +367,9 @@ impl ChainStore {
 
     /// Returns the number of bytes that `read_payload_bytes` would read.
     pub fn read_payload_length(&self, root: Root) -> Result<Option<usize>, StorageError> {
-        let read_length = |(source, offset)| match source {
+        let read_length = |(source, location): (_, Location)| match source {
             RecordSource::Memory(body) => Ok(body.len()),
-            RecordSource::File(file) => file.read_body_length(offset),
+            RecordSource::File(file) => file.read_body_length(location.offset),
         };
         self.open_record(RecordKind::Payload, root)?.map(read_length).transpose()
     }

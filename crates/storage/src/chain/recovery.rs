@@ -132,8 +132,7 @@ impl ChainStore {
             .chain(summary.as_ref().and_then(|it| it.first_dropped_segment))
             .min();
         let store = Self(Arc::new(Shared {
-            // The chain expects only unfinalized blocks among a summary's later ones.
-            summary: summary.filter(|_| !has_salvaged_records).into(),
+            summary: summary.into(),
             directory,
             config: config.clone(),
             jobs: Default::default(),
@@ -143,6 +142,10 @@ impl ChainStore {
             index: index.into(),
             registry: None.into(),
         }));
+        // The chain expects only unfinalized blocks among a summary's later ones.
+        if has_salvaged_records {
+            store.invalidate_summary();
+        }
         if let Some(segment) = first_dropped_segment {
             store.register_dropped_records(segment);
         }

@@ -22,7 +22,7 @@ use super::block_table::{BlockTable, Entry};
 use super::keys::read_registry;
 use super::log::{Location, get_segment_name};
 use super::record_file::{RecordDirectory, RecordKey, RecordKind};
-use super::{Column, StoredBlock};
+use super::{Column, StoredBlock, ignore_damage};
 use crate::StorageError;
 
 /// The unverified records that the log's recovery did not reach.
@@ -172,12 +172,5 @@ impl<'a> SalvagedRecords<'a> {
     ) -> Result<Vec<u8>, StorageError> {
         let file = self.directory.open_unchecked_file(&get_segment_name(location.segment))?;
         file.read(location.offset, kind, root)
-    }
-}
-
-fn ignore_damage<T>(result: Result<T, StorageError>) -> Result<Option<T>, StorageError> {
-    match result {
-        Err(StorageError::Damaged(_)) => Ok(None),
-        result => result.map(Some),
     }
 }

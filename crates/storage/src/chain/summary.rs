@@ -10,8 +10,8 @@ use super::index::{Finality, SegmentPin};
 use super::log::{Location, SEGMENT_PREFIX, get_segment_name};
 use super::preamble::PREAMBLE_BYTES;
 use super::record_file::{RecordDirectory, RecordKey, RecordKind};
-use super::table::{BlockKey, Flush, RunSet, Table, TableManifest};
-use super::{decode_stored, describe_damage, list_file_numbers};
+use super::table::{BlockKey, Column, Flush, RunSet, Table, TableManifest};
+use super::{ChainStore, decode_stored, describe_damage, ignore_damage, list_file_numbers};
 use crate::StorageError;
 
 pub const SUMMARY_PREFIX: &str = "summary-";
@@ -52,7 +52,7 @@ pub struct ChainSummary {
 /// Keeps the files that a start from the summary `number` needs.
 pub struct SummaryFiles {
     pub number: u64,
-    pub _runs: Arc<RunSet>,
+    pub runs: Arc<RunSet>,
     pub segment_pin: SegmentPin,
 }
 
@@ -104,8 +104,25 @@ impl SummaryDraft {
             file.write(offset, key, &segment.as_ssz_bytes())?;
         }
         file.sync()?;
-        Ok(SummaryFiles { number, _runs: runs, segment_pin: segment_pin.clone() })
+        Ok(SummaryFiles { number, runs, segment_pin: segment_pin.clone() })
     }
+}
+
+fn read_summary(
+    directory: &RecordDirectory,
+    number: u64,
+) -> Result<(SummaryRecord, ChainSummary), StorageError> {
+    let (name, mut offset) = (get_summary_name(number), PREAMBLE_BYTES);
+    let file = directory.open_required_file(&name)?;
+    if file.read_key(offset)?.is_none_or(|key| key.number != SUMMARY_FORMAT_VERSION) {
+        return Err(describe_damage(&name, "it is incomplete or of another version"));
+    }
+    let mut read_next = || file.read_next(&mut offset, RecordKind::Summary, Root::ZERO);
+    let (record, bytes) = (decode_stored(&read_next()?, Root::ZERO)?, read_next()?);
+    let first_dropped_segment = (offset < file.get_length()?)
+        .then(|| decode_stored(&file.read(offset, RecordKind::Summary, Root::ZERO)?, Root::ZERO))
+        .transpose()?;
+    Ok((record, ChainSummary { bytes, first_dropped_segment, ..ChainSummary::default() }))
 }
 
 /// Loads the summary `number` into the empty `table`, and returns the chain's part last. Changes
@@ -116,18 +133,9 @@ pub fn load_summary(
     names: &[String],
     table: &mut Table,
 ) -> Result<(SummaryFiles, LogPosition, ChainSummary), StorageError> {
-    let (name, mut offset) = (get_summary_name(number), PREAMBLE_BYTES);
-    let file = directory.open_required_file(&name)?;
-    if file.read_key(offset)?.is_none_or(|key| key.number != SUMMARY_FORMAT_VERSION) {
-        return Err(describe_damage(&name, "it is incomplete or of another version"));
-    }
-    let mut read_next = || file.read_next(&mut offset, RecordKind::Summary, Root::ZERO);
-    let SummaryRecord { position, first_segment, segment_count, manifest } =
-        decode_stored(&read_next()?, Root::ZERO)?;
-    let (chain_bytes, end) = (read_next()?, position.end);
-    let first_dropped_segment = (offset < file.get_length()?)
-        .then(|| decode_stored(&file.read(offset, RecordKind::Summary, Root::ZERO)?, Root::ZERO))
-        .transpose()?;
+    let (SummaryRecord { position, first_segment, segment_count, manifest }, summary) =
+        read_summary(directory, number)?;
+    let (name, end) = (get_summary_name(number), position.end);
     if count_segments(names, first_segment, end) != segment_count
         || directory
             .disk
@@ -140,12 +148,53 @@ pub fn load_summary(
     }
     let files = SummaryFiles {
         number,
-        _runs: table.load_manifest(manifest)?,
+        runs: table.load_manifest(manifest)?,
         segment_pin: Arc::new(first_segment),
     };
-    Ok((
-        files,
-        position,
-        ChainSummary { bytes: chain_bytes, first_dropped_segment, ..ChainSummary::default() },
-    ))
+    Ok((files, position, summary))
+}
+
+impl ChainStore {
+    /// Sets the chain's columns back to the newest summary, and returns it. Returns `None` if finality has
+    /// advanced since, or if a record that it covers was found damaged. No chain may use the store.
+    pub fn reload_summary(&self) -> Result<Option<ChainSummary>, StorageError> {
+        let (number, runs, first_damaged_location) = {
+            let index = &mut *self.0.index.write();
+            let location = index.first_damaged_location.take();
+            let files = index.summary_files.as_ref();
+            let Some(files) = files.filter(|it| it.number >= index.first_valid_summary_number)
+            else {
+                return Ok(None);
+            };
+            (files.number, files.runs.clone(), location)
+        };
+        let Some((SummaryRecord { position, manifest, .. }, summary)) =
+            ignore_damage(read_summary(&self.0.directory, number))?
+        else {
+            return Ok(None);
+        };
+        let table = self.get_table();
+        if self.get_finalized() != Some(position.finality.checkpoint)
+            || first_damaged_location.is_some_and(|location| location < position.end)
+            || !table.revert_chain_columns(&manifest, &runs)
+        {
+            return Ok(None);
+        }
+        Ok(Some(ChainSummary {
+            later_blocks: table.list_changed_keys(Column::Block),
+            later_payloads: table
+                .list_changed_keys(Column::Payload)
+                .iter()
+                .map(|it| it.1)
+                .collect(),
+            ..summary
+        }))
+    }
+
+    /// Makes `take_summary` and `reload_summary` return `None` until the next summary is written.
+    pub fn invalidate_summary(&self) {
+        self.take_summary();
+        let mut index = self.0.index.write();
+        index.first_valid_summary_number = index.next_summary_number;
+    }
 }

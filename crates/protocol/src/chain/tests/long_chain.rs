@@ -75,16 +75,106 @@ fn start_reads_only_what_follows_an_intact_summary() {
 }
 
 #[test]
-#[should_panic(expected = "a repair has read the whole chain")]
 fn repair_reads_only_what_follows_the_summary() {
-    let (blocks, Harness { disk, chain }) = follow_long_chain(&mut create_builder());
+    let mut builder = create_builder();
+    let (mut blocks, mut node) = follow_long_chain(&mut builder);
+    // On a chain of any length, the votes of up to 1,536 unfolded blocks are read again, with two calls each.
+    blocks.extend(build_unjustified(&mut builder, 2 * LONG_CHAIN_BLOCK_COUNT));
+    node.follow(&blocks[blocks.len() - 2 * LONG_CHAIN_BLOCK_COUNT..]);
+    let Harness { disk, chain } = node;
     let (config, store) = (chain.get_config().clone(), chain.get_store().clone());
     drop(chain);
     store.seal_log().unwrap();
     let first_call_count = disk.get_call_count();
     assert_eq!(Chain::open(config, store).unwrap().get_head().root, blocks[blocks.len() - 1].root);
     let call_count = (disk.get_call_count() - first_call_count) as usize;
-    assert!(call_count < blocks.len(), "a repair has read the whole chain");
+    assert!(call_count < blocks.len(), "a repair has read the whole chain in {call_count} calls");
+}
+
+/// Overwrites the first occurrence of `signature` in the log.
+fn damage_record(disk: &MemoryDisk, signature: cassowary_types::Signature) {
+    let damage_segment = |name: &String| {
+        let file = disk.open_file(name).unwrap();
+        let mut bytes = vec![0; file.get_length().unwrap() as usize];
+        file.read_at(0, &mut bytes).unwrap();
+        let offset = bytes.windows(96).position(|it| it == signature.0.as_slice())?;
+        file.write_at(offset as u64, b"damaged").and_then(|()| file.sync()).ok()
+    };
+    let names = disk.list_files().unwrap();
+    names.iter().filter(|name| name.starts_with("log-")).find_map(damage_segment).unwrap();
+}
+
+/// Restores the chain of `node` on its open store, and returns the number of replayed blocks. The result
+/// must equal that of a start without a summary.
+fn check_repair(Harness { disk, chain }: Harness) -> (Harness, usize) {
+    let (config, store) = (chain.get_config().clone(), chain.get_store().clone());
+    store.seal_log().unwrap();
+    drop(chain);
+    let (chain, replayed_count) = Chain::restore(config, store).unwrap();
+    let node = Harness { disk, chain };
+    check_restart(&node, |disk| {
+        list_summaries(disk).iter().for_each(|name| disk.remove_file(name).unwrap())
+    });
+    (node, replayed_count)
+}
+
+#[test]
+fn repair_uses_the_summary_unless_it_covers_the_damage() {
+    let (blocks, mut node) = follow_long_chain(&mut create_builder());
+    for (age, is_payload) in [(1, true), (5, false), (9, true), (200, true), (300, false)] {
+        let (store, later_blocks) = (node.chain.get_store(), &blocks[blocks.len() - age..]);
+        let BuiltBlock { root, block, envelope, .. } = &later_blocks[0];
+        damage_record(&node.disk, if is_payload { envelope.signature } else { block.signature });
+        assert!(store.read_payload(*root).is_err() || store.read_block(*root).is_err());
+        let (repaired, replayed_count) = check_repair(node);
+        node = repaired;
+        assert_eq!(replayed_count <= 21, age <= 21, "{replayed_count} replays for age {age}");
+        assert_eq!(
+            (node.chain.has_block(*root), node.chain.has_payload(*root)),
+            (is_payload, false)
+        );
+        node.import_batch(if is_payload { &[] } else { later_blocks });
+        node.chain.import_payload(envelope).unwrap();
+        assert_eq!(node.update_head().0, blocks[blocks.len() - 1].root);
+    }
+}
+
+#[test]
+#[should_panic(expected = "a repair has restored the whole chain")]
+fn repair_of_a_payload_that_the_summary_covers_uses_the_summary() {
+    let (blocks, node) = follow_long_chain(&mut create_builder());
+    damage_record(&node.disk, blocks[2000].envelope.signature);
+    assert!(node.chain.get_store().read_payload(blocks[2000].root).is_err());
+    assert!(check_repair(node).1 <= 21, "a repair has restored the whole chain");
+}
+
+#[test]
+fn repair_undoes_an_unfolding_that_followed_the_summary() {
+    let mut builder = create_builder();
+    let (blocks, mut node) = follow_long_chain(&mut builder);
+    let options = BlockOptions { graffiti: Root::repeat_byte(1), ..Default::default() };
+    let fork = build(&mut builder.fork_at(blocks[300].state.clone()), options);
+    node.import_batch(&[fork]);
+    let (mut node, replayed_count) = check_repair(node);
+    assert_eq!(replayed_count, 22);
+    node.follow(&build_unjustified(&mut builder, 2 * SUMMARY_INTERVAL_BLOCKS));
+    let (mut node, replayed_count) = check_repair(node);
+    assert!(replayed_count < SUMMARY_INTERVAL_BLOCKS);
+    node.follow(&builder.build_blocks(100).unwrap());
+    assert!(check_repair(node).0.chain.get_finalized().epoch > 0);
+}
+
+#[test]
+fn start_drops_a_damaged_block_that_the_summary_covers_and_the_justified_state_needs() {
+    let mut builder = create_builder();
+    let mut node = Harness::new(&builder);
+    let mut blocks = build_unjustified(&mut builder, 320);
+    blocks.extend(builder.build_blocks(32).unwrap());
+    blocks.extend(build_unjustified(&mut builder, LONG_CHAIN_BLOCK_COUNT));
+    node.follow(&blocks);
+    assert_eq!(node.chain.get_snapshot().justified.epoch, 10);
+    damage_record(&node.disk, blocks[300].block.signature);
+    assert_eq!(node.restart_after_power_loss().chain.get_head().root, blocks[299].root);
 }
 
 #[test]

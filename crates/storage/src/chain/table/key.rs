@@ -33,6 +33,17 @@ pub enum Column {
 
 impl Column {
     pub(super) const COUNT: usize = Self::Spill as usize + 1;
+    /// The columns that belong to the chain.
+    pub(super) const CHAIN: [Self; Self::COUNT - Self::HeldBlock as usize] = [
+        Self::HeldBlock,
+        Self::MissingPayload,
+        Self::NeededPayload,
+        Self::Context,
+        Self::ExitQueues,
+        Self::ExitChunk,
+        Self::Fold,
+        Self::Spill,
+    ];
     /// The columns without values. They have few of the blocks, and are listed from the newest.
     pub(super) const SETS: [Self; 4] =
         [Self::Leaf, Self::State, Self::MissingPayload, Self::NeededPayload];

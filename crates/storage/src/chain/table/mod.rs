@@ -30,7 +30,7 @@ use super::record_file::RecordDirectory;
 use crate::StorageError;
 
 /// # Panics
-/// A lookup panics if a run has become unreadable, since the store could otherwise deny a block. The
+/// A lookup panics if a page and its mirror are unreadable, since the store could otherwise deny a block. The
 /// next start checks every run, and rebuilds the table.
 pub struct Table {
     directory: RecordDirectory,
@@ -63,18 +63,53 @@ impl Table {
         (contents.end_slot, contents.flushed_end_slot) = (end_slot, end_slot);
         contents.first_resident_slots.fill(end_slot);
         contents.set_runs(run_set.clone());
-        for column in Column::SETS {
-            let keys = Vec::from_iter(
-                self.iter_keys(column, 0..end_slot).rev().take(RESIDENT_MEMBER_COUNT + 1),
-            );
-            let contents = self.contents.get_mut();
-            contents.first_resident_slots[column as usize] =
-                keys.get(RESIDENT_MEMBER_COUNT).map_or(0, |(slot, _)| slot + 1);
-            let create_entry =
-                |key| (Key::new(column, key), ResidentEntry::new(Some(Bytes::new()), 0));
-            contents.entries.extend(keys.into_iter().map(create_entry));
-        }
+        Column::SETS.into_iter().for_each(|column| self.load_newest_members(column, end_slot));
         Ok(run_set)
+    }
+
+    /// Undoes the changes to the chain's columns since the flush of `manifest` and `run_set`. Returns false,
+    /// and changes nothing, if another flush has begun.
+    pub(super) fn revert_chain_columns(
+        &self,
+        manifest: &TableManifest,
+        run_set: &Arc<RunSet>,
+    ) -> bool {
+        let mut contents = self.contents.write();
+        if !Arc::ptr_eq(&contents.run_set, run_set) || contents.flush.is_some() {
+            return false;
+        }
+        for column in Column::CHAIN {
+            contents.remove_entries(get_key_range(column, 0..Slot::MAX), |_, _, _| true);
+            contents.columns[column as usize] = manifest.columns[column as usize];
+            contents.first_resident_slots[column as usize] = manifest.end_slot;
+        }
+        drop(contents);
+        for column in Column::SETS.into_iter().filter(|it| Column::CHAIN.contains(it)) {
+            self.load_newest_members(column, manifest.end_slot);
+        }
+        true
+    }
+
+    /// The runs must hold all members of the set `column`, and none from `end_slot` on.
+    fn load_newest_members(&self, column: Column, end_slot: Slot) {
+        let keys = Vec::from_iter(
+            self.iter_keys(column, 0..end_slot).rev().take(RESIDENT_MEMBER_COUNT + 1),
+        );
+        let mut contents = self.contents.write();
+        contents.first_resident_slots[column as usize] =
+            keys.get(RESIDENT_MEMBER_COUNT).map_or(0, |(slot, _)| slot + 1);
+        let create_entry = |key| (Key::new(column, key), ResidentEntry::new(Some(Bytes::new()), 0));
+        contents.entries.extend(keys.into_iter().map(create_entry));
+    }
+
+    /// Returns the keys in `column` that were inserted since the last flush began, in order.
+    pub(super) fn list_changed_keys(&self, column: Column) -> Vec<BlockKey> {
+        let contents = self.contents.read();
+        let entries = contents.entries.range(get_key_range(column, 0..Slot::MAX));
+        entries
+            .filter(|(_, it)| it.run_number == contents.next_run_number && it.value.is_some())
+            .map(|(key, _)| key.get_block_key())
+            .collect()
     }
 
     pub fn get<T: Decode>(&self, column: Column, key: BlockKey) -> Option<T> {

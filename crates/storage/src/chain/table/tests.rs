@@ -4,7 +4,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use super::*;
-use crate::{Disk, MemoryDisk};
+use crate::{Disk, DiskFile, MemoryDisk};
 
 const COLUMNS: [Column; 3] = [Column::Block, Column::Leaf, Column::Spill];
 
@@ -80,15 +80,25 @@ fn full_disk_loses_no_entry_and_fails_the_next_flush() {
     assert!(table.begin_flush().is_err());
 }
 
-#[test]
-fn lookup_continues_after_damage_to_a_run() {
+fn check_lookups_after_damage(damage_run: impl Fn(&dyn DiskFile) -> std::io::Result<()>) {
     let disk = Arc::new(MemoryDisk::default());
     let table = create_table(&disk);
     (0..20_000).for_each(|slot| table.insert(Column::Block, (slot, Root::ZERO), &slot));
     for name in disk.list_files().unwrap() {
-        disk.open_file(&name).unwrap().write_at(200, b"damaged").unwrap();
+        damage_run(&*disk.open_file(&name).unwrap()).unwrap();
     }
     assert!((0..20_000).all(|slot| table.get(Column::Block, (slot, Root::ZERO)) == Some(slot)));
+}
+
+#[test]
+fn lookup_continues_after_damage_to_a_run() {
+    check_lookups_after_damage(|file| file.write_at(200, b"damaged"));
+}
+
+#[test]
+#[should_panic(expected = "the chain store's index is unreadable")]
+fn lookup_continues_after_the_truncation_of_a_run() {
+    check_lookups_after_damage(|file| file.set_length(200));
 }
 
 #[test]
