@@ -85,7 +85,7 @@ fn main() -> Result<()> {
     let keys = keys.map(|(index, key)| ValidatorKey { index, secret_key: key.clone() }).collect();
     let keys = KeyStore::create(&MemoryDisk::default(), &config, keys, 0)?;
     let mut duties = Duties::new(&signing_chain, &mut signing_pools, keys, Timestamp::ZERO)?;
-    duties.enable(Default::default())?;
+    duties.enable(Default::default(), &chain)?;
     let mut timings = Timings::default();
     for slot in 1..=u64::from(SLOT_COUNT) {
         let now = config.get_slot_time(slot, 1);

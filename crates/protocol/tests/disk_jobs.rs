@@ -218,6 +218,43 @@ fn a_signature_waits_for_its_record_and_not_for_a_payload() {
     assert_eq!(harness.check_snapshot().head.payload_status, PayloadStatus::Full);
 }
 
+/// No payload syncs the log, and the first justification finalizes nothing.
+#[test]
+fn a_source_is_durable_only_after_the_blocks_that_justify_it() {
+    const KEY_COUNT: usize = 4;
+    let mut harness = Harness::new(KEY_COUNT);
+    let keys = (0..).zip(harness.builder.get_secret_keys()[..KEY_COUNT].to_vec());
+    let keys = Vec::from_iter(keys.map(|(index, secret_key)| ValidatorKey { index, secret_key }));
+    let (mut justified_epochs, mut source_epoch) = (Vec::new(), 0);
+    for slot in 1..4 * SLOTS_PER_EPOCH {
+        if (harness.builder.get_state().get_proposer_index(slot).unwrap() as usize) < KEY_COUNT {
+            continue;
+        }
+        let (slot, parent_status) = (Some(slot), PayloadStatus::Empty);
+        let built = harness.receive_block(&BlockOptions {
+            slot,
+            parent_status,
+            sync_participation: 0.0,
+            ..Default::default()
+        });
+        justified_epochs
+            .push((built.root, built.state.get_unrealized_justified_checkpoint().epoch));
+        while !harness.recorder.jobs.is_empty() {
+            harness.recorder.jobs.remove(0).run();
+            let Harness { config, chain_disk, keys_disk, .. } = &harness;
+            let store = ChainStore::open(Arc::new(chain_disk.copy_synced()), config).unwrap();
+            let record = KeyStore::open(&keys_disk.copy_written(), config, keys.clone()).unwrap();
+            let sources =
+                keys.iter().map(|key| record.get_vote_bounds(key.index).unwrap().min_source_epoch);
+            source_epoch = sources.max().unwrap();
+            let justified = justified_epochs.iter().rfind(|(root, _)| store.has_block(*root));
+            assert!(source_epoch <= justified.map_or(0, |it| it.1), "a power loss would lock keys");
+            harness.run_steps().unwrap();
+        }
+    }
+    assert_eq!(source_epoch, 2);
+}
+
 #[test]
 fn a_failed_record_write_stops_the_node_before_its_signature_leaves() {
     let mut harness = Harness::new(VALIDATOR_COUNT);

@@ -75,11 +75,13 @@ impl Chain {
             return Ok(false);
         }
         let votes = convert_included_votes(&held_block, block);
-        self.fork_choice.add_block(self.tree.to_fork_choice_block(&held_block), &votes)?;
+        let fork_choice_block = self.tree.to_fork_choice_block(&held_block);
+        self.fork_choice.add_block(fork_choice_block, &votes)?;
         self.unfold_named_blocks();
         let is_live = self.fork_choice.is_block_live(root);
         if is_live {
             self.tree.mark_connected(root);
+            self.register_source(fork_choice_block.unrealized_justified.epoch);
         }
         self.fold_if_due(MAX_OVERDUE_BLOCKS);
         Ok(is_live)

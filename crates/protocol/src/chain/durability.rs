@@ -1,4 +1,4 @@
-//! Payloads and finality between their write and the end of their fsync. See `docs/storage.md`.
+//! Payloads, justification and finality between their write and the end of their fsync. See `docs/storage.md`.
 
 use std::collections::BTreeMap;
 
@@ -46,6 +46,24 @@ impl Chain {
         self.unsynced_payloads.values().map(|(number, _)| *number).max().unwrap_or(0)
     }
 
+    /// Records that a newly connected block justifies `epoch`.
+    pub(super) fn register_source(&mut self, epoch: Epoch) {
+        if epoch > self.highest_source_epoch {
+            self.highest_source_epoch = epoch;
+            self.unsynced_sources.push((epoch, self.store.get_last_number()));
+        }
+    }
+
+    /// Begins to sync the blocks that justify an epoch before `end_epoch`, and returns whether they are durable.
+    /// Until then, no signing record with such a source may be written: if a power loss kept only the record,
+    /// its validators could not vote before others have justified that epoch again.
+    pub fn sync_sources(&self, end_epoch: Epoch) -> bool {
+        self.unsynced_sources.iter().rfind(|it| it.0 < end_epoch).is_none_or(|&(_, number)| {
+            self.store.begin_sync(number);
+            number <= self.store.get_durable_number()
+        })
+    }
+
     /// Applies the results of the store's jobs, and counts the payloads that have become durable.
     pub(super) fn apply_job_results(&mut self) -> Result<(), StorageError> {
         match self.sync_mode {
@@ -53,6 +71,7 @@ impl Chain {
             SyncMode::Background { .. } => self.store.apply_job_results()?,
         }
         let durable_number = self.store.get_durable_number();
+        self.unsynced_sources.retain(|(_, number)| *number > durable_number);
         let mut payloads =
             Vec::from_iter(self.unsynced_payloads.extract_if(.., |_, it| it.0 <= durable_number));
         payloads.sort_unstable_by_key(|(_, (number, _))| *number);

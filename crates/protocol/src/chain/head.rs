@@ -143,6 +143,8 @@ impl Chain {
         if head.payload_status == PayloadStatus::Full {
             self.store.begin_payload_check(head.root);
         }
+        // The fsync of the slot's payload has usually covered them.
+        self.sync_sources(Epoch::MAX);
         self.store.begin_rotation();
         if self.sync_mode == SyncMode::Inline {
             self.store.finish_jobs()?;

@@ -64,6 +64,10 @@ pub struct Chain {
     store: ChainStore,
     sync_mode: SyncMode,
     unsynced_payloads: UnsyncedPayloads,
+    /// The highest epoch that a connected block justifies.
+    highest_source_epoch: Epoch,
+    /// The values of `highest_source_epoch` that a power loss can undo, with the record number that prevents it.
+    unsynced_sources: Vec<(Epoch, u64)>,
     tree: BlockTree,
     prefetch: Prefetch,
     damaged_blocks: BTreeSet<Root>,

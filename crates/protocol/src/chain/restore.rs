@@ -118,6 +118,8 @@ impl Chain {
             store: store.clone(),
             sync_mode: Default::default(),
             unsynced_payloads: Default::default(),
+            highest_source_epoch: checkpoint.epoch,
+            unsynced_sources: Vec::new(),
             tree,
             prefetch: Default::default(),
             damaged_blocks: Default::default(),

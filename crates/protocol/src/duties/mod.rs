@@ -12,9 +12,11 @@ mod voting;
 use std::ops::Range;
 
 use cassowary_state::{BeaconState, BlockError, StateError};
-use cassowary_storage::{KeyStore, KeysError, StorageError};
+use cassowary_storage::{DiskJob, KeyStore, KeysError, StorageError};
 use cassowary_types::p2p::{NetworkCommand, Topic};
-use cassowary_types::{Epoch, Head, NetworkConfig, PayloadStatus, Slot, Timestamp, get_subnet};
+use cassowary_types::{
+    Epoch, Head, NetworkConfig, PayloadStatus, Slot, Timestamp, get_epoch, get_subnet,
+};
 
 use self::outbox::{Outbox, SignedMessage};
 pub use self::proposal::{Proposal, get_bid_parents};
@@ -115,8 +117,8 @@ impl Duties {
     }
 
     /// Allows signing. Call it once the node is current, and before `KeyStore::record_current`.
-    pub fn enable(&mut self, permit: SigningPermit) -> Result<(), StorageError> {
-        self.signer.grant_permit(permit)
+    pub fn enable(&mut self, permit: SigningPermit, chain: &Chain) -> Result<(), StorageError> {
+        self.signer.grant_permit(permit, chain)
     }
 
     /// Withholds committee and PTC votes while `epoch` names a source that a lost record can hide.
@@ -147,6 +149,18 @@ impl Duties {
 
     pub fn get_key_store(&self) -> &KeyStore {
         &self.signer.keys
+    }
+
+    /// Returns the new jobs for the keys directory, unless a source that is usable at `now` is not durable.
+    pub fn take_jobs(
+        &mut self,
+        chain: &Chain,
+        now: Timestamp,
+    ) -> impl Iterator<Item = DiskJob> + use<> {
+        // An early block can put the view into the next slot.
+        let epoch = get_epoch(self.config.get_slot_at(now).saturating_add(1));
+        let jobs = self.signer.sync_sources(chain, epoch).then(|| self.signer.keys.take_jobs());
+        jobs.into_iter().flatten()
     }
 
     /// Gives access to the finality floor.
@@ -198,7 +212,7 @@ impl Duties {
             self.outbox.add_messages(messages, &self.signer.keys, slot);
         }
         if chain.get_sync_mode() == SyncMode::Inline {
-            self.signer.keys.commit_record()?;
+            self.signer.commit_record(chain)?;
         }
         while let Some(message) = self.outbox.take_covered(&self.signer.keys, slot) {
             if let Some(proposal) = skip_failed_duty(message.publish(chain, pools, now, commands))?

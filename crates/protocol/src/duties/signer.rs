@@ -79,7 +79,11 @@ impl Signer {
         signer
     }
 
-    pub fn grant_permit(&mut self, permit: SigningPermit) -> Result<(), StorageError> {
+    pub fn grant_permit(
+        &mut self,
+        permit: SigningPermit,
+        chain: &Chain,
+    ) -> Result<(), StorageError> {
         if self.permit.replace(permit) == Some(permit) || self.keys.get_keys().is_empty() {
             return Ok(());
         }
@@ -95,6 +99,19 @@ impl Signer {
             epoch
         });
         self.keys.raise_source_bounds(permit.min_source_epoch);
+        self.commit_record(chain)
+    }
+
+    /// Like `Chain::sync_sources`. A record without keys has no source.
+    pub fn sync_sources(&self, chain: &Chain, end_epoch: Epoch) -> bool {
+        self.keys.get_keys().is_empty() || chain.sync_sources(end_epoch)
+    }
+
+    /// Makes the signing record durable on this thread, after the blocks that justify its sources.
+    pub fn commit_record(&mut self, chain: &Chain) -> Result<(), StorageError> {
+        if !self.sync_sources(chain, Epoch::MAX) {
+            chain.get_store().finish_jobs()?;
+        }
         self.keys.commit_record()
     }
 

@@ -312,10 +312,10 @@ impl Node {
             self.update_chain_head()?;
         }
         let keys = self.duties.get_key_store_mut();
-        let lost_source_epoch = self.readiness.recover_record(&self.importer.chain, keys);
         keys.raise_finality_floor(self.importer.chain.get_finalized())?;
+        let lost_source_epoch = self.readiness.recover_record(&self.importer.chain, keys);
         self.duties.set_lost_source_epoch(lost_source_epoch);
-        Ok(self.duties.enable(permit)?)
+        Ok(self.duties.enable(permit, &self.importer.chain)?)
     }
 
     /// Records the slot, the head and the checkpoint limits in the keys directory, for a quick restart.

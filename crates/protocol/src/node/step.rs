@@ -58,7 +58,7 @@ impl Node {
     }
 
     fn start_disk_jobs(&mut self, driver: &mut impl Driver) {
-        let key_jobs = self.duties.get_key_store_mut().take_jobs();
+        let key_jobs = self.duties.take_jobs(&self.importer.chain, self.last_call_time);
         let store_jobs = self.get_chain().get_store().take_jobs();
         let prefetch_job = self.importer.chain.take_prefetch_job();
         for job in key_jobs.chain(store_jobs).chain(self.sync.take_job()).chain(prefetch_job) {

@@ -75,6 +75,17 @@ impl ChainStore {
         self.0.jobs.lock().durable_number
     }
 
+    /// Returns the `get_durable_number` at which every record so far is durable.
+    pub fn get_last_number(&self) -> u64 {
+        self.0.log.lock().get_last_number()
+    }
+
+    /// Makes a sync of the log due, unless the record `number` is durable.
+    pub fn begin_sync(&self, number: u64) {
+        let mut jobs = self.0.jobs.lock();
+        jobs.awaited_number = jobs.awaited_number.max(number);
+    }
+
     fn append_awaited(&self, key: RecordKey, body: Bytes) -> Result<(u64, Location), StorageError> {
         let (mut jobs, mut log) = (self.0.jobs.lock(), self.0.log.lock());
         let location = log.append(key, body)?;

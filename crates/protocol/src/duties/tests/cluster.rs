@@ -47,7 +47,7 @@ impl Node {
         let keys = validators.map(create_key).collect();
         let keys = KeyStore::create(&keys_disk, builder.get_config(), keys, 0).unwrap();
         let mut duties = Duties::new(&chain, &mut pools, keys, start_time).unwrap();
-        duties.enable(Default::default()).unwrap();
+        duties.enable(Default::default(), &chain).unwrap();
         let next_deadline = Duration::ZERO;
         Self { chain, pools, duties, keys_disk, inbox: Vec::new(), next_deadline }
     }
@@ -66,7 +66,7 @@ impl Node {
             may_vote_in_start_epoch: is_quick_restart,
             current_since_slot: slot,
         };
-        self.duties.enable(permit).unwrap();
+        self.duties.enable(permit, &self.chain).unwrap();
     }
 
     /// Returns false if the message must be submitted again.

@@ -108,9 +108,9 @@ fn a_second_node_with_copied_keys_signs_nothing_also_after_a_quick_restart() {
 #[test]
 fn one_of_two_nodes_that_sign_identical_messages_stops() {
     let mut cluster = create_cluster_with_twin();
-    cluster.nodes[4]
-        .duties
-        .enable(SigningPermit { is_launch: true, ..Default::default() })
+    let node = &mut cluster.nodes[4];
+    node.duties
+        .enable(SigningPermit { is_launch: true, ..Default::default() }, &node.chain)
         .unwrap();
     cluster.run_until(32);
     let stopped_indices = Vec::from_iter((0..5).filter(|index| has_stopped(&cluster, *index)));
@@ -141,7 +141,8 @@ fn after_a_clock_correction_a_stopped_node_resumes_only_if_the_other_signatures_
             may_vote_in_start_epoch: true,
             current_since_slot: 50,
         };
-        cluster.nodes[4].duties.enable(permit).unwrap();
+        let node = &mut cluster.nodes[4];
+        node.duties.enable(permit, &node.chain).unwrap();
         cluster.published.clear();
         cluster.run_until(128);
         assert!(!has_signed(&cluster, 4));
