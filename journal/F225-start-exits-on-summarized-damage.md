@@ -8,4 +8,5 @@ A start from a summary reads no old block until its first head needs the justifi
 
 ## Fix
 
-The start now restores the chain without the summary in that case, which drops the block. Test: `start_drops_a_damaged_block_that_the_summary_covers_and_the_justified_state_needs`. It was not rerun on processes.
+The start now restores the chain without the summary in that case, which drops the block. Test: `start_drops_a_damaged_block_that_the_summary_covers_and_the_justified_state_needs`.
+On processes, release 0.5.0 exited in both of two starts, and the fixed node became current.

@@ -15,7 +15,7 @@ A lookup in the table panicked if a page of a run was damaged. Runs exist only a
 
 Each run now ends with a second copy of every page, its *mirror*, which lookups, merges and starts read in place of a damaged one. Earlier releases ignore the mirrors, and their runs get some at the next merge.
 
-Tests: `lookup_continues_after_damage_to_a_run`, `start_and_merge_continue_after_the_loss_of_any_disk_block_of_a_run`. RERUN
+Tests: `lookup_continues_after_damage_to_a_run`, `start_and_merge_continue_after_the_loss_of_any_disk_block_of_a_run`. On processes, a start with a damaged page kept its summary, and release 0.5.0 did not. The lookup of a running node was not rerun there.
 
 Cost: runs take twice the space and twice the writes.
 
