@@ -30,6 +30,9 @@ Cost, by calculation: up to 5 MB more under a flood with 300,000 validators. Rel
 A slot has overflow votes for at most 32 branches. If a few members of its committee sign votes for that many, a vote for a further branch again depends on the order. And a node whose gossip has lost an overflow vote cannot
 fetch it. Either separates heads only while the branches are within those votes' weight of a tie, which can be the attacker's whole stake, and until a block includes them or they expire.
 
-By calculation, without the limit a third of 300,000 validators could fill about 110 MiB with single votes. Keeping the lowest 32 branches would need fork choice to remove counted votes.
+**The attempt** removed the limit of 32 branches, so that only each validator's limit of 4 remained. The test below then passed. But when a third of 65,536 validators voted for 4 of 2,720 fork blocks each, resident memory grew by 2.8 MiB in each of 22 slots.
+That extrapolates to 180 MiB for the vote window, and to 830 MiB with 300,000 validators. A node that can be made to run out of memory is worse than heads that differ near a tie, so the change was not kept.
+
+A limit that no order affects, such as keeping the lowest 32 branches, would have to apply to pooled votes too, and a few signers could then remove all honest votes of a slot.
 
 Expected to fail: `vote_counts_in_a_full_slot_with_votes_for_over_32_other_branches`.

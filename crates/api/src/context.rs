@@ -30,6 +30,8 @@ pub struct ChainStatus {
     /// `Waiting` exactly if `snapshot` is `None`.
     pub readiness: Readiness,
     pub signing: SigningStatus,
+    /// Like `expiry_time`, for `signing`. It is later while only the data disk stalls.
+    pub signing_expiry_time: Timestamp,
 }
 
 impl ChainStatus {

@@ -47,7 +47,7 @@ impl StatusReader {
         let peer_count = self.network.get_peer_table().peers.len() as u64;
         let signing = match (&chain.snapshot, snapshot) {
             // A head thread that does not respond signs nothing.
-            (Some(_), None) => {
+            (Some(_), None) if read_system_time() >= chain.signing_expiry_time => {
                 ChainStatus::create_waiting(None, chain.signing.validator_count).signing
             }
             _ => chain.signing,

@@ -60,6 +60,7 @@ static SERVER: LazyLock<(Runtime, reqwest::Client, String)> = LazyLock::new(|| {
     let status = ChainStatus {
         snapshot: Some(FIXTURE.snapshot.clone()),
         expiry_time: std::time::Duration::MAX,
+        signing_expiry_time: std::time::Duration::MAX,
         stored_finalized: None,
         signing: Default::default(),
         readiness: cassowary_protocol::Readiness::Current,

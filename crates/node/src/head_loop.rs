@@ -216,9 +216,12 @@ impl Driver for HeadChannels {
         let expiry_time = self.step_time + node.get_snapshot_lifetime();
         let readiness = node.get_readiness();
         let signing = node.get_signing_status();
+        let signing_expiry_time = self.step_time + node.get_signing_lifetime();
         let is_published = published.stored_finalized == stored_finalized
             && published.readiness == readiness
             && published.signing == signing
+            && published.signing_expiry_time.abs_diff(signing_expiry_time)
+                < EXPIRY_RENEWAL_INTERVAL
             && published.expiry_time.abs_diff(expiry_time) < EXPIRY_RENEWAL_INTERVAL
             && published.snapshot.as_ref().map(Arc::as_ptr) == snapshot.as_ref().map(Arc::as_ptr);
         if !is_published {
@@ -228,6 +231,7 @@ impl Driver for HeadChannels {
                 stored_finalized,
                 readiness,
                 signing,
+                signing_expiry_time,
             }));
         }
         self.event_sender.set_current(is_synced);

@@ -417,6 +417,7 @@ fn a_snapshot_expires_two_slots_after_a_stalled_disk_has_held_back_a_payload() {
     assert_eq!(stall_disk(2).node.get_snapshot_lifetime().as_secs(), 12);
     let mut harness = stall_disk(3);
     assert!(harness.node.get_snapshot_lifetime().is_zero());
+    assert_eq!(harness.node.get_signing_lifetime().as_secs(), 24);
     (0..2).for_each(|_| harness.run_jobs().unwrap());
     assert_eq!(harness.node.get_snapshot_lifetime().as_secs(), 24);
     assert_eq!(harness.check_snapshot().head.slot, 3);

@@ -135,7 +135,9 @@ impl TestNode {
 
     /// Leaves the status as a pause of the whole process does.
     pub fn expire_snapshot(&self) {
-        self.edit_status(|status| status.expiry_time = read_system_time());
+        self.edit_status(|status| {
+            [status.expiry_time, status.signing_expiry_time] = [read_system_time(); 2]
+        });
     }
 
     /// The change lasts until the next `publish_head`.
@@ -152,6 +154,7 @@ impl TestNode {
         self.status.store(Arc::new(ChainStatus {
             snapshot,
             expiry_time: Timestamp::MAX,
+            signing_expiry_time: Timestamp::MAX,
             stored_finalized,
             signing: Default::default(),
             readiness: if self.is_synced {

@@ -151,16 +151,23 @@ impl Duties {
         &self.signer.keys
     }
 
-    /// Returns the new jobs for the keys directory, unless a source that is usable at `now` is not durable.
+    /// Returns the new jobs for the keys directory, if `may_write_record`.
     pub fn take_jobs(
         &mut self,
         chain: &Chain,
         now: Timestamp,
     ) -> impl Iterator<Item = DiskJob> + use<> {
+        self.may_write_record(chain, now)
+            .then(|| self.signer.keys.take_jobs())
+            .into_iter()
+            .flatten()
+    }
+
+    /// Returns whether every source that is usable at `now` is durable, and otherwise begins to sync it.
+    pub fn may_write_record(&self, chain: &Chain, now: Timestamp) -> bool {
         // An early block can put the view into the next slot.
         let epoch = get_epoch(self.config.get_slot_at(now).saturating_add(1));
-        let jobs = self.signer.sync_sources(chain, epoch).then(|| self.signer.keys.take_jobs());
-        jobs.into_iter().flatten()
+        self.signer.sync_sources(chain, epoch)
     }
 
     /// Gives access to the finality floor.

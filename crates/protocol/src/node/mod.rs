@@ -158,6 +158,15 @@ impl Node {
         get_max_call_gap(&self.config)
     }
 
+    /// Like `get_snapshot_lifetime`, for `get_signing_status`. While the data disk stalls, validators sign until
+    /// they need a source that is not durable.
+    pub fn get_signing_lifetime(&self) -> Duration {
+        match self.duties.may_write_record(self.get_chain(), self.last_call_time) {
+            true => self.get_max_call_gap(),
+            false => self.get_snapshot_lifetime(),
+        }
+    }
+
     /// Returns for how long after the last call clients may get `get_snapshot`. That is
     /// `get_max_call_gap`, less the time for which a payload has waited for the disk.
     pub fn get_snapshot_lifetime(&self) -> Duration {
