@@ -14,8 +14,12 @@ the plain timeout at most. For that, availability requests, history items and ch
 
 A cap on the doubling was rejected, since items would never arrive over a slow link or under a low `--download-limit`. So was cancelling the overdue request, with which new identities could starve a slow honest peer.
 
-Two waits can still grow: that of an honest peer that has itself timed out, and any wait while the trickling requests leave no memory, as under a shrunken shared budget.
-`requests_that_outlast_their_timeout_do_not_exclude_a_peer_that_has_timed_out_once` shows the first, with 1,681 s, and is expected to fail.
+That first fix left out an honest peer that had itself timed out once, which still waited 1,681 s. Such peers now share a second request outside the limits, and its timeout is never doubled.
+A slow peer needs its doubled timeout, so a failure there does not cost it its ordinary turn. It misses that turn while the extra request runs, so the pause between its extra requests doubles.
+`requests_that_outlast_their_timeout_do_not_exclude_a_peer_that_has_timed_out_once` now measures 17 to 123 s with the lost response included, after 3,000 s or 30,000 s of trickling.
+`extra_probes_do_not_keep_a_slow_peer_from_its_doubled_timeout` covers the slow peer.
+
+The extra requests need free memory. While the node is at its shared budget, trickling peers leave 12 MiB for them, or nothing if a proven peer is connected, and the wait lasts until memory is free.
 
 Tests: `requests_that_outlast_their_timeout_do_not_exclude_a_new_peer` in `crates/history/src/backfill/tests.rs`, in which the wait is now at most 5 s, and
-`expiry_of_a_poll_or_of_another_service_does_not_extend_the_time_for_an_item` in `crates/protocol`. The long wait was not run on processes; `wasteful-peers` and `only-hostile` still pass. Cost: one more request, within the total limits.
+`expiry_of_a_poll_or_of_another_service_does_not_extend_the_time_for_an_item` in `crates/protocol`. The long wait was not run on processes; `wasteful-peers` and `only-hostile` still pass. Cost: two more requests, within the total limits.

@@ -50,6 +50,10 @@ pub const MIN_STRAGGLER_AGE: Duration = Duration::from_secs(1);
 pub const MIN_BACKOFF: Duration = Duration::from_millis(125);
 pub const MAX_BUSY_BACKOFF: Duration = Duration::from_secs(1);
 pub const MAX_FAILURE_BACKOFF: Duration = Duration::from_secs(16);
+/// The longest pause between a peer's failed probes outside the limits for unproven peers.
+pub const MAX_RETRY_BACKOFF: Duration = Duration::from_secs(3600);
+/// An unproven peer loses its turn once the probes that it refused as busy have lasted this long in total.
+pub const MAX_BUSY_DURATION: Duration = BASE_REQUEST_TIMEOUT;
 /// Consecutive failures after which a peer is reported for a broken claim.
 pub const BROKEN_CLAIM_FAILURE_COUNT: u32 = 3;
 

@@ -12,6 +12,15 @@ use super::limits::{
 };
 use super::probes::ClaimClass;
 
+/// A probe that counts towards no `Pool`, and whose timeout is not doubled. One of each kind may be open.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum ExtraProbe {
+    /// For a peer that has never timed out.
+    First,
+    /// For any other. Its peer may need the doubled timeout, and so keeps its turn for the pools.
+    Retry,
+}
+
 #[derive(Debug)]
 pub(super) struct Request {
     pub peer: PeerId,
@@ -24,8 +33,7 @@ pub(super) struct Request {
     /// The response limit while in flight, then the response's length.
     pub reserved_bytes: usize,
     pub is_probe: bool,
-    /// It counts towards no `Pool`: see `Scheduler::assign_extra_probe`.
-    pub is_extra: bool,
+    pub extra_probe: Option<ExtraProbe>,
     pub claim_class: ClaimClass,
     pub is_in_flight: bool,
     /// From this time on the item may be requested again. `None` once it has been.
@@ -90,7 +98,7 @@ impl Loads {
     pub fn add_request(&mut self, request: &Request, now: Timestamp) {
         self.total.add_request(request, now);
         let pools = Pool::iter_pools(request.is_probe, request.reserved_bytes);
-        for pool in pools.filter(|_| !request.is_extra) {
+        for pool in pools.filter(|_| request.extra_probe.is_none()) {
             self.by_pool[pool as usize].add_request(request, now);
         }
         let load = self.by_peer.entry(request.peer).or_default();

@@ -45,6 +45,10 @@ pub(super) struct Peer {
     pub has_timed_out: bool,
     pub failure_backoff: Backoff,
     pub busy_backoff: Backoff,
+    /// Delays the next `ExtraProbe::Retry`, during which the peer would miss its turn for a pool.
+    pub retry_backoff: Backoff,
+    /// The total duration of the probes that the peer has refused as busy without losing its turn.
+    pub busy_duration: Duration,
     /// The connection or the end of the last failure's pause. Unproven peers take turns in its order.
     pub turn_time: Timestamp,
 }
@@ -62,6 +66,8 @@ impl Peer {
             has_timed_out: false,
             failure_backoff: Backoff::default(),
             busy_backoff: Backoff::default(),
+            retry_backoff: Backoff::default(),
+            busy_duration: Duration::ZERO,
             turn_time: now,
         }
     }

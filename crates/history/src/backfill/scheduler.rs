@@ -13,7 +13,7 @@ use rand::SeedableRng;
 use super::action::{Action, Failure, Ticket};
 use super::inventory::{Inventory, Item, ItemKind};
 use super::limits::*;
-use super::load::{Loads, Pool, Request};
+use super::load::{ExtraProbe, Loads, Pool, Request};
 use super::peer::{Claims, Peer};
 use super::probes::{ClaimClass, ProbeCredit};
 use super::selection::{DownloadOrder, Selector};
@@ -87,6 +87,11 @@ impl Scheduler {
     pub fn get_load(&self) -> (usize, usize) {
         let load = self.sum_requests(Timestamp::ZERO).total;
         (load.in_flight_count, load.reserved_bytes)
+    }
+
+    /// Returns whether the request must end at its `timeout`, even if its peer's timeouts have doubled.
+    pub fn has_fixed_timeout(&self, ticket: Ticket) -> bool {
+        self.requests.get(&ticket).is_some_and(|request| request.extra_probe.is_some())
     }
 
     fn sum_requests(&self, now: Timestamp) -> Loads {
@@ -207,6 +212,7 @@ impl Scheduler {
         if let Some(peer) = self.peers.get_mut(&request.peer) {
             peer.verified_count += usize::from(!peer.is_unproven());
             peer.failure_backoff.reset();
+            peer.retry_backoff.reset();
             self.mark_proven(request.peer);
             let has_room = self.protected_peers.len() < TARGET_SOURCE_COUNT;
             if has_room && self.protected_peers.insert(request.peer) {
@@ -233,6 +239,11 @@ impl Scheduler {
             Failure::Obsolete => return,
             // The requests of a replaced connection fail after the new one is reported.
             Failure::NoResponse if request.send_time < peer.connection_time => return,
+            Failure::NoResponse if request.extra_probe == Some(ExtraProbe::Retry) => {
+                let delays = MAX_FAILURE_BACKOFF..=MAX_RETRY_BACKOFF;
+                peer.retry_backoff.record_failure(delays, now, &mut self.selector.random);
+                return;
+            }
             Failure::TooLarge { byte_count } if byte_count > request.reserved_bytes => {
                 if request.reserved_bytes < MAX_RESPONSE_BYTES {
                     return peer.set_response_limit(byte_count);
@@ -242,6 +253,13 @@ impl Scheduler {
             Failure::Busy => {
                 peer.response_rate /= 2.0;
                 // It keeps its turn, or each refusal would cost a round of probes of forgers.
+                // Without a limit, peers that always refuse would pass a pool among themselves.
+                if is_probe {
+                    peer.busy_duration += now.saturating_sub(request.send_time);
+                    if peer.busy_duration >= MAX_BUSY_DURATION {
+                        (peer.busy_duration, peer.turn_time) = (Duration::ZERO, now);
+                    }
+                }
                 peer.busy_backoff.record_failure(
                     MIN_BACKOFF..=MAX_BUSY_BACKOFF,
                     now,
@@ -403,15 +421,18 @@ impl Scheduler {
                     full_pools.push(pool);
                 }
             } else if self.is_within_limits(id, peer, &loads)
-                && let Some(action) = self.assign_item(id, false, &mut loads, now)
+                && let Some(action) = self.assign_item(id, None, &mut loads, now)
             {
                 actions.push(action);
                 ready_peers.insert(get_rank(id, &self.peers[&id], &loads));
             }
         }
-        actions.extend(self.assign_extra_probe(&mut loads, now));
+        for kind in [ExtraProbe::First, ExtraProbe::Retry] {
+            actions.extend(self.assign_extra_probe(kind, &mut loads, now));
+        }
 
-        let ready_times = self.peers.values().map(Peer::get_ready_time);
+        let ready_times = (self.peers.values())
+            .flat_map(|peer| [peer.get_ready_time(), peer.retry_backoff.get_retry_time()]);
         let straggler_times = self.requests.values().filter_map(|request| request.straggler_time);
         let credit_time =
             self.probe_credit.is_any_exhausted().then_some(now + STALLED_PROBE_INTERVAL);
@@ -424,13 +445,17 @@ impl Scheduler {
     }
 
     /// A peer's time for a request doubles with each expiry, so trickling peers can fill a `Pool` for ever
-    /// longer. While a probe outlasts its timeout, the peers whose requests cannot do so take turns at one
-    /// probe outside the pools.
-    fn assign_extra_probe(&mut self, loads: &mut Loads, now: Timestamp) -> Option<Action> {
+    /// longer. While a probe outlasts its timeout, the other unproven peers take turns at an `ExtraProbe`.
+    fn assign_extra_probe(
+        &mut self,
+        kind: ExtraProbe,
+        loads: &mut Loads,
+        now: Timestamp,
+    ) -> Option<Action> {
         let is_overdue =
             |it: &Request| it.is_probe && it.is_in_flight && now >= it.send_time + it.timeout;
         if !self.requests.values().any(is_overdue)
-            || self.requests.values().any(|request| request.is_extra)
+            || self.requests.values().any(|request| request.extra_probe == Some(kind))
             || loads.total.in_flight_count >= MAX_REQUESTS
             || loads.total.open_count >= MAX_OPEN_REQUESTS
         {
@@ -441,15 +466,19 @@ impl Scheduler {
             self.max_reserved_bytes.saturating_sub(loads.total.reserved_bytes + proven_bytes);
         let candidates = self.peers.iter().filter(|(id, peer)| {
             peer.is_unproven()
-                && !peer.has_timed_out
+                && peer.has_timed_out == (kind == ExtraProbe::Retry)
+                && peer.retry_backoff.is_due(now)
                 && peer.get_ready_time() <= now
                 && peer.response_limit <= free_bytes
                 && loads.get_peer_load(**id).open_count == 0
                 && self.probe_credit.has_credit(peer.claim_class)
                 && peer.claims.items.intersects(&self.selector.missing)
         });
-        let candidates = BTreeSet::from_iter(candidates.map(|(id, peer)| (peer.turn_time, *id)));
-        candidates.into_iter().find_map(|(_, id)| self.assign_item(id, true, loads, now))
+        let candidates = BTreeSet::from_iter(
+            candidates
+                .map(|(id, peer)| (peer.turn_time.max(peer.retry_backoff.get_retry_time()), *id)),
+        );
+        candidates.into_iter().find_map(|(_, id)| self.assign_item(id, Some(kind), loads, now))
     }
 
     /// Returns the proven peer with the highest rate among those that can deliver a missing item now.
@@ -519,7 +548,7 @@ impl Scheduler {
     fn assign_item(
         &mut self,
         id: PeerId,
-        is_extra: bool,
+        extra_probe: Option<ExtraProbe>,
         loads: &mut Loads,
         now: Timestamp,
     ) -> Option<Action> {
@@ -552,7 +581,7 @@ impl Scheduler {
             concurrency: own_load.in_flight_count + 1,
             reserved_bytes: max_bytes,
             is_probe,
-            is_extra,
+            extra_probe,
             claim_class: peer.claim_class,
             is_in_flight: true,
             straggler_time: Some(now + straggler_age),

@@ -236,30 +236,61 @@ fn source_stays_proven_across_one_reconnection_for_each_delivery() {
     }
 }
 
+/// A number of hostile peers, the item size that they claim, and the size of the honest peer's item.
+type PoolCase = (u8, usize, usize);
+
+/// The hostile peers fill the pool of large probes, the bytes of all probes, or their count.
+const POOL_CASES: [PoolCase; 3] =
+    [(2, limits::MAX_RESPONSE_BYTES, 10 << 20), (14, 4 << 20, 1000), (40, 1000, 1000)];
+
 #[test]
 fn requests_that_outlast_their_timeout_do_not_exclude_a_new_peer() {
-    // The trickling peers fill the pool of large probes, the bytes of all probes, or their count.
-    for (trickler_count, claimed_bytes, item_bytes) in
-        [(2, limits::MAX_RESPONSE_BYTES, 10 << 20), (14, 4 << 20, 1000), (40, 1000, 1000)]
-    {
-        let delay = measure_honest_peer_delay(trickler_count, claimed_bytes, item_bytes, false);
-        assert!(delay <= Duration::from_secs(5), "{trickler_count} peers: {delay:?}");
+    for case in POOL_CASES {
+        let delay = measure_honest_peer_delay(case, 3000, None, |_| true);
+        assert!(delay <= Duration::from_secs(5), "{case:?}: {delay:?}");
     }
 }
 
 #[test]
-#[should_panic(expected = "the honest peer waited for")]
 fn requests_that_outlast_their_timeout_do_not_exclude_a_peer_that_has_timed_out_once() {
-    let delay = measure_honest_peer_delay(2, limits::MAX_RESPONSE_BYTES, 10 << 20, true);
-    assert!(delay <= Duration::from_secs(600), "the honest peer waited for {delay:?}");
+    for case in POOL_CASES {
+        for connection_time_s in [3000, 30_000] {
+            let mut has_timed_out = false;
+            let is_answered = |_| std::mem::replace(&mut has_timed_out, true);
+            let delay = measure_honest_peer_delay(case, connection_time_s, None, is_answered);
+            assert!(delay <= Duration::from_secs(600), "the honest peer waited for {delay:?}");
+        }
+    }
 }
 
-/// Returns the time from an honest peer's connection to the first request that it answers.
+#[test]
+fn extra_probes_do_not_keep_a_slow_peer_from_its_doubled_timeout() {
+    for hostile_count in [1, 2] {
+        let case = (hostile_count, limits::MAX_RESPONSE_BYTES, 10 << 20);
+        let delay =
+            measure_honest_peer_delay(case, 300, None, |timeout_factor| timeout_factor >= 4);
+        assert!(delay <= Duration::from_secs(10_000), "{case:?}: {delay:?}");
+    }
+}
+
+#[test]
+fn peers_that_always_refuse_as_busy_do_not_exclude_a_new_peer() {
+    for case in POOL_CASES {
+        for refusal_delay in [2, 10].map(Duration::from_secs) {
+            let delay = measure_honest_peer_delay(case, 3000, Some(refusal_delay), |_| true);
+            assert!(delay <= Duration::from_secs(60), "{case:?}, {refusal_delay:?}: {delay:?}");
+        }
+    }
+}
+
+/// Returns the time from an honest peer's connection to the first request that it answers, or
+/// `Duration::MAX`. `is_answered` gets the request's timeout factor. The hostile peers refuse as busy
+/// after `refusal_delay`, or else trickle.
 fn measure_honest_peer_delay(
-    trickler_count: u8,
-    claimed_bytes: usize,
-    item_bytes: usize,
-    mut is_first_response_lost: bool,
+    (hostile_count, claimed_bytes, item_bytes): PoolCase,
+    connection_time_s: u64,
+    refusal_delay: Option<Duration>,
+    mut is_answered: impl FnMut(u32) -> bool,
 ) -> Duration {
     let mut items = Inventory::default();
     items[ItemKind::Chunk] = (0..1000).collect();
@@ -268,33 +299,39 @@ fn measure_honest_peer_delay(
         scheduler.add_peer(peer, now);
         scheduler.set_claims(peer, Claims { items: items.clone(), ..Claims::default() });
     };
-    for byte in 1..=trickler_count {
+    for byte in 1..=hostile_count {
         add_peer(&mut scheduler, PeerId(Root::repeat_byte(byte)), Duration::ZERO);
     }
-    let (honest_peer, connection_time) = (PeerId(Root::ZERO), Duration::from_secs(3000));
-    let (mut deadlines, mut timeout_factors) = (BTreeMap::new(), BTreeMap::new());
-    let served_time = (0..6000).map(Duration::from_secs).find(|&now| {
+    let (honest_peer, connection_time) =
+        (PeerId(Root::ZERO), Duration::from_secs(connection_time_s));
+    let (mut failures, mut timeout_factors) = (BTreeMap::new(), BTreeMap::new());
+    let served_time = (0..connection_time_s + 20_000).map(Duration::from_secs).find(|&now| {
         if now == connection_time {
             add_peer(&mut scheduler, honest_peer, now);
         }
-        for (ticket, _) in deadlines.extract_if(.., |_, deadline| *deadline <= now) {
-            scheduler.handle_failure(ticket, Failure::NoResponse, now);
+        for (ticket, (_, failure)) in failures.extract_if(.., |_, (time, _)| *time <= now) {
+            scheduler.handle_failure(ticket, failure, now);
         }
         for action in scheduler.poll_actions(now) {
             let Action::Request { ticket, peer, max_bytes, timeout, .. } = action else {
                 continue;
             };
             let byte_count = if peer == honest_peer { item_bytes } else { claimed_bytes };
+            let peer_factor = timeout_factors.entry(peer).or_insert(1);
+            let factor = if scheduler.has_fixed_timeout(ticket) { 1 } else { *peer_factor };
             if byte_count > max_bytes {
                 scheduler.handle_failure(ticket, Failure::TooLarge { byte_count }, now);
-            } else if peer == honest_peer && !std::mem::take(&mut is_first_response_lost) {
+            } else if peer == honest_peer && is_answered(factor) {
                 return true;
+            } else if let Some(delay) = refusal_delay {
+                failures.insert(ticket, (now + delay, Failure::Busy));
             } else {
-                let factor = timeout_factors.entry(peer).and_modify(|it| *it *= 2).or_insert(1);
-                deadlines.insert(ticket, now + timeout * *factor);
+                *peer_factor = (2 * factor).max(*peer_factor);
+                failures.insert(ticket, (now + timeout * factor, Failure::NoResponse));
             }
         }
+        assert!(scheduler.get_load().1 <= limits::MAX_RESERVED_BYTES);
         false
     });
-    served_time.unwrap() - connection_time
+    served_time.map_or(Duration::MAX, |time| time - connection_time)
 }

@@ -31,10 +31,16 @@ pub(super) struct RequestDeadlines {
 }
 
 impl RequestDeadlines {
-    pub fn add_request(&mut self, request: &OutboundRequest, now: Timestamp) {
+    pub fn add_request(
+        &mut self,
+        request: &OutboundRequest,
+        has_fixed_timeout: bool,
+        now: Timestamp,
+    ) {
         let is_item = request.max_response_bytes > MAX_AVAILABILITY_BYTES;
         let class = RequestClass { peer: request.peer, service: request.service, is_item };
-        let timeout_factor = self.timeout_factors.get(&class).copied().unwrap_or(1);
+        let timeout_factor =
+            *self.timeout_factors.get(&class).filter(|_| !has_fixed_timeout).unwrap_or(&1);
         let time = now + request.timeout * timeout_factor;
         self.deadlines.insert(request.id, Deadline { time, class, timeout_factor });
     }
@@ -50,7 +56,8 @@ impl RequestDeadlines {
 
     pub fn take_expired(&mut self, now: Timestamp) -> Option<(RequestId, PeerId)> {
         let (id, deadline) = self.deadlines.extract_if(.., |_, it| it.time <= now).next()?;
-        self.timeout_factors.insert(deadline.class, deadline.timeout_factor.saturating_mul(2));
+        let factor = self.timeout_factors.entry(deadline.class).or_default();
+        *factor = deadline.timeout_factor.saturating_mul(2).max(*factor);
         Some((id, deadline.class.peer))
     }
 
@@ -70,13 +77,17 @@ mod tests {
     #[test]
     fn time_of_a_peer_doubles_once_for_requests_that_expire_together() {
         let (mut deadlines, mut now) = (RequestDeadlines::default(), Timestamp::ZERO);
-        for expected_seconds in [10, 30, 70] {
+        // A fixed timeout neither uses nor changes the factor.
+        for (has_fixed_timeout, expected_seconds) in
+            [(false, 10), (false, 30), (false, 70), (true, 80), (false, 160)]
+        {
             for id in (0..3).map(RequestId) {
                 let (peer, service, timeout) =
                     (PeerId(Root::ZERO), Service::History, Duration::from_secs(10));
                 let (body, max_response_bytes) = Default::default();
                 deadlines.add_request(
                     &OutboundRequest { id, peer, service, body, max_response_bytes, timeout },
+                    has_fixed_timeout,
                     now,
                 );
             }
@@ -99,7 +110,7 @@ mod tests {
         ] {
             let body = Default::default();
             let request = OutboundRequest { id, peer, service, body, max_response_bytes, timeout };
-            deadlines.add_request(&request, now);
+            deadlines.add_request(&request, false, now);
             now += timeout;
             assert_eq!(deadlines.take_expired(now), Some((id, peer)));
         }

@@ -30,7 +30,9 @@ use cassowary_history::messages::CheckpointStatus;
 use cassowary_state::{Anchor, MAX_MANIFEST_BYTES, MAX_PIECE_BYTES, Registry};
 use cassowary_storage::StorageError;
 use cassowary_types::constants::MAX_BLOCK_BYTES;
-use cassowary_types::p2p::{NetworkCommand, NetworkEvent, PeerId, Refusal, RequestError};
+use cassowary_types::p2p::{
+    NetworkCommand, NetworkEvent, PeerId, Refusal, RequestError, RequestId,
+};
 use cassowary_types::{Checkpoint, Decode, Root, Slot, Timestamp};
 
 use self::backfill::Backfill;
@@ -289,12 +291,28 @@ impl HistoryService {
         let outputs = self.outbox.take_outputs();
         for output in &outputs {
             if let Output::Command(NetworkCommand::Request(request)) = output {
-                self.request_deadlines.add_request(request, now);
+                self.request_deadlines.add_request(
+                    request,
+                    self.has_fixed_timeout(request.id),
+                    now,
+                );
             }
         }
         self.deadline =
             deadlines.into_iter().flatten().chain(self.request_deadlines.get_deadline()).min();
         outputs
+    }
+
+    fn has_fixed_timeout(&self, id: RequestId) -> bool {
+        match (self.outbox.get_purpose(id), &self.download) {
+            (Some(Purpose::Item(item)), _) => {
+                self.backfill.scheduler.has_fixed_timeout(item.ticket)
+            }
+            (Some(Purpose::CheckpointPiece(ticket, _)), Some(download)) => {
+                download.scheduler.has_fixed_timeout(*ticket)
+            }
+            _ => false,
+        }
     }
 
     fn poll_checkpoint_download(&mut self, now: Timestamp) {

@@ -83,6 +83,10 @@ impl Outbox {
         self.send_command(NetworkCommand::Request(request));
     }
 
+    pub fn get_purpose(&self, id: RequestId) -> Option<&Purpose> {
+        self.purposes.get(&id)
+    }
+
     pub fn take_purpose(&mut self, id: RequestId) -> Option<Purpose> {
         self.purposes.remove(&id)
     }
