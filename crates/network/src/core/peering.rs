@@ -239,6 +239,7 @@ impl NetworkCore {
             token: replaced_token.clone(),
         };
         self.peers.insert(peer, state);
+        self.stop_counting_missed_blocks(peer);
         self.transport.admit_connection(connection);
         self.send_tokens(connection, replaced_token.as_ref());
         self.broadcast_event(&NetworkEvent::PeerConnected(peer));
@@ -269,7 +270,10 @@ impl NetworkCore {
             Some(Phase::Admitted(peer)) => {
                 tracing::debug!(%peer, %cause, "connection closed");
                 match cause {
-                    CloseCause::Timeout => self.manager.handle_connection_timeout(peer, self.now),
+                    CloseCause::Timeout => {
+                        self.manager.handle_connection_timeout(peer, self.now);
+                        self.start_counting_missed_blocks(peer);
+                    }
                     _ => self.manager.handle_disconnect(peer, self.now),
                 }
                 self.remove_peer(peer);

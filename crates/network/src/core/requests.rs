@@ -268,6 +268,20 @@ impl NetworkCore {
         *account
     }
 
+    pub(super) fn start_counting_missed_blocks(&mut self, peer: PeerId) {
+        if let Some(account) = self.manager.get_transfer_account(peer) {
+            account.block_bytes_at_timeout = Some(self.relay.accepted_block_bytes);
+        }
+    }
+
+    pub(super) fn stop_counting_missed_blocks(&mut self, peer: PeerId) {
+        if let Some(account) = self.manager.get_transfer_account(peer)
+            && let Some(start_bytes) = account.block_bytes_at_timeout.take()
+        {
+            account.missed_block_bytes += self.relay.accepted_block_bytes - start_bytes;
+        }
+    }
+
     /// Returns whether a body of `byte_count` fits the limits, at the expense of the slowest readers.
     fn reserve_serving_bytes(
         &mut self,
@@ -309,9 +323,10 @@ impl NetworkCore {
             }
             let is_success = result.is_ok();
             // A peer that a partition left behind finality needs these blocks to have the same head.
+            let account = self.update_account(peer, queue, |_| {});
             let is_catching_up = service == Service::FinalizedBlocks
-                && self.update_account(peer, queue, |_| {}).joining_bytes + byte_count
-                    <= MAX_CATCH_UP_BYTES;
+                && (account.missed_block_bytes > 0
+                    || account.joining_bytes + byte_count <= MAX_CATCH_UP_BYTES);
             let send_queue = if is_catching_up { Queue::Repair } else { queue };
             if let Some((connection, stream)) = stream
                 && self.transport.send_response(
@@ -331,7 +346,10 @@ impl NetworkCore {
                 }
                 let now = self.now;
                 self.update_account(peer, queue, |account| {
-                    if queue == Queue::FinalizedBlocks {
+                    if is_catching_up && account.missed_block_bytes > 0 {
+                        account.missed_block_bytes =
+                            account.missed_block_bytes.saturating_sub(byte_count);
+                    } else if queue == Queue::FinalizedBlocks {
                         account.joining_bytes += byte_count;
                         account.last_joining_time = now;
                     } else if byte_count > SMALL_RESPONSE_BYTES {

@@ -52,7 +52,7 @@ pub(super) struct Peer {
     pub score: i32,
     /// The relay holds them while the peer is connected.
     pub relay_failures: Option<Box<RelayFailures>>,
-    /// Allocated with the first history transfer, which most known peers never have.
+    /// Allocated with the first connection, which most known peers never have.
     pub account: Option<Box<TransferAccount>>,
     pub disconnected_at: Timestamp,
     /// The end of a ban or of a shorter refusal.

@@ -59,10 +59,14 @@ const BLOCK_INTERVAL: Duration = Duration::from_secs(4);
 
 /// Node 0 sends a new block to each peer, and the network runs for `BLOCK_INTERVAL`.
 fn send_block(network: &mut TestNetwork, byte_count: usize) {
+    send_block_from(network, 0, byte_count);
+}
+
+fn send_block_from(network: &mut TestNetwork, publisher: usize, byte_count: usize) {
     let mut body = network.now.as_nanos().to_le_bytes().to_vec();
     body.resize(byte_count, 0);
     let command = NetworkCommand::Publish { topic: Topic::Block, body: body.into() };
-    network.send_command(0, ChannelId::Live, command);
+    network.send_command(publisher, ChannelId::Live, command);
     network.run_for(BLOCK_INTERVAL);
 }
 
@@ -416,5 +420,29 @@ fn upload_limit_does_not_delay_a_long_catch_up() {
         let request = create_request(id, 0, Service::FinalizedBlocks, 2_000_000);
         let (_, duration) = network.run_request(1, ChannelId::History, request);
         assert!(duration < 3 * SECOND, "the upload limit delayed the finalized blocks");
+    }
+}
+
+#[test]
+fn blocks_that_a_peer_missed_in_a_partition_bypass_the_upload_limit() {
+    // The server publishes the blocks without any peer, or receives them from node 2.
+    for (node_count, publisher) in [(2, 0), (3, 2)] {
+        let topology =
+            Topology::new_regional(vec![AccessLink::HOME; node_count], Region::Europe, 1);
+        let create = |index| CoreConfig { upload_mbit_s: Some(4.0), ..create_config(index) };
+        let mut network = TestNetwork::new(topology, create).wait_for_connections();
+        subscribe_blocks(&mut network);
+        (0..40).for_each(|_| send_block_from(&mut network, publisher, 100_000));
+        network.links.set_partition(|source, destination| source == 1 || destination == 1);
+        (0..100).for_each(|_| send_block_from(&mut network, publisher, 100_000));
+        network.links.heal_partition();
+        network.run_for(SLOT_DURATION);
+        // Five responses replace the 10 MB that node 1 missed, and any identity gets two more.
+        for id in 1..=8 {
+            let request = create_request(id, 0, Service::FinalizedBlocks, 2_000_000);
+            let (result, duration) = network.run_request(1, ChannelId::History, request);
+            assert_eq!(result, Ok(2_000_000));
+            assert_eq!(duration > 3 * SECOND, id == 8, "request {id} took {duration:?}");
+        }
     }
 }
