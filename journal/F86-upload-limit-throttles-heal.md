@@ -8,7 +8,12 @@ A node that is behind its peer's finality asks for finalized blocks. The history
 An identity's first 4 MiB of them now go out as repair, like the payloads of the same slots. Exempting all of them was rejected: any
 peer could then fetch the whole history past the limit.
 
-Cost: the upload limit can be exceeded by 4 MiB an hour for each peer. A peer that is further behind gets the rest at the limit, which
+A longer partition needed more. A node now also counts the gossip blocks that it accepts between a peer's timeout and its return, and exempts as many bytes for that peer.
+The peer would have received them outside the limit anyway, and a new identity gains nothing. `blocks_that_a_peer_missed_in_a_partition_bypass_the_upload_limit` tests that.
+
+Cost: the upload limit can be exceeded by the blocks that a peer has missed, rounded up to a response, and by 4 MiB an hour for each peer.
+
+**Still open:** a server that has not been connected to the peer since its own start cannot tell it from a joiner. It sends all beyond 4 MiB at the limit, which
 `upload_limit_does_not_delay_a_long_catch_up` shows and is expected to fail.
 
 Test: `only_the_first_finalized_blocks_of_a_peer_bypass_the_upload_limit` in `cassowary-network`.

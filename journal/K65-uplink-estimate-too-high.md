@@ -24,15 +24,28 @@ Tests: `block_passes_history_after_the_link_has_slowed_down`, and 12 seeds of `o
 
 Cost: beside a TCP flow that has over half of the link, the node sends a fifth less for 2 s in 22. In a queue of 3 s, the test undershoots to under 1 Mbit/s of 5 for several seconds.
 
-## Still open
+## Peers that connected behind a queue
 
-If the peers connected behind a queue, the estimate now returns, but slowly. In 7 of 32 seeds, a block still waited 24 to 54 ms between 15 and 35 s after the other flow had ended.
-Such connections have never seen the empty link, so they hide the rest of the queue. A shorter interval between drain tests changed nothing. Yielding while the connections' least round trips
-keep falling helped two of the seven. Neither was kept. `block_passes_history_after_the_peers_have_connected_behind_a_queue` is expected to fail.
+After that fix, a block still waited 24 to 54 ms in 7 of 32 seeds. Such connections have never seen the empty link, so they hide a part of the queue and overstate the rate by a tenth.
+A shorter interval between drain tests changed nothing, and yielding while the least round trips keep falling helped two of the seven.
 
-A node with exactly one peer has no witness, so it keeps too high an estimate. After a fall from 400 to 5 Mbit/s, blocks waited behind history for the link's whole queue of 400 ms.
-Running the test on that peer's delay alone cut this to under 10 ms. But a server then yielded to a TCP flow on its only peer's downlink, and missed its share in 8 of 24 seeds, so it was not kept.
-`block_passes_history_to_an_only_peer_after_the_link_has_slowed_down` is expected to fail.
+Falling least round trips now pause history for 100 ms. The pause alone left 2 of 32 seeds, because only the first connections to send afterwards found the link empty. All peers therefore get a ping before history resumes.
+In 64 seeds, a block then waited at most 16 ms. quinn's least round trip never rises again, so one such sample is enough.
+
+Test: `block_passes_history_after_the_peers_have_connected_behind_a_queue`. Cost: at most 5% of the time for history, if peers keep causing pauses.
+
+## An only peer
+
+A node with exactly one peer has no witness, so it keeps too high an estimate. After a fall from 400 to 5 Mbit/s, blocks waited for the link's whole queue of 400 ms, which the connection's loss-based minimum window had filled.
+Running the drain test on that peer's delay made a server yield to a TCP flow, and miss its share in 8 of 24 seeds.
+
+The connection now suspends that minimum for as long as its rate does not fall. In 40 seeds, a block waited at most 24 ms. A first version also suspended it at 0.5 Mbit/s, where three packets are a long queue,
+and caused request timeouts in 4 of 100 seeds. The queue must now exceed the smallest window too.
+
+Test: `block_passes_history_to_an_only_peer_after_the_link_has_slowed_down`. Cost: beside a TCP flow, the ratio of the two rates fell from 0.92 to 0.88, in the mean of 48 seeds.
+One of those seeds misses the limits of `link_is_shared_with_a_tcp_flow`, as one did before. Neither fix was run on real links.
+
+## Limits
 
 Without history transfers, bursts that a deep queue holds without loss lower the estimate only to 40% of its peak, and with three peers often not at all. Release 0.4.0's estimator does the same.
 Shapers with large bursts, Wi-Fi and cellular links remain untested.

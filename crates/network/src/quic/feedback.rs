@@ -17,6 +17,9 @@ const PROBE_DELAYS: [Duration; 3] =
 /// The slack that the delays of other peers can add for a peer that acknowledges at once.
 const MAX_SHARED_SLACK: Duration = Duration::from_millis(200);
 
+/// A smaller decrease of the least round trip is noise.
+const MIN_BASELINE_DECREASE: Duration = Duration::from_millis(4);
+
 /// Urgent packets of one `Transmit`.
 struct SentBatch {
     last_number: u64,
@@ -36,6 +39,8 @@ pub struct Path {
     /// When `round_trip` was last sampled.
     pub sampled_at: Instant,
     pub delay_meter: DelayMeter,
+    /// The least round trip at the first sample, or at the last `Uplink::record_baseline_decrease`.
+    reported_min_round_trip: Option<Duration>,
     largest_acknowledged_number: u64,
     pub sent_packet_count: u64,
     acknowledged_at: Instant,
@@ -59,6 +64,7 @@ impl Path {
             round_trip: Duration::ZERO,
             sampled_at: now,
             delay_meter: DelayMeter::default(),
+            reported_min_round_trip: None,
             largest_acknowledged_number: 0,
             sent_packet_count: 0,
             acknowledged_at: now,
@@ -183,6 +189,11 @@ impl Path {
             self.round_trip = elapsed.max((self.round_trip * 7 + elapsed) / 8);
             self.sampled_at = now;
             self.unreported_delay = Some(sample.max_delay);
+            let min_round_trip = self.reported_min_round_trip.get_or_insert(quic.min_rtt());
+            if quic.min_rtt() + MIN_BASELINE_DECREASE <= *min_round_trip {
+                *min_round_trip = quic.min_rtt();
+                uplink.record_baseline_decrease();
+            }
             self.window.record_sample(&sample, quic.min_rtt(), now);
             uplink.find_round(sent_at).into_iter().for_each(|round| round.record_sample(sample));
         }

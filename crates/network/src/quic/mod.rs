@@ -411,8 +411,10 @@ impl Transport {
         let is_long = record.body.len() > SHORT_RESPONSE_BYTES;
         let others = self.connections.values().filter(|it| is_long && it.id != id);
         let upload_count = 1 + others.filter(|it| it.sender.has_messages()).count();
+        let is_only_peer = !self.connections.values().any(|it| it.is_admitted && it.id != id);
         let Some(connection) = self.touch_connection(id) else { return false };
         if is_long {
+            connection.path.window.is_only_peer = is_only_peer;
             connection.path.window.flow_count = upload_count.max(connection.peer_download_count);
         }
         let is_open = connection.quic.send_stream(stream).stopped() == Ok(None);

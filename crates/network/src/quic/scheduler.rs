@@ -181,6 +181,7 @@ impl Transport {
             _ => self.uplink.get_burst(),
         };
         let time = self.uplink.pacer.get_ready_time(burst);
+        let time = if queue == Queue::History { time.max(self.uplink.paused_until) } else { time };
         let cap = self.upload_cap.as_ref().filter(|_| queue.is_capped());
         Some(cap.map_or(time, |cap| time.max(cap.get_ready_time(RATE_BURST_DURATION))))
     }
@@ -203,6 +204,7 @@ impl Transport {
             let skipped_bytes = self.scheduler.skipped_bytes[queue as usize];
             skipped_bytes >= MAX_SKIPPED_TURNS * self.count_quantum_packets(queue) * PACKET_BYTES
                 && is_within_cap(queue)
+                && (queue != Queue::History || self.uplink.paused_until <= self.now)
         };
         let turns = Queue::ALL.into_iter().filter_map(|it| Some((it, self.get_turn_time(it)?)));
         turns.min_by_key(|(queue, time)| (!is_starved(*queue), self.now.max(*time)))
@@ -217,6 +219,9 @@ impl Transport {
             return Some(transmit);
         }
         self.uplink.update_rate(self.connections.len(), self.now);
+        if self.uplink.take_baseline_ping(self.now) {
+            self.ping_all_peers();
+        }
         loop {
             if let Some(turn) = self.scheduler.turn.take()
                 && let Some(transmit) = self.continue_turn(turn, buffer)
@@ -344,6 +349,10 @@ impl Transport {
 
     fn survey_peers(&mut self) {
         self.uplink.get_open_round(self.now).record_survey();
+        self.ping_all_peers();
+    }
+
+    fn ping_all_peers(&mut self) {
         for id in
             Vec::from_iter(self.connections.values().filter(|it| it.is_admitted).map(|it| it.id))
         {

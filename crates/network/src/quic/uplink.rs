@@ -51,6 +51,9 @@ const DRAIN_SHARE: f64 = 0.8;
 const DRAIN_DURATION: Duration = Duration::from_secs(2);
 /// The time from a drain test that has left the queue in place to the next.
 const DRAIN_INTERVAL: Duration = Duration::from_secs(20);
+/// History pauses for this time, at most once in `PAUSE_INTERVAL`, so that connections see the empty link.
+const PAUSE_DURATION: Duration = Duration::from_millis(100);
+const PAUSE_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Bulk transfers that get under `MIN_CAPACITY_SHARE` beside a queue either compete with another flow,
 /// or the capacity is too high. Only their own queue disappears when they yield.
@@ -74,6 +77,11 @@ pub struct Uplink {
     /// A round since the last measurement has found the link without a queue.
     was_drained: bool,
     drain_test: DrainTest,
+    /// The calls of `record_baseline_decrease` since the last pause.
+    baseline_decrease_count: usize,
+    /// The end of the last pause of `Queue::History`.
+    pub paused_until: Instant,
+    is_baseline_ping_due: bool,
     rounds: VecDeque<Round>,
     /// The bytes of the open round at which `take_witness_request` is next true.
     witness_bytes: u64,
@@ -96,6 +104,9 @@ impl Uplink {
             measurement_count: 0,
             was_drained: false,
             drain_test: DrainTest::Idle { allowed_at: now },
+            baseline_decrease_count: 0,
+            paused_until: now,
+            is_baseline_ping_due: false,
             rounds: VecDeque::new(),
             witness_bytes: 0,
             peer_delay: Duration::ZERO,
@@ -141,6 +152,16 @@ impl Uplink {
         MAX_ACKNOWLEDGEMENT_SLACK.min(self.peer_delay * SLACK_FACTOR)
     }
 
+    /// Reports that a connection's least round trip has fallen. It included a queue, and may still.
+    pub fn record_baseline_decrease(&mut self) {
+        self.baseline_decrease_count += 1;
+    }
+
+    /// Returns true once after each pause. Only a packet that precedes the history finds the link empty.
+    pub fn take_baseline_ping(&mut self, now: Instant) -> bool {
+        now >= self.paused_until && std::mem::take(&mut self.is_baseline_ping_due)
+    }
+
     pub fn get_burst(&self) -> Duration {
         BURST.max(self.pacer.get_duration(MIN_BURST_BYTES))
     }
@@ -182,6 +203,13 @@ impl Uplink {
             let mean_bound = || round.is_loss_widespread().then(|| round.get_delivered_rate());
             if let Some(bound) = round.compute_rate_bound(connection_count).or_else(mean_bound) {
                 self.evaluate_round(&round, bound, now);
+            }
+            if round.is_bulk()
+                && self.baseline_decrease_count * 2 > connection_count
+                && now >= self.paused_until + PAUSE_INTERVAL
+            {
+                (self.baseline_decrease_count, self.paused_until) = (0, now + PAUSE_DURATION);
+                self.is_baseline_ping_due = true;
             }
         }
         if now >= self.busy_at + IDLE_DURATION {

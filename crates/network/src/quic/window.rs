@@ -31,6 +31,18 @@ const MAX_DECREASE: f64 = 0.35;
 /// Hosts' scheduling delays dominate shorter round trips.
 const MIN_ROUND_TRIP: Duration = Duration::from_millis(1);
 
+/// A `Suspension` ends when the rate falls below this share of its peak.
+const MIN_SUSPENDED_RATE_SHARE: f64 = 0.75;
+/// The time from the end of a `Suspension` to the next.
+const SUSPENSION_INTERVAL: Duration = Duration::from_secs(8);
+
+/// A time in which the window may fall below `Window::tcp_bytes`. If the queue is the connection's own,
+/// that leaves its rate unchanged. Beside another flow, the rate falls with the first decrease.
+struct Suspension {
+    /// In bytes a second.
+    peak_rate: f64,
+}
+
 /// The measurements of one round trip.
 struct Round {
     started_at: Instant,
@@ -56,6 +68,10 @@ pub struct Window {
     tcp_bytes: f64,
     /// The transfers that share an access link with this one. Together they grow like one TCP flow.
     pub flow_count: usize,
+    /// `Uplink` has no witness then, so this window must also keep the queue of the own link short.
+    pub is_only_peer: bool,
+    suspension: Option<Suspension>,
+    next_suspension_at: Instant,
     /// The next increase as a share of `bytes`. 1 is slow start.
     growth: f64,
     decreased_at: Instant,
@@ -69,6 +85,9 @@ impl Window {
             bytes: INITIAL_BYTES,
             tcp_bytes: INITIAL_TCP_BYTES,
             flow_count: 1,
+            is_only_peer: false,
+            suspension: None,
+            next_suspension_at: now,
             growth: 1.0,
             decreased_at: now,
             overrun_until: now,
@@ -124,7 +143,7 @@ impl Window {
         let has_overflowed = round.has_overflowed();
         if round.lost_bytes > 0.0 {
             self.tcp_bytes = MIN_BYTES.max(self.tcp_bytes * TCP_DECREASE);
-        } else if is_used {
+        } else if is_used && self.suspension.is_none() {
             let scale = (now - round.started_at).div_duration_f64(CUBIC_ROUND_TRIP).clamp(1.0, 3.0);
             // A share grows with the increase if all flows lose together, and otherwise with its square root.
             // Without a queue, no flow competes for the link.
@@ -150,9 +169,40 @@ impl Window {
             }
         }
         self.tcp_bytes = self.tcp_bytes.min(MAX_CONGESTION_WINDOW_BYTES as f64);
-        self.bytes = self.bytes.clamp(self.tcp_bytes, MAX_CONGESTION_WINDOW_BYTES as f64);
+        if is_used && round.min_delay > TARGET_DELAY {
+            let rate = previous_bytes.min(round.acknowledged_bytes)
+                / (round_trip + round.min_delay).as_secs_f64();
+            self.update_suspension(rate, round.min_delay, now);
+        }
+        let min_bytes = if self.suspension.is_some() { MIN_BYTES } else { self.tcp_bytes };
+        self.bytes = self.bytes.clamp(min_bytes, MAX_CONGESTION_WINDOW_BYTES as f64);
         if self.bytes < previous_bytes {
             self.decreased_at = now;
+        }
+    }
+
+    /// A round has delivered `rate` bytes a second behind a queue of `delay`.
+    fn update_suspension(&mut self, rate: f64, delay: Duration, now: Instant) {
+        match &mut self.suspension {
+            Some(Suspension { peak_rate })
+                if self.is_only_peer && rate >= *peak_rate * MIN_SUSPENDED_RATE_SHARE =>
+            {
+                *peak_rate = peak_rate.max(rate);
+            }
+            Some(_) => {
+                // The window returns in a burst, which costs the other flow packets too.
+                self.tcp_bytes = MIN_BYTES.max(self.tcp_bytes * TCP_DECREASE);
+                (self.suspension, self.next_suspension_at) = (None, now + SUSPENSION_INTERVAL);
+            }
+            None if self.is_only_peer
+                // On a slow link, even the smallest window causes a long delay.
+ && delay.saturating_sub(2 * TARGET_DELAY).as_secs_f64() * rate > MIN_BYTES
+                && self.bytes < self.tcp_bytes
+                && now >= self.next_suspension_at =>
+            {
+                self.suspension = Some(Suspension { peak_rate: rate });
+            }
+            None => {}
         }
     }
 }

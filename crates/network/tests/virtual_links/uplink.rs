@@ -285,7 +285,6 @@ fn block_passes_history_after_the_link_has_slowed_down() {
 }
 
 #[test]
-#[should_panic(expected = "a block waits behind history")]
 fn block_passes_history_after_the_peers_have_connected_behind_a_queue() {
     check_block_after_wrong_estimate(true, 1..33);
 }
@@ -317,7 +316,6 @@ fn check_block_after_wrong_estimate(has_other_flow: bool, seeds: Range<u64>) {
 }
 
 #[test]
-#[should_panic(expected = "a block waits behind history")]
 fn block_passes_history_to_an_only_peer_after_the_link_has_slowed_down() {
     for seed in SEEDS {
         let mut network = connect_star(AccessLink::new(400.0, 400.0, 0.0), 1, seed);
