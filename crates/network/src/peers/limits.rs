@@ -45,8 +45,10 @@ pub const MAX_CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
 pub const MIN_RECONNECT_TIMEOUT: Duration = Duration::from_millis(400);
 /// Also the most peers that are stored for the next start.
 pub const MAX_LOST_PEERS: usize = 64;
-/// The lost peers that are redialled without end.
+/// The lost peers that a node with its target of peers redials in every slot.
 pub const MAX_REDIALLED_PEERS: usize = 8;
+/// The interval at which it redials each of the others.
+pub const SLOW_REDIAL_SLOTS: u32 = 8;
 pub const MAX_ADDRESSES_PER_NAME: usize = 16;
 /// The longest interval of the contacts with a boot node that answers, and of the search.
 pub const MAX_QUERY_INTERVAL_SLOTS: u32 = 128;

@@ -31,6 +31,7 @@ pub(super) struct LostPeer {
     /// The connection timed out, as in a partition, and was not closed by the peer.
     is_timed_out: bool,
     pub first_connected_at: Timestamp,
+    dialled_at: Timestamp,
 }
 
 impl LostPeer {
@@ -42,7 +43,14 @@ impl LostPeer {
                 record.iter_addresses().min_by_key(|it| it.is_ipv6() != remote_address.is_ipv6())
             }
         };
-        Self { peer: record.get_peer(), address, need, is_timed_out, first_connected_at }
+        Self {
+            peer: record.get_peer(),
+            address,
+            need,
+            is_timed_out,
+            first_connected_at,
+            dialled_at: Timestamp::ZERO,
+        }
     }
 
     /// The classes share the list and the redials equally. Neither churn on this side of a partition
@@ -79,6 +87,7 @@ impl LostPeers {
             need: stored.is_random.then_some(Need::Random),
             is_timed_out: true,
             first_connected_at: Timestamp::ZERO,
+            dialled_at: Timestamp::ZERO,
         };
         Self(stored_peers.iter().take(MAX_LOST_PEERS).map(convert).collect())
     }
@@ -97,6 +106,10 @@ impl LostPeers {
 
     pub fn remove(&mut self, peer: PeerId) {
         self.0.retain(|lost| lost.peer != peer);
+    }
+
+    fn record_dial(&mut self, peer: PeerId, now: Timestamp) {
+        self.0.iter_mut().filter(|lost| lost.peer == peer).for_each(|lost| lost.dialled_at = now);
     }
 
     fn insert(&mut self, lost: LostPeer) {
@@ -140,8 +153,9 @@ impl PeerManager {
             && self.connections.values().any(is_new_repair)
     }
 
-    /// Dials each lost peer once, and `MAX_REDIALLED_PEERS` of them without end. Those share about
-    /// ten dials a slot, so dead nodes cost little and a heal is noticed within a fraction of a slot.
+    /// Dials each lost peer without end. The first `MAX_REDIALLED_PEERS` share about ten dials a slot,
+    /// so a heal is noticed within a fraction of a slot. They may all be dead, so the others get a dial
+    /// in each slot too, or in `SLOW_REDIAL_SLOTS` if this side has enough nodes to share that work.
     pub(super) fn redial_lost_peers(&mut self, now: Timestamp) {
         if self.is_repair_paused(now) {
             return;
@@ -151,15 +165,20 @@ impl PeerManager {
         let interval = self.config.slot_duration / MAX_REDIALLED_PEERS as u32;
         let max_delay = interval * lost_peers.len().min(MAX_REDIALLED_PEERS) as u32;
         let max_delay = max_delay.max(self.config.slot_duration / 3);
+        let needs_peers = self.count_regular_peers() < self.config.target_peer_count;
+        let slow_interval = self.config.slot_duration * SLOW_REDIAL_SLOTS;
         for (rank, lost) in lost_peers.into_iter().enumerate() {
             let state = self.known_peers.get_or_insert(lost.peer);
             if let Some(address) = lost.address
-                && (rank < MAX_REDIALLED_PEERS || state.backoff.get_failure_count() == 0)
+                && (rank < MAX_REDIALLED_PEERS
+                    || needs_peers
+                    || now >= lost.dialled_at + slow_interval)
                 && state.backoff.is_due(now)
                 && !self.dials.contains_key(&address)
             {
                 // The delay runs from the start of the dial, whose timeout is part of it.
                 state.backoff.record_failure(interval..=max_delay, now, &mut self.random);
+                self.lost_peers.record_dial(lost.peer, now);
                 self.start_dial(
                     DialTarget { address, peer: Some(lost.peer) },
                     lost.need,

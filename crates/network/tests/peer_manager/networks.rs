@@ -342,7 +342,54 @@ fn nodes_find_their_peers_although_half_of_the_addresses_are_firewalled() {
 }
 
 #[test]
-fn many_dead_peers_cost_about_ten_dials_a_slot() {
+fn sides_reconnect_although_each_has_since_lost_many_other_peers() {
+    // The two sides have fewer nodes than the target of 16 peers, or more.
+    for (dead_count, side_count) in [(14, 1), (12, 2), (120, 20)] {
+        let node_count = dead_count + 2 * side_count;
+        let mut simulation = Simulation::new(node_count, 16, 48);
+        simulation.run_slots(3);
+        // The links between the sides fail first, so theirs are the oldest lost peers.
+        let get_side =
+            |index: usize| index.checked_sub(dead_count).map_or(0, |it| 1 + it / side_count);
+        let is_crossing =
+            |link: &(usize, usize), _: &mut u64| get_side(link.0) * get_side(link.1) == 2;
+        let crossing_links = Vec::from_iter(simulation.links.extract_if(.., is_crossing));
+        assert!(!crossing_links.is_empty());
+        for ((from, to), _) in crossing_links {
+            simulation.nodes[from].handle_connection_timeout(get_peer_id(to), simulation.now);
+        }
+        simulation.sides = (0..node_count).map(|index| get_side(index) as u8).collect();
+        simulation.run_slots(100);
+        simulation.sides[dead_count..].fill(1);
+        simulation.run_slots(1);
+        assert!(simulation.is_connected_graph(dead_count..node_count), "sides of {side_count}");
+    }
+}
+
+#[test]
+fn dead_peers_cost_a_node_with_enough_peers_few_dials_and_none_is_left_out() {
+    let create_stored = |index| StoredPeer {
+        peer: get_peer_id(index),
+        address: get_address(index),
+        is_random: true,
+    };
+    let mut node = crate::harness::Node::new(|config| {
+        config.stored_peers = (100..164).map(create_stored).collect()
+    });
+    (1..=4).for_each(|index| assert!(node.accept_peer(index, &Hello::default())));
+    let mut dial_counts = [0; 64];
+    for _ in 0..100 * SLOT_DURATION.as_secs() {
+        for target in crate::harness::list_dials(&node.run_seconds(1)) {
+            dial_counts[get_index(target.peer.unwrap()) - 100] += 1;
+            node.manager.handle_dial_failure(target, DialFailure::Timeout, node.now);
+        }
+    }
+    assert!(dial_counts.iter().all(|count| *count >= 12), "{dial_counts:?}");
+    assert!(dial_counts.iter().sum::<usize>() <= 1100 + 56 * 13, "{dial_counts:?}");
+}
+
+#[test]
+fn each_dead_peer_costs_a_node_without_enough_peers_about_one_dial_a_slot() {
     let mut simulation = Simulation::new(42, 48, 48);
     simulation.run_slots(3);
     simulation.running_count = 1;
@@ -350,7 +397,7 @@ fn many_dead_peers_cost_about_ten_dials_a_slot() {
     simulation.run_slots(10);
     simulation.dial_count = 0;
     simulation.run_slots(100);
-    assert!((800..=1100).contains(&simulation.dial_count), "{}", simulation.dial_count);
+    assert!((40 * 100..=40 * 137).contains(&simulation.dial_count), "{}", simulation.dial_count);
 }
 
 #[test]
