@@ -232,7 +232,11 @@ pub async fn run_node(options: NodeOptions, environment: Environment) -> Result<
     }
     let history = HistoryHandle::start(
         config.clone(),
-        HistoryDriverOptions { order: options.download_order, ..HistoryDriverOptions::default() },
+        HistoryDriverOptions {
+            order: options.download_order,
+            download_mbit_s: options.download_mbit_s,
+            ..HistoryDriverOptions::default()
+        },
         stores,
         channels.history,
     )?;

@@ -235,6 +235,8 @@ pub struct LinkLoad {
     pub queued_upload_bytes: usize,
     /// The queueing delay that most connections had in common. `None` without a new sample.
     pub queueing_delay: Option<Duration>,
+    /// Received bytes wait for the download limit.
+    pub is_download_capped: bool,
 }
 
 #[derive(Clone, Debug)]

@@ -26,6 +26,8 @@ pub const MAX_RESPONSE_BYTES: usize = crate::MAX_CHUNK_BYTES;
 pub const LARGE_RESPONSE_BYTES: usize = 4 * MIB;
 /// Requests in flight, and the upper bound of the window.
 pub const MAX_REQUESTS: usize = 56;
+/// Requests in flight under a download limit, plus one for each `MIN_BYTES_PER_SECOND` of it.
+pub const MIN_CAPPED_REQUESTS: usize = 2;
 /// Fewer senders on home links may not fill a downlink, and each one that rejoins starts with a burst.
 pub const MIN_WINDOW: usize = 4;
 /// A source with this many responses a second is fast. One in a swarm on home links sends about one.

@@ -91,12 +91,14 @@ pub(super) struct Loads {
     by_pool: [Load; 3],
     /// The peers with a nonzero `window_count`.
     pub source_count: usize,
+    pub proven_in_flight_count: usize,
     by_peer: BTreeMap<PeerId, Load>,
 }
 
 impl Loads {
     pub fn add_request(&mut self, request: &Request, now: Timestamp) {
         self.total.add_request(request, now);
+        self.proven_in_flight_count += usize::from(request.is_in_flight && !request.is_probe);
         let pools = Pool::iter_pools(request.is_probe, request.reserved_bytes);
         for pool in pools.filter(|_| request.extra_probe.is_none()) {
             self.by_pool[pool as usize].add_request(request, now);

@@ -5,6 +5,7 @@
 
 mod action;
 mod announcer;
+mod download_limit;
 mod inventory;
 mod joiners;
 pub mod limits;

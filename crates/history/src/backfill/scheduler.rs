@@ -11,6 +11,7 @@ use cassowary_types::p2p::{LinkLoad, PeerId};
 use rand::SeedableRng;
 
 use super::action::{Action, Failure, Ticket};
+use super::download_limit::DownloadLimit;
 use super::inventory::{Inventory, Item, ItemKind};
 use super::limits::*;
 use super::load::{ExtraProbe, Loads, Pool, Request};
@@ -24,6 +25,8 @@ pub struct SchedulerOptions {
     pub order: DownloadOrder,
     /// Must differ between nodes, or they all request the same items.
     pub seed: u64,
+    /// The limit that the transport applies to responses.
+    pub download_mbit_s: Option<f64>,
 }
 
 #[derive(Debug)]
@@ -33,6 +36,7 @@ pub struct Scheduler {
     requests: BTreeMap<Ticket, Request>,
     next_ticket: u64,
     window: SourceWindow,
+    download_limit: DownloadLimit,
     /// The limit of `RESERVED_POOL` at the last `poll_actions`.
     max_reserved_bytes: usize,
     mean_latency: Duration,
@@ -57,6 +61,7 @@ impl Scheduler {
             requests: BTreeMap::new(),
             next_ticket: 0,
             window: SourceWindow::default(),
+            download_limit: DownloadLimit::new(options.download_mbit_s),
             max_reserved_bytes: MAX_RESERVED_BYTES,
             mean_latency: TARGET_LATENCY,
             probe_credit: ProbeCredit::default(),
@@ -170,6 +175,7 @@ impl Scheduler {
     }
 
     pub fn handle_link_load(&mut self, load: LinkLoad, now: Timestamp) {
+        self.download_limit.record_load(load.is_download_capped, self.get_load().0);
         if let Some(delay) = load.queueing_delay.filter(|_| !self.requests.is_empty()) {
             let loads = self.sum_requests(now);
             let has_fast_source = self.peers.iter().any(|(id, peer)| {
@@ -456,6 +462,7 @@ impl Scheduler {
             |it: &Request| it.is_probe && it.is_in_flight && now >= it.send_time + it.timeout;
         if !self.requests.values().any(is_overdue)
             || self.requests.values().any(|request| request.extra_probe == Some(kind))
+            || !self.download_limit.allows_request(true, loads)
             || loads.total.in_flight_count >= MAX_REQUESTS
             || loads.total.open_count >= MAX_OPEN_REQUESTS
         {
@@ -524,6 +531,7 @@ impl Scheduler {
                 && own.reserved_bytes <= free_bytes.saturating_sub(peer.response_limit)
         };
         let has_capacity = free_count > 0
+            && self.download_limit.allows_request(peer.is_unproven(), loads)
             && (own.window_count > 0 || loads.source_count < self.window.get_size())
             && own.open_count < peer.get_allowance(is_state_download)
             && total.open_count < MAX_OPEN_REQUESTS
@@ -559,7 +567,8 @@ impl Scheduler {
         // A second copy costs bytes, so it is only for an idle peer or an item that a client needs.
         let item = (straggler_item.filter(|item| self.selector.prioritized.contains(item)))
             .or_else(|| self.selector.select_item(&peer.claims.items))
-            .or(straggler_item.filter(|_| own_load.in_flight_count == 0))?;
+            .or(straggler_item
+                .filter(|_| own_load.in_flight_count == 0 && !self.download_limit.is_capped))?;
         if let Some(ticket) = straggler.filter(|_| straggler_item == Some(item)) {
             self.requests.entry(ticket).and_modify(|request| request.straggler_time = None);
         }

@@ -70,8 +70,12 @@ fn count_sources(
         let (requests, now) =
             (poll_requests(scheduler, round_duration * round), round_duration * (round + 1));
         let peer_count = BTreeSet::from_iter(requests.iter().map(|(.., peer)| peer)).len();
-        let load =
-            LinkLoad { upload_rate: None, queued_upload_bytes: 0, queueing_delay: Some(delay) };
+        let load = LinkLoad {
+            is_download_capped: false,
+            upload_rate: None,
+            queued_upload_bytes: 0,
+            queueing_delay: Some(delay),
+        };
         scheduler.handle_link_load(load, now);
         for (ticket, ..) in &requests {
             scheduler.handle_response(*ticket, get_bytes(peer_count) / requests.len(), now);
@@ -334,4 +338,33 @@ fn measure_honest_peer_delay(
         false
     });
     served_time.map_or(Duration::MAX, |time| time - connection_time)
+}
+
+#[test]
+fn responses_that_wait_for_the_download_limit_cause_no_further_requests() {
+    for (item_count, is_download_capped, expected_count) in
+        [(1000, true, 2), (1, true, 1), (1000, false, 24)]
+    {
+        let mut items = Inventory::default();
+        items[ItemKind::Chunk] = (0..item_count).collect();
+        let mut scheduler =
+            Scheduler::new(SchedulerOptions { download_mbit_s: Some(0.2), ..Default::default() });
+        scheduler.set_missing(items.clone());
+        for peer in (0..24).map(|byte| PeerId(Root::repeat_byte(byte))) {
+            scheduler.add_peer(peer, Duration::ZERO);
+            scheduler.set_claims(peer, Claims { items: items.clone(), ..Claims::default() });
+        }
+        let load = LinkLoad {
+            upload_rate: None,
+            queued_upload_bytes: 0,
+            queueing_delay: None,
+            is_download_capped,
+        };
+        let counts = (0..150).map(|round| {
+            let request_count = poll_requests(&mut scheduler, SHORT_ROUND * round).len();
+            scheduler.handle_link_load(load, SHORT_ROUND * (round + 1));
+            request_count
+        });
+        assert_eq!(counts.sum::<usize>(), expected_count, "{item_count} items, {load:?}");
+    }
 }

@@ -236,7 +236,8 @@ mod tests {
     #[test]
     fn search_for_a_checkpoint_source_stays_frequent() {
         let config = ChainBuilder::new(1, 64).get_config().clone();
-        let options = SchedulerOptions { order: DownloadOrder::default(), seed: 1 };
+        let options =
+            SchedulerOptions { order: DownloadOrder::default(), seed: 1, download_mbit_s: None };
         let checkpoint = config.get_genesis_checkpoint();
         let mut now = Timestamp::ZERO;
         let mut download = CheckpointDownload::new(checkpoint, config, None, options, now);

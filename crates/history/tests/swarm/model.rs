@@ -160,7 +160,11 @@ impl Swarm {
             .chain(std::iter::repeat_n(Role::Joiner, scenario.joiner_count))
             .chain(hostile_roles.take(scenario.hostile_count));
         let create_node = |role| {
-            let options = SchedulerOptions { order: scenario.order, seed: random.random() };
+            let options = SchedulerOptions {
+                order: scenario.order,
+                seed: random.random(),
+                download_mbit_s: None,
+            };
             let mut node = Node {
                 role,
                 upload_rate: match role {
@@ -243,7 +247,12 @@ impl Swarm {
         for (index, queued_upload_bytes) in queued_bytes.into_iter().enumerate() {
             let node = self.get_node_for_input(index);
             let (upload_rate, queueing_delay) = (Some(node.upload_rate), Some(Duration::ZERO));
-            let load = LinkLoad { upload_rate, queued_upload_bytes, queueing_delay };
+            let load = LinkLoad {
+                is_download_capped: false,
+                upload_rate,
+                queued_upload_bytes,
+                queueing_delay,
+            };
             node.uploads.handle_link_load(load);
             node.scheduler.handle_link_load(load, now);
         }

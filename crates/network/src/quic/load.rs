@@ -28,6 +28,7 @@ impl Transport {
         LinkLoad {
             upload_rate: self.uplink.get_measured_rate().into_iter().chain(cap).reduce(f64::min),
             queued_upload_bytes,
+            is_download_capped: !self.capped_responses.is_empty(),
             queueing_delay: delays.get(delays.len() / 4).copied(),
         }
     }

@@ -44,7 +44,11 @@ pub(super) fn spawn_service(
         .on_thread_start(create_priority_hook(BACKGROUND_NICENESS))
         .build()?;
     let context = Arc::new(JobContext::new(config, stores));
-    let scheduler_options = SchedulerOptions { order: options.order, seed: rand::random() };
+    let scheduler_options = SchedulerOptions {
+        order: options.order,
+        seed: rand::random(),
+        download_mbit_s: options.download_mbit_s,
+    };
     let service = HistoryService::new(context.clone(), scheduler_options);
     std::thread::Builder::new().name("history".into()).spawn(move || {
         if let Err(error) = runtime.block_on(run_service(service, context, &mut channels)) {

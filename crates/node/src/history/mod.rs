@@ -23,6 +23,8 @@ const MAX_QUEUED_PRIORITIZED_ROOTS: usize = 16;
 #[derive(Clone, Copy, Debug)]
 pub struct HistoryDriverOptions {
     pub order: DownloadOrder,
+    /// The limit that the network applies to the channel's responses.
+    pub download_mbit_s: Option<f64>,
     /// Threads that verify, read and write. Default: one per core, at most 8, and one for the disk.
     pub worker_count: usize,
 }
@@ -30,7 +32,11 @@ pub struct HistoryDriverOptions {
 impl Default for HistoryDriverOptions {
     fn default() -> Self {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-        Self { order: DownloadOrder::default(), worker_count: core_count.min(8) + 1 }
+        Self {
+            order: DownloadOrder::default(),
+            download_mbit_s: None,
+            worker_count: core_count.min(8) + 1,
+        }
     }
 }
 

@@ -19,6 +19,8 @@ struct RequestClass {
 
 struct Deadline {
     time: Timestamp,
+    /// The time of the request or of the last `record_load`.
+    update_time: Timestamp,
     class: RequestClass,
     timeout_factor: u32,
 }
@@ -42,7 +44,18 @@ impl RequestDeadlines {
         let timeout_factor =
             *self.timeout_factors.get(&class).filter(|_| !has_fixed_timeout).unwrap_or(&1);
         let time = now + request.timeout * timeout_factor;
-        self.deadlines.insert(request.id, Deadline { time, class, timeout_factor });
+        self.deadlines
+            .insert(request.id, Deadline { time, update_time: now, class, timeout_factor });
+    }
+
+    /// Time in which responses wait for this node's download limit does not count against their peers.
+    pub fn record_load(&mut self, is_download_capped: bool, now: Timestamp) {
+        for deadline in self.deadlines.values_mut() {
+            let update_time = std::mem::replace(&mut deadline.update_time, now);
+            if is_download_capped {
+                deadline.time += now.saturating_sub(update_time);
+            }
+        }
     }
 
     pub fn remove_request(&mut self, id: RequestId) {
@@ -97,6 +110,19 @@ mod tests {
             assert_eq!(now.as_secs(), expected_seconds);
             assert_eq!(std::iter::from_fn(|| deadlines.take_expired(now)).count(), 2);
         }
+    }
+
+    #[test]
+    fn time_at_the_download_limit_does_not_count() {
+        let (mut deadlines, timeout) = (RequestDeadlines::default(), Duration::from_secs(10));
+        let (id, peer, service) = (RequestId(0), PeerId(Root::ZERO), Service::History);
+        let (body, max_response_bytes) = Default::default();
+        let request = OutboundRequest { id, peer, service, body, max_response_bytes, timeout };
+        deadlines.add_request(&request, false, Duration::from_secs(100));
+        for (second, is_download_capped) in [(103, true), (105, false), (109, true)] {
+            deadlines.record_load(is_download_capped, Duration::from_secs(second));
+        }
+        assert_eq!(deadlines.get_deadline(), Some(Duration::from_secs(117)));
     }
 
     #[test]

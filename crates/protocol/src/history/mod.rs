@@ -194,6 +194,7 @@ impl HistoryService {
             }
             NetworkEvent::LinkLoad(load) => {
                 self.server.uploads.handle_link_load(load);
+                self.request_deadlines.record_load(load.is_download_capped, now);
                 self.backfill.scheduler.handle_link_load(load, now);
                 self.download.iter_mut().for_each(|it| it.scheduler.handle_link_load(load, now));
             }

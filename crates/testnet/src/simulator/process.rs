@@ -107,7 +107,7 @@ impl NodeProcess {
         let stores = HistoryStores { history, snapshots, chain: store.clone() };
         let job_context = Arc::new(JobContext::new(config.clone(), stores));
         let options =
-            SchedulerOptions { order: Default::default(), seed: environment.driver.process_id };
+            SchedulerOptions { seed: environment.driver.process_id, ..Default::default() };
         let missing = MissingAnchor::find(config, &store, &history_reader, floor, checkpoint)?;
         let mut process = Self {
             node: None,

@@ -60,6 +60,7 @@ fn count_responses(peers: &[(usize, UploadClass, bool)], step_count: u32) -> Vec
             counts[index] += 1;
         }
         queue.handle_link_load(LinkLoad {
+            is_download_capped: false,
             upload_rate: Some(RESPONSE_BYTES as f64 / STEP.as_secs_f64()),
             queued_upload_bytes: sending.len() * RESPONSE_BYTES,
             queueing_delay: None,
@@ -198,6 +199,7 @@ fn slow_readers_of_large_responses_yield_to_a_fast_one_and_still_finish() {
             }
         }
         queue.handle_link_load(LinkLoad {
+            is_download_capped: false,
             upload_rate: None,
             queued_upload_bytes: 0,
             queueing_delay: None,
