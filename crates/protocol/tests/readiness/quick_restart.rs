@@ -243,3 +243,21 @@ fn quick_restart_reports_and_votes_in_a_partition_of_any_size_and_length() {
         assert!(has_voted(&network, 0) && get_first_report(&network, 0).0 >= 130 + partition_slots);
     }
 }
+
+#[test]
+fn restart_on_a_fast_clock_is_quick_only_if_the_clock_is_corrected_within_four_slots() {
+    for delay_slots in [2, 4] {
+        let mut network = Network::new(&[40, 60]);
+        network.run_slots(10);
+        (network.hosts[0].side, network.hosts[0].clock_offset_slots) = (1, 10);
+        network.start_node(0);
+        network.run_slots(delay_slots);
+        assert_silent(&network, 0, "evidence");
+        network.hosts[0].clock_offset_slots = 0;
+        network.run_slots(30);
+        match delay_slots {
+            2 => assert!(get_first_report(&network, 0).0 >= 12),
+            _ => assert_silent(&network, 0, "evidence"),
+        }
+    }
+}

@@ -171,6 +171,8 @@ impl<'a> Simulation<'a> {
                     .add("clocks_wrong_by_hours", (offset_ms.abs() >= HOUR_MS).into());
                 if offset_ms < 0 && !world.checker.restarts.has_boot_time(host) {
                     world.checker.evidence.record_slow_clock(host);
+                } else if offset_ms == 0 {
+                    world.checker.record_clock_correction(host, now);
                 }
                 hosts[host].set_clock(offset_ms, world)?;
             }

@@ -1,6 +1,9 @@
 //! Fixed seeds of each family. A test also fails if its faults did not happen.
 
-use super::{Counters, Family, run_seed};
+use super::fixture::FixtureKind;
+use super::scenario::{Crash, Fault, HostSet, Role, Scenario};
+use super::simulation::Simulation;
+use super::{Counters, Family, SLOT_DURATION, run_seed};
 
 /// Any change to a datagram changes a run. These run as well until a rare event has occurred.
 const EXTRA_SEEDS: std::ops::Range<u64> = 100..164;
@@ -29,10 +32,35 @@ fn check_seeds(
     counters
 }
 
+/// Host 0 has 40% of the stake, and is cut off from before its restart until long after its report.
 #[test]
-#[should_panic(expected = "P6: reported although only")]
-fn restart_on_a_fast_clock_that_is_soon_corrected_awaits_a_majority() {
-    check_seeds(Family::ClockRestore, [91_000_288], "");
+fn restart_on_a_fast_clock_that_is_soon_corrected_is_checked_as_a_quick_restart() {
+    let get_time = |slot| SLOT_DURATION.mul_f64(slot);
+    let [minority, majority] = [0, 1].map(|host| HostSet::default().with_host(host));
+    let scenario = Scenario {
+        fixture: FixtureKind::Genesis,
+        roles: [0..51, 51..128].map(|indices| Role::Validator(indices.collect())).into(),
+        boot_node_count: 2,
+        target_peer_count: 12,
+        payload_retention: None,
+        has_builder: false,
+        may_leave_assumptions: false,
+        has_file_backups: false,
+        has_timely_blocks: false,
+        lost_hosts: HostSet::default(),
+        faults: vec![
+            (get_time(10.5), Fault::Partition(vec![(minority, majority), (majority, minority)])),
+            (get_time(14.3), Fault::Crash(0, Crash::EXIT)),
+            (get_time(14.3), Fault::Clock { host: 0, offset_ms: 120_000 }),
+            (get_time(16.5), Fault::Clock { host: 0, offset_ms: 0 }),
+            (get_time(50.5), Fault::Partition(Vec::new())),
+        ],
+        fault_slot_count: 52,
+    };
+    for seed in 0..3 {
+        let report = Simulation::new(&scenario, seed).unwrap().run_to_end();
+        assert_eq!(report.violation, None, "seed {seed}");
+    }
 }
 
 #[test]

@@ -136,6 +136,13 @@ impl EvidenceModel {
         self.waits[host].iter_mut().for_each(|wait| wait.kind = StartKind::SlowClock);
     }
 
+    /// The wait of `host` has begun again, early enough to be a quick restart.
+    pub fn record_quick_restart(&mut self, host: HostIndex) {
+        if let Some(wait) = self.waits[host].as_mut().filter(|it| it.kind == StartKind::Ordinary) {
+            wait.kind = StartKind::Quick;
+        }
+    }
+
     /// Call it when `host` publishes a vote, which is evidence for a later start in the same slot.
     pub fn record_vote(&mut self, host: HostIndex, network: &Network) {
         if let Some(progress) = self.progress[host] {

@@ -21,7 +21,7 @@ use cassowary_types::p2p::{Offense, PeerId, Topic};
 use cassowary_types::{Checkpoint, Slot, Timestamp};
 
 pub use self::convergence::ConvergenceChecker;
-use self::evidence::{EvidenceModel, Progress};
+use self::evidence::{EvidenceModel, Progress, StartKind};
 use self::finality::FinalityChecker;
 use self::heads::HeadChecker;
 use self::history::HistoryChecker;
@@ -109,6 +109,13 @@ impl Checker {
             peers.map(|(peer, snapshot)| (peer, snapshot.head)).collect(),
             now,
         );
+    }
+
+    /// A waiting node whose clock is corrected may continue like one that starts at `now`.
+    pub fn record_clock_correction(&mut self, host: HostIndex, now: Timestamp) {
+        if self.restarts.classify_start(host, now, now, &self.ledger.config) == StartKind::Quick {
+            self.evidence.record_quick_restart(host);
+        }
     }
 
     pub fn record_stop(&mut self, host: HostIndex) {
