@@ -26,6 +26,12 @@ fn sum_stake(chain: &Chain, validators: impl Iterator<Item = usize>) -> Gwei {
     validators.map(|index| state.get_vote_weight(index)).sum()
 }
 
+/// Returns the most that `validators` can lose to an inactivity leak from the finalized state until `epoch`.
+fn sum_max_leak(chain: &Chain, validators: impl Iterator<Item = usize>, epoch: Epoch) -> Gwei {
+    let state = &chain.get_finalized_anchor().state;
+    validators.map(|it| state.get_vote_weight(it) - state.compute_leaked_weight(it, epoch)).sum()
+}
+
 #[derive(Clone, Copy, Debug, Default)]
 struct SlotTally {
     signer_count: usize,
@@ -56,6 +62,10 @@ pub struct Evidence {
     signers: SignerSet,
     /// The `signers` of `SignerKind::Intact`.
     intact_signers: SignerSet,
+    /// See `set_leak_end_epoch`.
+    leak_end_epoch: Epoch,
+    /// The `sum_max_leak` of `intact_signers`.
+    max_intact_leak: Gwei,
     /// The kind of the directories and the head's justified epoch at the last count of the node's own keys.
     own_key_inputs: Option<(SignerKind, Epoch)>,
     slots: BTreeMap<Slot, SlotTally>,
@@ -74,12 +84,22 @@ impl Evidence {
         }
     }
 
+    /// Makes `covers_every_quorum` allow for a chain that has leaked the intact signers until `epoch`.
+    pub fn set_leak_end_epoch(&mut self, chain: &Chain, epoch: Epoch) {
+        if std::mem::replace(&mut self.leak_end_epoch, epoch) != epoch {
+            self.finalized = None;
+            self.update_weights(chain);
+        }
+    }
+
     fn update_weights(&mut self, chain: &Chain) {
         if self.finalized.replace(chain.get_finalized()) != Some(chain.get_finalized()) {
             self.total_stake = chain.get_finalized_anchor().state.compute_total_vote_weight();
             for set in [&mut self.signers, &mut self.intact_signers] {
                 set.stake = sum_stake(chain, set.validators.iter());
             }
+            self.max_intact_leak =
+                sum_max_leak(chain, self.intact_signers.validators.iter(), self.leak_end_epoch);
         }
     }
 
@@ -87,6 +107,8 @@ impl Evidence {
         self.update_weights(chain);
         self.signers.add_validators(chain, validators);
         if kind == SignerKind::Intact {
+            let new_signers = validators.iter_difference(&self.intact_signers.validators);
+            self.max_intact_leak += sum_max_leak(chain, new_signers, self.leak_end_epoch);
             self.intact_signers.add_validators(chain, validators);
         }
     }
@@ -167,7 +189,8 @@ impl Evidence {
 
     /// Returns whether every checkpoint that has been finalized has an intact signer among its voters.
     pub fn covers_every_quorum(&self) -> bool {
-        self.intact_signers.stake > self.total_stake / 3
+        self.intact_signers.stake - self.max_intact_leak
+            > (self.total_stake - self.max_intact_leak) / 3
     }
 
     pub fn has_nearly_all_stake(&self) -> bool {

@@ -17,21 +17,24 @@ pub struct FirstReport {
     head_slot: Option<Slot>,
     /// The highest epoch that a lost finality floor can have had.
     finalized_epoch: Epoch,
+    /// `may_waive_first_report` at the end of the wait.
+    pub is_waivable: bool,
 }
 
 /// Returns whether `StartOptions::is_evidence_waived` also waives a `FirstReport`. A reboot can take both the
-/// newest blocks and their record. A node without keys ignores that, since no new block need ever come.
+/// newest blocks and their record. A node without keys or a finality floor has reported none.
 pub fn may_waive_first_report(chain: &Chain, keys: &KeyStore) -> bool {
     let is_head_older =
         keys.get_last_current().is_some_and(|it| it.head_slot > chain.get_head().slot);
     let is_same_boot = keys.measure_last_current_age().is_some();
-    !is_head_older && (is_same_boot || keys.get_keys().is_empty())
+    let is_new = keys.get_keys().is_empty() && keys.get_finality_floor().is_none();
+    !is_head_older && (is_same_boot || is_new)
 }
 
 impl FirstReport {
     /// Returns the conditions for a node whose `wait` has just ended.
     pub fn new(chain: &Chain, keys: &KeyStore, wait: &Wait, clock_lag: Option<ClockLag>) -> Self {
-        let start_slot = wait.start_slot;
+        let (start_slot, is_waivable) = (wait.start_slot, may_waive_first_report(chain, keys));
         if keys.may_have_lost_record() {
             let slot = wait.get_last_lost_slot(clock_lag);
             return Self {
@@ -39,6 +42,7 @@ impl FirstReport {
                 // The evidence gives no tighter bound: a restored snapshot claims to be intact, and
                 // after an inactivity leak a quorum can lack every member of the intact third.
                 finalized_epoch: get_max_finalized_epoch(slot),
+                is_waivable,
             };
         }
         // A lost block can have finalized what the head's state is about to.
@@ -63,6 +67,7 @@ impl FirstReport {
         Self {
             head_slot: head_slot.filter(|slot| chain.get_head().slot < *slot),
             finalized_epoch: 0,
+            is_waivable,
         }
     }
 

@@ -183,10 +183,12 @@ impl ReadinessMachine {
         !matches!(self.readiness, Readiness::Waiting { reason, .. } if !reason.allows_signing())
     }
 
-    /// Returns whether the node may replace `last_current`. Under a waiver, the previous value is what
-    /// makes the next start await a new block too.
+    /// Returns whether the node may replace `last_current`. The previous value is what makes a later
+    /// start under a waiver await a new block too.
     pub fn may_record_current(&self) -> bool {
-        self.is_current() && !(self.is_evidence_waived && self.first_report.is_some())
+        let lacks_block =
+            matches!(self.readiness, Readiness::Waiting { reason: WaitReason::NewBlock, .. });
+        self.is_current() && !(lacks_block && self.first_report.is_some_and(|it| !it.is_waivable))
     }
 
     pub fn may_report(&self) -> bool {
@@ -201,7 +203,8 @@ impl ReadinessMachine {
             recovery.update_source(chain, keys, slot);
             recovery.source_epoch
         });
-        let is_recovered = self.recovery.is_some() && source_epoch.is_none();
+        let is_waived = self.is_evidence_waived && keys.may_lack_signatures();
+        let is_recovered = (self.recovery.is_some() || is_waived) && source_epoch.is_none();
         if source_epoch.is_none() && self.may_report() {
             self.recovery = None;
             keys.accept_copy();
@@ -301,6 +304,7 @@ impl ReadinessMachine {
 
         if let Phase::Waiting(wait) = &mut self.phase {
             wait.assume_clock_lag(future_chain.unproven_lag_slots);
+            future_chain.first_majority_slot.inspect(|slot| wait.record_majority_block(*slot));
             wait.record_claims(sync, clock_slot + get_max_claimed_lag_slots(chain.get_config()));
             let is_waived = self.is_evidence_waived && !keys.may_have_lost_record();
             let reason = wait.find_reason(chain, pools, keys, is_waived, now);

@@ -24,15 +24,12 @@ pub fn is_unused_at_launch(keys: &KeyStore, start_slot: Slot) -> bool {
         && start_slot <= keys.get_last_signed_slot().unwrap_or(0) + LAUNCH_SLOTS
 }
 
-/// Returns whether neither directory shows that the network has run up to `start_slot`. A copied record
-/// that lacks a key does show it, until the operator accepts the copy.
-pub fn precedes_launch(chain: &Chain, keys: &KeyStore, start_slot: Slot) -> bool {
-    (!keys.is_copied() || keys.has_complete_records())
-        && keys.get_last_signed_slot().is_none()
+/// Returns whether the directories record no signature, no reported block and no finality.
+pub fn precedes_launch(chain: &Chain, keys: &KeyStore) -> bool {
+    keys.get_last_signed_slot().is_none()
         && keys.get_finality_floor().is_none_or(|floor| floor.epoch == 0)
         && keys.get_last_current().is_none_or(|record| record.head_slot == 0)
         && chain.get_finalized().epoch == 0
-        && chain.iter_blocks(1).next().is_none_or(|(slot, _)| slot > start_slot)
 }
 
 /// Returns the highest epoch that the head's chain justifies.

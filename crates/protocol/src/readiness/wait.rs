@@ -2,10 +2,11 @@
 
 use cassowary_storage::{KeyStore, LastCurrent};
 use cassowary_types::constants::SLOTS_PER_EPOCH;
-use cassowary_types::{Checkpoint, Epoch, Root, Slot, Timestamp};
+use cassowary_types::{Checkpoint, Epoch, Root, Slot, Timestamp, get_epoch};
 
 use super::clock_lag::ClockLag;
 use super::evidence::{Evidence, is_evidence};
+use super::future_chain::has_stored_majority_block;
 use super::last_current::{covers_record, may_report_finality, predict_finalized_epoch};
 use super::limits::*;
 use super::restore::{
@@ -69,6 +70,8 @@ pub struct Wait {
     awaited_head_slot: Slot,
     /// The highest finalized epoch that a peer has claimed, or that presence has named.
     claimed_finalized_epoch: Epoch,
+    /// Whether the node's records, or a block that a majority has signed, show that the network has run.
+    has_network_run: bool,
 }
 
 impl Wait {
@@ -97,6 +100,7 @@ impl Wait {
             evidence_time: None,
             awaited_head_slot: record.map_or(0, |record| record.head_slot),
             claimed_finalized_epoch: 0,
+            has_network_run: !precedes_launch(chain, keys) || has_stored_majority_block(chain),
         }
     }
 
@@ -145,11 +149,24 @@ impl Wait {
         clock_lag.map_or(0, |lag| lag.get_last_lost_slot()).max(self.start_slot)
     }
 
-    /// Returns whether all stake has signed, and neither this node nor a peer knows of an earlier chain.
+    /// Takes the slot of an imported block with the signatures of a majority of the sync committee.
+    pub fn record_majority_block(&mut self, slot: Slot) {
+        self.has_network_run |= slot <= self.start_slot;
+    }
+
+    /// Returns whether all stake has signed, and neither this node nor a peer knows of an earlier chain
+    /// of a majority. A minority that has started first proposes blocks, but can justify none.
     pub fn is_late_launch(&self, chain: &Chain, keys: &KeyStore) -> bool {
-        self.get_signers().has_all_stake()
+        // Keys that were added to an intact directory come from another node. Those of a lost record, as
+        // after a late `keys install`, need another node's intact directories to confirm the launch.
+        let may_be_unused = keys.has_complete_records()
+            || keys.is_recovered()
+            || (keys.is_copied() && self.get_signers().get_intact_share().seen > 0);
+        may_be_unused
+            && self.get_signers().has_all_stake()
             && self.claimed_finalized_epoch == 0
-            && precedes_launch(chain, keys, self.start_slot)
+            && !self.has_network_run
+            && precedes_launch(chain, keys)
     }
 
     /// Returns the evidence, and the slot that it is newer than.
@@ -174,8 +191,13 @@ impl Wait {
             .take_if(|_| !is_intact && clock_slot >= self.start_slot + QUICK_RESTART_SLOTS);
         self.update_evidence_slot(pools, keys);
         let own_kind = classify_own_keys(chain, keys, self.start_slot);
-        self.evidence.count_own_keys(chain, keys, own_kind);
-        self.presence.count_own_keys(chain, keys, own_kind);
+        for evidence in [&mut self.evidence, &mut self.presence] {
+            // Any other node's floor and vote bounds cover a chain that has finalized after a leak.
+            if keys.may_lack_signatures() {
+                evidence.set_leak_end_epoch(chain, get_epoch(self.start_slot + ASSUMED_LAG_SLOTS));
+            }
+            evidence.count_own_keys(chain, keys, own_kind);
+        }
         self.count_signatures(chain, pools, is_intact, now);
         self.record_progress(chain, now);
         // On a wrong clock, the node's own keys, its record and old votes can all pass for evidence.

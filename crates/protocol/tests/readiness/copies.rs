@@ -656,12 +656,24 @@ fn restore_beside_a_leaked_host(stake_percentages: [u64; 3], is_data_lost: bool)
 
 #[test]
 fn copied_node_awaits_finality_that_an_inactivity_leak_has_allowed() {
-    assert_silent(&restore_beside_a_leaked_host([44, 22, 34], true), 1, "lost_finality");
+    assert_silent(&restore_beside_a_leaked_host([44, 22, 34], true), 1, "intact_evidence");
 }
 
-/// The nodes have the inputs of a restore after an outage of the whole network.
 #[test]
-#[should_panic(expected = "is slashable with")]
 fn copied_node_that_has_finalized_alone_after_a_leak_does_not_vote_beside_the_leaked_stake() {
-    restore_beside_a_leaked_host([0, 66, 34], false).run_slots(40);
+    let mut network = restore_beside_a_leaked_host([0, 66, 34], false);
+    network.run_slots(40);
+    assert_silent(&network, 1, "intact_evidence");
+}
+
+#[test]
+fn copied_node_resumes_after_an_outage_that_cannot_have_leaked_the_intact_third() {
+    let mut network = Network::new(&[60, 40]);
+    network.run_slots(140);
+    (0..2).for_each(|index| network.stop_node(index));
+    network.run_slots(32_000);
+    network.restore_node(0, network.copy_directories(0));
+    network.start_node(1);
+    network.run_slots(140);
+    assert!(get_first_report(&network, 0).1 > 1000);
 }

@@ -87,7 +87,6 @@ fn unused_copies_of_all_stake_keep_their_finality_while_every_holder_is_cut_off(
 }
 
 #[test]
-#[should_panic(expected = "the larger node still waits")]
 fn late_launch_with_all_stake_survives_a_restart_of_the_larger_node() {
     let mut network = create_stopped_network(&[31, 69], 200);
     start_from_unused_copy(&mut network, 0);
@@ -97,6 +96,57 @@ fn late_launch_with_all_stake_survives_a_restart_of_the_larger_node() {
     network.stop_node(1);
     network.run_slots(24);
     network.start_node(1);
-    network.run_slots(100);
-    assert_ne!(network.get_state_name(1), "intact_evidence", "the larger node still waits");
+    assert_launch_finalizes(&mut network, 130);
+}
+
+/// Host 1 has just started. It must report within 6 slots, and finality must follow within `timeout_slots`.
+fn assert_launch_finalizes(network: &mut Network, timeout_slots: u64) {
+    network.run_slots(6);
+    assert_eq!(network.get_state_name(1), "current");
+    network.run_slots(timeout_slots);
+    assert!(get_finalized_epoch(network, 0) > 0);
+}
+
+#[test]
+fn late_majority_joins_a_minority_that_has_run_since_genesis() {
+    let mut network = Network::before_genesis(&[31, 69]);
+    network.stop_node(1);
+    network.run_slots(140);
+    start_from_unused_copy(&mut network, 1);
+    assert_launch_finalizes(&mut network, 130);
+}
+
+/// Starts a host with the record that `keys install` writes after genesis.
+fn start_from_late_installation(network: &mut Network, index: usize) {
+    let (directories, keys) = (Directories::default(), network.hosts[index].keys.clone());
+    let mut store = KeyStore::open(&*directories.keys, &network.config, keys).unwrap();
+    store.mark_records_incomplete();
+    store.commit_record().unwrap();
+    network.restore_node(index, directories);
+}
+
+#[test]
+fn majority_that_installs_its_keys_after_genesis_joins_a_late_launch() {
+    let mut network = create_stopped_network(&[25, 75], 140);
+    start_from_unused_copy(&mut network, 0);
+    start_from_late_installation(&mut network, 1);
+    assert_launch_finalizes(&mut network, 200);
+}
+
+#[test]
+fn reinstalled_keys_are_no_launch_alone_or_beside_a_chain_that_a_majority_has_signed() {
+    for stale_percentage in [0, 25] {
+        let mut network = Network::new(&[100 - stale_percentage, stale_percentage]);
+        network.run_slots(4);
+        network.hosts[1].side = 1;
+        network.run_slots(200);
+        network.hosts[0].side = 1;
+        start_from_late_installation(&mut network, 0);
+        // The first process imports the majority's blocks, and the second finds them stored.
+        for _ in 0..2 {
+            network.run_slots(24);
+            assert_silent(&network, 0, "intact_evidence");
+            network.start_node(0);
+        }
+    }
 }

@@ -105,7 +105,6 @@ fn second_start_with_a_waiver_reports_no_older_head() {
 }
 
 #[test]
-#[should_panic(expected = "the first head is older")]
 fn waiver_reports_no_older_head_after_a_follower_has_lost_its_record_of_it() {
     let mut network = Network::new(&[100, 0]);
     network.run_slots(10);
@@ -118,5 +117,35 @@ fn waiver_reports_no_older_head_after_a_follower_has_lost_its_record_of_it() {
     (host.directories.keys, host.boot_count) = (host.directories.keys.copy_synced().into(), 1);
     network.start_node(1);
     network.run_slots(24);
-    assert!(get_first_report(&network, 1).0 >= last_head_slot, "the first head is older");
+    assert_silent(&network, 1, "new_block");
+    network.start_node(0);
+    network.run_slots(6);
+    assert!(get_first_report(&network, 1).0 >= last_head_slot);
+}
+
+/// Host 2 signs presence, but proposes nothing: its keys have no record.
+#[test]
+fn waiver_reports_no_older_head_after_a_start_without_it() {
+    for is_last_current_lost in [false, true] {
+        let mut network = Network::new(&[100, 0, 0]);
+        network.run_slots(10);
+        let backup = network.create_backup(1);
+        network.stop_node(2);
+        network.run_slots(2);
+        (0..2).for_each(|index| network.stop_node(index));
+        network.hosts[2].keys = network.hosts[0].keys.clone();
+        let host = &mut network.hosts[1];
+        host.directories.data = backup.data;
+        if is_last_current_lost {
+            (host.directories.keys, host.boot_count) =
+                (host.directories.keys.copy_synced().into(), 1);
+        }
+        network.start_node(2);
+        for is_evidence_waived in [false, true] {
+            network.hosts[1].options.is_evidence_waived = is_evidence_waived;
+            network.start_node(1);
+            network.run_slots(24);
+            assert_silent(&network, 1, "new_block");
+        }
+    }
 }

@@ -148,7 +148,6 @@ fn restart_before_the_first_vote_of_keys_without_a_record_needs_no_new_intact_ev
 }
 
 #[test]
-#[should_panic(expected = "the standby has stopped waiting")]
 fn keys_that_move_to_a_cut_off_standby_without_blocks_are_no_launch() {
     let mut network = Network::new(&[100, 0]);
     network.stop_node(1);
@@ -156,5 +155,42 @@ fn keys_that_move_to_a_cut_off_standby_without_blocks_are_no_launch() {
     network.run_slots(165);
     move_keys(&mut network, 0);
     network.run_slots(30);
-    assert_eq!(network.get_state_name(1), "intact_evidence", "the standby has stopped waiting");
+    assert_silent(&network, 1, "intact_evidence");
+    network.hosts[1].side = 0;
+    network.run_slots(200);
+    assert!(get_first_report(&network, 1).1 >= 3 && get_finalized_epoch(&network, 0) > 3);
+}
+
+#[test]
+fn accepted_copy_does_not_cover_added_keys() {
+    let mut network = Network::new(&[100, 0]);
+    network.run_slots(40);
+    network.hosts[1].side = 1;
+    network.run_slots(125);
+    network.hosts[1].directories = network.copy_directories(1);
+    move_keys(&mut network, 0);
+    network.run_slots(4);
+    accept_copy(&mut network, 1);
+    network.run_slots(30);
+    assert_silent(&network, 1, "intact_evidence");
+    network.hosts[1].side = 0;
+    network.run_slots(200);
+    assert!(get_first_report(&network, 1).1 >= 3 && get_finalized_epoch(&network, 0) > 3);
+}
+
+#[test]
+fn moved_keys_need_the_waiver_for_one_start_only() {
+    let mut network = Network::new(&[100, 0]);
+    network.run_slots(140);
+    move_keys(&mut network, 70);
+    network.stop_node(0);
+    network.run_slots(8);
+    assert_silent(&network, 1, "intact_evidence");
+    for is_evidence_waived in [true, false] {
+        network.hosts[1].options.is_evidence_waived = is_evidence_waived;
+        network.start_node(1);
+        network.run_slots(8);
+    }
+    network.run_slots(110);
+    assert!(has_voted(&network, 1));
 }

@@ -11,7 +11,7 @@ use crate::fields::{EXITED, GWEI_PER_INCREMENT, MAX_EFFECTIVE_INCREMENTS};
 use crate::participation::{FLAG_COUNT, Participation};
 use crate::{BeaconState, StateError};
 
-const DOWNWARD_THRESHOLD: Gwei = GWEI_PER_INCREMENT / 4;
+pub(super) const DOWNWARD_THRESHOLD: Gwei = GWEI_PER_INCREMENT / 4;
 const UPWARD_THRESHOLD: Gwei = GWEI_PER_INCREMENT * 5 / 4;
 
 /// Returns a negative value if the effective balance `weight` must follow `balance`. It has no

@@ -290,10 +290,13 @@ impl KeyStore {
         self.is_dirty |= self.record_files.leave_state(RecordState::Copied);
     }
 
-    /// Stores the operator's statement that a copied or lost record hides nothing.
+    /// Stores the operator's statement that a copied or lost record hides nothing. It does not cover keys
+    /// that were added to the directory.
     pub fn commit_accepted_copy(&mut self) -> Result<(), StorageError> {
         self.accept_copy();
-        self.mark_recovered();
+        if self.record_files.is_recovered_if_accepted {
+            self.mark_recovered();
+        }
         self.commit_record()
     }
 

@@ -108,6 +108,9 @@ pub struct RecordFiles {
     pub state: RecordState,
     /// See `KeyStore::has_used_copy`.
     pub has_used_copy: bool,
+    /// Whether the keys that are incomplete at `open` are so only because a record was lost, or have been
+    /// recovered. Otherwise they have signed on another node, whether or not the directory is a copy.
+    pub is_recovered_if_accepted: bool,
 }
 
 impl RecordFiles {
@@ -137,13 +140,17 @@ impl RecordFiles {
             .rev()
             .find_map(|(_, it)| it.stamp)
             .is_some_and(|it| it.state == RecordState::Copied);
-        let is_recovered = copies.last().is_some_and(|(_, copy)| {
-            let has_entry = |key: &ValidatorKey| {
-                copy.contents.record.vote_bounds.get_bounds(key.index).is_some()
-            };
-            copy.stamp.is_some_and(|it| it.state == RecordState::Recovered)
-                && keys.iter().all(has_entry)
-        });
+        let has_stored_state = |state| {
+            copies.last().is_some_and(|(_, copy)| {
+                let has_entry = |key: &ValidatorKey| {
+                    copy.contents.record.vote_bounds.get_bounds(key.index).is_some()
+                };
+                copy.stamp.is_some_and(|it| it.state == state) && keys.iter().all(has_entry)
+            })
+        };
+        let is_recovered = has_stored_state(RecordState::Recovered);
+        let is_recovered_if_accepted =
+            copies.is_empty() || is_recovered || has_stored_state(RecordState::Copied);
         let state = match (is_copied, is_recovered) {
             (true, _) => RecordState::Copied,
             (false, true) => RecordState::Recovered,
@@ -179,6 +186,7 @@ impl RecordFiles {
                 next_sequence_number,
                 state,
                 has_used_copy,
+                is_recovered_if_accepted,
             },
             record,
         ))
