@@ -3,14 +3,19 @@
 #![allow(clippy::unwrap_used, reason = "test helpers")]
 
 use std::process::Command;
+use std::sync::Mutex;
 use std::time::Duration;
 
 use cassowary_storage::{KeyStore, LastCurrent};
 use cassowary_types::{Checkpoint, NETWORK_FORMAT_VERSION, NetworkConfig, Root, SignatureScheme};
 
-/// Runs `script` in a directory in which `backup` is an earlier copy of `keys`, and returns whether
-/// `keys` then counts as a copy. Without `has_stamps`, both are as release 0.3.0 leaves them.
-fn detect_copy_after(script: &str, has_stamps: bool) -> bool {
+/// Until its `exec`, a child process holds the directory locks of every other test.
+static CHILD_PROCESS_LOCK: Mutex<()> = Mutex::new(());
+
+/// Runs `script` in a directory in which `backup_script` has earlier made `backup` from `keys`, and returns
+/// whether `keys` then counts as a copy. Without `has_stamps`, both are as release 0.3.0 leaves them.
+fn detect_copy_after(backup_script: &str, script: &str, has_stamps: bool) -> bool {
+    let _guard = CHILD_PROCESS_LOCK.lock().unwrap();
     let config = NetworkConfig {
         format_version: NETWORK_FORMAT_VERSION,
         signature_scheme: SignatureScheme::StandIn,
@@ -37,9 +42,11 @@ fn detect_copy_after(script: &str, has_stamps: bool) -> bool {
         }
     };
     KeyStore::create_directory(&path, &config, Vec::new(), 0).unwrap();
-    run_script("touch -t 202001010000 keys/node_key");
+    if !has_stamps {
+        std::thread::sleep(Duration::from_millis(2100));
+    }
     raise_floor(1);
-    run_script("cp -a keys backup");
+    run_script(backup_script);
     (2..4).for_each(raise_floor);
     std::thread::sleep(Duration::from_millis(150));
     run_script(script);
@@ -61,6 +68,7 @@ fn a_record_counts_as_a_copy_after_a_restore_by_any_file_tool_and_only_then() {
         ("rm -r keys backup/last_current; cp -r backup keys; sleep 2.1", true),
         // A second start finds the empty one that the first has created.
         ("rm -r keys; cp -r backup keys; sleep 2.1; : > keys/last_current", true),
+        ("rm -r keys; cp -r backup keys; rm keys/[ls]*; sleep 2.1; cp backup/[ls]* keys", true),
         ("true", false),
         // A follower that joined in a stall wrote its only record right after its key.
         ("touch keys/node_key; sleep 2.1; touch keys/last_current", false),
@@ -68,7 +76,17 @@ fn a_record_counts_as_a_copy_after_a_restore_by_any_file_tool_and_only_then() {
         ("mv keys old; mv old keys", false),
     ] {
         for has_stamps in [true, false] {
-            assert_eq!(detect_copy_after(script, has_stamps), is_restore, "{script}, {has_stamps}");
+            let is_copy = detect_copy_after("cp -a keys backup", script, has_stamps);
+            assert_eq!(is_copy, is_restore, "{script}, {has_stamps}");
         }
     }
+}
+
+/// The files are those of a node that has been stopped meanwhile.
+#[test]
+#[should_panic(expected = "the rollback is not detected")]
+fn return_to_the_original_directory_after_the_use_of_a_copy_is_detected() {
+    let is_copy =
+        detect_copy_after("mv keys backup; cp -a backup keys", "rm -r keys; mv backup keys", true);
+    assert!(is_copy, "the rollback is not detected");
 }

@@ -168,6 +168,9 @@ fn install_keys(arguments: InstallArguments) -> anyhow::Result<()> {
     } else {
         KeyStore::create_directory_for_used_keys(&keys_directory, &config, keys.collect())?;
         println!("genesis has passed, so the validators first wait for two whole epochs");
+        println!(
+            "if these keys have never signed, run `cassowary keys accept-copy` on the keys directory"
+        );
     }
     println!("keys directory: {}", keys_directory.display());
     for (index, secret_key) in builders {

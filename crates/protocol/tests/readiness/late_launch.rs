@@ -2,6 +2,7 @@
 
 use cassowary_storage::KeyStore;
 
+use crate::copies::accept_copy;
 use crate::network::{Directories, Network};
 use crate::{assert_silent, get_finalized_epoch, get_first_report};
 
@@ -149,4 +150,27 @@ fn reinstalled_keys_are_no_launch_alone_or_beside_a_chain_that_a_majority_has_si
             network.start_node(0);
         }
     }
+}
+
+/// Returns a network in which every party has run `keys install` in slot 100.
+fn start_all_from_late_installations() -> Network {
+    let mut network = create_stopped_network(&[50, 50], 100);
+    (0..2).for_each(|index| start_from_late_installation(&mut network, index));
+    network.run_slots(12);
+    network
+}
+
+/// The nodes have the inputs of ones that have lost all but their secret keys.
+#[test]
+#[should_panic(expected = "the network has not started")]
+fn network_starts_after_every_party_has_installed_its_keys_late() {
+    let network = start_all_from_late_installations();
+    assert_ne!(network.get_state_name(0), "intact_evidence", "the network has not started");
+}
+
+#[test]
+fn late_installations_start_once_they_are_accepted() {
+    let mut network = start_all_from_late_installations();
+    (0..2).for_each(|index| accept_copy(&mut network, index));
+    assert_launch_finalizes(&mut network, 200);
 }

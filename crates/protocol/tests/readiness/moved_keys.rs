@@ -194,3 +194,18 @@ fn moved_keys_need_the_waiver_for_one_start_only() {
     network.run_slots(110);
     assert!(has_voted(&network, 1));
 }
+
+#[test]
+fn finality_resumes_after_two_nodes_exchange_most_of_their_keys() {
+    let mut network = Network::new(&[50, 50]);
+    network.run_slots(140);
+    (0..2).for_each(|index| network.stop_node(index));
+    let [first, second] = &mut network.hosts[..] else { unreachable!() };
+    first.keys[..192].swap_with_slice(&mut second.keys[..192]);
+    network.hosts.iter_mut().for_each(|host| host.keys.sort_by_key(|key| key.index));
+    network.run_slots(40);
+    (0..2).for_each(|index| network.start_node(index));
+    network.run_slots(200);
+    assert_eq!(network.get_state_name(0), "current");
+    assert!(get_finalized_epoch(&network, 0) > 5);
+}

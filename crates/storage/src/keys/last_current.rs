@@ -116,6 +116,11 @@ impl LastCurrentFile {
         })
     }
 
+    /// Returns whether a release after 0.4.0 has written `value`.
+    pub fn has_slot_start(&self) -> bool {
+        self.slot_start.is_some()
+    }
+
     /// Returns the time since the slot of `value` began, if that was in this boot.
     pub fn measure_age(&self) -> Option<Duration> {
         let now = self.boot_clock.read_time();

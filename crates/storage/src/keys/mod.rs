@@ -211,6 +211,15 @@ impl KeyStore {
         }
         let (mut record_files, record) = RecordFiles::open(disk, config.genesis_block_root, &keys)?;
         let mut record = record.unwrap_or_default();
+        let node_key = files::read_or_create_node_key(disk)?;
+        let last_current = LastCurrentFile::open(disk, record_files.has_record())?;
+        // A later release stamps the record of its validators before it writes `last_current`.
+        if record_files.is_of_release_0_4
+            && last_current.has_slot_start()
+            && record.vote_bounds.iter_entries().next().is_some()
+        {
+            record_files.state = RecordState::Copied;
+        }
         record.bind_keys(&keys);
         let removed_indices: Vec<_> = (record.vote_bounds.iter_entries().map(|(index, _)| index))
             .filter(|index| keys.binary_search_by_key(index, |key| key.index).is_err())
@@ -228,8 +237,8 @@ impl KeyStore {
             durable_write_number: 0,
             durable_floor: record.finality_floor,
             removed_indices,
-            node_key: files::read_or_create_node_key(disk)?,
-            last_current: LastCurrentFile::open(disk, record_files.has_record())?,
+            node_key,
+            last_current,
             next_block_slot: record.first_unreserved_slot,
             next_ptc_slot: record.first_unreserved_slot,
             keys,

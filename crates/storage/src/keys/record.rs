@@ -64,6 +64,7 @@ struct StoredCopy {
     contents: RecordCopy<SigningRecord>,
     /// `None` if an earlier release wrote the file, or the writer stopped before the stamp.
     stamp: Option<Stamp>,
+    version: u32,
     metadata: FileMetadata,
 }
 
@@ -80,10 +81,12 @@ fn detect_file_copy(
     let is_stamp_foreign =
         copies.iter().rev().find_map(|(_, copy)| Some(copy.stamp?.indicates_copy(copy.metadata)));
     // Releases up to 0.4.0 wrote no stamp. They wrote `node_key` once, before the first record, and
-    // `last_current` in every slot.
-    let write_time_ns =
-        newest.modification_time_ns.max(last_current.map_or(0, |it| it.modification_time_ns));
-    let age = write_time_ns.saturating_sub(node_key.modification_time_ns);
+    // `last_current` in every slot. They rewrote files in place, while a tool writes a new file once.
+    let get_age = |file: FileMetadata| {
+        file.modification_time_ns
+            .saturating_sub(node_key.modification_time_ns.max(file.birth_time_ns))
+    };
+    let age = get_age(*newest).max(last_current.map_or(0, get_age));
     is_changed || is_stamp_foreign.unwrap_or(Duration::from_nanos(age) < MAX_COPY_DURATION)
 }
 
@@ -111,6 +114,8 @@ pub struct RecordFiles {
     /// Whether the keys that are incomplete at `open` are so only because a record was lost, or have been
     /// recovered. Otherwise they have signed on another node, whether or not the directory is a copy.
     pub is_recovered_if_accepted: bool,
+    /// Whether `open` found only copies as release 0.4.0 writes them.
+    pub is_of_release_0_4: bool,
 }
 
 impl RecordFiles {
@@ -151,6 +156,7 @@ impl RecordFiles {
         let is_recovered = has_stored_state(RecordState::Recovered);
         let is_recovered_if_accepted =
             copies.is_empty() || is_recovered || has_stored_state(RecordState::Copied);
+        let is_of_release_0_4 = copies.iter().all(|(_, it)| it.version == 2 && it.stamp.is_none());
         let state = match (is_copied, is_recovered) {
             (true, _) => RecordState::Copied,
             (false, true) => RecordState::Recovered,
@@ -187,6 +193,7 @@ impl RecordFiles {
                 state,
                 has_used_copy,
                 is_recovered_if_accepted,
+                is_of_release_0_4,
             },
             record,
         ))
@@ -285,5 +292,5 @@ fn read_copy(
         .map(|frame| frame.decode_value::<Stamp>("the stamp of the signing record", STAMP_VERSION))
         .transpose()?
         .filter(|stamp| stamp.sequence_number == contents.sequence_number);
-    Ok(Some(StoredCopy { contents, stamp, metadata: file.get_metadata()? }))
+    Ok(Some(StoredCopy { contents, stamp, version: frame.version, metadata: file.get_metadata()? }))
 }

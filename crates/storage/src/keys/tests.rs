@@ -413,3 +413,24 @@ fn a_dangling_link_to_the_validator_keys_is_refused_and_costs_no_record() {
     std::fs::rename(unmounted, target).unwrap();
     assert!(KeyStore::open_directory(&path, &config).unwrap().has_complete_record(2));
 }
+
+#[test]
+fn record_of_release_0_4_0_beside_a_later_last_current_is_a_copy() {
+    let (directory, config) = (tempfile::tempdir().unwrap(), create_config());
+    KeyStore::create_directory(directory.path(), &config, create_keys(4), 0).unwrap();
+    let open_store = || KeyStore::open_directory(directory.path(), &config).unwrap();
+    let remove_second_frame = |name| {
+        let file = OsDisk::open(directory.path()).unwrap().open_file(name).unwrap();
+        if let Some(frame) = frame::read_frame(&*file, 0).unwrap() {
+            file.set_length(frame.end_offset).unwrap();
+        }
+    };
+    std::thread::sleep(Duration::from_millis(2100));
+    let value =
+        LastCurrent { slot: 9, head_slot: 9, head_root: Root::ZERO, limits: Default::default() };
+    open_store().record_current(value, Duration::ZERO).unwrap();
+    remove_second_frame("signing_record.0");
+    assert!(open_store().is_copied());
+    remove_second_frame("last_current");
+    assert!(!open_store().is_copied());
+}
