@@ -35,7 +35,9 @@ use self::last_current::{
 use self::limits::*;
 use self::recovery::Recovery;
 pub use self::report::{Readiness, StakeShare, WaitReason};
-use self::restore::{SignerKind, classify_own_keys, group_keys_by_kind, is_unused_at_launch};
+use self::restore::{
+    SignerKind, classify_own_keys, group_keys_by_kind, is_unused_at_launch, list_announced_removals,
+};
 use self::wait::Wait;
 use crate::chain::Chain;
 use crate::duties::{Duties, SigningPermit};
@@ -302,7 +304,11 @@ impl ReadinessMachine {
         }
         self.clock_lag.iter_mut().for_each(|lag| lag.record_claim(lag_slots, clock_slot));
 
+        sync.set_removed_validators(list_announced_removals(chain, keys));
         if let Phase::Waiting(wait) = &mut self.phase {
+            wait.has_former_holder |= sync
+                .iter_removed_validators(chain)
+                .any(|index| keys.get_vote_bounds(index).is_some_and(|bounds| !bounds.is_complete));
             wait.assume_clock_lag(future_chain.unproven_lag_slots);
             future_chain.first_majority_slot.inspect(|slot| wait.record_majority_block(*slot));
             wait.record_claims(sync, clock_slot + get_max_claimed_lag_slots(chain.get_config()));

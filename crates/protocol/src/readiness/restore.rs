@@ -1,7 +1,7 @@
 //! What the node's directories show of a restore. See `journal/K1-restored-majority.md`.
 
 use cassowary_storage::{KeyStore, ValidatorKey, VoteBounds};
-use cassowary_types::{Epoch, Slot};
+use cassowary_types::{Epoch, Slot, ValidatorIndex};
 
 use super::last_current::has_recorded_head;
 use super::limits::{LAUNCH_SLOTS, MAX_UNSYNCED_SLOTS};
@@ -94,4 +94,15 @@ pub fn group_keys_by_kind<'a>(
                 .is_some_and(|it| covers_sources(keys, justified_epoch, it))
     });
     [(SignerKind::Intact, intact_keys), (SignerKind::Restored, restored_keys)]
+}
+
+/// Returns some validators whose keys have left the node, if it holds the chain of their last votes here.
+/// After later finality, keys with much stake must have voted elsewhere, so it returns none.
+pub fn list_announced_removals(chain: &Chain, keys: &KeyStore) -> Vec<ValidatorIndex> {
+    let is_announced = |(_, bounds): &&(_, VoteBounds)| {
+        bounds.min_target_epoch >= chain.get_finalized().epoch
+            && bounds.min_source_epoch <= get_head_justified_epoch(chain)
+            && classify_directories(chain, keys) == SignerKind::Intact
+    };
+    keys.get_removal_sample().iter().filter(is_announced).map(|(index, _)| *index).collect()
 }

@@ -72,8 +72,8 @@ pub struct Wait {
     claimed_finalized_epoch: Epoch,
     /// Whether the node's records, or a block that a majority has signed, show that the network has run.
     has_network_run: bool,
-    /// Whether the evidence includes the presence of another node's intact key.
-    has_intact_peer: bool,
+    /// Whether the node holds the head of a peer from which one of its keys has moved.
+    pub has_former_holder: bool,
 }
 
 impl Wait {
@@ -102,7 +102,7 @@ impl Wait {
             evidence_time: None,
             awaited_head_slot: record.map_or(0, |record| record.head_slot),
             claimed_finalized_epoch: 0,
-            has_intact_peer: false,
+            has_former_holder: false,
             has_network_run: !precedes_launch(chain, keys) || has_stored_majority_block(chain),
         }
     }
@@ -201,7 +201,7 @@ impl Wait {
             }
             evidence.count_own_keys(chain, keys, own_kind);
         }
-        self.count_signatures(chain, pools, keys, is_intact, now);
+        self.count_signatures(chain, pools, is_intact, now);
         self.record_progress(chain, now);
         // On a wrong clock, the node's own keys, its record and old votes can all pass for evidence.
         let max_offset_slots = get_max_clock_offset_slots(chain.get_config());
@@ -263,12 +263,11 @@ impl Wait {
         let max_epoch = |extra_slots| {
             get_max_finalized_epoch(self.start_slot + ASSUMED_LAG_SLOTS + extra_slots)
         };
-        // A move of much stake stalls the chain itself. Its former node is then a current peer, or has
-        // intact keys and waits because it has received others.
+        // A move of much stake stalls the chain itself. Only the former node shows that the keys have
+        // not voted on another meanwhile.
         let has_moved_keys = keys.may_lack_signatures() && !keys.is_copied();
-        let has_current_peer = self.lowest_peer_head_slot.is_some();
         let is_move_covered = justified.epoch >= max_epoch(SLOTS_PER_EPOCH)
-            || ((has_current_peer || self.has_intact_peer) && signers.has_nearly_all_stake());
+            || (self.has_former_holder && signers.has_nearly_all_stake());
         let is_sufficient = classify_node(chain, keys) == SignerKind::Intact
             || signers.covers_every_quorum()
             || self.is_late_launch(chain, keys)
@@ -301,7 +300,6 @@ impl Wait {
         &mut self,
         chain: &mut Chain,
         pools: &mut Pools,
-        keys: &KeyStore,
         is_intact: bool,
         now: Timestamp,
     ) {
@@ -312,8 +310,6 @@ impl Wait {
             {
                 let kind =
                     if data.is_restored() { SignerKind::Restored } else { SignerKind::Intact };
-                self.has_intact_peer |= kind == SignerKind::Intact
-                    && signers.iter().any(|index| keys.get_secret_key(index as u32).is_none());
                 self.evidence.add_signers(chain, &signers, kind);
                 self.presence.add_signers(chain, &signers, kind);
             } else if !chain.is_connected(data.head_root) {

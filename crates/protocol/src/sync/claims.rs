@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use cassowary_types::constants::SLOTS_PER_EPOCH;
 use cassowary_types::p2p::FinalizedBlocksRequest;
-use cassowary_types::{Epoch, Root, Slot, get_start_slot};
+use cassowary_types::{Epoch, Root, Slot, ValidatorIndex, get_start_slot};
 
 use super::fetch_class::{FetchClass, Subject};
 use super::limits::*;
@@ -109,6 +109,14 @@ impl Claims {
     pub fn record_last_block(&mut self, class: FetchClass, block: Leaf) -> bool {
         self.is_on_other_chain &= class != FetchClass::HeadBlocks;
         self.last_blocks[class as usize].replace(block).is_none_or(|it| it.slot < block.slot)
+    }
+
+    /// Yields `Status::iter_removed_validators` if `chain` holds the head of that status.
+    pub fn iter_removed_validators(&self, chain: &Chain) -> impl Iterator<Item = ValidatorIndex> {
+        let head = self.status.leaves.first();
+        self.status
+            .iter_removed_validators()
+            .filter(move |_| head.is_some_and(|it| chain.is_connected(it.root)))
     }
 
     pub fn is_current_in(&self, first_slot: Slot) -> bool {

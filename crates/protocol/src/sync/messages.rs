@@ -3,12 +3,16 @@
 
 use std::collections::BTreeSet;
 
-use cassowary_types::{Checkpoint, Root, Slot, VariableList};
+use cassowary_types::{Checkpoint, Root, Slot, ValidatorIndex, VariableList};
 use ssz_derive::{Decode, Encode};
 
 use super::limits::*;
 use crate::chain::Chain;
 use crate::votes::Pools;
+
+/// The high half of an entry of `Status::missing_payloads` whose low half is a removed validator. Releases
+/// up to 0.5.0 take the entry for an unknown block's, and would ban the sender of a new field.
+const REMOVED_VALIDATOR_TAG: u64 = 0xffff_ff01;
 
 /// An encoded block, payload or vote. The importer decodes it.
 pub type Body = alloy_primitives::Bytes;
@@ -39,7 +43,8 @@ pub struct Status {
     /// The head, a block that proves `finalized` if the head's chain does not, and the newest blocks
     /// without a child. An answer can end with a page of older ones.
     pub leaves: Vec<Leaf>,
-    /// `get_short_id` of the newest held blocks whose payload is not stored.
+    /// `get_short_id` of the newest held blocks whose payload is not stored, and then the entries of
+    /// `add_removed_validators`.
     pub missing_payloads: Vec<u64>,
     pub votes: Vec<VoteSummary>,
 }
@@ -108,6 +113,19 @@ impl Status {
             missing_payloads: missing_payloads.map(|entry| get_short_id(entry.root)).collect(),
             votes: summarize_votes(pools, chain),
         }
+    }
+
+    /// States that the keys of `indices` have left the sender, and that its head follows their last votes.
+    pub fn add_removed_validators(&mut self, indices: &[ValidatorIndex]) {
+        self.missing_payloads
+            .truncate(MAX_STATUS_MISSING_PAYLOAD_COUNT.saturating_sub(indices.len()));
+        let entries = indices.iter().map(|index| REMOVED_VALIDATOR_TAG << 32 | u64::from(*index));
+        self.missing_payloads.extend(entries);
+    }
+
+    pub fn iter_removed_validators(&self) -> impl Iterator<Item = ValidatorIndex> {
+        let entries = self.missing_payloads.iter().filter(|id| **id >> 32 == REMOVED_VALIDATOR_TAG);
+        entries.map(|id| *id as ValidatorIndex)
     }
 
     /// Returns whether the sender may have further leaves. Its head is usually one of the newest.

@@ -24,7 +24,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use cassowary_storage::{DiskJob, StorageError};
 use cassowary_types::p2p::*;
-use cassowary_types::{Decode, Encode, Epoch, Head, NetworkConfig, Slot, Timestamp, get_epoch};
+use cassowary_types::{
+    Decode, Encode, Epoch, Head, NetworkConfig, Slot, Timestamp, ValidatorIndex, get_epoch,
+};
 
 use self::claims::{Claims, Query};
 use self::exchange::Exchange;
@@ -36,6 +38,7 @@ use self::scheduler::{Offer, Scheduler};
 use self::server::{InboundRequest, Server};
 use self::step_size::StepSize;
 use self::vote_response::VoteResponse;
+use crate::chain::Chain;
 use crate::chain::FinalityRelation;
 use crate::import::{Context, Importer, Missing};
 use crate::readiness::limits::get_max_claimed_lag_slots;
@@ -59,6 +62,8 @@ pub(crate) struct Sync {
     source_head_slot: Slot,
     clock_offset_slots: Option<i64>,
     clock_lag_slots: Slot,
+    /// For `Status::add_removed_validators`.
+    removed_validators: Vec<ValidatorIndex>,
     /// See `Query::last_block`. By `FetchClass`.
     last_blocks: [Option<Leaf>; FetchClass::ALL.len()],
     /// The head at the last `poll`.
@@ -86,6 +91,7 @@ impl Sync {
             source_head_slot: 0,
             clock_offset_slots: None,
             clock_lag_slots: 0,
+            removed_validators: Vec::new(),
             last_blocks: Default::default(),
             head: None,
             has_fetched_votes: false,
@@ -105,6 +111,15 @@ impl Sync {
 
     pub fn set_current(&mut self, is_current: bool) {
         self.exchange.is_current = is_current;
+    }
+
+    pub fn set_removed_validators(&mut self, indices: Vec<ValidatorIndex>) {
+        self.removed_validators = indices;
+    }
+
+    /// Yields the validators whose keys have left a peer whose head `chain` holds.
+    pub fn iter_removed_validators(&self, chain: &Chain) -> impl Iterator<Item = ValidatorIndex> {
+        self.claims.values().flat_map(|claims| claims.iter_removed_validators(chain))
     }
 
     /// Returns the highest head that is claimed by a peer whose blocks are being imported, or that has
@@ -277,7 +292,12 @@ impl Sync {
             ChainRequest::Status(status) => {
                 let round_trip = self.exchange.estimate_round_trip(request.peer, context.now);
                 self.handle_status(request.peer, status.clone(), round_trip, importer, context);
-                let mut status = build_status(importer, self.exchange.is_current, context.now);
+                let mut status = build_status(
+                    importer,
+                    self.exchange.is_current,
+                    &self.removed_validators,
+                    context.now,
+                );
                 if let Some(claims) = self.claims.get_mut(&request.peer) {
                     status.add_leaf_page(&importer.chain, &mut claims.leaf_cursor);
                 }
@@ -366,8 +386,10 @@ impl Sync {
         self.scheduler.send_fetches(find_offer, &mut self.requester, context);
         let (now, is_current) = (context.now, self.exchange.is_current);
         self.has_unsynced_payload = importer.chain.get_last_payload_number() > 0;
-        let encode =
-            || ChainRequest::Status(build_status(importer, is_current, now)).as_ssz_bytes();
+        let encode = || {
+            ChainRequest::Status(build_status(importer, is_current, &self.removed_validators, now))
+                .as_ssz_bytes()
+        };
         self.exchange.send_statuses(encode, self.get_idle_time(), &mut self.requester, context);
         Ok(())
     }
@@ -395,7 +417,14 @@ impl Sync {
     }
 }
 
-fn build_status(importer: &mut Importer, is_current: bool, now: Timestamp) -> Status {
+fn build_status(
+    importer: &mut Importer,
+    is_current: bool,
+    removed_validators: &[ValidatorIndex],
+    now: Timestamp,
+) -> Status {
     let clock_slot = importer.chain.get_config().get_slot_at(now);
-    Status::new(&importer.chain, &mut importer.pools, is_current, clock_slot)
+    let mut status = Status::new(&importer.chain, &mut importer.pools, is_current, clock_slot);
+    status.add_removed_validators(removed_validators);
+    status
 }

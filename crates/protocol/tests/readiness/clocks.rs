@@ -354,3 +354,20 @@ fn minority_whose_clock_lags_by_over_an_epoch_since_the_launch_stops_no_node() {
         assert_eq!(network.get_state_name(0), "current");
     }
 }
+
+/// Host 1 relays the majority's blocks 50 slots late, so host 2 has the inputs of a node with a fast clock.
+#[test]
+#[should_panic(expected = "the node has stopped")]
+fn only_peer_with_a_slow_clock_does_not_stop_a_current_node() {
+    let mut network = Network::before_genesis(&[85, 0, 15]);
+    network.hosts[2].side = 1;
+    network.run_slots(2);
+    network.hosts[1].clock_offset_slots = -50;
+    network.run_slots(80);
+    assert!(network.get_node(2).get_snapshot().is_some());
+    for side in [0, 1].repeat(24) {
+        network.hosts[1].side = side;
+        network.run_steps(if side == 0 { 3 } else { 9 });
+    }
+    assert_ne!(network.get_state_name(2), "clock_mismatch", "the node has stopped");
+}

@@ -6,15 +6,24 @@ use crate::{assert_silent, get_finalized_epoch, get_first_report, has_voted};
 
 /// Moves the keys of host 0 to host 1. The harness fails on a vote that conflicts with their earlier ones.
 fn move_keys(network: &mut Network, delay_slots: u64) {
-    let source = &mut network.hosts[0];
+    move_keys_between(network, 0, 1, delay_slots);
+}
+
+fn move_keys_between(
+    network: &mut Network,
+    source_index: usize,
+    target_index: usize,
+    delay_slots: u64,
+) {
+    let source = &mut network.hosts[source_index];
     let (keys, votes) = (std::mem::take(&mut source.keys), std::mem::take(&mut source.votes));
-    network.start_node(0);
+    network.start_node(source_index);
     network.run_slots(delay_slots);
-    let target = &mut network.hosts[1];
+    let target = &mut network.hosts[target_index];
     target.keys.extend(keys);
     target.keys.sort_by_key(|key| key.index);
     target.votes.extend(votes);
-    network.start_node(1);
+    network.start_node(target_index);
 }
 
 #[test]
@@ -89,9 +98,7 @@ fn network_without_records_resumes_after_a_long_outage_once_they_are_accepted() 
     assert!(network.get_node(0).get_chain().get_finalized().epoch > 2);
 }
 
-/// Host 1 has the inputs of a slow move from host 2.
 #[test]
-#[should_panic(expected = "is slashable with")]
 fn keys_of_all_stake_that_move_to_a_stale_node_beside_a_stale_follower_do_not_vote() {
     let mut network = Network::new(&[100, 0, 0]);
     network.run_slots(40);
@@ -99,6 +106,40 @@ fn keys_of_all_stake_that_move_to_a_stale_node_beside_a_stale_follower_do_not_vo
     network.run_slots(125);
     move_keys(&mut network, 0);
     network.run_slots(130);
+    assert_votes_only_after_heal(network);
+}
+
+fn assert_votes_only_after_heal(mut network: Network) {
+    assert_silent(&network, 1, "intact_evidence");
+    network.hosts.iter_mut().for_each(|host| host.side = 0);
+    network.run_slots(130);
+    assert!(has_voted(&network, 1));
+}
+
+/// All keys move from host 2 to host 0 in slot 140, and to host 1 in slot 460. Hosts 1 and 2 are cut off
+/// from `cut_slot` on.
+fn move_keys_twice(cut_slot: u64) -> Network {
+    let mut network = Network::new(&[0, 0, 100]);
+    network.run_slots(140);
+    move_keys_between(&mut network, 2, 0, 0);
+    network.run_slots(cut_slot - 140);
+    network.hosts[0].side = 1;
+    network.run_slots(460 - cut_slot);
+    move_keys(&mut network, 0);
+    network.run_slots(130);
+    network
+}
+
+#[test]
+fn node_from_which_keys_moved_before_its_finality_does_not_confirm_their_next_move() {
+    assert_votes_only_after_heal(move_keys_twice(340));
+}
+
+/// Host 1 has the inputs of a slow move from host 2.
+#[test]
+#[should_panic(expected = "is slashable with")]
+fn keys_that_move_twice_do_not_vote_beside_their_stale_first_node() {
+    move_keys_twice(150);
 }
 
 fn move_keys_across_a_short_partition(stake_percentages: &[u64]) -> Network {
@@ -120,11 +161,16 @@ fn keys_that_move_to_a_node_without_peers_await_the_source_of_the_previous_epoch
     assert!(has_voted(&network, 1));
 }
 
-/// Host 1 has the inputs of a move from host 2 after that has stopped in slot 140. Its keys must then vote.
+#[test]
+fn keys_that_move_beside_a_follower_await_their_former_node() {
+    assert_votes_only_after_heal(move_keys_across_a_short_partition(&[100, 0, 0]));
+}
+
+/// Host 1 has the inputs of a move from a host that has stopped in slot 140. Its keys must then vote.
 #[test]
 #[should_panic(expected = "is slashable with")]
 fn moved_keys_surround_no_vote_that_only_their_former_node_holds() {
-    move_keys_across_a_short_partition(&[100, 0, 0]);
+    move_keys_across_a_short_partition(&[60, 0, 40]);
 }
 
 /// The chain stalls while the keys are observed, so the second start has no recently justified epoch.
@@ -196,16 +242,18 @@ fn moved_keys_need_the_waiver_for_one_start_only() {
 }
 
 #[test]
-fn finality_resumes_after_two_nodes_exchange_most_of_their_keys() {
-    let mut network = Network::new(&[50, 50]);
-    network.run_slots(140);
-    (0..2).for_each(|index| network.stop_node(index));
-    let [first, second] = &mut network.hosts[..] else { unreachable!() };
-    first.keys[..192].swap_with_slice(&mut second.keys[..192]);
-    network.hosts.iter_mut().for_each(|host| host.keys.sort_by_key(|key| key.index));
-    network.run_slots(40);
-    (0..2).for_each(|index| network.start_node(index));
-    network.run_slots(200);
-    assert_eq!(network.get_state_name(0), "current");
-    assert!(get_finalized_epoch(&network, 0) > 5);
+fn finality_resumes_after_two_nodes_exchange_most_or_all_of_their_keys() {
+    for key_count in [192, 256] {
+        let mut network = Network::new(&[50, 50]);
+        network.run_slots(140);
+        (0..2).for_each(|index| network.stop_node(index));
+        let [first, second] = &mut network.hosts[..] else { unreachable!() };
+        first.keys[..key_count].swap_with_slice(&mut second.keys[..key_count]);
+        network.hosts.iter_mut().for_each(|host| host.keys.sort_by_key(|key| key.index));
+        network.run_slots(40);
+        (0..2).for_each(|index| network.start_node(index));
+        network.run_slots(200);
+        assert_eq!(network.get_state_name(0), "current");
+        assert!(get_finalized_epoch(&network, 0) > 5);
+    }
 }

@@ -90,6 +90,7 @@ pub struct KeyStore {
     durable_floor: Checkpoint,
     /// The validators in `record` whose keys have been removed.
     removed_indices: Vec<ValidatorIndex>,
+    removal_sample: Vec<(ValidatorIndex, VoteBounds)>,
     /// Whether another node can be signing with a key of `record`.
     has_foreign_signer: bool,
     record_files: RecordFiles,
@@ -236,6 +237,7 @@ impl KeyStore {
             last_write_number: 0,
             durable_write_number: 0,
             durable_floor: record.finality_floor,
+            removal_sample: record.vote_bounds.sample_latest_voters(&removed_indices),
             removed_indices,
             node_key,
             last_current,
@@ -428,6 +430,11 @@ impl KeyStore {
             .vote_bounds
             .get_bounds(index)
             .filter(|_| self.removed_indices.binary_search(&index).is_err())
+    }
+
+    /// Returns a few of the validators whose keys were removed last, with their bounds at that time.
+    pub fn get_removal_sample(&self) -> &[(ValidatorIndex, VoteBounds)] {
+        &self.removal_sample
     }
 
     /// Returns whether the key of `index` is in the directory, and the record covers all its votes.

@@ -5,6 +5,7 @@ use cassowary_types::{AttestationData, Epoch, ValidatorIndex};
 
 /// Above this count, the two oldest groups are merged, which only forbids more votes.
 const MAX_GROUP_COUNT: usize = 16;
+const MAX_SAMPLE_COUNT: usize = 8;
 
 #[derive(
     Clone,
@@ -82,6 +83,21 @@ pub struct VoteBoundsTable {
 }
 
 impl VoteBoundsTable {
+    /// Returns up to `MAX_SAMPLE_COUNT` evenly spaced entries of those `indices` whose last target is
+    /// within an epoch of the highest.
+    pub fn sample_latest_voters(
+        &self,
+        indices: &[ValidatorIndex],
+    ) -> Vec<(ValidatorIndex, VoteBounds)> {
+        let mut entries = Vec::from_iter(
+            indices.iter().filter_map(|index| Some((*index, self.get_bounds(*index)?))),
+        );
+        let max_epoch = entries.iter().map(|(_, it)| it.min_target_epoch).max().unwrap_or(0);
+        entries.retain(|(_, bounds)| max_epoch - bounds.min_target_epoch <= 1);
+        let step = entries.len().div_ceil(MAX_SAMPLE_COUNT).max(1);
+        entries.iter().copied().step_by(step).collect()
+    }
+
     /// `entries` must be in increasing order of index.
     pub fn from_entries(entries: impl IntoIterator<Item = (ValidatorIndex, VoteBounds)>) -> Self {
         let mut table = Self::default();
