@@ -6,3 +6,8 @@ This is a cost of that detection, and stays. From the third epoch on, the nodes 
 The launch steps now say to run `keys accept-copy` after a late start, and the log's reason names that command. With it, the test's network started.
 
 `late_launch_from_copied_directories_starts_with_a_majority` is expected to fail.
+
+No finality is possible before slot 128, so the 64 slots could grow somewhat. That would only move the limit, and was not done.
+
+A later independent test ran `keys install` for every party in slot 100, and no node started. They have the inputs of nodes that have lost all but their secret keys, and would start a second chain before a follower redials them.
+The command now names `keys accept-copy` (`late_installations_start_once_they_are_accepted`). `network_starts_after_every_party_has_installed_its_keys_late` is expected to fail.

@@ -9,3 +9,5 @@ No rule is safe after that. The node can instead have been cut off with a follow
 
 It stays open, and `supermajority_resumes_from_an_old_backup_after_a_long_outage` is expected to fail. [The manual](../docs/operating.md#restore-most-of-the-stake) now has the steps, which
 `supermajority_resumes_after_a_long_outage_once_its_copy_is_accepted` follows. On processes the node waited for 70 slots. After the steps it reported its former epoch 3, finality resumed, and no validator was slashed.
+
+A later independent test put 75% of the keys on a node that had never run, an epoch after their removal from the first. Such a directory equals one that has lost its record, so it waited too. The steps of a move now run a new node without keys first.

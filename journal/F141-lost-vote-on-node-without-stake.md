@@ -5,12 +5,12 @@ Its chain is recent and it has all stake, so the keys vote with its source. Thei
 
 This is the remainder of [F97](F97-restored-node-surrounds-lost-votes.md): signatures of 95% of the stake say nothing about the other nodes. P6 excludes that after a restore, but not after a move.
 
-Moved keys now need a current peer, an intact third or a justified previous epoch, even with all stake. Test: `keys_that_move_to_a_node_without_peers_await_the_source_of_the_previous_epoch`. In the rerun on processes no validator was slashed.
-Cost: if the former node was the only peer and stays stopped, a move into the next epoch can need `--waive-evidence`.
+Moved keys now need [their former node as a peer](F147-moved-keys-are-own-evidence.md), an intact third or a justified previous epoch, even with all stake. Tests: `keys_that_move_to_a_node_without_peers_await_the_source_of_the_previous_epoch`, `keys_that_move_beside_a_follower_await_their_former_node`. In the rerun on processes no validator was slashed.
+Cost: if the former node stays stopped, a move of two thirds of the stake into the next epoch can need `--waive-evidence`.
 
 ## What stays open
 
-Beside another current peer or an intact third, the node has the inputs of a move after the former node has stopped at the time of the cut. The keys must vote then, since no epoch is justified without them. Waiting in both cases would stall finality after
+Beside an intact third, the node has the inputs of a move after the former node has stopped at the time of the cut. The keys must vote then, since no epoch is justified without them. Waiting in both cases would stall finality after
 the documented move of a third of the stake, without any fault. It therefore stays open, and the steps now begin by comparing both nodes' heads.
 
 `moved_keys_surround_no_vote_that_only_their_former_node_holds` is expected to fail.

@@ -8,7 +8,7 @@ so that a second start reported the older head. Under the waiver, it is now writ
 Tests: `waiver_reports_no_older_head_after_the_newest_blocks_are_lost`, `second_start_with_a_waiver_reports_no_older_head`. `floor_whose_finalizing_block_is_lost_becomes_the_finalized_checkpoint` had asserted the older head, and now asserts a new one.
 In the rerun on processes, the first head was of slot 70 after 35, and a follower stayed silent across a second start.
 
-The waiver still reports an older head if a follower's power loss takes the record too, or if a start without the flag has overwritten it. No fix was tried for these.
-`waiver_reports_no_older_head_after_a_follower_has_lost_its_record_of_it` is expected to fail.
+The waiver still reported an older head if a follower's power loss took the record too, or if a start without the flag had overwritten it. The wait after a reboot now applies to every node that has reported before,
+and no start overwrites the record while that is what demands a new block. Tests: `waiver_reports_no_older_head_after_a_follower_has_lost_its_record_of_it`, `waiver_reports_no_older_head_after_a_start_without_it`. RERUN143
 
-Cost: such a node reports with the next block that it sees or proposes.
+Cost: such a node reports with the next block that it sees or proposes, and has no quick restart until then. After a reboot, a follower of a network without proposers serves only verified history.

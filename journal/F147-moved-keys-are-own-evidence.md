@@ -15,7 +15,16 @@ That alone halted healthy networks, as a second independent test and seed 710000
 
 The tests are in `crates/protocol/tests/readiness/moved_keys.rs`, with `a_recovery_lasts_until_another_node_can_have_signed`. In the reruns on processes, a stopped and a running target were silent until the heal, and there was one chain. Finality resumed after three moves and one `accept-copy`, and a node with an added key restarted quickly.
 
-A stale node that gets 95% of the stake while it is cut off together with another stale node has the inputs of a slow move, and still builds a second chain.
-`keys_of_all_stake_that_move_to_a_stale_node_beside_a_stale_follower_do_not_vote` is expected to fail.
+## Beside a stale follower
 
-Cost: after a slow move of two thirds of the stake, the node needs `--waive-evidence` if over 5% is absent or it has no peer.
+Any current peer stood for the former node, so a stale node that got 95% of the stake beside a stale follower still built a second chain. A status now names some of the validators whose keys have left its sender,
+and the target needs the head of a peer that names one of its keys. The entries are in an existing list, since earlier releases ban the sender of a changed message.
+
+Tests: `keys_of_all_stake_that_move_to_a_stale_node_beside_a_stale_follower_do_not_vote`, `node_from_which_keys_moved_before_its_finality_does_not_confirm_their_next_move`. RERUN147
+
+Cost: after a slow move of two thirds of the stake, the node needs `--waive-evidence` if over 5% is absent, or if the former node is no peer or runs a release before 0.5.1.
+
+## What stays open
+
+Keys can move twice, with the first and the third node cut off together since before the keys finalized on the second. The third then has the inputs of a slow move from the first. The same holds if keys come from two nodes, and only one is in reach.
+`keys_that_move_twice_do_not_vote_beside_their_stale_first_node` is expected to fail.

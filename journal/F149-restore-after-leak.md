@@ -9,9 +9,13 @@ Tests: `copied_node_awaits_finality_that_an_inactivity_leak_has_allowed`, `signe
 
 Cost: such a node is now also silent in a stall before a network's first finalization.
 
-## What stays open
+## The second chain
 
-A second independent test restored all of the other stake beside the leaked node, cut off from a follower. With all stake in reach the keys voted, and finalized a second chain.
-The nodes have the inputs of a restore after a long outage of the whole network, which must resume. Discounting the intact stake by its largest possible leak would make that case wait for `keys accept-copy`; it was not tried.
+A second independent test restored all of the other stake beside the leaked node, cut off from a follower. The leaked node was still an intact third for the permit to sign, so the keys voted and finalized a second chain.
 
-`copied_node_that_has_finalized_alone_after_a_leak_does_not_vote_beside_the_leaked_stake` is expected to fail.
+A node whose record can lack signatures now gives each intact signer the lowest weight that a leak since the finalized state can have left it, including its ejection.
+
+Tests: `copied_node_that_has_finalized_alone_after_a_leak_does_not_vote_beside_the_leaked_stake`, `leaked_weight_is_a_close_lower_bound_of_an_absent_validators_weight`. RERUN149
+
+Cost: a restore after a long outage of the whole network has the same inputs, and needs `keys accept-copy` if the restored and absent stake could have finalized in that time.
+With 40% intact, 1,000 epochs are too few for that (`copied_node_resumes_after_an_outage_that_cannot_have_leaked_the_intact_third`).

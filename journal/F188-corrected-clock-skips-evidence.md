@@ -1,8 +1,11 @@
 # F188: a cut-off node reports after a restart on a fast clock that is soon corrected
 
-The simulator found it in `clock-restore` 91000288. It is open, and no fix was tried. It was not run on processes.
+The simulator found it in `clock-restore` 91000288.
 
-A follower with an old data directory restarts within a slot, with its clock ten slots ahead. Two slots later the clock is corrected, and the node stops awaiting signatures.
-By its log, it then takes the start for a quick restart, which the true times permit. The checker has classified the start by the wrong clock, and demands a majority. Either can be the one to change.
+A follower with an old data directory restarts within a slot, with its clock ten slots ahead. Two slots later the clock is corrected, and the node continues as after a quick restart.
 
-`restart_on_a_fast_clock_that_is_soon_corrected_awaits_a_majority` is expected to fail. It depends on the seed, so a change to any datagram can need another one.
+The checker was wrong. The correction begins a new wait, and the node was current within four slots of it by both the system clock and the boot clock. A process that started at that instant would be quick too.
+The checker had classified the start only once, by the wrong clock. It now classifies a waiting node again when its clock is corrected, by the same rule. All its other checks still apply.
+
+`restart_on_a_fast_clock_that_is_soon_corrected_is_checked_as_a_quick_restart` runs a fixed list of faults, and fails with the former checker. `restart_on_a_fast_clock_is_quick_only_if_the_clock_is_corrected_within_four_slots`
+shows that a later correction needs a majority. The seed passed in its rerun. The node is unchanged, so nothing was run on processes.

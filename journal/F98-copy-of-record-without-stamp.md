@@ -4,4 +4,4 @@ An independent test of the [detection of restores](K1-restored-majority.md) rest
 
 Such a record has no stamp, and a plain copy leaves its change time equal to its modification time. It now also counts as a copy unless it was written at least 2 s after `node_key`. A node writes that file once, at the directory's creation, and a copy writes both together.
 
-Test: `a_record_counts_as_a_copy_after_a_restore_by_any_file_tool_and_only_then`, without stamps. In the rerun nothing reverted, and no validator was slashed. A plain `cp` of only the record files of an earlier release, beside the old `node_key`, still leaves no trace, like a snapshot.
+Test: `a_record_counts_as_a_copy_after_a_restore_by_any_file_tool_and_only_then`, without stamps. In the rerun nothing reverted, and no validator was slashed. [F200](F200-restore-in-two-steps.md) has the restores that this missed.

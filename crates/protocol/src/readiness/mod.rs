@@ -61,7 +61,7 @@ enum Phase {
     /// `recent_votes` are those of the last epoch.
     Current {
         permit: SigningPermit,
-        recent_votes: Evidence,
+        recent_votes: Box<Evidence>,
     },
 }
 
@@ -149,7 +149,7 @@ impl ReadinessMachine {
         }
         let phase = if is_new_network {
             let permit = SigningPermit { is_launch, ..SigningPermit::default() };
-            Phase::Current { permit, recent_votes: Evidence::default() }
+            Phase::Current { permit, recent_votes: Box::default() }
         } else {
             let first_slot = start_slot.max(proven_slot);
             let start_slot =
@@ -343,7 +343,7 @@ impl ReadinessMachine {
             let last_slot = wait.get_last_lost_slot(self.clock_lag);
             self.recovery = (keys.may_lack_signatures() && !is_waived)
                 .then(|| Recovery::new(chain, keys, last_slot, wait.take_evidence()));
-            self.phase = Phase::Current { permit, recent_votes: Evidence::default() };
+            self.phase = Phase::Current { permit, recent_votes: Box::default() };
         }
         let Phase::Current { permit, recent_votes } = &mut self.phase else { return None };
         self.clock_lag.inspect(|lag| lag.postpone_permit(permit, chain));
