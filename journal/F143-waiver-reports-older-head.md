@@ -9,6 +9,6 @@ Tests: `waiver_reports_no_older_head_after_the_newest_blocks_are_lost`, `second_
 In the rerun on processes, the first head was of slot 70 after 35, and a follower stayed silent across a second start.
 
 The waiver still reported an older head if a follower's power loss took the record too, or if a start without the flag had overwritten it. The wait after a reboot now applies to every node that has reported before,
-and no start overwrites the record while that is what demands a new block. Tests: `waiver_reports_no_older_head_after_a_follower_has_lost_its_record_of_it`, `waiver_reports_no_older_head_after_a_start_without_it`. RERUN143
+and no start overwrites the record while that is what demands a new block. Tests: `waiver_reports_no_older_head_after_a_follower_has_lost_its_record_of_it`, `waiver_reports_no_older_head_after_a_start_without_it`. On processes, release 0.5.0 reported slot 19 after 25 in both cases, and the fixed node was silent.
 
 Cost: such a node reports with the next block that it sees or proposes, and has no quick restart until then. After a reboot, a follower of a network without proposers serves only verified history.

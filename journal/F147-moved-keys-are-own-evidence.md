@@ -20,7 +20,7 @@ The tests are in `crates/protocol/tests/readiness/moved_keys.rs`, with `a_recove
 Any current peer stood for the former node, so a stale node that got 95% of the stake beside a stale follower still built a second chain. A status now names some of the validators whose keys have left its sender,
 and the target needs the head of a peer that names one of its keys. The entries are in an existing list, since earlier releases ban the sender of a changed message.
 
-Tests: `keys_of_all_stake_that_move_to_a_stale_node_beside_a_stale_follower_do_not_vote`, `node_from_which_keys_moved_before_its_finality_does_not_confirm_their_next_move`. RERUN147
+Tests: `keys_of_all_stake_that_move_to_a_stale_node_beside_a_stale_follower_do_not_vote`, `node_from_which_keys_moved_before_its_finality_does_not_confirm_their_next_move`. On processes, the network of release 0.5.0 did not recover after the heal, and the fixed one did, with a follower of release 0.4.0.
 
 Cost: after a slow move of two thirds of the stake, the node needs `--waive-evidence` if over 5% is absent, or if the former node is no peer or runs a release before 0.5.1.
 

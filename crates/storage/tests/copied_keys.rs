@@ -90,3 +90,11 @@ fn return_to_the_original_directory_after_the_use_of_a_copy_is_detected() {
         detect_copy_after("mv keys backup; cp -a backup keys", "rm -r keys; mv backup keys", true);
     assert!(is_copy, "the rollback is not detected");
 }
+
+/// Without `node_key`, the files are those of a backup that `cp` has written over the originals.
+#[test]
+#[should_panic(expected = "the original counts as a copy")]
+fn record_without_a_stamp_stays_an_original_after_the_removal_of_the_node_key() {
+    let is_copy = detect_copy_after("true", "rm keys/node_key", false);
+    assert!(!is_copy, "the original counts as a copy");
+}

@@ -20,8 +20,11 @@ fn predict_checkpoints(chain: &Chain, slot: Slot, vote_slot_count: Slot) -> Chec
         true => state.predict_finality(vote_slot_count),
         false => (state.get_justified_checkpoint(), state.get_finalized_checkpoint()),
     };
+    // Fork choice can restart from a finalized checkpoint that no connected block justifies.
+    let fork_choice_epoch = Some(chain.get_snapshot().justified.epoch)
+        .filter(|epoch| *epoch > chain.get_finalized().epoch);
     CheckpointLimit {
-        source_epoch: justified.epoch.max(chain.get_snapshot().justified.epoch),
+        source_epoch: justified.epoch.max(fork_choice_epoch.unwrap_or(0)),
         finalized_epoch: finalized.epoch.max(chain.get_pending_finalized().epoch),
     }
 }

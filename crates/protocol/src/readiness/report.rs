@@ -37,7 +37,7 @@ pub enum WaitReason {
     /// More than half of the stake has not yet signed blocks that the node holds.
     Evidence,
     /// The node was restored, and signers that were not, whose stake is `intact`, have a third at most.
-    IntactEvidence { intact: StakeShare },
+    IntactEvidence { intact: StakeShare, head_slot: Slot },
     /// The evidence has no votes of others, so peers get time to deliver a better chain.
     PeerSearch,
     /// The head's chain does not contain the finality floor, or has not justified it.
@@ -98,12 +98,12 @@ impl fmt::Display for WaitReason {
                 )
             }
             Self::NewBlock => write!(formatter, "waiting for a block of the start slot or later"),
-            Self::IntactEvidence { intact } => write!(
+            Self::IntactEvidence { intact, head_slot } => write!(
                 formatter,
                 "a directory of this node was copied or lost, or has added keys: waiting for signatures of \
                  over a third of the stake on nodes with intact directories (seen: {intact}); if too few exist, \
                  see \"When a node waits\" in docs/operating.md for `cassowary keys accept-copy` and \
-                 --waive-evidence"
+                 --waive-evidence; the stored chain ends at slot {head_slot}"
             ),
             Self::LostFinality { epoch } => write!(
                 formatter,

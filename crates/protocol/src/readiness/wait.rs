@@ -276,7 +276,10 @@ impl Wait {
             || (signers.has_all_stake()
                 && !has_moved_keys
                 && (justified.epoch >= max_epoch(0) || !keys.may_lack_signatures()));
-        (!is_sufficient).then(|| WaitReason::IntactEvidence { intact: signers.get_intact_share() })
+        (!is_sufficient).then(|| WaitReason::IntactEvidence {
+            intact: signers.get_intact_share(),
+            head_slot: chain.get_head().slot,
+        })
     }
 
     /// Returns whether others claim finality that was possible at the start, and that the head's next

@@ -1,7 +1,7 @@
 //! Nodes with an intact keys directory that have lost the chain on which they voted.
 
 use crate::network::Network;
-use crate::{assert_silent, get_finalized_epoch, get_first_report};
+use crate::{assert_silent, get_finalized_epoch, get_first_report, has_voted};
 
 /// Host 1 votes with source 2, and stops before host 0 reports that epoch as finalized. It then starts
 /// without its data beside host 0, which is restored from slot 40, and host 2, which has been cut off
@@ -147,5 +147,28 @@ fn waiver_reports_no_older_head_after_a_start_without_it() {
             network.run_slots(24);
             assert_silent(&network, 1, "new_block");
         }
+    }
+}
+
+/// Host 0 finalizes epoch 5 alone, delivers its blocks without their payloads, and stops for good.
+#[test]
+fn restart_beside_finality_without_payloads_locks_no_validator_out() {
+    for (downtime_slots, is_evidence_waived) in [(0, false), (8, true)] {
+        let mut network = Network::new(&[75, 25]);
+        network.run_slots(162);
+        network.hosts[0].side = 1;
+        network.run_slots(68);
+        (network.hosts[0].side, network.refuses_payload_requests) = (0, true);
+        network.run_steps(4);
+        network.stop_node(0);
+        network.run_slots(40);
+        assert_eq!(get_finalized_epoch(&network, 1), 5);
+        assert_eq!(network.hosts[1].votes.last().unwrap().0.source.epoch, 4);
+        network.stop_node(1);
+        network.run_slots(downtime_slots);
+        network.hosts[1].options.is_evidence_waived = is_evidence_waived;
+        network.start_node(1);
+        network.run_slots(70);
+        assert!(has_voted(&network, 1), "{is_evidence_waived}");
     }
 }

@@ -84,6 +84,8 @@ pub struct Network {
     pub hosts: Vec<Host>,
     /// Whether requests for unfinalized blocks take a step.
     pub delays_block_requests: bool,
+    /// Whether requests for payloads are refused.
+    pub refuses_payload_requests: bool,
     delayed_events: Vec<(usize, NetworkEvent)>,
     time: Timestamp,
     events: VecDeque<(usize, NetworkEvent)>,
@@ -166,6 +168,7 @@ impl Network {
             requests,
             next_inbound_id: 0,
             delays_block_requests: false,
+            refuses_payload_requests: false,
             delayed_events: Vec::new(),
         };
         (0..stake_percentages.len()).for_each(|index| network.start_node(index));
@@ -329,6 +332,17 @@ impl Network {
                     ChainRequest::from_ssz_bytes(&request.body)
                 {
                     host.last_status = status;
+                }
+                if self.refuses_payload_requests
+                    && matches!(
+                        ChainRequest::from_ssz_bytes(&request.body),
+                        Ok(ChainRequest::Payloads(_))
+                    )
+                {
+                    let (id, peer, result) = (request.id, request.peer, Err(Refusal::Busy.into()));
+                    return self
+                        .events
+                        .push_back((sender, NetworkEvent::Response { id, peer, result }));
                 }
                 self.next_inbound_id += 1;
                 let (id, service, body) =

@@ -61,3 +61,21 @@ fn supermajority_resumes_after_a_long_outage_once_its_copy_is_accepted() {
     assert!(get_first_report(&network, 0).1 >= lost_epoch);
     assert!(get_finalized_epoch(&network, 1) > lost_epoch);
 }
+
+/// Its own keys are all stake, so `seen_stake` does not show when it has the follower's chain.
+#[test]
+fn restored_holder_of_all_stake_names_the_end_of_its_stored_chain() {
+    let mut network = Network::new(&[100, 0]);
+    network.run_slots(10);
+    let backup = network.copy_directories(0);
+    network.run_slots(130);
+    network.stop_node(0);
+    network.run_slots(100);
+    network.restore_node(0, backup);
+    for (side, expected_slot) in [(1, 10), (0, 140)] {
+        network.hosts[0].side = side;
+        network.run_slots(4);
+        let description = network.get_readiness(0).to_string();
+        assert!(description.contains(&format!("ends at slot {expected_slot} ")), "{description}");
+    }
+}
