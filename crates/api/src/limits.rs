@@ -66,7 +66,10 @@ pub const RESERVED_REQUEST_BYTES: usize = 8 * MIB;
 pub const MAX_PENDING_ADMISSION_COUNT: usize = 32;
 /// A client that transfers more slowly can lose its connection when memory is exhausted.
 pub const MIN_TRANSFER_BYTES_PER_S: u64 = MIB as u64;
-/// How far a client may fall behind that rate, and how long an idle connection is safe from eviction.
+/// A large response evicts only a download that is slower. Honest readers restart from the first byte,
+/// so under the rate above they would evict each other, and none would finish.
+pub const MIN_DOWNLOAD_BYTES_PER_S: u64 = 64 * 1024;
+/// How far a client may fall behind either rate, and how long an idle connection is safe from eviction.
 pub const TRANSFER_GRACE_PERIOD: Duration = Duration::from_secs(1);
 /// The heap is trimmed after an interval of this length with `MIN_TRIMMED_REQUEST_COUNT` requests at once.
 pub const HEAP_TRIM_INTERVAL: Duration = Duration::from_millis(200);

@@ -20,8 +20,8 @@ use tokio::time::Instant;
 use crate::error::{ApiError, ApiResult};
 use crate::limits::{
     GUARANTEED_REQUEST_MEMORY_BYTES, MAX_PENDING_ADMISSION_COUNT, MEDIUM_BODY_BYTES,
-    MIN_TRANSFER_BYTES_PER_S, MIN_TRIMMED_REQUEST_COUNT, REQUEST_BYTES, RESERVED_REQUEST_BYTES,
-    TRANSFER_GRACE_PERIOD,
+    MIN_DOWNLOAD_BYTES_PER_S, MIN_TRANSFER_BYTES_PER_S, MIN_TRIMMED_REQUEST_COUNT, REQUEST_BYTES,
+    RESERVED_REQUEST_BYTES, TRANSFER_GRACE_PERIOD,
 };
 
 const EXHAUSTED: ApiError = ApiError::Busy("request memory");
@@ -55,7 +55,7 @@ struct Balance {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Eviction {
     Any,
-    /// Only those whose deadline has passed. Large downloads would otherwise evict each other, and
+    /// Only those whose download deadline has passed. Large downloads would otherwise evict each other, and
     /// none would finish. Such a charge also leaves `RESERVED_REQUEST_BYTES` free.
     Overdue,
 }
@@ -65,6 +65,8 @@ pub(crate) struct Account {
     budget: Arc<MemoryBudget>,
     /// When the connection falls behind the minimum rate, in microseconds after `start_time`.
     deadline_us: AtomicU64,
+    /// The same for `MIN_DOWNLOAD_BYTES_PER_S`.
+    download_deadline_us: AtomicU64,
     /// Whether the request has waited for anything but a thread. If not, it is evicted last.
     has_waited: AtomicBool,
     connection: AbortHandle,
@@ -107,6 +109,7 @@ impl MemoryBudget {
                 id: self.next_account_id.fetch_add(1, Ordering::Relaxed),
                 budget: Arc::clone(self),
                 deadline_us: AtomicU64::new(0),
+                download_deadline_us: AtomicU64::new(0),
                 has_waited: AtomicBool::new(false),
                 connection,
             });
@@ -221,7 +224,8 @@ impl Account {
             let time_us = self.budget.get_time_us();
             ledger.evict_accounts(max_bytes, |account| {
                 account.id != self.id
-                    && (eviction == Eviction::Any || account.get_deadline_us() <= time_us)
+                    && (eviction == Eviction::Any
+                        || account.download_deadline_us.load(Ordering::Relaxed) <= time_us)
             })?;
         }
         ledger.charged_bytes += byte_count;
@@ -242,15 +246,21 @@ impl Account {
     pub fn renew_deadline(&self) {
         let deadline_us = self.budget.get_time_us() + TRANSFER_GRACE_PERIOD.as_micros() as u64;
         self.deadline_us.store(deadline_us, Ordering::Relaxed);
+        self.download_deadline_us.store(deadline_us, Ordering::Relaxed);
     }
 
     /// Extends the deadline for `byte_count` bytes sent or received, to at most a grace period.
     pub fn record_transfer(&self, byte_count: usize) {
         let time_us = self.budget.get_time_us();
-        let credit_us = byte_count as u64 * 1_000_000 / MIN_TRANSFER_BYTES_PER_S;
-        let deadline_us = self.get_deadline_us().max(time_us) + credit_us;
         let max_deadline_us = time_us + TRANSFER_GRACE_PERIOD.as_micros() as u64;
-        self.deadline_us.store(deadline_us.min(max_deadline_us), Ordering::Relaxed);
+        for (deadline, bytes_per_s) in [
+            (&self.deadline_us, MIN_TRANSFER_BYTES_PER_S),
+            (&self.download_deadline_us, MIN_DOWNLOAD_BYTES_PER_S),
+        ] {
+            let credit_us = byte_count as u64 * 1_000_000 / bytes_per_s;
+            let deadline_us = deadline.load(Ordering::Relaxed).max(time_us) + credit_us;
+            deadline.store(deadline_us.min(max_deadline_us), Ordering::Relaxed);
+        }
     }
 
     fn get_deadline_us(&self) -> u64 {
@@ -344,6 +354,23 @@ mod tests {
         assert!(second.account.charge_output(LARGE_BYTES).await.is_ok());
         assert!(is_evicted(&first));
         drop(unwritten_bytes);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn large_response_does_not_evict_a_download_on_a_slow_link() {
+        let budget = MemoryBudget::new(RESERVED_REQUEST_BYTES + LARGE_BYTES + 2 * REQUEST_BYTES);
+        let first = budget.admit_request().await.unwrap();
+        let second = budget.admit_request().await.unwrap();
+        let _response = first.account.charge_output(LARGE_BYTES).await.unwrap();
+        // 1 Mbit/s, and then a tenth of it.
+        for (byte_count, is_eviction_expected) in [(12_500, false), (1250, true)] {
+            for _ in 0..50 {
+                first.account.record_transfer(byte_count);
+                advance(TRANSFER_GRACE_PERIOD / 10).await;
+            }
+            _ = poll!(pin!(second.account.charge_output(LARGE_BYTES)));
+            assert_eq!(is_evicted(&first), is_eviction_expected);
+        }
     }
 
     #[tokio::test(start_paused = true)]
