@@ -95,6 +95,20 @@ async fn payload_of_another_block_is_no_forgery() {
 }
 
 #[tokio::test]
+async fn line_is_printed_only_once_its_payload_file_is_synced() {
+    let (node, block) = start_node(1).await;
+    let url = node.client.get_url();
+    // This regular file accepts any write, and no sync.
+    let arguments = ["--slot=5", "--payload-output=/proc/self/comm"];
+    let output = run_light_client(url, block.root, &arguments).await;
+    assert!(output.stdout.is_empty());
+    assert_failure(output, "cannot write /proc/self/comm");
+    let output =
+        run_light_client(url, block.root, &["--slot=5", "--payload-output=/dev/null"]).await;
+    assert_success_without_forgery(output, "verified slot=5 ");
+}
+
+#[tokio::test]
 async fn false_signing_domain_does_not_drop_an_honest_server() {
     let (node, block) = start_node(1).await;
     let root = Root::repeat_byte(1).to_string();

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use cassowary_api::client::ApiClient;
+use cassowary_storage::create_directory_durably;
 use cassowary_types::{NetworkConfig, Root, SignatureScheme, Slot};
 
 use self::following::{LightClient, fetch_bootstrap};
@@ -88,7 +89,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         );
     }
     if let Some(directory) = &arguments.payload_dir {
-        std::fs::create_dir_all(directory)
+        create_directory_durably(directory)
             .with_context(|| format!("cannot create {}", directory.display()))?;
     }
     let timeout = Duration::from_secs(arguments.timeout.unwrap_or(DEFAULT_TIMEOUT_SECONDS).into());

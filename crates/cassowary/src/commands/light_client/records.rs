@@ -1,9 +1,14 @@
 //! Proves finalized slots and their payloads.
 
+use std::fs::File;
+use std::io::Write;
+use std::path::Path;
+
 use anyhow::{Context, ensure};
 use cassowary_api::BlockId;
 use cassowary_api::client::ApiClient;
 use cassowary_light_client::HistoryRecord;
+use cassowary_storage::sync_parent_directory;
 use cassowary_types::{Root, Slot, TreeHash};
 
 use super::Arguments;
@@ -97,6 +102,17 @@ async fn write_payload(
         }
     };
     let payload = servers.fetch(&format!("the payload of slot {slot}"), get_payload).await?;
-    std::fs::write(&path, &payload.transactions[..])
+    write_synced_file(&path, &payload.transactions[..])
         .with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Writes in place, so that `--payload-dir` never has another file. A pipe or a device is not synced.
+fn write_synced_file(path: &Path, bytes: &[u8]) -> std::io::Result<()> {
+    let mut file = File::create(path)?;
+    file.write_all(bytes)?;
+    if file.metadata()?.is_file() {
+        file.sync_all()?;
+        sync_parent_directory(&path.canonicalize()?)?;
+    }
+    Ok(())
 }
