@@ -5,4 +5,4 @@ After `keys accept-copy` during the import and a short outage of the link, it we
 
 A waiting node showed nothing of its unfinalized blocks. The cause of `intact_evidence` now names the slot at which its stored chain ends, and the steps compare that with the other nodes' head.
 
-Test: `restored_holder_of_all_stake_names_the_end_of_its_stored_chain`.
+Test: `restored_holder_of_all_stake_names_the_end_of_its_stored_chain`. With the new step, nothing reverted in the rerun on processes.

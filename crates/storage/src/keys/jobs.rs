@@ -30,7 +30,13 @@ impl KeyStore {
 
     /// Returns the new jobs for the signing record and for `last_current`.
     pub fn take_jobs(&mut self) -> impl Iterator<Item = DiskJob> + use<> {
-        self.take_job().into_iter().chain(self.last_current.take_job())
+        let job = if self.awaits_copy_stamp() { None } else { self.last_current.take_job() };
+        self.take_job().into_iter().chain(job)
+    }
+
+    /// Returns whether a copy's first write is pending. Until then, a new `last_current` can hide the copy.
+    pub(super) fn awaits_copy_stamp(&self) -> bool {
+        self.is_copied() && self.durable_write_number == 0 && self.get_covering_write_number() > 0
     }
 
     /// Returns the job that writes the changed record. Only a claim's write starts beside another, and

@@ -411,6 +411,9 @@ impl KeyStore {
         slot_offset: Duration,
     ) -> Result<(), StorageError> {
         self.begin_current(value, slot_offset);
+        if self.awaits_copy_stamp() {
+            self.commit_record()?;
+        }
         let file = &mut self.last_current;
         while let Some(job) = file.take_job().or_else(|| file.job_queue.get_job()) {
             job.run();

@@ -434,3 +434,26 @@ fn record_of_release_0_4_0_beside_a_later_last_current_is_a_copy() {
     remove_second_frame("last_current");
     assert!(!open_store().is_copied());
 }
+
+/// A newer `last_current` makes a record without a stamp pass for an original.
+#[test]
+fn copy_is_marked_durably_before_last_current_is_written() {
+    for is_inline in [false, true] {
+        let original = MemoryDisk::default();
+        create_store(&original);
+        let disk = original.copy_files();
+        let (mut store, limits) = (open_store(&disk), Default::default());
+        let value = LastCurrent { slot: 9, head_slot: 9, head_root: Root::ZERO, limits };
+        if is_inline {
+            store.record_current(value, Duration::ZERO).unwrap();
+        } else {
+            store.begin_current(value, Duration::ZERO);
+            store.take_jobs().for_each(|job| job.run());
+            assert_eq!(open_store(&disk.copy_written()).get_last_current(), None);
+            store.apply_job_result().unwrap();
+            store.take_jobs().for_each(|job| job.run());
+        }
+        assert_eq!(store.get_durable_write_number(), 1);
+        assert_eq!(open_store(&disk.copy_written()).get_last_current(), Some(value));
+    }
+}
