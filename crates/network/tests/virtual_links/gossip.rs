@@ -1,10 +1,13 @@
-//! Gossip that waits for a busy consumer.
+//! Gossip that waits for a busy consumer or a slow link.
 
 use bytes::Bytes;
-use cassowary_links::AccessLink;
-use cassowary_network::ChannelId;
+use cassowary_links::{AccessLink, Topology};
 use cassowary_network::limits::MAX_UNVALIDATED_MESSAGES;
+use cassowary_network::{ChannelId, CoreConfig};
 use cassowary_types::p2p::*;
+use cassowary_types::*;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 
 use crate::harness::*;
 
@@ -68,4 +71,55 @@ fn banned_peer_loses_its_waiting_messages_and_hides_no_copy_of_another_peer() {
     let messages = std::iter::from_fn(|| poll_message(&mut network));
     let expected = bodies[1..4].iter().map(|body| (get_peer(2), Bytes::from(*body)));
     assert_eq!(Vec::from_iter(messages.map(|it| (it.1, it.2))), Vec::from_iter(expected));
+}
+
+#[test]
+fn downlink_that_carries_the_payloads_gets_each_within_a_slot() {
+    const PAYLOAD_BYTES: usize = 10 << 20;
+    const PAYLOAD_COUNT: usize = 4;
+    for (down_mbit, seed) in [(16.0, 1), (16.0, 2), (12.0, 3)] {
+        let links =
+            [AccessLink::DATA_CENTRE; 6].into_iter().chain([AccessLink::new(down_mbit, 4.0, 0.0)]);
+        let create = |index| CoreConfig {
+            advertised_address: Some(get_address(index).into()),
+            ..create_config(index)
+        };
+        let mut network = TestNetwork::new(Topology::new_worldwide(links, seed), create);
+        for (index, topic) in
+            (0..7).flat_map(|index| [(index, Topic::Bid), (index, Topic::Payload)])
+        {
+            network.send_command(index, ChannelId::Live, NetworkCommand::Subscribe(topic));
+        }
+        network.run_for(SLOT_DURATION);
+        publish_messages(
+            &mut network,
+            0,
+            Topic::Bid,
+            [SignedExecutionPayloadBid::default().as_ssz_bytes()],
+        );
+        network.run_for(2 * SLOT_DURATION);
+        let mut random = StdRng::seed_from_u64(seed);
+        for slot in 0..PAYLOAD_COUNT as u64 {
+            let mut bytes = vec![0; PAYLOAD_BYTES];
+            random.fill_bytes(&mut bytes);
+            let payload = ExecutionPayload {
+                parent_hash: Root::ZERO,
+                slot,
+                transactions: bytes.try_into().unwrap(),
+            };
+            let message = ExecutionPayloadEnvelope {
+                payload,
+                builder_index: 0,
+                beacon_block_root: Root::ZERO,
+            };
+            let envelope =
+                SignedExecutionPayloadEnvelope { message, signature: Default::default() };
+            let envelope = Bytes::from(envelope.encode());
+            publish_messages(&mut network, 0, Topic::Payload, [envelope.clone()]);
+            network.run_for(SLOT_DURATION - SECOND);
+            let has_payload = network.nodes[6].events.iter().any(|(_, event)| matches!(event, NetworkEvent::Gossip { body, .. } if *body == envelope));
+            assert!(has_payload, "payload {slot} is late at {down_mbit} Mbit/s");
+            network.nodes.iter_mut().for_each(|node| node.events.clear());
+        }
+    }
 }

@@ -1,0 +1,18 @@
+# F218: shards flood a slow downlink, and the head stops
+
+Found by an independent test of faults. With one payload of 10 MiB a slot, which is 7 Mbit/s, a follower with several peers and a downlink of 10 or 16 Mbit/s stopped following the chain. With one peer it kept up. Release 0.4.0 has the bug too.
+
+## Cause
+
+A stripe's timeout assumes 50 Mbit/s, so every stripe was late, and the node requested it from one peer after another. Duplicates lengthen the timeout, but they waited behind the first copies and came too late for that.
+They then took the link from the next payload. Also, a sender's window applied to shards for only 3 s after heavy loss, so it sent its backlog at the uplink's rate again and again.
+
+## Fix
+
+While a large payload arrives steadily but slowly, no stripe gets a second source. A path that loses most of a burst soon after an earlier overrun keeps its window for 2 minutes.
+On virtual links, the window alone helped at neither 12 nor 16 Mbit/s, and the rule for repairs alone only at 16.
+
+Test: `downlink_that_carries_the_payloads_gets_each_within_a_slot` in `crates/network/tests/virtual_links/gossip.rs`.
+On the rerun with emulated links, the follower with 16 Mbit/s had each slot's block as its head. **The one with 10 Mbit/s still stopped** after two slots.
+
+Cost: if slow parents and not the downlink are the cause, a large payload's repair starts later.
