@@ -7,7 +7,7 @@ It names 500 ms again, and **this bug is open**.
 
 A heal is a chain of round trips, and the reference links have up to 220 ms: the wait for a dial, two for the handshake and the hello, and at least one each for a status, the blocks and
 their payloads. Two network cores 220 ms apart need 1.34 s for that with tiny responses and no CPU time. A trace of real processes showed further ones: the first request names only 32 blocks,
-which the peer may all share, and then 2 payloads. With payloads of the default size, bandwidth adds to it, which the promise excludes.
+which the peer may all share, and then 2 payloads.
 
 ## Attempts
 
@@ -22,6 +22,17 @@ Both ran in the simulator with its slot set to 500 ms, on seeds 0 to 29 of `long
 
 Neither was kept: large first requests let a slow peer hold a class for longer, and dead connections would fill the peer table. The measure is also blunt. With both changes, heads differed
 for over two slots in 7 of 8 runs without any fault, so at this slot length the simulator's worldwide links break the bound before any partition does.
+
+Two more attempts ran on four processes with emulated data-centre links, 220 ms between the sides, and payloads of the default size. About 7 MB had to cross after each partition of 70 slots.
+
+| Change | Heads equal after, slots |
+| --- | --- |
+| None | 7.3, 7.6, 7.6 |
+| The smallest request grows with the round trip, here eightfold | 5.9, 5.9 |
+| Also an initial congestion window of 2 MiB instead of 128 KiB | 4.7, 3.9 |
+
+Round trips and not bandwidth thus limit the payloads too: requests stayed at 2 or 3 payloads, and a new connection's window doubles once in each. Neither change comes near two slots, and
+the larger window would overflow home links, so neither was kept. The unchanged heal took 3.7 s, which is more than two slots of 1 s as well.
 
 A fix would have to push a side's chain with the first packets of a connection, which is a new protocol. With 1 s slots, the same independent check measured at most 1.3 slots.
 
