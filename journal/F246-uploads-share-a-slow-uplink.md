@@ -1,10 +1,17 @@
-# F246: A builder with several nodes and a slow uplink never reveals a large payload
+# F246: A builder with several nodes and a slow uplink never published a large payload
 
-An independent test of faults found it, and it is open. At 20 Mbit/s, 10 MiB payloads were included with one `--api`, and never with three. The input waits, and nothing is lost.
+An independent test of faults found it. At 20 Mbit/s, 10 MiB payloads were included with one `--api`, and never with three.
 
 **Cause.** The builder uploads to all nodes at once, so each copy misses the slot and the request's timeout of 10 s.
 
-**No fix has been built.** Nodes relay a payload, so one upload could go first. But the builder cannot tell a slow uplink from a slow node, so a paused or hostile first node
-would then suppress large payloads on any link. A fix has to measure the progress of each upload, and give the uplink to the fastest.
+**Fix.** If no upload of a payload of 256 KiB or more has ended after 5/12 of a slot, a publisher gives later payloads of half that size or more only to the node that
+reports the block, which relays them. It also ends the slow reveal's retries, and bids for no slot until its uploads have drained. One node could suppress a payload,
+so a payload that wins again goes to all nodes.
 
-**Test.** `slow_uplink_carries_a_payload_to_one_of_three_nodes` in `crates/cassowary/tests/api/builder.rs` is expected to fail.
+**What failed.** Cancelling all uploads but one freed nothing, since a cancelled request still sends its body. Without the pause, the next payload was late too.
+
+**Tests.** `slow_uploads_go_to_one_node_until_a_payload_is_not_included` in `crates/cassowary/tests/api/publishing.rs`, and one in `crates/node/src/builder/uplink.rs`.
+
+**Rerun** on processes, with three and with four nodes: after one missed reveal, all three payloads were included.
+
+**Cost.** That miss and the pause recur after each start, and after each payload that is not included. A builder of generated payloads has no such signal, and always uploads to all nodes.

@@ -5,9 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use axum::Router;
-use axum::extract::Request;
 use axum::http::{Method, Uri};
-use axum::response::IntoResponse;
 use cassowary_api::BlockId;
 use cassowary_api::client::ApiClient;
 use cassowary_api::limits::DEFAULT_CLIENT_TIMEOUT;
@@ -24,7 +22,6 @@ use tokio::sync::{mpsc, watch};
 
 use crate::fixture::{SEED, TEST_TIMEOUT, TestNode, create_chain_builder};
 use crate::light_client::start_server;
-use crate::publishing::forward_request;
 
 const PAYLOAD_BYTES: usize = 50_000;
 
@@ -264,39 +261,6 @@ async fn invented_blocks_cause_uploads_only_to_their_server_and_two_at_a_time() 
     }
     let timeout_count = start_time.elapsed().as_secs() / DEFAULT_CLIENT_TIMEOUT.as_secs();
     assert!(upload_count.load(Ordering::SeqCst) <= 2 * (timeout_count + 1));
-}
-
-#[tokio::test]
-#[should_panic(expected = "no upload has completed")]
-async fn slow_uplink_carries_a_payload_to_one_of_three_nodes() {
-    let (mut node, builder) = start_node().await;
-    let (uplink, upload_count) =
-        (Arc::new(tokio::sync::Mutex::new(())), Arc::new(AtomicU64::new(0)));
-    let shared = (node.client.get_url().to_owned(), uplink, upload_count.clone());
-    // Each upload needs the uplink for 4 s, and concurrent ones take turns.
-    let answer_request = async move |request: Request| {
-        let (url, uplink, upload_count) = shared;
-        if !["payloads", "envelopes"].iter().any(|it| request.uri().path().ends_with(it)) {
-            return forward_request(&url, request).await;
-        }
-        _ = axum::body::to_bytes(request.into_body(), usize::MAX).await;
-        for _ in 0..40 {
-            let _guard = uplink.lock().await;
-            tokio::time::sleep(Duration::from_millis(100)).await;
-        }
-        upload_count.fetch_add(1, Ordering::SeqCst);
-        ().into_response()
-    };
-    let client =
-        ApiClient::new(&start_server(Router::new().fallback(answer_request)).await).unwrap();
-    let (decisions, mut receiver) = mpsc::channel(8);
-    let policy = RecordingPolicy { reveal_offset: Some(Duration::ZERO), decisions };
-    tokio::spawn(run_builder(node.config.clone(), derive_key(), vec![client; 3], policy));
-    wait_for_bid(&mut node).await;
-    propose_block(&mut node, &builder);
-    tokio::time::timeout(TEST_TIMEOUT, receiver.recv()).await.unwrap().unwrap();
-    tokio::time::sleep(Duration::from_secs(8)).await;
-    assert!(upload_count.load(Ordering::SeqCst) > 0, "no upload has completed");
 }
 
 #[test]

@@ -488,6 +488,37 @@ async fn lying_server_causes_no_loss_and_no_duplicate() {
 }
 
 #[tokio::test]
+async fn slow_uploads_go_to_one_node_until_a_payload_is_not_included() {
+    let mut network = TestNetwork::start(4000).await;
+    let upload_count = Arc::new(AtomicU64::new(0));
+    let shared = (network.get_url(), upload_count.clone());
+    let answer_request = async move |request: Request| {
+        let (url, upload_count) = shared;
+        if request.uri().path().ends_with("sealed_payloads") {
+            // The three uploads of the first reveal never end.
+            if upload_count.fetch_add(1, Ordering::SeqCst) < 3 {
+                std::future::pending::<()>().await;
+            }
+        }
+        forward_request(&url, request).await
+    };
+    let url = start_server(Router::new().fallback(answer_request)).await;
+    let _builder = network.spawn_builder(&vec![url; 3], &["a".repeat(300_000).as_str(); 3]);
+    // The third reveal succeeds, but the next block excludes its payload.
+    for (is_excluded, expected_counts) in
+        [(false, (3, 0)), (false, (4, 1)), (true, (5, 2)), (false, (8, 3))]
+    {
+        let bid = network.serve_until_found(TestNetwork::find_bid).await;
+        network.add_block_with_bid(bid);
+        network.await_reveal().await;
+        assert_eq!((upload_count.load(Ordering::SeqCst), network.included.len()), expected_counts);
+        if is_excluded {
+            network.add_own_block(network.read_slot(), PayloadStatus::Empty);
+        }
+    }
+}
+
+#[tokio::test]
 async fn paused_node_does_not_delay_the_input() {
     let paused_listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let (mut network, lines) = (TestNetwork::start(SLOT_MS).await, ["line"; 30]);

@@ -12,12 +12,14 @@ mod schedule;
 mod signer;
 #[cfg(test)]
 mod tests;
+mod uplink;
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::convert::Infallible;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -32,6 +34,7 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 pub use key::BuilderKey;
+use parking_lot::Mutex;
 pub use policy::{BuilderPolicy, LogNormalPolicy, PayloadPlan, RevealDecision, RevealMode};
 pub use publisher::{Publication, PublishError, PublishOptions, publish_payloads};
 use queue::{BranchCache, PayloadQueue};
@@ -39,6 +42,7 @@ use schedule::BidSchedule;
 pub use signer::PayloadSigner;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::Instant;
+use uplink::UplinkState;
 
 /// Parents that the builder bids on per node and round.
 const MAX_BID_PARENT_COUNT: usize = 4;
@@ -48,6 +52,8 @@ const REVEAL_WINDOW_SLOTS: u32 = 4;
 const MAX_REVEALS_PER_NODE_AND_SLOT: usize = 4;
 /// Concurrent uploads of payloads to one node, which bound its share of the builder's uplink.
 const MAX_UPLOADS_PER_NODE: usize = 2;
+/// Twelfths of a slot after its block by which one upload should have ended. Payloads are due at 6.
+const UPLOAD_TWELFTHS: u32 = 5;
 /// The upper bound of the wait before a reconnection or another reveal attempt.
 const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -72,6 +78,7 @@ struct Builder {
     policy: Box<dyn BuilderPolicy>,
     /// `None` generates the payloads.
     queue: Option<Arc<PayloadQueue>>,
+    uplink: Mutex<UplinkState>,
 }
 
 /// Bids generated payloads and reveals them through `nodes`, until the future is dropped.
@@ -100,7 +107,13 @@ impl Builder {
             NodeState { client, cache: BranchCache::default(), upload_permits }
         };
         let nodes = nodes.into_iter().map(create_state).collect();
-        Self { signer: Arc::new(signer), nodes, policy: Box::new(policy), queue }
+        Self {
+            signer: Arc::new(signer),
+            nodes,
+            policy: Box::new(policy),
+            queue,
+            uplink: Mutex::default(),
+        }
     }
 
     async fn run(&self) -> Infallible {
@@ -170,7 +183,8 @@ impl Builder {
         result
     }
 
-    /// Returns `None` if the branch `parent` has all of the queue's payloads, or the queue refuses the bid.
+    /// Returns `None` if the branch `parent` has all of the queue's payloads, the queue refuses the bid,
+    /// or the uplink is busy.
     /// A restart can reveal only a bid whose record is durable, so this awaits that until `save_deadline`.
     async fn create_bid(
         &self,
@@ -188,6 +202,9 @@ impl Builder {
             })
         };
         let Some(queue) = &self.queue else { return Ok(sign_bid(None).await.flatten()) };
+        if self.uplink.lock().is_draining(slot) {
+            return Ok(None);
+        }
         let index = queue.count_included(node, slot, parent, cache).await?;
         let content @ Some(_) = queue.get_content(index) else { return Ok(None) };
         let bid =
@@ -305,8 +322,35 @@ impl Builder {
             self.policy.observe_decision(RevealDecision { slot, block_root, plan, envelope, time });
         }
         .shared();
+        let (upload_count, has_uploaded) = (AtomicUsize::new(0), AtomicBool::new(false));
+        let record_upload = |_: &()| has_uploaded.store(true, Ordering::Relaxed);
+        let payload_index = self.queue.as_ref().and_then(|queue| queue.find_index(&bid));
+        let is_single_upload = payload_index
+            .is_some_and(|index| self.uplink.lock().select_single_upload(slot, index, bytes));
+        let congestion = async {
+            tokio::time::sleep(config.get_slot_duration() * UPLOAD_TWELFTHS / 12).await;
+            let upload_count = upload_count.load(Ordering::Relaxed);
+            payload_index.is_some()
+                && !has_uploaded.load(Ordering::Relaxed)
+                && self.uplink.lock().record_congestion(slot, upload_count, bytes)
+        };
+        // Retries would take the uplink from the next slot's payload.
+        let cancellation = async {
+            congestion.await.then_some(())?;
+            tracing::warn!(
+                slot,
+                bytes,
+                "all uploads are slow; one node gets later payloads of this size"
+            );
+            tokio::time::sleep(config.get_slot_duration() / 3).await;
+            (!has_uploaded.load(Ordering::Relaxed))
+                .then(|| vec![Some(Err(ClientError::StreamTimeout))])
+        };
         let submissions = self.nodes.iter().enumerate().map(async |(index, state)| {
             let node = &state.client;
+            if is_single_upload && index != node_index {
+                return None;
+            }
             // Another node may have invented the block, and each refused upload costs the uplink.
             let find_block = async || node.get_header(BlockId::Root(block_root)).await.map(drop);
             if index != node_index && self.retry_submission(find_block, deadline).await.is_err() {
@@ -315,12 +359,18 @@ impl Builder {
             if plan.reveal_mode != RevealMode::Sealed {
                 decision.clone().await;
             }
+            upload_count.fetch_add(1, Ordering::Relaxed);
             let mut key = None;
             if let Some(sealed) = &sealed {
                 let offset = plan.get_seal_offset(sealed.body.len(), config.get_slot_duration());
                 sleep_until(config.get_slot_start(slot) + offset).await;
                 let submit = || node.submit_sealed_payload(sealed.body.clone());
-                key = self.retry_upload(state, submit, reveal_time).await.ok().map(|()| sealed.key);
+                key = self
+                    .retry_upload(state, submit, reveal_time)
+                    .await
+                    .inspect(record_upload)
+                    .ok()
+                    .map(|()| sealed.key);
             }
             decision.clone().await;
             plan.reveal_offset?;
@@ -330,10 +380,18 @@ impl Builder {
                 return Some(Ok(()));
             }
             Some(
-                self.retry_upload(state, || node.submit_envelope(envelope.clone()), deadline).await,
+                self.retry_upload(state, || node.submit_envelope(envelope.clone()), deadline)
+                    .await
+                    .inspect(record_upload),
             )
         });
-        let (results, ()) = tokio::join!(join_all(submissions), decision.clone());
+        let results = async {
+            tokio::select! {
+                results = join_all(submissions) => results,
+                Some(results) = cancellation => results,
+            }
+        };
+        let (results, ()) = tokio::join!(results, decision.clone());
         match results.into_iter().flatten().reduce(Result::or) {
             None => tracing::info!(slot, %block_root, "withheld the payload"),
             Some(Err(error)) => {

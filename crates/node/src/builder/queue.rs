@@ -198,11 +198,14 @@ impl PayloadQueue {
         })
     }
 
+    pub fn find_index(&self, bid: &ExecutionPayloadBid) -> Option<usize> {
+        self.state.borrow().progress.find_index(bid)
+    }
+
     /// Returns the content of `bid` once the record of the bid is durable. Only a revealed payload
     /// can be included, so a later process knows every bid that it has to count.
     pub async fn release_content(&self, bid: &ExecutionPayloadBid) -> Option<Bytes> {
-        let index = self.state.borrow().progress.find_index(bid)?;
-        let content = self.get_content(index)?;
+        let content = self.get_content(self.find_index(bid)?)?;
         self.wait_for_save().await;
         Some(content)
     }
