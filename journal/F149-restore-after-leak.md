@@ -15,7 +15,7 @@ A second independent test restored all of the other stake beside the leaked node
 
 A node whose record can lack signatures now gives each intact signer the lowest weight that a leak since the finalized state can have left it, including its ejection.
 
-Tests: `copied_node_that_has_finalized_alone_after_a_leak_does_not_vote_beside_the_leaked_stake`, `leaked_weight_is_a_close_lower_bound_of_an_absent_validators_weight`. In the rerun of the restore on processes, the node was silent until the heal, and all nodes then served one history.
+Tests: `copied_node_that_has_finalized_alone_after_a_leak_does_not_vote_beside_the_leaked_stake`, `leaked_weight_is_a_close_lower_bound_of_an_absent_validators_weight`. In the reruns of a restore and of a move on processes, the node was silent until the heal, and all nodes then served one history.
 
 Cost: a restore after a long outage of the whole network has the same inputs, and needs `keys accept-copy` if the restored and absent stake could have finalized in that time.
 With 40% intact, 1,000 epochs are too few for that (`copied_node_resumes_after_an_outage_that_cannot_have_leaked_the_intact_third`).
