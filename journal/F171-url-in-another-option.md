@@ -8,7 +8,8 @@ and a config file that was given as `--network` had it too.
 **Fix.** Before any parser sees it, a value with `://` or a leading `USER:PASSWORD@` or `TOKEN@HOST:PORT` is refused for every option and key that takes no URL. The cause of an exit
 hides a URL that it quotes from a file. The host can be an IPv6 address.
 
-`TOKEN@HOST`, `HOST/TOKEN` and `HOST?TOKEN` are valid paths too, so they are not refused. An error hides the token if the first component that does not exist has an `@`, or looks like a host.
+`TOKEN@HOST`, `HOST/TOKEN` and `HOST?TOKEN` are valid paths too, so they are not refused. An error hides the token if the first component that does not exist looks like a host, or an `@` follows its start.
+An independent test showed that a first version missed tokens that are too long for a file name, or have a slash.
 
 **Tests.** `url_in_any_other_option_or_config_key_is_refused_and_hidden`, which takes the options from `--help`, `errors_hide_the_token_of_a_url_that_is_a_valid_path` and `errors_hide_a_url_that_they_quote_from_a_file`,
 in `crates/cassowary/tests/operator/options.rs`. All run the command.

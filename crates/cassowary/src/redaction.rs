@@ -1,6 +1,6 @@
 //! Keeps the password and the path of a URL, either of which can be a secret, out of errors and logs.
 
-use std::path::Path;
+use std::io::ErrorKind::PermissionDenied;
 
 use clap::builder::{OsStringValueParser, TypedValueParser};
 use clap::error::{ContextKind, ContextValue, ErrorKind};
@@ -52,17 +52,19 @@ pub fn create_url_checker(command: Command) -> Command {
 /// config file's directory, so only the first component that does not exist counts as a host.
 fn redact_ambiguous_path(text: &str) -> Option<String> {
     let mut ends = text.match_indices(AUTHORITY_DELIMITERS).map(|it| it.0).chain([text.len()]);
-    let end =
-        ends.find(|end| *end > 0 && matches!(Path::new(&text[..*end]).try_exists(), Ok(false)))?;
-    let (directory, authority) =
-        text[..end].split_at(text[..end].rfind('/').map_or(0, |it| it + 1));
-    let is_host = authority == "localhost" || authority.trim_matches('.').contains(['.', ':']);
-    match authority.rsplit_once('@') {
-        Some((_, host)) => Some(format!("{directory}{PLACEHOLDER}@{host}")),
-        None => {
-            (is_host && end + 1 < text.len()).then(|| format!("{}{PLACEHOLDER}", &text[..=end]))
-        }
+    let is_absent =
+        |path: &str| std::fs::metadata(path).is_err_and(|it| it.kind() != PermissionDenied);
+    let end = ends.find(|end| *end > 0 && is_absent(&text[..*end]))?;
+    let start = text[..end].rfind('/').map_or(0, |index| index + 1);
+    if let Some((_, rest)) = text[start..].rsplit_once('@') {
+        let host = rest.split(AUTHORITY_DELIMITERS).next()?;
+        return Some(format!("{}{PLACEHOLDER}@{host}", &text[..start]));
     }
+    let authority = &text[start..end];
+    let is_host = authority == "localhost"
+        || authority.trim_matches('.').contains(['.', ':'])
+        || text[end..].starts_with('?');
+    (is_host && end + 1 < text.len()).then(|| format!("{}{PLACEHOLDER}", &text[..=end]))
 }
 
 /// Hides the secrets of each word of `message` that can be a URL. An error can quote one from a
@@ -115,6 +117,14 @@ pub fn redact_urls(mut error: clap::Error) -> clap::Error {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn message_hides_a_long_token_one_with_a_slash_and_a_query() {
+        for token in ["a".repeat(300), "absent/token".into()] {
+            assert_eq!(redact_message(&format!("{token}@host.invalid")), "***@host.invalid");
+        }
+        assert_eq!(redact_message("host?token=a"), "host?***");
+    }
 
     #[test]
     fn message_keeps_multiaddrs_and_paths_that_are_no_url() {
