@@ -102,6 +102,20 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "no lookup of the trusted root")]
+    fn flood_of_unknown_roots_leaves_a_lookup_to_another_client() {
+        let (mut lookups, mut outbox) = (HeaderLookups::default(), Outbox::default());
+        let (peers, trusted_root) = (BTreeSet::from([PeerId(Root::ZERO)]), Root::repeat_byte(255));
+        let has_lookup = (0..60).any(|seconds| {
+            for root in (0..200).map(Root::repeat_byte).chain([trusted_root]) {
+                lookups.start_lookup(root, &peers, &mut outbox, Duration::from_secs(seconds));
+            }
+            lookups.start_times.contains_key(&trusted_root)
+        });
+        assert!(has_lookup, "no lookup of the trusted root");
+    }
+
+    #[test]
     fn only_the_header_of_the_root_gives_a_slot() {
         let header = BeaconBlockHeader { slot: 7, ..BeaconBlockHeader::default() };
         for (root, expected) in [(header.tree_hash_root(), Some(7)), (Root::ZERO, None)] {
