@@ -131,6 +131,30 @@ test("follows the head with a clock that is periods behind", async () => {
   await page.close();
 });
 
+test("stops at an invalid signature unless the node shows another committee", async () => {
+  const page = await context.newPage();
+  await page.goto(pageUrl);
+  await waitForLastPeriod(page);
+  const updatesPattern = /light_client\/updates/;
+  await page.route(updatesPattern, async (route) => {
+    const response = await route.fetch();
+    const json = await response.json();
+    json[0]?.data.next_sync_committee_branch.reverse();
+    await route.fulfill({ response, json });
+  });
+  await page.route(/optimistic_update/, async (route) => {
+    const response = await route.fetch();
+    const json = await response.json();
+    if (json.data) json.data.attested_header.beacon.proposer_index = "9999";
+    await route.fulfill({ response, json });
+  });
+  const problem = page.locator("#problem");
+  await problem.getByText(/another fork.*signature is invalid/).waitFor();
+  await page.route(updatesPattern, (route) => route.continue());
+  await problem.getByText(/Stopped.*signature is invalid/).waitFor();
+  await page.close();
+});
+
 test("names the cause of a failed request", async () => {
   const server = createServer((_, response) => response.end("{}")).listen(0, "127.0.0.1");
   await once(server, "listening");

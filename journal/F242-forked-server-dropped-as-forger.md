@@ -7,6 +7,9 @@ An independent test of the clients found it. A node was cut off for over a perio
 **Fix.** After an invalid signature in one of the latest updates, the client requests that server's update of the period. If that shows another committee, or the request fails,
 the client only warns and moves on. The builder shares this code.
 
+An independent test of the fix found that the warning after a failed request omitted the signature, and that the example page still stopped. The warning now names it,
+and the page makes the same check. Its test is "stops at an invalid signature unless the node shows another committee"; the long fork was not rerun with the page.
+
 **Test.** `signature_of_a_fork_with_its_own_committee_is_no_forgery` in `crates/cassowary/tests/api/light_client_faults.rs`.
 
 **Rerun** on processes: the client accused no server, and continued with the healed node.

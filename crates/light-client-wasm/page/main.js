@@ -105,6 +105,20 @@ async function applyFinalityUpdate(client, update) {
   return "";
 }
 
+/**
+ * Throws the `error` of a latest update if the node claims the client's committee. A fork of over
+ * a period has its own, so this otherwise returns the problem.
+ * @param {LightClient} client
+ * @param {bigint} signatureSlot
+ * @param {unknown} error
+ */
+async function throwForgery(client, signatureSlot, error) {
+  const path = `${ROUTE_PREFIX}/updates?start_period=${signatureSlot / SLOTS_PER_PERIOD}&count=1`;
+  const { body } = await requestJson(path);
+  if (body?.[0] && !client.hasForeignCommittee(JSON.stringify(body[0].data))) throw error;
+  return `Retrying, since the node may be on another fork. ${error}`;
+}
+
 /** @param {string} root */
 async function followHead(root) {
   const genesis = await fetchData("/eth/v1/beacon/genesis");
@@ -132,16 +146,21 @@ async function followHead(root) {
     // A node that lacks these updates can still have the latest ones.
     const periodProblem = await fetchPeriodUpdates(client, currentSlot);
     if (client.getRequiredPeriod(currentSlot) !== period) continue;
-    const finalityUpdate = await fetchData(`${ROUTE_PREFIX}/finality_update`);
-    const finalityProblem = await applyFinalityUpdate(client, JSON.stringify(finalityUpdate));
-    signatureSlot = BigInt(finalityUpdate.signature_slot);
-    const optimisticUpdate = await fetchData(`${ROUTE_PREFIX}/optimistic_update`);
-    client.processOptimisticUpdate(JSON.stringify(optimisticUpdate), MAX_SLOT);
+    let update = await fetchData(`${ROUTE_PREFIX}/finality_update`);
+    let updateProblem;
+    try {
+      updateProblem = await applyFinalityUpdate(client, JSON.stringify(update));
+      signatureSlot = BigInt(update.signature_slot);
+      update = await fetchData(`${ROUTE_PREFIX}/optimistic_update`);
+      client.processOptimisticUpdate(JSON.stringify(update), MAX_SLOT);
+    } catch (error) {
+      updateProblem = await throwForgery(client, BigInt(update.signature_slot), error);
+    }
 
     const [head, finalized] = [client.getOptimisticHeader(), client.getFinalizedHeader()];
     showText("head", `Slot ${head.slot}, root ${head.root}`);
     showText("finalized", `Slot ${finalized.slot}, root ${finalized.root}`);
-    showText("problem", periodProblem || finalityProblem);
+    showText("problem", periodProblem || updateProblem);
     await sleep(slotMs);
   }
 }

@@ -85,6 +85,12 @@ impl LightClient {
         self.0.has_committee(period)
     }
 
+    /// Returns whether a period's `update` claims another committee, as that of a long fork does.
+    #[wasm_bindgen(js_name = hasForeignCommittee)]
+    pub fn has_foreign_committee(&self, update: &str) -> Result<bool, JsError> {
+        Ok(self.0.has_foreign_committee(&from_str(update)?))
+    }
+
     #[wasm_bindgen(js_name = processUpdate)]
     pub fn process_update(&mut self, update: &str, current_slot: u64) -> Result<(), JsError> {
         throw_forgery(self.0.process_update(from_str(update)?, current_slot))

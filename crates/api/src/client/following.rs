@@ -133,7 +133,10 @@ impl ApiClient {
         mut result: Result<(), UpdateError>,
     ) -> Result<(), FollowError> {
         if result == Err(UpdateError::Signature) {
-            let updates = self.get_updates(get_period(signature_slot), 1).await?;
+            let updates = self.get_updates(get_period(signature_slot), 1).await.map_err(|error| {
+                let cause = UpdateError::Signature;
+                ClientError::Malformed(format!("{cause}, by a forgery or a fork; the request that tells which failed: {error}"))
+            })?;
             if updates.first().is_some_and(|update| follower.has_foreign_committee(update)) {
                 result = Err(UpdateError::ForeignCommittee);
             }

@@ -281,6 +281,14 @@ async fn signature_of_a_fork_with_its_own_committee_is_no_forgery() {
         "{result:?}"
     );
 
+    let url = start_proxy(&fork, |path| {
+        path.contains("/updates?").then(|| StatusCode::SERVICE_UNAVAILABLE.into_response())
+    });
+    let busy_server = ApiClient::new(&url.await).unwrap();
+    let error = busy_server.advance_follower(&mut follower, clock, |_| {}).await.unwrap_err();
+    assert!(matches!(error, FollowError::Request(_)), "{error}");
+    assert!(error.to_string().contains("signature is invalid"), "{error}");
+
     // A server that shows the client's committee has no such excuse.
     let update = Json(fork.get_json("/eth/v1/beacon/light_client/optimistic_update").await);
     let url = start_proxy(&node, move |path| {
