@@ -75,9 +75,19 @@ fn banned_peer_loses_its_waiting_messages_and_hides_no_copy_of_another_peer() {
 
 #[test]
 fn downlink_that_carries_the_payloads_gets_each_within_a_slot() {
+    check_slow_downlinks(&[(16.0, 1), (16.0, 2), (12.0, 3)], 0);
+}
+
+#[test]
+fn downlink_that_the_payloads_nearly_fill_does_not_fall_behind() {
+    check_slow_downlinks(&[(10.0, 1), (10.0, 2), (10.0, 3)], 1);
+}
+
+/// Each case is a rate in Mbit/s and a seed. `max_missing_count` payloads may be missing at a slot's end.
+fn check_slow_downlinks(cases: &[(f64, u64)], max_missing_count: usize) {
     const PAYLOAD_BYTES: usize = 10 << 20;
-    const PAYLOAD_COUNT: usize = 4;
-    for (down_mbit, seed) in [(16.0, 1), (16.0, 2), (12.0, 3)] {
+    const PAYLOAD_COUNT: usize = 6;
+    for &(down_mbit, seed) in cases {
         let links =
             [AccessLink::DATA_CENTRE; 6].into_iter().chain([AccessLink::new(down_mbit, 4.0, 0.0)]);
         let create = |index| CoreConfig {
@@ -98,7 +108,7 @@ fn downlink_that_carries_the_payloads_gets_each_within_a_slot() {
             [SignedExecutionPayloadBid::default().as_ssz_bytes()],
         );
         network.run_for(2 * SLOT_DURATION);
-        let mut random = StdRng::seed_from_u64(seed);
+        let (mut random, mut missing_envelopes) = (StdRng::seed_from_u64(seed), Vec::new());
         for slot in 0..PAYLOAD_COUNT as u64 {
             let mut bytes = vec![0; PAYLOAD_BYTES];
             random.fill_bytes(&mut bytes);
@@ -117,8 +127,16 @@ fn downlink_that_carries_the_payloads_gets_each_within_a_slot() {
             let envelope = Bytes::from(envelope.encode());
             publish_messages(&mut network, 0, Topic::Payload, [envelope.clone()]);
             network.run_for(SLOT_DURATION - SECOND);
-            let has_payload = network.nodes[6].events.iter().any(|(_, event)| matches!(event, NetworkEvent::Gossip { body, .. } if *body == envelope));
-            assert!(has_payload, "payload {slot} is late at {down_mbit} Mbit/s");
+            missing_envelopes.push(envelope);
+            for (_, event) in &network.nodes[6].events {
+                if let NetworkEvent::Gossip { body, .. } = event {
+                    missing_envelopes.retain(|envelope| envelope != body);
+                }
+            }
+            assert!(
+                missing_envelopes.len() <= max_missing_count,
+                "slot {slot} at {down_mbit} Mbit/s"
+            );
             network.nodes.iter_mut().for_each(|node| node.events.clear());
         }
     }

@@ -172,6 +172,13 @@ impl Transfer {
         self.progress.stripes.iter_mut().for_each(|it| it.expected_at = it.expected_at.max(now));
     }
 
+    /// Returns the least timeout of a later payload with `layout`. Without it, a slow downlink would get
+    /// copies of several stripes of each payload before `SLOW_LINK_DURATION` has passed.
+    pub fn get_inherited_timeout(&self, layout: Layout) -> Duration {
+        let is_slow = self.progress.is_link_slow && layout.get_byte_count() >= 2 * SLOW_LINK_BYTES;
+        if is_slow { SLOW_LINK_TIMEOUT } else { Duration::ZERO }
+    }
+
     pub fn set_slack(&mut self, slack: Duration) {
         self.progress.slack = slack;
     }
