@@ -11,8 +11,9 @@ They then took the link from the next payload. Also, a sender's window applied t
 
 While a large payload arrives steadily but slowly, no stripe gets a second source. A path that loses most of a burst soon after an earlier overrun keeps its window for 2 minutes.
 On virtual links, the window alone helped at neither 12 nor 16 Mbit/s, and the rule for repairs alone only at 16.
+At 10 Mbit/s, the 6 to 12 stripes that were requested in each payload's first 200 ms were still too many, so later payloads start with a long timeout.
 
-Test: `downlink_that_carries_the_payloads_gets_each_within_a_slot` in `crates/network/tests/virtual_links/gossip.rs`.
-On the rerun with emulated links, the follower with 16 Mbit/s had each slot's block as its head. **The one with 10 Mbit/s still stopped** after two slots.
+Tests: `downlink_that_the_payloads_nearly_fill_does_not_fall_behind` and `downlink_that_carries_the_payloads_gets_each_within_a_slot` in `crates/network/tests/virtual_links/gossip.rs`.
+On the rerun with emulated links, the follower with 16 Mbit/s had each slot's block as its head. **The one with 10 Mbit/s still stopped** after two slots, although the relay alone keeps up at that rate. The status exchange also fetches a late payload, which is the suspected cause.
 
 Cost: if slow parents and not the downlink are the cause, a large payload's repair starts later.

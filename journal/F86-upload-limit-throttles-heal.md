@@ -18,4 +18,5 @@ Cost: the upload limit can be exceeded by the blocks that a peer has missed, rou
 
 Test: `only_the_first_finalized_blocks_of_a_peer_bypass_the_upload_limit` in `cassowary-network`.
 
-On the rerun of the first case, heads were equal 0.4 slots after the heal.
+On the rerun of the first case, heads were equal 0.4 slots after the heal. After a partition of 5,000 slots with the same limit, a follower reached the head within 12 s.
+On release 0.5.0, it was still 1,950 slots behind after 36 s.
