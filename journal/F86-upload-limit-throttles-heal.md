@@ -14,7 +14,8 @@ The peer would have received them outside the limit anyway, and a new identity g
 Cost: the upload limit can be exceeded by the blocks that a peer has missed, rounded up to a response, and by 4 MiB an hour for each peer.
 
 **Still open:** a server that has not been connected to the peer since its own start cannot tell it from a joiner. It sends all beyond 4 MiB at the limit, which
-`upload_limit_does_not_delay_a_long_catch_up` shows and is expected to fail.
+`upload_limit_does_not_delay_a_long_catch_up` shows and is expected to fail. An independent test of this fix found the same for a peer that was cut off together with its
+only server: their connection never times out, so it gets no exemption. It caught up in 32 s, and in 8 s without the limit.
 
 Test: `only_the_first_finalized_blocks_of_a_peer_bypass_the_upload_limit` in `cassowary-network`.
 
