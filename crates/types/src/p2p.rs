@@ -239,6 +239,9 @@ pub struct LinkLoad {
     pub is_download_capped: bool,
 }
 
+/// The interval of `NetworkEvent::ResponseProgress`.
+pub const RESPONSE_PROGRESS_BYTES: usize = 64 * 1024;
+
 #[derive(Clone, Debug)]
 pub enum NetworkEvent {
     PeerConnected(PeerId),
@@ -260,6 +263,12 @@ pub enum NetworkEvent {
         id: RequestId,
         peer: PeerId,
         result: Result<Bytes, RequestError>,
+    },
+    /// The live channel gets one for each `RESPONSE_PROGRESS_BYTES` of an incomplete response.
+    ResponseProgress {
+        id: RequestId,
+        /// The total so far. The bytes are not verified.
+        received_bytes: usize,
     },
     /// The transport has sent or discarded the body of a successful `NetworkCommand::Respond`.
     /// The channel gets it exactly once per body, to bound the bytes being served.

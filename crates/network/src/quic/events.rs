@@ -54,6 +54,11 @@ pub enum TransportEvent {
         id: RequestId,
         result: Result<Record, RequestError>,
     },
+    /// See `NetworkEvent::ResponseProgress`.
+    ResponseProgress {
+        id: RequestId,
+        received_bytes: usize,
+    },
     /// The last event of every connection.
     Closed(CloseCause),
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
-use cassowary_types::p2p::{Refusal, RequestError, RequestId};
+use cassowary_types::p2p::{RESPONSE_PROGRESS_BYTES, Refusal, RequestError, RequestId};
 use quinn_proto::{Dir, StreamId};
 
 use super::Transport;
@@ -134,6 +134,7 @@ impl Connection {
         let Some(open) = self.requests.open.get_mut(&stream) else { return (0, false) };
         let (byte_count, end) = read_stream(&mut self.quic, stream, &mut open.reader, limit);
         let step_count = open.received_bytes / MIN_PROGRESS_BYTES;
+        let report_count = open.received_bytes / RESPONSE_PROGRESS_BYTES;
         open.received_bytes = open.received_bytes.saturating_add(byte_count);
         let has_progress = open.received_bytes / MIN_PROGRESS_BYTES > step_count;
         if has_progress || open.deadline.is_none() || end == ReadEnd::Finished {
@@ -168,7 +169,16 @@ impl Connection {
                 Err(RequestError::Malformed)
             }
             (_, ReadEnd::Reset) => Err(Refusal::Busy.into()),
-            (_, ReadEnd::Blocked) => return (byte_count, false),
+            (_, ReadEnd::Blocked) => {
+                let (id, received_bytes) = (open.request.id, open.received_bytes);
+                if open.request.channel == ChannelId::Live
+                    && received_bytes / RESPONSE_PROGRESS_BYTES > report_count
+                {
+                    let event = TransportEvent::ResponseProgress { id, received_bytes };
+                    events.push_back((self.id, event));
+                }
+                return (byte_count, false);
+            }
             (_, ReadEnd::Limit) => {
                 open.deadline = None;
                 return (byte_count, true);

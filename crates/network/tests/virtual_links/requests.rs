@@ -41,6 +41,23 @@ fn queued_transfers_outlast_their_timeout_on_a_slow_link() {
 }
 
 #[test]
+fn only_the_live_channel_gets_the_progress_of_a_response() {
+    for (channel, expected_count) in [(ChannelId::Live, 16), (ChannelId::History, 0)] {
+        let mut network = TestNetwork::connect([AccessLink::SLOW_HOME; 2], 1);
+        let request = create_request(1, 0, Service::Chain, 33 * RESPONSE_PROGRESS_BYTES / 2);
+        network.send_command(1, channel, NetworkCommand::Request(request));
+        network.run_for(10 * SECOND);
+        let steps = network.nodes[1].events.iter().filter_map(|(_, event)| match event {
+            NetworkEvent::ResponseProgress { id: RequestId(1), received_bytes } => {
+                Some(received_bytes / RESPONSE_PROGRESS_BYTES)
+            }
+            _ => None,
+        });
+        assert_eq!(Vec::from_iter(steps), Vec::from_iter(1..=expected_count));
+    }
+}
+
+#[test]
 fn request_times_out_once_its_response_stops() {
     let mut network = TestNetwork::connect([AccessLink::SLOW_HOME; 2], 1);
     let request = create_request(1, 0, Service::History, 16 << 20);

@@ -198,7 +198,7 @@ impl HistoryService {
                 self.backfill.scheduler.handle_link_load(load, now);
                 self.download.iter_mut().for_each(|it| it.scheduler.handle_link_load(load, now));
             }
-            NetworkEvent::Gossip { .. } => {}
+            NetworkEvent::Gossip { .. } | NetworkEvent::ResponseProgress { .. } => {}
         }
     }
 

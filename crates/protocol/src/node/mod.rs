@@ -227,6 +227,9 @@ impl Node {
             NetworkEvent::Response { id, peer, result } => {
                 self.sync.handle_response((id, peer), result, &mut self.importer, context)?;
             }
+            NetworkEvent::ResponseProgress { id, received_bytes } => {
+                self.sync.handle_response_progress(id, received_bytes, now);
+            }
             NetworkEvent::LinkLoad(_) => {}
             NetworkEvent::ResponseFinished { id, .. } => self.sync.handle_response_finished(id),
         }

@@ -34,6 +34,8 @@ pub const MAX_UNAVAILABLE_PAYLOADS_PER_PEER: usize = 4096;
 pub const MAX_SEARCHED_PAYLOAD_COUNT: usize = 16_384;
 /// Fetches in flight, overdue ones included. Each may buffer `MAX_RESPONSE_BYTES`.
 pub const MAX_FETCH_COUNT: usize = 8;
+/// A duplicate fetch that has received more is not cancelled in favour of its original.
+pub const MAX_DISCARDED_DUPLICATE_BYTES: usize = MAX_PAYLOAD_BYTES / 4;
 /// Fewer fetches run when memory is short.
 pub const FETCH_POOL: PoolLimit = PoolLimit {
     guaranteed_bytes: 2 * MAX_RESPONSE_BYTES,

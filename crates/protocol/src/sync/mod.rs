@@ -9,6 +9,7 @@ mod exchange;
 mod fetch_class;
 pub mod limits;
 pub mod messages;
+mod progress;
 mod requester;
 mod responses;
 mod scheduler;
@@ -203,6 +204,15 @@ impl Sync {
 
     pub fn handle_response_finished(&mut self, id: InboundId) {
         self.server.finish_response(id);
+    }
+
+    pub fn handle_response_progress(
+        &mut self,
+        id: RequestId,
+        received_bytes: usize,
+        now: Timestamp,
+    ) {
+        self.scheduler.record_progress(id, received_bytes, now);
     }
 
     pub fn handle_response(

@@ -6,6 +6,10 @@
 //! response time; that peer may then ask for the same data, and cancels an overdue fetch if
 //! `max_fetch_count` are in flight. A slow peer thus delays no fast one, and when every peer is slow,
 //! none repeats the work of another. See `journal/sync.md`.
+//!
+//! Only a second fetch can tell a slow peer from a saturated downlink. A *duplicate* fetch of a payload
+//! is cancelled if it does not raise the throughput of all payload fetches. While that throughput
+//! lasts, an *original* fetch that makes progress is not overdue for the duplicate's peer.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -15,7 +19,11 @@ use cassowary_types::p2p::{NetworkCommand, PeerId, RequestError, RequestId};
 use cassowary_types::{Backoff, FairBudget, Standing, Timestamp};
 
 use super::fetch_class::{FetchClass, Subject};
-use super::limits::{FETCH_POOL, MAX_BLOCKS_PER_REQUEST, MAX_FETCH_COUNT, MAX_RESPONSE_BYTES};
+use super::limits::{
+    FETCH_POOL, MAX_BLOCKS_PER_REQUEST, MAX_DISCARDED_DUPLICATE_BYTES, MAX_FETCH_COUNT,
+    MAX_RESPONSE_BYTES,
+};
+use super::progress::{Progress, ThroughputWindow};
 use super::requester::Requester;
 use crate::import::Context;
 
@@ -31,6 +39,9 @@ const MIN_RESPONSE_TIME: Duration = Duration::from_millis(10);
 const ROUND_TRIPS_PER_FETCH: u32 = 8;
 /// Slow round trips lengthen `min_delay` by at most this factor.
 const MAX_DELAY_FACTOR: u32 = 4;
+
+/// The downlink counts as saturated at this percentage of a measured throughput.
+const SATURATION_PERCENT: usize = 66;
 
 /// What a peer can be asked for in one class.
 #[derive(Debug)]
@@ -64,6 +75,39 @@ pub struct Fetch {
     duration: Duration,
     /// Of the peer's previous fetch in the class.
     previous_outcome: Outcome,
+    /// Recorded for payloads only.
+    progress: Option<Progress>,
+    /// Whether it repeated no original in flight, and `previous_outcome` is no failure.
+    is_original: bool,
+    /// The bytes in `Scheduler::throughput` at `sent_at`.
+    initial_window_bytes: usize,
+}
+
+impl Fetch {
+    /// Compares only the first payloads, since a response ends after a large one.
+    fn is_repeated_by(&self, class: FetchClass, subject: &Subject) -> bool {
+        self.class <= class
+            && matches!((&self.subject, subject), (Subject::Payloads(roots), Subject::Payloads(other_roots))
+                if roots.first() == other_roots.first())
+    }
+
+    /// Such a fetch is never redundant. It does not count as throughput, or hostile duplicates could
+    /// sustain the reservation of a slow original.
+    fn is_retained_duplicate(&self) -> bool {
+        !self.is_original && self.has_large_response()
+    }
+
+    fn has_large_response(&self) -> bool {
+        self.progress.is_some_and(|it| it.received_bytes > MAX_DISCARDED_DUPLICATE_BYTES)
+    }
+
+    /// Returns the time until which an original counts as making progress. A duplicate never does,
+    /// or peers could extend one reservation in turn.
+    fn get_stall_time(&self, delay: Duration) -> Timestamp {
+        self.progress
+            .filter(|_| self.is_original)
+            .map_or(Timestamp::ZERO, |it| it.last_time + delay)
+    }
 }
 
 /// The record of one peer in one class.
@@ -77,6 +121,10 @@ struct Source {
     standing: Standing,
     last_outcome: Outcome,
     backoff: Backoff,
+    /// With these bytes in `Scheduler::throughput`, a fetch from this peer would add little.
+    saturation_bytes: Option<usize>,
+    /// The time until which `Scheduler::throughput` holds `saturation_bytes`.
+    saturated_until: Timestamp,
 }
 
 impl Source {
@@ -86,9 +134,19 @@ impl Source {
         if fetch.previous_outcome == Outcome::Failure && self.last_outcome != Outcome::Failure {
             return fetch.sent_at;
         }
-        let min_delay = (ROUND_TRIPS_PER_FETCH * self.round_trip)
-            .clamp(min_delay, MAX_DELAY_FACTOR * min_delay);
-        fetch.sent_at + (2 * self.response_time).max(min_delay)
+        let min_delay = self.scale_delay(min_delay);
+        let extended_time = fetch.get_stall_time(min_delay).min(self.saturated_until);
+        (fetch.sent_at + (2 * self.response_time).max(min_delay)).max(extended_time)
+    }
+
+    fn set_saturation_bytes(&mut self, byte_count: Option<usize>, throughput: &ThroughputWindow) {
+        self.saturation_bytes = byte_count;
+        self.saturated_until =
+            byte_count.map_or(Timestamp::ZERO, |it| throughput.find_expiry_time(it));
+    }
+
+    fn scale_delay(&self, min_delay: Duration) -> Duration {
+        (ROUND_TRIPS_PER_FETCH * self.round_trip).clamp(min_delay, MAX_DELAY_FACTOR * min_delay)
     }
 
     /// Returns the size of a request beside `active_count` others. Responses of one size would end
@@ -117,6 +175,10 @@ pub struct Scheduler {
     max_fetch_count: usize,
     /// The least size of a request for head blocks. It is 0 unless the last new ones were finalized.
     finalized_block_count: usize,
+    /// Of the payload fetches, over `min_delay`.
+    throughput: ThroughputWindow,
+    /// Whether an original has failed within a large response, and no payload has been fetched since.
+    has_failed_original: bool,
     /// Until this time, `send_fetches` has nothing to do.
     deadline: Option<Timestamp>,
 }
@@ -132,6 +194,8 @@ impl Scheduler {
             fetches,
             max_fetch_count: MAX_FETCH_COUNT,
             finalized_block_count: 0,
+            throughput: ThroughputWindow::new(min_delay),
+            has_failed_original: false,
             deadline: None,
         }
     }
@@ -141,7 +205,9 @@ impl Scheduler {
             self.sources.remove(&(peer, class));
             self.turns[class as usize].remove(peer);
         }
-        self.fetches.retain(|_, fetch| fetch.peer != peer);
+        for (_, fetch) in Vec::from_iter(self.fetches.extract_if(.., |_, it| it.peer == peer)) {
+            self.record_payload_outcome(&fetch, Outcome::Failure);
+        }
         self.invalidate_offers();
     }
 
@@ -155,6 +221,38 @@ impl Scheduler {
             _ = self.turns[class as usize].push(peer, ());
         }
         self.invalidate_offers();
+    }
+
+    pub fn record_progress(&mut self, id: RequestId, received_bytes: usize, now: Timestamp) {
+        if let Some(fetch) = self.fetches.get_mut(&id)
+            && let Subject::Payloads(_) = fetch.subject
+        {
+            let previous_bytes = fetch.progress.map_or(0, |it| it.received_bytes);
+            if !fetch.is_retained_duplicate() {
+                self.throughput.record_bytes(received_bytes.saturating_sub(previous_bytes), now);
+            }
+            let progress = fetch.progress.get_or_insert(Progress::new(received_bytes, now));
+            (progress.received_bytes, progress.last_time) = (received_bytes, now);
+            for source in self.sources.values_mut() {
+                source.set_saturation_bytes(source.saturation_bytes, &self.throughput);
+            }
+        }
+    }
+
+    fn measure_saturation_bytes(&self, now: Timestamp) -> usize {
+        self.throughput.count_bytes(now) * SATURATION_PERCENT / 100
+    }
+
+    fn clear_saturation_bytes(&mut self) {
+        self.sources.values_mut().for_each(|it| it.set_saturation_bytes(None, &self.throughput));
+    }
+
+    /// Returns whether `fetch` counts in `throughput`, and has run long enough to show its rate.
+    fn is_rate_measured(&self, fetch: &Fetch, now: Timestamp) -> bool {
+        let source = self.sources.get(&(fetch.peer, fetch.class));
+        source.is_some_and(|it| fetch.sent_at + it.scale_delay(self.min_delay) <= now)
+            && fetch.progress.is_some_and(|it| it.first_time + self.min_delay / 2 <= now)
+            && !fetch.is_retained_duplicate()
     }
 
     /// Makes the next `send_fetches` look at every offer again.
@@ -179,6 +277,7 @@ impl Scheduler {
         requester: &mut Requester,
         context: &mut Context,
     ) {
+        self.cancel_duplicate_fetches(requester, context);
         if self.deadline.take_if(|deadline| *deadline <= context.now).is_none() {
             return;
         }
@@ -192,6 +291,10 @@ impl Scheduler {
                     self.update_max_fetch_count();
                 }
             }
+        }
+        if !self.fetches.values().any(|fetch| matches!(fetch.subject, Subject::Payloads(_))) {
+            // The links can be faster by the next heal.
+            self.clear_saturation_bytes();
         }
         metrics::gauge!("cassowary_sync_requests_in_flight").set(self.fetches.len() as f64);
     }
@@ -212,12 +315,19 @@ impl Scheduler {
         now: Timestamp,
     ) -> Option<(PeerId, Offer)> {
         let mut offer = Offer::Blocked;
+        // Originals that make progress are not cancelled while they leave capacity for other fetches.
+        let is_progressing = |fetch: &Fetch| now < fetch.get_stall_time(self.min_delay);
+        let original_count = self.fetches.values().filter(|fetch| is_progressing(fetch)).count();
+        let retains_originals = original_count <= self.max_fetch_count * 3 / 4;
         let (peer, ()) = self.turns[class as usize].pop_if(|peer, _| {
             let Some(source) = self.sources.get(&(peer, class)) else { return false };
             let get_overdue_time = |fetch| source.get_overdue_time(fetch, self.min_delay);
             let times = self.fetches.values().map(get_overdue_time);
-            let has_capacity =
-                times.clone().filter(|time| *time > now).count() < self.max_fetch_count;
+            let is_retained = |fetch| {
+                get_overdue_time(fetch) > now || (retains_originals && is_progressing(fetch))
+            };
+            let has_capacity = self.fetches.values().filter(|fetch| is_retained(fetch)).count()
+                < self.max_fetch_count;
             let times = times.chain([source.backoff.get_retry_time()]).filter(|time| *time > now);
             self.deadline = times.chain(self.deadline).min();
 
@@ -270,6 +380,11 @@ impl Scheduler {
         let id =
             requester.send_request(peer, subject.get_name(), subject.encode_request(), context);
         let previous_outcome = source.last_outcome;
+        let is_original = previous_outcome != Outcome::Failure
+            && !self
+                .fetches
+                .values()
+                .any(|it| it.is_original && it.is_repeated_by(class, &subject));
         self.fetches.insert(
             id,
             Fetch {
@@ -280,12 +395,56 @@ impl Scheduler {
                 sent_at: now,
                 duration: Duration::ZERO,
                 previous_outcome,
+                progress: None,
+                is_original,
+                initial_window_bytes: self.throughput.count_bytes(now),
             },
         );
     }
 
+    /// Returns whether `fetch` repeats an original that makes progress, and adds little throughput.
+    fn is_fetch_redundant(&self, fetch: &Fetch, now: Timestamp) -> bool {
+        !fetch.is_original
+            && self.is_rate_measured(fetch, now)
+            && fetch.initial_window_bytes >= self.measure_saturation_bytes(now)
+            && self.fetches.values().any(|original| {
+                original.is_repeated_by(fetch.class, &fetch.subject)
+                    && now < original.get_stall_time(self.min_delay)
+            })
+    }
+
+    fn cancel_duplicate_fetches(&mut self, requester: &mut Requester, context: &mut Context) {
+        while !self.has_failed_original
+            && let Some((&id, _)) =
+                self.fetches.iter().find(|(_, it)| self.is_fetch_redundant(it, context.now))
+            && let Some(fetch) = self.cancel_fetch(id, context)
+        {
+            // The cancellation neither is a failure nor clears one.
+            let outcome = fetch.previous_outcome.min(Outcome::NoNewData);
+            self.record_outcome(&fetch, outcome, requester, context.now);
+        }
+    }
+
+    fn cancel_fetch(&mut self, id: RequestId, context: &mut Context) -> Option<Fetch> {
+        metrics::counter!("cassowary_sync_requests_cancelled_total").increment(1);
+        context.commands.push(NetworkCommand::CancelRequest(id));
+        self.finish_fetch(id, None, context.now)
+    }
+
+    /// Progress is unverified. After an original fails, it extends no reservation until a payload
+    /// arrives, so that many identities delay a payload no longer than one.
+    fn record_payload_outcome(&mut self, fetch: &Fetch, outcome: Outcome) {
+        if outcome == Outcome::Failure && fetch.is_original && fetch.has_large_response() {
+            self.has_failed_original = true;
+            self.clear_saturation_bytes();
+        } else if let (Subject::Payloads(_), Outcome::NewData { .. }) = (&fetch.subject, outcome) {
+            self.has_failed_original = false;
+        }
+    }
+
     /// The cancelled peer's response time rises to the time that it took, so peers that are all slow
-    /// stop cancelling each other.
+    /// stop cancelling each other. Originals that make progress are cancelled last, and slow fetches
+    /// before fast ones.
     fn cancel_overdue_fetch(
         &mut self,
         source: &Source,
@@ -294,12 +453,21 @@ impl Scheduler {
     ) {
         let cancelled = (self.fetches.iter())
             .filter(|(_, fetch)| source.get_overdue_time(fetch, self.min_delay) <= context.now)
-            .min_by_key(|(_, fetch)| (fetch.previous_outcome, Reverse(fetch.sent_at)));
+            .min_by_key(|(_, fetch)| {
+                let progress =
+                    fetch.progress.filter(|it| context.now < it.last_time + self.min_delay);
+                let duration = progress.and_then(|it| it.estimate_duration(MAX_RESPONSE_BYTES));
+                let is_progressing_original = context.now < fetch.get_stall_time(self.min_delay);
+                (
+                    is_progressing_original,
+                    fetch.previous_outcome,
+                    duration.map(Reverse),
+                    Reverse(fetch.sent_at),
+                )
+            });
         if let Some((&id, _)) = cancelled
-            && let Some(fetch) = self.finish_fetch(id, None, context.now)
+            && let Some(fetch) = self.cancel_fetch(id, context)
         {
-            metrics::counter!("cassowary_sync_requests_cancelled_total").increment(1);
-            context.commands.push(NetworkCommand::CancelRequest(id));
             self.record_outcome(&fetch, Outcome::Failure, requester, context.now);
         }
     }
@@ -317,7 +485,10 @@ impl Scheduler {
         fetch.duration = now.saturating_sub(fetch.sent_at).max(MIN_RESPONSE_TIME);
         let charged_duration = fetch.duration.min(self.min_delay);
         self.turns[fetch.class as usize].charge(fetch.peer, charged_duration.as_micros() as usize);
+        let saturation_bytes = (!self.has_failed_original && self.is_rate_measured(&fetch, now))
+            .then(|| self.measure_saturation_bytes(now));
         let source = self.sources.get_mut(&(fetch.peer, fetch.class))?;
+        source.set_saturation_bytes(saturation_bytes, &self.throughput);
         match error {
             None => {
                 source.response_time =
@@ -346,6 +517,7 @@ impl Scheduler {
         now: Timestamp,
     ) -> Timestamp {
         self.invalidate_offers();
+        self.record_payload_outcome(fetch, outcome);
         let turns = &mut self.turns[fetch.class as usize];
         let competitors = self.sources.iter().filter(|((peer, class), _)| {
             *class == fetch.class && *peer != fetch.peer && turns.count_items_of(*peer) > 0
@@ -389,7 +561,9 @@ impl Scheduler {
     /// Makes every timer due.
     pub fn reset_timers(&mut self, now: Timestamp) {
         self.sources.values_mut().for_each(|source| source.backoff.reset());
-        self.fetches.values_mut().for_each(|fetch| fetch.sent_at = now);
+        self.throughput = ThroughputWindow::new(self.min_delay);
+        self.clear_saturation_bytes();
+        self.fetches.values_mut().for_each(|fetch| (fetch.sent_at, fetch.progress) = (now, None));
         self.invalidate_offers();
     }
 }

@@ -87,7 +87,9 @@ impl CoreDriver {
                     network.counters.increment("request_timeouts");
                 }
             }
-            NetworkEvent::ResponseFinished { .. } | NetworkEvent::LinkLoad(_) => {}
+            NetworkEvent::ResponseFinished { .. }
+            | NetworkEvent::ResponseProgress { .. }
+            | NetworkEvent::LinkLoad(_) => {}
         }
         Some(event)
     }

@@ -1,4 +1,5 @@
 mod forks;
+mod large_payloads;
 mod network;
 
 use cassowary_state::{BlockOptions, BuiltBlock, ChainBuilder};

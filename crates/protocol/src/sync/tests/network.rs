@@ -106,6 +106,11 @@ pub enum Behaviour {
     Overloaded,
     /// It answers statuses at once, and fetches after half a second.
     Busy,
+    /// For payloads, it sends `MAX_RESPONSE_BYTES` at this rate. It then stalls or resets the stream.
+    Streaming {
+        bytes_per_second: u32,
+        is_stalling: bool,
+    },
 }
 
 struct Transfer {
@@ -113,6 +118,9 @@ struct Transfer {
     result: Result<Bytes, RequestError>,
     start_time: Timestamp,
     remaining_bytes: f64,
+    received_bytes: f64,
+    max_bytes_per_second: f64,
+    is_stalling: bool,
 }
 
 pub struct Network {
@@ -125,6 +133,9 @@ pub struct Network {
     /// Of fetches only.
     pub received_bytes: f64,
     pub request_count: usize,
+    pub reports_progress: bool,
+    /// The weights of the transfers on the link range from 1 to this value.
+    pub max_weight: u64,
 }
 
 impl Network {
@@ -142,6 +153,8 @@ impl Network {
             transfers,
             received_bytes: 0.0,
             request_count: 0,
+            reports_progress: true,
+            max_weight: 1,
         }
     }
 
@@ -155,10 +168,11 @@ impl Network {
     fn start_transfer(&mut self, request: OutboundRequest) {
         let is_status = request.max_response_bytes == MAX_STATUS_BYTES;
         let result = self.server.answer_request(&request).map_err(RequestError::from);
-        let (result, delay) = match self.peers[usize::from(request.peer.0[0])] {
+        let behaviour = self.peers[usize::from(request.peer.0[0])];
+        let (result, delay) = match behaviour {
             Behaviour::Overloaded => (result, ROUND_TRIP * if is_status { 5 } else { 30 }),
             _ if is_status => (result, ROUND_TRIP),
-            Behaviour::Honest => (result, ROUND_TRIP),
+            Behaviour::Honest | Behaviour::Streaming { .. } => (result, ROUND_TRIP),
             Behaviour::Busy => (result, Duration::from_millis(500)),
             Behaviour::Silent => (Err(RequestError::Timeout), request.timeout),
             Behaviour::Trickling => (result, Duration::from_secs(1 << 30)),
@@ -171,15 +185,27 @@ impl Network {
         };
         let remaining_bytes = result.as_ref().map_or(0, Bytes::len) as f64;
         self.request_count += 1;
-        self.transfers.push(Transfer {
+        let mut transfer = Transfer {
             request,
             result,
             start_time: self.client.now + delay,
             remaining_bytes,
-        });
+            received_bytes: 0.0,
+            max_bytes_per_second: f64::INFINITY,
+            is_stalling: false,
+        };
+        if let Behaviour::Streaming { bytes_per_second, is_stalling } = behaviour
+            && let Ok(ChainRequest::Payloads(_)) = Decode::from_ssz_bytes(&transfer.request.body)
+        {
+            transfer.result = Err(Refusal::Busy.into());
+            transfer.remaining_bytes = MAX_RESPONSE_BYTES as f64;
+            transfer.max_bytes_per_second = bytes_per_second.into();
+            transfer.is_stalling = is_stalling;
+        }
+        self.transfers.push(transfer);
     }
 
-    /// The transfers that have started share the link equally.
+    /// The transfers that have started share the link by weight.
     pub fn run_step(&mut self) {
         for command in self.client.poll_commands() {
             match command {
@@ -197,12 +223,25 @@ impl Network {
         let now = self.client.now + STEP;
         (self.client.now, self.server.now) = (now, now);
         let started = Vec::from_iter(self.transfers.iter_mut().filter(|it| it.start_time <= now));
-        let share = self.bytes_per_second * STEP.as_secs_f64() / started.len() as f64;
+        let get_weight = |transfer: &Transfer| (1 + transfer.request.id.0 % self.max_weight) as f64;
+        let total_weight: f64 = started.iter().map(|it| get_weight(it)).sum();
         for transfer in started {
+            let share =
+                self.bytes_per_second * STEP.as_secs_f64() * get_weight(transfer) / total_weight;
+            let share = share.min(transfer.max_bytes_per_second * STEP.as_secs_f64());
             if transfer.request.max_response_bytes != MAX_STATUS_BYTES {
                 self.received_bytes += share.min(transfer.remaining_bytes);
             }
             transfer.remaining_bytes -= share;
+            let report_count = transfer.received_bytes as usize / RESPONSE_PROGRESS_BYTES;
+            transfer.received_bytes += share;
+            let received_bytes = transfer.received_bytes as usize;
+            if self.reports_progress && received_bytes / RESPONSE_PROGRESS_BYTES > report_count {
+                self.client.sync.handle_response_progress(transfer.request.id, received_bytes, now);
+            }
+            if transfer.is_stalling && transfer.remaining_bytes < 0.0 {
+                (transfer.start_time, transfer.remaining_bytes) = (Timestamp::MAX, 1.0);
+            }
         }
         let Host { sync, importer, commands, .. } = &mut self.client;
         for Transfer { request, result, .. } in

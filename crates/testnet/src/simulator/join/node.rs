@@ -195,7 +195,7 @@ impl SwarmNode {
                 self.upload_queue.handle_link_load(load);
                 self.scheduler.handle_link_load(load, now);
             }
-            NetworkEvent::Gossip { .. } => {}
+            NetworkEvent::Gossip { .. } | NetworkEvent::ResponseProgress { .. } => {}
         }
         Ok(())
     }
