@@ -18,7 +18,9 @@ An independent fault test found it. A node behind a limited downlink missed payl
 
 | Link, Mbit/s | Payloads | Peers | Before | After |
 | --- | --- | --- | --- | --- |
-| 50/25 | 9 (94 MB) | 16 | 2.46 and 2.25 slots, 178 and 164 MB | 1.54 and 1.60 slots, 109 MB |
+| 50/25 | 9 (94 MB) | 16 | 2.46 and 2.25 slots, 178 and 164 MB | 1.52, 1.54 and 1.60 slots, 109 MB |
 | 25/5 | 4 (42 MB) | 12 | 3.09 slots, 113 MB | 1.47 slots, 50 MB |
 
 **Cost.** Each peer still sends a duplicate for about a second. Hostile peers that fill two thirds of the downlink with false responses count as saturation until those fail or stall. In the model at 3 MB/s, some such cases take up to 10 s longer than before; the test allows twice the earlier time.
+
+**Not solved.** One payload of 10 MiB by gossip, at 5 Mbit/s with 7 peers, now reaches the head in slot 5 with 29 MB received. Before, it took until slot 9 and 67 MB; with one peer it takes until slot 2. The remaining delay was not traced, and has no test.
