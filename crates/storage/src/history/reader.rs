@@ -109,9 +109,9 @@ impl HistoryReader {
                 blocks => Ok(blocks),
             };
         }
-        let mut entry = snapshot.get_chunk_at(start_slot)?;
+        let mut entry = snapshot.get_chunk_from(start_slot)?;
         while entry.summary.block_slots.get_last_slot(entry.index) < Some(start_slot) {
-            entry = snapshot.get_chunk_at(entry.get_request().get_slots().end)?;
+            entry = snapshot.get_chunk_from(entry.get_request().get_slots().end)?;
         }
         let chunk = snapshot.open_chunk(entry)?;
         let layout = chunk.read_layout()?;

@@ -145,6 +145,15 @@ impl Snapshot<'_> {
             .ok_or_else(|| self.explain_absence(slot))
     }
 
+    /// Like `get_chunk_at`, but returns a later chunk that proves all slots from `slot` to it to be skipped.
+    pub fn get_chunk_from(&self, slot: Slot) -> Result<&ChunkEntry, HistoryError> {
+        self.get_chunk_at(slot).or_else(|error| {
+            let next = self.coverage.iter_chunks(slot / SLOTS_PER_CHUNK + 1).next();
+            let next = next.filter(|entry| entry.summary.preceding_slot < slot).ok_or(error)?;
+            self.get_chunk_at(next.index * SLOTS_PER_CHUNK)
+        })
+    }
+
     pub fn open_chunk<'a>(&'a self, entry: &'a ChunkEntry) -> Result<OpenChunk<'a>, HistoryError> {
         let key = (entry.get_request(), self.coverage.chunk_generation);
         let index = self.shared.chunk_indices.get_or_load(entry.index, key, || {

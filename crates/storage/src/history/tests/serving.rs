@@ -226,3 +226,14 @@ fn retention_limits_backfill_and_frees_payload_files() {
     assert!(matches!(reader.get_payload(8100), Err(HistoryError::Pruned)));
     assert!(list_payload_files().eq(["payloads-0000008192"]));
 }
+
+#[test]
+fn blocks_are_served_from_skipped_slots_before_the_first_chunk() {
+    // Slots 701 to 1,399 are skipped, and chunk 5 begins at slot 1,280.
+    let mut store = CHAIN.create_joiner(8500);
+    fetch_chunk(&mut store, &HOLDER, 5).unwrap();
+    store.commit().unwrap();
+    let reader = store.get_reader();
+    assert!(reader.get_blocks(701).unwrap() == HOLDER.get_blocks(701).unwrap());
+    assert!(matches!(reader.get_blocks(700), Err(HistoryError::NotYetVerified)));
+}
