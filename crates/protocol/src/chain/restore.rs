@@ -167,7 +167,8 @@ impl Chain {
     /// `run_end` is the last block of the run that starts with `root`, if there is one. Returns whether
     /// the block was replayed.
     fn restore_block(&mut self, root: Root, run_end: Option<Root>) -> Result<bool, StorageError> {
-        if let Some(end_root) = run_end {
+        // A summary can hold blocks that were dropped and stored again after it.
+        if let Some(end_root) = run_end.filter(|_| !self.has_block(root)) {
             self.restore_stalled_run(root, end_root)?;
         }
         if self.has_block(root) {

@@ -174,7 +174,13 @@ fn start_drops_a_damaged_block_that_the_summary_covers_and_the_justified_state_n
     node.follow(&blocks);
     assert_eq!(node.chain.get_snapshot().justified.epoch, 10);
     damage_record(&node.disk, blocks[300].block.signature);
-    assert_eq!(node.restart_after_power_loss().chain.get_head().root, blocks[299].root);
+    let mut node = node.restart_after_power_loss();
+    assert_eq!(node.chain.get_head().root, blocks[299].root);
+
+    // The old summary and the log after it now both have these blocks.
+    node.follow(&blocks[300..1300]);
+    let node = node.restart_after_power_loss();
+    assert_eq!(node.chain.tree.get_block_count(), node.chain.tree.iter_from(0).count());
 }
 
 #[test]
