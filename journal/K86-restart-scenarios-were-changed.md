@@ -27,3 +27,4 @@ Cost: a peer can make a node that has just joined replay its history once, on at
 The first form gives the absent node a longer `--payload-retention` than all of its peers. Its only violation is that this node does not complete its backfill.
 That form is wrong: it requires payloads that every node has deleted. The shipped form has the same fault and checks, and
 [K63](K63-retention-beyond-all-peers.md) has the test for the longer retention.
+An independent check confirmed that.
