@@ -7,6 +7,7 @@
 mod claims;
 mod exchange;
 mod fetch_class;
+mod history_gap;
 pub mod limits;
 pub mod messages;
 mod progress;
@@ -32,6 +33,7 @@ use cassowary_types::{
 use self::claims::{Claims, Query};
 use self::exchange::Exchange;
 use self::fetch_class::{FetchClass, Subject};
+use self::history_gap::HistoryGap;
 use self::messages::{ChainRequest, Leaf, Status};
 use self::requester::Requester;
 use self::responses::BlockResponse;
@@ -60,6 +62,7 @@ pub(crate) struct Sync {
     block_responses: VecDeque<BlockResponse>,
     vote_responses: VecDeque<VoteResponse>,
     step_size: StepSize,
+    history_gap: HistoryGap,
     source_head_slot: Slot,
     clock_offset_slots: Option<i64>,
     clock_lag_slots: Slot,
@@ -89,6 +92,7 @@ impl Sync {
             block_responses: VecDeque::new(),
             vote_responses: VecDeque::new(),
             step_size: StepSize::new(),
+            history_gap: HistoryGap::default(),
             source_head_slot: 0,
             clock_offset_slots: None,
             clock_lag_slots: 0,

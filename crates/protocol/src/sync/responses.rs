@@ -221,8 +221,17 @@ impl Sync {
             }
             match (subject, &failure) {
                 (_, Failure::Request(RequestError::Refused(Refusal::Busy))) => {}
-                (Subject::FinalizedBlocks(_), Failure::Request(_)) => {
+                (Subject::FinalizedBlocks(request), Failure::Request(error)) => {
                     context.commands.push(NetworkCommand::FindHistoryPeers);
+                    if matches!(error, RequestError::Refused(_))
+                        && self.history_gap.record_refusal(request.start_slot, context.now)
+                    {
+                        tracing::warn!(
+                            start_slot = request.start_slot,
+                            "peers claim later finality, but do not serve the blocks from \
+                             start_slot; add a peer that has them, or give a recent --checkpoint"
+                        );
+                    }
                 }
                 (Subject::FinalizedBlocks(request), _) => {
                     claims.rewind_finalized_blocks(request.start_slot)

@@ -5,6 +5,7 @@
 mod clocks;
 mod copies;
 mod duplicates;
+mod history_gap;
 mod late_launch;
 mod lost_data;
 mod moved_keys;

@@ -44,6 +44,8 @@ pub struct Host {
     pub is_boot_clock_offset: bool,
     boot_clock: Arc<ManualBootClock>,
     pub is_paused: bool,
+    /// Whether it refuses finalized blocks, as a joiner without backfill does before its checkpoint.
+    pub lacks_history: bool,
     /// Hosts with the same side are connected.
     pub side: u8,
     peers: BTreeSet<usize>,
@@ -322,7 +324,10 @@ impl Network {
             NetworkCommand::Request(request) => {
                 let receiver = usize::from(request.peer.0[0]);
                 if request.service == Service::FinalizedBlocks {
-                    let result = Ok(self.serve_finalized_blocks(receiver, &request.body));
+                    let result = match self.hosts[receiver].lacks_history {
+                        true => Err(Refusal::Expired.into()),
+                        false => Ok(self.serve_finalized_blocks(receiver, &request.body)),
+                    };
                     let (id, peer) = (request.id, request.peer);
                     return self
                         .events
