@@ -10,3 +10,4 @@ Cost: a node that is restored while finality is late reports at the next finaliz
 `node_that_is_restored_while_finality_is_late_reports_at_the_next_finalization` replaces the shortcut's test.
 
 A recorded run had two restored nodes silent for 50 and 86 slots beside running peers, which was attributed to this wait. The manual had promised about a slot without that exception. The two shorter bounds that were tried each reverted finality: this shortcut, and that of [F149](F149-restore-after-leak.md).
+`node_that_is_restored_while_finality_is_late_is_soon_current` is expected to fail.

@@ -300,6 +300,23 @@ async fn signature_of_a_fork_with_its_own_committee_is_no_forgery() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "the forger is kept")]
+async fn forger_that_refuses_its_period_update_is_dropped() {
+    let (node, block) = start_node(1).await;
+    let mut update = node.get_json("/eth/v1/beacon/light_client/optimistic_update").await;
+    update["data"]["attested_header"]["beacon"]["body_root"] = json!(Root::ZERO);
+    let url = start_proxy(&node, move |path| match path {
+        _ if path.contains("optimistic") => Some(Json(update.clone()).into_response()),
+        _ => path.contains("/updates?").then(|| StatusCode::SERVICE_UNAVAILABLE.into_response()),
+    });
+    let arguments = ["--finalized-count=9", "--timeout=10"];
+    let output = run_light_client(&url.await, block.root, &arguments).await;
+    let log = String::from_utf8_lossy(&output.stderr);
+    assert!(log.contains("signature is invalid"), "{log}");
+    assert!(!log.contains("by a forgery or a fork"), "the forger is kept: {log}");
+}
+
+#[tokio::test]
 async fn timeout_ends_the_retries_of_a_404() {
     let (node, block) = start_node(1).await;
     let url = start_proxy(&node, |path| {

@@ -478,22 +478,33 @@ fn keys_that_are_added_to_a_stale_node_are_no_intact_signers() {
     assert_silent(&network, 0, "intact_evidence");
 }
 
+fn restore_while_finality_is_late(is_data_lost: bool) -> Network {
+    let mut network = Network::new(&[40, 60]);
+    network.run_slots(128);
+    network.stop_node(0);
+    network.run_slots(34);
+    network.start_node(0);
+    network.run_slots(12);
+    assert_eq!(get_finalized_epoch(&network, 0), 2);
+    let mut directories = network.copy_directories(0);
+    if is_data_lost {
+        directories.data = Default::default();
+    }
+    network.restore_node(0, directories);
+    network.run_slots(12);
+    network
+}
+
+#[test]
+#[should_panic(expected = "lost_finality")]
+fn node_that_is_restored_while_finality_is_late_is_soon_current() {
+    assert_eq!(restore_while_finality_is_late(false).get_state_name(0), "current");
+}
+
 #[test]
 fn node_that_is_restored_while_finality_is_late_reports_at_the_next_finalization() {
     for is_data_lost in [false, true] {
-        let mut network = Network::new(&[40, 60]);
-        network.run_slots(128);
-        network.stop_node(0);
-        network.run_slots(34);
-        network.start_node(0);
-        network.run_slots(12);
-        assert_eq!(get_finalized_epoch(&network, 0), 2);
-        let mut directories = network.copy_directories(0);
-        if is_data_lost {
-            directories.data = Default::default();
-        }
-        network.restore_node(0, directories);
-        network.run_slots(12);
+        let mut network = restore_while_finality_is_late(is_data_lost);
         assert_silent(&network, 0, "lost_finality");
         // Its validators vote from epoch 6, which slot 256 finalizes.
         network.run_slots(257 - network.get_slot());
