@@ -402,15 +402,21 @@ impl Scheduler {
         };
         let mut loads = self.sum_requests(now);
         let excess_sources = self.list_excess_sources(&loads);
+        // Unproven peers would otherwise pass the last item among themselves without end.
+        let can_replace_straggler = |id: PeerId, peer: &Peer| {
+            !peer.is_unproven()
+                && loads.get_peer_load(id).in_flight_count == 0
+                && self.find_straggler(id, peer, now).is_some()
+        };
         let mut ready_peers: BTreeSet<_> = (self.peers.iter())
             .filter(|(_, peer)| peer.get_ready_time() <= now && !peer.claims.items.is_empty())
             .filter(|(id, peer)| {
                 !excess_sources.contains(id) && self.is_within_limits(**id, peer, &loads)
             })
-            .map(|(id, peer)| get_rank(*id, peer, &loads))
+            .map(|(id, peer)| (!can_replace_straggler(*id, peer), get_rank(*id, peer, &loads)))
             .collect();
         let (fastest_source, mut full_pools) = (self.find_fastest_source(&loads, now), Vec::new());
-        while let Some((.., id)) = ready_peers.pop_first() {
+        while let Some((_, (.., id))) = ready_peers.pop_first() {
             let (peer, is_idle) = (&self.peers[&id], loads.get_peer_load(id).open_count == 0);
             let is_full = |pool: &Pool| {
                 full_pools.contains(pool)
@@ -430,7 +436,7 @@ impl Scheduler {
                 && let Some(action) = self.assign_item(id, None, &mut loads, now)
             {
                 actions.push(action);
-                ready_peers.insert(get_rank(id, &self.peers[&id], &loads));
+                ready_peers.insert((true, get_rank(id, &self.peers[&id], &loads)));
             }
         }
         for kind in [ExtraProbe::First, ExtraProbe::Retry] {

@@ -368,3 +368,54 @@ fn responses_that_wait_for_the_download_limit_cause_no_further_requests() {
         assert_eq!(counts.sum::<usize>(), expected_count, "{item_count} items, {load:?}");
     }
 }
+
+/// Returns when a holder of the only missing item gets a request, beside 48 silent peers
+/// that connected before it. `is_connected` gets the number of each step of 250 ms.
+fn measure_wait_among_silent_peers(is_proven: bool, is_connected: fn(u64) -> bool) -> Duration {
+    let (mut scheduler, mut items) = (Scheduler::new(Default::default()), Inventory::default());
+    items.insert(Item { kind: ItemKind::Period, index: 0 });
+    scheduler.set_missing(items.clone());
+    let connect_peer = |scheduler: &mut Scheduler, peer, now| {
+        scheduler.add_peer(peer, now);
+        scheduler.set_claims(peer, Claims { items: items.clone(), ..Claims::default() });
+    };
+    for byte in 0..48 {
+        connect_peer(&mut scheduler, PeerId(Root::repeat_byte(byte)), Duration::ZERO);
+    }
+    let (holder, mut open_tickets) = (PeerId(Root::repeat_byte(u8::MAX)), Vec::new());
+    for step in 0..4 * 120 {
+        let now = Duration::from_millis(250 * step);
+        match is_connected(step) {
+            true => connect_peer(&mut scheduler, holder, now),
+            false => scheduler.remove_peer(holder),
+        }
+        if is_proven {
+            scheduler.mark_proven(holder);
+        }
+        for (ticket, _) in open_tickets.extract_if(.., |(_, deadline)| *deadline <= now) {
+            scheduler.handle_failure(ticket, Failure::NoResponse, now);
+        }
+        for action in scheduler.poll_actions(now) {
+            match action {
+                Action::Request { peer, .. } if peer == holder => return now,
+                Action::Request { ticket, timeout, .. } => {
+                    open_tickets.push((ticket, now + timeout))
+                }
+                _ => {}
+            }
+        }
+    }
+    panic!("the holder got no request in 120 s");
+}
+
+#[test]
+fn silent_peers_do_not_keep_the_last_item_from_a_proven_source() {
+    let wait = measure_wait_among_silent_peers(true, |step| step > 0);
+    assert!(wait <= Duration::from_secs(4), "{wait:?}");
+}
+
+#[test]
+#[should_panic(expected = "the holder got no request")]
+fn peer_that_is_evicted_after_4_s_gets_a_turn_among_silent_peers() {
+    measure_wait_among_silent_peers(false, |step| (4..20).contains(&(step % 40)));
+}
