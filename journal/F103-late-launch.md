@@ -11,3 +11,6 @@ No finality is possible before slot 128, so the 64 slots could grow somewhat. Th
 
 A later independent test ran `keys install` for every party in slot 100, and no node started. They have the inputs of nodes that have lost all but their secret keys, and would start a second chain before a follower redials them.
 The command now names `keys accept-copy` (`late_installations_start_once_they_are_accepted`). `network_starts_after_every_party_has_installed_its_keys_late` is expected to fail.
+
+A late `keys install` of two thirds of the stake needs the command too. Letting an intact minority confirm the launch [reverted finality](F208-restore-passes-for-launch.md), and was undone.
+`majority_that_installs_its_keys_after_genesis_joins_a_late_launch` is expected to fail.

@@ -5,9 +5,10 @@ An independent test of the fix of [F144](F144-late-launch-with-all-stake.md) fou
 A node with under a third of the stake sees all stake, and proposes in the other's start slot or while that restarts. The other then had a block that was not after its start, so it saw no launch, and no third was intact.
 A minority that had run since genesis had the same effect, and so had `keys install` after genesis with 75% of the stake, since an incomplete record ruled out a launch.
 
-Only a block with signatures of over half of the sync committee now rules it out: a minority justifies nothing. A lost or late record can be part of a launch once another signer is intact.
+The bug is open. A fix let only a block with signatures of over half of the sync committee rule out a launch, and accepted a lost or late record once another signer was intact.
+Both parts [reverted finality](F208-restore-passes-for-launch.md) where release 0.5.0 waits, and were undone: the larger node has the inputs of a restored majority that reaches only a stale minority.
 
-Tests: `late_launch_with_all_stake_survives_a_restart_of_the_larger_node`, `late_majority_joins_a_minority_that_has_run_since_genesis`, `majority_that_installs_its_keys_after_genesis_joins_a_late_launch`.
-On processes, six of six staggered launches started, and the late installation finalized after 149 slots.
+`late_launch_with_all_stake_survives_a_restart_of_the_larger_node` and `late_majority_joins_a_minority_that_has_run_since_genesis` are expected to fail. The late installation is part of [F103](F103-late-launch.md).
+`keys accept-copy` starts the node (`late_majority_joins_a_running_minority_once_it_is_accepted`).
 
-Cost: [F144](F144-late-launch-with-all-stake.md) also covers peers that hold only a minority's blocks, and a lost record beside a validator that has never seen a majority's block. A start with an unused record reads its stored blocks once.
+Not tried: storing the slot of the first start, so that blocks after it do not count at a restart.

@@ -30,8 +30,6 @@ pub struct FutureChain {
     pub(super) timing: Option<BlockTiming>,
     /// The highest slot of an imported block's parent that a majority has signed, however late it arrived.
     pub(super) signed_slot: Option<Slot>,
-    /// The lowest slot of an imported block that includes such signatures.
-    pub(super) first_majority_slot: Option<Slot>,
 }
 
 impl FutureChain {
@@ -59,10 +57,7 @@ impl FutureChain {
 
     /// Takes an imported `block` from any source, also the node's own.
     pub fn record_import(&mut self, chain: &Chain, block: &SignedBeaconBlock) {
-        let slot = find_signed_slot(chain, block);
-        self.signed_slot = self.signed_slot.max(slot);
-        let block_slot = slot.map(|_| block.message.slot);
-        self.first_majority_slot = self.first_majority_slot.into_iter().chain(block_slot).min();
+        self.signed_slot = self.signed_slot.max(find_signed_slot(chain, block));
     }
 
     /// Takes an imported `block` that a peer has sent in the clock's `arrival_slot`.
@@ -92,13 +87,6 @@ pub fn find_stored_majority_slot(chain: &Chain) -> Option<Slot> {
     let mut newest_first = newest_first.take(SLOTS_PER_EPOCH as usize);
     newest_first.find(|block| has_sync_majority(block))?;
     Some(newest_first.next()?.message.slot)
-}
-
-/// Returns whether a majority of the sync committee has signed a held block. It reads each of them, and
-/// an unreadable one counts as signed.
-pub fn has_stored_majority_block(chain: &Chain) -> bool {
-    let read_block = |(_, root)| chain.get_store().read_block(root).ok().flatten();
-    chain.iter_blocks(1).map(read_block).any(|block| block.is_none_or(|it| has_sync_majority(&it)))
 }
 
 fn has_sync_majority(block: &SignedBeaconBlock) -> bool {

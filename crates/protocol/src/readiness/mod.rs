@@ -36,13 +36,15 @@ use self::limits::*;
 use self::recovery::Recovery;
 pub use self::report::{Readiness, StakeShare, WaitReason};
 use self::restore::{
-    SignerKind, classify_own_keys, group_keys_by_kind, is_unused_at_launch, list_announced_removals,
+    SignerKind, classify_own_keys, group_keys_by_kind, is_unused_at_launch,
+    list_announced_removals, may_confirm_removal,
 };
 use self::wait::Wait;
 use crate::chain::Chain;
 use crate::duties::{Duties, SigningPermit};
 use crate::import::{Context, Importer};
 use crate::sync::Sync;
+use crate::sync::messages::MovedValidators;
 use crate::votes::{PresenceData, PresenceMessage};
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -304,13 +306,22 @@ impl ReadinessMachine {
         }
         self.clock_lag.iter_mut().for_each(|lag| lag.record_claim(lag_slots, clock_slot));
 
-        sync.set_removed_validators(list_announced_removals(chain, keys));
+        let added = match &self.phase {
+            Phase::Waiting(wait) => wait.added_validators.clone(),
+            Phase::Current { .. } => Vec::new(),
+        };
+        sync.set_moved_validators(MovedValidators {
+            removed: list_announced_removals(chain, keys),
+            added,
+        });
+        if !keys.get_latest_removals().is_empty() {
+            sync.confirm_removals(|index| may_confirm_removal(chain, keys, index));
+        }
         if let Phase::Waiting(wait) = &mut self.phase {
             wait.has_former_holder |= sync
                 .iter_removed_validators(chain)
                 .any(|index| keys.get_vote_bounds(index).is_some_and(|bounds| !bounds.is_complete));
             wait.assume_clock_lag(future_chain.unproven_lag_slots);
-            future_chain.first_majority_slot.inspect(|slot| wait.record_majority_block(*slot));
             wait.record_claims(sync, clock_slot + get_max_claimed_lag_slots(chain.get_config()));
             let is_waived = self.is_evidence_waived && !keys.may_have_lost_record();
             let reason = wait.find_reason(chain, pools, keys, is_waived, now);

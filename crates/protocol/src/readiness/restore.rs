@@ -4,7 +4,7 @@ use cassowary_storage::{KeyStore, ValidatorKey, VoteBounds};
 use cassowary_types::{Epoch, Slot, ValidatorIndex};
 
 use super::last_current::has_recorded_head;
-use super::limits::{LAUNCH_SLOTS, MAX_UNSYNCED_SLOTS};
+use super::limits::{LAUNCH_SLOTS, MAX_MOVED_SAMPLE_COUNT, MAX_UNSYNCED_SLOTS};
 use crate::chain::Chain;
 
 /// What a signature shows of its signer's directories.
@@ -24,12 +24,15 @@ pub fn is_unused_at_launch(keys: &KeyStore, start_slot: Slot) -> bool {
         && start_slot <= keys.get_last_signed_slot().unwrap_or(0) + LAUNCH_SLOTS
 }
 
-/// Returns whether the directories record no signature, no reported block and no finality.
-pub fn precedes_launch(chain: &Chain, keys: &KeyStore) -> bool {
-    keys.get_last_signed_slot().is_none()
+/// Returns whether neither directory shows that the network has run up to `start_slot`. A key without a
+/// record can have signed. Even a minority's block shows it, since a majority can have run without its proposer.
+pub fn precedes_launch(chain: &Chain, keys: &KeyStore, start_slot: Slot) -> bool {
+    (keys.has_complete_records() || keys.is_recovered())
+        && keys.get_last_signed_slot().is_none()
         && keys.get_finality_floor().is_none_or(|floor| floor.epoch == 0)
         && keys.get_last_current().is_none_or(|record| record.head_slot == 0)
         && chain.get_finalized().epoch == 0
+        && chain.iter_blocks(1).next().is_none_or(|(slot, _)| slot > start_slot)
 }
 
 /// Returns the highest epoch that the head's chain justifies.
@@ -96,13 +99,32 @@ pub fn group_keys_by_kind<'a>(
     [(SignerKind::Intact, intact_keys), (SignerKind::Restored, restored_keys)]
 }
 
-/// Returns some validators whose keys have left the node, if it holds the chain of their last votes here.
-/// After later finality, keys with much stake must have voted elsewhere, so it returns none.
-pub fn list_announced_removals(chain: &Chain, keys: &KeyStore) -> Vec<ValidatorIndex> {
-    let is_announced = |(_, bounds): &&(_, VoteBounds)| {
+/// Yields up to `MAX_MOVED_SAMPLE_COUNT` evenly spaced `items`.
+fn sample_items<T: Copy>(items: &[T]) -> impl Iterator<Item = T> {
+    items.iter().step_by(items.len().div_ceil(MAX_MOVED_SAMPLE_COUNT).max(1)).copied()
+}
+
+/// Returns some validators whose keys are in the directory without a complete record.
+pub fn sample_added_validators(keys: &KeyStore) -> Vec<ValidatorIndex> {
+    let indices = keys.get_keys().iter().map(|key| key.index);
+    let added_indices = Vec::from_iter(indices.filter(|index| !keys.has_complete_record(*index)));
+    sample_items(&added_indices).collect()
+}
+
+/// Returns whether the key of `index` has left the node, and the node holds the chain of its last vote here.
+/// After later finality, keys with much stake must have voted elsewhere, so it returns false.
+pub fn may_confirm_removal(chain: &Chain, keys: &KeyStore, index: ValidatorIndex) -> bool {
+    let removals = keys.get_latest_removals();
+    removals.binary_search_by_key(&index, |(index, _)| *index).is_ok_and(|position| {
+        let (_, bounds) = removals[position];
         bounds.min_target_epoch >= chain.get_finalized().epoch
             && bounds.min_source_epoch <= get_head_justified_epoch(chain)
             && classify_directories(chain, keys) == SignerKind::Intact
-    };
-    keys.get_removal_sample().iter().filter(is_announced).map(|(index, _)| *index).collect()
+    })
+}
+
+/// Returns a sample of the validators that pass `may_confirm_removal`.
+pub fn list_announced_removals(chain: &Chain, keys: &KeyStore) -> Vec<ValidatorIndex> {
+    let indices = sample_items(keys.get_latest_removals()).map(|(index, _)| index);
+    indices.filter(|index| may_confirm_removal(chain, keys, *index)).collect()
 }

@@ -2,15 +2,15 @@
 
 use cassowary_storage::{KeyStore, LastCurrent};
 use cassowary_types::constants::SLOTS_PER_EPOCH;
-use cassowary_types::{Checkpoint, Epoch, Root, Slot, Timestamp, get_epoch};
+use cassowary_types::{Checkpoint, Epoch, Root, Slot, Timestamp, ValidatorIndex, get_epoch};
 
 use super::clock_lag::ClockLag;
 use super::evidence::{Evidence, is_evidence};
-use super::future_chain::has_stored_majority_block;
 use super::last_current::{covers_record, may_report_finality, predict_finalized_epoch};
 use super::limits::*;
 use super::restore::{
     SignerKind, classify_node, classify_own_keys, get_head_justified_epoch, precedes_launch,
+    sample_added_validators,
 };
 use super::{StakeShare, WaitReason};
 use crate::chain::Chain;
@@ -70,8 +70,8 @@ pub struct Wait {
     awaited_head_slot: Slot,
     /// The highest finalized epoch that a peer has claimed, or that presence has named.
     claimed_finalized_epoch: Epoch,
-    /// Whether the node's records, or a block that a majority has signed, show that the network has run.
-    has_network_run: bool,
+    /// The validators that the node asks their former node to confirm.
+    pub added_validators: Vec<ValidatorIndex>,
     /// Whether the node holds the head of a peer from which one of its keys has moved.
     pub has_former_holder: bool,
 }
@@ -103,7 +103,7 @@ impl Wait {
             awaited_head_slot: record.map_or(0, |record| record.head_slot),
             claimed_finalized_epoch: 0,
             has_former_holder: false,
-            has_network_run: !precedes_launch(chain, keys) || has_stored_majority_block(chain),
+            added_validators: sample_added_validators(keys),
         }
     }
 
@@ -152,24 +152,11 @@ impl Wait {
         clock_lag.map_or(0, |lag| lag.get_last_lost_slot()).max(self.start_slot)
     }
 
-    /// Takes the slot of an imported block with the signatures of a majority of the sync committee.
-    pub fn record_majority_block(&mut self, slot: Slot) {
-        self.has_network_run |= slot <= self.start_slot;
-    }
-
-    /// Returns whether all stake has signed, and neither this node nor a peer knows of an earlier chain
-    /// of a majority. A minority that has started first proposes blocks, but can justify none.
+    /// Returns whether all stake has signed, and neither this node nor a peer knows of an earlier chain.
     pub fn is_late_launch(&self, chain: &Chain, keys: &KeyStore) -> bool {
-        // Keys that were added to an intact directory come from another node. Those of a lost record, as
-        // after a late `keys install`, need another node's intact directories to confirm the launch.
-        let may_be_unused = keys.has_complete_records()
-            || keys.is_recovered()
-            || (keys.is_copied() && self.get_signers().get_intact_share().seen > 0);
-        may_be_unused
-            && self.get_signers().has_all_stake()
+        self.get_signers().has_all_stake()
             && self.claimed_finalized_epoch == 0
-            && !self.has_network_run
-            && precedes_launch(chain, keys)
+            && precedes_launch(chain, keys, self.start_slot)
     }
 
     /// Returns the evidence, and the slot that it is newer than.

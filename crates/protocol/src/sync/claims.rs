@@ -119,6 +119,10 @@ impl Claims {
             .filter(move |_| head.is_some_and(|it| chain.is_connected(it.root)))
     }
 
+    pub fn iter_added_validators(&self) -> impl Iterator<Item = ValidatorIndex> {
+        self.status.iter_added_validators()
+    }
+
     pub fn is_current_in(&self, first_slot: Slot) -> bool {
         self.status.is_current && self.status.clock_slot >= first_slot
     }

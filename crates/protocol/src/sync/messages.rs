@@ -8,11 +8,21 @@ use ssz_derive::{Decode, Encode};
 
 use super::limits::*;
 use crate::chain::Chain;
+use crate::readiness::limits::MAX_MOVED_SAMPLE_COUNT;
 use crate::votes::Pools;
 
 /// The high half of an entry of `Status::missing_payloads` whose low half is a removed validator. Releases
 /// up to 0.5.0 take the entry for an unknown block's, and would ban the sender of a new field.
 const REMOVED_VALIDATOR_TAG: u64 = 0xffff_ff01;
+/// The same for a validator whose key has been added to the sender, which waits for a confirmation.
+const ADDED_VALIDATOR_TAG: u64 = 0xffff_ff02;
+
+/// Samples of the validators whose keys have left a node, and of those that it has received.
+#[derive(Debug, Default)]
+pub struct MovedValidators {
+    pub removed: Vec<ValidatorIndex>,
+    pub added: Vec<ValidatorIndex>,
+}
 
 /// An encoded block, payload or vote. The importer decodes it.
 pub type Body = alloy_primitives::Bytes;
@@ -43,8 +53,8 @@ pub struct Status {
     /// The head, a block that proves `finalized` if the head's chain does not, and the newest blocks
     /// without a child. An answer can end with a page of older ones.
     pub leaves: Vec<Leaf>,
-    /// `get_short_id` of the newest held blocks whose payload is not stored, and then the entries of
-    /// `add_removed_validators`.
+    /// `get_short_id` of the newest held blocks whose payload is not stored, after the entries of
+    /// `add_moved_validators`.
     pub missing_payloads: Vec<u64>,
     pub votes: Vec<VoteSummary>,
 }
@@ -117,14 +127,31 @@ impl Status {
 
     /// States that the keys of `indices` have left the sender, and that its head follows their last votes.
     pub fn add_removed_validators(&mut self, indices: &[ValidatorIndex]) {
+        self.add_tagged_validators(REMOVED_VALIDATOR_TAG, indices);
+    }
+
+    pub fn add_moved_validators(&mut self, moved: &MovedValidators) {
+        self.add_removed_validators(&moved.removed);
+        self.add_tagged_validators(ADDED_VALIDATOR_TAG, &moved.added);
+    }
+
+    /// In a full list, `indices` displace the oldest blocks.
+    fn add_tagged_validators(&mut self, tag: u64, indices: &[ValidatorIndex]) {
         self.missing_payloads
-            .truncate(MAX_STATUS_MISSING_PAYLOAD_COUNT.saturating_sub(indices.len()));
-        let entries = indices.iter().map(|index| REMOVED_VALIDATOR_TAG << 32 | u64::from(*index));
-        self.missing_payloads.extend(entries);
+            .splice(..0, indices.iter().map(|index| tag << 32 | u64::from(*index)));
+        self.missing_payloads.truncate(MAX_STATUS_MISSING_PAYLOAD_COUNT);
     }
 
     pub fn iter_removed_validators(&self) -> impl Iterator<Item = ValidatorIndex> {
-        let entries = self.missing_payloads.iter().filter(|id| **id >> 32 == REMOVED_VALIDATOR_TAG);
+        self.iter_tagged_validators(REMOVED_VALIDATOR_TAG)
+    }
+
+    pub fn iter_added_validators(&self) -> impl Iterator<Item = ValidatorIndex> {
+        self.iter_tagged_validators(ADDED_VALIDATOR_TAG).take(MAX_MOVED_SAMPLE_COUNT)
+    }
+
+    fn iter_tagged_validators(&self, tag: u64) -> impl Iterator<Item = ValidatorIndex> {
+        let entries = self.missing_payloads.iter().filter(move |id| **id >> 32 == tag);
         entries.map(|id| *id as ValidatorIndex)
     }
 

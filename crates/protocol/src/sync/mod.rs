@@ -34,7 +34,7 @@ use self::claims::{Claims, Query};
 use self::exchange::Exchange;
 use self::fetch_class::{FetchClass, Subject};
 use self::history_gap::HistoryGap;
-use self::messages::{ChainRequest, Leaf, Status};
+use self::messages::{ChainRequest, Leaf, MovedValidators, Status};
 use self::requester::Requester;
 use self::responses::BlockResponse;
 use self::scheduler::{Offer, Scheduler};
@@ -66,8 +66,10 @@ pub(crate) struct Sync {
     source_head_slot: Slot,
     clock_offset_slots: Option<i64>,
     clock_lag_slots: Slot,
-    /// For `Status::add_removed_validators`.
-    removed_validators: Vec<ValidatorIndex>,
+    /// For `Status::add_moved_validators`.
+    moved_validators: MovedValidators,
+    /// For each peer, a validator whose key has moved to it from this node.
+    confirmed_removals: BTreeMap<PeerId, ValidatorIndex>,
     /// See `Query::last_block`. By `FetchClass`.
     last_blocks: [Option<Leaf>; FetchClass::ALL.len()],
     /// The head at the last `poll`.
@@ -96,7 +98,8 @@ impl Sync {
             source_head_slot: 0,
             clock_offset_slots: None,
             clock_lag_slots: 0,
-            removed_validators: Vec::new(),
+            moved_validators: MovedValidators::default(),
+            confirmed_removals: BTreeMap::new(),
             last_blocks: Default::default(),
             head: None,
             has_fetched_votes: false,
@@ -118,8 +121,16 @@ impl Sync {
         self.exchange.is_current = is_current;
     }
 
-    pub fn set_removed_validators(&mut self, indices: Vec<ValidatorIndex>) {
-        self.removed_validators = indices;
+    pub fn set_moved_validators(&mut self, moved_validators: MovedValidators) {
+        self.moved_validators = moved_validators;
+    }
+
+    /// Makes the answers to each peer name one of its added validators for which `is_removed` holds.
+    pub fn confirm_removals(&mut self, is_removed: impl Fn(ValidatorIndex) -> bool) {
+        let removals = self.claims.iter().filter_map(|(peer, claims)| {
+            Some((*peer, claims.iter_added_validators().find(|index| is_removed(*index))?))
+        });
+        self.confirmed_removals = removals.collect();
     }
 
     /// Yields the validators whose keys have left a peer whose head `chain` holds.
@@ -309,8 +320,11 @@ impl Sync {
                 let mut status = build_status(
                     importer,
                     self.exchange.is_current,
-                    &self.removed_validators,
+                    &self.moved_validators,
                     context.now,
+                );
+                status.add_removed_validators(
+                    self.confirmed_removals.get(&request.peer).copied().as_slice(),
                 );
                 if let Some(claims) = self.claims.get_mut(&request.peer) {
                     status.add_leaf_page(&importer.chain, &mut claims.leaf_cursor);
@@ -401,7 +415,7 @@ impl Sync {
         let (now, is_current) = (context.now, self.exchange.is_current);
         self.has_unsynced_payload = importer.chain.get_last_payload_number() > 0;
         let encode = || {
-            ChainRequest::Status(build_status(importer, is_current, &self.removed_validators, now))
+            ChainRequest::Status(build_status(importer, is_current, &self.moved_validators, now))
                 .as_ssz_bytes()
         };
         self.exchange.send_statuses(encode, self.get_idle_time(), &mut self.requester, context);
@@ -434,11 +448,11 @@ impl Sync {
 fn build_status(
     importer: &mut Importer,
     is_current: bool,
-    removed_validators: &[ValidatorIndex],
+    moved_validators: &MovedValidators,
     now: Timestamp,
 ) -> Status {
     let clock_slot = importer.chain.get_config().get_slot_at(now);
     let mut status = Status::new(&importer.chain, &mut importer.pools, is_current, clock_slot);
-    status.add_removed_validators(removed_validators);
+    status.add_moved_validators(moved_validators);
     status
 }

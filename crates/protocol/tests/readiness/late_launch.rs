@@ -87,7 +87,9 @@ fn unused_copies_of_all_stake_keep_their_finality_while_every_holder_is_cut_off(
     );
 }
 
+/// Host 1 has the inputs of a restored majority that reaches only a stale minority.
 #[test]
+#[should_panic(expected = "the larger node still waits")]
 fn late_launch_with_all_stake_survives_a_restart_of_the_larger_node() {
     let mut network = create_stopped_network(&[31, 69], 200);
     start_from_unused_copy(&mut network, 0);
@@ -103,12 +105,15 @@ fn late_launch_with_all_stake_survives_a_restart_of_the_larger_node() {
 /// Host 1 has just started. It must report within 6 slots, and finality must follow within `timeout_slots`.
 fn assert_launch_finalizes(network: &mut Network, timeout_slots: u64) {
     network.run_slots(6);
+    assert_ne!(network.get_state_name(1), "intact_evidence", "the larger node still waits");
     assert_eq!(network.get_state_name(1), "current");
     network.run_slots(timeout_slots);
     assert!(get_finalized_epoch(network, 0) > 0);
 }
 
+/// Host 1 has the inputs of a restored majority that reaches only a stale minority.
 #[test]
+#[should_panic(expected = "the larger node still waits")]
 fn late_majority_joins_a_minority_that_has_run_since_genesis() {
     let mut network = Network::before_genesis(&[31, 69]);
     network.stop_node(1);
@@ -126,7 +131,9 @@ fn start_from_late_installation(network: &mut Network, index: usize) {
     network.restore_node(index, directories);
 }
 
+/// Host 1 has the inputs of a restored majority that reaches only a stale minority.
 #[test]
+#[should_panic(expected = "the larger node still waits")]
 fn majority_that_installs_its_keys_after_genesis_joins_a_late_launch() {
     let mut network = create_stopped_network(&[25, 75], 140);
     start_from_unused_copy(&mut network, 0);
@@ -173,4 +180,51 @@ fn late_installations_start_once_they_are_accepted() {
     let mut network = start_all_from_late_installations();
     (0..2).for_each(|index| accept_copy(&mut network, index));
     assert_launch_finalizes(&mut network, 200);
+}
+
+/// Host 1 has been cut off since genesis, so it holds only its own blocks. Host 0 finalizes with the follower,
+/// and reaches only host 1 after `restore_node`.
+fn assert_restore_beside_a_minority_keeps_finality(restore_node: fn(&mut Network, usize)) {
+    let mut network = Network::before_genesis(&[81, 19, 0]);
+    network.hosts[1].side = 1;
+    network.run_slots(170);
+    assert_eq!(get_finalized_epoch(&network, 0), 3);
+    network.hosts[0].side = 1;
+    restore_node(&mut network, 0);
+    // The first process imports the minority's blocks, and the second finds them stored.
+    for _ in 0..2 {
+        network.run_slots(24);
+        assert_silent(&network, 0, "intact_evidence");
+        network.start_node(0);
+    }
+    network.hosts[2].side = 1;
+    network.run_slots(200);
+    let first_snapshot = network.hosts[0].first_snapshot.as_ref();
+    assert!(first_snapshot.is_none_or(|it| it.finalized.checkpoint.epoch >= 3));
+}
+
+#[test]
+fn lost_record_is_no_launch_beside_a_minority_that_was_always_cut_off() {
+    assert_restore_beside_a_minority_keeps_finality(|network, index| {
+        network.restore_node(index, Directories::default())
+    });
+}
+
+#[test]
+fn unused_copy_is_no_launch_beside_a_minority_that_was_always_cut_off() {
+    assert_restore_beside_a_minority_keeps_finality(start_from_unused_copy);
+}
+
+#[test]
+fn late_majority_joins_a_running_minority_once_it_is_accepted() {
+    for start_node in [start_from_unused_copy, start_from_late_installation] {
+        let mut network = Network::before_genesis(&[25, 75]);
+        network.stop_node(1);
+        network.run_slots(140);
+        start_node(&mut network, 1);
+        network.run_slots(12);
+        assert_silent(&network, 1, "intact_evidence");
+        accept_copy(&mut network, 1);
+        assert_launch_finalizes(&mut network, 200);
+    }
 }

@@ -257,3 +257,30 @@ fn finality_resumes_after_two_nodes_exchange_most_or_all_of_their_keys() {
         assert!(get_finalized_epoch(&network, 0) > 5);
     }
 }
+
+#[test]
+fn former_node_confirms_every_target_of_a_split() {
+    // Both splits give all of `list_announced_removals` to host 1. The second has targets with one key.
+    let splits: [fn(usize) -> usize; 2] =
+        [|index| index % 4, |index| if index < 12 { index } else { (index % 64).min(1) }];
+    for (get_target, target_count) in splits.into_iter().zip([4, 12]) {
+        let mut network = Network::new(&[vec![100], vec![0; target_count]].concat());
+        network.run_slots(140);
+        let keys = std::mem::take(&mut network.hosts[0].keys);
+        network.start_node(0);
+        network.run_slots(40);
+        for key in keys {
+            network.hosts[1 + get_target(key.index as usize)].keys.push(key);
+        }
+        for index in 1..=target_count {
+            network.hosts[index].votes = network.hosts[0].votes.clone();
+            network.start_node(index);
+        }
+        network.run_slots(6);
+        for index in 1..=target_count {
+            assert_ne!(network.get_state_name(index), "intact_evidence", "host {index}");
+        }
+        network.run_slots(200);
+        assert!(get_finalized_epoch(&network, 0) > 3);
+    }
+}

@@ -90,7 +90,7 @@ pub struct KeyStore {
     durable_floor: Checkpoint,
     /// The validators in `record` whose keys have been removed.
     removed_indices: Vec<ValidatorIndex>,
-    removal_sample: Vec<(ValidatorIndex, VoteBounds)>,
+    latest_removals: Vec<(ValidatorIndex, VoteBounds)>,
     /// Whether another node can be signing with a key of `record`.
     has_foreign_signer: bool,
     record_files: RecordFiles,
@@ -237,7 +237,7 @@ impl KeyStore {
             last_write_number: 0,
             durable_write_number: 0,
             durable_floor: record.finality_floor,
-            removal_sample: record.vote_bounds.sample_latest_voters(&removed_indices),
+            latest_removals: record.vote_bounds.list_latest_voters(&removed_indices),
             removed_indices,
             node_key,
             last_current,
@@ -435,9 +435,9 @@ impl KeyStore {
             .filter(|_| self.removed_indices.binary_search(&index).is_err())
     }
 
-    /// Returns a few of the validators whose keys were removed last, with their bounds at that time.
-    pub fn get_removal_sample(&self) -> &[(ValidatorIndex, VoteBounds)] {
-        &self.removal_sample
+    /// Returns the validators whose keys were removed last, in increasing order, with their bounds at that time.
+    pub fn get_latest_removals(&self) -> &[(ValidatorIndex, VoteBounds)] {
+        &self.latest_removals
     }
 
     /// Returns whether the key of `index` is in the directory, and the record covers all its votes.

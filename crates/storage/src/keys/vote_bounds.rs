@@ -5,7 +5,6 @@ use cassowary_types::{AttestationData, Epoch, ValidatorIndex};
 
 /// Above this count, the two oldest groups are merged, which only forbids more votes.
 const MAX_GROUP_COUNT: usize = 16;
-const MAX_SAMPLE_COUNT: usize = 8;
 
 #[derive(
     Clone,
@@ -83,9 +82,8 @@ pub struct VoteBoundsTable {
 }
 
 impl VoteBoundsTable {
-    /// Returns up to `MAX_SAMPLE_COUNT` evenly spaced entries of those `indices` whose last target is
-    /// within an epoch of the highest.
-    pub fn sample_latest_voters(
+    /// Returns the entries of those `indices` whose last target is within an epoch of the highest.
+    pub fn list_latest_voters(
         &self,
         indices: &[ValidatorIndex],
     ) -> Vec<(ValidatorIndex, VoteBounds)> {
@@ -94,8 +92,7 @@ impl VoteBoundsTable {
         );
         let max_epoch = entries.iter().map(|(_, it)| it.min_target_epoch).max().unwrap_or(0);
         entries.retain(|(_, bounds)| max_epoch - bounds.min_target_epoch <= 1);
-        let step = entries.len().div_ceil(MAX_SAMPLE_COUNT).max(1);
-        entries.iter().copied().step_by(step).collect()
+        entries
     }
 
     /// `entries` must be in increasing order of index.
