@@ -30,7 +30,8 @@ pub struct ChainStatus {
     /// `Waiting` exactly if `snapshot` is `None`.
     pub readiness: Readiness,
     pub signing: SigningStatus,
-    /// Like `expiry_time`, for `signing`. It is later while only the data disk stalls.
+    /// Like `expiry_time`, for `signing`. It is later while only the data disk stalls, and earlier while only
+    /// the keys disk does.
     pub signing_expiry_time: Timestamp,
 }
 

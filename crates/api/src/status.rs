@@ -45,9 +45,9 @@ impl StatusReader {
         let snapshot = chain.get_current_snapshot().map(Arc::as_ref);
         let clock_slot = self.config.get_slot_at(read_system_time());
         let peer_count = self.network.get_peer_table().peers.len() as u64;
-        let signing = match (&chain.snapshot, snapshot) {
-            // A head thread that does not respond signs nothing.
-            (Some(_), None) if read_system_time() >= chain.signing_expiry_time => {
+        let signing = match chain.snapshot {
+            // No vote leaves a head thread that does not respond, or whose signing record waits for its disk.
+            Some(_) if read_system_time() >= chain.signing_expiry_time => {
                 ChainStatus::create_waiting(None, chain.signing.validator_count).signing
             }
             _ => chain.signing,

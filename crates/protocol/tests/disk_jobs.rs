@@ -424,6 +424,20 @@ fn a_snapshot_expires_two_slots_after_a_stalled_disk_has_held_back_a_payload() {
 }
 
 #[test]
+fn the_signing_status_expires_two_slots_after_a_stalled_disk_has_held_back_the_record() {
+    let mut harness = Harness::new(VALIDATOR_COUNT);
+    let lifetimes = [1, 2, 3].map(|slot| {
+        harness.now = harness.config.get_slot_start(slot);
+        harness.run_steps().unwrap();
+        harness.node.get_signing_lifetime().as_secs()
+    });
+    assert_eq!(harness.recorder.published, []);
+    assert_eq!(lifetimes, [24, 12, 0]);
+    harness.run_jobs().unwrap();
+    assert_eq!(harness.node.get_signing_lifetime().as_secs(), 24);
+}
+
+#[test]
 #[should_panic(expected = "the reported head has stopped")]
 fn the_reported_head_advances_while_the_disk_stalls() {
     assert!(stall_disk(2).check_snapshot().head.slot == 2, "the reported head has stopped");

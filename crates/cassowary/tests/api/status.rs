@@ -78,6 +78,17 @@ async fn validators_that_sign_beside_a_stalled_disk_are_reported_as_signing() {
 }
 
 #[tokio::test]
+async fn validators_of_a_synced_node_with_a_stalled_keys_disk_are_not_signing() {
+    let builder = create_chain_builder(0);
+    let node = TestNode::start(builder.get_config(), builder.get_anchor(), true).await;
+    node.edit_status(|status| {
+        (status.signing.validator_count, status.signing_expiry_time) = (5, Default::default())
+    });
+    let status = node.client.get_status().await.unwrap();
+    assert_eq!((status.synced, status.validators.not_signing_count), (true, 5));
+}
+
+#[tokio::test]
 async fn failed_readiness_probe_has_the_form_of_an_error() {
     let builder = create_chain_builder(0);
     let node = TestNode::start(builder.get_config(), builder.get_anchor(), false).await;

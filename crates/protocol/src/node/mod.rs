@@ -58,6 +58,8 @@ pub struct Node {
     events: Vec<ChainEvent>,
     /// A payload record that waits for its fsync, by number, and since when the node has seen it wait.
     unsynced_payload: Option<(u64, Timestamp)>,
+    /// Like `unsynced_payload`, for a write of the signing record.
+    unsynced_record: Option<(u64, Timestamp)>,
     /// The accepted gossip messages of each connected peer.
     accepted_counts: BTreeMap<PeerId, usize>,
     readiness: ReadinessMachine,
@@ -94,6 +96,7 @@ impl Node {
             commands: topics.map(NetworkCommand::Subscribe).collect(),
             events: Vec::new(),
             unsynced_payload: None,
+            unsynced_record: None,
             accepted_counts: BTreeMap::new(),
             has_driver: false,
             precomputed_slot: 0,
@@ -158,19 +161,24 @@ impl Node {
         get_max_call_gap(&self.config)
     }
 
-    /// Like `get_snapshot_lifetime`, for `get_signing_status`. While the data disk stalls, validators sign until
-    /// they need a source that is not durable.
+    /// Like `get_snapshot_lifetime`, for `get_signing_status` and a write of the signing record. While only the
+    /// data disk stalls, validators sign until they need a source that is not durable.
     pub fn get_signing_lifetime(&self) -> Duration {
+        let lifetime = self.get_remaining_lifetime(self.unsynced_record);
         match self.duties.may_write_record(self.get_chain(), self.last_call_time) {
-            true => self.get_max_call_gap(),
-            false => self.get_snapshot_lifetime(),
+            true => lifetime,
+            false => lifetime.min(self.get_snapshot_lifetime()),
         }
     }
 
     /// Returns for how long after the last call clients may get `get_snapshot`. That is
     /// `get_max_call_gap`, less the time for which a payload has waited for the disk.
     pub fn get_snapshot_lifetime(&self) -> Duration {
-        let outdated_time = self.unsynced_payload.map_or(self.last_call_time, |(_, time)| time);
+        self.get_remaining_lifetime(self.unsynced_payload)
+    }
+
+    fn get_remaining_lifetime(&self, unsynced_write: Option<(u64, Timestamp)>) -> Duration {
+        let outdated_time = unsynced_write.map_or(self.last_call_time, |(_, time)| time);
         self.get_max_call_gap().saturating_sub(self.last_call_time.saturating_sub(outdated_time))
     }
 
@@ -296,6 +304,12 @@ impl Node {
                 .into_iter()
                 .flatten()
                 .find(|(number, _)| *number > chain.get_store().get_durable_number());
+        let keys = self.duties.get_key_store();
+        self.unsynced_record =
+            [self.unsynced_record, Some((keys.get_covering_write_number(), self.last_call_time))]
+                .into_iter()
+                .flatten()
+                .find(|(number, _)| *number > keys.get_durable_write_number());
         Ok(())
     }
 
