@@ -8,5 +8,6 @@ That fix accepted a lost record as part of a launch once any signer was intact, 
 Both are undone: a key without a record, or any block up to the start slot, rules out a launch.
 
 Tests: `lost_record_is_no_launch_beside_a_minority_that_was_always_cut_off`, `unused_copy_is_no_launch_beside_a_minority_that_was_always_cut_off`.
+In the rerun on processes, the node waited for 240 slots, and reported finalized epoch 3 after the heal.
 
 Cost: F190 is open again, and a late `keys install` of most of the stake needs `keys accept-copy` ([F103](F103-late-launch.md)), both as in release 0.5.0.

@@ -7,6 +7,6 @@ All keys of a network were dealt round-robin to four nodes. Three stayed in `int
 A waiting node now names up to 8 of its added validators in its status, and the former node's next answer confirms one. That takes two exchanges for any split.
 A rotating sample was rejected, since a target with few of many keys would wait for thousands of slots.
 
-Test: `former_node_confirms_every_target_of_a_split`.
+Test: `former_node_confirms_every_target_of_a_split`. In the rerun on processes, finality resumed after 140 slots.
 
 Cost: up to 72 bytes in a status. The former node keeps the bounds of all validators that were removed last in memory a second time.
