@@ -84,11 +84,18 @@ fn repair_reads_only_what_follows_the_summary() {
     let Harness { disk, chain } = node;
     let (config, store) = (chain.get_config().clone(), chain.get_store().clone());
     drop(chain);
+    let start_disk = Arc::new(disk.copy_synced());
+    Chain::open(config.clone(), ChainStore::open(start_disk.clone(), &config).unwrap()).unwrap();
+    let start_call_count = start_disk.get_call_count() as usize;
+    assert!(start_call_count < blocks.len(), "a start has read the whole chain");
     store.seal_log().unwrap();
     let first_call_count = disk.get_call_count();
     assert_eq!(Chain::open(config, store).unwrap().get_head().root, blocks[blocks.len() - 1].root);
     let call_count = (disk.get_call_count() - first_call_count) as usize;
-    assert!(call_count < blocks.len(), "a repair has read the whole chain in {call_count} calls");
+    assert!(
+        call_count <= start_call_count,
+        "a repair made {call_count} disk calls, and a start from the summary {start_call_count}"
+    );
 }
 
 /// Overwrites the first occurrence of `signature` in the log.
