@@ -23,3 +23,6 @@ Tests: `finality_survives_several_flipped_bits_in_an_earlier_header`, `finalized
 Cost: a start whose floor is ahead of its log reads the log twice. After damage, it verifies and copies the rest of that segment once.
 
 A peer is still needed if the damage has destroyed a block between the base state and the floor. The same holds if the damaged record is a payload in which its builder has embedded a header whose length skips such a block.
+
+Without a finality floor, as after the loss of the keys directory, damage of more than one bit still loses the finality records behind that header.
+Expected to fail: `finality_survives_several_flipped_bits_in_an_earlier_header_without_a_floor`.

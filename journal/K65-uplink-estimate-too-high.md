@@ -36,14 +36,19 @@ Test: `block_passes_history_after_the_peers_have_connected_behind_a_queue`. Cost
 
 ## An only peer
 
-A node with exactly one peer has no witness, so it keeps too high an estimate. After a fall from 400 to 5 Mbit/s, blocks waited for the link's whole queue of 400 ms, which the connection's loss-based minimum window had filled.
+This case is still open. A node with exactly one peer has no witness, so it keeps too high an estimate. After a fall from 400 to 5 Mbit/s, blocks waited for the link's whole queue of 400 ms, which the connection's loss-based minimum window had filled.
 Running the drain test on that peer's delay made a server yield to a TCP flow, and miss its share in 8 of 24 seeds.
 
-The connection now suspends that minimum for as long as its rate does not fall. In 40 seeds, a block waited at most 24 ms. A first version also suspended it at 0.5 Mbit/s, where three packets are a long queue,
+The connection now suspends that minimum for as long as its rate does not fall. In 40 seeds with 16 requests in flight, a block waited at most 24 ms. A first version also suspended it at 0.5 Mbit/s, where three packets are a long queue,
 and caused request timeouts in 4 of 100 seeds. The queue must now exceed the smallest window too.
 
 Test: `block_passes_history_to_an_only_peer_after_the_link_has_slowed_down`. Cost: beside a TCP flow, the ratio of the two rates fell from 0.92 to 0.88, in the mean of 48 seeds.
-One of those seeds misses the limits of `link_is_shared_with_a_tcp_flow`, as one did before. Neither fix was run on real links.
+One of those seeds misses the limits of `link_is_shared_with_a_tcp_flow`, as one did before. The fix of the previous section was not run on real links.
+
+**An independent test on processes found no gain.** After a fall from 200 to 5 Mbit/s with a queue of 400 ms, a joiner's median block delay was 359 to 374 ms, and 372 to 400 ms in release 0.5.0.
+Virtual links show delays of up to 400 ms with a pause after each response, and in some seeds with acknowledgements that are up to 30 ms late. The likely cause is that one slow round ends the suspension for 8 s.
+
+Expected to fail: `block_passes_history_to_an_only_peer_with_pauses_between_responses`.
 
 ## Limits
 

@@ -20,8 +20,19 @@ fn connect_star(link: AccessLink, peer_count: usize, seed: u64) -> TestNetwork {
 }
 
 fn start_download(network: &mut TestNetwork, client: usize, server: usize, chunk_bytes: usize) {
+    start_requests(network, client, server, chunk_bytes, 16);
+}
+
+/// Keeps `request_count` requests in flight, which is at most 16.
+fn start_requests(
+    network: &mut TestNetwork,
+    client: usize,
+    server: usize,
+    chunk_bytes: usize,
+    request_count: usize,
+) {
     network.nodes[client].is_downloading = true;
-    for index in 0..16 {
+    for index in 0..request_count {
         let request =
             create_request((server * 16 + index) as u64, server, Service::History, chunk_bytes);
         network.send_command(client, ChannelId::History, NetworkCommand::Request(request));
@@ -317,12 +328,24 @@ fn check_block_after_wrong_estimate(has_other_flow: bool, seeds: Range<u64>) {
 
 #[test]
 fn block_passes_history_to_an_only_peer_after_the_link_has_slowed_down() {
+    check_block_to_only_peer(100_000, 16);
+    check_block_to_only_peer(1_000_000, 2);
+}
+
+/// With one request in flight, the link is idle for a round trip after each response.
+#[test]
+#[should_panic(expected = "a block waits behind history")]
+fn block_passes_history_to_an_only_peer_with_pauses_between_responses() {
+    check_block_to_only_peer(1_000_000, 1);
+}
+
+fn check_block_to_only_peer(chunk_bytes: usize, request_count: usize) {
     for seed in SEEDS {
         let mut network = connect_star(AccessLink::new(400.0, 400.0, 0.0), 1, seed);
         subscribe_blocks(&mut network);
         (0..2).for_each(|_| send_block(&mut network, 100_000));
         network.links.set_link(0, AccessLink { queue_ms: 400, ..AccessLink::new(400.0, 5.0, 0.0) });
-        start_download(&mut network, 1, 0, 100_000);
+        start_requests(&mut network, 1, 0, chunk_bytes, request_count);
         network.run_for(15 * SECOND);
         let duration = (0..3).map(|_| publish_block(&mut network, 1000)).max().unwrap();
         assert!(

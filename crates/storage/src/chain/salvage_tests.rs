@@ -67,6 +67,12 @@ fn finality_survives_several_flipped_bits_in_an_earlier_header() {
     check_finality_after_header_damage(&[255], true);
 }
 
+#[test]
+#[should_panic(expected = "finality is lost")]
+fn finality_survives_several_flipped_bits_in_an_earlier_header_without_a_floor() {
+    check_finality_after_header_damage(&[255], false);
+}
+
 /// Returns a disk with 64 finalized blocks whose only state file is that of slot 50, and the locations of
 /// the sixth payload and of the finality record. If `is_rotated`, a second segment begins with slot 41.
 fn create_finalized_disk(

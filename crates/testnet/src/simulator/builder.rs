@@ -39,6 +39,12 @@ fn sign_root(config: &NetworkConfig, domain: Domain, object_root: Root) -> Signa
     config.signature_scheme.sign(&key, config.get_signing_root(domain, object_root))
 }
 
+#[cfg(test)]
+thread_local! {
+    /// The payloads of this many slots from genesis have 10 MiB.
+    pub static LARGE_PAYLOAD_SLOT_COUNT: std::cell::Cell<Slot> = const { std::cell::Cell::new(0) };
+}
+
 /// Most payloads fit one shard, which keeps runs fast. A few have several shards on every stripe.
 fn build_payload(slot: Slot, parent_hash: Root) -> ExecutionPayload {
     let mut random = Random::seed_from_u64(slot);
@@ -47,6 +53,8 @@ fn build_payload(slot: Slot, parent_hash: Root) -> ExecutionPayload {
         1..8 => 30_000,
         _ => 8,
     };
+    #[cfg(test)]
+    let byte_count = if slot < LARGE_PAYLOAD_SLOT_COUNT.get() { 10 << 20 } else { byte_count };
     let mut bytes = vec![0; byte_count];
     random.fill_bytes(&mut bytes);
     ExecutionPayload {

@@ -87,6 +87,11 @@ impl<'a> Simulation<'a> {
         Ok(Self { world, hosts, builder, adversary, recovery_slot })
     }
 
+    #[cfg(test)]
+    pub fn set_link(&mut self, host: usize, link: cassowary_links::AccessLink) {
+        self.world.network.links.set_link(host, link);
+    }
+
     pub fn run_to_end(mut self) -> RunReport {
         let mut result = self.run_events().and_then(|()| self.check_final_chain());
         if result.as_ref().is_err_and(|error| error.is::<UnprotectedSignature>()) {

@@ -1,5 +1,8 @@
 //! Fixed seeds of each family. A test also fails if its faults did not happen.
 
+use cassowary_links::AccessLink;
+
+use super::builder::LARGE_PAYLOAD_SLOT_COUNT;
 use super::fixture::FixtureKind;
 use super::scenario::{Crash, Fault, HostSet, Role, Scenario};
 use super::simulation::Simulation;
@@ -61,6 +64,45 @@ fn restart_on_a_fast_clock_that_is_soon_corrected_is_checked_as_a_quick_restart(
         let report = Simulation::new(&scenario, seed).unwrap().run_to_end();
         assert_eq!(report.violation, None, "seed {seed}");
     }
+}
+
+/// Returns the violation of a run with 12 slots of 10 MiB payloads, which is 7 Mbit/s. The last host has no
+/// validator, `peer_count` peers and a downlink of 10 Mbit/s.
+fn run_slow_follower(peer_count: usize, seed: u64) -> Option<String> {
+    let get_validators = |host| (0..128).skip(host).step_by(peer_count).collect();
+    let validators = (0..peer_count).map(get_validators).chain([Vec::new()]);
+    let scenario = Scenario {
+        fixture: FixtureKind::Genesis,
+        roles: validators.map(Role::Validator).collect(),
+        boot_node_count: 1,
+        target_peer_count: 12,
+        payload_retention: None,
+        has_builder: true,
+        may_leave_assumptions: false,
+        has_file_backups: false,
+        has_timely_blocks: false,
+        lost_hosts: HostSet::default(),
+        faults: Vec::new(),
+        fault_slot_count: 12,
+    };
+    LARGE_PAYLOAD_SLOT_COUNT.set(scenario.fault_slot_count);
+    let mut simulation = Simulation::new(&scenario, seed).unwrap();
+    (0..peer_count).for_each(|host| simulation.set_link(host, AccessLink::DATA_CENTRE));
+    simulation.set_link(peer_count, AccessLink::new(10.0, 2.0, 0.0));
+    let report = simulation.run_to_end();
+    LARGE_PAYLOAD_SLOT_COUNT.set(0);
+    report.violation
+}
+
+#[test]
+fn follower_with_one_peer_keeps_up_with_payloads_that_nearly_fill_its_downlink() {
+    assert_eq!(run_slow_follower(1, 0), None);
+}
+
+#[test]
+#[should_panic(expected = "P5: heads differ")]
+fn follower_with_several_peers_keeps_up_with_payloads_that_nearly_fill_its_downlink() {
+    (0..4).for_each(|seed| assert_eq!(run_slow_follower(6, seed), None, "seed {seed}"));
 }
 
 #[test]
