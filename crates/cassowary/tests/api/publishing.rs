@@ -519,6 +519,40 @@ async fn slow_uploads_go_to_one_node_until_a_payload_is_not_included() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "no reveal with 3 nodes")]
+async fn large_payload_is_revealed_after_an_outage_of_one_slot() {
+    const OUTAGE: Duration = Duration::from_secs(4);
+    for node_count in [1, 3] {
+        let mut network = TestNetwork::start(OUTAGE.as_millis() as u64).await;
+        let has_uploaded = Arc::new(AtomicBool::new(false));
+        let shared =
+            (network.get_url(), Arc::new(std::sync::OnceLock::new()), has_uploaded.clone());
+        let answer_request = async move |request: Request| {
+            let (url, outage_start, has_uploaded) = shared;
+            let path = request.uri().path();
+            if request.method() == "POST" && (path.contains("sealed") || path.contains("envelope"))
+            {
+                if outage_start.get_or_init(std::time::Instant::now).elapsed() < OUTAGE {
+                    return StatusCode::SERVICE_UNAVAILABLE.into_response();
+                }
+                has_uploaded.store(true, Ordering::SeqCst);
+            }
+            forward_request(&url, request).await
+        };
+        let url = start_server(Router::new().fallback(answer_request)).await;
+        let _builder = network.spawn_builder(&vec![url; node_count], &[&"a".repeat(300_000)]);
+        let bid = network.serve_until_found(TestNetwork::find_bid).await;
+        network.add_block_with_bid(bid);
+        let end_slot = network.read_slot() + 4;
+        let is_finished = |network: &TestNetwork| {
+            has_uploaded.load(Ordering::SeqCst) || network.read_slot() > end_slot
+        };
+        network.serve_until_found(|network| is_finished(network).then_some(())).await;
+        assert!(has_uploaded.load(Ordering::SeqCst), "no reveal with {node_count} nodes");
+    }
+}
+
+#[tokio::test]
 async fn paused_node_does_not_delay_the_input() {
     let paused_listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let (mut network, lines) = (TestNetwork::start(SLOT_MS).await, ["line"; 30]);

@@ -18,8 +18,6 @@ const TARGET_DELAY: Duration = Duration::from_millis(12);
 pub const MAX_RANDOM_LOSS: f64 = 0.1;
 const MIN_OVERRUN_BYTES: f64 = 32.0 * 1024.0;
 const OVERRUN_DURATION: Duration = Duration::from_secs(3);
-/// The same for a further overrun within this time that loses most of its bytes.
-const REPEATED_OVERRUN_DURATION: Duration = Duration::from_secs(120);
 /// Half of Cubic's step, because batches of packets meet a full queue more often than single ones.
 const TCP_DECREASE: f64 = 0.85;
 /// Beyond this round trip, Cubic outgrows an increase of one packet for each round.
@@ -77,8 +75,6 @@ pub struct Window {
     /// The next increase as a share of `bytes`. 1 is slow start.
     growth: f64,
     decreased_at: Instant,
-    /// The first overrun of the last `REPEATED_OVERRUN_DURATION`, or an earlier one.
-    overrun_at: Option<Instant>,
     overrun_until: Instant,
     round: Round,
 }
@@ -94,7 +90,6 @@ impl Window {
             next_suspension_at: now,
             growth: 1.0,
             decreased_at: now,
-            overrun_at: None,
             overrun_until: now,
             round: Round::new(now),
         }
@@ -120,19 +115,7 @@ impl Window {
             && self.round.lost_bytes > MIN_OVERRUN_BYTES
             && self.round.has_overflowed()
         {
-            let is_repeated = self.overrun_at.is_some_and(|time| {
-                (time + OVERRUN_DURATION..time + REPEATED_OVERRUN_DURATION)
-                    .contains(&outcome.sent_at)
-            });
-            let duration =
-                match is_repeated && self.round.lost_bytes > self.round.acknowledged_bytes {
-                    true => REPEATED_OVERRUN_DURATION,
-                    false => OVERRUN_DURATION,
-                };
-            if !self.is_overrun(outcome.sent_at) && !is_repeated {
-                self.overrun_at = Some(outcome.sent_at);
-            }
-            self.overrun_until = self.overrun_until.max(outcome.sent_at + duration);
+            self.overrun_until = outcome.sent_at + OVERRUN_DURATION;
         }
     }
 

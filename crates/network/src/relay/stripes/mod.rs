@@ -149,9 +149,6 @@ impl Relay {
         }
         let (trees, min_timeout) =
             (self.forest.get_trees(builder_index), self.get_min_timeout(id, &header));
-        let min_timeout = (self.transfers.entries.values())
-            .map(|earlier| earlier.get_inherited_timeout(header.get_layout()))
-            .fold(min_timeout, Duration::max);
         let transfer = Transfer::new(id, header, trees, min_timeout, now);
         self.transfers.entries.insert(id, transfer);
         true

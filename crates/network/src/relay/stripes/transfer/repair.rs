@@ -14,7 +14,7 @@ use rand::seq::IteratorRandom;
 
 use super::{Exchange, ShardSet, Transfer, collect_stripes, compute_upload_time};
 use crate::relay::peers::PeerIndex;
-use crate::relay::stripes::routes::{Cost, REFERENCE_RATE, StripeMask, iter_stripes};
+use crate::relay::stripes::routes::{Cost, StripeMask, iter_stripes};
 use crate::relay::stripes::tree::Trees;
 use crate::relay::wire::Frame;
 
@@ -39,13 +39,6 @@ const MAX_OPEN_REPAIRS: u32 = 6;
 /// little load to itself.
 const DOUBLINGS_PER_COPY: usize = 4;
 const MAX_TIMEOUT_EXPONENT: usize = 6;
-/// A payload that has arrived for `SLOW_LINK_DURATION` at such a mean rate, in bytes a second, and still
-/// lacks `SLOW_LINK_BYTES`, is limited by this node's downlink.
-const SLOW_LINK_RATES: std::ops::Range<f64> = 100_000.0..REFERENCE_RATE / 2.0;
-const SLOW_LINK_DURATION: Duration = Duration::from_millis(200);
-const SLOW_LINK_BYTES: usize = 512 * 1024;
-/// No stripe of it gets a second source until no shard has arrived for this time.
-const SLOW_LINK_TIMEOUT: Duration = Duration::from_millis(750);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Status {
@@ -78,8 +71,7 @@ pub struct Progress {
     /// The time that a parent gets for its repair.
     repair_duration: Duration,
     header_at: Timestamp,
-    first_shard_at: Option<Timestamp>,
-    is_link_slow: bool,
+    has_started: bool,
     is_reviewed: bool,
     /// When all queries are sent again.
     repeats_at: Timestamp,
@@ -132,8 +124,7 @@ impl Progress {
                 * 4)
             .min(MAX_REPAIR_DURATION),
             header_at: now,
-            first_shard_at: None,
-            is_link_slow: false,
+            has_started: false,
             is_reviewed: false,
             repeats_at: now + MIN_REPEAT_INTERVAL,
             duplicate_count: 0,
@@ -145,8 +136,7 @@ impl Progress {
     pub fn record_shard(&mut self, stripe: usize, byte_count: usize, now: Timestamp) {
         let next_row_at = now + self.row_time;
         // The first shard tells when the other stripes start, more exactly than the header.
-        if self.first_shard_at.is_none() {
-            self.first_shard_at = Some(now);
+        if !std::mem::replace(&mut self.has_started, true) {
             let delay = self.stripes[stripe].delay;
             for other in
                 self.stripes.iter_mut().filter(|it| it.stall_count == 0 && !it.is_late_at_parent)
@@ -170,13 +160,6 @@ impl Transfer {
     pub fn handle_reveal(&mut self, now: Timestamp) {
         self.progress.timeout = compute_timeout(self.layout);
         self.progress.stripes.iter_mut().for_each(|it| it.expected_at = it.expected_at.max(now));
-    }
-
-    /// Returns the least timeout of a later payload with `layout`. Without it, a slow downlink would get
-    /// copies of several stripes of each payload before `SLOW_LINK_DURATION` has passed.
-    pub fn get_inherited_timeout(&self, layout: Layout) -> Duration {
-        let is_slow = self.progress.is_link_slow && layout.get_byte_count() >= 2 * SLOW_LINK_BYTES;
-        if is_slow { SLOW_LINK_TIMEOUT } else { Duration::ZERO }
     }
 
     pub fn set_slack(&mut self, slack: Duration) {
@@ -256,24 +239,6 @@ impl Transfer {
         iter_stripes(with_parent & late & !open).skip(free_count as usize).map(|it| 1 << it).sum()
     }
 
-    /// Returns the stripes that have a source, if they are late because of this node's downlink. A
-    /// request cannot be withdrawn, so its copy would take that link from the next payload too.
-    fn find_link_limited_stripes(&mut self, now: Timestamp) -> StripeMask {
-        let Some(first_shard_at) = self.progress.first_shard_at else { return 0 };
-        let duration = self.updated_at.saturating_sub(first_shard_at);
-        let byte_count =
-            (self.frames.len() - self.missing.count_ones(..)) * self.layout.shard_bytes;
-        self.progress.is_link_slow = duration >= SLOW_LINK_DURATION
-            && SLOW_LINK_RATES.contains(&(byte_count as f64 / duration.as_secs_f64()))
-            && (self.progress.is_link_slow
-                || self.count_needed() * self.layout.shard_bytes >= SLOW_LINK_BYTES);
-        if !self.progress.is_link_slow || now >= self.updated_at + SLOW_LINK_TIMEOUT {
-            return 0;
-        }
-        let with_parent = self.progress.select_stripes(|it| it.parent.is_some());
-        self.exchanges.values().fold(with_parent, |stripes, it| stripes | it.sent_requests)
-    }
-
     /// Sends the queries and requests that are due. Returns when the next stripe stalls.
     pub(super) fn repair_stripes(
         &mut self,
@@ -288,11 +253,7 @@ impl Transfer {
         let late = self.progress.select_stripes(|it| it.expected_at + timeout <= now);
         let queried = self.progress.select_stripes(|it| it.status == Status::Queried);
         let mut needed = self.find_needed_stripes(late | queried);
-        let mut resumes_at = None;
         if !self.is_complete() {
-            let limited = self.find_link_limited_stripes(now);
-            resumes_at = (limited != 0).then_some(self.updated_at + SLOW_LINK_TIMEOUT);
-            needed &= !limited;
             needed &= !self.find_postponed_stripes(needed, late);
             // Stripes that are about to stall again share the frames of those that stall now.
             let nearly_late =
@@ -303,9 +264,8 @@ impl Transfer {
             let queried = self.progress.select_stripes(|it| it.status == Status::Queried);
             self.request_stripes(needed & queried, now, random);
         }
-        let stall_times =
-            iter_stripes(needed).map(|it| self.progress.stripes[it].expected_at + timeout);
-        let stalls_at = stall_times.chain(resumes_at).min()?;
+        let stalls_at =
+            iter_stripes(needed).map(|it| self.progress.stripes[it].expected_at + timeout).min()?;
         if !self.is_complete() {
             return Some(stalls_at);
         }
