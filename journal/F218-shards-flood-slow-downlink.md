@@ -1,4 +1,4 @@
-# F218: shards flood a slow downlink, and the head stops
+# F218: shards flood a slow downlink, and the head stops (open)
 
 Found by an independent test of faults. With one payload of 10 MiB a slot, which is 7 Mbit/s, a follower with several peers and a downlink of 10 or 16 Mbit/s stopped following the chain. With one peer it kept up. Release 0.4.0 has the bug too.
 
@@ -7,18 +7,15 @@ Found by an independent test of faults. With one payload of 10 MiB a slot, which
 A stripe's timeout assumes 50 Mbit/s, so every stripe was late, and the node requested it from one peer after another. Duplicates lengthen the timeout, but they waited behind the first copies and came too late for that.
 They then took the link from the next payload. Also, a sender's window applied to shards for only 3 s after heavy loss, so it sent its backlog at the uplink's rate again and again.
 
-## Fix
+## An attempt that was undone
 
-While a large payload arrives steadily but slowly, no stripe gets a second source. A path that loses most of a burst soon after an earlier overrun keeps its window for 2 minutes.
-On virtual links, the window alone helped at neither 12 nor 16 Mbit/s, and the rule for repairs alone only at 16.
-At 10 Mbit/s, the 6 to 12 stripes that were requested in each payload's first 200 ms were still too many, so later payloads start with a long timeout.
+While a large payload arrived steadily but slowly, no stripe got a second source, and later payloads started with a long timeout. A path that lost most of a burst soon after an earlier overrun kept its window for 2 minutes (commits 0d4257d and c56f748).
+On virtual links, the window alone helped at neither 12 nor 16 Mbit/s, and the rule for repairs alone only at 16. On emulated links, the follower with 16 Mbit/s then kept up, and the one with 10 Mbit/s still stopped.
 
-Tests: `downlink_that_the_payloads_nearly_fill_does_not_fall_behind` and `downlink_that_carries_the_payloads_gets_each_within_a_slot` in `crates/network/tests/virtual_links/gossip.rs`.
-On the rerun with emulated links, the follower with 16 Mbit/s had each slot's block as its head. **The one with 10 Mbit/s still stopped** after two slots. The status exchange also fetches a late payload, which is the suspected cause.
+An independent test showed a worse bug. Beside followers with uplinks of 1 Mbit/s, fast validators took their own downlinks for slow, and waited for those relays. None of three payloads of 2 MiB was included, against all six before.
+A further attempt has to tell a saturated downlink from slow parents, for example by whether the rate stays near the transfer's peak.
 
-Two tests are expected to fail:
+Expected to fail:
 
-- `follower_with_several_peers_keeps_up_with_payloads_that_nearly_fill_its_downlink` runs whole nodes in the simulator. With six peers, heads differed for over two slots in 4 of 4 seeds, and with one peer in none.
-- `downlink_that_the_payloads_nearly_fill_does_not_fall_behind_peers_on_home_links` runs the relay alone. If half of the peers have home links, it fell 6 of 10 payloads behind in 1 of 4 seeds. It kept up if all were in data centres.
-
-Cost: if slow parents and not the downlink are the cause, a large payload's repair starts later.
+- `follower_with_several_peers_keeps_up_with_payloads_that_nearly_fill_its_downlink`, with whole nodes in the simulator. Its control with one peer passes.
+- `downlink_that_carries_the_payloads_gets_each_within_a_slot` and `downlink_that_the_payloads_nearly_fill_does_not_fall_behind`, with the relay alone.

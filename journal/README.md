@@ -260,6 +260,7 @@ Independent tests found those with an F, and a review of the project's own recor
 - [F192](F192-skipped-slots-before-first-chunk.md): skipped slots before a node's first chunk hid its older checkpoints
 - [F193](F193-payload-of-the-join-block.md): a joiner without backfill lacks the payload of its checkpoint block (breaks no promise)
 - [F194](F194-old-summary-doubles-blocks.md): a start from an old summary held blocks twice
+- [F195](F195-silent-peers-delay-a-join.md): silent peers that fill the peer table delay a join
 - [F196](F196-forger-hides-behind-503.md): the light client keeps a forger that refuses its period update (open)
 - [F200](F200-restore-in-two-steps.md): a backup of release 0.4.0 that is restored in two steps is not detected
 - [F201](F201-key-exchange-stalls.md): two nodes that exchange keys wait for each other
@@ -269,13 +270,16 @@ Independent tests found those with an F, and a review of the project's own recor
 - [F205](F205-removed-node-key-marks-a-copy.md): removing `node_key` during an upgrade makes the signing record a copy
 - [F206](F206-restart-raises-unsigned-source.md): a restart locks validators out by a source that they never signed
 - [F207](F207-last-current-hides-a-copy.md): a kill can hide that a record without a stamp is a copy
+- [F208](F208-restore-passes-for-launch.md): a restored majority beside a stale minority passes for a late launch
+- [F209](F209-split-keys-lack-confirmation.md): only one target of a split of keys gets its former node's confirmation
 - [F215](F215-busy-peers-keep-their-turn.md): peers that always refuse as busy keep a new source from getting a request
 - [F216](F216-older-lost-peers-never-redialled.md): two sides never reconnect if each has since lost eight other peers
 - [F217](F217-download-limit-causes-timeouts.md): a low `--download-limit` makes a join among many peers 30 times too slow
-- [F218](F218-shards-flood-slow-downlink.md): shards flood a slow downlink, and the head stops
+- [F218](F218-shards-flood-slow-downlink.md): shards flood a slow downlink, and the head stops (open)
 - [F225](F225-start-exits-on-summarized-damage.md): every start exits on a damaged block that its summary covers
 - [F226](F226-source-before-its-blocks.md): a power loss keeps a vote's source and loses the blocks that justified it
 - [F227](F227-stalled-disk-hides-signing.md): the status says that no validator signs while they vote beside a stalled disk
+- [F228](F228-stalled-keys-disk-reports-signing.md): the status says that validators sign while the disk of their keys stalls
 - [F230](F230-duplicate-payload-fetches.md): a heal downloads large payloads from several peers at once
 - [F240](F240-idle-connection-after-post.md): A connection that was idle after a POST was charged as a request
 - [F241](F241-bid-precedes-its-record.md): A publisher that was killed just after a bid could not reveal it
@@ -285,6 +289,7 @@ Independent tests found those with an F, and a review of the project's own recor
 - [F245](F245-payload-files-not-synced.md): A power loss emptied payload files whose lines the light client had printed
 - [F246](F246-uploads-share-a-slow-uplink.md): A builder with several nodes and a slow uplink never published a large payload
 - [F247](F247-unknown-roots-use-up-lookups.md): One client's unknown roots use up the header lookups of all
+- [F248](F248-outage-passes-for-a-slow-uplink.md): a publisher takes a short outage for a slow uplink (open)
 - [K1](K1-restored-majority.md): restored and stale nodes take each other for evidence
 - [K2](K2-restore-with-clock-set-back.md): a restore with the clock set back looks like a quick restart
 - [K3](K3-quick-restart-on-slow-clock.md): a quick restart on a slow clock reverts finality
