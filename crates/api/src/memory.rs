@@ -373,6 +373,35 @@ mod tests {
         }
     }
 
+    /// Expected failure: `journal/F249-slow-downloads-block-others.md`.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "F249: two slow downloads block a third")]
+    async fn two_slow_downloads_leave_room_for_a_fast_one() {
+        const PAYLOAD_BYTES: usize = 10 * 1024 * 1024;
+        let budget = MemoryBudget::new(crate::limits::MAX_REQUEST_MEMORY_BYTES);
+        // The charges of a payload in SSZ: the read's working memory, and then the response.
+        let start_download = async || {
+            let admission = budget.admit_request().await?;
+            drop(admission.account.charge_output(2 * PAYLOAD_BYTES).await?);
+            let response = admission.account.charge_output(PAYLOAD_BYTES).await?;
+            ApiResult::Ok((admission, response))
+        };
+        let slow_downloads = [start_download().await.unwrap(), start_download().await.unwrap()];
+        // Both read 1 Mbit/s for 60 s, while a third client retries every 100 ms.
+        for _ in 0..600 {
+            for (admission, _) in &slow_downloads {
+                admission.account.record_transfer(12_500);
+            }
+            advance(std::time::Duration::from_millis(100)).await;
+            let result = poll!(pin!(start_download()));
+            assert!(!slow_downloads.iter().any(|(admission, _)| is_evicted(admission)));
+            if matches!(result, std::task::Poll::Ready(Ok(_))) {
+                return;
+            }
+        }
+        panic!("F249: two slow downloads block a third for 60 s");
+    }
+
     #[tokio::test(start_paused = true)]
     async fn request_that_is_evicted_before_its_admission_is_admitted_later() {
         let budget = MemoryBudget::new(2 * REQUEST_BYTES);
