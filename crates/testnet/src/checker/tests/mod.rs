@@ -393,27 +393,45 @@ fn heads_that_differ_again_after_a_heal_violate_p5() {
     fixture.assert_violates(Promise::P5, "differed again for 3.02 slots from slot 17.01");
 }
 
+/// Returns a run without blocks in slots 10 to 14.
+fn create_pause_fixture() -> Fixture {
+    let mut fixture = Fixture::with_fault("kind = 'pause-proposals'");
+    (0..PROCESS_COUNT).for_each(|process| fixture.remove_records(process, 10..15));
+    let block = BlockSummary { parent_root: get_head(9).root, ..create_block(get_head(15).slot) };
+    fixture.add(0, 15.6, Observation::BlockSummary(block.into()));
+    fixture
+}
+
 #[test]
 fn pause_of_proposals_must_end_with_equal_heads_and_digests() {
-    let create_fixture = || {
-        let mut fixture = Fixture::with_fault("kind = 'pause-proposals'");
-        (0..PROCESS_COUNT).for_each(|process| fixture.remove_records(process, 10..15));
-        let block =
-            BlockSummary { parent_root: get_head(9).root, ..create_block(get_head(15).slot) };
-        fixture.add(0, 15.6, Observation::BlockSummary(block.into()));
-        fixture
-    };
-    assert_eq!(create_fixture().assert_passes().counts["heads_compared_in_pauses"], 3);
+    assert_eq!(create_pause_fixture().assert_passes().counts["heads_compared_in_pauses"], 3);
 
-    let mut fixture = create_fixture();
+    let mut fixture = create_pause_fixture();
     fixture.add(1, 11.0, Observation::Head(get_head(8)));
     fixture.assert_violates(Promise::P1, "at the end of the pause");
     fixture.add(1, 13.5, Observation::Head(get_head(9)));
     fixture.assert_violates(Promise::P5, "heads still differed at slot 13.50");
 
-    let mut fixture = create_fixture();
+    let mut fixture = create_pause_fixture();
     fixture.add_status(1, 9.9, |status| status.digest_tag = Some(1000));
     fixture.assert_violates(Promise::Coverage, "3 nodes have 2 view digests");
+}
+
+/// Expected failure: `journal/F197-late-status-fails-a-pause.md`.
+#[test]
+#[should_panic(expected = "F197: a late status violates [P1, P5, Coverage]")]
+fn status_that_is_answered_after_a_pause_is_no_violation() {
+    let list_violated_promises = |request_slot| {
+        let mut fixture = create_pause_fixture();
+        // Node 1 answers after its head event of slot 15.02. The record has the request's time.
+        fixture.add(1, request_slot, Observation::Status(create_status(15).into()));
+        let mut promises = Vec::from_iter(fixture.check().violations.iter().map(|it| it.promise));
+        promises.dedup();
+        promises
+    };
+    assert_eq!(list_violated_promises(15.1), []);
+    let promises = list_violated_promises(14.76);
+    assert!(promises.is_empty(), "F197: a late status violates {promises:?}");
 }
 
 #[test]
