@@ -64,3 +64,44 @@ fn trickling_fetches_are_cancelled_before_a_fast_one() {
         assert!(seconds < 48.0, "{behaviour:?}: {seconds} s");
     }
 }
+
+/// Syncs from one peer at 16 Mbit/s and three at 1 Mbit/s. Returns the seconds in which the fast peer
+/// has no fetch, from its first one.
+fn measure_idle_seconds(blocks: &[BuiltBlock], fast_peer_index: usize) -> f64 {
+    // The limits are on the peers, since `Network` does not redistribute unused shares of the link.
+    let mut network = Network::new(blocks, FAST_BYTES_PER_SECOND);
+    for index in 0..4 {
+        let bytes_per_second = if index == fast_peer_index { 2_000_000 } else { 125_000 };
+        network.add_peers(1, Behaviour::RateLimited { bytes_per_second });
+    }
+    let (mut has_fetched, mut idle_seconds) = (false, 0.0);
+    for _ in 0..100_000 {
+        network.run_step();
+        if network.has_server_head() {
+            assert!(has_fetched, "peer {fast_peer_index} got no fetch");
+            return idle_seconds;
+        }
+        if network.is_fetching_from(get_peer(fast_peer_index)) {
+            has_fetched = true;
+        } else if has_fetched {
+            idle_seconds += network::STEP.as_secs_f64();
+        }
+    }
+    panic!("the client did not sync");
+}
+
+/// Expected to fail while F231 is open.
+#[test]
+#[should_panic(expected = "F231: the fast peer was idle")]
+fn slow_duplicates_do_not_keep_a_fast_peer_idle() {
+    const MAX_IDLE_SECONDS: f64 = 2.0;
+    let blocks = build_chain_with_payloads([PAYLOAD_BYTES; 2].into_iter());
+    // Control: the fast peer has the original fetch, so the slow peers' duplicates are cancelled.
+    let control_seconds = measure_idle_seconds(&blocks, 0);
+    assert!(control_seconds < MAX_IDLE_SECONDS, "control: {control_seconds:.2} s");
+    let idle_seconds = measure_idle_seconds(&blocks, 1);
+    assert!(
+        idle_seconds < MAX_IDLE_SECONDS,
+        "F231: the fast peer was idle for {idle_seconds:.2} s"
+    );
+}

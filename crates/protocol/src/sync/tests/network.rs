@@ -11,7 +11,7 @@ use super::*;
 use crate::chain::Chain;
 use crate::votes::{GossipOutcome, Pools};
 
-const STEP: Duration = Duration::from_millis(10);
+pub const STEP: Duration = Duration::from_millis(10);
 const ROUND_TRIP: Duration = Duration::from_millis(100);
 
 pub fn get_peer(index: usize) -> PeerId {
@@ -106,6 +106,10 @@ pub enum Behaviour {
     Overloaded,
     /// It answers statuses at once, and fetches after half a second.
     Busy,
+    /// It is honest, and sends each response at no more than this rate.
+    RateLimited {
+        bytes_per_second: u32,
+    },
     /// For payloads, it sends `MAX_RESPONSE_BYTES` at this rate. It then stalls or resets the stream.
     Streaming {
         bytes_per_second: u32,
@@ -172,7 +176,9 @@ impl Network {
         let (result, delay) = match behaviour {
             Behaviour::Overloaded => (result, ROUND_TRIP * if is_status { 5 } else { 30 }),
             _ if is_status => (result, ROUND_TRIP),
-            Behaviour::Honest | Behaviour::Streaming { .. } => (result, ROUND_TRIP),
+            Behaviour::Honest | Behaviour::RateLimited { .. } | Behaviour::Streaming { .. } => {
+                (result, ROUND_TRIP)
+            }
             Behaviour::Busy => (result, Duration::from_millis(500)),
             Behaviour::Silent => (Err(RequestError::Timeout), request.timeout),
             Behaviour::Trickling => (result, Duration::from_secs(1 << 30)),
@@ -201,6 +207,9 @@ impl Network {
             transfer.remaining_bytes = MAX_RESPONSE_BYTES as f64;
             transfer.max_bytes_per_second = bytes_per_second.into();
             transfer.is_stalling = is_stalling;
+        }
+        if let Behaviour::RateLimited { bytes_per_second } = behaviour {
+            transfer.max_bytes_per_second = bytes_per_second.into();
         }
         self.transfers.push(transfer);
     }
@@ -250,6 +259,11 @@ impl Network {
             let context = &mut Context { now, commands };
             sync.handle_response((request.id, request.peer), result, importer, context).unwrap();
         }
+    }
+
+    pub fn is_fetching_from(&self, peer: PeerId) -> bool {
+        (self.transfers.iter())
+            .any(|it| it.request.peer == peer && it.request.max_response_bytes != MAX_STATUS_BYTES)
     }
 
     pub fn has_server_head(&self) -> bool {
