@@ -18,7 +18,8 @@ queue and the CPU limit of other replays.
 | The request follows 3 s of refusals, and loading genesis is a step of its own | The state arrived after 5.6 s, in the next epoch, and the run missed its finality. With 1 s and one step less, it takes 3.5 s |
 
 Tests: `checkpoint_before_the_join_of_its_only_holder_is_replayed_from_any_older_state` and `download_of_an_older_snapshot_starts_no_replay_from_genesis`.
-The first form is shipped again, unchanged, as `restart-lost-records`, and passed twice.
+The first form is shipped again, unchanged, as `restart-lost-records`, and passed three times. Its margin is about a second: in a fourth run, with 38% steal time, the state
+took 4.4 s, three nodes resumed signing one epoch later, and finality returned only as the run ended.
 
 Cost: a peer can make a node that has just joined replay its history once, on at most half of a core.
 

@@ -262,6 +262,7 @@ Independent tests found those with an F, and a review of the project's own recor
 - [F194](F194-old-summary-doubles-blocks.md): a start from an old summary held blocks twice
 - [F195](F195-silent-peers-delay-a-join.md): silent peers that fill the peer table delay a join
 - [F196](F196-forger-hides-behind-503.md): the light client keeps a forger that refuses its period update (open)
+- [F197](F197-late-status-fails-a-pause.md): A late status makes the checker fail a pause of proposals (open)
 - [F200](F200-restore-in-two-steps.md): a backup of release 0.4.0 that is restored in two steps is not detected
 - [F201](F201-key-exchange-stalls.md): two nodes that exchange keys wait for each other
 - [F202](F202-rollback-without-a-trace.md): a return to a renamed original directory is not detected
@@ -281,6 +282,7 @@ Independent tests found those with an F, and a review of the project's own recor
 - [F227](F227-stalled-disk-hides-signing.md): the status says that no validator signs while they vote beside a stalled disk
 - [F228](F228-stalled-keys-disk-reports-signing.md): the status says that validators sign while the disk of their keys stalls
 - [F230](F230-duplicate-payload-fetches.md): a heal downloads large payloads from several peers at once
+- [F231](F231-slow-duplicates-idle-a-fast-peer.md): slow peers' duplicate fetches keep a fast peer idle in a heal (open)
 - [F240](F240-idle-connection-after-post.md): A connection that was idle after a POST was charged as a request
 - [F241](F241-bid-precedes-its-record.md): A publisher that was killed just after a bid could not reveal it
 - [F242](F242-forked-server-dropped-as-forger.md): The light client dropped an honest node of a long fork as a forger
@@ -290,6 +292,7 @@ Independent tests found those with an F, and a review of the project's own recor
 - [F246](F246-uploads-share-a-slow-uplink.md): A builder with several nodes and a slow uplink never published a large payload
 - [F247](F247-unknown-roots-use-up-lookups.md): One client's unknown roots use up the header lookups of all
 - [F248](F248-outage-passes-for-a-slow-uplink.md): a publisher takes a short outage for a slow uplink (open)
+- [F249](F249-slow-downloads-block-others.md): Two slow downloads keep a large payload from other clients (open)
 - [K1](K1-restored-majority.md): restored and stale nodes take each other for evidence
 - [K2](K2-restore-with-clock-set-back.md): a restore with the clock set back looks like a quick restart
 - [K3](K3-quick-restart-on-slow-clock.md): a quick restart on a slow clock reverts finality
