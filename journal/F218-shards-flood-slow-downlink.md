@@ -12,7 +12,7 @@ They then took the link from the next payload. Also, a sender's window applied t
 While a large payload arrived steadily but slowly, no stripe got a second source, and later payloads started with a long timeout. A path that lost most of a burst soon after an earlier overrun kept its window for 2 minutes (commits 0d4257d and c56f748).
 On virtual links, the window alone helped at neither 12 nor 16 Mbit/s, and the rule for repairs alone only at 16. On emulated links, the follower with 16 Mbit/s then kept up, and the one with 10 Mbit/s still stopped.
 
-An independent test showed a worse bug. Beside followers with uplinks of 1 Mbit/s, fast validators took their own downlinks for slow, and waited for those relays. None of three payloads of 2 MiB was included, against all six before.
+It made [F219](F219-slow-relays-make-payloads-late.md) worse, which affects the whole chain. Beside followers with uplinks of 1 Mbit/s, 12 of 26 payloads were included, against 22 of 30 on release 0.5.0 and 25 of 28 after the attempt was undone. By the code, fast validators took their own downlinks for slow.
 A further attempt has to tell a saturated downlink from slow parents, for example by whether the rate stays near the transfer's peak.
 
 Expected to fail:

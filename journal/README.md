@@ -263,6 +263,7 @@ Independent tests found those with an F, and a review of the project's own recor
 - [F195](F195-silent-peers-delay-a-join.md): silent peers that fill the peer table delay a join
 - [F196](F196-forger-hides-behind-503.md): the light client keeps a forger that refuses its period update (open)
 - [F197](F197-late-status-fails-a-pause.md): A late status makes the checker fail a pause of proposals (open)
+- [F198](F198-request-starts-at-finality.md): a node does not catch up from a peer that has only the blocks it lacks (open)
 - [F200](F200-restore-in-two-steps.md): a backup of release 0.4.0 that is restored in two steps is not detected
 - [F201](F201-key-exchange-stalls.md): two nodes that exchange keys wait for each other
 - [F202](F202-rollback-without-a-trace.md): a return to a renamed original directory is not detected
@@ -273,10 +274,12 @@ Independent tests found those with an F, and a review of the project's own recor
 - [F207](F207-last-current-hides-a-copy.md): a kill can hide that a record without a stamp is a copy
 - [F208](F208-restore-passes-for-launch.md): a restored majority beside a stale minority passes for a late launch
 - [F209](F209-split-keys-lack-confirmation.md): only one target of a split of keys gets its former node's confirmation
+- [F210](F210-second-removal-hides-the-first.md): a second removal of keys hides the first (open)
 - [F215](F215-busy-peers-keep-their-turn.md): peers that always refuse as busy keep a new source from getting a request
 - [F216](F216-older-lost-peers-never-redialled.md): two sides never reconnect if each has since lost eight other peers
 - [F217](F217-download-limit-causes-timeouts.md): a low `--download-limit` makes a join among many peers 30 times too slow
 - [F218](F218-shards-flood-slow-downlink.md): shards flood a slow downlink, and the head stops (open)
+- [F219](F219-slow-relays-make-payloads-late.md): followers with slow uplinks make validators miss payloads (open)
 - [F225](F225-start-exits-on-summarized-damage.md): every start exits on a damaged block that its summary covers
 - [F226](F226-source-before-its-blocks.md): a power loss keeps a vote's source and loses the blocks that justified it
 - [F227](F227-stalled-disk-hides-signing.md): the status says that no validator signs while they vote beside a stalled disk

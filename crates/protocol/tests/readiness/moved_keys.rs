@@ -284,3 +284,25 @@ fn former_node_confirms_every_target_of_a_split() {
         assert!(get_finalized_epoch(&network, 0) > 3);
     }
 }
+
+#[test]
+#[should_panic(expected = "the target waits after a second removal of 8 keys")]
+fn former_node_confirms_a_removal_after_a_later_one() {
+    for later_count in [0, 8] {
+        let mut network = Network::new(&[100, 0]);
+        network.run_slots(140);
+        let keys = network.hosts[0].keys.split_off(128);
+        network.start_node(0);
+        network.run_slots(100);
+        network.hosts[0].keys.truncate(128 - later_count);
+        network.start_node(0);
+        network.run_slots(8);
+        (network.hosts[1].keys, network.hosts[1].votes) = (keys, network.hosts[0].votes.clone());
+        network.start_node(1);
+        network.run_slots(40);
+        assert!(
+            network.get_state_name(1) != "intact_evidence",
+            "the target waits after a second removal of {later_count} keys"
+        );
+    }
+}

@@ -44,8 +44,8 @@ pub struct Host {
     pub is_boot_clock_offset: bool,
     boot_clock: Arc<ManualBootClock>,
     pub is_paused: bool,
-    /// Whether it refuses finalized blocks, as a joiner without backfill does before its checkpoint.
-    pub lacks_history: bool,
+    /// It refuses earlier finalized blocks, as a joiner without backfill does.
+    pub first_served_slot: Slot,
     /// Hosts with the same side are connected.
     pub side: u8,
     peers: BTreeSet<usize>,
@@ -324,7 +324,9 @@ impl Network {
             NetworkCommand::Request(request) => {
                 let receiver = usize::from(request.peer.0[0]);
                 if request.service == Service::FinalizedBlocks {
-                    let result = match self.hosts[receiver].lacks_history {
+                    let start_slot =
+                        FinalizedBlocksRequest::from_ssz_bytes(&request.body).unwrap().start_slot;
+                    let result = match start_slot < self.hosts[receiver].first_served_slot {
                         true => Err(Refusal::Expired.into()),
                         false => Ok(self.serve_finalized_blocks(receiver, &request.body)),
                     };
