@@ -125,6 +125,17 @@ fn has_next_committee(update: &LightClientUpdate) -> bool {
     update.next_sync_committee_branch.iter().any(|node| !node.is_zero())
 }
 
+fn convert_finality_update(update: LightClientFinalityUpdate) -> LightClientUpdate {
+    LightClientUpdate {
+        attested_header: update.attested_header,
+        finalized_header: update.finalized_header,
+        finality_branch: update.finality_branch,
+        sync_aggregate: update.sync_aggregate,
+        signature_slot: update.signature_slot,
+        ..LightClientUpdate::default()
+    }
+}
+
 /// Returns the hash of the attested state's two committees, if a branch of `update` has it.
 fn find_committee_pair_root(update: &LightClientUpdate) -> Option<Root> {
     const { assert!((FINALIZED_CHECKPOINT_FIELD / 2) ^ 1 == CURRENT_SYNC_COMMITTEE_FIELD / 2) };
@@ -266,6 +277,17 @@ impl Follower {
         self.compare_committees(update) == Some(false)
     }
 
+    /// Returns whether `update` claims a chain whose committee of `period` is the follower's. A fork
+    /// then does not explain an invalid signature of that period.
+    pub fn claims_own_committee(&self, update: &LightClientFinalityUpdate, period: Period) -> bool {
+        let attested_period = get_period(update.attested_header.beacon.slot);
+        let update = convert_finality_update(update.clone());
+        match self.compare_committees(&update) {
+            Some(are_both_equal) => are_both_equal && period <= attested_period + 1,
+            None => self.has_own_committee(&update) && period <= attested_period,
+        }
+    }
+
     /// Returns the block whose bootstrap `offer_next_committee` needs, if that can resolve the `error`
     /// of an update that finalizes `finalized_header`.
     pub fn find_required_bootstrap(
@@ -345,15 +367,7 @@ impl Follower {
         update: LightClientFinalityUpdate,
         current_slot: Slot,
     ) -> Result<(), UpdateError> {
-        let update = LightClientUpdate {
-            attested_header: update.attested_header,
-            finalized_header: update.finalized_header,
-            finality_branch: update.finality_branch,
-            sync_aggregate: update.sync_aggregate,
-            signature_slot: update.signature_slot,
-            ..LightClientUpdate::default()
-        };
-        self.process_update(update, current_slot)
+        self.process_update(convert_finality_update(update), current_slot)
     }
 
     pub fn process_optimistic_update(

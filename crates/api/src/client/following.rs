@@ -54,17 +54,29 @@ impl ApiClient {
                 result => return result,
             }
         }
-        self.apply_finality_update(follower, clock, update).await?;
+        let result = self.apply_finality_update(follower, clock, &update).await?;
+        // An update that shows the committee of its own signature needs no other evidence.
+        if result == Err(UpdateError::Signature)
+            && !follower.claims_own_committee(&update, signature_period)
+        {
+            self.check_invalid_signature(follower, clock, &update, signature_period).await?;
+        } else {
+            self.check_update(result)?;
+        }
         // The latest updates alone lead at most into the next period.
         if signature_period > get_finalized_period(follower) + 1
             && let Some(error) = period_error
         {
             return Err(error);
         }
-        let update = self.get_optimistic_update().await?;
-        let signature_slot = update.signature_slot;
-        let result = follower.process_optimistic_update(update, clock.max_signature_slot);
-        self.check_latest_update(follower, signature_slot, result).await?;
+        let optimistic_update = self.get_optimistic_update().await?;
+        let period = get_period(optimistic_update.signature_slot);
+        match follower.process_optimistic_update(optimistic_update, clock.max_signature_slot) {
+            Err(UpdateError::Signature) => {
+                self.check_invalid_signature(follower, clock, &update, period).await?
+            }
+            result => self.check_update(result)?,
+        }
         Ok(false)
     }
 
@@ -110,38 +122,62 @@ impl ApiClient {
         &self,
         follower: &mut Follower,
         clock: FollowClock,
-        update: LightClientFinalityUpdate,
-    ) -> Result<(), FollowError> {
-        let (finalized_header, signature_slot) =
-            (update.finalized_header.beacon, update.signature_slot);
+        update: &LightClientFinalityUpdate,
+    ) -> Result<Result<(), UpdateError>, ClientError> {
         let mut result = follower.process_finality_update(update.clone(), clock.max_signature_slot);
         if let Err(error) = &result
-            && let Some(root) = follower.find_required_bootstrap(error, &finalized_header)
+            && let Some(root) =
+                follower.find_required_bootstrap(error, &update.finalized_header.beacon)
         {
             follower.offer_next_committee(self.get_bootstrap(root).await?);
-            result = follower.process_finality_update(update, clock.max_signature_slot);
+            result = follower.process_finality_update(update.clone(), clock.max_signature_slot);
         }
-        self.check_latest_update(follower, signature_slot, result).await
+        Ok(result)
     }
 
-    /// The latest updates need not show the committee that signed them, and a fork of over a period has
-    /// its own. An invalid signature is therefore a forgery only if the node claims the follower's.
-    async fn check_latest_update(
+    /// Judges a latest update whose signature of `period` is invalid. It need not show its committee,
+    /// a fork of over a period has its own, and a node can change forks between two requests. So a
+    /// forgery takes a claim of the follower's committee both before and after an invalid signature,
+    /// or an invalid signature both before and after such a claim.
+    async fn check_invalid_signature(
+        &self,
+        follower: &mut Follower,
+        clock: FollowClock,
+        earlier_update: &LightClientFinalityUpdate,
+        period: Period,
+    ) -> Result<(), FollowError> {
+        self.require_own_committee(follower, period).await?;
+        if follower.claims_own_committee(earlier_update, period) {
+            return Err(FollowError::Forgery(UpdateError::Signature));
+        }
+        let update = self.get_finality_update().await?;
+        self.check_update(follower.process_finality_update(update, clock.max_signature_slot))?;
+        let update = self.get_optimistic_update().await?;
+        self.check_update(follower.process_optimistic_update(update, clock.max_signature_slot))
+    }
+
+    /// Fails unless the node now claims the follower's committee of `period`, in that period's
+    /// update or, if it supplies none, in its finality update.
+    async fn require_own_committee(
         &self,
         follower: &Follower,
-        signature_slot: Slot,
-        mut result: Result<(), UpdateError>,
+        period: Period,
     ) -> Result<(), FollowError> {
-        if result == Err(UpdateError::Signature) {
-            let updates = self.get_updates(get_period(signature_slot), 1).await.map_err(|error| {
-                let cause = UpdateError::Signature;
-                ClientError::Malformed(format!("{cause}, by a forgery or a fork; the request that tells which failed: {error}"))
-            })?;
-            if updates.first().is_some_and(|update| follower.has_foreign_committee(update)) {
-                result = Err(UpdateError::ForeignCommittee);
+        let cause = match self.get_updates(period, 1).await.as_deref() {
+            Ok([update, ..]) if follower.has_foreign_committee(update) => {
+                return self.check_update(Err(UpdateError::ForeignCommittee));
             }
+            Ok([_, ..]) => return Ok(()),
+            Ok([]) => "the list is empty".into(),
+            Err(error) => error.to_string(),
+        };
+        match self.get_finality_update().await {
+            Ok(update) if follower.claims_own_committee(&update, period) => Ok(()),
+            _ => Err(FollowError::Request(ClientError::Malformed(format!(
+                "{}, by a forgery or a fork; the request that tells which failed: {cause}",
+                UpdateError::Signature
+            )))),
         }
-        self.check_update(result)
     }
 
     fn check_update(&self, result: Result<(), UpdateError>) -> Result<(), FollowError> {

@@ -289,6 +289,22 @@ async fn signature_of_a_fork_with_its_own_committee_is_no_forgery() {
     assert!(matches!(error, FollowError::Request(_)), "{error}");
     assert!(error.to_string().contains("signature is invalid"), "{error}");
 
+    // A heal, or the failover of a proxy, changes the fork between any two requests.
+    let (node_url, fork_url) = (node.client.get_url(), fork.client.get_url());
+    let url_pairs =
+        [[fork_url, node_url], [node_url, fork_url], [node_url, busy_server.get_url()]];
+    for (urls, switch_index) in url_pairs.into_iter().flat_map(|it| [it; 4].into_iter().zip(1..)) {
+        let (urls, count) = (urls.map(str::to_owned), Arc::new(AtomicUsize::new(0)));
+        let answer_request = async move |request: Request| {
+            let has_switched = count.fetch_add(1, Ordering::SeqCst) >= switch_index;
+            forward_request(&urls[usize::from(has_switched)], request).await
+        };
+        let url = start_server(Router::new().fallback(answer_request)).await;
+        let server = ApiClient::new(&url).unwrap();
+        let result = server.advance_follower(&mut follower, clock, |_| {}).await;
+        assert!(!matches!(result, Err(FollowError::Forgery(_))), "switch_index {switch_index}");
+    }
+
     // A server that shows the client's committee has no such excuse.
     let update = Json(fork.get_json("/eth/v1/beacon/light_client/optimistic_update").await);
     let url = start_proxy(&node, move |path| {
@@ -300,20 +316,22 @@ async fn signature_of_a_fork_with_its_own_committee_is_no_forgery() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the forger is kept")]
 async fn forger_that_refuses_its_period_update_is_dropped() {
     let (node, block) = start_node(1).await;
-    let mut update = node.get_json("/eth/v1/beacon/light_client/optimistic_update").await;
-    update["data"]["attested_header"]["beacon"]["body_root"] = json!(Root::ZERO);
-    let url = start_proxy(&node, move |path| match path {
-        _ if path.contains("optimistic") => Some(Json(update.clone()).into_response()),
-        _ => path.contains("/updates?").then(|| StatusCode::SERVICE_UNAVAILABLE.into_response()),
-    });
-    let arguments = ["--finalized-count=9", "--timeout=10"];
-    let output = run_light_client(&url.await, block.root, &arguments).await;
-    let log = String::from_utf8_lossy(&output.stderr);
-    assert!(log.contains("signature is invalid"), "{log}");
-    assert!(!log.contains("by a forgery or a fork"), "the forger is kept: {log}");
+    for route in ["optimistic_update", "finality_update"] {
+        let mut update = node.get_json(&format!("/eth/v1/beacon/light_client/{route}")).await;
+        update["data"]["sync_aggregate"]["sync_committee_bits"] =
+            json!(format!("0x{}", "7f".repeat(64)));
+        let url = start_proxy(&node, move |path| match path {
+            _ if path.contains(route) => Some(Json(update.clone()).into_response()),
+            _ => {
+                path.contains("/updates?").then(|| StatusCode::SERVICE_UNAVAILABLE.into_response())
+            }
+        });
+        let arguments = ["--finalized-count=9", "--timeout=10"];
+        let output = run_light_client(&url.await, block.root, &arguments).await;
+        assert_failure(output, "sent a forged update: the sync committee signature is invalid");
+    }
 }
 
 #[tokio::test]
