@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use cassowary_protocol::ChainSnapshot;
-use cassowary_storage::{ChainStore, HistoryError, HistoryReader, StorageError};
+use cassowary_storage::{ChainStore, HistoryError, HistoryReader, PayloadReader, StorageError};
 use cassowary_types::constants::SLOTS_PER_EPOCH;
 use cassowary_types::{
     PayloadStatus, Root, SignedBeaconBlock, SignedBeaconBlockHeader,
@@ -162,6 +162,11 @@ impl<'a> BlockReader<'a> {
         location: BlockLocation,
     ) -> ApiResult<(SignedExecutionPayloadEnvelope, bool)> {
         self.read_payload(location, ChainStore::read_payload, HistoryReader::get_payload)
+    }
+
+    /// Like `read_envelope`, for one piece at a time.
+    pub fn open_envelope(&self, location: BlockLocation) -> ApiResult<(PayloadReader, bool)> {
+        self.read_payload(location, ChainStore::open_payload, HistoryReader::open_payload)
     }
 
     /// Returns the SSZ length of the result of `read_envelope`, without reading the envelope.

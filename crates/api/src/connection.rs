@@ -13,7 +13,7 @@ use std::task::{Context, Poll};
 
 use axum::Router;
 use axum::body::{Body, HttpBody};
-use axum::http::header::CONNECTION;
+use axum::http::header::{CONNECTION, CONTENT_LENGTH};
 use axum::http::{HeaderValue, Method, Request, Version};
 use axum::response::{IntoResponse, Response};
 use bytes::{Buf, Bytes};
@@ -37,7 +37,7 @@ use crate::idle::IdleConnections;
 use crate::limits::{
     MAX_REQUEST_HEAD_BYTES, REQUEST_HEAD_TIMEOUT, SMALL_BODY_BYTES, UNADMITTED_INPUT_BYTES,
 };
-use crate::memory::{Account, Admission, MemoryBudget};
+use crate::memory::{Account, Admission, MemoryBudget, attach_guard};
 use crate::request_body::RequestBody;
 use crate::socket::Socket;
 use crate::subscribers::ClientAddress;
@@ -215,7 +215,7 @@ async fn answer_request(
             let result = charge_response(response, byte_count as usize, &account).await;
             response = result.into_response();
         }
-        None if is_plain => {
+        None if is_plain && !response.headers().contains_key(CONTENT_LENGTH) => {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
             let placeholder = Body::from_stream(futures::stream::pending::<io::Result<Bytes>>());
             let body = std::mem::replace(response.body_mut(), placeholder);
@@ -255,7 +255,7 @@ async fn charge_response(
         Err(error) => return Ok((copy_cors_headers(&parts.headers), error).into_response()),
     };
     let body = body.collect().await.map_err(|error| ApiError::Internal(error.to_string()))?;
-    Ok(Response::from_parts(parts, charge.attach(body.to_bytes()).into()))
+    Ok(Response::from_parts(parts, attach_guard(body.to_bytes(), charge).into()))
 }
 
 /// Writes `body` until it ends or the client closes the connection.

@@ -7,6 +7,7 @@ mod connection;
 mod context;
 mod cors;
 mod encoding;
+mod envelope_stream;
 mod error;
 mod event_queue;
 mod event_topics;

@@ -47,9 +47,6 @@ pub const MAX_RECORD_CACHE_BYTES: usize = 6 * MIB;
 pub const MAX_EVENT_BYTES: usize = 4 * MIB;
 /// The working memory of a read task. One that needs more is charged for it.
 pub const READ_TASK_BYTES: usize = 3 * MIB;
-/// The working memory of a read task while the process exceeds its memory budget. It covers any
-/// checkpoint or payload in SSZ, but not the largest payloads in JSON.
-pub const GUARANTEED_READ_TASK_BYTES: usize = 27 * MIB;
 /// What requests in progress share: their buffers, bodies, responses and larger working memory.
 pub const MAX_REQUEST_MEMORY_BYTES: usize = MAX_API_BYTES
     - MAX_CONNECTION_COUNT * CONNECTION_BYTES

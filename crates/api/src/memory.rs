@@ -203,6 +203,12 @@ impl Account {
         self.charge(byte_count, if is_large { Eviction::Overdue } else { Eviction::Any }).await
     }
 
+    /// Charges for the buffers of a large response that is sent in pieces, and renews the deadline.
+    pub async fn charge_download(self: &Arc<Self>, byte_count: usize) -> ApiResult<Charge> {
+        self.renew_deadline();
+        self.charge(byte_count, Eviction::Overdue).await
+    }
+
     async fn charge(self: &Arc<Self>, byte_count: usize, eviction: Eviction) -> ApiResult<Charge> {
         let mut charge = self.record_charge(byte_count, eviction)?;
         // Waits only for evicted connections to close.
@@ -268,20 +274,18 @@ impl Account {
     }
 }
 
-impl Charge {
-    /// Keeps the charge until the last clone of the result is dropped.
-    pub fn attach(self, bytes: Bytes) -> Bytes {
-        struct ChargedBytes {
-            bytes: Bytes,
-            _charge: Charge,
-        }
-        impl AsRef<[u8]> for ChargedBytes {
-            fn as_ref(&self) -> &[u8] {
-                &self.bytes
-            }
-        }
-        Bytes::from_owner(ChargedBytes { bytes, _charge: self })
+/// Keeps `guard`, such as a `Charge`, until the last clone of the result is dropped.
+pub(crate) fn attach_guard(bytes: Bytes, guard: impl Send + 'static) -> Bytes {
+    struct GuardedBytes<Guard> {
+        bytes: Bytes,
+        _guard: Guard,
     }
+    impl<Guard> AsRef<[u8]> for GuardedBytes<Guard> {
+        fn as_ref(&self) -> &[u8] {
+            &self.bytes
+        }
+    }
+    Bytes::from_owner(GuardedBytes { bytes, _guard: guard })
 }
 
 impl Drop for Charge {
@@ -339,7 +343,7 @@ mod tests {
         let budget = MemoryBudget::new(RESERVED_REQUEST_BYTES + LARGE_BYTES + 2 * REQUEST_BYTES);
         let first = budget.admit_request().await.unwrap();
         let second = budget.admit_request().await.unwrap();
-        let response = first.account.charge_output(LARGE_BYTES).await.unwrap().attach("ab".into());
+        let response = attach_guard("ab".into(), first.account.charge_output(LARGE_BYTES).await.unwrap());
         let unwritten_bytes = response.slice(1..);
         drop(response);
         for _ in 0..4 {
@@ -371,35 +375,6 @@ mod tests {
             _ = poll!(pin!(second.account.charge_output(LARGE_BYTES)));
             assert_eq!(is_evicted(&first), is_eviction_expected);
         }
-    }
-
-    /// Expected failure: `journal/F249-slow-downloads-block-others.md`.
-    #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "F249: two slow downloads block a third")]
-    async fn two_slow_downloads_leave_room_for_a_fast_one() {
-        const PAYLOAD_BYTES: usize = 10 * 1024 * 1024;
-        let budget = MemoryBudget::new(crate::limits::MAX_REQUEST_MEMORY_BYTES);
-        // The charges of a payload in SSZ: the read's working memory, and then the response.
-        let start_download = async || {
-            let admission = budget.admit_request().await?;
-            drop(admission.account.charge_output(2 * PAYLOAD_BYTES).await?);
-            let response = admission.account.charge_output(PAYLOAD_BYTES).await?;
-            ApiResult::Ok((admission, response))
-        };
-        let slow_downloads = [start_download().await.unwrap(), start_download().await.unwrap()];
-        // Both read 1 Mbit/s for 60 s, while a third client retries every 100 ms.
-        for _ in 0..600 {
-            for (admission, _) in &slow_downloads {
-                admission.account.record_transfer(12_500);
-            }
-            advance(std::time::Duration::from_millis(100)).await;
-            let result = poll!(pin!(start_download()));
-            assert!(!slow_downloads.iter().any(|(admission, _)| is_evicted(admission)));
-            if matches!(result, std::task::Poll::Ready(Ok(_))) {
-                return;
-            }
-        }
-        panic!("F249: two slow downloads block a third for 60 s");
     }
 
     #[tokio::test(start_paused = true)]

@@ -7,14 +7,13 @@ use arc_swap::ArcSwap;
 use cassowary_network::Network;
 use cassowary_protocol::ChainSnapshot;
 use cassowary_storage::{ChainStore, HistoryError, HistoryReader};
-use cassowary_types::memory::is_over_budget;
 use cassowary_types::{
     LightClientFinalityUpdate, LightClientOptimisticUpdate, NetworkConfig, Root, Slot,
     ValidatorIndex,
 };
 use metrics_exporter_prometheus::PrometheusHandle;
 use tokio::net::TcpListener;
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, mpsc};
 
 use crate::cors::allow_origins;
 use crate::encoding::{Encoded, EncodingCache};
@@ -22,7 +21,7 @@ use crate::error::{ApiError, ApiResult};
 use crate::events::EventHub;
 use crate::heap::trim_heap_after_floods;
 use crate::limits::{
-    GUARANTEED_READ_TASK_BYTES, MAX_BID_QUERY_INTERVAL, MAX_BID_SLOT_DISTANCE,
+    MAX_BID_QUERY_INTERVAL, MAX_BID_SLOT_DISTANCE,
     MAX_BLOCKING_TASK_COUNT, MAX_CONNECTION_COUNT, MAX_DISK_TASK_COUNT,
     MAX_FORK_CHOICE_BLOCK_COUNT, MAX_FORK_CHOICE_QUERY_INTERVAL, MAX_LARGE_READ_TASK_COUNT,
     MAX_REQUEST_MEMORY_BYTES, MAX_SUBSCRIBER_COUNT, READ_TASK_BYTES, RESERVED_DESCRIPTOR_COUNT,
@@ -61,6 +60,9 @@ pub(crate) struct Server {
     /// One for each slot that may be asked about, so that clients of different slots share answers too.
     pub bid_parents_queries: [PacedQuery<Slot, Vec<BidParent>>; MAX_BID_SLOT_DISTANCE as usize + 1],
     pub memory: Arc<MemoryBudget>,
+    /// One for each download that keeps a file open. They are at most a quarter of the descriptors
+    /// that connections leave.
+    pub payload_file_permits: Arc<Semaphore>,
     pub disk_tasks: TaskQueue,
     read_tasks: TaskQueue,
     /// Separate, so that readers of payloads cannot delay light clients.
@@ -97,6 +99,7 @@ pub async fn serve(listener: TcpListener, context: ApiContext) {
         fork_choice_query: PacedQuery::new(MAX_FORK_CHOICE_QUERY_INTERVAL),
         bid_parents_queries: std::array::from_fn(|_| PacedQuery::new(MAX_BID_QUERY_INTERVAL)),
         memory: MemoryBudget::new(MAX_REQUEST_MEMORY_BYTES),
+        payload_file_permits: Semaphore::new(max_connection_count.min(RESERVED_DESCRIPTOR_COUNT) / 4).into(),
         disk_tasks: TaskQueue::new("disk tasks", MAX_DISK_TASK_COUNT),
         read_tasks: TaskQueue::new("read tasks", MAX_BLOCKING_TASK_COUNT),
         large_read_tasks: TaskQueue::new("large read tasks", MAX_LARGE_READ_TASK_COUNT),
@@ -153,11 +156,20 @@ impl Server {
             return self.run_read_task(encode).await;
         }
         let task_permit = self.large_read_tasks.reserve_task::<Encode>().await?;
-        if working_bytes > GUARANTEED_READ_TASK_BYTES && is_over_budget() {
-            return Err(ApiError::Busy("memory for a JSON response of this size"));
-        }
         let charge = account.charge_output(working_bytes).await?;
         run_blocking((task_permit, charge), move || encode(&self)).await?.0
+    }
+
+    /// Is `run_read_task` for a `read` that needs little memory, but as much time as a large one.
+    pub async fn run_long_read_task<T: Send + 'static, Read>(
+        self: Arc<Self>,
+        read: Read,
+    ) -> ApiResult<T>
+    where
+        Read: FnOnce(&Self) -> ApiResult<T> + Send + 'static,
+    {
+        let task_permit = self.large_read_tasks.reserve_task::<Read>().await?;
+        run_blocking(task_permit, move || read(&self)).await?.0
     }
 
     pub fn is_verified(&self, slot: Slot) -> bool {

@@ -5,6 +5,7 @@ mod disk;
 mod error;
 mod history;
 mod keys;
+mod payload_reader;
 mod snapshots;
 
 pub use chain::{
@@ -23,6 +24,7 @@ pub use keys::{
     BootClock, BootTime, CheckpointLimit, KeyStore, KeysError, LastCurrent, ManualBootClock,
     ValidatorKey, VoteBounds, json_file,
 };
+pub use payload_reader::{PAYLOAD_PIECE_BYTES, PayloadReader};
 pub use snapshots::*;
 
 /// The subdirectory of a data directory that holds the [`ChainStore`].

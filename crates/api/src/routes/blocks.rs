@@ -4,13 +4,16 @@ use std::sync::Arc;
 
 use axum::Extension;
 use axum::extract::State;
+use axum::response::IntoResponse;
 use cassowary_types::SignedExecutionPayloadEnvelope;
 use serde_json::json;
 
 use super::{RequestAccount, SharedServer};
 use crate::block_reader::{BlockLocation, BlockReader};
 use crate::encoding::{Annotated, Encoded, encode_json};
+use crate::envelope_stream::stream_envelope;
 use crate::error::ApiResult;
+use crate::limits::MEDIUM_BODY_BYTES;
 use crate::negotiation::{Accept, Format};
 use crate::parameters::{PathText, QueryString, parse_parameter};
 use crate::schema::BLOCK_VERSION;
@@ -75,7 +78,7 @@ pub async fn get_envelope(
     Extension(account): RequestAccount,
     PathText(id): PathText,
     accept: Accept,
-) -> ApiResult<Encoded> {
+) -> ApiResult {
     let (id, format) = (parse_parameter("block_id", &id)?, accept.get_preferred_format());
     let locate_envelope = move |server: &Server| {
         let reader = BlockReader::new(server);
@@ -83,6 +86,9 @@ pub async fn get_envelope(
         Ok((location, reader.read_envelope_length(location)?))
     };
     let (location, length) = Arc::clone(&server).run_read_task(locate_envelope).await?;
+    if length > MEDIUM_BODY_BYTES {
+        return stream_envelope(server, &account, location, format).await;
+    }
     let encode = move |server: &Server| {
         let (envelope, is_finalized) = BlockReader::new(server).read_envelope(location)?;
         let body = Annotated::new(&envelope).with_version(BLOCK_VERSION);
@@ -90,7 +96,5 @@ pub async fn get_envelope(
             .with_finality(is_finalized)
             .encode_with(format, SignedExecutionPayloadEnvelope::encode))
     };
-    // The payload and its encoding.
-    let working_bytes = length * if format == Format::Json { 3 } else { 2 };
-    server.run_large_read_task(&account, working_bytes, encode).await
+    Ok(server.run_read_task(encode).await?.into_response())
 }

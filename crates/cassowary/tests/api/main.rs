@@ -5,6 +5,7 @@
 mod absence;
 mod builder;
 mod damage;
+mod downloads;
 mod duties;
 mod events;
 mod fixture;

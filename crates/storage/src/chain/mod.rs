@@ -51,7 +51,7 @@ use self::record_file::{RecordDirectory, RecordKey, RecordKind};
 use self::summary::SUMMARY_PREFIX;
 pub use self::summary::{ChainSummary, SUMMARY_FORMAT_VERSION};
 pub use self::table::{BlockKey, Column, Table};
-use crate::{BlockSource, StorageError};
+use crate::{PayloadReader, BlockSource, StorageError};
 
 /// The body of a block's record.
 #[derive(ssz_derive::Encode, ssz_derive::Decode)]
@@ -356,13 +356,27 @@ impl ChainStore {
     /// finalized block that stayed empty may have one too. A damaged payload is withdrawn, so that
     /// the node fetches it again.
     pub fn read_payload_bytes(&self, root: Root) -> Result<Option<Vec<u8>>, StorageError> {
-        let result = self.read_body(RecordKind::Payload, root);
-        if let Err(StorageError::Damaged(_)) = result
-            && self.withdraw_entry(Column::Payload, root)
-        {
+        self.read_body(RecordKind::Payload, root)
+            .inspect_err(|error| self.withdraw_damaged_payload(root, error))
+    }
+
+    /// Like `read_payload_bytes`, for a caller that needs one piece at a time.
+    pub fn open_payload(&self, root: Root) -> Result<Option<PayloadReader>, StorageError> {
+        let open_source = |(source, location): (_, Location)| match source {
+            RecordSource::Memory(body) => Ok(PayloadReader::from_memory(body)),
+            RecordSource::File(file) => file
+                .open_payload(location.offset, root)
+                .inspect_err(|_| self.register_damage(location)),
+        };
+        self.open_record(RecordKind::Payload, root)
+            .and_then(|record| record.map(open_source).transpose())
+            .inspect_err(|error| self.withdraw_damaged_payload(root, error))
+    }
+
+    fn withdraw_damaged_payload(&self, root: Root, error: &StorageError) {
+        if matches!(error, StorageError::Damaged(_)) && self.withdraw_entry(Column::Payload, root) {
             self.0.index.write().withdrawn_payloads.insert(root);
         }
-        result
     }
 
     /// Returns the number of bytes that `read_payload_bytes` would read.

@@ -8,7 +8,8 @@ use cassowary_types::{Decode, Encode, Root};
 use super::describe_damage;
 use super::preamble::{PREAMBLE_BYTES, Preamble};
 use crate::disk::BLOCK_BYTES;
-use crate::{Disk, DiskFile, StorageError};
+use crate::payload_reader::iter_piece_ranges;
+use crate::{Disk, DiskFile, PAYLOAD_PIECE_BYTES, PayloadReader, StorageError};
 
 /// A `RecordHeader` and its CRC-32.
 pub const HEADER_BYTES: usize = 85;
@@ -161,10 +162,25 @@ impl RecordFile {
 
     /// Returns the body of the record of `kind` and `root` at `offset`, after checking it.
     pub fn read(&self, offset: u64, kind: RecordKind, root: Root) -> Result<Vec<u8>, StorageError> {
+        self.read_with(offset, kind, root, Self::read_body)
+    }
+
+    /// Like `read`, for a payload that is not to be in memory as a whole.
+    pub fn open_payload(&self, offset: u64, root: Root) -> Result<PayloadReader, StorageError> {
+        self.read_with(offset, RecordKind::Payload, root, Self::open_body)
+    }
+
+    fn read_with<Body>(
+        &self,
+        offset: u64,
+        kind: RecordKind,
+        root: Root,
+        read_body: impl FnOnce(&Self, u64, &RecordHeader) -> Result<Option<Body>, StorageError>,
+    ) -> Result<Body, StorageError> {
         let header = self.read_header(offset)?;
         let body = match header.filter(|header| (header.key.kind, header.key.root) == (kind, root))
         {
-            Some(header) => self.read_body(offset, &header)?,
+            Some(header) => read_body(self, offset, &header)?,
             None => None,
         };
         body.ok_or_else(|| {
@@ -283,6 +299,31 @@ impl RecordFile {
     ) -> Result<Option<Vec<u8>>, StorageError> {
         let body = self.read_bytes(offset + HEADER_BYTES as u64, header.body_length as usize)?;
         Ok(body.filter(|body| crc32fast::hash(body) == header.body_checksum))
+    }
+
+    /// Checks the body, and keeps the checksum of each piece for its later reads.
+    fn open_body(
+        &self,
+        offset: u64,
+        header: &RecordHeader,
+    ) -> Result<Option<PayloadReader>, StorageError> {
+        let (file, length) = (self.file.clone(), header.body_length as usize);
+        let read_range = move |range: Range<usize>| {
+            let mut bytes = vec![0; range.len()];
+            let start = offset + (HEADER_BYTES + range.start) as u64;
+            std::io::Result::Ok(file.try_read_at(start, &mut bytes)?.then_some(bytes))
+        };
+        let (mut hasher, mut checksums) = (crc32fast::Hasher::new(), Vec::new());
+        for range in iter_piece_ranges(length) {
+            let Some(piece) = read_range(range)? else { return Ok(None) };
+            hasher.update(&piece);
+            checksums.push(crc32fast::hash(&piece));
+        }
+        let reader = PayloadReader::new(length, move |range| {
+            let checksum = checksums[range.start / PAYLOAD_PIECE_BYTES];
+            Ok(read_range(range)?.filter(|piece| crc32fast::hash(piece) == checksum))
+        });
+        Ok((hasher.finalize() == header.body_checksum).then_some(reader))
     }
 
     /// Returns `None` if the range is unreadable or beyond the end of the file.

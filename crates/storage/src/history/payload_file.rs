@@ -10,7 +10,8 @@ use cassowary_types::{Decode, Encode, Root, SignedExecutionPayloadEnvelope, Slot
 use super::extent::Extent;
 use super::limits::SLOTS_PER_PAYLOAD_FILE;
 use crate::disk::BLOCK_BYTES;
-use crate::{Disk, DiskFile};
+use crate::payload_reader::iter_piece_ranges;
+use crate::{Disk, DiskFile, PayloadReader};
 
 const NAME_PREFIX: &str = "payloads-";
 const TABLE_COPY_PREFIX: &str = "payload-table-";
@@ -152,6 +153,29 @@ impl PayloadFile {
             None => read_entry(&*self.table_copy, slot, intact_length),
             extent => Ok(extent),
         }
+    }
+
+    /// Like `read`, for one piece at a time. Returns `None` too for another block than `block_root`.
+    pub fn open_envelope(&self, slot: Slot, block_root: Root) -> io::Result<Option<PayloadReader>> {
+        let is_intact = |extent: Extent| {
+            for (index, range) in iter_piece_ranges(extent.length as usize).enumerate() {
+                let piece = extent.read(&*self.data, slot, range)?;
+                if !piece.is_some_and(|it| index > 0 || is_envelope_of_block(&it, block_root)) {
+                    return io::Result::Ok(false);
+                }
+            }
+            Ok(true)
+        };
+        for table in [&self.data, &self.table_copy] {
+            if let Some(extent) = read_entry(&**table, slot, self.data.get_length()?)?
+                && is_intact(extent)?
+            {
+                let file = self.data.clone();
+                let read_piece = move |range| extent.read(&*file, slot, range);
+                return Ok(Some(PayloadReader::new(extent.length as usize, read_piece)));
+            }
+        }
+        Ok(None)
     }
 
     /// Returns the envelope of `slot`, or `None` if it is damaged.

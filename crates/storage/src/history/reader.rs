@@ -19,7 +19,7 @@ use ssz::BYTES_PER_LENGTH_OFFSET;
 use super::payload_file::PayloadFile;
 use super::snapshot::{Shared, Snapshot, decode_checked, get_payload_chunk_index};
 use super::{HistoryCoverage, HistoryError, MAX_RECORD_RANGE_SLOTS};
-use crate::StorageError;
+use crate::{PayloadReader, StorageError};
 
 /// Thread-safe reads of committed history. A read that finds damaged data withdraws it from the
 /// coverage and returns `NotYetVerified`.
@@ -134,6 +134,12 @@ impl HistoryReader {
         let snapshot = self.0.get_snapshot();
         let file = Self::open_included_payload(&snapshot, slot)?;
         decode_checked(&snapshot.read_payload_bytes(&file, slot)?)
+    }
+
+    /// Like `get_payload`, for a caller that needs one piece at a time.
+    pub fn open_payload(&self, slot: Slot) -> Result<PayloadReader, HistoryError> {
+        let snapshot = self.0.get_snapshot();
+        snapshot.open_payload(&Self::open_included_payload(&snapshot, slot)?, slot)
     }
 
     /// Returns the number of bytes that `get_payload` would read.

@@ -20,7 +20,7 @@ use super::payload_file::{PayloadFile, is_envelope_of_block};
 use super::proof::TrustedState;
 use super::suffix::Suffix;
 use super::{HistoryCoverage, HistoryError, accept_unavailable};
-use crate::{Disk, StorageError};
+use crate::{PayloadReader, Disk, StorageError};
 
 /// What the writer and the readers share.
 pub struct Shared {
@@ -243,6 +243,15 @@ impl Snapshot<'_> {
         bytes
             .filter(|bytes| is_envelope_of_block(bytes, block_root))
             .ok_or_else(|| self.shared.withdraw(Item::Payload(slot)))
+    }
+
+    pub fn open_payload(
+        &self,
+        file: &PayloadFile,
+        slot: Slot,
+    ) -> Result<PayloadReader, HistoryError> {
+        let reader = file.open_envelope(slot, self.read_slot_root(slot)?);
+        reader.map_err(StorageError::from)?.ok_or_else(|| self.shared.withdraw(Item::Payload(slot)))
     }
 
     /// Opens the file of the payload of `slot` if that payload is stored.

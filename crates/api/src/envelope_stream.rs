@@ -1,0 +1,100 @@
+//! Sends a large envelope from its file, one piece at a time. A response that held the whole of it
+//! would keep the request memory from others for as long as its client reads.
+
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::http::header::CONTENT_LENGTH;
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use cassowary_storage::{PAYLOAD_PIECE_BYTES, PayloadReader};
+use cassowary_types::{Decode, ENVELOPE_PREFIX_BYTES, SignedExecutionPayloadEnvelope};
+use futures::{StreamExt, TryStreamExt, stream};
+
+use crate::block_reader::{BlockLocation, BlockReader};
+use crate::encoding::{Annotated, Encoded, serialize_json};
+use crate::error::{ApiError, ApiResult};
+use crate::memory::{Account, attach_guard};
+use crate::negotiation::Format;
+use crate::schema::BLOCK_VERSION;
+use crate::server::Server;
+
+const TRANSACTIONS_JSON_START: &str = r#""transactions":"0x"#;
+
+struct EnvelopeEncoder {
+    reader: PayloadReader,
+    /// The JSON before and after the hexadecimal digits of the transactions. `None` for SSZ.
+    json_parts: Option<(Bytes, Bytes)>,
+}
+
+fn encode_json_parts(reader: &PayloadReader, is_finalized: bool) -> ApiResult<(Bytes, Bytes)> {
+    let split_json = |first_piece: Vec<u8>| {
+        // The transactions end the SSZ, so its prefix is an envelope without any.
+        let prefix = first_piece.get(..ENVELOPE_PREFIX_BYTES)?;
+        let envelope = SignedExecutionPayloadEnvelope::from_ssz_bytes(prefix).ok()?;
+        let body = Annotated::new(envelope).with_version(BLOCK_VERSION);
+        let mut json = serialize_json(&body.with_finality(is_finalized));
+        let index = str::from_utf8(&json).ok()?.find(TRANSACTIONS_JSON_START)?;
+        Some((json.split_to(index + TRANSACTIONS_JSON_START.len()), json))
+    };
+    split_json(reader.read_piece(0)?)
+        .ok_or_else(|| ApiError::Internal("a stored envelope has an invalid prefix".into()))
+}
+
+impl EnvelopeEncoder {
+    fn get_content_length(&self) -> usize {
+        let length = self.reader.get_length();
+        self.json_parts.as_ref().map_or(length, |(start, end)| {
+            start.len() + 2 * (length - ENVELOPE_PREFIX_BYTES) + end.len()
+        })
+    }
+
+    /// hyper takes a piece before it has written all of the previous one, and JSON needs a copy.
+    fn get_working_bytes(&self) -> usize {
+        let piece_count = if self.json_parts.is_some() { 5 } else { 2 };
+        self.reader.get_resident_bytes() + piece_count * PAYLOAD_PIECE_BYTES
+    }
+
+    fn encode_piece(&self, index: usize) -> ApiResult<Bytes> {
+        let piece = self.reader.read_piece(index)?;
+        let Some((start, end)) = &self.json_parts else { return Ok(piece.into()) };
+        let (start, transactions) = match index {
+            0 => (&start[..], &piece[ENVELOPE_PREFIX_BYTES..]),
+            _ => (&[][..], &piece[..]),
+        };
+        let end = if index + 1 == self.reader.get_piece_count() { &end[..] } else { &[] };
+        let text = serde_utils::hex::encode(transactions);
+        Ok([start, text.trim_start_matches("0x").as_bytes(), end].concat().into())
+    }
+}
+
+/// Checks the whole envelope first. If a piece cannot be read later, the connection closes before
+/// the `Content-Length`.
+pub(crate) async fn stream_envelope(
+    server: Arc<Server>,
+    account: &Arc<Account>,
+    location: BlockLocation,
+    format: Format,
+) -> ApiResult<Response> {
+    let open_envelope = move |server: &Server| {
+        let file_permit = Arc::clone(&server.payload_file_permits).try_acquire_owned();
+        let file_permit = file_permit.map_err(|_| ApiError::Busy("open payload files"))?;
+        let (reader, is_finalized) = BlockReader::new(server).open_envelope(location)?;
+        let json_parts = (format == Format::Json).then(|| encode_json_parts(&reader, is_finalized));
+        Ok((EnvelopeEncoder { json_parts: json_parts.transpose()?, reader }, file_permit))
+    };
+    let (encoder, file_permit) = Arc::clone(&server).run_long_read_task(open_envelope).await?;
+    let guard = Arc::new((account.charge_download(encoder.get_working_bytes()).await?, file_permit));
+
+    let mut response =
+        Encoded { bytes: Bytes::new(), format, version: Some(BLOCK_VERSION) }.into_response();
+    response.headers_mut().insert(CONTENT_LENGTH, encoder.get_content_length().into());
+    let encoder = Arc::new(encoder);
+    let pieces = stream::iter(0..encoder.reader.get_piece_count()).then(move |index| {
+        let encoder = Arc::clone(&encoder);
+        Arc::clone(&server).run_read_task(move |_| encoder.encode_piece(index))
+    });
+    *response.body_mut() =
+        Body::from_stream(pieces.map_ok(move |piece| attach_guard(piece, Arc::clone(&guard))));
+    Ok(response)
+}

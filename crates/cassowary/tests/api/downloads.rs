@@ -1,0 +1,98 @@
+//! Downloads of large payloads, which the node sends from their files.
+
+use cassowary_api::BlockId;
+use cassowary_state::{BlockOptions, BuiltBlock, ChainBuilder};
+use cassowary_storage::{Disk, MemoryDisk, PAYLOAD_PIECE_BYTES};
+use cassowary_types::ENVELOPE_PREFIX_BYTES;
+use cassowary_types::constants::MAX_PAYLOAD_BYTES;
+use serde_json::{Value, json};
+
+use crate::fixture::{TestNode, create_chain_builder};
+use crate::routes::assert_not_yet_verified;
+
+const ROUTE: &str = "/eth/v1/beacon/execution_payload_envelopes";
+const SSZ: &str = "application/octet-stream";
+const JSON: &str = "application/json";
+
+/// Returns a node whose payloads from slot 1 on have `sizes`.
+async fn start_node(sizes: &[usize]) -> (TestNode, ChainBuilder, Vec<BuiltBlock>) {
+    let mut builder = create_chain_builder(200);
+    let mut node = TestNode::start(builder.get_config(), builder.get_anchor(), true).await;
+    let blocks = Vec::from_iter(sizes.iter().map(|&payload_bytes| {
+        node.add_block(&mut builder, &BlockOptions { payload_bytes, ..BlockOptions::default() })
+    }));
+    (node, builder, blocks)
+}
+
+fn move_to_history(node: &mut TestNode, builder: &mut ChainBuilder) {
+    node.extend_chain(builder, 10..=170);
+    node.archive();
+}
+
+async fn start_download(node: &TestNode, slot: u64, media_type: &str) -> reqwest::Response {
+    let client = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
+    let request = client.get(format!("{}{ROUTE}/{slot}", node.client.get_url()));
+    request.header("accept", media_type).send().await.unwrap().error_for_status().unwrap()
+}
+
+/// Inverts one byte near the end of a largest payload that starts a file of `disk`.
+fn damage_payload(disk: &MemoryDisk) {
+    let offset = MAX_PAYLOAD_BYTES as u64;
+    for name in disk.list_files().unwrap() {
+        let (file, mut byte) = (disk.open_file(&name).unwrap(), [0]);
+        if file.try_read_at(offset, &mut byte).unwrap() {
+            file.write_at(offset, &[!byte[0]]).unwrap();
+        }
+    }
+}
+
+#[tokio::test]
+async fn slow_downloads_leave_room_for_a_fast_one_and_outlast_archiving() {
+    let (mut node, mut builder, blocks) = start_node(&[MAX_PAYLOAD_BYTES; 3]).await;
+    let mut downloads = Vec::new();
+    for (slot, media_type) in [(1, SSZ), (2, SSZ), (1, JSON), (2, JSON), (1, SSZ), (2, SSZ)] {
+        downloads.push((slot, media_type, start_download(&node, slot, media_type).await));
+    }
+    assert!(node.client.get_envelope(BlockId::Slot(3)).await.unwrap() == *blocks[2].envelope);
+    move_to_history(&mut node, &mut builder);
+    for (slot, media_type, download) in downloads {
+        let body = download.bytes().await.unwrap();
+        assert!(media_type == JSON || body == blocks[slot as usize - 1].envelope.encode());
+    }
+}
+
+#[tokio::test]
+async fn pieces_form_the_envelope_in_both_formats_from_both_stores() {
+    let aligned_size = 5 * PAYLOAD_PIECE_BYTES - ENVELOPE_PREFIX_BYTES;
+    let sizes = [100, aligned_size - 1, aligned_size, aligned_size + 1];
+    let (mut node, mut builder, blocks) = start_node(&sizes).await;
+    for is_finalized in [false, true] {
+        if is_finalized {
+            move_to_history(&mut node, &mut builder);
+        }
+        let mut expected: Value = node.get_json(&format!("{ROUTE}/1")).await;
+        assert_eq!(expected["finalized"], is_finalized);
+        for (slot, block) in (1..).zip(&blocks) {
+            expected["data"] = json!(*block.envelope);
+            assert!(node.get_json(&format!("{ROUTE}/{slot}")).await == expected, "slot {slot}");
+            let envelope = node.client.get_envelope(BlockId::Slot(slot)).await.unwrap();
+            assert!(envelope == *block.envelope, "slot {slot}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn damage_ends_a_download_and_gives_503_to_the_next() {
+    for is_finalized in [false, true] {
+        let (mut node, mut builder, _) = start_node(&[MAX_PAYLOAD_BYTES]).await;
+        if is_finalized {
+            move_to_history(&mut node, &mut builder);
+            // The chain store may still have its copy.
+            damage_payload(&node.chain_disk);
+        }
+        let download = start_download(&node, 1, JSON).await;
+        damage_payload(if is_finalized { &node.history_disk } else { &node.chain_disk });
+        assert!(download.bytes().await.is_err(), "is_finalized is {is_finalized}");
+        assert_not_yet_verified(&node, &format!("{ROUTE}/1")).await;
+    }
+}

@@ -1,0 +1,65 @@
+//! Reads a stored envelope in pieces, so that a slow consumer holds little memory.
+
+use std::io;
+use std::ops::Range;
+
+use bytes::Bytes;
+
+use crate::StorageError;
+
+/// The length of each piece of a [`PayloadReader`] except the last.
+pub const PAYLOAD_PIECE_BYTES: usize = 64 * 1024;
+
+/// Returns the piece with this range, or `None` if it is damaged.
+type ReadPiece = dyn Fn(Range<usize>) -> io::Result<Option<Vec<u8>>> + Send + Sync;
+
+/// The SSZ of an envelope that was intact when it was opened. The reader keeps its file open, so it
+/// outlasts pruning.
+pub struct PayloadReader {
+    length: usize,
+    resident_bytes: usize,
+    read_piece: Box<ReadPiece>,
+}
+
+fn get_piece_range(start: usize, length: usize) -> Range<usize> {
+    start..length.min(start + PAYLOAD_PIECE_BYTES)
+}
+
+pub(crate) fn iter_piece_ranges(length: usize) -> impl Iterator<Item = Range<usize>> {
+    (0..length).step_by(PAYLOAD_PIECE_BYTES).map(move |start| get_piece_range(start, length))
+}
+
+impl PayloadReader {
+    pub(crate) fn new(
+        length: usize,
+        read_piece: impl Fn(Range<usize>) -> io::Result<Option<Vec<u8>>> + Send + Sync + 'static,
+    ) -> Self {
+        Self { length, resident_bytes: 0, read_piece: Box::new(read_piece) }
+    }
+
+    pub(crate) fn from_memory(bytes: Bytes) -> Self {
+        let resident_bytes = bytes.len();
+        let read_piece = move |range| Ok(Some(bytes.slice(range).to_vec()));
+        Self { resident_bytes, ..Self::new(resident_bytes, read_piece) }
+    }
+
+    pub fn get_length(&self) -> usize {
+        self.length
+    }
+
+    pub fn get_piece_count(&self) -> usize {
+        self.length.div_ceil(PAYLOAD_PIECE_BYTES)
+    }
+
+    /// Returns the bytes that the reader keeps in memory: all of an envelope that was not written yet.
+    pub fn get_resident_bytes(&self) -> usize {
+        self.resident_bytes
+    }
+
+    /// Returns the piece `index`, after checking it again. `index` must be below `get_piece_count`.
+    pub fn read_piece(&self, index: usize) -> Result<Vec<u8>, StorageError> {
+        (self.read_piece)(get_piece_range(index * PAYLOAD_PIECE_BYTES, self.length))?.ok_or_else(
+            || StorageError::Damaged(format!("piece {index} of an open payload fails its checksum")),
+        )
+    }
+}
