@@ -28,9 +28,10 @@ mod tests;
 mod timeline;
 mod usage;
 
+use std::collections::HashMap;
 use std::ops::Range;
 
-use cassowary_types::Slot;
+use cassowary_types::{Root, Slot};
 use record::{Observation, Record, StatusSample};
 pub use report::{Distribution, Outcome, PayloadGroup, Promise, Report, Violation};
 
@@ -52,6 +53,15 @@ pub struct Run<'a> {
 }
 
 impl Run<'_> {
+    /// Returns when any node first announced each block.
+    fn find_first_block_times_us(&self) -> HashMap<Root, u64> {
+        let blocks = self.records.iter().rev().filter_map(|record| match record.observation {
+            Observation::Block { root, .. } => Some((root, record.time_us)),
+            _ => None,
+        });
+        blocks.collect()
+    }
+
     fn iter_statuses(&self) -> impl Iterator<Item = (&Record, &StatusSample)> {
         self.records.iter().filter_map(|record| match &record.observation {
             Observation::Status(status) => Some((record, &**status)),

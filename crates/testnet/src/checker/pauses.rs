@@ -22,10 +22,14 @@ fn check_pause(analysis: &Analysis, pause: &ScheduledFault, report: &mut Report)
     // A block may be accepted shortly before its slot.
     let times_us = run.get_times_us(pause.slots.start..pause.slots.end - 0.1);
     let first_slot = pause.slots.start;
+    let block_times_us = run.find_first_block_times_us().into_values();
+    let next_block_time_us = block_times_us.filter(|it| *it > times_us.end).min();
     // Each process's last digest, and when it first reported it.
     let mut digests = vec![(None, 0); run.plan.processes.len()];
     for (record, status) in run.iter_statuses().take_while(|(it, _)| it.time_us <= times_us.end) {
-        if digests[record.process].0 != status.digest_tag {
+        let is_of_pause =
+            next_block_time_us.is_none_or(|it| status.get_latest_time_us(record) < it);
+        if is_of_pause && digests[record.process].0 != status.digest_tag {
             digests[record.process] = (status.digest_tag, record.time_us);
         }
     }

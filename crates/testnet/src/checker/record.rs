@@ -147,6 +147,15 @@ pub struct StatusSample {
     pub finalized: Option<Checkpoint>,
     pub is_history_complete: bool,
     pub verified_slot_count: u64,
+    /// The node took the sample at most this long after the time of its record.
+    #[serde(default)]
+    pub latency_ms: u32,
+}
+
+impl StatusSample {
+    pub fn get_latest_time_us(&self, record: &Record) -> u64 {
+        record.time_us + u64::from(self.latency_ms) * 1000
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 
 use super::record::{ExitCause, Observation, Record};
 
-const RECORD_FORMAT_VERSION: u32 = 3;
-/// Version 2 only lacks `Observation::RecordingGap`.
+const RECORD_FORMAT_VERSION: u32 = 4;
+/// Version 3 only lacks `StatusSample::latency_ms`, and version 2 also `Observation::RecordingGap`.
 const MIN_RECORD_FORMAT_VERSION: u32 = 2;
 const COMPRESSION_LEVEL: i32 = 19;
 /// Above this size the highest level takes more than a few seconds.

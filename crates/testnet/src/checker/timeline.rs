@@ -102,6 +102,7 @@ impl Timeline {
         initial.begin_outage(0);
         let mut processes = vec![initial; run.plan.processes.len()];
         let mut unscheduled_faults = Vec::new();
+        let block_times_us = run.find_first_block_times_us();
         for record in run.records {
             let (process, time_us) = (&mut processes[record.process], record.time_us);
             let mut begin_outside_fault = |process: &mut ProcessTimeline, kind| {
@@ -117,7 +118,12 @@ impl Timeline {
                     if status.head.is_none() && process.has_outside_parent {
                         process.begin_outage(time_us);
                     }
-                    process.set_head(time_us, status.head);
+                    // A block that appeared during the request was not the head at its start.
+                    let request_times_us = time_us + 1..=status.get_latest_time_us(record);
+                    let block_time_us = status.head.and_then(|head| block_times_us.get(&head.root));
+                    if !block_time_us.is_some_and(|it| request_times_us.contains(it)) {
+                        process.set_head(time_us, status.head);
+                    }
                 }
                 Observation::Started => process.start_times_us.push(time_us),
                 Observation::Exited(ExitCause::Fault { .. }) => process.begin_outage(time_us),

@@ -115,6 +115,7 @@ fn convert_status(status: &Status) -> StatusSample {
         finalized: status.finalized,
         is_history_complete: status.history.complete,
         verified_slot_count: status.history.verified_slot_count,
+        latency_ms: 0,
     }
 }
 
@@ -222,7 +223,9 @@ impl Recorder {
                 continue;
             } else if previous != Some(sample) {
                 // An event that is newer than the sample is also later than the request.
-                self.record_status(request_time, sample).await;
+                let latency_us = response_time.saturating_sub(request_time).as_micros();
+                let latency_ms = latency_us.div_ceil(1000) as u32;
+                self.record_status(request_time, StatusSample { latency_ms, ..sample }).await;
             }
             previous = Some(sample);
 

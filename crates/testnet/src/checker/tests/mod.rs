@@ -42,6 +42,7 @@ fn create_status(run_slot: u64) -> StatusSample {
         finalized: get_checkpoint((HISTORY_SLOTS + run_slot) / 32 - 2),
         is_history_complete: true,
         verified_slot_count: HISTORY_SLOTS,
+        latency_ms: 0,
     }
 }
 
@@ -417,21 +418,24 @@ fn pause_of_proposals_must_end_with_equal_heads_and_digests() {
     fixture.assert_violates(Promise::Coverage, "3 nodes have 2 view digests");
 }
 
-/// Expected failure: `journal/F197-late-status-fails-a-pause.md`.
 #[test]
-#[should_panic(expected = "F197: a late status violates [P1, P5, Coverage]")]
 fn status_that_is_answered_after_a_pause_is_no_violation() {
-    let list_violated_promises = |request_slot| {
+    let list_violated_promises = |request_slot, latency_ms, head_slot| {
         let mut fixture = create_pause_fixture();
-        // Node 1 answers after its head event of slot 15.02. The record has the request's time.
-        fixture.add(1, request_slot, Observation::Status(create_status(15).into()));
+        let status = StatusSample { latency_ms, ..create_status(head_slot) };
+        fixture.add(1, request_slot, Observation::Status(status.into()));
         let mut promises = Vec::from_iter(fixture.check().violations.iter().map(|it| it.promise));
         promises.dedup();
         promises
     };
-    assert_eq!(list_violated_promises(15.1), []);
-    let promises = list_violated_promises(14.76);
-    assert!(promises.is_empty(), "F197: a late status violates {promises:?}");
+    assert_eq!(list_violated_promises(15.1, 1, 15), []);
+    // The next block appears at slot 15.01.
+    assert_eq!(list_violated_promises(14.76, 270, 15), []);
+    assert_eq!(
+        list_violated_promises(14.76, 240, 15),
+        [Promise::P1, Promise::P5, Promise::Coverage]
+    );
+    assert_eq!(list_violated_promises(14.76, 270, 8), [Promise::P1, Promise::P5]);
 }
 
 #[test]
