@@ -23,6 +23,7 @@ fn describe_backfill(history: &HistoryStatus) -> String {
     let rate = format!("{:.1} Mbit/s", backfill.bytes_per_second as f64 * 8e-6);
     let outlook = match backfill.remaining_seconds {
         Some(seconds) => format!("{rate}, about {seconds} s left"),
+        None if backfill.has_source && backfill.bytes_per_second > 0 => rate,
         None if backfill.has_source => "nothing arrives from the peers that announce them".into(),
         None => "waiting for peers that have them".into(),
     };

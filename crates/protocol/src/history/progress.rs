@@ -29,7 +29,8 @@ pub struct HistoryProgress {
     pub downloaded_bytes: u64,
     /// Their recent rate. It is 0 while nothing arrives.
     pub bytes_per_second: u64,
-    /// From that rate and the mean size of each kind of item. `None` while nothing arrives.
+    /// From that rate and the mean size of each kind of item. `None` while nothing arrives, or the
+    /// size of the missing payloads is unknown.
     pub estimated_remaining_time: Option<Duration>,
 }
 
@@ -82,7 +83,10 @@ impl DownloadMeter {
             );
         progress.downloaded_bytes = self.totals.iter().map(|(byte_count, _)| byte_count).sum();
         progress.bytes_per_second = rate.ceil() as u64;
-        progress.estimated_remaining_time = Duration::try_from_secs_f64(missing_bytes / rate).ok();
+        let is_size_known =
+            progress.missing_payload_count == 0 || self.totals[ItemKind::Payloads as usize].1 > 0;
+        progress.estimated_remaining_time =
+            Duration::try_from_secs_f64(missing_bytes / rate).ok().filter(|_| is_size_known);
     }
 
     /// Returns when the rate becomes 0 without a further response.
@@ -113,5 +117,17 @@ mod tests {
         meter.update_progress(&mut progress, meter.get_deadline().unwrap());
         assert_eq!((progress.bytes_per_second, progress.estimated_remaining_time), (0, None));
         assert_eq!(meter.get_deadline(), None);
+    }
+
+    #[test]
+    fn missing_payloads_have_no_estimate_until_one_has_arrived() {
+        let mut meter = DownloadMeter::default();
+        let mut progress = HistoryProgress { missing_payload_count: 1000, ..Default::default() };
+        for (kind, expected_seconds) in [(ItemKind::Chunk, None), (ItemKind::Payloads, Some(500))] {
+            meter.record_response(kind, 2000, Timestamp::ZERO);
+            meter.record_elements(kind, 1);
+            meter.update_progress(&mut progress, SAMPLE_DURATION);
+            assert_eq!(progress.estimated_remaining_time.map(|it| it.as_secs()), expected_seconds);
+        }
     }
 }
