@@ -7,11 +7,11 @@ use bytes::Bytes;
 use cassowary_fork_choice::BlockWeights;
 use cassowary_network::Network;
 use cassowary_protocol::duties::{NotSigningReason, SigningStatus};
-use cassowary_protocol::history::HistoryProgress;
+use cassowary_protocol::history::{HistoryProgress, RootRequest};
 use cassowary_protocol::{Chain, ChainEvent, ChainSnapshot, Readiness};
 use cassowary_storage::{ChainStore, HistoryReader, StorageError};
 use cassowary_types::p2p::Topic;
-use cassowary_types::{Checkpoint, Epoch, NetworkConfig, Root, Slot, Timestamp, read_system_time};
+use cassowary_types::{Checkpoint, Epoch, NetworkConfig, Slot, Timestamp, read_system_time};
 use metrics_exporter_prometheus::PrometheusHandle;
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -120,7 +120,7 @@ pub struct ApiContext {
     /// Receives unverified slots that clients asked for. A full channel drops them.
     pub requested_slots: mpsc::Sender<Slot>,
     /// Roots that clients trust, and that no verified chunk has yet. The API never waits for space.
-    pub requested_roots: mpsc::Sender<Root>,
+    pub requested_roots: mpsc::Sender<RootRequest>,
     pub chain_store: ChainStore,
     pub history: HistoryReader,
     pub history_progress: watch::Receiver<HistoryProgress>,

@@ -84,7 +84,8 @@ pub(crate) async fn stream_envelope(
         Ok((EnvelopeEncoder { json_parts: json_parts.transpose()?, reader }, file_permit))
     };
     let (encoder, file_permit) = Arc::clone(&server).run_long_read_task(open_envelope).await?;
-    let guard = Arc::new((account.charge_download(encoder.get_working_bytes()).await?, file_permit));
+    let guard =
+        Arc::new((account.charge_download(encoder.get_working_bytes()).await?, file_permit));
 
     let mut response =
         Encoded { bytes: Bytes::new(), format, version: Some(BLOCK_VERSION) }.into_response();

@@ -343,7 +343,8 @@ mod tests {
         let budget = MemoryBudget::new(RESERVED_REQUEST_BYTES + LARGE_BYTES + 2 * REQUEST_BYTES);
         let first = budget.admit_request().await.unwrap();
         let second = budget.admit_request().await.unwrap();
-        let response = attach_guard("ab".into(), first.account.charge_output(LARGE_BYTES).await.unwrap());
+        let response =
+            attach_guard("ab".into(), first.account.charge_output(LARGE_BYTES).await.unwrap());
         let unwritten_bytes = response.slice(1..);
         drop(response);
         for _ in 0..4 {

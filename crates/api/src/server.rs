@@ -6,6 +6,7 @@ use std::sync::{Arc, OnceLock};
 use arc_swap::ArcSwap;
 use cassowary_network::Network;
 use cassowary_protocol::ChainSnapshot;
+use cassowary_protocol::history::RootRequest;
 use cassowary_storage::{ChainStore, HistoryError, HistoryReader};
 use cassowary_types::{
     LightClientFinalityUpdate, LightClientOptimisticUpdate, NetworkConfig, Root, Slot,
@@ -21,16 +22,17 @@ use crate::error::{ApiError, ApiResult};
 use crate::events::EventHub;
 use crate::heap::trim_heap_after_floods;
 use crate::limits::{
-    MAX_BID_QUERY_INTERVAL, MAX_BID_SLOT_DISTANCE,
-    MAX_BLOCKING_TASK_COUNT, MAX_CONNECTION_COUNT, MAX_DISK_TASK_COUNT,
-    MAX_FORK_CHOICE_BLOCK_COUNT, MAX_FORK_CHOICE_QUERY_INTERVAL, MAX_LARGE_READ_TASK_COUNT,
-    MAX_REQUEST_MEMORY_BYTES, MAX_SUBSCRIBER_COUNT, READ_TASK_BYTES, RESERVED_DESCRIPTOR_COUNT,
+    MAX_BID_QUERY_INTERVAL, MAX_BID_SLOT_DISTANCE, MAX_BLOCKING_TASK_COUNT, MAX_CONNECTION_COUNT,
+    MAX_DISK_TASK_COUNT, MAX_FORK_CHOICE_BLOCK_COUNT, MAX_FORK_CHOICE_QUERY_INTERVAL,
+    MAX_LARGE_READ_TASK_COUNT, MAX_REQUEST_MEMORY_BYTES, MAX_SUBSCRIBER_COUNT, READ_TASK_BYTES,
+    RESERVED_DESCRIPTOR_COUNT,
 };
 use crate::listener::accept_connections;
 use crate::memory::{Account, MemoryBudget};
 use crate::query::PacedQuery;
 use crate::routes::{BidCache, RecordCache, build_router, create_record_cache};
 use crate::schema::BidParent;
+use crate::subscribers::ClientAddress;
 use crate::tasks::{TaskQueue, run_blocking};
 use crate::{ApiContext, ChainStatus, ForkChoiceDump, Query, StatusReader};
 
@@ -39,7 +41,7 @@ pub(crate) struct Server {
     pub chain_status: Arc<ArcSwap<ChainStatus>>,
     pub queries: mpsc::Sender<Query>,
     requested_slots: mpsc::Sender<Slot>,
-    requested_roots: mpsc::Sender<Root>,
+    requested_roots: mpsc::Sender<RootRequest>,
     pub chain_store: ChainStore,
     pub history: HistoryReader,
     pub network: Network,
@@ -99,7 +101,10 @@ pub async fn serve(listener: TcpListener, context: ApiContext) {
         fork_choice_query: PacedQuery::new(MAX_FORK_CHOICE_QUERY_INTERVAL),
         bid_parents_queries: std::array::from_fn(|_| PacedQuery::new(MAX_BID_QUERY_INTERVAL)),
         memory: MemoryBudget::new(MAX_REQUEST_MEMORY_BYTES),
-        payload_file_permits: Semaphore::new(max_connection_count.min(RESERVED_DESCRIPTOR_COUNT) / 4).into(),
+        payload_file_permits: Semaphore::new(
+            max_connection_count.min(RESERVED_DESCRIPTOR_COUNT) / 4,
+        )
+        .into(),
         disk_tasks: TaskQueue::new("disk tasks", MAX_DISK_TASK_COUNT),
         read_tasks: TaskQueue::new("read tasks", MAX_BLOCKING_TASK_COUNT),
         large_read_tasks: TaskQueue::new("large read tasks", MAX_LARGE_READ_TASK_COUNT),
@@ -184,8 +189,8 @@ impl Server {
     }
 
     /// Like `request_slot`, for the checkpoint block `root`, whose slot is unknown.
-    pub fn request_root(&self, root: Root) {
-        _ = self.requested_roots.try_send(root);
+    pub fn request_root(&self, root: Root, ClientAddress(client_address): ClientAddress) {
+        _ = self.requested_roots.try_send(RootRequest { root, client_address });
     }
 
     /// Converts the error of a history read at `slot`, and asks backfill for an unverified slot.

@@ -14,7 +14,7 @@ use crate::error::{ApiError, ApiResult};
 
 /// An IPv4 address, or an IPv6 /64, all of which one host usually controls.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct ClientAddress(IpAddr);
+pub(crate) struct ClientAddress(pub IpAddr);
 
 impl From<IpAddr> for ClientAddress {
     fn from(address: IpAddr) -> Self {

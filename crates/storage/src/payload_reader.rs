@@ -59,7 +59,11 @@ impl PayloadReader {
     /// Returns the piece `index`, after checking it again. `index` must be below `get_piece_count`.
     pub fn read_piece(&self, index: usize) -> Result<Vec<u8>, StorageError> {
         (self.read_piece)(get_piece_range(index * PAYLOAD_PIECE_BYTES, self.length))?.ok_or_else(
-            || StorageError::Damaged(format!("piece {index} of an open payload fails its checksum")),
+            || {
+                StorageError::Damaged(format!(
+                    "piece {index} of an open payload fails its checksum"
+                ))
+            },
         )
     }
 }

@@ -1,5 +1,6 @@
 //! History records with their proofs.
 
+use axum::Extension;
 use axum::extract::State;
 use cassowary_light_client::HistoryRecord;
 use cassowary_storage::{HistoryError, MAX_RECORD_RANGE_SLOTS, read_from_page_cache};
@@ -15,6 +16,7 @@ use crate::error::{ApiError, ApiResult};
 use crate::limits::MAX_RECORD_CACHE_BYTES;
 use crate::parameters::{PathText, QueryString, parse_parameter};
 use crate::server::Server;
+use crate::subscribers::ClientAddress;
 use crate::tasks::run_on_disk_thread;
 
 /// What the cache spends on an entry beside its body.
@@ -62,6 +64,7 @@ async fn read_record(
 
 pub async fn get_record(
     State(server): SharedServer,
+    Extension(address): Extension<ClientAddress>,
     PathText(slot): PathText,
     query: QueryString,
 ) -> ApiResult<Encoded> {
@@ -79,11 +82,13 @@ pub async fn get_record(
                 // Explaining an unknown `trusted_root` reads blocks.
                 Err(error @ HistoryError::NotFound(_)) => {
                     let explain_error = move |server: &Server| {
-                        Err(convert_error(server, error, slot, trusted_root))
+                        Err(convert_error(server, error, slot, trusted_root, address))
                     };
                     return server.run_read_task(explain_error).await;
                 }
-                Err(error) => return Err(convert_error(&server, error, slot, trusted_root)),
+                Err(error) => {
+                    return Err(convert_error(&server, error, slot, trusted_root, address));
+                }
             };
             let encoded = encode_data(record);
             server.record_cache.insert(key, encoded.clone());
@@ -94,7 +99,11 @@ pub async fn get_record(
     Ok(encoded)
 }
 
-pub async fn get_records(State(server): SharedServer, query: QueryString) -> ApiResult<Encoded> {
+pub async fn get_records(
+    State(server): SharedServer,
+    Extension(address): Extension<ClientAddress>,
+    query: QueryString,
+) -> ApiResult<Encoded> {
     let slots = query.parse_range("start_slot", MAX_RECORD_RANGE_SLOTS)?;
     let trusted_root = query.parse_optional("trusted_root")?;
     let encode = move |server: &Server| {
@@ -102,7 +111,13 @@ pub async fn get_records(State(server): SharedServer, query: QueryString) -> Api
             server.history.get_records(slots.start, slots.end - slots.start, trusted_root);
         let records = records.map_err(|error| {
             let unverified_slot = slots.clone().find(|slot| !server.is_verified(*slot));
-            convert_error(server, error, unverified_slot.unwrap_or(slots.start), trusted_root)
+            convert_error(
+                server,
+                error,
+                unverified_slot.unwrap_or(slots.start),
+                trusted_root,
+                address,
+            )
         })?;
         metrics::counter!("cassowary_api_records_total").increment(records.len() as u64);
         Ok(encode_data(records))
@@ -115,6 +130,7 @@ fn convert_error(
     error: HistoryError,
     slot: Slot,
     trusted_root: Option<Root>,
+    address: ClientAddress,
 ) -> ApiError {
     match (error, trusted_root) {
         (error @ HistoryError::NotFound(_), Some(root)) => {
@@ -122,7 +138,7 @@ fn convert_error(
             BlockReader::new(server).convert_checkpoint_error(error, root)
         }
         (HistoryError::NotYetVerified, Some(root)) if server.is_verified(slot) => {
-            server.request_root(root);
+            server.request_root(root, address);
             // Peers before 0.5.1 look up no root. It lies between `slot` and the anchor's
             // `block_roots`, usually near one.
             let coverage = server.history.get_coverage();

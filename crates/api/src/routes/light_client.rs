@@ -24,12 +24,14 @@ use crate::negotiation::{Accept, Format};
 use crate::parameters::{PathText, QueryString, parse_parameter};
 use crate::schema::LIGHT_CLIENT_VERSION;
 use crate::server::Server;
+use crate::subscribers::ClientAddress;
 
 /// An update and its JSON.
 const UPDATE_WORKING_BYTES: usize = 80 * 1024;
 
 pub async fn get_bootstrap(
     State(server): SharedServer,
+    Extension(address): Extension<ClientAddress>,
     PathText(root): PathText,
     accept: Accept,
 ) -> ApiResult<Encoded> {
@@ -39,7 +41,7 @@ pub async fn get_bootstrap(
         if matches!(bootstrap, Err(HistoryError::NotYetVerified)) {
             match server.history.find_block_slot(root) {
                 Ok(slot) => server.request_slot(slot),
-                Err(_) => server.request_root(root),
+                Err(_) => server.request_root(root, address),
             }
         }
         let bootstrap = bootstrap

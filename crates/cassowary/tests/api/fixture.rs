@@ -14,10 +14,11 @@ use cassowary_history::HistoryAnchor;
 use cassowary_network::{Network, NetworkChannels, NetworkOptions};
 use cassowary_protocol::Chain;
 use cassowary_protocol::chain::ImportOutcome;
+use cassowary_protocol::history::RootRequest;
 use cassowary_state::{Anchor, BlockOptions, BuiltBlock, ChainBuilder, GenesisOptions};
 use cassowary_storage::{ChainStore, HistoryOptions, HistoryStore, MemoryDisk};
 use cassowary_types::{
-    Decode, NetworkConfig, PayloadStatus, Root, SignedBeaconBlock, SignedExecutionPayloadBid,
+    Decode, NetworkConfig, PayloadStatus, SignedBeaconBlock, SignedExecutionPayloadBid,
     SignedExecutionPayloadEnvelope, Slot, Timestamp, read_system_time,
 };
 use metrics_exporter_prometheus::PrometheusBuilder;
@@ -50,7 +51,7 @@ pub struct TestNode {
     pub history_disk: Arc<MemoryDisk>,
     pub config: NetworkConfig,
     pub requested_slots: mpsc::Receiver<Slot>,
-    pub requested_roots: mpsc::Receiver<Root>,
+    pub requested_roots: mpsc::Receiver<RootRequest>,
     pub bids: Vec<SignedExecutionPayloadBid>,
     /// The start-up gate. It applies at the next `publish_head`.
     pub is_synced: bool,

@@ -191,7 +191,7 @@ async fn trusted_root_before_the_anchors_block_roots_is_searched_from_both_ends(
         }
         assert!(fetched_indices.len() <= 10, "fetched the chunks {fetched_indices:?}");
         assert_eq!(joiner.get_json(&path).await, holder.get_json(&path).await);
-        assert_eq!(joiner.requested_roots.try_recv(), Ok(root));
+        assert_eq!(joiner.requested_roots.try_recv().map(|it| it.root), Ok(root));
     }
 }
 
@@ -204,7 +204,7 @@ async fn request_for_a_bootstrap_prioritizes_its_checkpoint() {
         let path = format!("/eth/v1/beacon/light_client/bootstrap/{root}");
         assert_eq!(joiner.get_error(&path).await.0, 503);
     }
-    assert_eq!(joiner.requested_roots.try_recv(), Ok(roots[&25]));
+    assert_eq!(joiner.requested_roots.try_recv().map(|it| it.root), Ok(roots[&25]));
     assert_eq!(joiner.requested_slots.try_recv(), Ok(60 * 256));
 }
 

@@ -5,11 +5,12 @@ use std::time::{Duration, Instant};
 
 use cassowary_network::Channel;
 use cassowary_protocol::history::{
-    HistoryProgress, HistoryService, HistoryStores, JobContext, Output, SchedulerOptions,
+    HistoryProgress, HistoryService, HistoryStores, JobContext, Output, RootRequest,
+    SchedulerOptions,
 };
 use cassowary_state::Anchor;
 use cassowary_storage::StorageError;
-use cassowary_types::{NetworkConfig, Root, Slot};
+use cassowary_types::{NetworkConfig, Slot};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 
@@ -24,7 +25,7 @@ pub(super) struct Channels {
     pub network: Channel,
     pub finalized: watch::Receiver<Option<Anchor>>,
     pub prioritized_slots: mpsc::Receiver<Slot>,
-    pub prioritized_roots: mpsc::Receiver<Root>,
+    pub prioritized_roots: mpsc::Receiver<RootRequest>,
     pub checkpoint_requests: mpsc::Receiver<CheckpointRequest>,
     pub progress: watch::Sender<HistoryProgress>,
     pub failure: watch::Sender<Option<Arc<StorageError>>>,

@@ -9,11 +9,11 @@ use std::sync::Arc;
 
 use cassowary_network::Channel;
 pub use cassowary_protocol::history::{
-    CheckpointError, DownloadOrder, HistoryProgress, HistoryStores,
+    CheckpointError, DownloadOrder, HistoryProgress, HistoryStores, RootRequest,
 };
 use cassowary_state::{Anchor, Registry};
 use cassowary_storage::StorageError;
-use cassowary_types::{Checkpoint, NetworkConfig, Root, Slot};
+use cassowary_types::{Checkpoint, NetworkConfig, Slot};
 use tokio::sync::{mpsc, oneshot, watch};
 
 /// Slots that clients asked for and that the service has not read yet. Further ones are dropped.
@@ -51,7 +51,7 @@ struct CheckpointRequest {
 pub struct HistoryHandle {
     finalized: watch::Sender<Option<Anchor>>,
     prioritized_slots: mpsc::Sender<Slot>,
-    prioritized_roots: mpsc::Sender<Root>,
+    prioritized_roots: mpsc::Sender<RootRequest>,
     checkpoint_requests: mpsc::Sender<CheckpointRequest>,
     progress: watch::Receiver<HistoryProgress>,
     failure: watch::Receiver<Option<Arc<StorageError>>>,
@@ -120,7 +120,7 @@ impl HistoryHandle {
     }
 
     /// Like `get_priority_sender`, for the roots of checkpoint blocks whose slots are unknown.
-    pub fn get_root_priority_sender(&self) -> mpsc::Sender<Root> {
+    pub fn get_root_priority_sender(&self) -> mpsc::Sender<RootRequest> {
         self.prioritized_roots.clone()
     }
 

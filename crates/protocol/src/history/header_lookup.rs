@@ -1,5 +1,6 @@
 //! Asks peers for the header of a root that a client trusts. Its slot names the chunk to fetch first.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -9,6 +10,7 @@ use cassowary_types::p2p::PeerId;
 use cassowary_types::{BeaconBlockHeader, Decode, Root, Slot, Timestamp, TreeHash};
 
 use super::outbox::{Outbox, POLL_TIMEOUT, Purpose};
+use super::root_queue::{RootQueue, RootRequest};
 
 /// Any client can name any root, so these limit the requests that clients cause.
 const LOOKUP_INTERVAL: Duration = Duration::from_secs(1);
@@ -28,32 +30,39 @@ pub(super) struct HeaderLookups {
     /// The lookups of the last `LOOKUP_INTERVAL`.
     start_times: BTreeMap<Root, Timestamp>,
     loads: BTreeMap<PeerId, PeerLoad>,
+    queue: RootQueue,
 }
 
 impl HeaderLookups {
-    /// A lookup that fails or exceeds a limit comes again with the client's retry.
+    /// Queues `request`, and starts as many lookups as the limits allow. A client's retry repeats a
+    /// lookup that has failed, and starts those that wait.
     pub fn start_lookup(
         &mut self,
-        root: Root,
+        request: RootRequest,
         peers: &BTreeSet<PeerId>,
         outbox: &mut Outbox,
         now: Timestamp,
     ) {
         self.start_times.retain(|_, start_time| now < *start_time + LOOKUP_INTERVAL);
-        if self.start_times.len() >= MAX_ROOTS_PER_INTERVAL || self.start_times.contains_key(&root)
-        {
-            return;
+        if !self.start_times.contains_key(&request.root) {
+            self.queue.push_request(request, now);
         }
-        self.start_times.insert(root, now);
-        let loads =
-            peers.iter().map(|peer| (self.loads.get(peer).copied().unwrap_or_default(), *peer));
-        let loads = loads.filter(|(load, _)| load.in_flight_count < MAX_REQUESTS_PER_PEER);
-        for (load, peer) in BTreeSet::from_iter(loads).into_iter().take(PEERS_PER_LOOKUP) {
-            let in_flight_count = load.in_flight_count + 1;
-            self.loads.insert(peer, PeerLoad { last_request_time: Some(now), in_flight_count });
-            let (query, byte_count) =
-                (HistoryQuery::Header(root), BeaconBlockHeader::ssz_fixed_len());
-            outbox.send_query(peer, query, byte_count, POLL_TIMEOUT, Purpose::Header(root));
+        while self.start_times.len() < MAX_ROOTS_PER_INTERVAL {
+            let loads =
+                peers.iter().map(|peer| (self.loads.get(peer).copied().unwrap_or_default(), *peer));
+            let loads = loads.filter(|(load, _)| load.in_flight_count < MAX_REQUESTS_PER_PEER);
+            let loads = BTreeSet::from_iter(loads);
+            let Some(root) = loads.first().and_then(|_| self.queue.pop_root()) else { return };
+            // Several addresses can wait for one root.
+            let Entry::Vacant(entry) = self.start_times.entry(root) else { continue };
+            entry.insert(now);
+            for (load, peer) in loads.into_iter().take(PEERS_PER_LOOKUP) {
+                let in_flight_count = load.in_flight_count + 1;
+                self.loads.insert(peer, PeerLoad { last_request_time: Some(now), in_flight_count });
+                let (query, byte_count) =
+                    (HistoryQuery::Header(root), BeaconBlockHeader::ssz_fixed_len());
+                outbox.send_query(peer, query, byte_count, POLL_TIMEOUT, Purpose::Header(root));
+            }
         }
     }
 
@@ -69,7 +78,9 @@ impl HeaderLookups {
             load.in_flight_count = load.in_flight_count.saturating_sub(1);
         }
         let header = BeaconBlockHeader::from_ssz_bytes(&response?).ok()?;
-        (header.tree_hash_root() == root).then_some(header.slot)
+        (header.tree_hash_root() == root)
+            .then_some(header.slot)
+            .inspect(|_| self.queue.record_success(root))
     }
 
     pub fn remove_peer(&mut self, peer: PeerId) {
@@ -83,6 +94,11 @@ mod tests {
 
     use super::*;
 
+    fn create_request(root_index: u64, address_index: u8) -> RootRequest {
+        let root = Root::right_padding_from(&root_index.to_le_bytes());
+        RootRequest { root, client_address: [10, 0, 0, address_index].into() }
+    }
+
     #[test]
     fn flood_of_roots_is_limited_and_every_peer_has_its_turn() {
         let (mut lookups, mut outbox) = (HeaderLookups::default(), Outbox::default());
@@ -91,8 +107,8 @@ mod tests {
         for (seconds, request_count, peer_count) in
             [(0, 32, 32), (0, 0, 32), (1, 32, 40), (2, 16, 40), (3, 0, 40)]
         {
-            for root in (0..100).map(Root::repeat_byte) {
-                lookups.start_lookup(root, &peers, &mut outbox, Duration::from_secs(seconds));
+            for request in (0..100).map(|index| create_request(index, 1)) {
+                lookups.start_lookup(request, &peers, &mut outbox, Duration::from_secs(seconds));
             }
             assert_eq!(
                 (outbox.take_outputs().len(), lookups.loads.len()),
@@ -102,17 +118,28 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "no lookup of the trusted root")]
     fn flood_of_unknown_roots_leaves_a_lookup_to_another_client() {
-        let (mut lookups, mut outbox) = (HeaderLookups::default(), Outbox::default());
-        let (peers, trusted_root) = (BTreeSet::from([PeerId(Root::ZERO)]), Root::repeat_byte(255));
-        let has_lookup = (0..60).any(|seconds| {
-            for root in (0..200).map(Root::repeat_byte).chain([trusted_root]) {
-                lookups.start_lookup(root, &peers, &mut outbox, Duration::from_secs(seconds));
+        // A loop and a series of new roots from the client's own address, and a faster series from another.
+        for (root_count, interval_ms, address_index) in
+            [(200, 1, 1), (u64::MAX, 5, 1), (u64::MAX, 1, 2)]
+        {
+            let (mut lookups, mut outbox) = (HeaderLookups::default(), Outbox::default());
+            let (peer, trusted_request) = (PeerId(Root::ZERO), create_request(u64::MAX, 1));
+            let mut lookup_times = BTreeSet::new();
+            for time_ms in (0..8000).step_by(interval_ms) {
+                let flood_request = create_request(time_ms % root_count, address_index);
+                let retry = (time_ms > 1000 && time_ms % 1000 == 500).then_some(trusted_request);
+                for request in [flood_request].into_iter().chain(retry) {
+                    let now = Duration::from_millis(time_ms);
+                    lookups.start_lookup(request, &[peer].into(), &mut outbox, now);
+                    for _ in outbox.take_outputs() {
+                        lookups.handle_response(Root::ZERO, peer, None);
+                    }
+                }
+                lookup_times.extend(lookups.start_times.get(&trusted_request.root).copied());
             }
-            lookups.start_times.contains_key(&trusted_root)
-        });
-        assert!(has_lookup, "no lookup of the trusted root");
+            assert!(lookup_times.len() >= 3, "{lookup_times:?} with {root_count} roots");
+        }
     }
 
     #[test]

@@ -13,6 +13,7 @@ mod older_states;
 mod outbox;
 mod progress;
 mod replay;
+mod root_queue;
 mod scrubber;
 mod server;
 mod states;
@@ -34,6 +35,7 @@ use cassowary_types::p2p::{
     NetworkCommand, NetworkEvent, PeerId, Refusal, RequestError, RequestId,
 };
 use cassowary_types::{Checkpoint, Decode, Root, Slot, Timestamp};
+pub use root_queue::RootRequest;
 
 use self::backfill::Backfill;
 pub use self::coverage::build_availability;
@@ -147,9 +149,9 @@ impl HistoryService {
         self.backfill.prioritize_slot(slot);
     }
 
-    /// Like `prioritize_slot`, for the checkpoint block `root`, whose slot only peers know.
-    pub fn prioritize_root(&mut self, root: Root, now: Timestamp) {
-        self.header_lookups.start_lookup(root, &self.peers, &mut self.outbox, now);
+    /// Like `prioritize_slot`, for the checkpoint block of `request`, whose slot only peers know.
+    pub fn prioritize_root(&mut self, request: RootRequest, now: Timestamp) {
+        self.header_lookups.start_lookup(request, &self.peers, &mut self.outbox, now);
     }
 
     pub fn get_progress(&self) -> HistoryProgress {

@@ -51,7 +51,7 @@ use self::record_file::{RecordDirectory, RecordKey, RecordKind};
 use self::summary::SUMMARY_PREFIX;
 pub use self::summary::{ChainSummary, SUMMARY_FORMAT_VERSION};
 pub use self::table::{BlockKey, Column, Table};
-use crate::{PayloadReader, BlockSource, StorageError};
+use crate::{BlockSource, PayloadReader, StorageError};
 
 /// The body of a block's record.
 #[derive(ssz_derive::Encode, ssz_derive::Decode)]

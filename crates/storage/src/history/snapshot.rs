@@ -20,7 +20,7 @@ use super::payload_file::{PayloadFile, is_envelope_of_block};
 use super::proof::TrustedState;
 use super::suffix::Suffix;
 use super::{HistoryCoverage, HistoryError, accept_unavailable};
-use crate::{PayloadReader, Disk, StorageError};
+use crate::{Disk, PayloadReader, StorageError};
 
 /// What the writer and the readers share.
 pub struct Shared {

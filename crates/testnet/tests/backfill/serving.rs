@@ -2,6 +2,7 @@
 
 use cassowary_history::messages::{CheckpointPieceRequest, HistoryQuery, HistoryRequest};
 use cassowary_history::{ChunkRequest, PayloadRequest, PeriodRequest};
+use cassowary_protocol::history::RootRequest;
 use cassowary_types::p2p::{FinalizedBlocksRequest, Refusal, RequestError, Service};
 use cassowary_types::{Decode, Encode, SignedBeaconBlock};
 
@@ -100,7 +101,8 @@ fn requested_checkpoint_is_fetched_early_although_its_slot_is_unknown() {
         network.run_for(std::time::Duration::from_millis(1));
         let now = network.now;
         assert!(network.nodes[&joiner].reader.find_block_slot(root).is_err());
-        network.get_node(joiner).service.prioritize_root(root, now);
+        let request = RootRequest { root, client_address: [127, 0, 0, 1].into() };
+        network.get_node(joiner).service.prioritize_root(request, now);
         network.run_until(|network| network.nodes[&joiner].reader.find_block_slot(root).is_ok());
         let missing_count = network.nodes[&joiner].service.get_progress().missing_chunk_count;
         assert!(missing_count >= 32, "{missing_count} of 35 chunks are missing");
