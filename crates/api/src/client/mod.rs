@@ -15,7 +15,7 @@ use cassowary_types::{
 };
 pub use events::{Event, EventStream};
 pub use following::{FollowClock, FollowError};
-use reqwest::header::{ACCEPT, CONTENT_TYPE};
+use reqwest::header::{ACCEPT, CONTENT_TYPE, TRANSFER_ENCODING};
 use reqwest::{RequestBuilder, Response, StatusCode};
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
@@ -62,6 +62,11 @@ impl ClientError {
             self,
             Self::Transport(_) | Self::StreamTimeout | Self::Status { code: 408 | 429 | 500.., .. }
         )
+    }
+
+    pub fn is_timeout(&self) -> bool {
+        matches!(self, Self::StreamTimeout | Self::Status { code: 408, .. })
+            || matches!(self, Self::Transport(error) if error.is_timeout())
     }
 
     pub fn is_not_found(&self) -> bool {
@@ -153,13 +158,22 @@ impl ApiClient {
     }
 
     pub async fn get_block(&self, id: BlockId) -> Result<SignedBeaconBlock, ClientError> {
-        self.get_ssz(&format!("/eth/v2/beacon/blocks/{id}")).await
+        Ok(self.get_ssz(&format!("/eth/v2/beacon/blocks/{id}")).await?.0)
     }
 
     pub async fn get_envelope(
         &self,
         id: BlockId,
     ) -> Result<SignedExecutionPayloadEnvelope, ClientError> {
+        Ok(self.get_envelope_with_framing(id).await?.0)
+    }
+
+    /// Also returns whether HTTP marks the end of the body. If not, a broken connection can have cut
+    /// the transactions short, which SSZ does not show.
+    pub async fn get_envelope_with_framing(
+        &self,
+        id: BlockId,
+    ) -> Result<(SignedExecutionPayloadEnvelope, bool), ClientError> {
         self.get_ssz(&format!("/eth/v1/beacon/execution_payload_envelopes/{id}")).await
     }
 
@@ -266,9 +280,14 @@ impl ApiClient {
         self.fetch_body(self.start_get(path)).await
     }
 
-    async fn get_ssz<T: Decode>(&self, path: &str) -> Result<T, ClientError> {
-        let body = self.fetch_body(self.start_get(path).header(ACCEPT, SSZ_MEDIA_TYPE)).await?;
-        T::from_ssz_bytes(&body).map_err(|error| ClientError::Malformed(format!("{error:?}")))
+    /// Also returns whether the response has a length or is chunked.
+    async fn get_ssz<T: Decode>(&self, path: &str) -> Result<(T, bool), ClientError> {
+        let request = self.apply_timeout(self.start_get(path).header(ACCEPT, SSZ_MEDIA_TYPE));
+        let response = self.send_request(request).await?;
+        let is_framed = response.content_length().is_some()
+            || response.headers().contains_key(TRANSFER_ENCODING);
+        let value = T::from_ssz_bytes(&self.read_body(response).await?);
+        Ok((value.map_err(|error| ClientError::Malformed(format!("{error:?}")))?, is_framed))
     }
 
     async fn post_ssz(&self, path: &str, body: Bytes) -> Result<(), ClientError> {
@@ -280,11 +299,12 @@ impl ApiClient {
         self.http_client.get(format!("{}{path}", self.secret_url))
     }
 
-    async fn fetch_body(&self, mut request: RequestBuilder) -> Result<Vec<u8>, ClientError> {
-        if !self.is_progress_timeout {
-            request = request.timeout(self.timeout);
-        }
-        self.read_body(self.send_request(request).await?).await
+    fn apply_timeout(&self, request: RequestBuilder) -> RequestBuilder {
+        if self.is_progress_timeout { request } else { request.timeout(self.timeout) }
+    }
+
+    async fn fetch_body(&self, request: RequestBuilder) -> Result<Vec<u8>, ClientError> {
+        self.read_body(self.send_request(self.apply_timeout(request)).await?).await
     }
 
     async fn send_request(&self, request: RequestBuilder) -> Result<Response, ClientError> {

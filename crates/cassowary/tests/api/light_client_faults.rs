@@ -19,7 +19,7 @@ use cassowary_types::{NetworkConfig, Root, SignatureScheme, read_system_time};
 use futures::StreamExt;
 use futures::future::join_all;
 use serde_json::{Value, json};
-use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::sync::watch;
 
 use crate::fixture::{TEST_TIMEOUT, TestNode, create_chain_builder};
@@ -92,6 +92,43 @@ async fn payload_of_another_block_is_no_forgery() {
     assert_success_without_forgery(output, "verified slot=5 ");
     let expected = node.client.get_envelope("5".parse().unwrap()).await.unwrap().message.payload;
     assert_eq!(std::fs::read(path).unwrap(), expected.transactions[..]);
+}
+
+/// Starts an HTTP/1.0 proxy without `Content-Length`, which omits `missing_byte_counts` from the ends
+/// of successive envelopes.
+async fn start_truncating_proxy(node: &TestNode, missing_byte_counts: Vec<usize>) -> String {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (address, node) = (listener.local_addr().unwrap(), node.client.clone());
+    let mut missing_byte_counts = missing_byte_counts.into_iter();
+    tokio::spawn(async move {
+        loop {
+            let mut stream = BufReader::new(listener.accept().await.unwrap().0);
+            let mut head = String::new();
+            while stream.read_line(&mut head).await.unwrap() > "\r\n".len() {}
+            let path = head.split(' ').nth(1).unwrap();
+            let body = match path.split_once("envelopes/") {
+                Some((_, id)) => {
+                    let mut ssz = node.get_envelope(id.parse().unwrap()).await.unwrap().encode();
+                    ssz.truncate(ssz.len() - missing_byte_counts.next().unwrap_or(0));
+                    ssz
+                }
+                None => node.get_bytes(path).await.unwrap(),
+            };
+            stream.write_all(&[b"HTTP/1.0 200 OK\r\n\r\n", &body[..]].concat()).await.unwrap();
+        }
+    });
+    address.to_string()
+}
+
+#[tokio::test]
+async fn payload_that_a_broken_connection_cuts_short_is_no_forgery() {
+    let (node, block) = start_node(1).await;
+    let arguments = ["--slot=5", "--payload-output=/dev/null"];
+    let url = start_truncating_proxy(&node, vec![1, 2, 3]).await;
+    let output = run_light_client(&url, block.root, &arguments).await;
+    assert_success_without_forgery(output, "verified slot=5 ");
+    let url = start_truncating_proxy(&node, vec![1, 1]).await;
+    assert_failure(run_light_client(&url, block.root, &arguments).await, "forged payload");
 }
 
 #[tokio::test]
@@ -291,8 +328,7 @@ async fn signature_of_a_fork_with_its_own_committee_is_no_forgery() {
 
     // A heal, or the failover of a proxy, changes the fork between any two requests.
     let (node_url, fork_url) = (node.client.get_url(), fork.client.get_url());
-    let url_pairs =
-        [[fork_url, node_url], [node_url, fork_url], [node_url, busy_server.get_url()]];
+    let url_pairs = [[fork_url, node_url], [node_url, fork_url], [node_url, busy_server.get_url()]];
     for (urls, switch_index) in url_pairs.into_iter().flat_map(|it| [it; 4].into_iter().zip(1..)) {
         let (urls, count) = (urls.map(str::to_owned), Arc::new(AtomicUsize::new(0)));
         let answer_request = async move |request: Request| {

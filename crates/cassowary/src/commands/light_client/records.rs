@@ -91,7 +91,22 @@ async fn write_payload(
     let Some(path) = path.or_else(|| arguments.payload_output.clone()) else { return Ok(()) };
     // A root finds only recent blocks, and a server on another fork has another block in the slot.
     let get_payload = async |node: &ApiClient, _: &Server| {
-        let envelope = node.get_envelope(BlockId::Slot(slot)).await?.message;
+        let (mut envelope, is_framed) = node.get_envelope_with_framing(BlockId::Slot(slot)).await?;
+        // A broken connection can have cut such a response short, so only its repetition is a forgery.
+        if !is_framed && record.verify_payload(&envelope.message.payload).is_err() {
+            let repeated = node.get_envelope(BlockId::Slot(slot)).await?;
+            let [length, repeated_length] =
+                [&envelope, &repeated].map(|it| it.message.payload.transactions.len());
+            if length != repeated_length
+                && record.verify_payload(&repeated.message.payload).is_err()
+            {
+                return Err(Failure::Mismatch(format!(
+                    "responses without a Content-Length ended after {length} and {repeated_length} bytes of it"
+                )));
+            }
+            envelope = repeated;
+        }
+        let envelope = envelope.message;
         let (actual, expected) = (envelope.beacon_block_root, record.header.tree_hash_root());
         match record.verify_payload(&envelope.payload) {
             Ok(()) => Ok(envelope.payload),
