@@ -160,6 +160,20 @@ impl TestNetwork {
         }
     }
 
+    /// Like `serve_until_found`, but adds a block without the builder's bid in each slot.
+    async fn propose_until_found<T>(&mut self, find: impl Fn(&Self) -> Option<T>) -> T {
+        let deadline = Instant::now() + RUN_TIMEOUT;
+        loop {
+            let is_due = |it: &Self| it.read_slot() > it.chain.get_state().get_slot();
+            let find_or_stop = |it: &Self| find(it).map(Some).or(is_due(it).then_some(None));
+            if let Some(result) = self.serve_until_found(find_or_stop).await {
+                return result;
+            }
+            assert!(Instant::now() < deadline, "{}", self.read_log());
+            self.add_own_block(self.read_slot(), PayloadStatus::Full);
+        }
+    }
+
     fn find_bid(&self) -> Option<SignedExecutionPayloadBid> {
         self.node.bids.iter().copied().rfind(|bid| {
             bid.message.parent_block_root == self.chain.get_head_root()
@@ -363,11 +377,32 @@ async fn successive_publishers_with_one_bid_value_bid_for_different_slots() {
         let mut builder = command.args([&value_option, "--state-dir", name]).spawn().unwrap();
         let find_new_bid =
             |it: &TestNetwork| (it.read_bid_slots(name) != earlier_slots).then_some(());
-        network.serve_until_found(find_new_bid).await;
+        network.propose_until_found(find_new_bid).await;
         builder.kill().await.unwrap();
     }
     let [first, second] = ["first", "second"].map(|name| network.read_bid_slots(name).unwrap());
     assert!(first.is_disjoint(&second), "bids for the slots {first:?} and {second:?}");
+}
+
+/// After the clock has stepped back, the slot of the last holder's bid can come again.
+#[tokio::test]
+async fn publisher_with_a_bid_value_bids_on_no_parent_from_before_its_start() {
+    let mut network = TestNetwork::start(SLOT_MS).await;
+    let (url, has_request) = (network.get_url(), Arc::new(AtomicBool::new(false)));
+    let shared = (url, has_request.clone());
+    let answer_request = async move |request: Request| {
+        let (url, has_request) = shared;
+        has_request.store(true, Ordering::SeqCst);
+        forward_request(&url, request).await
+    };
+    let url = start_server(Router::new().fallback(answer_request)).await;
+    let mut command = network.create_command(&[url], &["a"]);
+    let _builder = command.arg(format!("--bid-value={}", generate_bid_value())).spawn().unwrap();
+    network.serve_until_found(|_| has_request.load(Ordering::SeqCst).then_some(())).await;
+    let (old_root, end_slot) = (network.chain.get_head_root(), network.read_slot() + 20);
+    network.serve_until_found(|it| (it.read_slot() > end_slot).then_some(())).await;
+    let bid = network.propose_until_found(|it| it.node.bids.first().copied()).await;
+    assert_ne!(bid.message.parent_block_root, old_root);
 }
 
 #[tokio::test]
@@ -384,14 +419,14 @@ async fn copy_of_a_key_on_one_machine_publishes_only_with_another_bid_value() {
         command
     };
     let _first = create_command(&network, bid_value).spawn().unwrap();
-    network.serve_until_found(|it| it.read_bid_slots("key.json.state")).await;
+    network.propose_until_found(|it| it.read_bid_slots("key.json.state")).await;
 
     let exit = create_command(&network, bid_value).current_dir(&copy).status();
     assert_eq!(tokio::time::timeout(RUN_TIMEOUT, exit).await.unwrap().unwrap().code(), Some(1));
     assert!(network.read_log().contains("a copy of the key"), "{}", network.read_log());
 
     let _second = create_command(&network, bid_value ^ 1).current_dir(&copy).spawn().unwrap();
-    network.serve_until_found(|it| it.read_bid_slots("copy/key.json.state")).await;
+    network.propose_until_found(|it| it.read_bid_slots("copy/key.json.state")).await;
 }
 
 struct FixedValuePolicy(Gwei);
@@ -436,9 +471,11 @@ async fn copies_of_a_key_with_a_fixed_bid_value_never_sign_the_same_bid() {
         let is_common = |slot| slot < network.read_slot() && slots.contains(&slot);
         network.node.bids.iter().copied().find(|bid| is_common(bid.message.slot))
     };
-    let bid = network.serve_until_found(find_common_bid).await;
+    let bid = network.propose_until_found(find_common_bid).await;
+    let get_branch =
+        |it: &SignedExecutionPayloadBid| (it.message.slot, it.message.parent_block_root);
     assert!(
-        network.node.bids.iter().any(|it| it.message.slot == bid.message.slot && *it != bid),
+        network.node.bids.iter().any(|it| get_branch(it) == get_branch(&bid) && *it != bid),
         "both publishers have signed the same bid"
     );
 }
@@ -519,7 +556,6 @@ async fn slow_uploads_go_to_one_node_until_a_payload_is_not_included() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "no reveal with 3 nodes")]
 async fn large_payload_is_revealed_after_an_outage_of_one_slot() {
     const OUTAGE: Duration = Duration::from_secs(4);
     for node_count in [1, 3] {
@@ -549,6 +585,33 @@ async fn large_payload_is_revealed_after_an_outage_of_one_slot() {
         };
         network.serve_until_found(|network| is_finished(network).then_some(())).await;
         assert!(has_uploaded.load(Ordering::SeqCst), "no reveal with {node_count} nodes");
+    }
+}
+
+#[tokio::test]
+async fn outage_that_holds_up_all_requests_is_not_taken_for_a_slow_uplink() {
+    const OUTAGE: Duration = Duration::from_secs(4);
+    let mut network = TestNetwork::start(OUTAGE.as_millis() as u64).await;
+    let upload_count = Arc::new(AtomicU64::new(0));
+    let shared = (network.get_url(), Arc::new(std::sync::OnceLock::new()), upload_count.clone());
+    let answer_request = async move |request: Request| {
+        let (url, outage_end, upload_count) = shared;
+        if request.uri().path().ends_with("sealed_payloads") {
+            upload_count.fetch_add(1, Ordering::SeqCst);
+            outage_end.get_or_init(|| Instant::now() + OUTAGE);
+        }
+        if let Some(end_time) = outage_end.get() {
+            tokio::time::sleep_until(*end_time).await;
+        }
+        forward_request(&url, request).await
+    };
+    let url = start_server(Router::new().fallback(answer_request)).await;
+    let _builder = network.spawn_builder(&vec![url; 3], &["a".repeat(300_000).as_str(); 2]);
+    for expected_counts in [(3, 1), (6, 2)] {
+        let bid = network.serve_until_found(TestNetwork::find_bid).await;
+        network.add_block_with_bid(bid);
+        network.await_reveal().await;
+        assert_eq!((upload_count.load(Ordering::SeqCst), network.included.len()), expected_counts);
     }
 }
 

@@ -151,6 +151,16 @@ async fn errors_hide_the_token_of_a_url_that_is_a_valid_path() {
     }
 }
 
+/// Expected failure: `journal/F171-url-in-another-option.md`.
+#[tokio::test]
+#[should_panic(expected = "the token is logged")]
+async fn errors_hide_the_token_after_a_host_without_a_dot() {
+    let workspace = Workspace::create().await;
+    let options = "--listen 127.0.0.1:0 --api 127.0.0.1:0 --checkpoint-file node1/SECRET";
+    let log = workspace.run_to_failure(&format!("{NODE} {options}")).await;
+    assert!(!log.contains("SECRET"), "the token is logged: {log}");
+}
+
 #[tokio::test]
 async fn errors_hide_a_url_that_they_quote_from_a_file() {
     let workspace = Workspace::create().await;

@@ -13,13 +13,13 @@ mod signer;
 #[cfg(test)]
 mod tests;
 mod uplink;
+mod uploads;
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::convert::Infallible;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -42,7 +42,8 @@ use schedule::BidSchedule;
 pub use signer::PayloadSigner;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::Instant;
-use uplink::UplinkState;
+use uplink::{MIN_CONGESTING_BYTES, UplinkState};
+use uploads::{UploadProgress, detect_outage};
 
 /// Parents that the builder bids on per node and round.
 const MAX_BID_PARENT_COUNT: usize = 4;
@@ -52,8 +53,6 @@ const REVEAL_WINDOW_SLOTS: u32 = 4;
 const MAX_REVEALS_PER_NODE_AND_SLOT: usize = 4;
 /// Concurrent uploads of payloads to one node, which bound its share of the builder's uplink.
 const MAX_UPLOADS_PER_NODE: usize = 2;
-/// Twelfths of a slot after its block by which one upload should have ended. Payloads are due at 6.
-const UPLOAD_TWELFTHS: u32 = 5;
 /// The upper bound of the wait before a reconnection or another reveal attempt.
 const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -147,14 +146,43 @@ impl Builder {
         let node = node.clone().with_timeout(config.get_slot_duration());
         let mut submitted_bids = HashSet::new();
         let mut schedule = BidSchedule::default();
-        tokio::time::sleep(self.policy.get_first_bid_delay()).await;
+        let first_slot = self.wait_for_bid_expiry(&node).await;
         loop {
             let slot = schedule.wait_for_round(config, read_system_time).await;
+            if slot < first_slot {
+                continue;
+            }
             submitted_bids.retain(|(bid_slot, _)| *bid_slot == slot);
             let result = self.submit_bids(&node, slot, &mut submitted_bids, cache).await;
             if let Err(error) = result {
                 tracing::warn!(slot, node = node.get_url(), %error, "cannot submit a bid");
             }
+        }
+    }
+
+    /// Waits until no bid can equal one that was signed before the start, if the policy asks for
+    /// that, and returns the first slot to bid for. The clock can have stepped back, so this also
+    /// awaits a newer head, which no earlier bid can name as its parent.
+    async fn wait_for_bid_expiry(&self, node: &ApiClient) -> Slot {
+        let delay = self.policy.get_first_bid_delay();
+        if delay.is_zero() {
+            return 0;
+        }
+        let (end_time, mut start_head_slot) = (Instant::now() + delay, None);
+        loop {
+            let head = node.get_header(BlockId::Head).await;
+            let interval = match head.map(|head| head.header.message.slot) {
+                Ok(slot) if slot > *start_head_slot.get_or_insert(slot) => {
+                    tokio::time::sleep_until(end_time).await;
+                    return slot.saturating_add(1);
+                }
+                Ok(_) => self.get_retry_interval(),
+                Err(error) => {
+                    tracing::warn!(node = node.get_url(), %error, "cannot submit a bid");
+                    self.get_config().get_slot_duration() / 2
+                }
+            };
+            tokio::time::sleep(interval).await;
         }
     }
 
@@ -322,17 +350,23 @@ impl Builder {
             self.policy.observe_decision(RevealDecision { slot, block_root, plan, envelope, time });
         }
         .shared();
-        let (upload_count, has_uploaded) = (AtomicUsize::new(0), AtomicBool::new(false));
-        let record_upload = |_: &()| has_uploaded.store(true, Ordering::Relaxed);
+        let progress = UploadProgress::default();
         let payload_index = self.queue.as_ref().and_then(|queue| queue.find_index(&bid));
         let is_single_upload = payload_index
             .is_some_and(|index| self.uplink.lock().select_single_upload(slot, index, bytes));
         let congestion = async {
-            tokio::time::sleep(config.get_slot_duration() * UPLOAD_TWELFTHS / 12).await;
-            let upload_count = upload_count.load(Ordering::Relaxed);
-            payload_index.is_some()
-                && !has_uploaded.load(Ordering::Relaxed)
-                && self.uplink.lock().record_congestion(slot, upload_count, bytes)
+            let is_concurrent = !is_single_upload && self.nodes.len() > 1;
+            if payload_index.is_none() || !is_concurrent || bytes < MIN_CONGESTING_BYTES {
+                return false;
+            }
+            let has_outage =
+                detect_outage(&self.nodes, &progress, config.get_slot_duration()).await;
+            let mut uplink = self.uplink.lock();
+            if progress.has_success() {
+                uplink.record_timely_upload();
+                return false;
+            }
+            uplink.record_congestion(slot, progress.count_pending(), bytes, has_outage)
         };
         // Retries would take the uplink from the next slot's payload.
         let cancellation = async {
@@ -343,8 +377,7 @@ impl Builder {
                 "all uploads are slow; one node gets later payloads of this size"
             );
             tokio::time::sleep(config.get_slot_duration() / 3).await;
-            (!has_uploaded.load(Ordering::Relaxed))
-                .then(|| vec![Some(Err(ClientError::StreamTimeout))])
+            (!progress.has_success()).then(|| vec![Some(Err(ClientError::StreamTimeout))])
         };
         let submissions = self.nodes.iter().enumerate().map(async |(index, state)| {
             let node = &state.client;
@@ -359,18 +392,16 @@ impl Builder {
             if plan.reveal_mode != RevealMode::Sealed {
                 decision.clone().await;
             }
-            upload_count.fetch_add(1, Ordering::Relaxed);
+            progress.record_start(index);
+            let record_result =
+                |result: &Result<(), ClientError>| progress.record_result(index, result);
             let mut key = None;
             if let Some(sealed) = &sealed {
                 let offset = plan.get_seal_offset(sealed.body.len(), config.get_slot_duration());
                 sleep_until(config.get_slot_start(slot) + offset).await;
-                let submit = || node.submit_sealed_payload(sealed.body.clone());
-                key = self
-                    .retry_upload(state, submit, reveal_time)
-                    .await
-                    .inspect(record_upload)
-                    .ok()
-                    .map(|()| sealed.key);
+                let submit =
+                    || node.submit_sealed_payload(sealed.body.clone()).inspect(record_result);
+                key = self.retry_upload(state, submit, reveal_time).await.ok().map(|()| sealed.key);
             }
             decision.clone().await;
             plan.reveal_offset?;
@@ -379,11 +410,8 @@ impl Builder {
             {
                 return Some(Ok(()));
             }
-            Some(
-                self.retry_upload(state, || node.submit_envelope(envelope.clone()), deadline)
-                    .await
-                    .inspect(record_upload),
-            )
+            let submit = || node.submit_envelope(envelope.clone()).inspect(record_result);
+            Some(self.retry_upload(state, submit, deadline).await)
         });
         let results = async {
             tokio::select! {

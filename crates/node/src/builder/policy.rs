@@ -85,6 +85,7 @@ pub trait BuilderPolicy: Send + Sync + 'static {
     fn plan_payload(&self, slot: Slot) -> PayloadPlan;
 
     /// Returns how long after its start the builder signs no bid. It reveals earlier bids meanwhile.
+    /// Unless this is zero, it also awaits a new block.
     fn get_first_bid_delay(&self) -> Duration {
         Duration::ZERO
     }
