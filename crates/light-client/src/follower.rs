@@ -283,7 +283,7 @@ impl Follower {
         let attested_period = get_period(update.attested_header.beacon.slot);
         let update = convert_finality_update(update.clone());
         match self.compare_committees(&update) {
-            Some(are_both_equal) => are_both_equal && period <= attested_period + 1,
+            Some(are_both_equal) => are_both_equal && period <= attested_period.saturating_add(1),
             None => self.has_own_committee(&update) && period <= attested_period,
         }
     }

@@ -34,7 +34,7 @@ use cassowary_types::constants::MAX_BLOCK_BYTES;
 use cassowary_types::p2p::{
     NetworkCommand, NetworkEvent, PeerId, Refusal, RequestError, RequestId,
 };
-use cassowary_types::{Checkpoint, Decode, Root, Slot, Timestamp};
+use cassowary_types::{Checkpoint, Decode, Slot, Timestamp};
 pub use root_queue::RootRequest;
 
 use self::backfill::Backfill;
