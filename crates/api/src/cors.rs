@@ -4,8 +4,10 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use axum::Router;
-use axum::http::header::RETRY_AFTER;
+use axum::http::header::{RETRY_AFTER, VARY};
 use axum::http::{HeaderMap, HeaderValue, Method};
+use axum::middleware::map_response;
+use axum::response::Response;
 use tower_http::cors::{AllowHeaders, AllowOrigin, CorsLayer};
 
 use crate::encoding::VERSION_HEADER;
@@ -44,14 +46,27 @@ pub(crate) fn allow_origins(router: Router, origins: Vec<AllowedOrigin>) -> Rout
         true => AllowOrigin::any(),
         false => AllowOrigin::list(origins.into_iter().map(|origin| origin.0)),
     };
-    router.layer(
-        CorsLayer::new()
-            .allow_origin(origins)
-            .allow_methods([Method::GET, Method::HEAD, Method::POST])
-            .allow_headers(AllowHeaders::mirror_request())
-            .expose_headers([VERSION_HEADER, RETRY_AFTER])
-            .max_age(PREFLIGHT_CACHE_TIME),
-    )
+    router
+        .layer(
+            CorsLayer::new()
+                .allow_origin(origins)
+                .allow_methods([Method::GET, Method::HEAD, Method::POST])
+                .allow_headers(AllowHeaders::mirror_request())
+                .expose_headers([VERSION_HEADER, RETRY_AFTER])
+                .max_age(PREFLIGHT_CACHE_TIME),
+        )
+        .layer(map_response(join_vary_headers))
+}
+
+/// The CORS layer adds a `Vary` line of its own, and the cache of nginx 1.22 heeds only the last.
+async fn join_vary_headers(mut response: Response) -> Response {
+    let values = Vec::from_iter(response.headers().get_all(VARY).iter().map(HeaderValue::as_bytes));
+    if values.len() > 1
+        && let Ok(value) = HeaderValue::from_bytes(&values.join(&b", "[..]))
+    {
+        response.headers_mut().insert(VARY, value);
+    }
+    response
 }
 
 /// Returns the headers that an error needs if it replaces a response with `headers`.

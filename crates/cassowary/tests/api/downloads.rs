@@ -7,7 +7,7 @@ use cassowary_types::ENVELOPE_PREFIX_BYTES;
 use cassowary_types::constants::MAX_PAYLOAD_BYTES;
 use serde_json::{Value, json};
 
-use crate::fixture::{TestNode, create_chain_builder};
+use crate::fixture::{ALLOWED_ORIGIN, TestNode, create_chain_builder};
 use crate::routes::assert_not_yet_verified;
 
 const ROUTE: &str = "/eth/v1/beacon/execution_payload_envelopes";
@@ -32,7 +32,14 @@ fn move_to_history(node: &mut TestNode, builder: &mut ChainBuilder) {
 async fn start_download(node: &TestNode, slot: u64, media_type: &str) -> reqwest::Response {
     let client = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
     let request = client.get(format!("{}{ROUTE}/{slot}", node.client.get_url()));
-    request.header("accept", media_type).send().await.unwrap().error_for_status().unwrap()
+    request
+        .header("accept", media_type)
+        .header("origin", ALLOWED_ORIGIN)
+        .send()
+        .await
+        .unwrap()
+        .error_for_status()
+        .unwrap()
 }
 
 /// Inverts one byte near the end of a largest payload that starts a file of `disk`.
@@ -94,5 +101,15 @@ async fn damage_ends_a_download_and_gives_503_to_the_next() {
         damage_payload(if is_finalized { &node.history_disk } else { &node.chain_disk });
         assert!(download.bytes().await.is_err(), "is_finalized is {is_finalized}");
         assert_not_yet_verified(&node, &format!("{ROUTE}/1")).await;
+    }
+}
+
+#[tokio::test]
+async fn one_vary_line_names_the_format_and_the_origin() {
+    let (node, _, _) = start_node(&[100, 1 << 20]).await;
+    for slot in [1, 2] {
+        let download = start_download(&node, slot, SSZ).await;
+        let lines = Vec::from_iter(download.headers().get_all("vary"));
+        assert_eq!(lines, ["accept, origin, access-control-request-headers"]);
     }
 }
