@@ -146,6 +146,24 @@ async fn line_is_printed_only_once_its_payload_file_is_synced() {
 }
 
 #[tokio::test]
+async fn interrupted_run_keeps_the_payload_file_of_an_earlier_one() {
+    let (node, block) = start_node(1).await;
+    let expected = node.client.get_envelope("5".parse().unwrap()).await.unwrap().message.payload;
+    let path = tempfile::NamedTempFile::new().unwrap().into_temp_path();
+    std::fs::write(&path, vec![0; expected.transactions.len() + 1]).unwrap();
+    let arguments = ["--slot=5", "--payload-output", path.to_str().unwrap()];
+    let client = create_client_command(node.client.get_url(), block.root, &arguments).into_std();
+    // The second run ends at its first write.
+    for (size_limit, expected_code) in [("unlimited", 0), ("0", 1)] {
+        let script = format!("trap '' XFSZ; ulimit -f {size_limit}; exec \"$0\" \"$@\"");
+        let mut shell = tokio::process::Command::new("sh");
+        shell.args(["-c", &script]).arg(client.get_program()).args(client.get_args());
+        assert_eq!(shell.output().await.unwrap().status.code(), Some(expected_code));
+        assert_eq!(std::fs::read(&path).unwrap(), expected.transactions[..]);
+    }
+}
+
+#[tokio::test]
 async fn false_signing_domain_does_not_drop_an_honest_server() {
     let (node, block) = start_node(1).await;
     let root = Root::repeat_byte(1).to_string();

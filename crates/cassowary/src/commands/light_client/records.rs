@@ -122,10 +122,12 @@ async fn write_payload(
 }
 
 /// Writes in place, so that `--payload-dir` never has another file. A pipe or a device is not synced.
+/// The file is truncated last, since an earlier run can have confirmed the same `bytes` in it.
 fn write_synced_file(path: &Path, bytes: &[u8]) -> std::io::Result<()> {
-    let mut file = File::create(path)?;
+    let mut file = File::options().write(true).create(true).truncate(false).open(path)?;
     file.write_all(bytes)?;
     if file.metadata()?.is_file() {
+        file.set_len(bytes.len() as u64)?;
         file.sync_all()?;
         sync_parent_directory(&path.canonicalize()?)?;
     }
