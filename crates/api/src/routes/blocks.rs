@@ -14,7 +14,7 @@ use crate::encoding::{Annotated, Encoded, encode_json};
 use crate::envelope_stream::stream_envelope;
 use crate::error::ApiResult;
 use crate::limits::MEDIUM_BODY_BYTES;
-use crate::negotiation::{Accept, Format};
+use crate::negotiation::Accept;
 use crate::parameters::{PathText, QueryString, parse_parameter};
 use crate::schema::BLOCK_VERSION;
 use crate::server::Server;

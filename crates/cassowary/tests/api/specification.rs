@@ -29,7 +29,8 @@ async fn accept_selects_the_format_or_gets_406() {
         let response = request.header("accept", accept).send().await.unwrap();
         assert_eq!(response.status(), expected_code, "{path} {accept}");
         assert_eq!(response.headers()["content-type"], expected_type, "{path} {accept}");
-        let varies = response.headers().get_all("vary").iter().any(|value| value == "accept");
+        let varies =
+            response.headers()["vary"].to_str().unwrap().split(", ").any(|name| name == "accept");
         assert_eq!(varies, expected_code == 200);
     }
     let url = format!("{}/eth/v1/beacon/headers/head", node.client.get_url());

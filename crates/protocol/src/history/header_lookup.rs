@@ -44,9 +44,7 @@ impl HeaderLookups {
         now: Timestamp,
     ) {
         self.start_times.retain(|_, start_time| now < *start_time + LOOKUP_INTERVAL);
-        if !self.start_times.contains_key(&request.root) {
-            self.queue.push_request(request, now);
-        }
+        self.queue.push_request(request, !self.start_times.contains_key(&request.root), now);
         while self.start_times.len() < MAX_ROOTS_PER_INTERVAL {
             let loads =
                 peers.iter().map(|peer| (self.loads.get(peer).copied().unwrap_or_default(), *peer));

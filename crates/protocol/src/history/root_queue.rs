@@ -50,12 +50,13 @@ pub(super) struct RootQueue {
 }
 
 impl AddressQueue {
-    fn push_root(&mut self, root: Root, now: Timestamp) {
+    fn push_root(&mut self, root: Root, needs_lookup: bool, now: Timestamp) {
+        let wait_start_time = needs_lookup.then_some(now);
         self.request_time = now;
         self.roots.retain(|it| now < it.request_time + ROOT_EXPIRY);
         if let Some(entry) = self.roots.iter_mut().find(|it| it.root == root) {
             (entry.request_time, entry.is_retried) = (now, true);
-            entry.wait_start_time.get_or_insert(now);
+            entry.wait_start_time = entry.wait_start_time.or(wait_start_time);
             return;
         }
         if self.roots.len() >= MAX_ROOTS_PER_ADDRESS
@@ -66,7 +67,7 @@ impl AddressQueue {
         self.roots.push(QueuedRoot {
             root,
             request_time: now,
-            wait_start_time: Some(now),
+            wait_start_time,
             is_retried: false,
             remaining_priority_count: PRIORITY_LOOKUP_COUNT,
         });
@@ -89,9 +90,14 @@ impl AddressQueue {
 }
 
 impl RootQueue {
-    pub fn push_request(&mut self, request: RootRequest, now: Timestamp) {
+    /// Without `needs_lookup`, the request only keeps its root from being dropped.
+    pub fn push_request(&mut self, request: RootRequest, needs_lookup: bool, now: Timestamp) {
         self.addresses.retain(|_, queue| now < queue.request_time + ROOT_EXPIRY);
-        self.addresses.entry(request.client_address).or_default().push_root(request.root, now);
+        self.addresses.entry(request.client_address).or_default().push_root(
+            request.root,
+            needs_lookup,
+            now,
+        );
         if self.addresses.len() > MAX_ADDRESS_COUNT
             && let Some((&address, _)) = self.addresses.iter().min_by_key(|(_, it)| it.request_time)
         {
@@ -125,7 +131,7 @@ mod tests {
         let mut push_request = |index: u32, now| {
             let root = Root::right_padding_from(&index.to_le_bytes());
             let client_address = [10, 0, 0, (index / 300) as u8].into();
-            queue.push_request(RootRequest { root, client_address }, now);
+            queue.push_request(RootRequest { root, client_address }, true, now);
             queue.addresses.values().map(|it| it.roots.len()).sum::<usize>()
         };
         let counts =
