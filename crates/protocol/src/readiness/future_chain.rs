@@ -5,7 +5,7 @@
 
 use cassowary_types::constants::{SLOTS_PER_EPOCH, SYNC_COMMITTEE_SIZE};
 use cassowary_types::{
-    Decode, Domain, SignedBeaconBlock, Slot, Timestamp, TreeHash, iter_set_bits,
+    Decode, Domain, Root, SignedBeaconBlock, Slot, Timestamp, TreeHash, iter_set_bits,
 };
 
 use super::limits::MAX_UNPROVEN_LAG_SLOTS;
@@ -36,20 +36,14 @@ impl FutureChain {
     /// Examines the encoded `blocks` of a response, from the first that is signed but not due.
     /// It costs one signature verification at most.
     pub fn record_blocks(&mut self, chain: &Chain, blocks: &[impl AsRef<[u8]>], now: Timestamp) {
-        let decode = |bytes: &[u8]| SignedBeaconBlock::from_ssz_bytes(bytes).ok();
-        let mut newest_first = blocks.iter().rev().map_while(|it| decode(it.as_ref())).peekable();
-        let last_slot = newest_first.peek().map_or(0, |block| block.message.slot);
+        let last_slot = decode_newest_first(blocks).next().map_or(0, |block| block.message.slot);
         let lag_slots = last_slot.saturating_sub(chain.get_config().get_slot_at(now));
         self.unproven_lag_slots =
             self.unproven_lag_slots.max(lag_slots.min(MAX_UNPROVEN_LAG_SLOTS));
 
-        let child = newest_first.find(has_sync_majority);
-        if let Some((child, parent)) = child.zip(newest_first.next())
-            && child.message.parent_root == parent.message.tree_hash_root()
-            && has_valid_sync_aggregate(chain, &child)
-        {
-            self.proven_slot = self.proven_slot.max(parent.message.slot);
-            if parent.message.slot > chain.get_config().get_slot_at(now) {
+        if let Some((slot, _)) = find_majority_block(chain, blocks) {
+            self.proven_slot = self.proven_slot.max(slot);
+            if slot > chain.get_config().get_slot_at(now) {
                 self.timing = Some(BlockTiming::Early);
             }
         }
@@ -69,6 +63,20 @@ impl FutureChain {
             self.timing = Some(BlockTiming::Early);
         }
     }
+}
+
+fn decode_newest_first(blocks: &[impl AsRef<[u8]>]) -> impl Iterator<Item = SignedBeaconBlock> {
+    blocks.iter().rev().map_while(|bytes| SignedBeaconBlock::from_ssz_bytes(bytes.as_ref()).ok())
+}
+
+/// Returns the slot and root of the newest of the encoded `blocks` that a majority of the sync committee has
+/// signed. They need not extend a held block. It costs one signature verification at most.
+pub fn find_majority_block(chain: &Chain, blocks: &[impl AsRef<[u8]>]) -> Option<(Slot, Root)> {
+    let mut newest_first = decode_newest_first(blocks);
+    let (child, parent) = (newest_first.find(has_sync_majority)?, newest_first.next()?);
+    let root = child.message.parent_root;
+    (root == parent.message.tree_hash_root() && has_valid_sync_aggregate(chain, &child))
+        .then_some((parent.message.slot, root))
 }
 
 /// Returns the slot of the parent of the imported `block`, if a majority has signed that parent.

@@ -26,8 +26,8 @@ use self::clock_drift::ClockDrift;
 use self::clock_lag::ClockLag;
 use self::evidence::Evidence;
 use self::first_report::{FirstReport, may_waive_first_report};
-pub(crate) use self::future_chain::FutureChain;
 use self::future_chain::find_stored_majority_slot;
+pub(crate) use self::future_chain::{FutureChain, find_majority_block};
 pub(crate) use self::last_current::build_last_current;
 use self::last_current::{
     find_previous_clock_slot, find_quick_start_slot, get_source_epoch, may_report_finality,
@@ -372,7 +372,9 @@ impl ReadinessMachine {
         let reason = self.first_report.as_ref().and_then(|it| it.find_reason(chain));
         self.first_report.take_if(|_| reason.is_none());
         let lag_reason = self.clock_drift.is_behind(clock_slot).then_some(WaitReason::EarlyBlocks);
-        match (reason.or(lag_reason), self.readiness) {
+        let gap_slot = sync.find_unreachable_slot(chain, self.clock_drift.signed_slot, clock_slot);
+        let gap_reason = gap_slot.map(|slot| WaitReason::MissingBlocks { slot });
+        match (reason.or(lag_reason).or(gap_reason), self.readiness) {
             (Some(reason), Readiness::Waiting { stake, .. }) => {
                 self.set_readiness(Readiness::Waiting { reason, stake });
             }
@@ -393,7 +395,10 @@ impl ReadinessMachine {
         match readiness {
             Readiness::Isolated { .. }
             | Readiness::Waiting {
-                reason: WaitReason::ClockBehind { .. } | WaitReason::EarlyBlocks,
+                reason:
+                    WaitReason::ClockBehind { .. }
+                    | WaitReason::EarlyBlocks
+                    | WaitReason::MissingBlocks { .. },
                 ..
             } => {
                 tracing::warn!("readiness: {readiness}");

@@ -51,12 +51,20 @@ pub enum WaitReason {
     LostFinality { epoch: Epoch },
     /// Blocks arrive over a slot before the clock allows their import. The validators sign, late.
     EarlyBlocks,
+    /// A majority has signed a block of `slot` whose ancestors no peer delivers. The validators sign.
+    MissingBlocks { slot: Slot },
 }
 
 impl WaitReason {
     /// Returns whether the node has its evidence, and withholds only its reports.
     pub fn allows_signing(self) -> bool {
-        matches!(self, Self::NewBlock | Self::LostFinality { .. } | Self::EarlyBlocks)
+        matches!(
+            self,
+            Self::NewBlock
+                | Self::LostFinality { .. }
+                | Self::EarlyBlocks
+                | Self::MissingBlocks { .. }
+        )
     }
 
     /// Returns a stable identifier for APIs and metric labels.
@@ -72,6 +80,7 @@ impl WaitReason {
             Self::NewBlock => "new_block",
             Self::IntactEvidence { .. } => "intact_evidence",
             Self::LostFinality { .. } => "lost_finality",
+            Self::MissingBlocks { .. } => "missing_blocks",
         }
     }
 }
@@ -116,6 +125,11 @@ impl fmt::Display for WaitReason {
                     "the clock is over a slot behind the blocks that a majority signs"
                 )
             }
+            Self::MissingBlocks { slot } => write!(
+                formatter,
+                "a majority has signed a block of slot {slot}, but no peer has delivered the blocks that \
+                 lead to it; add a peer that has them, or restart with a recent --checkpoint"
+            ),
             Self::PeerSearch => write!(formatter, "asking peers for a newer chain"),
             Self::FinalityFloor(floor) => {
                 write!(formatter, "waiting for the previously finalized checkpoint {floor}")

@@ -7,9 +7,11 @@ use cassowary_types::p2p::FinalizedBlocksRequest;
 use cassowary_types::{Epoch, Root, Slot, ValidatorIndex, get_start_slot};
 
 use super::fetch_class::{FetchClass, Subject};
+use super::history_gap::GapProof;
 use super::limits::*;
 use super::messages::{BlocksRequest, Leaf, Status, VoteSummary, get_short_id, summarize_votes};
 use super::scheduler::Offer;
+use super::start_search::{Probe, StartSearch};
 use crate::chain::{Chain, MissingPayload};
 use crate::import::Importer;
 
@@ -51,6 +53,9 @@ pub struct Claims {
     last_blocks: [Option<Leaf>; FetchClass::ALL.len()],
     /// Whether its last finalized blocks did not continue those of another peer.
     is_on_other_chain: bool,
+    pub start_search: StartSearch,
+    /// From the last `start_search` that found no slot.
+    pub gap_proof: Option<GapProof>,
     /// Payloads that the peer did not have. They are skipped until all others have been requested.
     unavailable_payloads: BTreeSet<Root>,
     is_payload_search_unfinished: bool,
@@ -107,7 +112,10 @@ impl Claims {
 
     /// Records the last held block of a response. Returns whether it is later than the one before.
     pub fn record_last_block(&mut self, class: FetchClass, block: Leaf) -> bool {
-        self.is_on_other_chain &= class != FetchClass::HeadBlocks;
+        if class == FetchClass::HeadBlocks {
+            self.is_on_other_chain = false;
+            self.start_search.end_search();
+        }
         self.last_blocks[class as usize].replace(block).is_none_or(|it| it.slot < block.slot)
     }
 
@@ -188,6 +196,9 @@ impl Claims {
         }
         let is_far_ahead =
             finalized.epoch > chain.get_finalized().epoch && !chain.has_block(finalized.root);
+        if !is_far_ahead && query.class == FetchClass::HeadBlocks {
+            self.start_search.end_search();
+        }
         let missing_head = (self.status.leaves.first().copied())
             .filter(|head| is_missing(*head, chain))
             .filter(|_| !self.failed_classes.contains(&FetchClass::HeadBlocks));
@@ -226,7 +237,7 @@ impl Claims {
         }
     }
 
-    fn offer_finalized_blocks(&self, query: &Query, chain: &Chain) -> Offer {
+    fn offer_finalized_blocks(&mut self, query: &Query, chain: &Chain) -> Offer {
         let end_slot = get_start_slot(self.status.finalized.epoch);
         if !query.needs_blocks(end_slot) {
             return Offer::Blocked;
@@ -236,7 +247,18 @@ impl Claims {
             .into_iter()
             .filter_map(|block| Some(block?.slot).filter(|slot| *slot < end_slot))
             .fold(chain.get_finalized_anchor().block.message.slot, Slot::max);
-        let (start_slot, max_count) = (last_slot + 1, query.max_count as u64);
+        let probe = self.start_search.select_probe(last_slot + 1, chain.get_head().slot);
+        let (start_slot, max_count) = match (probe, self.status.leaves.first()) {
+            (Some(Probe::FinalizedBlocks { start_slot }), _) => (start_slot, PROBE_BLOCK_COUNT),
+            (Some(Probe::HeadBlocks), Some(head)) => {
+                return Offer::Available(Subject::Blocks(BlocksRequest {
+                    target: head.root,
+                    known_roots: Vec::new(),
+                    max_count: GAP_PROOF_BLOCK_COUNT,
+                }));
+            }
+            _ => (last_slot + 1, query.max_count as u64),
+        };
         Offer::Available(Subject::FinalizedBlocks(FinalizedBlocksRequest { start_slot, max_count }))
     }
 
@@ -335,7 +357,7 @@ impl Claims {
 }
 
 /// A block that was imported, finalized and pruned since it was claimed is not missing.
-fn is_missing(block: Leaf, chain: &Chain) -> bool {
+pub fn is_missing(block: Leaf, chain: &Chain) -> bool {
     block.slot > get_start_slot(chain.get_finalized().epoch) && !chain.has_block(block.root)
 }
 

@@ -1,7 +1,98 @@
 //! Detects that no peer keeps the finalized blocks that follow this node's chain.
 
 use cassowary_history::checkpoint::REFUSAL_TIMEOUT;
-use cassowary_types::{Slot, Timestamp};
+use cassowary_types::constants::SLOTS_PER_EPOCH;
+use cassowary_types::p2p::{Refusal, RequestError};
+use cassowary_types::{Slot, Timestamp, get_start_slot};
+
+use super::Sync;
+use super::claims::is_missing;
+use super::fetch_class::{FetchClass, Subject};
+use super::messages::{Body, Leaf};
+use super::responses::Failure;
+use super::scheduler::Fetch;
+use crate::chain::Chain;
+use crate::readiness::find_majority_block;
+
+/// Other peers get this many slot boundaries to deliver the block of a `GapProof`.
+const GAP_TIMEOUT_SLOTS: Slot = 2;
+
+/// A block that over half of the sync committee has signed, from a peer that does not serve its ancestors.
+#[derive(Clone, Copy, Debug)]
+pub struct GapProof {
+    block: Leaf,
+    /// The clock's slot since which the node has lacked the peer's proven blocks.
+    first_clock_slot: Slot,
+}
+
+impl Sync {
+    /// Returns the slot of a block that a majority has signed and that this node cannot obtain. It is over an
+    /// epoch after the justified checkpoint and `signed_slot`, that of the newest held block with such
+    /// signatures, so a replayed orphan does not count.
+    pub fn find_unreachable_slot(
+        &self,
+        chain: &Chain,
+        signed_slot: Option<Slot>,
+        clock_slot: Slot,
+    ) -> Option<Slot> {
+        let is_unreachable = |proof: &GapProof| {
+            let justified_slot = get_start_slot(chain.get_snapshot().justified.epoch);
+            proof.block.slot > justified_slot.max(signed_slot.unwrap_or(0)) + SLOTS_PER_EPOCH
+                && clock_slot.abs_diff(proof.first_clock_slot) >= GAP_TIMEOUT_SLOTS
+                && is_missing(proof.block, chain)
+        };
+        let proofs = self.claims.values().filter_map(|claims| claims.gap_proof);
+        proofs.filter(is_unreachable).map(|proof| proof.block.slot).max()
+    }
+
+    pub(super) fn is_probe(&self, fetch: &Fetch) -> bool {
+        let claims = self.claims.get(&fetch.peer).filter(|_| fetch.class == FetchClass::HeadBlocks);
+        claims.is_some_and(|claims| claims.start_search.is_probe(&fetch.subject))
+    }
+
+    /// Examines the `blocks` that answer the probe `fetch`. It costs one signature verification at most.
+    pub(super) fn record_gap_proof(
+        &mut self,
+        fetch: &Fetch,
+        blocks: &[Body],
+        chain: &Chain,
+        now: Timestamp,
+    ) {
+        if let Subject::Blocks(_) = fetch.subject
+            && let Some(claims) = self.claims.get_mut(&fetch.peer)
+            && let Some((slot, root)) = find_majority_block(chain, blocks)
+        {
+            let previous = claims.gap_proof.filter(|proof| is_missing(proof.block, chain));
+            let first_clock_slot =
+                previous.map_or(chain.get_config().get_slot_at(now), |it| it.first_clock_slot);
+            claims.gap_proof = Some(GapProof { block: Leaf { slot, root }, first_clock_slot });
+        }
+    }
+
+    /// Applies the `failure` of `fetch` to its peer's `StartSearch`. Returns whether a probe is due.
+    pub(super) fn advance_start_search(
+        &mut self,
+        fetch: &Fetch,
+        failure: &Failure,
+        now: Timestamp,
+    ) -> bool {
+        let is_refused = match failure {
+            Failure::Request(RequestError::Refused(refusal)) if *refusal != Refusal::Busy => true,
+            Failure::Empty | Failure::BlockNotHeld => false,
+            _ => return false,
+        };
+        let is_probe = self.is_probe(fetch);
+        let Some(claims) = self.claims.get_mut(&fetch.peer) else { return false };
+        match &fetch.subject {
+            subject if is_probe => claims.start_search.record_failed_probe(subject, is_refused),
+            Subject::FinalizedBlocks(request) if is_refused => {
+                let slots = (request.start_slot, get_start_slot(claims.get_finalized_epoch()));
+                claims.start_search.begin_search(slots, self.requester.get_slot_duration(), now)
+            }
+            _ => false,
+        }
+    }
+}
 
 #[derive(Default)]
 pub(super) struct HistoryGap {

@@ -20,6 +20,10 @@ pub const MAX_KNOWN_LEAF_COUNT: usize = 16;
 /// finalized block, the last block from the peer and the last block from any peer.
 pub const MAX_KNOWN_ANCESTOR_COUNT: usize = (MAX_KNOWN_ROOT_COUNT - MAX_KNOWN_LEAF_COUNT - 3) / 2;
 pub const MAX_BLOCKS_PER_REQUEST: usize = 256;
+/// Of a request that tests whether a peer serves finalized blocks from a slot.
+pub const PROBE_BLOCK_COUNT: u64 = 32;
+/// Of a request for the blocks after a peer's checkpoint. They include the votes that have finalized it.
+pub const GAP_PROOF_BLOCK_COUNT: u64 = 96;
 pub const MAX_PAYLOADS_PER_REQUEST: usize = 64;
 pub const MAX_VOTE_SLOTS_PER_REQUEST: usize = 16;
 /// A server adds no further item to a response of this size.

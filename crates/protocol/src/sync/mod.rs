@@ -15,6 +15,7 @@ mod requester;
 mod responses;
 mod scheduler;
 mod server;
+mod start_search;
 mod step_size;
 #[cfg(test)]
 mod tests;

@@ -25,6 +25,10 @@ impl Requester {
         Self { slot_duration, request_count: 0, random }
     }
 
+    pub fn get_slot_duration(&self) -> Duration {
+        self.slot_duration
+    }
+
     /// Returns the shortest time after which a request is repeated, to the same peer or another.
     pub fn get_retry_delay(&self) -> Duration {
         (self.slot_duration / 12).max(MIN_RETRY_DELAY)

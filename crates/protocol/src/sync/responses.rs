@@ -91,7 +91,11 @@ impl Sync {
             (Ok(body), Subject::Blocks(_) | Subject::FinalizedBlocks(_)) => {
                 match decode_blocks(&body, &fetch) {
                     Ok((bodies, last_block)) => {
-                        self.last_blocks[fetch.class as usize] = Some(last_block);
+                        if self.is_probe(&fetch) {
+                            self.record_gap_proof(&fetch, &bodies, &importer.chain, context.now);
+                        } else {
+                            self.last_blocks[fetch.class as usize] = Some(last_block);
+                        }
                         let response = BlockResponse {
                             fetch,
                             bodies: bodies.into(),
@@ -167,7 +171,9 @@ impl Sync {
                     || (is_complete && importer.chain.has_block(last_block.root));
                 is_progress.then_some(new_count).ok_or(Failure::BlockNotHeld)
             });
-            self.last_blocks[fetch.class as usize].take_if(|_| is_truncated || result.is_err());
+            if is_truncated || (result.is_err() && !self.is_probe(&fetch)) {
+                self.last_blocks[fetch.class as usize] = None;
+            }
             let claims = self.claims.get(&fetch.peer).filter(|_| new_count > 0);
             if fetch.class == FetchClass::OtherBlocks
                 && claims.is_some_and(|claims| claims.needs_leaf_page(&importer.chain))
@@ -204,9 +210,18 @@ impl Sync {
             }
         }
         let Err(failure) = result else { return Ok(()) };
+        let is_probe = self.is_probe(fetch);
+        let is_probe_due = self.advance_start_search(fetch, &failure, context.now);
+        if is_probe_due {
+            self.scheduler.reset_backoff(fetch);
+            if is_probe {
+                return Ok(());
+            }
+        }
         let is_timeout = matches!(failure, Failure::Request(RequestError::Timeout));
         // The request may have been lost in a partition that has healed since.
-        let is_claim_refuted = !(is_timeout && fetch.has_later_offer && class.is_claim_reliable());
+        let is_outdated = is_timeout && fetch.has_later_offer && class.is_claim_reliable();
+        let is_claim_refuted = !is_outdated && !is_probe_due;
         if let Some(claims) = self.claims.get_mut(&peer) {
             if is_claim_refuted {
                 claims.record_failure(class, subject);

@@ -558,6 +558,11 @@ impl Scheduler {
         source.backoff.get_retry_time()
     }
 
+    /// Lets the peer of the failed `fetch` be asked again at once. That request still reserves nothing.
+    pub fn reset_backoff(&mut self, fetch: &Fetch) {
+        self.sources.entry((fetch.peer, fetch.class)).and_modify(|source| source.backoff.reset());
+    }
+
     /// Makes every timer due.
     pub fn reset_timers(&mut self, now: Timestamp) {
         self.sources.values_mut().for_each(|source| source.backoff.reset());

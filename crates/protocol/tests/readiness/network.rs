@@ -16,8 +16,8 @@ use cassowary_storage::{
 };
 use cassowary_types::p2p::*;
 use cassowary_types::{
-    Attestation, AttestationData, Decode, Encode, NetworkConfig, Root, Slot, Timestamp,
-    ValidatorIndex,
+    Attestation, AttestationData, Decode, Encode, NetworkConfig, Root, SignedBeaconBlock, Slot,
+    Timestamp, ValidatorIndex,
 };
 
 const STEP: Duration = Duration::from_secs(1);
@@ -46,6 +46,9 @@ pub struct Host {
     pub is_paused: bool,
     /// It refuses earlier finalized blocks, as a joiner without backfill does.
     pub first_served_slot: Slot,
+    /// Applied to the unfinalized blocks that it serves.
+    pub edit_blocks: Option<fn(&mut Vec<SignedBeaconBlock>)>,
+    pub finalized_request_count: usize,
     /// Hosts with the same side are connected.
     pub side: u8,
     peers: BTreeSet<usize>,
@@ -55,6 +58,7 @@ pub struct Host {
     pub last_status: Status,
     pub presence_count: usize,
     pub peer_search_count: usize,
+    pub peer_report_count: usize,
     /// The committee votes that its processes have published, with their signers.
     pub votes: Vec<(AttestationData, Vec<ValidatorIndex>)>,
     /// What the node reported first since its start.
@@ -324,6 +328,7 @@ impl Network {
             NetworkCommand::Request(request) => {
                 let receiver = usize::from(request.peer.0[0]);
                 if request.service == Service::FinalizedBlocks {
+                    host.finalized_request_count += 1;
                     let start_slot =
                         FinalizedBlocksRequest::from_ssz_bytes(&request.body).unwrap().start_slot;
                     let result = match start_slot < self.hosts[receiver].first_served_slot {
@@ -366,7 +371,13 @@ impl Network {
                     false => self.events.push_back(event),
                 }
             }
-            NetworkCommand::Respond { id, result } => {
+            NetworkCommand::Respond { id, mut result } => {
+                if let (Some(edit_blocks), Ok(body)) = (host.edit_blocks, &mut result)
+                    && let Ok(mut blocks) = Decode::from_ssz_bytes(body)
+                {
+                    edit_blocks(&mut blocks);
+                    *body = blocks.as_ssz_bytes().into();
+                }
                 if result.is_ok() {
                     self.events.push_back((
                         sender,
@@ -378,6 +389,7 @@ impl Network {
                 self.events.push_back((receiver, NetworkEvent::Response { id, peer, result }));
             }
             NetworkCommand::FindHistoryPeers => host.peer_search_count += 1,
+            NetworkCommand::ReportPeer { .. } => host.peer_report_count += 1,
             NetworkCommand::ReportVerdict { verdict, .. } => assert_ne!(verdict, Verdict::Reject),
             _ => {}
         }
