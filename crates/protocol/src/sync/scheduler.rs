@@ -9,7 +9,8 @@
 //!
 //! Only a second fetch can tell a slow peer from a saturated downlink. A *duplicate* fetch of a payload
 //! is cancelled if it does not raise the throughput of all payload fetches. While that throughput
-//! lasts, an *original* fetch that makes progress is not overdue for the duplicate's peer.
+//! lasts, an *original* fetch that makes progress is not overdue for the duplicate's peer. Otherwise a
+//! payload fetch is soon overdue for a peer that has just delivered a large response much faster.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -21,7 +22,7 @@ use cassowary_types::{Backoff, FairBudget, Standing, Timestamp};
 use super::fetch_class::{FetchClass, Subject};
 use super::limits::{
     FETCH_POOL, MAX_BLOCKS_PER_REQUEST, MAX_DISCARDED_DUPLICATE_BYTES, MAX_FETCH_COUNT,
-    MAX_RESPONSE_BYTES,
+    MAX_RESPONSE_BYTES, RESPONSE_TARGET_BYTES,
 };
 use super::progress::{Progress, ThroughputWindow};
 use super::requester::Requester;
@@ -42,6 +43,8 @@ const MAX_DELAY_FACTOR: u32 = 4;
 
 /// The downlink counts as saturated at this percentage of a measured throughput.
 const SATURATION_PERCENT: usize = 66;
+/// See `Source::is_much_faster`.
+const MIN_SPEEDUP_FACTOR: u32 = 4;
 
 /// What a peer can be asked for in one class.
 #[derive(Debug)]
@@ -77,6 +80,8 @@ pub struct Fetch {
     previous_outcome: Outcome,
     /// Recorded for payloads only.
     progress: Option<Progress>,
+    /// The `Source::transfer_time` at `sent_at`.
+    previous_transfer_time: Option<Duration>,
     /// Whether it repeated no original in flight, and `previous_outcome` is no failure.
     is_original: bool,
     /// The bytes in `Scheduler::throughput` at `sent_at`.
@@ -95,6 +100,12 @@ impl Fetch {
     /// sustain the reservation of a slow original.
     fn is_retained_duplicate(&self) -> bool {
         !self.is_original && self.has_large_response()
+    }
+
+    /// Returns the time that `MAX_RESPONSE_BYTES` take at its rate, or else at that of the peer's previous fetch.
+    fn estimate_transfer_time(&self) -> Option<Duration> {
+        let duration = self.progress.and_then(|it| it.estimate_duration(MAX_RESPONSE_BYTES));
+        duration.or(self.previous_transfer_time)
     }
 
     fn has_large_response(&self) -> bool {
@@ -118,6 +129,10 @@ struct Source {
     round_trip: Duration,
     /// New items per `TARGET_RESPONSE_TIME`, in the last response that had any.
     item_rate: usize,
+    /// The last `Fetch::estimate_transfer_time`.
+    transfer_time: Option<Duration>,
+    /// The same with the latency, if the last fetch delivered `RESPONSE_TARGET_BYTES` and a new payload.
+    verified_transfer_time: Option<Duration>,
     standing: Standing,
     last_outcome: Outcome,
     backoff: Backoff,
@@ -136,7 +151,17 @@ impl Source {
         }
         let min_delay = self.scale_delay(min_delay);
         let extended_time = fetch.get_stall_time(min_delay).min(self.saturated_until);
-        (fetch.sent_at + (2 * self.response_time).max(min_delay)).max(extended_time)
+        let delay = match self.is_much_faster(fetch) {
+            true if fetch.is_original => min_delay,
+            true => Duration::ZERO,
+            false => (2 * self.response_time).max(min_delay),
+        };
+        (fetch.sent_at + delay).max(extended_time)
+    }
+
+    fn is_much_faster(&self, fetch: &Fetch) -> bool {
+        (self.verified_transfer_time)
+            .is_some_and(|time| fetch.estimate_transfer_time() > Some(MIN_SPEEDUP_FACTOR * time))
     }
 
     fn set_saturation_bytes(&mut self, byte_count: Option<usize>, throughput: &ThroughputWindow) {
@@ -231,8 +256,14 @@ impl Scheduler {
             if !fetch.is_retained_duplicate() {
                 self.throughput.record_bytes(received_bytes.saturating_sub(previous_bytes), now);
             }
+            let count_faster_sources =
+                |fetch: &Fetch| self.sources.values().filter(|it| it.is_much_faster(fetch)).count();
+            let previous_count = count_faster_sources(fetch);
             let progress = fetch.progress.get_or_insert(Progress::new(received_bytes, now));
             (progress.received_bytes, progress.last_time) = (received_bytes, now);
+            if count_faster_sources(fetch) > previous_count {
+                self.invalidate_offers();
+            }
             for source in self.sources.values_mut() {
                 source.set_saturation_bytes(source.saturation_bytes, &self.throughput);
             }
@@ -295,6 +326,9 @@ impl Scheduler {
         if !self.fetches.values().any(|fetch| matches!(fetch.subject, Subject::Payloads(_))) {
             // The links can be faster by the next heal.
             self.clear_saturation_bytes();
+            for source in self.sources.values_mut() {
+                (source.transfer_time, source.verified_transfer_time) = (None, None);
+            }
         }
         metrics::gauge!("cassowary_sync_requests_in_flight").set(self.fetches.len() as f64);
     }
@@ -396,6 +430,7 @@ impl Scheduler {
                 duration: Duration::ZERO,
                 previous_outcome,
                 progress: None,
+                previous_transfer_time: source.transfer_time,
                 is_original,
                 initial_window_bytes: self.throughput.count_bytes(now),
             },
@@ -525,6 +560,12 @@ impl Scheduler {
         let best_rate = competitors.map(|(_, source)| source.item_rate).max().unwrap_or(0);
         let Some(source) = self.sources.get_mut(&(fetch.peer, fetch.class)) else { return now };
         (source.last_outcome, source.standing) = (outcome, Standing::New);
+        source.transfer_time = fetch.estimate_transfer_time();
+        let verified_progress = fetch.progress.filter(|progress| {
+            outcome > Outcome::NoNewData && progress.received_bytes >= RESPONSE_TARGET_BYTES
+        });
+        source.verified_transfer_time = verified_progress
+            .map(|it| fetch.duration.mul_f64(MAX_RESPONSE_BYTES as f64 / it.received_bytes as f64));
         match outcome {
             Outcome::Failure => {
                 source.item_rate = 0;

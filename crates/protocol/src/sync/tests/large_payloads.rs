@@ -90,9 +90,7 @@ fn measure_idle_seconds(blocks: &[BuiltBlock], fast_peer_index: usize) -> f64 {
     panic!("the client did not sync");
 }
 
-/// Expected to fail while F231 is open.
 #[test]
-#[should_panic(expected = "F231: the fast peer was idle")]
 fn slow_duplicates_do_not_keep_a_fast_peer_idle() {
     const MAX_IDLE_SECONDS: f64 = 2.0;
     let blocks = build_chain_with_payloads([PAYLOAD_BYTES; 2].into_iter());
@@ -100,8 +98,5 @@ fn slow_duplicates_do_not_keep_a_fast_peer_idle() {
     let control_seconds = measure_idle_seconds(&blocks, 0);
     assert!(control_seconds < MAX_IDLE_SECONDS, "control: {control_seconds:.2} s");
     let idle_seconds = measure_idle_seconds(&blocks, 1);
-    assert!(
-        idle_seconds < MAX_IDLE_SECONDS,
-        "F231: the fast peer was idle for {idle_seconds:.2} s"
-    );
+    assert!(idle_seconds < MAX_IDLE_SECONDS, "the fast peer was idle for {idle_seconds:.2} s");
 }
