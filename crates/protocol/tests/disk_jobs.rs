@@ -438,6 +438,40 @@ fn the_signing_status_expires_two_slots_after_a_stalled_disk_has_held_back_the_r
 }
 
 #[test]
+fn a_snapshot_expires_six_slots_after_a_stalled_disk_has_held_back_finality() {
+    let mut harness = Harness::new(0);
+    let options = BlockOptions { parent_status: PayloadStatus::Empty, ..Default::default() };
+    while harness.receive_block(&options).state.get_finalized_checkpoint().epoch == 0 {
+        harness.run_jobs().unwrap();
+    }
+    // The log is synced, and the write of the floor stalls.
+    harness.run_jobs().unwrap();
+    let lifetimes = [(); 6].map(|()| {
+        harness.receive_block(&options);
+        assert_eq!(harness.check_snapshot().finalized.checkpoint.epoch, 0);
+        harness.node.get_snapshot_lifetime().as_secs()
+    });
+    assert_eq!(lifetimes, [24, 24, 24, 24, 12, 0]);
+    (0..3).for_each(|_| harness.run_jobs().unwrap());
+    assert!(harness.check_snapshot().finalized.checkpoint.epoch > 0);
+    assert_eq!(harness.node.get_snapshot_lifetime().as_secs(), 24);
+}
+
+#[test]
+fn a_proposal_is_dropped_once_it_has_waited_over_16_slots_for_its_record() {
+    for (last_slot, is_published) in [(17, true), (18, false)] {
+        let mut harness = Harness::new(VALIDATOR_COUNT);
+        for slot in 1..=last_slot {
+            harness.now = harness.config.get_slot_start(slot);
+            harness.run_steps().unwrap();
+        }
+        (0..3).for_each(|_| harness.run_jobs().unwrap());
+        let slots = Vec::from_iter(harness.node.get_chain().iter_blocks(1).map(|(slot, _)| slot));
+        assert_eq!((slots.contains(&1), slots.last()), (is_published, Some(&last_slot)));
+    }
+}
+
+#[test]
 #[should_panic(expected = "the reported head has stopped")]
 fn the_reported_head_advances_while_the_disk_stalls() {
     assert!(stall_disk(2).check_snapshot().head.slot == 2, "the reported head has stopped");

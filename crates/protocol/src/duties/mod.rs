@@ -213,6 +213,7 @@ impl Duties {
         if self.signer.get_active_permit().is_none() {
             self.discard_signed_messages();
         }
+        self.outbox.remove_expired(slot);
         // The votes of a proposer's node are for its block.
         if !self.outbox.has_proposal() {
             let messages = self.sign_due_messages(chain, pools, now)?;

@@ -59,9 +59,13 @@ struct Entry {
 pub struct Outbox(VecDeque<Entry>);
 
 impl Outbox {
+    /// `slot` is the clock's.
+    pub fn remove_expired(&mut self, slot: Slot) {
+        self.0.retain(|entry| entry.slot.abs_diff(slot) <= MAX_OVERDUE_SLOT_COUNT);
+    }
+
     /// Adds `messages`, whose claims `keys` has granted in the clock's `slot`.
     pub fn add_messages(&mut self, messages: Vec<SignedMessage>, keys: &KeyStore, slot: Slot) {
-        self.0.retain(|entry| entry.slot.abs_diff(slot) <= MAX_OVERDUE_SLOT_COUNT);
         self.0.extend(messages.into_iter().map(|message| {
             let write_number = match message {
                 // Sync votes are not slashable, so they need no record.

@@ -20,7 +20,7 @@ use crate::ProtocolError;
 use crate::chain::{Chain, ChainEvent, ChainSnapshot, SyncMode};
 use crate::duties::{Duties, SigningStatus};
 use crate::import::{Admission, Context, Importer, Source};
-use crate::readiness::limits::get_max_call_gap;
+use crate::readiness::limits::{QUICK_RESTART_SLOTS, get_max_call_gap};
 use crate::readiness::{Readiness, ReadinessMachine, StartOptions, build_last_current};
 use crate::start::check_descent;
 use crate::sync::Sync;
@@ -60,6 +60,8 @@ pub struct Node {
     unsynced_payload: Option<(u64, Timestamp)>,
     /// Like `unsynced_payload`, for a write of the signing record.
     unsynced_record: Option<(u64, Timestamp)>,
+    /// The epoch of the store's pending finality, and since when the node has seen it wait.
+    pending_finality: Option<(Epoch, Timestamp)>,
     /// The accepted gossip messages of each connected peer.
     accepted_counts: BTreeMap<PeerId, usize>,
     readiness: ReadinessMachine,
@@ -97,6 +99,7 @@ impl Node {
             events: Vec::new(),
             unsynced_payload: None,
             unsynced_record: None,
+            pending_finality: None,
             accepted_counts: BTreeMap::new(),
             has_driver: false,
             precomputed_slot: 0,
@@ -172,9 +175,13 @@ impl Node {
     }
 
     /// Returns for how long after the last call clients may get `get_snapshot`. That is
-    /// `get_max_call_gap`, less the time for which a payload has waited for the disk.
+    /// `get_max_call_gap`, less the time for which a payload has waited for the disk, or finality
+    /// beyond the `QUICK_RESTART_SLOTS` for which a checkpoint limit can delay it.
     pub fn get_snapshot_lifetime(&self) -> Duration {
+        let limit_duration = self.config.get_slot_duration() * QUICK_RESTART_SLOTS as u32;
+        let finality = self.pending_finality.map(|(epoch, time)| (epoch, time + limit_duration));
         self.get_remaining_lifetime(self.unsynced_payload)
+            .min(self.get_remaining_lifetime(finality))
     }
 
     fn get_remaining_lifetime(&self, unsynced_write: Option<(u64, Timestamp)>) -> Duration {
@@ -304,6 +311,10 @@ impl Node {
                 .into_iter()
                 .flatten()
                 .find(|(number, _)| *number > chain.get_store().get_durable_number());
+        self.pending_finality = chain.get_store().get_pending_finality().map(|(checkpoint, _)| {
+            let previous = self.pending_finality.filter(|(epoch, _)| *epoch == checkpoint.epoch);
+            previous.unwrap_or((checkpoint.epoch, self.last_call_time))
+        });
         let keys = self.duties.get_key_store();
         self.unsynced_record =
             [self.unsynced_record, Some((keys.get_covering_write_number(), self.last_call_time))]
