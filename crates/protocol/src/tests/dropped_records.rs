@@ -95,6 +95,27 @@ fn segment_with_dropped_records_stays_until_they_return_or_finality_passes_them(
 }
 
 #[test]
+fn segment_with_dropped_blocks_stays_until_their_copies_are_durable() {
+    let mut harness = Harness::start_at(51, 0, 1);
+    // No payload syncs the log.
+    let options = BlockOptions { parent_status: PayloadStatus::Empty, ..Default::default() };
+    let (mut blocks, mut offsets) = (Vec::new(), Vec::new());
+    for index in 0..50 {
+        blocks.push(harness.builder.build_block(&options).unwrap());
+        offsets.push(get_log_length(&harness));
+        harness.send_gossip(Topic::Block, &blocks[index].block);
+    }
+    damage_log(&harness, offsets[20]);
+    let store = ChainStore::open(harness.disk.clone(), harness.builder.get_config()).unwrap();
+    store.initialize(&blocks[31].to_anchor()).unwrap();
+    let mut harness = restart_node(harness);
+    harness.node.get_chain().get_store().reclaim_space().unwrap();
+    assert!(!harness.disk.list_files().unwrap().contains(&LOG_NAME.into()));
+    harness.disk = harness.disk.copy_synced().into();
+    assert_eq!(restart_node(harness).node.get_chain().get_head().slot, 50);
+}
+
+#[test]
 fn damaged_record_header_costs_only_its_record() {
     let (harness, blocks, offsets) = create_node(10);
     damage_log(&harness, offsets[2].end);

@@ -108,7 +108,7 @@ impl ChainStore {
         &self,
         current_slot: Slot,
     ) -> Result<Option<DroppedRecord>, StorageError> {
-        let state = &mut *self.0.dropped.lock();
+        let mut state = self.0.dropped.lock();
         let Some(dropped) = state.as_mut().filter(|it| it.is_due(current_slot)) else {
             return Ok(None);
         };
@@ -135,7 +135,13 @@ impl ChainStore {
             return Ok(None);
         }
         dropped.scan = None;
-        state.take_if(|dropped| dropped.due_slot.is_none() && dropped.missing_roots.is_empty());
+        let finished =
+            state.take_if(|dropped| dropped.due_slot.is_none() && dropped.missing_roots.is_empty());
+        drop(state);
+        // `finished` pins the original records until their copies are durable.
+        if finished.is_some() {
+            self.sync()?;
+        }
         Ok(None)
     }
 
