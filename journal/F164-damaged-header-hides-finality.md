@@ -24,5 +24,11 @@ Cost: a start whose floor is ahead of its log reads the log twice. After damage,
 
 A peer is still needed if the damage has destroyed a block between the base state and the floor. The same holds if the damaged record is a payload in which its builder has embedded a header whose length skips such a block.
 
-Without a finality floor, as after the loss of the keys directory, damage of more than one bit still loses the finality records behind that header.
+## Fix for a lost floor
+
+The anchor of `history/` is a finalized checkpoint too, and no builder can write it. A start that is left without a finalized state now uses it like a floor. Test: `archived_finality_survives_a_lost_record_header_without_a_floor`.
+
+## Open: neither a floor nor history
+
+If `history/` is lost as well as the keys directory, no trusted file names a checkpoint behind the damaged header, and the node needs a peer. A hidden finality record cannot serve: a builder can embed one for a valid block that was never finalized.
 Expected to fail: `finality_survives_several_flipped_bits_in_an_earlier_header_without_a_floor`.

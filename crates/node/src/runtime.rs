@@ -214,6 +214,7 @@ pub async fn run_node(options: NodeOptions, environment: Environment) -> Result<
     let keys_disk = environment.open_disk(&options.keys_directory).map_err(KeysError::from)?;
     let keys = KeyStore::open_locked_directory(keys_disk, &options.keys_directory, &config)?;
     stores.chain = stores.chain.recover_floor(keys.get_finality_floor())?;
+    stores.chain = stores.chain.recover_archived_finality(&stores.history.get_reader())?;
     let (chain_store, history_reader) = (stores.chain.clone(), stores.history.get_reader());
     // No earlier process is running once the directories are locked.
     let start_time = Instant::now();

@@ -230,7 +230,11 @@ impl JobContext {
 
         let anchor_to_archive = match &finalized {
             Some(anchor) => Some(Arc::new(HistoryAnchor::new(anchor, &self.config))),
-            None => store.get_anchor().filter(|_| is_continued_locally).cloned(),
+            // A chain store that is older than the history lacks the blocks up to the stored anchor.
+            None => store.get_anchor().cloned().filter(|anchor| {
+                let finalized_slot = self.chain.get_finalized().map(|it| get_start_slot(it.epoch));
+                is_continued_locally && finalized_slot >= Some(anchor.get_slot())
+            }),
         };
         if let Some(anchor) = anchor_to_archive {
             self.chain.prune_archived(store.archive(anchor, &self.chain)?);

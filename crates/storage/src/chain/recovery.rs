@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use cassowary_types::{Checkpoint, NetworkConfig, Slot, get_start_slot};
+use cassowary_types::constants::SLOTS_PER_EPOCH;
+use cassowary_types::{Checkpoint, NetworkConfig, Slot, TreeHash, get_start_slot};
 
 use super::anchor::{STATE_PREFIX, get_state_file_name, parse_state_root};
 use super::block_table::BlockTable;
@@ -15,7 +16,7 @@ use super::salvage::SalvagedRecords;
 use super::summary::{SUMMARY_PREFIX, load_summary};
 use super::table::{Column, RUN_PREFIX, Table};
 use super::{ChainStore, Shared, list_file_numbers};
-use crate::{Disk, StorageError};
+use crate::{Disk, HistoryReader, StorageError};
 
 impl ChainStore {
     /// Opens the store in `disk`, which may be empty. The files of another network or format
@@ -33,6 +34,19 @@ impl ChainStore {
         let (disk, config) = (self.0.directory.disk.clone(), self.0.config.clone());
         drop(self);
         Self::open_with_floor(disk, &config, finality_floor)
+    }
+
+    /// Like `recover_floor`, for the anchor of `history`, if damage has left no finalized state. That
+    /// replaces a floor that is lost or old.
+    pub fn recover_archived_finality(self, history: &HistoryReader) -> Result<Self, StorageError> {
+        let finality = self.0.index.read().finality;
+        if finality.is_some_and(|it| self.has_state(it.base_root)) {
+            return Ok(self);
+        }
+        self.recover_floor(history.get_coverage().get_anchor_header().map(|header| Checkpoint {
+            epoch: header.slot.div_ceil(SLOTS_PER_EPOCH),
+            root: header.tree_hash_root(),
+        }))
     }
 
     fn open_with_floor(

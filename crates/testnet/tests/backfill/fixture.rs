@@ -99,7 +99,7 @@ pub struct Node {
     pub reader: HistoryReader,
     pub chain: ChainStore,
     pub history_disk: Arc<MemoryDisk>,
-    chain_disk: Arc<MemoryDisk>,
+    pub chain_disk: Arc<MemoryDisk>,
 }
 
 impl Node {

@@ -217,3 +217,46 @@ fn retention_beyond_that_of_all_peers_completes_the_blocks_and_reports_no_source
     assert!(!progress.is_complete && !progress.has_source && progress.missing_payload_count > 0);
     node.assert_history_is_real();
 }
+
+#[test]
+fn backfill_archives_nothing_from_a_chain_store_that_is_older_than_the_history() {
+    let mut network = Network::new(9);
+    let options = HistoryOptions { payload_retention: Some(0), ..HistoryOptions::default() };
+    let (old_node, new_node) = (network.add_joiner(1), network.add_joiner(100));
+    network.get_node(old_node).finalize(3);
+    let chain_disk = network.remove_node(old_node).chain_disk.copy_synced();
+    network.run_for(Duration::from_secs(1));
+    let history_disk = network.remove_node(new_node).history_disk.copy_synced();
+    let mut node = Node::open(history_disk.into(), chain_disk.into(), options, 0);
+    node.service.set_finalized(get_anchor(3).clone());
+    network.add_holder();
+    let node = network.add_node(node);
+    network.run_until(|network| {
+        let names = network.nodes[&node].history_disk.list_files().unwrap();
+        // Its blocks would end at slot 96, and not with their chunk.
+        assert!(!names.iter().any(|name| name.starts_with("chunk-suffix-")), "{names:?}");
+        network.nodes[&node].service.get_progress().is_complete
+    });
+    network.nodes[&node].assert_history_is_real();
+}
+
+#[test]
+fn archived_finality_survives_a_lost_record_header_without_a_floor() {
+    let mut network = Network::new(9);
+    let node = network.add_joiner(0);
+    for epoch in [1, 2, 3] {
+        network.get_node(node).finalize(epoch);
+        network.run_for(Duration::from_secs(1));
+    }
+    let node = network.remove_node(node);
+    // These bytes include several headers of the second epoch.
+    let log = node.chain_disk.open_file("log-000000000001").unwrap();
+    log.write_at(log.get_length().unwrap() / 2, &[0; 8192]).unwrap();
+    log.sync().unwrap();
+    let Node { chain, reader, .. } = node.restart(0);
+    assert!(chain.load_anchor().is_err());
+    let chain = chain.recover_archived_finality(&reader).unwrap();
+    let anchor = chain.load_anchor().unwrap().unwrap();
+    assert_eq!(anchor.checkpoint, get_anchor(3).checkpoint);
+    assert_eq!(anchor.state.compute_root(), get_anchor(3).state.compute_root());
+}
