@@ -12,7 +12,7 @@ Only a payload, a finality record or a summary synced the log, so the signing re
 The chain remembers which record first justified each epoch. No signing record is written in a later epoch before that record is durable. That also covers the bounds that a start or a recovery raises without a vote.
 If the slot's payload has not synced the block, the node syncs it late in that slot, usually ten slots before a vote needs it.
 
-Test: `a_source_is_durable_only_after_the_blocks_that_justify_it`. In the reruns on processes no key was locked. The networks finalized 73 and 87 slots after the power loss, and 108 after the stall.
+Test: `a_source_is_durable_only_after_the_blocks_that_justify_it`. The simulator checks each new source too, and finds the planted bug `source-before-block`. In the reruns on processes no key was locked. The networks finalized 73 and 87 slots after the power loss, and 108 after the stall.
 
 Cost: at most one more fsync for each justified epoch. If the justifying block arrives in its epoch's last slot or later, the signatures of that moment wait for this fsync too.
 While the data disk stalls, the node therefore publishes no block or vote from the next epoch on.

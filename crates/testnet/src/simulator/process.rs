@@ -101,9 +101,11 @@ impl NodeProcess {
             .with_boot_clock(disks.boot_clock.clone());
         let (host, floor) = (environment.driver.host, keys.get_finality_floor());
         environment.checker.check_recovery(host, &store, &history_reader, &keys)?;
-        environment.checker.signatures.activities[host].keys_disk = disks.keys.clone();
+        let activity = &mut environment.checker.signatures.activities[host];
+        (activity.keys_disk, activity.chain_disk) = (disks.keys.clone(), disks.chain.clone());
+        activity.checked_source_epoch = 0;
 
-        let store = store.recover_floor(floor)?;
+        let store = store.recover_floor(floor)?.recover_archived_finality(&history_reader)?;
         let stores = HistoryStores { history, snapshots, chain: store.clone() };
         let job_context = Arc::new(JobContext::new(config.clone(), stores));
         let options =

@@ -146,7 +146,10 @@ impl Checker {
 
     pub fn record_damage(&mut self, host: HostIndex, kind: DiskKind) {
         match kind {
-            DiskKind::Chain => self.restarts.record_damage(host),
+            DiskKind::Chain => {
+                self.signatures.activities[host].has_chain_damage = true;
+                self.restarts.record_damage(host);
+            }
             _ => self.history.record_damage(host),
         }
     }

@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 use std::sync::Arc;
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use cassowary_protocol::Chain;
-use cassowary_storage::{KeyStore, MemoryDisk};
+use cassowary_storage::{ChainStore, KeyStore, MemoryDisk};
 use cassowary_types::constants::PTC_SIZE;
 use cassowary_types::p2p::Topic;
 use cassowary_types::*;
@@ -69,6 +69,11 @@ struct Publication {
 #[derive(Clone, Default)]
 pub struct Activity {
     pub keys_disk: Arc<MemoryDisk>,
+    pub chain_disk: Arc<MemoryDisk>,
+    /// The highest source that `check_source` has passed for the running process.
+    pub checked_source_epoch: Epoch,
+    /// Damage can remove blocks that were durable.
+    pub has_chain_damage: bool,
     publications: Vec<Publication>,
     losses: Vec<Loss>,
     /// Of any message. It is in the future if the host's clock was ahead.
@@ -178,6 +183,26 @@ impl SignatureChecker {
         Ok(())
     }
 
+    /// Checks that `host` would hold a block that justifies `epoch`, a vote's source, after a power loss.
+    fn check_source(&mut self, host: HostIndex, epoch: Epoch, ledger: &mut Ledger) -> Result<()> {
+        let activity = &mut self.activities[host];
+        if activity.has_chain_damage || epoch <= activity.checked_source_epoch {
+            return Ok(());
+        }
+        activity.checked_source_epoch = epoch;
+        let store = ChainStore::open(Arc::new(activity.chain_disk.copy_synced()), &ledger.config)?;
+        for root in store.get_unfinalized_roots().into_iter().rev() {
+            ledger.add_stored_block(root, &store)?;
+            let state = &ledger.get_block(root)?.state;
+            let checkpoints =
+                [state.get_justified_checkpoint(), state.get_unrealized_justified_checkpoint()];
+            if checkpoints.iter().any(|checkpoint| checkpoint.epoch >= epoch) {
+                return Ok(());
+            }
+        }
+        bail!("P6: published a vote with source epoch {epoch} before its justification was durable")
+    }
+
     /// Checks the signatures of `host`'s own validators in a message that it publishes at `time`.
     /// Returns whether the message has a new committee vote or PTC vote of them.
     pub fn check_message(
@@ -273,6 +298,7 @@ impl SignatureChecker {
         };
         self.activities[host].add_publication(publication);
         self.check_record(host, publication.slot, new_vote, &ledger.config)?;
+        self.check_source(host, publication.source_epoch, ledger)?;
         Ok(topic != Topic::Block)
     }
 }
