@@ -6,6 +6,6 @@ An independent test of the core froze only the file system of a follower's keys 
 
 **Fix.** The snapshot also expires once finality has waited for the four slots that a checkpoint limit can take, and two more (at least 5 s). The API then answers 503 until the disk returns.
 
-**Test.** `a_snapshot_expires_six_slots_after_a_stalled_disk_has_held_back_finality`.
+**Test.** `a_snapshot_expires_six_slots_after_a_stalled_disk_has_held_back_finality`. In the rerun on processes, the node was `stalled`.
 
 **Cost.** Such a node no longer serves its head, which was right.

@@ -6,4 +6,4 @@ An independent test of the core stalled a node's keys disk for 50 slots. The nod
 
 **Fix.** They expire in each poll.
 
-**Test.** `a_proposal_is_dropped_once_it_has_waited_over_16_slots_for_its_record`.
+**Test.** `a_proposal_is_dropped_once_it_has_waited_over_16_slots_for_its_record`. The rerun on processes showed no late block.
