@@ -6,8 +6,8 @@ use cassowary_storage::LastCurrent;
 use cassowary_types::constants::SLOTS_PER_EPOCH;
 use cassowary_types::{Epoch, NetworkConfig, Slot, get_epoch};
 
-/// The removed validators, and the added ones, that a status names without a query.
-pub const MAX_MOVED_SAMPLE_COUNT: usize = 8;
+/// The most added validators whose removal a status asks a peer to confirm.
+pub const MAX_MOVED_SAMPLE_COUNT: usize = 32;
 /// The smallest committee whose votes stand for the whole stake.
 pub const MIN_SAMPLE_SIZE: usize = 512;
 /// A restart is quick if the node was current in one of this many slots up to its start.

@@ -11,6 +11,7 @@ mod first_report;
 mod future_chain;
 mod last_current;
 pub mod limits;
+mod moved_keys;
 mod recovery;
 mod report;
 mod restore;
@@ -33,18 +34,15 @@ use self::last_current::{
     find_previous_clock_slot, find_quick_start_slot, get_source_epoch, may_report_finality,
 };
 use self::limits::*;
+use self::moved_keys::confirm_removals;
 use self::recovery::Recovery;
 pub use self::report::{Readiness, StakeShare, WaitReason};
-use self::restore::{
-    SignerKind, classify_own_keys, group_keys_by_kind, is_unused_at_launch,
-    list_announced_removals, may_confirm_removal,
-};
+use self::restore::{SignerKind, classify_own_keys, group_keys_by_kind, is_unused_at_launch};
 use self::wait::Wait;
 use crate::chain::Chain;
 use crate::duties::{Duties, SigningPermit};
 use crate::import::{Context, Importer};
 use crate::sync::Sync;
-use crate::sync::messages::MovedValidators;
 use crate::votes::{PresenceData, PresenceMessage};
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -306,21 +304,14 @@ impl ReadinessMachine {
         }
         self.clock_lag.iter_mut().for_each(|lag| lag.record_claim(lag_slots, clock_slot));
 
-        let added = match &self.phase {
-            Phase::Waiting(wait) => wait.added_validators.clone(),
-            Phase::Current { .. } => Vec::new(),
+        let added_keys = match &mut self.phase {
+            Phase::Waiting(wait) => Some(&mut wait.added_keys),
+            Phase::Current { .. } => None,
         };
-        sync.set_moved_validators(MovedValidators {
-            removed: list_announced_removals(chain, keys),
-            added,
-        });
-        if !keys.get_latest_removals().is_empty() {
-            sync.confirm_removals(|index| may_confirm_removal(chain, keys, index));
-        }
+        let query = added_keys.map(|it| it.update_query(chain, sync));
+        sync.set_added_validators(query.unwrap_or_default());
+        confirm_removals(chain, keys, sync);
         if let Phase::Waiting(wait) = &mut self.phase {
-            wait.has_former_holder |= sync
-                .iter_removed_validators(chain)
-                .any(|index| keys.get_vote_bounds(index).is_some_and(|bounds| !bounds.is_complete));
             wait.assume_clock_lag(future_chain.unproven_lag_slots);
             wait.record_claims(sync, clock_slot + get_max_claimed_lag_slots(chain.get_config()));
             let is_waived = self.is_evidence_waived && !keys.may_have_lost_record();

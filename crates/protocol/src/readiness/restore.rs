@@ -1,10 +1,10 @@
 //! What the node's directories show of a restore. See `journal/K1-restored-majority.md`.
 
 use cassowary_storage::{KeyStore, ValidatorKey, VoteBounds};
-use cassowary_types::{Epoch, Slot, ValidatorIndex};
+use cassowary_types::{Epoch, Slot};
 
 use super::last_current::has_recorded_head;
-use super::limits::{LAUNCH_SLOTS, MAX_MOVED_SAMPLE_COUNT, MAX_UNSYNCED_SLOTS};
+use super::limits::{LAUNCH_SLOTS, MAX_UNSYNCED_SLOTS};
 use crate::chain::Chain;
 
 /// What a signature shows of its signer's directories.
@@ -60,7 +60,7 @@ pub fn classify_node(chain: &Chain, keys: &KeyStore) -> SignerKind {
     }
 }
 
-fn classify_directories(chain: &Chain, keys: &KeyStore) -> SignerKind {
+pub fn classify_directories(chain: &Chain, keys: &KeyStore) -> SignerKind {
     // A power loss takes the newest blocks, also from every node at once.
     let is_data_old = !has_recorded_head(chain, keys)
         && keys
@@ -97,34 +97,4 @@ pub fn group_keys_by_kind<'a>(
                 .is_some_and(|it| covers_sources(keys, justified_epoch, it))
     });
     [(SignerKind::Intact, intact_keys), (SignerKind::Restored, restored_keys)]
-}
-
-/// Yields up to `MAX_MOVED_SAMPLE_COUNT` evenly spaced `items`.
-fn sample_items<T: Copy>(items: &[T]) -> impl Iterator<Item = T> {
-    items.iter().step_by(items.len().div_ceil(MAX_MOVED_SAMPLE_COUNT).max(1)).copied()
-}
-
-/// Returns some validators whose keys are in the directory without a complete record.
-pub fn sample_added_validators(keys: &KeyStore) -> Vec<ValidatorIndex> {
-    let indices = keys.get_keys().iter().map(|key| key.index);
-    let added_indices = Vec::from_iter(indices.filter(|index| !keys.has_complete_record(*index)));
-    sample_items(&added_indices).collect()
-}
-
-/// Returns whether the key of `index` has left the node, and the node holds the chain of its last vote here.
-/// After later finality, keys with much stake must have voted elsewhere, so it returns false.
-pub fn may_confirm_removal(chain: &Chain, keys: &KeyStore, index: ValidatorIndex) -> bool {
-    let removals = keys.get_latest_removals();
-    removals.binary_search_by_key(&index, |(index, _)| *index).is_ok_and(|position| {
-        let (_, bounds) = removals[position];
-        bounds.min_target_epoch >= chain.get_finalized().epoch
-            && bounds.min_source_epoch <= get_head_justified_epoch(chain)
-            && classify_directories(chain, keys) == SignerKind::Intact
-    })
-}
-
-/// Returns a sample of the validators that pass `may_confirm_removal`.
-pub fn list_announced_removals(chain: &Chain, keys: &KeyStore) -> Vec<ValidatorIndex> {
-    let indices = sample_items(keys.get_latest_removals()).map(|(index, _)| index);
-    indices.filter(|index| may_confirm_removal(chain, keys, *index)).collect()
 }

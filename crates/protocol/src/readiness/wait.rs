@@ -2,15 +2,15 @@
 
 use cassowary_storage::{KeyStore, LastCurrent};
 use cassowary_types::constants::SLOTS_PER_EPOCH;
-use cassowary_types::{Checkpoint, Epoch, Root, Slot, Timestamp, ValidatorIndex, get_epoch};
+use cassowary_types::{Checkpoint, Epoch, Root, Slot, Timestamp, get_epoch};
 
 use super::clock_lag::ClockLag;
 use super::evidence::{Evidence, is_evidence};
 use super::last_current::{covers_record, may_report_finality, predict_finalized_epoch};
 use super::limits::*;
+use super::moved_keys::AddedKeys;
 use super::restore::{
     SignerKind, classify_node, classify_own_keys, get_head_justified_epoch, precedes_launch,
-    sample_added_validators,
 };
 use super::{StakeShare, WaitReason};
 use crate::chain::Chain;
@@ -70,10 +70,7 @@ pub struct Wait {
     awaited_head_slot: Slot,
     /// The highest finalized epoch that a peer has claimed, or that presence has named.
     claimed_finalized_epoch: Epoch,
-    /// The validators that the node asks their former node to confirm.
-    pub added_validators: Vec<ValidatorIndex>,
-    /// Whether the node holds the head of a peer from which one of its keys has moved.
-    pub has_former_holder: bool,
+    pub added_keys: AddedKeys,
 }
 
 impl Wait {
@@ -102,8 +99,7 @@ impl Wait {
             evidence_time: None,
             awaited_head_slot: record.map_or(0, |record| record.head_slot),
             claimed_finalized_epoch: 0,
-            has_former_holder: false,
-            added_validators: sample_added_validators(keys),
+            added_keys: AddedKeys::new(chain, keys),
         }
     }
 
@@ -254,7 +250,9 @@ impl Wait {
         // not voted on another meanwhile.
         let has_moved_keys = keys.may_lack_signatures() && !keys.is_copied();
         let is_move_covered = justified.epoch >= max_epoch(SLOTS_PER_EPOCH)
-            || (self.has_former_holder && signers.has_nearly_all_stake());
+            || (self.added_keys.are_confirmed()
+                && self.added_keys.has_recent_removal()
+                && signers.has_nearly_all_stake());
         let is_sufficient = classify_node(chain, keys) == SignerKind::Intact
             || signers.covers_every_quorum()
             || self.is_late_launch(chain, keys)

@@ -11,17 +11,18 @@ use crate::chain::Chain;
 use crate::readiness::limits::MAX_MOVED_SAMPLE_COUNT;
 use crate::votes::Pools;
 
-/// The high half of an entry of `Status::missing_payloads` whose low half is a removed validator. Releases
-/// up to 0.5.0 take the entry for an unknown block's, and would ban the sender of a new field.
-const REMOVED_VALIDATOR_TAG: u64 = 0xffff_ff01;
-/// The same for a validator whose key has been added to the sender, which waits for a confirmation.
-const ADDED_VALIDATOR_TAG: u64 = 0xffff_ff02;
-
-/// Samples of the validators whose keys have left a node, and of those that it has received.
-#[derive(Debug, Default)]
-pub struct MovedValidators {
-    pub removed: Vec<ValidatorIndex>,
-    pub added: Vec<ValidatorIndex>,
+/// The high half of an entry of `Status::missing_payloads` whose low half is a validator with a moved key.
+/// Releases up to 0.5.0 take the entry for an unknown block's, and would ban the sender of a new field.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u32)]
+pub enum MoveTag {
+    /// The key has left the sender, whose head follows the key's last vote there.
+    Removed = 0xffff_ff01,
+    /// The key has been added to the sender, which waits for a confirmation.
+    Added = 0xffff_ff02,
+    /// Like `Removed`, but the sender has finalized a later epoch, so keys with much stake must have voted
+    /// elsewhere since. Release 0.5.1 ignores it.
+    RemovedBeforeFinality = 0xffff_ff03,
 }
 
 /// An encoded block, payload or vote. The importer decodes it.
@@ -125,34 +126,19 @@ impl Status {
         }
     }
 
-    /// States that the keys of `indices` have left the sender, and that its head follows their last votes.
-    pub fn add_removed_validators(&mut self, indices: &[ValidatorIndex]) {
-        self.add_tagged_validators(REMOVED_VALIDATOR_TAG, indices);
-    }
-
-    pub fn add_moved_validators(&mut self, moved: &MovedValidators) {
-        self.add_removed_validators(&moved.removed);
-        self.add_tagged_validators(ADDED_VALIDATOR_TAG, &moved.added);
-    }
-
-    /// In a full list, `indices` displace the oldest blocks.
-    fn add_tagged_validators(&mut self, tag: u64, indices: &[ValidatorIndex]) {
+    /// In a full list, `entries` displace the oldest blocks.
+    pub fn add_moved_validators(
+        &mut self,
+        entries: impl Iterator<Item = (MoveTag, ValidatorIndex)>,
+    ) {
         self.missing_payloads
-            .splice(..0, indices.iter().map(|index| tag << 32 | u64::from(*index)));
+            .splice(..0, entries.map(|(tag, index)| (tag as u64) << 32 | u64::from(index)));
         self.missing_payloads.truncate(MAX_STATUS_MISSING_PAYLOAD_COUNT);
     }
 
-    pub fn iter_removed_validators(&self) -> impl Iterator<Item = ValidatorIndex> {
-        self.iter_tagged_validators(REMOVED_VALIDATOR_TAG)
-    }
-
-    pub fn iter_added_validators(&self) -> impl Iterator<Item = ValidatorIndex> {
-        self.iter_tagged_validators(ADDED_VALIDATOR_TAG).take(MAX_MOVED_SAMPLE_COUNT)
-    }
-
-    fn iter_tagged_validators(&self, tag: u64) -> impl Iterator<Item = ValidatorIndex> {
-        let entries = self.missing_payloads.iter().filter(move |id| **id >> 32 == tag);
-        entries.map(|id| *id as ValidatorIndex)
+    pub fn iter_moved_validators(&self, tag: MoveTag) -> impl Iterator<Item = ValidatorIndex> {
+        let entries = self.missing_payloads.iter().filter(move |id| **id >> 32 == tag as u64);
+        entries.map(|id| *id as ValidatorIndex).take(MAX_MOVED_SAMPLE_COUNT)
     }
 
     /// Returns whether the sender may have further leaves. Its head is usually one of the newest.

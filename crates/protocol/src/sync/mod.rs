@@ -35,7 +35,7 @@ use self::claims::{Claims, Query};
 use self::exchange::Exchange;
 use self::fetch_class::{FetchClass, Subject};
 use self::history_gap::HistoryGap;
-use self::messages::{ChainRequest, Leaf, MovedValidators, Status};
+use self::messages::{ChainRequest, Leaf, MoveTag, Status};
 use self::requester::Requester;
 use self::responses::BlockResponse;
 use self::scheduler::{Offer, Scheduler};
@@ -68,9 +68,9 @@ pub(crate) struct Sync {
     clock_offset_slots: Option<i64>,
     clock_lag_slots: Slot,
     /// For `Status::add_moved_validators`.
-    moved_validators: MovedValidators,
-    /// For each peer, a validator whose key has moved to it from this node.
-    confirmed_removals: BTreeMap<PeerId, ValidatorIndex>,
+    added_validators: Vec<ValidatorIndex>,
+    /// For each peer, validators whose keys have moved to it from this node.
+    confirmed_removals: BTreeMap<PeerId, Vec<(MoveTag, ValidatorIndex)>>,
     /// See `Query::last_block`. By `FetchClass`.
     last_blocks: [Option<Leaf>; FetchClass::ALL.len()],
     /// The head at the last `poll`.
@@ -99,7 +99,7 @@ impl Sync {
             source_head_slot: 0,
             clock_offset_slots: None,
             clock_lag_slots: 0,
-            moved_validators: MovedValidators::default(),
+            added_validators: Vec::new(),
             confirmed_removals: BTreeMap::new(),
             last_blocks: Default::default(),
             head: None,
@@ -122,21 +122,27 @@ impl Sync {
         self.exchange.is_current = is_current;
     }
 
-    pub fn set_moved_validators(&mut self, moved_validators: MovedValidators) {
-        self.moved_validators = moved_validators;
+    pub fn set_added_validators(&mut self, indices: Vec<ValidatorIndex>) {
+        self.added_validators = indices;
     }
 
-    /// Makes the answers to each peer name one of its added validators for which `is_removed` holds.
-    pub fn confirm_removals(&mut self, is_removed: impl Fn(ValidatorIndex) -> bool) {
-        let removals = self.claims.iter().filter_map(|(peer, claims)| {
-            Some((*peer, claims.iter_added_validators().find(|index| is_removed(*index))?))
-        });
-        self.confirmed_removals = removals.collect();
+    /// Makes the answers to each peer name those of its added validators for which `get_tag` has a result.
+    pub fn confirm_removals(&mut self, get_tag: impl Fn(ValidatorIndex) -> Option<MoveTag>) {
+        self.confirmed_removals.clear();
+        for (peer, claims) in &self.claims {
+            for entry in claims.iter_added_validators().filter_map(|it| Some((get_tag(it)?, it))) {
+                self.confirmed_removals.entry(*peer).or_default().push(entry);
+            }
+        }
     }
 
-    /// Yields the validators whose keys have left a peer whose head `chain` holds.
-    pub fn iter_removed_validators(&self, chain: &Chain) -> impl Iterator<Item = ValidatorIndex> {
-        self.claims.values().flat_map(|claims| claims.iter_removed_validators(chain))
+    /// Yields the validators with `tag` in the status of each peer whose head `chain` holds.
+    pub fn iter_removed_validators(
+        &self,
+        chain: &Chain,
+        tag: MoveTag,
+    ) -> impl Iterator<Item = ValidatorIndex> {
+        self.claims.values().flat_map(move |claims| claims.iter_removed_validators(chain, tag))
     }
 
     /// Returns the highest head that is claimed by a peer whose blocks are being imported, or that has
@@ -321,11 +327,11 @@ impl Sync {
                 let mut status = build_status(
                     importer,
                     self.exchange.is_current,
-                    &self.moved_validators,
+                    &self.added_validators,
                     context.now,
                 );
-                status.add_removed_validators(
-                    self.confirmed_removals.get(&request.peer).copied().as_slice(),
+                status.add_moved_validators(
+                    self.confirmed_removals.get(&request.peer).into_iter().flatten().copied(),
                 );
                 if let Some(claims) = self.claims.get_mut(&request.peer) {
                     status.add_leaf_page(&importer.chain, &mut claims.leaf_cursor);
@@ -416,7 +422,7 @@ impl Sync {
         let (now, is_current) = (context.now, self.exchange.is_current);
         self.has_unsynced_payload = importer.chain.get_last_payload_number() > 0;
         let encode = || {
-            ChainRequest::Status(build_status(importer, is_current, &self.moved_validators, now))
+            ChainRequest::Status(build_status(importer, is_current, &self.added_validators, now))
                 .as_ssz_bytes()
         };
         self.exchange.send_statuses(encode, self.get_idle_time(), &mut self.requester, context);
@@ -449,11 +455,11 @@ impl Sync {
 fn build_status(
     importer: &mut Importer,
     is_current: bool,
-    moved_validators: &MovedValidators,
+    added_validators: &[ValidatorIndex],
     now: Timestamp,
 ) -> Status {
     let clock_slot = importer.chain.get_config().get_slot_at(now);
     let mut status = Status::new(&importer.chain, &mut importer.pools, is_current, clock_slot);
-    status.add_moved_validators(moved_validators);
+    status.add_moved_validators(added_validators.iter().map(|index| (MoveTag::Added, *index)));
     status
 }

@@ -9,20 +9,25 @@ fn move_keys(network: &mut Network, delay_slots: u64) {
     move_keys_between(network, 0, 1, delay_slots);
 }
 
+/// Restarts the source without its keys. The target gets them at its next start.
+fn transfer_keys(network: &mut Network, source_index: usize, target_index: usize) {
+    let source = &mut network.hosts[source_index];
+    let (keys, votes) = (std::mem::take(&mut source.keys), std::mem::take(&mut source.votes));
+    network.start_node(source_index);
+    let target = &mut network.hosts[target_index];
+    target.keys.extend(keys);
+    target.keys.sort_by_key(|key| key.index);
+    target.votes.extend(votes);
+}
+
 fn move_keys_between(
     network: &mut Network,
     source_index: usize,
     target_index: usize,
     delay_slots: u64,
 ) {
-    let source = &mut network.hosts[source_index];
-    let (keys, votes) = (std::mem::take(&mut source.keys), std::mem::take(&mut source.votes));
-    network.start_node(source_index);
+    transfer_keys(network, source_index, target_index);
     network.run_slots(delay_slots);
-    let target = &mut network.hosts[target_index];
-    target.keys.extend(keys);
-    target.keys.sort_by_key(|key| key.index);
-    target.votes.extend(votes);
     network.start_node(target_index);
 }
 
@@ -260,7 +265,7 @@ fn finality_resumes_after_two_nodes_exchange_most_or_all_of_their_keys() {
 
 #[test]
 fn former_node_confirms_every_target_of_a_split() {
-    // Both splits give all of `list_announced_removals` to host 1. The second has targets with one key.
+    // Both splits give every 64th key to host 1. The second has targets with one key.
     let splits: [fn(usize) -> usize; 2] =
         [|index| index % 4, |index| if index < 12 { index } else { (index % 64).min(1) }];
     for (get_target, target_count) in splits.into_iter().zip([4, 12]) {
@@ -286,7 +291,6 @@ fn former_node_confirms_every_target_of_a_split() {
 }
 
 #[test]
-#[should_panic(expected = "the target waits after a second removal of 8 keys")]
 fn former_node_confirms_a_removal_after_a_later_one() {
     for later_count in [0, 8] {
         let mut network = Network::new(&[100, 0]);
@@ -305,4 +309,45 @@ fn former_node_confirms_a_removal_after_a_later_one() {
             "the target waits after a second removal of {later_count} keys"
         );
     }
+}
+
+#[test]
+fn keys_from_two_nodes_await_the_one_that_is_cut_off() {
+    for stake_percentages in [[70, 0, 30], [97, 0, 3]] {
+        let mut network = Network::new(&stake_percentages);
+        network.run_slots(40);
+        network.hosts[0].side = 1;
+        network.run_slots(125);
+        transfer_keys(&mut network, 2, 1);
+        move_keys(&mut network, 0);
+        network.run_slots(130);
+        assert_votes_only_after_heal(network);
+    }
+}
+
+/// With a fifth of the stake on host 2, the network finalizes between the two removals.
+#[test]
+fn finality_resumes_after_a_slow_move_from_two_connected_nodes() {
+    for stake_percentages in [[50, 0, 50], [80, 0, 20], [20, 60, 20]] {
+        let mut network = Network::new(&stake_percentages);
+        network.run_slots(100);
+        transfer_keys(&mut network, 2, 1);
+        network.run_slots(160);
+        move_keys(&mut network, 70);
+        network.run_slots(200);
+        assert!(get_finalized_epoch(&network, 1) > 10, "{stake_percentages:?}");
+    }
+}
+
+#[test]
+fn finality_resumes_after_a_second_slow_move_beside_both_former_nodes() {
+    let mut network = Network::new(&[100, 0, 0]);
+    network.run_slots(100);
+    move_keys_between(&mut network, 0, 2, 0);
+    network.run_slots(220);
+    network.hosts[2].side = 1;
+    move_keys_between(&mut network, 2, 1, 70);
+    // The first node answers before the second.
+    network.run_slots(6);
+    assert_votes_only_after_heal(network);
 }

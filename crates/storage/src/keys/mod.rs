@@ -90,7 +90,6 @@ pub struct KeyStore {
     durable_floor: Checkpoint,
     /// The validators in `record` whose keys have been removed.
     removed_indices: Vec<ValidatorIndex>,
-    latest_removals: Vec<(ValidatorIndex, VoteBounds)>,
     /// Whether another node can be signing with a key of `record`.
     has_foreign_signer: bool,
     record_files: RecordFiles,
@@ -237,7 +236,6 @@ impl KeyStore {
             last_write_number: 0,
             durable_write_number: 0,
             durable_floor: record.finality_floor,
-            latest_removals: record.vote_bounds.list_latest_voters(&removed_indices),
             removed_indices,
             node_key,
             last_current,
@@ -435,9 +433,14 @@ impl KeyStore {
             .filter(|_| self.removed_indices.binary_search(&index).is_err())
     }
 
-    /// Returns the validators whose keys were removed last, in increasing order, with their bounds at that time.
-    pub fn get_latest_removals(&self) -> &[(ValidatorIndex, VoteBounds)] {
-        &self.latest_removals
+    pub fn has_removed_keys(&self) -> bool {
+        !self.removed_indices.is_empty()
+    }
+
+    /// Returns the bounds that validator `index` had when its key was removed from the directory.
+    pub fn get_removed_bounds(&self, index: ValidatorIndex) -> Option<VoteBounds> {
+        self.removed_indices.binary_search(&index).ok()?;
+        self.record.vote_bounds.get_bounds(index)
     }
 
     /// Returns whether the key of `index` is in the directory, and the record covers all its votes.

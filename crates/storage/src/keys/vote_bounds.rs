@@ -82,19 +82,6 @@ pub struct VoteBoundsTable {
 }
 
 impl VoteBoundsTable {
-    /// Returns the entries of those `indices` whose last target is within an epoch of the highest.
-    pub fn list_latest_voters(
-        &self,
-        indices: &[ValidatorIndex],
-    ) -> Vec<(ValidatorIndex, VoteBounds)> {
-        let mut entries = Vec::from_iter(
-            indices.iter().filter_map(|index| Some((*index, self.get_bounds(*index)?))),
-        );
-        let max_epoch = entries.iter().map(|(_, it)| it.min_target_epoch).max().unwrap_or(0);
-        entries.retain(|(_, bounds)| max_epoch - bounds.min_target_epoch <= 1);
-        entries
-    }
-
     /// `entries` must be in increasing order of index.
     pub fn from_entries(entries: impl IntoIterator<Item = (ValidatorIndex, VoteBounds)>) -> Self {
         let mut table = Self::default();
