@@ -10,7 +10,7 @@ use crate::{DiskFile, StorageError};
 
 /// Exceeds the length of a signing record for `MAX_VALIDATOR_COUNT` keys.
 const MAX_FILE_BYTES: u64 = 64 << 20;
-const HEADER_BYTES: u64 = 12;
+pub const HEADER_BYTES: u64 = 12;
 
 #[derive(PartialEq)]
 pub struct Frame {

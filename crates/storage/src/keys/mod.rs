@@ -7,6 +7,7 @@ mod files;
 mod frame;
 mod jobs;
 pub mod json_file;
+mod key_changes;
 mod last_current;
 mod migration;
 mod record;
@@ -30,6 +31,7 @@ use serde::{Deserialize, Serialize};
 use self::boot_clock::OsBootClock;
 pub use self::boot_clock::{BootClock, BootTime, ManualBootClock};
 use self::jobs::RecordQueues;
+pub use self::key_changes::KeyChanges;
 use self::last_current::LastCurrentFile;
 pub use self::last_current::{CheckpointLimit, LastCurrent};
 use self::migration::SigningRecordV1;
@@ -433,6 +435,10 @@ impl KeyStore {
             .filter(|_| self.removed_indices.binary_search(&index).is_err())
     }
 
+    pub fn get_key_changes(&self) -> KeyChanges {
+        self.record_files.key_changes
+    }
+
     pub fn has_removed_keys(&self) -> bool {
         !self.removed_indices.is_empty()
     }
@@ -465,6 +471,7 @@ impl KeyStore {
     /// States that no incomplete key has signed a vote whose source is after `source_epoch`.
     pub fn complete_records(&mut self, source_epoch: Epoch) {
         if !self.has_complete_records() {
+            self.record_files.key_changes.has_addition = false;
             self.update_vote_bounds(|bounds| match bounds.is_complete {
                 true => bounds,
                 false => VoteBounds { is_complete: true, ..bounds.raise_to(source_epoch, 0) },

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 
 use super::files::NODE_KEY_FILE;
 use super::frame::{read_frame, write_frame};
+use super::key_changes::KeyChanges;
 use super::migration::SigningRecordV1;
 use super::stamp::{RecordState, STAMP_VERSION, Stamp};
 use super::vote_bounds::{VoteBounds, VoteBoundsTable};
@@ -64,6 +65,7 @@ struct StoredCopy {
     contents: RecordCopy<SigningRecord>,
     /// `None` if an earlier release wrote the file, or the writer stopped before the stamp.
     stamp: Option<Stamp>,
+    key_changes: KeyChanges,
     version: u32,
     metadata: FileMetadata,
 }
@@ -90,6 +92,19 @@ fn detect_file_copy(
     is_changed || is_stamp_foreign.unwrap_or(Duration::from_nanos(age) < MAX_COPY_DURATION)
 }
 
+/// Returns the changes that `copies`, in increasing order of sequence number, store or show beside `keys`.
+fn find_key_changes(copies: &[(usize, StoredCopy)], keys: &[ValidatorKey]) -> KeyChanges {
+    // A write that ended before its stamp can have stored the added keys without the change.
+    let stamped_copy = copies.iter().rev().find(|(_, copy)| copy.stamp.is_some());
+    let Some((_, copy)) = stamped_copy.or(copies.last()) else { return KeyChanges::default() };
+    let table = &copy.contents.record.vote_bounds;
+    let recorded_count = keys.iter().filter(|key| table.get_bounds(key.index).is_some()).count();
+    KeyChanges {
+        has_addition: copy.key_changes.has_addition || recorded_count < keys.len(),
+        has_removal: copy.key_changes.has_removal || recorded_count < table.iter_entries().count(),
+    }
+}
+
 #[derive(Debug)]
 struct CopyFile {
     file: Arc<dyn DiskFile>,
@@ -109,6 +124,8 @@ pub struct RecordFiles {
     next_sequence_number: u64,
     /// Each write stores it.
     pub state: RecordState,
+    /// Each write stores it.
+    pub key_changes: KeyChanges,
     /// See `KeyStore::has_used_copy`.
     pub has_used_copy: bool,
     /// Whether the keys that are incomplete at `open` are so only because a record was lost, or have been
@@ -154,8 +171,10 @@ impl RecordFiles {
             })
         };
         let is_recovered = has_stored_state(RecordState::Recovered);
-        let is_recovered_if_accepted =
-            copies.is_empty() || is_recovered || has_stored_state(RecordState::Copied);
+        let key_changes = find_key_changes(&copies, keys);
+        let is_recovered_if_accepted = copies.is_empty()
+            || is_recovered
+            || (has_stored_state(RecordState::Copied) && key_changes.is_empty());
         let is_of_release_0_4 = copies.iter().all(|(_, it)| it.version == 2 && it.stamp.is_none());
         let state = match (is_copied, is_recovered) {
             (true, _) => RecordState::Copied,
@@ -191,6 +210,7 @@ impl RecordFiles {
                 genesis_block_root,
                 next_sequence_number,
                 state,
+                key_changes,
                 has_used_copy,
                 is_recovered_if_accepted,
                 is_of_release_0_4,
@@ -228,6 +248,12 @@ impl RecordFiles {
         self.next_sequence_number = self.next_sequence_number.saturating_add(1);
         let state = self.state;
         self.has_used_copy = state == RecordState::Copied;
+        if state == RecordState::Recovered
+            || record.vote_bounds.iter_groups().all(|(bounds, _)| bounds.is_complete)
+        {
+            self.key_changes = KeyChanges::default();
+        }
+        let key_changes = self.key_changes;
         let write = move || {
             if let Some(unused) = &unused {
                 let mut sequence_number = unused.sequence_number.lock();
@@ -237,6 +263,11 @@ impl RecordFiles {
             }
             *target.sequence_number.lock() = Some(copy.sequence_number);
             let end_offset = write_frame(&*target.file, 0, FORMAT_VERSION, &copy)?;
+            key_changes.write_to(
+                &*target.file,
+                Stamp::get_end_offset(end_offset),
+                copy.sequence_number,
+            )?;
             Stamp::write_to(&*target.file, end_offset, copy.sequence_number, state)?;
             target.file.sync()?;
             metrics::counter!("cassowary_signing_record_writes_total").increment(1);
@@ -292,5 +323,16 @@ fn read_copy(
         .map(|frame| frame.decode_value::<Stamp>("the stamp of the signing record", STAMP_VERSION))
         .transpose()?
         .filter(|stamp| stamp.sequence_number == contents.sequence_number);
-    Ok(Some(StoredCopy { contents, stamp, version: frame.version, metadata: file.get_metadata()? }))
+    let key_changes = KeyChanges::read_from(
+        file,
+        Stamp::get_end_offset(frame.end_offset),
+        contents.sequence_number,
+    )?;
+    Ok(Some(StoredCopy {
+        contents,
+        stamp,
+        key_changes,
+        version: frame.version,
+        metadata: file.get_metadata()?,
+    }))
 }

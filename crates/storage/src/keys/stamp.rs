@@ -5,7 +5,9 @@
 use std::io;
 use std::time::Duration;
 
-use super::frame::write_frame;
+use cassowary_types::Encode;
+
+use super::frame::{HEADER_BYTES, write_frame};
 use crate::{DiskFile, FileMetadata};
 
 pub const STAMP_VERSION: u32 = 1;
@@ -37,6 +39,11 @@ pub struct Stamp {
 }
 
 impl Stamp {
+    /// Returns the end of a stamp that begins at `offset`.
+    pub fn get_end_offset(offset: u64) -> u64 {
+        offset + HEADER_BYTES + Self::ssz_fixed_len() as u64
+    }
+
     /// Writes the stamp of `file`, whose record has just been written and ends at `offset`.
     pub fn write_to(
         file: &dyn DiskFile,

@@ -457,3 +457,49 @@ fn copy_is_marked_durably_before_last_current_is_written() {
         assert_eq!(open_store(&disk.copy_written()).get_last_current(), Some(value));
     }
 }
+
+#[test]
+fn accepted_copy_covers_no_key_that_was_added_or_returned_before_a_write() {
+    for (is_record_lost, key_counts, expected) in [
+        (true, [4, 4, 4], false),
+        (true, [4, 6, 6], true),
+        (false, [4, 4, 4], false),
+        (false, [6, 6, 6], true),
+        (false, [3, 4, 4], true),
+    ] {
+        let mut disk = MemoryDisk::default();
+        if !is_record_lost {
+            create_store(&disk);
+            disk = disk.copy_files();
+        }
+        let open_with_keys =
+            |key_count| KeyStore::open(&disk, &create_config(), create_keys(key_count)).unwrap();
+        for (epoch, key_count) in (1..).zip(key_counts) {
+            open_with_keys(key_count).raise_finality_floor(create_checkpoint(epoch)).unwrap();
+        }
+        open_with_keys(key_counts[2]).commit_accepted_copy().unwrap();
+        let actual = open_with_keys(key_counts[2]).may_lack_signatures();
+        assert_eq!(actual, expected, "{is_record_lost}, {key_counts:?}");
+    }
+}
+
+#[test]
+fn an_addition_of_keys_is_stored_until_they_are_complete_whichever_write_fails() {
+    for failing_write in 0..6 {
+        let disk = MemoryDisk::default();
+        create_store(&disk);
+        let open_with_added_keys =
+            |disk: &MemoryDisk| KeyStore::open(disk, &create_config(), create_keys(6)).unwrap();
+        let mut store = open_with_added_keys(&disk);
+        disk.fail_after(failing_write);
+        assert_eq!(store.raise_finality_floor(create_checkpoint(1)).is_ok(), failing_write >= 4);
+        let disk = disk.copy_written();
+        let mut store = open_with_added_keys(&disk);
+        assert!(store.get_key_changes().has_addition, "{failing_write}");
+        store.complete_records(1);
+        for epoch in 2..5 {
+            store.raise_finality_floor(create_checkpoint(epoch)).unwrap();
+            assert!(open_with_added_keys(&disk).get_key_changes().is_empty());
+        }
+    }
+}
