@@ -306,7 +306,7 @@ impl ReadinessMachine {
 
         let added_keys = match &mut self.phase {
             Phase::Waiting(wait) => Some(&mut wait.added_keys),
-            Phase::Current { .. } => None,
+            Phase::Current { .. } => self.recovery.as_mut().map(|it| &mut it.added_keys),
         };
         let query = added_keys.map(|it| it.update_query(chain, sync));
         sync.set_added_validators(query.unwrap_or_default());
@@ -343,8 +343,9 @@ impl ReadinessMachine {
                 *stake = wait.get_stake();
             }
             let last_slot = wait.get_last_lost_slot(self.clock_lag);
-            self.recovery = (keys.may_lack_signatures() && !is_waived)
-                .then(|| Recovery::new(chain, keys, last_slot, wait.take_evidence()));
+            self.recovery = (keys.may_lack_signatures() && !is_waived).then(|| {
+                Recovery::new(chain, keys, last_slot, wait.take_evidence(), wait.added_keys.clone())
+            });
             self.phase = Phase::Current { permit, recent_votes: Box::default() };
         }
         let Phase::Current { permit, recent_votes } = &mut self.phase else { return None };

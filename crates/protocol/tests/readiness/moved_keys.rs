@@ -171,11 +171,52 @@ fn keys_that_move_beside_a_follower_await_their_former_node() {
     assert_votes_only_after_heal(move_keys_across_a_short_partition(&[100, 0, 0]));
 }
 
-/// Host 1 has the inputs of a move from a host that has stopped in slot 140. Its keys must then vote.
 #[test]
-#[should_panic(expected = "is slashable with")]
 fn moved_keys_surround_no_vote_that_only_their_former_node_holds() {
-    move_keys_across_a_short_partition(&[60, 0, 40]);
+    let mut network = move_keys_across_a_short_partition(&[60, 0, 40]);
+    assert!(!has_voted(&network, 1));
+    network.start_node(1);
+    network.run_slots(130);
+    assert!(!has_voted(&network, 1));
+    network.hosts[0].side = 0;
+    network.run_slots(130);
+    assert!(get_finalized_epoch(&network, 1) > 10);
+}
+
+/// Host 1 has the inputs of `moved_keys_surround_no_vote_that_only_their_former_node_holds`.
+fn move_keys_from_a_stopped_node() -> Network {
+    let mut network = Network::new(&[60, 0, 40]);
+    network.run_slots(140);
+    network.stop_node(0);
+    network.run_slots(30);
+    move_keys(&mut network, 0);
+    network.stop_node(0);
+    network.run_slots(130);
+    network
+}
+
+#[test]
+#[should_panic(expected = "the moved keys do not vote")]
+fn keys_of_a_stopped_node_vote_after_a_slow_move() {
+    assert!(has_voted(&move_keys_from_a_stopped_node(), 1), "the moved keys do not vote");
+}
+
+#[test]
+fn waiver_replaces_the_stopped_former_node_of_moved_keys() {
+    let mut network = move_keys_from_a_stopped_node();
+    network.hosts[1].options.is_evidence_waived = true;
+    network.start_node(1);
+    network.run_slots(200);
+    assert!(get_finalized_epoch(&network, 1) > 10);
+}
+
+#[test]
+fn keys_that_return_to_their_node_in_a_stall_need_no_confirmation() {
+    let mut network = Network::new(&[60, 40]);
+    network.run_slots(140);
+    move_keys_between(&mut network, 0, 0, 100);
+    network.run_slots(200);
+    assert!(get_finalized_epoch(&network, 0) > 7);
 }
 
 /// The chain stalls while the keys are observed, so the second start has no recently justified epoch.
