@@ -4,7 +4,7 @@
 
 use std::process::Command;
 use std::sync::Mutex;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use cassowary_storage::{KeyStore, LastCurrent};
 use cassowary_types::{Checkpoint, NETWORK_FORMAT_VERSION, NetworkConfig, Root, SignatureScheme};
@@ -12,31 +12,38 @@ use cassowary_types::{Checkpoint, NETWORK_FORMAT_VERSION, NetworkConfig, Root, S
 /// Until its `exec`, a child process holds the directory locks of every other test.
 static CHILD_PROCESS_LOCK: Mutex<()> = Mutex::new(());
 
+fn create_config() -> NetworkConfig {
+    NetworkConfig {
+        format_version: NETWORK_FORMAT_VERSION,
+        signature_scheme: SignatureScheme::StandIn,
+        genesis_time: 0,
+        slot_duration_ms: 250,
+        genesis_block_root: Root::repeat_byte(1),
+        genesis_validators_root: Root::repeat_byte(2),
+        boot_nodes: Vec::new(),
+    }
+}
+
 /// Runs `script` in a directory in which `backup_script` has earlier made `backup` from `keys`, and returns
 /// whether `keys` then counts as a copy. Without `has_stamps`, both are as release 0.3.0 leaves them.
 fn detect_copy_after(backup_script: &str, script: &str, has_stamps: bool) -> bool {
     let _guard = CHILD_PROCESS_LOCK.lock().unwrap();
-    let config = NetworkConfig {
-        format_version: NETWORK_FORMAT_VERSION,
-        signature_scheme: SignatureScheme::StandIn,
-        genesis_time: 0,
-        slot_duration_ms: 12_000,
-        genesis_block_root: Root::repeat_byte(1),
-        genesis_validators_root: Root::repeat_byte(2),
-        boot_nodes: Vec::new(),
-    };
+    let config = create_config();
     let directory = tempfile::tempdir().unwrap();
-    let path = directory.path().join("keys");
+    let node_path = directory.path().join("node");
+    let path = node_path.join("keys");
     let run_script = |script: &str| {
-        let status = Command::new("sh").args(["-ec", script]).current_dir(&directory).status();
+        let status = Command::new("sh").args(["-ec", script]).current_dir(&node_path).status();
         assert!(status.unwrap().success(), "{script}");
     };
     let raise_floor = |epoch| {
         let mut store = KeyStore::open_directory(&path, &config).unwrap();
-        store.raise_finality_floor(Checkpoint { epoch, root: Root::repeat_byte(3) }).unwrap();
-        let (slot, limits) = (32 * epoch, Default::default());
+        let (slot, limits) =
+            (config.get_slot_at(UNIX_EPOCH.elapsed().unwrap()), Default::default());
         let last_current = LastCurrent { slot, head_slot: slot, head_root: Root::ZERO, limits };
         store.record_current(last_current, Duration::ZERO).unwrap();
+        store.reserve_slot(slot);
+        store.raise_finality_floor(Checkpoint { epoch, root: Root::repeat_byte(3) }).unwrap();
         if !has_stamps {
             store.downgrade_record().unwrap();
         }
@@ -70,10 +77,10 @@ fn a_record_counts_as_a_copy_after_a_restore_by_any_file_tool_and_only_then() {
         ("rm -r keys; cp -r backup keys; sleep 2.1; : > keys/last_current", true),
         ("rm -r keys; cp -r backup keys; rm keys/[ls]*; sleep 2.1; cp backup/[ls]* keys", true),
         ("true", false),
-        // A follower that joined in a stall wrote its only record right after its key.
-        ("touch keys/node_key; sleep 2.1; touch keys/last_current", false),
         ("cp -a keys other; tar cf other.tar keys", false),
-        ("mv keys old; mv old keys", false),
+        ("sed -i s/x/x/ keys/validator_keys.json", false),
+        ("chmod 700 keys", false),
+        ("sleep 2.5", false),
     ] {
         for has_stamps in [true, false] {
             let is_copy = detect_copy_after("cp -a keys backup", script, has_stamps);
@@ -82,19 +89,57 @@ fn a_record_counts_as_a_copy_after_a_restore_by_any_file_tool_and_only_then() {
     }
 }
 
-/// The files are those of a node that has been stopped meanwhile.
+#[test]
+fn return_to_the_original_directory_after_the_use_of_a_copy_is_detected() {
+    for (backup_script, script) in [
+        ("mv keys backup; cp -a backup keys", "rm -r keys; mv backup keys"),
+        ("cd ..; mv node backup; cp -a backup node", "cd ..; rm -r node; mv backup node"),
+    ] {
+        for has_stamps in [true, false] {
+            assert!(detect_copy_after(backup_script, script, has_stamps), "{script}, {has_stamps}");
+        }
+    }
+}
+
+/// The original is that of a node that has been stopped since a backup.
 #[test]
 #[should_panic(expected = "the rollback is not detected")]
-fn return_to_the_original_directory_after_the_use_of_a_copy_is_detected() {
-    let is_copy =
-        detect_copy_after("mv keys backup; cp -a backup keys", "rm -r keys; mv backup keys", true);
+fn return_to_an_original_directory_that_was_never_moved_is_detected() {
+    let guard = CHILD_PROCESS_LOCK.lock().unwrap();
+    let (directory, config) = (tempfile::tempdir().unwrap(), create_config());
+    let [original_path, copy_path] = ["original", "copy"].map(|name| directory.path().join(name));
+    KeyStore::create_directory(&original_path, &config, Vec::new(), 0).unwrap();
+    let status = Command::new("cp").arg("-a").args([&original_path, &copy_path]).status();
+    assert!(status.unwrap().success());
+    let mut copy = KeyStore::open_directory(&copy_path, &config).unwrap();
+    copy.commit_accepted_copy().unwrap();
+    copy.raise_finality_floor(Checkpoint { epoch: 3, root: Root::repeat_byte(3) }).unwrap();
+    let is_copy = KeyStore::open_directory(&original_path, &config).unwrap().is_copied();
+    // A panic would poison the lock.
+    drop(guard);
     assert!(is_copy, "the rollback is not detected");
 }
 
-/// Without `node_key`, the files are those of a backup that `cp` has written over the originals.
 #[test]
-#[should_panic(expected = "the original counts as a copy")]
+fn backup_without_a_stamp_is_a_copy_whichever_files_it_overwrites() {
+    for script in [
+        "sleep 2.5; cp backup/[ls]* keys",
+        "sleep 2.5; cp backup/signing_record.* keys",
+        "sleep 2.5; cp backup/[ls]* keys; rm keys/node_key",
+        "cp backup/* keys; rm keys/node_key",
+    ] {
+        assert!(detect_copy_after("cp -a keys backup; sleep 0.6", script, false), "{script}");
+    }
+}
+
+#[test]
 fn record_without_a_stamp_stays_an_original_after_the_removal_of_the_node_key() {
-    let is_copy = detect_copy_after("true", "rm keys/node_key", false);
-    assert!(!is_copy, "the original counts as a copy");
+    for script in [
+        "rm keys/node_key",
+        "rm keys/node_key keys/last_current",
+        // A second start finds the key that the first has created.
+        "rm keys/node_key; umask 077; head -c 32 /dev/urandom > keys/node_key",
+    ] {
+        assert!(!detect_copy_after("true", script, false), "{script}");
+    }
 }

@@ -159,23 +159,28 @@ impl Disk for OsDisk {
     }
 }
 
+impl From<&fs::Metadata> for FileMetadata {
+    fn from(metadata: &fs::Metadata) -> Self {
+        let birth_time = metadata.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
+        let join_time = |seconds: i64, nanoseconds: i64| {
+            seconds.saturating_mul(1_000_000_000).saturating_add(nanoseconds).max(0) as u64
+        };
+        Self {
+            inode: metadata.ino(),
+            birth_time_ns: birth_time.unwrap_or_default().as_nanos() as u64,
+            change_time_ns: join_time(metadata.ctime(), metadata.ctime_nsec()),
+            modification_time_ns: join_time(metadata.mtime(), metadata.mtime_nsec()),
+        }
+    }
+}
+
 impl DiskFile for OsFile {
     fn get_length(&self) -> io::Result<u64> {
         Ok(name_path(self.file.metadata(), &self.path)?.len())
     }
 
     fn get_metadata(&self) -> io::Result<FileMetadata> {
-        let metadata = name_path(self.file.metadata(), &self.path)?;
-        let birth_time = metadata.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
-        let join_time = |seconds: i64, nanoseconds: i64| {
-            seconds.saturating_mul(1_000_000_000).saturating_add(nanoseconds).max(0) as u64
-        };
-        Ok(FileMetadata {
-            inode: metadata.ino(),
-            birth_time_ns: birth_time.unwrap_or_default().as_nanos() as u64,
-            change_time_ns: join_time(metadata.ctime(), metadata.ctime_nsec()),
-            modification_time_ns: join_time(metadata.mtime(), metadata.mtime_nsec()),
-        })
+        Ok((&name_path(self.file.metadata(), &self.path)?).into())
     }
 
     fn set_length(&self, length: u64) -> io::Result<()> {

@@ -13,7 +13,7 @@ use cassowary_types::{Decode, Epoch, Root, Slot};
 
 use super::boot_clock::{BootClock, BootTime, ManualBootClock};
 use super::frame::{read_frame, write_frame};
-use crate::{Disk, DiskFile, DiskJob, JobQueue, StorageError};
+use crate::{Disk, DiskFile, DiskJob, FileMetadata, JobQueue, StorageError};
 
 pub const FILE_NAME: &str = "last_current";
 /// Version 1 has no limits, and is read as a missing value.
@@ -114,6 +114,10 @@ impl LastCurrentFile {
             unwritten_value: None,
             job_queue: JobQueue::default(),
         })
+    }
+
+    pub fn get_metadata(&self) -> std::io::Result<FileMetadata> {
+        self.file.get_metadata()
     }
 
     /// Returns whether a release after 0.4.0 has written `value`.

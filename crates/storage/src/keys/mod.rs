@@ -3,6 +3,7 @@
 //! `get_covering_write_number` is durable.
 
 mod boot_clock;
+mod file_times;
 mod files;
 mod frame;
 mod jobs;
@@ -30,6 +31,7 @@ use serde::{Deserialize, Serialize};
 
 use self::boot_clock::OsBootClock;
 pub use self::boot_clock::{BootClock, BootTime, ManualBootClock};
+use self::file_times::{DirectoryTimes, FileTimes};
 use self::jobs::RecordQueues;
 pub use self::key_changes::KeyChanges;
 use self::last_current::LastCurrentFile;
@@ -168,7 +170,8 @@ impl KeyStore {
         let keys = files::read_validator_keys(path, config)?;
         json_file::check_permissions(&path.join(files::NODE_KEY_FILE))?;
         let store =
-            Self::open(&*directory, config, keys)?.with_boot_clock(Arc::new(OsBootClock::new()));
+            Self::open_with_times(&*directory, config, keys, DirectoryTimes::read_times(path))?
+                .with_boot_clock(Arc::new(OsBootClock::new()));
         if store.keys.is_empty() && !store.removed_indices.is_empty() {
             tracing::warn!(
                 recorded_count = store.removed_indices.len(),
@@ -205,7 +208,16 @@ impl KeyStore {
     pub fn open(
         disk: &dyn Disk,
         config: &NetworkConfig,
+        keys: Vec<ValidatorKey>,
+    ) -> Result<Self, KeysError> {
+        Self::open_with_times(disk, config, keys, DirectoryTimes::default())
+    }
+
+    fn open_with_times(
+        disk: &dyn Disk,
+        config: &NetworkConfig,
         mut keys: Vec<ValidatorKey>,
+        directory_times: DirectoryTimes,
     ) -> Result<Self, KeysError> {
         keys.sort_by_key(|key| key.index);
         if let Some(pair) = keys.windows(2).find(|pair| pair[0].index == pair[1].index) {
@@ -215,11 +227,22 @@ impl KeyStore {
         let mut record = record.unwrap_or_default();
         let node_key = files::read_or_create_node_key(disk)?;
         let last_current = LastCurrentFile::open(disk, record_files.has_record())?;
+        let last_current_metadata = last_current.get_metadata()?;
+        let times = FileTimes {
+            directory: directory_times,
+            node_key: disk.open_file(files::NODE_KEY_FILE)?.get_metadata()?,
+            record: record_files.newest_metadata,
+            last_current: last_current.value.map(|it| (last_current_metadata, it.slot)),
+        };
+        // An unused directory is normally moved to its node.
+        let is_renamed = times.is_renamed() && record.finality_floor.root != Root::ZERO;
         // A later release stamps the record of its validators before it writes `last_current`.
-        if record_files.is_of_release_0_4
+        let has_mixed_releases = record_files.is_of_release_0_4
             && last_current.has_slot_start()
-            && record.vote_bounds.iter_entries().next().is_some()
-        {
+            && record.vote_bounds.iter_entries().next().is_some();
+        let is_unstamped_copy = !record_files.has_stamp
+            && times.is_written_by_tool(config, record.first_unreserved_slot);
+        if is_renamed || has_mixed_releases || is_unstamped_copy {
             record_files.state = RecordState::Copied;
         }
         record.bind_keys(&keys);
@@ -232,7 +255,8 @@ impl KeyStore {
         }
         Ok(Self {
             has_foreign_signer,
-            is_dirty: !removed_indices.is_empty(),
+            // The next change of the directory's entries hides a rename.
+            is_dirty: is_renamed || !removed_indices.is_empty(),
             has_waiting_claim: false,
             job_queues: Default::default(),
             last_write_number: 0,

@@ -2,26 +2,22 @@
 
 use std::cmp::Reverse;
 use std::sync::Arc;
-use std::time::Duration;
 
 use cassowary_types::{Checkpoint, Decode, Encode, Epoch, Root, Slot};
 use parking_lot::Mutex;
 
-use super::files::NODE_KEY_FILE;
+use super::ValidatorKey;
 use super::frame::{read_frame, write_frame};
 use super::key_changes::KeyChanges;
 use super::migration::SigningRecordV1;
 use super::stamp::{RecordState, STAMP_VERSION, Stamp};
 use super::vote_bounds::{VoteBounds, VoteBoundsTable};
-use super::{ValidatorKey, last_current};
 use crate::{Disk, DiskFile, FileMetadata, StorageError};
 
 pub const COPY_COUNT: usize = 3;
 const FILE_NAMES: [&str; COPY_COUNT] = ["signing_record.0", "signing_record.1", "signing_record.2"];
 const RECORD_NAME: &str = "the signing record";
 const FORMAT_VERSION: u32 = 2;
-/// A tool copies all files of a keys directory within this time.
-const MAX_COPY_DURATION: Duration = Duration::from_secs(2);
 
 /// Upper bounds of everything that the keys have signed.
 #[derive(Clone, Debug, Default, ssz_derive::Encode, ssz_derive::Decode)]
@@ -72,24 +68,13 @@ struct StoredCopy {
 
 /// Returns whether `copies`, in increasing order of sequence number, are not the files that a node
 /// wrote last. A write can have begun on any but the newest, so the others decide only if it has no stamp.
-fn detect_file_copy(
-    copies: &[(usize, StoredCopy)],
-    node_key: FileMetadata,
-    last_current: Option<FileMetadata>,
-) -> bool {
+fn detect_file_copy(copies: &[(usize, StoredCopy)]) -> bool {
     let Some((_, StoredCopy { metadata: newest, .. })) = copies.last() else { return true };
     // A write sets both times. They differ after a tool has set a time, the owner or the mode.
     let is_changed = newest.change_time_ns != newest.modification_time_ns;
     let is_stamp_foreign =
         copies.iter().rev().find_map(|(_, copy)| Some(copy.stamp?.indicates_copy(copy.metadata)));
-    // Releases up to 0.4.0 wrote no stamp. They wrote `node_key` once, before the first record, and
-    // `last_current` in every slot. They rewrote files in place, while a tool writes a new file once.
-    let get_age = |file: FileMetadata| {
-        file.modification_time_ns
-            .saturating_sub(node_key.modification_time_ns.max(file.birth_time_ns))
-    };
-    let age = get_age(*newest).max(last_current.map_or(0, get_age));
-    is_changed || is_stamp_foreign.unwrap_or(Duration::from_nanos(age) < MAX_COPY_DURATION)
+    is_changed || is_stamp_foreign == Some(true)
 }
 
 /// Returns the changes that `copies`, in increasing order of sequence number, store or show beside `keys`.
@@ -133,6 +118,10 @@ pub struct RecordFiles {
     pub is_recovered_if_accepted: bool,
     /// Whether `open` found only copies as release 0.4.0 writes them.
     pub is_of_release_0_4: bool,
+    /// Whether `open` found a copy with a stamp.
+    pub has_stamp: bool,
+    /// Of the newest copy at `open`.
+    pub newest_metadata: FileMetadata,
 }
 
 impl RecordFiles {
@@ -150,13 +139,9 @@ impl RecordFiles {
             files.push(Arc::new(CopyFile { file, sequence_number }));
         }
         copies.sort_by_key(|(_, copy)| copy.contents.sequence_number);
-        // Release 0.3.0 has no `last_current`. The time of an empty one is that of `open_file`.
-        let last_current = disk.open_file(last_current::FILE_NAME)?;
-        let is_copied = detect_file_copy(
-            &copies,
-            disk.open_file(NODE_KEY_FILE)?.get_metadata()?,
-            (last_current.get_length()? > 0).then_some(last_current.get_metadata()?),
-        );
+        let is_copied = detect_file_copy(&copies);
+        let has_stamp = copies.iter().any(|(_, copy)| copy.stamp.is_some());
+        let newest_metadata = copies.last().map(|(_, copy)| copy.metadata).unwrap_or_default();
         let has_used_copy = copies
             .iter()
             .rev()
@@ -214,6 +199,8 @@ impl RecordFiles {
                 has_used_copy,
                 is_recovered_if_accepted,
                 is_of_release_0_4,
+                has_stamp,
+                newest_metadata,
             },
             record,
         ))

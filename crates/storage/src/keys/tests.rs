@@ -426,8 +426,9 @@ fn record_of_release_0_4_0_beside_a_later_last_current_is_a_copy() {
         }
     };
     std::thread::sleep(Duration::from_millis(2100));
+    let slot = config.get_slot_at(std::time::UNIX_EPOCH.elapsed().unwrap());
     let value =
-        LastCurrent { slot: 9, head_slot: 9, head_root: Root::ZERO, limits: Default::default() };
+        LastCurrent { slot, head_slot: slot, head_root: Root::ZERO, limits: Default::default() };
     open_store().record_current(value, Duration::ZERO).unwrap();
     remove_second_frame("signing_record.0");
     assert!(open_store().is_copied());
@@ -502,4 +503,27 @@ fn an_addition_of_keys_is_stored_until_they_are_complete_whichever_write_fails()
             assert!(open_with_added_keys(&disk).get_key_changes().is_empty());
         }
     }
+}
+
+#[test]
+fn a_rename_makes_a_used_directory_a_copy_until_it_is_accepted() {
+    let (directory, config) = (tempfile::tempdir().unwrap(), create_config());
+    let [first_path, second_path] = ["first", "second"].map(|name| directory.path().join(name));
+    let rename_and_open = |old_path, new_path| {
+        std::thread::sleep(Duration::from_millis(20));
+        std::fs::rename(old_path, new_path).unwrap();
+        KeyStore::open_directory(Path::new(new_path), &config).unwrap()
+    };
+    KeyStore::create_directory(&first_path, &config, create_keys(4), 0).unwrap();
+    let mut store = rename_and_open(&first_path, &second_path);
+    assert!(!store.is_copied());
+    store.raise_finality_floor(create_checkpoint(1)).unwrap();
+    drop(store);
+
+    rename_and_open(&second_path, &first_path).commit_record().unwrap();
+    std::fs::remove_file(first_path.join("node_key")).unwrap();
+    let open_store = || KeyStore::open_directory(&first_path, &config).unwrap();
+    assert!(open_store().is_copied());
+    open_store().commit_accepted_copy().unwrap();
+    assert!(!open_store().is_copied());
 }
