@@ -87,10 +87,8 @@ fn unused_copies_of_all_stake_keep_their_finality_while_every_holder_is_cut_off(
     );
 }
 
-/// Host 1 has the inputs of a restored majority that reaches only a stale minority.
-#[test]
-#[should_panic(expected = "the larger node still waits")]
-fn late_launch_with_all_stake_survives_a_restart_of_the_larger_node() {
+/// Host 1 stops during its first wait, after which host 0 proposes.
+fn interrupt_late_launch() -> Network {
     let mut network = create_stopped_network(&[31, 69], 200);
     start_from_unused_copy(&mut network, 0);
     network.run_slots(4);
@@ -98,8 +96,46 @@ fn late_launch_with_all_stake_survives_a_restart_of_the_larger_node() {
     network.run_slots(1);
     network.stop_node(1);
     network.run_slots(24);
+    network
+}
+
+#[test]
+fn late_launch_with_all_stake_survives_a_restart_of_the_larger_node() {
+    let mut network = interrupt_late_launch();
     network.start_node(1);
     assert_launch_finalizes(&mut network, 130);
+}
+
+#[test]
+fn backup_from_an_interrupted_launch_is_no_launch_beside_a_stale_minority() {
+    let mut network = interrupt_late_launch();
+    let backup = network.copy_directories(1);
+    network.start_node(1);
+    network.run_slots(4);
+    network.hosts[0].side = 1;
+    network.run_slots(200);
+    assert!(get_finalized_epoch(&network, 1) > 0);
+    network.hosts[1].side = 1;
+    let keys = backup.keys.copy_files().into();
+    network.restore_node(1, Directories { keys, ..backup });
+    for _ in 0..2 {
+        network.run_slots(24);
+        assert_silent(&network, 1, "intact_evidence");
+        network.start_node(1);
+    }
+}
+
+/// In some of these slots, host 0 proposes in the start slot of host 1.
+#[test]
+fn late_launch_with_all_stake_starts_whenever_the_larger_node_joins() {
+    for delay_slots in 4..16 {
+        let mut network = create_stopped_network(&[31, 69], 200);
+        start_from_unused_copy(&mut network, 0);
+        network.run_slots(delay_slots);
+        start_from_unused_copy(&mut network, 1);
+        network.run_slots(6);
+        assert_eq!(network.get_state_name(1), "current", "{delay_slots}");
+    }
 }
 
 /// Host 1 has just started. It must report within 6 slots, and finality must follow within `timeout_slots`.

@@ -8,13 +8,13 @@ mod files;
 mod frame;
 mod jobs;
 pub mod json_file;
-mod key_changes;
 mod last_current;
 mod migration;
 mod record;
 mod stamp;
 #[cfg(test)]
 mod tests;
+mod trailer;
 mod vote_bounds;
 
 use std::collections::BTreeMap;
@@ -33,12 +33,12 @@ use self::boot_clock::OsBootClock;
 pub use self::boot_clock::{BootClock, BootTime, ManualBootClock};
 use self::file_times::{DirectoryTimes, FileTimes};
 use self::jobs::RecordQueues;
-pub use self::key_changes::KeyChanges;
 use self::last_current::LastCurrentFile;
 pub use self::last_current::{CheckpointLimit, LastCurrent};
 use self::migration::SigningRecordV1;
 use self::record::{RecordFiles, SigningRecord};
 use self::stamp::RecordState;
+pub use self::trailer::KeyChanges;
 pub use self::vote_bounds::VoteBounds;
 use crate::{Disk, OsDisk, StorageError};
 
@@ -243,7 +243,7 @@ impl KeyStore {
         let is_unstamped_copy = !record_files.has_stamp
             && times.is_written_by_tool(config, record.first_unreserved_slot);
         if is_renamed || has_mixed_releases || is_unstamped_copy {
-            record_files.state = RecordState::Copied;
+            (record_files.state, record_files.trailer.first_start_slot) = (RecordState::Copied, 0);
         }
         record.bind_keys(&keys);
         let removed_indices: Vec<_> = (record.vote_bounds.iter_entries().map(|(index, _)| index))
@@ -289,6 +289,22 @@ impl KeyStore {
     /// signed and reported. It stays so, also across restarts, until `accept_copy`.
     pub fn is_copied(&self) -> bool {
         self.record_files.state == RecordState::Copied
+    }
+
+    /// Returns the slot of `set_first_start_slot`, unless the directory has been copied again since.
+    pub fn get_first_start_slot(&self) -> Option<Slot> {
+        Some(self.record_files.trailer.first_start_slot).filter(|slot| *slot > 0)
+    }
+
+    /// States that a process has started on this copy in `slot`, so that its original has not run after it.
+    pub fn set_first_start_slot(&mut self, slot: Slot) {
+        if self.is_copied()
+            && self.has_record()
+            && self.get_first_start_slot().is_none()
+            && slot > 0
+        {
+            (self.record_files.trailer.first_start_slot, self.is_dirty) = (slot, true);
+        }
     }
 
     /// Returns whether the record has been written since it became a copy or was lost.
@@ -460,7 +476,7 @@ impl KeyStore {
     }
 
     pub fn get_key_changes(&self) -> KeyChanges {
-        self.record_files.key_changes
+        self.record_files.trailer.key_changes
     }
 
     pub fn has_removed_keys(&self) -> bool {
@@ -495,7 +511,7 @@ impl KeyStore {
     /// States that no incomplete key has signed a vote whose source is after `source_epoch`.
     pub fn complete_records(&mut self, source_epoch: Epoch) {
         if !self.has_complete_records() {
-            self.record_files.key_changes.has_addition = false;
+            self.record_files.trailer.key_changes.has_addition = false;
             self.update_vote_bounds(|bounds| match bounds.is_complete {
                 true => bounds,
                 false => VoteBounds { is_complete: true, ..bounds.raise_to(source_epoch, 0) },

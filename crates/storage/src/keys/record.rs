@@ -8,9 +8,9 @@ use parking_lot::Mutex;
 
 use super::ValidatorKey;
 use super::frame::{read_frame, write_frame};
-use super::key_changes::KeyChanges;
 use super::migration::SigningRecordV1;
 use super::stamp::{RecordState, STAMP_VERSION, Stamp};
+use super::trailer::{KeyChanges, Trailer};
 use super::vote_bounds::{VoteBounds, VoteBoundsTable};
 use crate::{Disk, DiskFile, FileMetadata, StorageError};
 
@@ -61,7 +61,7 @@ struct StoredCopy {
     contents: RecordCopy<SigningRecord>,
     /// `None` if an earlier release wrote the file, or the writer stopped before the stamp.
     stamp: Option<Stamp>,
-    key_changes: KeyChanges,
+    trailer: Trailer,
     version: u32,
     metadata: FileMetadata,
 }
@@ -85,8 +85,9 @@ fn find_key_changes(copies: &[(usize, StoredCopy)], keys: &[ValidatorKey]) -> Ke
     let table = &copy.contents.record.vote_bounds;
     let recorded_count = keys.iter().filter(|key| table.get_bounds(key.index).is_some()).count();
     KeyChanges {
-        has_addition: copy.key_changes.has_addition || recorded_count < keys.len(),
-        has_removal: copy.key_changes.has_removal || recorded_count < table.iter_entries().count(),
+        has_addition: copy.trailer.key_changes.has_addition || recorded_count < keys.len(),
+        has_removal: copy.trailer.key_changes.has_removal
+            || recorded_count < table.iter_entries().count(),
     }
 }
 
@@ -110,7 +111,7 @@ pub struct RecordFiles {
     /// Each write stores it.
     pub state: RecordState,
     /// Each write stores it.
-    pub key_changes: KeyChanges,
+    pub trailer: Trailer,
     /// See `KeyStore::has_used_copy`.
     pub has_used_copy: bool,
     /// Whether the keys that are incomplete at `open` are so only because a record was lost, or have been
@@ -157,6 +158,10 @@ impl RecordFiles {
         };
         let is_recovered = has_stored_state(RecordState::Recovered);
         let key_changes = find_key_changes(&copies, keys);
+        // A process can have run on the original of a further copy.
+        let first_start_slot = (copies.last())
+            .filter(|(_, copy)| copy.stamp.is_some_and(|it| it.matches_file(copy.metadata)))
+            .map_or(0, |(_, copy)| copy.trailer.first_start_slot);
         let is_recovered_if_accepted = copies.is_empty()
             || is_recovered
             || (has_stored_state(RecordState::Copied) && key_changes.is_empty());
@@ -195,7 +200,7 @@ impl RecordFiles {
                 genesis_block_root,
                 next_sequence_number,
                 state,
-                key_changes,
+                trailer: Trailer { key_changes, first_start_slot },
                 has_used_copy,
                 is_recovered_if_accepted,
                 is_of_release_0_4,
@@ -238,9 +243,12 @@ impl RecordFiles {
         if state == RecordState::Recovered
             || record.vote_bounds.iter_groups().all(|(bounds, _)| bounds.is_complete)
         {
-            self.key_changes = KeyChanges::default();
+            self.trailer.key_changes = KeyChanges::default();
         }
-        let key_changes = self.key_changes;
+        if state != RecordState::Copied {
+            self.trailer.first_start_slot = 0;
+        }
+        let trailer = self.trailer;
         let write = move || {
             if let Some(unused) = &unused {
                 let mut sequence_number = unused.sequence_number.lock();
@@ -250,7 +258,7 @@ impl RecordFiles {
             }
             *target.sequence_number.lock() = Some(copy.sequence_number);
             let end_offset = write_frame(&*target.file, 0, FORMAT_VERSION, &copy)?;
-            key_changes.write_to(
+            trailer.write_to(
                 &*target.file,
                 Stamp::get_end_offset(end_offset),
                 copy.sequence_number,
@@ -310,7 +318,7 @@ fn read_copy(
         .map(|frame| frame.decode_value::<Stamp>("the stamp of the signing record", STAMP_VERSION))
         .transpose()?
         .filter(|stamp| stamp.sequence_number == contents.sequence_number);
-    let key_changes = KeyChanges::read_from(
+    let trailer = Trailer::read_from(
         file,
         Stamp::get_end_offset(frame.end_offset),
         contents.sequence_number,
@@ -318,7 +326,7 @@ fn read_copy(
     Ok(Some(StoredCopy {
         contents,
         stamp,
-        key_changes,
+        trailer,
         version: frame.version,
         metadata: file.get_metadata()?,
     }))
