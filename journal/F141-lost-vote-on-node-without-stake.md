@@ -8,9 +8,11 @@ This is the remainder of [F97](F97-restored-node-surrounds-lost-votes.md): signa
 Moved keys now need [their former node as a peer](F147-moved-keys-are-own-evidence.md), an intact third or a justified previous epoch, even with all stake. Tests: `keys_that_move_to_a_node_without_peers_await_the_source_of_the_previous_epoch`, `keys_that_move_beside_a_follower_await_their_former_node`. In the rerun on processes no validator was slashed.
 Cost: if the former node stays stopped, a move of two thirds of the stake into the next epoch can need `--waive-evidence`.
 
-## What stays open
+## Beside an intact third
 
-Beside an intact third, the node has the inputs of a move after the former node has stopped at the time of the cut. The keys must vote then, since no epoch is justified without them. Waiting in both cases would stall finality after
-the documented move of a third of the stake, without any fault. It therefore stays open, and the steps now begin by comparing both nodes' heads.
+The node was current there, and the moved keys' own signatures completed all stake, which ended their wait for a source. That now also takes the confirmation of their former node. The record [stores the move](F260-accepted-copy-covers-added-keys.md), so a restart does not end the wait.
+Keys that return to their node before any later finality are exempt: if they ran elsewhere meanwhile, that is the [second move](F147-moved-keys-are-own-evidence.md) that no node can detect.
 
-`moved_keys_surround_no_vote_that_only_their_former_node_holds` is expected to fail.
+Tests: `moved_keys_surround_no_vote_that_only_their_former_node_holds`, `keys_that_return_to_their_node_in_a_stall_need_no_confirmation`. On processes, release 0.5.1 had 13 of 64 validators slashed. With the fix none was, and finality resumed 74 slots after the heal.
+
+Cost: [F261](F261-moved-keys-await-a-stopped-node.md).

@@ -24,7 +24,17 @@ Tests: `keys_of_all_stake_that_move_to_a_stale_node_beside_a_stale_follower_do_n
 
 Cost: after a slow move of two thirds of the stake, the node needs `--waive-evidence` if over 5% is absent, or if the former node is no peer or runs a release before 0.5.1.
 
+## Keys from two nodes
+
+One confirmed key stood for all added ones. If the other former node was cut off with two thirds of the stake, the target built a second chain. It now samples its added keys by stake, and needs a confirmation for 31 of 32 samples.
+A former node also answers for keys that left before its finality, with another tag, so that a move in several steps resumes.
+
+Tests: `keys_from_two_nodes_await_the_one_that_is_cut_off`, `finality_resumes_after_a_slow_move_from_two_connected_nodes`. On processes, release 0.5.1 had 46 of 64 validators slashed and did not recover. With the fix none was, and finality resumed after the heal.
+
+Cost: every former node must be a peer. A status has up to 512 bytes more during the wait. A former node of release 0.5.1 confirms one sample in each exchange.
+
 ## What stays open
 
-Keys can move twice, with the first and the third node cut off together since before the keys finalized on the second. The third then has the inputs of a slow move from the first. The same holds if keys come from two nodes, and only one is in reach.
-`keys_that_move_twice_do_not_vote_beside_their_stale_first_node` is expected to fail.
+Keys can move twice, with the second node cut off from the first and the third since before it got them. Nothing of the second then reaches the others: the operator carries only the entries of `validator_keys.json`.
+They have the inputs of a run in which the keys were idle until a slow move from the first node, and must vote there. No fix is possible that lets that move resume.
+`keys_that_move_twice_do_not_vote_beside_their_stale_first_node` is expected to fail, and `finality_resumes_after_most_keys_move_to_a_connected_node` has the slow move.

@@ -5,3 +5,6 @@ An independent test of [F209](F209-split-keys-lack-confirmation.md)'s fix remove
 The former node answered queries from the list for its unrequested sample, which had only the removed keys that voted last. It now answers from its signing record, which has every removed key. The sample and its list are gone, since every release that reads it also sends queries.
 
 Test: `former_node_confirms_a_removal_after_a_later_one`.
+In the rerun on processes, finality resumed after 158 slots, as with release 0.5.0.
+
+Cost: a confirmation always takes two status exchanges.
