@@ -101,7 +101,9 @@ pub fn check_frames(input: &mut Input) {
                         relays[index].apply_verdict(id, verdict, now);
                         continue;
                     }
-                    RelayAction::Deliver(_) | RelayAction::Withdraw { .. } => continue,
+                    RelayAction::Deliver(_)
+                    | RelayAction::Withdraw { .. }
+                    | RelayAction::DropShards { .. } => continue,
                 };
                 assert_eq!(Frame::decode(frame.clone()).map(|it| it.encode()), Some(frame.clone()));
                 let relay = &mut relays[usize::from(receiver.0[0])];

@@ -171,7 +171,7 @@ impl Fixture {
                 RelayAction::Deliver(NetworkEvent::Gossip { id, topic, body, .. }) => {
                     messages.push((id, topic, body));
                 }
-                RelayAction::Withdraw { .. } => {}
+                RelayAction::Withdraw { .. } | RelayAction::DropShards { .. } => {}
                 RelayAction::Deliver(event) => panic!("unexpected {event:?}"),
             }
         }

@@ -8,7 +8,7 @@ use super::{NetworkCore, RELAY_FRAME};
 use crate::channel::ChannelId;
 use crate::peers::Observation;
 use crate::quic::{Record, Urgency};
-use crate::relay::{RelayAction, is_deferrable};
+use crate::relay::{RelayAction, is_deferrable, is_shard_frame};
 
 impl NetworkCore {
     pub(super) fn subscribe_topic(&mut self, topic: Topic) {
@@ -89,6 +89,12 @@ impl NetworkCore {
                 RelayAction::Deliver(event) => self.push_event(ChannelId::Live, event),
                 RelayAction::Withdraw { id, peer, topic } => {
                     self.backlogs[ChannelId::Live as usize].remove_message(id, peer, topic)
+                }
+                RelayAction::DropShards { peer, id, shards } => {
+                    if let Some(state) = self.peers.get(&peer) {
+                        let is_cancelled = |body: &[u8]| is_shard_frame(body, id, &shards);
+                        self.transport.cancel_frames(state.connection, is_cancelled);
+                    }
                 }
                 RelayAction::Send { peer, class, frame } => {
                     self.send_relay_frame(peer, class, frame)

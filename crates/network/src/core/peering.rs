@@ -307,7 +307,7 @@ impl NetworkCore {
             self.manager.set_provider(peer, is_provider);
             self.manager.set_child(peer, is_child);
         }
-        let (mut excess_delays, mut overdue_count) = (Vec::new(), 0);
+        let (mut excess_delays, mut host_delays, mut overdue_count) = (Vec::new(), Vec::new(), 0);
         for (&peer, state) in &mut self.peers {
             let Some(path) = self.transport.get_path_state(state.connection) else { continue };
             // QUIC doubles its probe timeout without end, and would notice a healed link late.
@@ -329,7 +329,8 @@ impl NetworkCore {
             self.relay.set_reconnected(peer, self.manager.is_reconnected(peer, now));
             self.relay.set_round_trip(peer, path.min_round_trip);
             excess_delays.push(path.excess_delay);
+            host_delays.push(path.host_delay);
         }
-        self.relay.set_excess_delays(excess_delays);
+        self.relay.set_excess_delays(excess_delays, host_delays);
     }
 }

@@ -36,6 +36,8 @@ pub struct Path {
     batches: VecDeque<SentBatch>,
     /// A decaying maximum of the time until an urgent packet is acknowledged.
     pub round_trip: Duration,
+    /// The same for the part of that time that is spent in the peer's host.
+    pub host_delay: Duration,
     /// When `round_trip` was last sampled.
     pub sampled_at: Instant,
     pub delay_meter: DelayMeter,
@@ -62,6 +64,7 @@ impl Path {
             controller: get_controller(quic),
             batches: VecDeque::new(),
             round_trip: Duration::ZERO,
+            host_delay: Duration::ZERO,
             sampled_at: now,
             delay_meter: DelayMeter::default(),
             reported_min_round_trip: None,
@@ -187,6 +190,8 @@ impl Path {
             let elapsed = now - sent_at;
             uplink.record_peer_delay(self.delay_meter.peer_delay);
             self.round_trip = elapsed.max((self.round_trip * 7 + elapsed) / 8);
+            let host_delay = self.delay_meter.peer_delay;
+            self.host_delay = host_delay.max((self.host_delay * 7 + host_delay) / 8);
             self.sampled_at = now;
             self.unreported_delay = Some(sample.max_delay);
             let min_round_trip = self.reported_min_round_trip.get_or_insert(quic.min_rtt());

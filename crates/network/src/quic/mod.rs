@@ -57,6 +57,8 @@ pub struct PathState {
     pub min_round_trip: Duration,
     /// A decaying maximum of the round trip above its minimum. It is zero without a recent sample.
     pub excess_delay: Duration,
+    /// The same without the queues of links.
+    pub host_delay: Duration,
     /// How long any acknowledgement has been overdue.
     pub overdue_duration: Duration,
 }
@@ -389,6 +391,13 @@ impl Transport {
         }
     }
 
+    /// Drops the queued frames whose body `is_cancelled`, unless a part of them has been sent.
+    pub fn cancel_frames(&mut self, id: ConnectionId, is_cancelled: impl Fn(&[u8]) -> bool) {
+        if let Some(connection) = self.connections.get_mut(&id) {
+            connection.sender.cancel_frames(is_cancelled);
+        }
+    }
+
     /// Yields `TransportEvent::ResponseEnded`, unless the connection closes first.
     /// Returns false if the peer has already cancelled the request.
     pub fn send_response(
@@ -452,13 +461,15 @@ impl Transport {
         let connection = self.connections.get(&id)?;
         let sent_at = connection.path.unacknowledged_since.unwrap_or(self.now);
         let min_round_trip = connection.quic.min_rtt();
+        let excess_delay = match self.now - connection.path.sampled_at < MAX_DELAY_SAMPLE_AGE {
+            true => connection.path.round_trip.saturating_sub(min_round_trip),
+            false => Duration::ZERO,
+        };
         Some(PathState {
             remote_address: connection.quic.remote_address(),
             min_round_trip,
-            excess_delay: match self.now - connection.path.sampled_at < MAX_DELAY_SAMPLE_AGE {
-                true => connection.path.round_trip.saturating_sub(min_round_trip),
-                false => Duration::ZERO,
-            },
+            excess_delay,
+            host_delay: connection.path.host_delay.min(excess_delay),
             overdue_duration: self.now
                 - (sent_at + min_round_trip + connection.get_acknowledgement_slack(&self.uplink)),
         })

@@ -262,6 +262,12 @@ impl Transport {
             queue,
             quantum * PACKET_DATA_BYTES,
         );
+        if queue == Queue::Shard
+            && connection.is_windowed(queue, now)
+            && connection.sender.has_data(queue)
+        {
+            connection.path.window.extend_overrun(now);
+        }
         if byte_count > 0 {
             connection.path.expect_acknowledgement(byte_count, now);
             connection.raise_urgency(urgency);

@@ -11,6 +11,7 @@ use crate::limits::{MAX_UNACKNOWLEDGED_FRAME_STREAMS, PACKET_BYTES};
 
 /// The memory of a queued record besides its bytes.
 const RECORD_OVERHEAD_BYTES: usize = 128;
+const FIBONACCI_HASH_FACTOR: u64 = 0x9e37_79b9_7f4a_7c15;
 const SHORT_MESSAGE_BYTES: usize = 16 * 1024;
 
 /// The scheduler's queues, in the order of their priority.
@@ -153,7 +154,28 @@ impl Sender {
     ) {
         let frame = Outgoing { urgency, stream: None, sequence_number, chunks: record.encode() };
         self.frame_bytes += frame.count_bytes() + RECORD_OVERHEAD_BYTES;
-        self.queues[queue as usize].frames.push_back(frame);
+        let frames = &mut self.queues[queue as usize].frames;
+        // Bulk frames are requested shards, which the peer's other sources also have queued. Scattered,
+        // most are cancelled before a second source sends them. The first frame may be partly sent.
+        let index = match queue.is_bulk() && !frames.is_empty() {
+            true => {
+                1 + (sequence_number.wrapping_mul(FIBONACCI_HASH_FACTOR) >> 32) as usize
+                    % frames.len()
+            }
+            false => frames.len(),
+        };
+        frames.insert(index, frame);
+    }
+
+    pub fn cancel_frames(&mut self, is_cancelled: impl Fn(&[u8]) -> bool) {
+        for records in &mut self.queues {
+            records.frames.retain(|frame| {
+                let is_kept = frame.stream.is_some() || !is_cancelled(&frame.chunks[1]);
+                self.frame_bytes -=
+                    if is_kept { 0 } else { frame.count_bytes() + RECORD_OVERHEAD_BYTES };
+                is_kept
+            });
+        }
     }
 
     pub fn push_padding(&mut self, queue: Queue, packet_count: usize) {
@@ -252,8 +274,10 @@ impl Sender {
                 (byte_count, urgency) = (byte_count + PACKET_BYTES, Urgency::Urgent);
                 continue;
             }
-            records.is_frame_turn =
-                has_frame && (!records.is_frame_turn || records.messages.is_empty());
+            // A long response may be the payload whose shards these frames are.
+            let has_short_message =
+                records.messages.front().is_some_and(|it| it.sequence_number == 0);
+            records.is_frame_turn = has_frame && !(records.is_frame_turn && has_short_message);
             let next = if records.is_frame_turn { &records.frames } else { &records.messages };
             urgency = urgency.max(next[0].urgency);
             let limit = quantum - byte_count;

@@ -18,6 +18,8 @@ const TARGET_DELAY: Duration = Duration::from_millis(12);
 pub const MAX_RANDOM_LOSS: f64 = 0.1;
 const MIN_OVERRUN_BYTES: f64 = 32.0 * 1024.0;
 const OVERRUN_DURATION: Duration = Duration::from_secs(3);
+/// Losing most bytes of this time is an overrun too. On a short path, no round has `MIN_OVERRUN_BYTES`.
+const LOSS_INTERVAL: Duration = Duration::from_millis(200);
 /// Half of Cubic's step, because batches of packets meet a full queue more often than single ones.
 const TCP_DECREASE: f64 = 0.85;
 /// Beyond this round trip, Cubic outgrows an increase of one packet for each round.
@@ -77,6 +79,8 @@ pub struct Window {
     decreased_at: Instant,
     overrun_until: Instant,
     round: Round,
+    /// The outcomes of the packets of up to `LOSS_INTERVAL`.
+    interval: Round,
 }
 
 impl Window {
@@ -92,6 +96,7 @@ impl Window {
             decreased_at: now,
             overrun_until: now,
             round: Round::new(now),
+            interval: Round::new(now),
         }
     }
 
@@ -111,12 +116,25 @@ impl Window {
             true => self.round.lost_bytes += outcome.byte_count as f64,
             false => self.round.acknowledged_bytes += outcome.byte_count as f64,
         }
-        if outcome.is_lost
-            && self.round.lost_bytes > MIN_OVERRUN_BYTES
-            && self.round.has_overflowed()
-        {
-            self.overrun_until = outcome.sent_at + OVERRUN_DURATION;
+        if outcome.sent_at >= self.interval.started_at + LOSS_INTERVAL {
+            self.interval = Round::new(outcome.sent_at);
         }
+        let Round { lost_bytes, acknowledged_bytes, .. } = &mut self.interval;
+        match outcome.is_lost {
+            true => *lost_bytes += outcome.byte_count as f64,
+            false => *acknowledged_bytes += outcome.byte_count as f64,
+        }
+        if outcome.is_lost
+            && (*lost_bytes > acknowledged_bytes.max(MIN_OVERRUN_BYTES)
+                || self.round.lost_bytes > MIN_OVERRUN_BYTES && self.round.has_overflowed())
+        {
+            self.overrun_until = self.overrun_until.max(outcome.sent_at + OVERRUN_DURATION);
+        }
+    }
+
+    /// Reports that shards wait for the window. Without it, their backlog would overrun the path again.
+    pub fn extend_overrun(&mut self, now: Instant) {
+        self.overrun_until = now + OVERRUN_DURATION;
     }
 
     /// Returns whether the path has just dropped much of a burst.

@@ -36,7 +36,7 @@ use self::repair::Repair;
 use self::stripes::{Forest, TransferFrame, Transfers};
 pub use self::stripes::{Route, RouteUpdate, ShardSet};
 use self::wire::{ContentId, FRAME_KINDS, TopicMask, get_topic_mask, get_traffic_class};
-pub use self::wire::{Frame, compute_content_id, is_deferrable};
+pub use self::wire::{Frame, compute_content_id, is_deferrable, is_shard_frame};
 use crate::limits::*;
 use crate::waiting::{Unpublished, Unvalidated, is_payload};
 
@@ -57,6 +57,12 @@ pub enum RelayAction {
         peer: PeerId,
         class: TrafficClass,
         frame: Bytes,
+    },
+    /// `peer` no longer needs the unsent frames for which `is_shard_frame` holds.
+    DropShards {
+        peer: PeerId,
+        id: ContentId,
+        shards: ShardSet,
     },
     /// A `NetworkEvent::Gossip`, which expects `Relay::apply_verdict`.
     Deliver(NetworkEvent),
@@ -113,6 +119,8 @@ pub struct Relay {
     forest: Forest,
     repair: Repair,
     slack: Duration,
+    /// The slack of stripes, which leaves out the queues of the peers' links.
+    shard_slack: Duration,
     next_heartbeat_at: Timestamp,
     next_review_at: Timestamp,
     actions: VecDeque<RelayAction>,
@@ -145,6 +153,7 @@ impl Relay {
             forest: Forest::new(),
             repair: Repair::default(),
             slack: Duration::ZERO,
+            shard_slack: Duration::ZERO,
             // The core's tick starts now too, so both share their wake-ups.
             next_heartbeat_at: now,
             next_review_at: now + phase,
@@ -394,6 +403,7 @@ impl Relay {
             Frame::Request(ids) => self.handle_request(index, ids),
             Frame::Shard { id, .. }
             | Frame::RequestShards { id, .. }
+            | Frame::CancelShards { id, .. }
             | Frame::QueryShards { id, .. }
             | Frame::OfferShards { id, .. }
             | Frame::LateStripes { id, .. } => {

@@ -13,13 +13,20 @@ const TOLERATED_DELAY: Duration = Duration::from_millis(30);
 const HOP_COUNT: u32 = 6;
 
 impl Relay {
-    /// Takes each peer's recent round trip above its minimum. A minority has no effect.
-    pub fn set_excess_delays(&mut self, mut delays: Vec<Duration>) {
+    /// Takes each peer's recent round trip above its minimum, and the part of it in the peer's host.
+    pub fn set_excess_delays(&mut self, delays: Vec<Duration>, host_delays: Vec<Duration>) {
+        // A queue that all peers share is this node's. Those of their own links are a reason to repair.
+        let own_link_slack = self.compute_slack(Vec::from_iter(delays.iter().copied().min()));
+        self.shard_slack = self.compute_slack(host_delays).max(own_link_slack);
+        self.slack = self.compute_slack(delays);
+        metrics::gauge!("cassowary_relay_slack_seconds").set(self.slack);
+    }
+
+    /// A minority of `delays` has no effect.
+    fn compute_slack(&self, mut delays: Vec<Duration>) -> Duration {
         delays.sort_unstable();
         let median = delays.get(delays.len().saturating_sub(1) / 2).copied().unwrap_or_default();
-        self.slack =
-            (median.saturating_sub(TOLERATED_DELAY) * HOP_COUNT).min(self.config.slot_duration / 2);
-        metrics::gauge!("cassowary_relay_slack_seconds").set(self.slack);
+        (median.saturating_sub(TOLERATED_DELAY) * HOP_COUNT).min(self.config.slot_duration / 2)
     }
 
     /// Returns whether a peer's lateness is evidence against that peer.

@@ -31,7 +31,7 @@ const GLOBAL_TOPICS: [Topic; 10] = [
 ];
 /// The metric label and the traffic class of each kind byte. An offer follows the shards that were
 /// pushed before it, so that its receiver does not request those again.
-pub const FRAME_KINDS: [(&str, TrafficClass); 13] = [
+pub const FRAME_KINDS: [(&str, TrafficClass); 14] = [
     ("interest", TrafficClass::Vote),
     ("contribution", TrafficClass::Urgent),
     ("compressed", TrafficClass::Vote),
@@ -45,12 +45,14 @@ pub const FRAME_KINDS: [(&str, TrafficClass); 13] = [
     ("routes", TrafficClass::Vote),
     ("broadcast", TrafficClass::Urgent),
     ("late_stripes", TrafficClass::Urgent),
+    ("cancel_shards", TrafficClass::Urgent),
 ];
 /// Is followed by the first two bytes of another frame, and by the rest in a zstd frame.
 const COMPRESSED_KIND: u8 = 2;
 const MESSAGES_KIND: u8 = 3;
 const BROADCAST_KIND: u8 = 11;
 const ANNOUNCE_KIND: u8 = 4;
+const SHARD_KIND: u8 = 7;
 /// A shorter frame fits in one packet.
 const MIN_COMPRESSED_BYTES: usize = 1150;
 const COMPRESSION_LEVEL: i32 = 1;
@@ -102,6 +104,13 @@ pub fn is_deferrable(frame: &[u8]) -> bool {
     }
 }
 
+/// Returns whether an encoded frame is one of the `shards` of the payload `id`.
+pub fn is_shard_frame(mut frame: &[u8], id: ContentId, shards: &ShardSet) -> bool {
+    frame.try_get_u8() == Ok(SHARD_KIND)
+        && frame.try_get_u128_le() == Ok(id)
+        && frame.try_get_u16_le().is_ok_and(|index| shards.contains(index.into()))
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Frame {
     /// The sender's topics, and those of them that it asks the receiver to push. Frames can overtake
@@ -127,6 +136,12 @@ pub enum Frame {
         id: ContentId,
         index: u16,
         shard: Bytes,
+    },
+    /// The sender has `shards`. Without any, it cannot verify the header yet, and takes only the shards
+    /// that it requests. Releases before 0.5.2 ignore this kind.
+    CancelShards {
+        id: ContentId,
+        shards: ShardSet,
     },
     /// Asks for an offer as soon as the receiver has one of `shards`.
     QueryShards {
@@ -179,13 +194,14 @@ impl Frame {
             Self::Request(ids) => put_ids(5, ids),
             Self::RequestShards { id, shards } => encode_shard_set(6, *id, shards, &mut bytes),
             Self::Shard { id, index, shard } => {
-                put_ids(7, &[*id]);
+                put_ids(SHARD_KIND, &[*id]);
                 bytes.reserve_exact(shard.len().saturating_add(size_of::<u16>()));
                 bytes.put_u16_le(*index);
                 bytes.put_slice(shard);
             }
             Self::QueryShards { id, shards } => encode_shard_set(8, *id, shards, &mut bytes),
             Self::OfferShards { id, shards } => encode_shard_set(9, *id, shards, &mut bytes),
+            Self::CancelShards { id, shards } => encode_shard_set(13, *id, shards, &mut bytes),
             Self::LateStripes { id, stripes } => {
                 put_ids(12, &[*id]);
                 bytes.put_u32_le(*stripes);
@@ -225,7 +241,7 @@ impl Frame {
             4 => Self::Announce(std::iter::from_fn(|| get_id(bytes)).collect()),
             5 => Self::Request(std::iter::from_fn(|| get_id(bytes)).collect()),
             6 => Self::RequestShards { id: get_id(bytes)?, shards: decode_shard_set(bytes)? },
-            7 => {
+            SHARD_KIND => {
                 let (id, index) = (get_id(bytes)?, bytes.try_get_u16_le().ok()?);
                 Self::Shard { id, index, shard: bytes.split_to(bytes.len().min(MAX_SHARD_BYTES)) }
             }
@@ -235,6 +251,7 @@ impl Frame {
                 decode_message(bytes).map(|(topic, body)| Self::Broadcast(topic, body))?
             }
             12 => Self::LateStripes { id: get_id(bytes)?, stripes: bytes.try_get_u32_le().ok()? },
+            13 => Self::CancelShards { id: get_id(bytes)?, shards: decode_shard_set(bytes)? },
             10 => Self::Routes(decode_list(bytes, decode_update)?),
             _ => return None,
         };

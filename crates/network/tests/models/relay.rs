@@ -295,7 +295,7 @@ impl Model {
                         );
                     }
                 }
-                RelayAction::Withdraw { .. } => {}
+                RelayAction::Withdraw { .. } | RelayAction::DropShards { .. } => {}
                 RelayAction::Deliver(event) => {
                     let NetworkEvent::Gossip { id, topic, body, .. } = event else {
                         unreachable!()

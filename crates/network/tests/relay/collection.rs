@@ -88,7 +88,7 @@ fn uncovered_vote_is_flooded_and_the_next_one_avoids_its_parent() {
 fn timeout_grows_only_while_most_peers_answer_late() {
     for (delays_ms, is_flooded) in [([0, 20, 900, 900], true), ([0, 900, 900, 900], false)] {
         let mut fixture = Fixture::with_parent();
-        fixture.relay.set_excess_delays(delays_ms.map(Duration::from_millis).into());
+        fixture.relay.set_excess_delays(delays_ms.map(Duration::from_millis).into(), Vec::new());
         fixture.relay.publish_message(Topic::PtcVote, create_vote(0..2), fixture.now);
         let mut votes = fixture.collect_votes(Verdict::Accept, PEERS[0]);
         assert_eq!(votes.contains(&create_flood(0..2)), is_flooded);

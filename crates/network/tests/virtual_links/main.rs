@@ -6,5 +6,6 @@ mod connections;
 mod cubic;
 mod gossip;
 mod harness;
+mod payloads;
 mod requests;
 mod uplink;

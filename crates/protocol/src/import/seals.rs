@@ -16,6 +16,8 @@ use crate::chain::ImportOutcome;
 
 /// A seal counts in its slot and this many later ones, for late keys and clocks that are ahead.
 const LATER_SLOT_COUNT: u64 = 1;
+/// A key waits this many slots for a ciphertext whose shards are on their way over a slow downlink.
+const MAX_DOWNLOAD_SLOT_COUNT: u64 = 32;
 
 /// The first valid seal of a slot, and which of its three messages have arrived.
 struct Entry {
@@ -38,7 +40,13 @@ impl Seals {
     }
 
     pub fn advance_to(&mut self, current_slot: Slot) {
-        self.entries.retain(|slot, _| slot.abs_diff(current_slot) <= LATER_SLOT_COUNT);
+        self.entries.retain(|slot, entry| {
+            let is_downloading =
+                entry.has_header && entry.key.is_some() && entry.ciphertext.is_none();
+            slot.abs_diff(current_slot) <= LATER_SLOT_COUNT
+                || (is_downloading
+                    && (*slot..=slot + MAX_DOWNLOAD_SLOT_COUNT).contains(&current_slot))
+        });
     }
 }
 

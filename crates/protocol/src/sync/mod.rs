@@ -406,6 +406,9 @@ impl Sync {
         }
         // The next poll sees the head that these votes yield.
         self.import_queued_votes(importer, context)?;
+        let chain = &importer.chain;
+        let has_payload = |root| chain.has_payload(root) || chain.is_payload_unsynced(root);
+        self.scheduler.cancel_obsolete_fetches(has_payload, &mut self.requester, context);
         let find_offer = |peer, class, max_count, reserved: &[&Subject]| {
             if class == FetchClass::Votes && !self.vote_responses.is_empty() {
                 return Offer::Blocked;

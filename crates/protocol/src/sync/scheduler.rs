@@ -17,7 +17,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cassowary_types::p2p::{NetworkCommand, PeerId, RequestError, RequestId};
-use cassowary_types::{Backoff, FairBudget, Standing, Timestamp};
+use cassowary_types::{Backoff, FairBudget, Root, Standing, Timestamp};
 
 use super::fetch_class::{FetchClass, Subject};
 use super::limits::{
@@ -84,6 +84,8 @@ pub struct Fetch {
     previous_transfer_time: Option<Duration>,
     /// Whether it repeated no original in flight, and `previous_outcome` is no failure.
     is_original: bool,
+    /// Whether another fetch has delivered one of its payloads.
+    is_superseded: bool,
     /// The bytes in `Scheduler::throughput` at `sent_at`.
     initial_window_bytes: usize,
 }
@@ -432,6 +434,7 @@ impl Scheduler {
                 progress: None,
                 previous_transfer_time: source.transfer_time,
                 is_original,
+                is_superseded: false,
                 initial_window_bytes: self.throughput.count_bytes(now),
             },
         );
@@ -452,9 +455,38 @@ impl Scheduler {
         while !self.has_failed_original
             && let Some((&id, _)) =
                 self.fetches.iter().find(|(_, it)| self.is_fetch_redundant(it, context.now))
-            && let Some(fetch) = self.cancel_fetch(id, context)
         {
-            // The cancellation neither is a failure nor clears one.
+            self.cancel_unneeded_fetch(id, requester, context);
+        }
+    }
+
+    /// Cancels the responses in progress whose payloads have all arrived as gossip. Shards can take most
+    /// of a slot on a slow downlink, and a second copy would take that link from the next payload.
+    /// A fetch that another has superseded runs on, since it measures its peer's response time.
+    pub fn cancel_obsolete_fetches(
+        &mut self,
+        has_payload: impl Fn(Root) -> bool,
+        requester: &mut Requester,
+        context: &mut Context,
+    ) {
+        let is_obsolete = |fetch: &Fetch| {
+            fetch.progress.is_some()
+                && !fetch.is_superseded
+                && matches!(&fetch.subject, Subject::Payloads(roots) if roots.iter().all(|it| has_payload(*it)))
+        };
+        while let Some((&id, _)) = self.fetches.iter().find(|(_, it)| is_obsolete(it)) {
+            self.cancel_unneeded_fetch(id, requester, context);
+        }
+    }
+
+    /// The cancellation neither is a failure nor clears one.
+    fn cancel_unneeded_fetch(
+        &mut self,
+        id: RequestId,
+        requester: &mut Requester,
+        context: &mut Context,
+    ) {
+        if let Some(fetch) = self.cancel_fetch(id, context) {
             let outcome = fetch.previous_outcome.min(Outcome::NoNewData);
             self.record_outcome(&fetch, outcome, requester, context.now);
         }
@@ -472,8 +504,13 @@ impl Scheduler {
         if outcome == Outcome::Failure && fetch.is_original && fetch.has_large_response() {
             self.has_failed_original = true;
             self.clear_saturation_bytes();
-        } else if let (Subject::Payloads(_), Outcome::NewData { .. }) = (&fetch.subject, outcome) {
+        } else if let (Subject::Payloads(roots), Outcome::NewData { .. }) =
+            (&fetch.subject, outcome)
+        {
             self.has_failed_original = false;
+            for other in self.fetches.values_mut() {
+                other.is_superseded |= matches!(&other.subject, Subject::Payloads(it) if it.iter().any(|root| roots.contains(root)));
+            }
         }
     }
 

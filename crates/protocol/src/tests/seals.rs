@@ -180,3 +180,19 @@ fn seal_of_another_builder_or_slot_and_another_key_are_invalid() {
         assert!(matches!(fixture.send_message(&message), Admission::Invalid(_)), "{:?}", message.0);
     }
 }
+
+#[test]
+fn key_waits_for_a_ciphertext_on_a_slow_downlink() {
+    for (slot_count, is_stored) in [(3, true), (33, false)] {
+        let mut fixture = Fixture::new();
+        let [seal, ciphertext, key] = fixture.seal_envelope(1);
+        assert_eq!(
+            [&seal, &key].map(|message| fixture.send_message(message)),
+            [Accepted, Accepted]
+        );
+        fixture.slot += slot_count;
+        assert_eq!(fixture.send_message(&key), Ignored);
+        fixture.send_message(&ciphertext);
+        assert_eq!(fixture.has_payload(), is_stored, "after {slot_count} slots");
+    }
+}

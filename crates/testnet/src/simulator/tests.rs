@@ -100,7 +100,6 @@ fn follower_with_one_peer_keeps_up_with_payloads_that_nearly_fill_its_downlink()
 }
 
 #[test]
-#[should_panic(expected = "P5: heads differ")]
 fn follower_with_several_peers_keeps_up_with_payloads_that_nearly_fill_its_downlink() {
     (0..4).for_each(|seed| assert_eq!(run_slow_follower(6, seed), None, "seed {seed}"));
 }

@@ -210,7 +210,7 @@ impl Relay {
     }
 
     pub(super) fn penalize_peer(&mut self, index: PeerIndex) {
-        if self.can_rate_peers()
+        if self.shard_slack < self.get_heartbeat_interval()
             && let Some(peer) = self.peers.get_mut(&index)
         {
             peer.penalty = (peer.penalty + FAILURE_PENALTY).min(MAX_PENALTY);

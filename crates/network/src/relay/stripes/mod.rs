@@ -15,7 +15,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use cassowary_shards::{ShardHeader, prepare_parity_tables};
 use cassowary_types::constants::SELF_BUILD_INDEX;
-use cassowary_types::p2p::Topic;
+use cassowary_types::p2p::{Topic, TrafficClass};
 use cassowary_types::{Decode, SIGNED_SEAL_BYTES, SignedExecutionPayloadBid, Timestamp};
 
 pub(super) use self::forest::Forest;
@@ -27,13 +27,16 @@ use self::transfer::Transfer;
 use self::tree::Trees;
 use super::peers::{Peer, PeerIndex};
 use super::wire::{ContentId, compute_content_id, get_topic_mask};
-use super::{Frame, Relay, Violation};
+use super::{Frame, Relay, RelayAction, Violation};
 use crate::limits::*;
 
 /// A ciphertext whose key is not out waits for retransmissions and busy parents, for this part of a slot.
 const SEALED_TIMEOUTS_PER_SLOT: u32 = 80;
 /// A publisher sends all shards within this part of a slot, which ends before a usual reveal.
 const PUBLICATIONS_PER_SLOT: f64 = 6.0;
+
+/// The least time for which shards wait for their header before their push is cancelled.
+const MIN_HEADER_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// A frame about the payload `id`, with its encoding.
 pub(super) struct TransferFrame {
@@ -48,6 +51,8 @@ pub(super) struct Transfers {
     entries: BTreeMap<ContentId, Transfer>,
     /// Frames whose header has not been accepted, by sender and oldest first.
     early_frames: BTreeMap<PeerIndex, VecDeque<TransferFrame>>,
+    /// For each peer, the last payload whose push this node has cancelled for lack of a valid header.
+    cancelled_pushes: BTreeMap<PeerIndex, ContentId>,
     /// The seal of the last valid key.
     revealed_id: Option<ContentId>,
 }
@@ -205,6 +210,22 @@ impl Relay {
             // The sender of an invalid shard is reported at its next.
             _ = self.handle_transfer_frame(sender, frame, now);
         }
+        let pushes = self.transfers.cancelled_pushes.extract_if(.., |_, it| *it == id);
+        for (parent, _) in Vec::from_iter(pushes) {
+            let round_trip = self.peers.get(&parent).map(Peer::get_round_trip).unwrap_or_default();
+            self.update_transfer(id, now, |transfer| transfer.resume_push(parent, round_trip, now));
+        }
+    }
+
+    /// Cancels the push of the payload `id` if its shards have waited too long for the header. A node
+    /// that is behind cannot verify that, and needs its downlink for the earlier payloads.
+    fn cancel_unusable_push(&mut self, sender: PeerIndex, id: ContentId, now: Timestamp) {
+        let mut frames = self.transfers.early_frames.values().flatten();
+        if frames.any(|it| it.id == id && it.received_at + MIN_HEADER_TIMEOUT + self.slack <= now)
+            && self.transfers.cancelled_pushes.insert(sender, id) != Some(id)
+        {
+            self.send_frame(sender, &Frame::CancelShards { id, shards: ShardSet::new() });
+        }
     }
 
     fn finish_transfer(&mut self, id: ContentId, sender: PeerIndex, now: Timestamp) {
@@ -226,9 +247,15 @@ impl Relay {
         let transfer = self.transfers.entries.get_mut(&id)?;
         let holders = self.messages.get(id).into_iter().flat_map(|message| message.iter_holders());
         holders.for_each(|index| transfer.mark_header_held(index));
-        transfer.set_slack(self.slack);
+        transfer.set_slack(self.shard_slack);
         let output = update(transfer);
         transfer.run_step(now, || list_nearest_subscribers(&self.peers), &mut self.random);
+        for (index, frame) in std::mem::take(&mut transfer.windowed_outbox) {
+            if let Some(peer) = self.peers.get(&index) {
+                let class = TrafficClass::Repair;
+                self.actions.push_back(RelayAction::Send { peer: peer.id, class, frame });
+            }
+        }
         for (index, frame) in std::mem::take(&mut transfer.outbox) {
             self.send_encoded_frame(index, frame);
         }
@@ -242,6 +269,12 @@ impl Relay {
         now: Timestamp,
     ) -> Result<(), Violation> {
         if !self.transfers.entries.contains_key(&frame.id) {
+            match &frame.frame {
+                Frame::Shard { id, .. } => self.cancel_unusable_push(sender, *id, now),
+                // Queued shards can outlast their transfer.
+                Frame::CancelShards { id, shards } => self.drop_shards(sender, *id, shards.clone()),
+                _ => {}
+            }
             self.transfers.push_early_frame(sender, frame);
             return Ok(());
         }
@@ -249,16 +282,29 @@ impl Relay {
         if let Frame::Shard { index, .. } = frame {
             return self.handle_shard(sender, (id, index.into()), bytes, now);
         }
-        self.update_transfer(id, now, |transfer| match frame {
-            Frame::RequestShards { shards, .. } => transfer.handle_request(sender, &shards),
+        let Some(transfer) = self.transfers.entries.get_mut(&id) else { return Ok(()) };
+        match frame {
+            Frame::RequestShards { shards, .. } => {
+                transfer.handle_request(sender, &shards, &mut self.random)
+            }
+            Frame::CancelShards { shards, .. } => {
+                let shards = transfer.handle_cancellation(sender, shards);
+                self.drop_shards(sender, id, shards);
+            }
             Frame::QueryShards { shards, .. } => transfer.handle_query(sender, &shards),
             Frame::OfferShards { shards, .. } => transfer.handle_offer(sender, &shards),
             Frame::LateStripes { stripes, .. } => {
                 transfer.handle_late_stripes(sender, stripes, now)
             }
             _ => {}
-        });
+        }
+        self.update_transfer(id, now, |_| ());
         Ok(())
+    }
+
+    fn drop_shards(&mut self, index: PeerIndex, id: ContentId, shards: ShardSet) {
+        let peer = self.peers.get(&index).map(|peer| peer.id);
+        self.actions.extend(peer.map(|peer| RelayAction::DropShards { peer, id, shards }));
     }
 
     fn handle_shard(
@@ -285,6 +331,7 @@ impl Relay {
     pub(super) fn remove_stripe_peer(&mut self, index: PeerIndex) {
         self.forest.remove_peer(index);
         self.transfers.early_frames.remove(&index);
+        self.transfers.cancelled_pushes.remove(&index);
         self.transfers.entries.values_mut().for_each(|transfer| transfer.remove_peer(index));
     }
 

@@ -10,10 +10,16 @@ pub type Cost = u16;
 
 /// The uplink, in bytes a second, whose capacity is one child for each stripe.
 pub const REFERENCE_RATE: f64 = 50e6 / 8.0;
-/// Below this, every link of a slow network would have the highest price. Above it, CPU time limits
-/// a node before its uplink does.
-const CAPACITY_RANGE: (f64, f64) = (STRIPE_COUNT as f64 / 4.0, STRIPE_COUNT as f64 * 4.0);
+/// What a capacity of 0 stands for.
+const MIN_CAPACITY: f64 = 0.25;
+/// Above this, CPU time limits a node before its uplink does.
+const MAX_CAPACITY: f64 = STRIPE_COUNT as f64 * 4.0;
 const PRICE_AT_CAPACITY: f64 = 50.0;
+/// A parent compares no higher price with a request's limit, since releases before 0.5.2 offer no more.
+pub const MAX_CHECKED_PRICE: u32 = Cost::MAX as u32 / 2;
+/// Beyond that, each doubling adds this much, so that overloaded peers still differ.
+const PRICE_PER_DOUBLING: f64 = 1000.0;
+const MAX_PRICE: f64 = 60_000.0;
 
 /// A node's path to the builder for one stripe.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,7 +49,7 @@ pub struct RouteUpdate {
 
 pub fn compute_capacity(uplink_bytes_per_s: f64) -> u16 {
     let capacity = uplink_bytes_per_s / REFERENCE_RATE * STRIPE_COUNT as f64;
-    capacity.max(CAPACITY_RANGE.0).min(CAPACITY_RANGE.1).round() as u16
+    capacity.min(MAX_CAPACITY).round() as u16
 }
 
 /// The inverse of `compute_capacity`.
@@ -51,13 +57,16 @@ pub fn compute_uplink_rate(capacity: u16) -> f64 {
     f64::from(capacity) / STRIPE_COUNT as f64 * REFERENCE_RATE
 }
 
-pub fn iter_stripes(stripes: StripeMask) -> impl Iterator<Item = usize> {
+pub fn iter_stripes(stripes: StripeMask) -> impl Iterator<Item = usize> + Clone {
     (0..STRIPE_COUNT).filter(move |stripe| stripes >> stripe & 1 == 1)
 }
 
 /// Returns what a parent with `load` children costs beyond its delay. It rises steeply at the
 /// capacity, because the busiest uplink on a path decides when a large payload is complete.
 pub fn compute_price(load: usize, capacity: u16) -> u32 {
-    let utilization = load as f64 / f64::from(capacity.max(1));
-    (PRICE_AT_CAPACITY * utilization.powi(4)).min(f64::from(Cost::MAX / 2)) as u32
+    let utilization = load as f64 / f64::from(capacity).max(MIN_CAPACITY);
+    let price = PRICE_AT_CAPACITY * utilization.powi(4);
+    let threshold = f64::from(MAX_CHECKED_PRICE);
+    let doubling_count = (price / threshold).max(1.0).log2();
+    (price.min(threshold) + PRICE_PER_DOUBLING * doubling_count).min(MAX_PRICE) as u32
 }

@@ -10,7 +10,7 @@ use cassowary_shards::STRIPE_COUNT;
 use rand::Rng;
 use rand::seq::SliceRandom;
 
-use super::routes::{Cost, Route, RouteUpdate, StripeMask, compute_price};
+use super::routes::{Cost, MAX_CHECKED_PRICE, Route, RouteUpdate, StripeMask, compute_price};
 use crate::relay::peers::PeerIndex;
 
 /// A node's bits in a path. They wrongly exclude about one in a hundred candidates at a depth of six.
@@ -138,9 +138,13 @@ impl Trees {
         updates.filter(|(_, update)| update.sequence > 0)
     }
 
-    /// Returns the least capacity that a peer has stated.
+    /// Returns the least capacity that a peer has stated. One that has removed its trees states none.
     pub fn find_min_peer_capacity(&self) -> Option<u16> {
-        self.links.values().map(|link| link.received.capacity).filter(|it| *it > 0).min()
+        let updates = self.links.values().map(|link| &link.received);
+        updates
+            .filter(|it| it.sequence > 0 && it.acknowledged != u32::MAX)
+            .map(|it| it.capacity)
+            .min()
     }
 
     /// Returns for each stripe the peer that would deliver it soonest if the parent failed, with its
@@ -224,7 +228,7 @@ impl Trees {
                 link.pushed &= !bit;
             } else if limit != Cost::MAX || link.pushed & bit == 0 {
                 link.is_reply_due = true;
-                let price = compute_price(load + 1, self.capacity);
+                let price = compute_price(load + 1, self.capacity).min(MAX_CHECKED_PRICE);
                 if routes[stripe_index].is_some_and(|it| u32::from(it.delay) + price < limit.into())
                 {
                     link.pushed |= bit;

@@ -1,5 +1,6 @@
 //! The shards of one payload, and who gets them.
 
+mod cancellation;
 mod repair;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -11,6 +12,7 @@ use cassowary_types::Timestamp;
 use cassowary_types::p2p::Topic;
 use fixedbitset::FixedBitSet;
 use rand::Rng;
+use rand::seq::SliceRandom;
 
 use self::repair::Progress;
 use super::routes::{REFERENCE_RATE, StripeMask, iter_stripes};
@@ -27,6 +29,10 @@ const LOCAL_BURST: Duration = Duration::from_millis(16);
 /// Offers that a peer gets after its last query or request. It has other sources if it uses none.
 const OFFERS_PER_QUERY: u8 = 3;
 
+/// A peer gets further requested shards of a payload within its congestion window. In a burst they would
+/// overrun a slow downlink, and their retransmissions could not be cancelled.
+const MAX_UNWINDOWED_REPAIR_BYTES: usize = 128 * 1024;
+
 /// What this node and one peer have sent each other.
 #[derive(Default)]
 struct Exchange {
@@ -37,6 +43,15 @@ struct Exchange {
     shared: ShardSet,
     /// All that the peer has requested. Each is sent once more, even if it was pushed.
     requested: ShardSet,
+    /// The length of the requested shards that it has been sent.
+    repair_bytes: usize,
+    /// The peer has cancelled these, and not requested them since.
+    cancelled: ShardSet,
+    /// This node has cancelled these.
+    sent_cancellations: ShardSet,
+    received: ShardSet,
+    /// The new shards that the peer has delivered.
+    delivered_count: usize,
     /// The peer waits to hear of these.
     queried: ShardSet,
     /// Offers that the peer may still get.
@@ -60,11 +75,18 @@ pub struct Transfer {
     local_shards: VecDeque<(Timestamp, usize, Vec<u8>)>,
     exchanges: BTreeMap<PeerIndex, Exchange>,
     progress: Progress,
+    /// The time of the first request or duplicate.
+    redundant_since: Option<Timestamp>,
+    /// A shard has arrived since the last cancellations.
+    has_uncancelled_shards: bool,
+    next_cancellation_at: Timestamp,
     /// When `run_step` is due.
     pub deadline: Option<Timestamp>,
     pub updated_at: Timestamp,
     /// Frames to send.
     pub outbox: Vec<(PeerIndex, Bytes)>,
+    /// Shards to send as `TrafficClass::Repair`.
+    pub windowed_outbox: Vec<(PeerIndex, Bytes)>,
 }
 
 /// Returns the time to upload `byte_count` bytes at `REFERENCE_RATE`.
@@ -97,9 +119,13 @@ impl Transfer {
                 .map(|(it, pushed)| (it, Exchange { pushed, ..Exchange::default() }))
                 .collect(),
             progress: Progress::new(layout, trees, min_timeout, now),
+            redundant_since: None,
+            has_uncancelled_shards: false,
+            next_cancellation_at: now,
             deadline: Some(now),
             updated_at: now,
             outbox: Vec::new(),
+            windowed_outbox: Vec::new(),
         }
     }
 
@@ -154,13 +180,16 @@ impl Transfer {
         exchange.has_header = true;
         let is_repeated = exchange.shared.contains(index);
         exchange.shared.grow_and_insert(index);
+        exchange.received.grow_and_insert(index);
         if is_new {
+            exchange.delivered_count += 1;
             self.updated_at = now;
             self.progress.record_shard(self.layout.get_stripe(index), frame.len(), now);
             self.insert_frame(index, frame);
         } else if !is_repeated {
             self.record_duplicate(sender, index);
         }
+        self.schedule_cancellations(!is_new, now);
         Ok(is_new)
     }
 
@@ -179,9 +208,14 @@ impl Transfer {
         let stripe = self.layout.get_stripe(index);
         self.missing.remove(index);
         for (peer, exchange) in &mut self.exchanges {
-            if exchange.pushed >> stripe & 1 == 1 || exchange.requested.contains(index) {
+            let is_pushed = exchange.pushed >> stripe & 1 == 1;
+            if (is_pushed || exchange.requested.contains(index))
+                && !exchange.cancelled.contains(index)
+            {
+                let is_windowed = !is_pushed && exchange.charge_repair(&frame);
+                let outbox = if is_windowed { &mut self.windowed_outbox } else { &mut self.outbox };
                 let frames = exchange.send_shard(&self.header, index, &frame);
-                self.outbox.extend(frames.map(|frame| (*peer, frame)));
+                outbox.extend(frames.map(|frame| (*peer, frame)));
             }
         }
         self.frames[index] = Some(frame);
@@ -193,13 +227,19 @@ impl Transfer {
         self.header.join_shards(&Vec::from_iter(shards))
     }
 
-    pub fn handle_request(&mut self, peer: PeerIndex, shards: &ShardSet) {
+    /// Sends `shards` in random order, so that several sources of a stripe send different ones first.
+    pub fn handle_request(&mut self, peer: PeerIndex, shards: &ShardSet, random: &mut impl Rng) {
         let exchange = self.exchanges.entry(peer).or_default();
         exchange.has_header = true;
-        for index in shards.difference(&exchange.requested) {
+        let mut indices = Vec::from_iter(shards.difference(&exchange.requested));
+        indices.shuffle(random);
+        exchange.cancelled.difference_with(shards);
+        for index in indices {
             if let Some(Some(frame)) = self.frames.get(index) {
                 exchange.shared.grow_and_insert(index);
-                self.outbox.push((peer, frame.clone()));
+                let is_windowed = exchange.charge_repair(frame);
+                let outbox = if is_windowed { &mut self.windowed_outbox } else { &mut self.outbox };
+                outbox.push((peer, frame.clone()));
             }
         }
         exchange.requested.union_with(shards);
@@ -221,7 +261,9 @@ impl Transfer {
         random: &mut impl Rng,
     ) {
         let repair_deadline = self.repair_stripes(now, list_peers, random);
-        self.deadline = repair_deadline.into_iter().chain(self.send_local_shards(now)).min();
+        let deadlines =
+            [repair_deadline, self.send_cancellations(now), self.send_local_shards(now)];
+        self.deadline = deadlines.into_iter().flatten().min();
         self.answer_queries();
     }
 
@@ -253,6 +295,12 @@ impl Transfer {
 }
 
 impl Exchange {
+    /// Counts a requested shard, and returns whether it exceeds `MAX_UNWINDOWED_REPAIR_BYTES`.
+    fn charge_repair(&mut self, frame: &Bytes) -> bool {
+        self.repair_bytes += frame.len();
+        self.repair_bytes > MAX_UNWINDOWED_REPAIR_BYTES
+    }
+
     fn send_header(&mut self, header: &ShardHeader) -> Option<Bytes> {
         (!std::mem::replace(&mut self.has_header, true)).then(|| {
             let (topic, body) = header.encode();

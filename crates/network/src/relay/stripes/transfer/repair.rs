@@ -39,6 +39,8 @@ const MAX_OPEN_REPAIRS: u32 = 6;
 /// little load to itself.
 const DOUBLINGS_PER_COPY: usize = 4;
 const MAX_TIMEOUT_EXPONENT: usize = 6;
+/// A source is slow if another has delivered this many times as many shards.
+const MAX_SOURCE_SLOWDOWN: usize = 8;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Status {
@@ -150,6 +152,10 @@ impl Progress {
         *status = Status::Awaited;
     }
 
+    pub fn get_parent_stripes(&self, peer: PeerIndex) -> StripeMask {
+        self.select_stripes(|it| it.parent == Some(peer))
+    }
+
     fn select_stripes(&self, predicate: impl Fn(&Stripe) -> bool) -> StripeMask {
         (0..STRIPE_COUNT).filter(|it| predicate(&self.stripes[*it])).map(|it| 1 << it).sum()
     }
@@ -215,7 +221,7 @@ impl Transfer {
 
     /// Returns the incomplete stripes that this node or a peer waits for. A stalled stripe without
     /// children is not among them while parity replaces it with a shard to spare.
-    fn find_needed_stripes(&self, stalled: StripeMask) -> StripeMask {
+    pub(super) fn find_needed_stripes(&self, stalled: StripeMask) -> StripeMask {
         let incomplete = collect_stripes(self.layout, self.missing.ones());
         let served = self.exchanges.values().fold(0, |stripes, it| {
             let queried = it.queried.ones().filter(|_| self.is_complete());
@@ -357,6 +363,14 @@ impl Transfer {
         }
     }
 
+    /// Requests the stripes of the parent `peer`, whose push this node cancelled before it had the header.
+    pub fn resume_push(&mut self, peer: PeerIndex, round_trip: Duration, now: Timestamp) {
+        let incomplete = collect_stripes(self.layout, self.missing.ones());
+        for stripe in iter_stripes(incomplete & self.progress.get_parent_stripes(peer)) {
+            self.request_stripe(stripe, peer, round_trip, now);
+        }
+    }
+
     fn request_stripe(
         &mut self,
         index: usize,
@@ -365,6 +379,7 @@ impl Transfer {
         now: Timestamp,
     ) {
         self.exchanges.entry(peer).or_default().sent_requests |= 1 << index;
+        self.redundant_since.get_or_insert(now);
         let stripe = &mut self.progress.stripes[index];
         (stripe.status, stripe.expected_at) = (Status::Awaited, now + round_trip);
         metrics::counter!("cassowary_relay_repaired_stripes_total").increment(1);
@@ -373,7 +388,8 @@ impl Transfer {
     }
 
     /// Returns, once, the parents that have not delivered their stripes of a payload that was
-    /// available, and the peers that have sent nothing of a stripe that they had offered.
+    /// available, and the peers that have sent nothing of a stripe that they had offered. A peer
+    /// that has delivered most of its stripes, or was not among the slow sources, owes no cancelled shard.
     pub fn take_failed_sources(&mut self) -> Vec<PeerIndex> {
         if !self.is_complete() || std::mem::replace(&mut self.progress.is_reviewed, true) {
             return Vec::new();
@@ -382,13 +398,21 @@ impl Transfer {
         for parent in self.progress.stripes.iter().filter_map(|stripe| stripe.parent) {
             self.exchanges.entry(parent).or_default();
         }
+        let max_delivered_count =
+            self.exchanges.values().map(|it| it.delivered_count).max().unwrap_or(0);
         let failed = self.exchanges.iter().filter(|(peer, exchange)| {
-            let pushed = self.progress.select_stripes(|it| it.parent == Some(**peer));
+            let pushed = self.progress.get_parent_stripes(**peer);
             let mut expected = iter_stripes(pushed).flat_map(|stripe| layout.iter_stripe(stripe));
             let promised =
                 exchange.sent_requests & collect_stripes(layout, exchange.offered.ones());
-            expected.any(|index| !exchange.shared.contains(index))
-                || promised & !collect_stripes(layout, exchange.shared.ones()) != 0
+            let mut settled = exchange.shared.clone();
+            if exchange.delivered_count * 2 > expected.clone().count()
+                || exchange.delivered_count * MAX_SOURCE_SLOWDOWN > max_delivered_count
+            {
+                settled.union_with(&exchange.sent_cancellations);
+            }
+            expected.any(|index| !settled.contains(index))
+                || promised & !collect_stripes(layout, settled.ones()) != 0
         });
         let failed = Vec::from_iter(failed.map(|(peer, _)| *peer));
         // With inconsistent parity, a parent cannot compute the shards that it has not received.
