@@ -20,6 +20,6 @@ mod vote_metrics;
 pub use atomic_file::write_file_atomically;
 pub use checkpoint_source::CheckpointSource;
 pub use error::NodeError;
-pub use memory::configure_allocator;
+pub use memory::{configure_allocator, start_memory_budget};
 pub use options::{Clock, Environment, NodeOptions};
 pub use runtime::run_node;

@@ -3,6 +3,8 @@
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Once};
+use std::time::Duration;
 
 use cassowary_types::memory::install_memory_budget;
 
@@ -17,6 +19,13 @@ const VALIDATOR_BYTES: usize = 192;
 const MMAP_THRESHOLD_BYTES: i32 = 1024 * 1024;
 /// Above the budget, page faults cost less than the free pages that each thread's arena keeps.
 const OVER_BUDGET_MMAP_THRESHOLD_BYTES: i32 = 64 * 1024;
+/// The distance from the budget to the limit of 256 MiB.
+const HEADROOM_BYTES: isize = 96 * 1024 * 1024;
+/// The heap is trimmed when the process has grown by this fraction of its remaining headroom.
+const TRIM_HEADROOM_DIVISOR: isize = 8;
+const MIN_TRIM_GROWTH_BYTES: isize = 4 * 1024 * 1024;
+const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(1);
+const OVER_BUDGET_MEASUREMENT_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Makes glibc return large buffers to the system. By default, freeing one raises both thresholds to
 /// its size, and each thread's arena then keeps up to twice that much.
@@ -37,6 +46,37 @@ fn set_mmap_threshold(byte_count: i32) {
 #[cfg(not(all(target_os = "linux", target_env = "gnu")))]
 fn set_mmap_threshold(_: i32) {}
 
+#[allow(unsafe_code)]
+fn trim_heap() {
+    // SAFETY: `malloc_trim` takes no pointer and is thread-safe.
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    unsafe {
+        libc::malloc_trim(0);
+    }
+}
+
+/// Returns free heap pages to the system while the process is over its budget. glibc keeps them in
+/// the arena of the thread that allocated them, so the peaks of all threads would add up. A trim
+/// briefly locks every arena, also the head thread's, so it is frequent only near the limit.
+fn trim_heap_after_growth(statm: &File, budget_bytes: usize) {
+    // The most free bytes since the last trim.
+    let mut max_free_bytes = 0;
+    loop {
+        let free_bytes = read_free_bytes(statm, budget_bytes);
+        max_free_bytes = max_free_bytes.max(free_bytes);
+        if free_bytes >= 0 {
+            std::thread::sleep(MEASUREMENT_INTERVAL);
+            continue;
+        }
+        let max_growth_bytes = (HEADROOM_BYTES + free_bytes) / TRIM_HEADROOM_DIVISOR;
+        if max_free_bytes - free_bytes >= max_growth_bytes.max(MIN_TRIM_GROWTH_BYTES) {
+            trim_heap();
+            max_free_bytes = read_free_bytes(statm, budget_bytes).max(free_bytes);
+        }
+        std::thread::sleep(OVER_BUDGET_MEASUREMENT_INTERVAL);
+    }
+}
+
 fn read_free_bytes(statm: &File, budget_bytes: usize) -> isize {
     static IS_OVER_BUDGET: AtomicBool = AtomicBool::new(false);
     let free_bytes =
@@ -56,11 +96,20 @@ fn read_resident_bytes(statm: &File) -> Option<usize> {
     Some(page_count.parse::<usize>().ok()? * rustix::param::page_size())
 }
 
+/// Only the first call in a process has an effect.
 pub fn start_memory_budget(validator_count: usize) {
+    static TRIM_THREAD: Once = Once::new();
     let budget_bytes =
         BUDGET_BYTES + validator_count.saturating_sub(INCLUDED_VALIDATOR_COUNT) * VALIDATOR_BYTES;
     match File::open("/proc/self/statm") {
-        Ok(statm) => install_memory_budget(move || read_free_bytes(&statm, budget_bytes)),
+        Ok(statm) => {
+            let statm = Arc::new(statm);
+            let pool_statm = Arc::clone(&statm);
+            install_memory_budget(move || read_free_bytes(&pool_statm, budget_bytes));
+            TRIM_THREAD.call_once(|| {
+                std::thread::spawn(move || trim_heap_after_growth(&statm, budget_bytes));
+            });
+        }
         Err(error) => {
             tracing::warn!(%error, "cannot open /proc/self/statm, so memory limits apply only separately")
         }
