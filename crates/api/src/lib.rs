@@ -12,7 +12,6 @@ mod error;
 mod event_queue;
 mod event_topics;
 mod events;
-mod heap;
 mod idle;
 pub mod limits;
 mod listener;

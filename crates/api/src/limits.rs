@@ -68,9 +68,6 @@ pub const MIN_TRANSFER_BYTES_PER_S: u64 = MIB as u64;
 pub const MIN_DOWNLOAD_BYTES_PER_S: u64 = 64 * 1024;
 /// How far a client may fall behind either rate, and how long an idle connection is safe from eviction.
 pub const TRANSFER_GRACE_PERIOD: Duration = Duration::from_secs(1);
-/// The heap is trimmed after an interval of this length with `MIN_TRIMMED_REQUEST_COUNT` requests at once.
-pub const HEAP_TRIM_INTERVAL: Duration = Duration::from_millis(200);
-pub const MIN_TRIMMED_REQUEST_COUNT: usize = 32;
 /// What is read of a request before its admission. It covers the whole of a typical one.
 pub const UNADMITTED_INPUT_BYTES: usize = 256;
 /// Unsent bytes in a socket above which the kernel takes no more. The default is 4 MiB.

@@ -14,14 +14,14 @@ use bytes::Bytes;
 use cassowary_types::memory::PoolLimit;
 use futures::future::{AbortHandle, AbortRegistration};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
 use crate::error::{ApiError, ApiResult};
 use crate::limits::{
     GUARANTEED_REQUEST_MEMORY_BYTES, MAX_PENDING_ADMISSION_COUNT, MEDIUM_BODY_BYTES,
-    MIN_DOWNLOAD_BYTES_PER_S, MIN_TRANSFER_BYTES_PER_S, MIN_TRIMMED_REQUEST_COUNT, REQUEST_BYTES,
-    RESERVED_REQUEST_BYTES, TRANSFER_GRACE_PERIOD,
+    MIN_DOWNLOAD_BYTES_PER_S, MIN_TRANSFER_BYTES_PER_S, REQUEST_BYTES, RESERVED_REQUEST_BYTES,
+    TRANSFER_GRACE_PERIOD,
 };
 
 const EXHAUSTED: ApiError = ApiError::Busy("request memory");
@@ -33,7 +33,6 @@ pub(crate) struct MemoryBudget {
     /// Keeps a burst of new requests from evicting each other while they wait for `free_bytes`.
     admissions: Semaphore,
     ledger: Mutex<Ledger>,
-    flood_started: Notify,
     next_account_id: AtomicU64,
     start_time: Instant,
 }
@@ -43,7 +42,6 @@ pub(crate) struct MemoryBudget {
 struct Ledger {
     charged_bytes: usize,
     balances: HashMap<u64, Balance>,
-    peak_request_count: usize,
 }
 
 struct Balance {
@@ -95,7 +93,6 @@ impl MemoryBudget {
             free_bytes: Arc::new(Semaphore::new(capacity)),
             admissions: Semaphore::new(MAX_PENDING_ADMISSION_COUNT),
             ledger: Mutex::default(),
-            flood_started: Notify::new(),
             next_account_id: AtomicU64::new(0),
             start_time: Instant::now(),
         })
@@ -124,19 +121,6 @@ impl MemoryBudget {
 
     pub fn get_used_bytes(&self) -> usize {
         self.capacity - self.free_bytes.available_permits()
-    }
-
-    /// Waits until `take_peak_request_count` would return at least `MIN_TRIMMED_REQUEST_COUNT`.
-    pub async fn wait_for_flood(&self) {
-        while self.ledger.lock().peak_request_count < MIN_TRIMMED_REQUEST_COUNT {
-            self.flood_started.notified().await;
-        }
-    }
-
-    /// Returns the most accounts that had charges at one time since the last call.
-    pub fn take_peak_request_count(&self) -> usize {
-        let ledger = &mut *self.ledger.lock();
-        std::mem::replace(&mut ledger.peak_request_count, ledger.balances.len())
     }
 
     fn get_time_us(&self) -> u64 {
@@ -237,10 +221,6 @@ impl Account {
         ledger.charged_bytes += byte_count;
         let create_balance = || Balance { account: Arc::clone(self), byte_count: 0 };
         ledger.balances.entry(self.id).or_insert_with(create_balance).byte_count += byte_count;
-        ledger.peak_request_count = ledger.peak_request_count.max(ledger.balances.len());
-        if ledger.peak_request_count >= MIN_TRIMMED_REQUEST_COUNT {
-            self.budget.flood_started.notify_one();
-        }
         Ok(Charge { account: Arc::clone(self), byte_count, permit: None })
     }
 
@@ -335,7 +315,6 @@ mod tests {
         drop(trickling);
         drop((admission.await.unwrap(), fast));
         assert_eq!(budget.get_used_bytes(), 0);
-        assert_eq!([(); 2].map(|()| budget.take_peak_request_count()), [2, 0]);
     }
 
     #[tokio::test(start_paused = true)]

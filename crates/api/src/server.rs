@@ -20,7 +20,6 @@ use crate::cors::allow_origins;
 use crate::encoding::{Encoded, EncodingCache};
 use crate::error::{ApiError, ApiResult};
 use crate::events::EventHub;
-use crate::heap::trim_heap_after_floods;
 use crate::limits::{
     MAX_BID_QUERY_INTERVAL, MAX_BID_SLOT_DISTANCE, MAX_BLOCKING_TASK_COUNT, MAX_CONNECTION_COUNT,
     MAX_DISK_TASK_COUNT, MAX_FORK_CHOICE_BLOCK_COUNT, MAX_FORK_CHOICE_QUERY_INTERVAL,
@@ -114,7 +113,6 @@ pub async fn serve(listener: TcpListener, context: ApiContext) {
     tokio::join!(
         accept_connections(listener, router, max_connection_count, Arc::clone(&server.memory)),
         server.publish_events(context.events),
-        trim_heap_after_floods(&server.memory),
     );
 }
 
