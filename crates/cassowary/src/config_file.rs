@@ -3,6 +3,7 @@
 //! The file becomes arguments in front of the command line's, so both have one parser. A key that a
 //! flag overrides is checked and left out.
 
+use std::collections::HashMap;
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 
@@ -86,7 +87,7 @@ fn read_arguments(
         argument.get_long().is_some_and(|name| !["config", "help"].contains(&name))
     });
     let flags: Vec<_> = flags.collect();
-    let mut arguments = Vec::new();
+    let (mut arguments, mut keys_by_id) = (Vec::new(), HashMap::new());
     for (key, value) in &table {
         let get_key =
             |argument: &clap::Arg| argument.get_long().unwrap_or_default().replace('-', "_");
@@ -98,6 +99,9 @@ fn read_arguments(
                 flags.into_iter().map(get_key).collect::<Vec<_>>().join(", ")
             );
         };
+        if let Some(other_key) = keys_by_id.insert(argument.get_id(), key) {
+            bail!("the keys {other_key:?} and {key:?} set the same option; remove one");
+        }
         let convert = || {
             let converted = convert_value(argument, value, path.parent().unwrap_or(Path::new("")))?;
             match subcommand.clone().no_binary_name(true).try_get_matches_from(&converted) {
@@ -179,6 +183,7 @@ mod tests {
     fn errors_name_the_key() {
         for (line, expected) in [
             ("peers = []", "unknown key \"peers\""),
+            ("keys_dir = 'other'", "keys \"keys-dir\" and \"keys_dir\" set the same option"),
             ("api = 5052", "key \"api\": invalid value '5052'"),
             ("no_listen = 'yes'", "key \"no_listen\": expected true or false"),
             ("target_peers = [1]", "key \"target_peers\": expected a string or a number"),
