@@ -53,7 +53,10 @@ impl Join<'_> {
             && checkpoint.is_none()
             && !self.has_finality()
         {
-            let (claimed, _) = anchor_file.insert(source.read_anchor(|| {}).await?);
+            let (claimed, bytes) = anchor_file.insert(source.read_anchor(|| {}).await?);
+            if matches!(source, CheckpointSource::File(_)) {
+                Anchor::check_implied_epoch(bytes).map_err(|cause| source.wrap_error(cause))?;
+            }
             tracing::warn!(checkpoint = %claimed, "trusting {source} for the checkpoint, because --checkpoint is not given");
             checkpoint = Some(*claimed);
         }

@@ -4,6 +4,7 @@ use std::io::Write;
 use std::path::Path;
 use std::sync::Arc;
 
+use cassowary_types::constants::SLOTS_PER_EPOCH;
 use cassowary_types::*;
 
 use crate::codec::sections::{Format, write_section};
@@ -76,20 +77,37 @@ impl Anchor {
         output
     }
 
-    /// Returns the checkpoint that either encoding claims.
+    /// Returns the checkpoint that either encoding claims. Fails if `bytes` are incomplete.
     pub fn read_checkpoint(bytes: &[u8]) -> Result<Checkpoint, AnchorError> {
-        Ok(ANCHOR_FORMAT.read_header(bytes)?.read_ssz("checkpoint")?)
+        Ok(Self::read_sections(bytes)?.0)
+    }
+
+    /// No hash covers the epoch of the checkpoint. Fails unless it follows from the block's slot, as
+    /// it does unless a whole epoch was skipped.
+    pub fn check_implied_epoch(bytes: &[u8]) -> Result<(), AnchorError> {
+        let (Checkpoint { epoch, .. }, block, _) = Self::read_sections(bytes)?;
+        let slot = block.message.slot;
+        let is_implied = epoch == slot.div_ceil(SLOTS_PER_EPOCH);
+        is_implied.then_some(()).ok_or(AnchorError::UnconfirmedEpoch { slot, epoch })
+    }
+
+    fn read_sections(bytes: &[u8]) -> Result<(Checkpoint, SignedBeaconBlock, &[u8]), AnchorError> {
+        let mut reader = ANCHOR_FORMAT.read_header(bytes)?;
+        let sections = (
+            reader.read_ssz("checkpoint")?,
+            reader.read_ssz("block")?,
+            reader.read_bytes("state")?,
+        );
+        reader.finish()?;
+        Ok(sections)
     }
 
     /// Reads either encoding, and checks that checkpoint, block and state hash to each other.
     /// `registry` is required without keys, and is shared if given.
     pub fn decode(bytes: &[u8], registry: Option<&Arc<Registry>>) -> Result<Self, AnchorError> {
-        let mut reader = ANCHOR_FORMAT.read_header(bytes)?;
-        let checkpoint = reader.read_ssz("checkpoint")?;
-        let block = Arc::new(reader.read_ssz("block")?);
-        let state = Arc::new(BeaconState::decode(reader.read_bytes("state")?, registry)?);
-        reader.finish()?;
-        let anchor = Self { checkpoint, block, state };
+        let (checkpoint, block, state) = Self::read_sections(bytes)?;
+        let state = Arc::new(BeaconState::decode(state, registry)?);
+        let anchor = Self { checkpoint, block: Arc::new(block), state };
         anchor.check_roots()?;
         Ok(anchor)
     }

@@ -91,6 +91,11 @@ pub enum AnchorError {
     BlockRoot { actual: Root, expected: Root },
     #[error("anchor block slot {slot} is after the start of checkpoint epoch {epoch}")]
     BlockSlot { slot: Slot, epoch: Epoch },
+    #[error(
+        "checkpoint epoch {epoch} does not follow from anchor block slot {slot}, so the file may be \
+         damaged; add --checkpoint with the ROOT:EPOCH that its export printed"
+    )]
+    UnconfirmedEpoch { slot: Slot, epoch: Epoch },
     #[error("anchor state root is {actual}, expected {expected}")]
     StateRoot { actual: Root, expected: Root },
     #[error("anchor genesis block root is {actual}, expected {expected}")]

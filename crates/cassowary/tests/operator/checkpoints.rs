@@ -157,3 +157,33 @@ async fn wiped_node_reports_its_validators_and_takes_its_floor_from_the_file() {
         workspace.start_node("node-0", &format!("--checkpoint-file {EXPORT_FILE}")).await;
     node.wait_for_status(has_finalized_anchor).await;
 }
+
+#[tokio::test]
+async fn truncated_download_does_not_replace_an_export() {
+    let workspace = Workspace::create().await;
+    let anchor = std::fs::read(workspace.get_path("net/genesis.ssz")).unwrap();
+    let (url, _) = start_source(anchor[..anchor.len() - 1].to_vec(), 0).await;
+    std::fs::write(workspace.get_path(EXPORT_FILE), &anchor).unwrap();
+    let arguments = format!("checkpoint export --api {url} --output {EXPORT_FILE}");
+    let log = workspace.run_to_failure(&arguments).await;
+    assert!(log.contains("invalid anchor"), "{log}");
+    assert!(std::fs::read(workspace.get_path(EXPORT_FILE)).unwrap() == anchor);
+}
+
+#[tokio::test]
+async fn file_with_a_damaged_epoch_is_refused_and_an_intact_one_then_joins() {
+    const EPOCH_OFFSET: usize = 16;
+    let workspace = Workspace::create().await;
+    let (_holder, checkpoint) = export_checkpoint(&workspace).await;
+    let mut bytes = std::fs::read(workspace.get_path(EXPORT_FILE)).unwrap();
+    bytes[EPOCH_OFFSET] += 1;
+    std::fs::write(workspace.get_path("damaged.ssz"), bytes).unwrap();
+    let mut joiner = workspace.start_node("joiner", "--checkpoint-file damaged.ssz").await;
+    read_log_until(&mut joiner.log, "so the file may be damaged").await;
+    assert!(!joiner.process.wait().await.unwrap().success());
+
+    let mut joiner =
+        workspace.start_node("joiner", &format!("--checkpoint-file {EXPORT_FILE}")).await;
+    let status = joiner.wait_for_status(has_finalized_anchor).await;
+    assert_eq!(status.stored_finalized.unwrap().to_string(), checkpoint.trim());
+}
