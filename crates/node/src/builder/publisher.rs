@@ -302,6 +302,23 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn later_bid_for_a_finalized_payload_is_dropped_also_from_an_older_file() {
+        let directory = tempfile::tempdir().unwrap();
+        let queue = open_queue(directory.path(), "a.json", 1).await.unwrap();
+        for slot in [63, 64] {
+            assert!(queue.record_bid(&ExecutionPayloadBid { slot, ..Default::default() }, 0));
+        }
+        queue.settle_slots(64, 0);
+        assert_eq!(queue.get_bid_slots(u64::MAX, 1), Some(64..=64));
+        let mut older_progress = queue.copy_progress().0;
+        older_progress.finalized_count = 1;
+        queue.settle_slots(64, 1);
+        for queue in [queue, PayloadQueue::new(older_progress, VecDeque::new(), HashSet::new())] {
+            assert_eq!(queue.get_bid_slots(u64::MAX, 1), None);
+        }
+    }
+
+    #[tokio::test]
     async fn progress_of_an_earlier_launch_of_the_network_is_refused() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("a.json");

@@ -52,6 +52,15 @@ impl Progress {
         self.bids.into_values().flat_map(BTreeMap::into_keys)
     }
 
+    /// A bid for a finalized payload is on a dead branch, whatever its slot. Settling it would need
+    /// a node that still has that slot.
+    fn remove_obsolete_bids(&mut self) {
+        self.bids.retain(|_, slot_bids| {
+            slot_bids.retain(|_, index| *index >= self.finalized_count);
+            !slot_bids.is_empty()
+        });
+    }
+
     fn find_index(&self, bid: &ExecutionPayloadBid) -> Option<usize> {
         self.bids.get(&bid.slot)?.get(&bid.tree_hash_root()).copied()
     }
@@ -100,6 +109,7 @@ impl QueueState {
             tracing::info!(finalized_count = count, "payloads were finalized");
         }
         progress.bids = progress.bids.split_off(&end_slot);
+        progress.remove_obsolete_bids();
         self.first_open_slot = self.first_open_slot.max(end_slot);
         self.version += u64::from(has_changed);
         has_changed
@@ -141,10 +151,11 @@ pub(super) struct PayloadQueue {
 impl PayloadQueue {
     /// `progress` is durable, and `payloads` include all that it has offered and not finalized.
     pub fn new(
-        progress: Progress,
+        mut progress: Progress,
         payloads: VecDeque<QueuedPayload>,
         reserved_bids: HashSet<Root>,
     ) -> Self {
+        progress.remove_obsolete_bids();
         let state = QueueState { progress, version: 0, payloads, first_open_slot: 0 };
         Self {
             state: watch::Sender::new(state),
