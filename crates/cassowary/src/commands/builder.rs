@@ -6,8 +6,8 @@ use std::time::Duration;
 use anyhow::{bail, ensure};
 use cassowary_api::client::ApiClient;
 use cassowary_node::builder::{
-    BuilderKey, BuilderPolicy, LogNormalPolicy, PayloadPlan, PublishError, PublishOptions,
-    RevealMode, publish_payloads, run_builder,
+    BuilderKey, BuilderPolicy, LogNormalPolicy, PayloadPlan, Publication, PublishError,
+    PublishOptions, RevealMode, publish_payloads, run_builder,
 };
 use cassowary_types::constants::MAX_PAYLOAD_BYTES;
 use cassowary_types::{Gwei, NetworkConfig, Root, Slot};
@@ -18,6 +18,9 @@ use crate::bid_nonce::BidNonce;
 use crate::payload_input::Framing;
 use crate::payload_reader::spawn_reader;
 use crate::shutdown::{subscribe_to_hangup, wait_for_shutdown_signal};
+
+/// For blocking tasks at the exit. A DNS lookup cannot be cancelled, and can hang for much longer.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -88,8 +91,17 @@ impl BuilderPolicy for Policy {
     }
 }
 
-#[tokio::main(flavor = "current_thread")]
-pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let keeps_progress = arguments.keep_progress;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let result = runtime.block_on(build_payloads(arguments));
+    runtime.shutdown_timeout(SHUTDOWN_TIMEOUT);
+    // This comes last, since a kill between it and the exit makes the next run repeat the input.
+    let publication = result?.filter(|_| !keeps_progress);
+    Ok(publication.map_or(Ok(()), Publication::remove_progress)?)
+}
+
+async fn build_payloads(arguments: Arguments) -> anyhow::Result<Option<Publication>> {
     let median_bytes = arguments.payload_median_bytes;
     ensure!(
         median_bytes <= MAX_PAYLOAD_BYTES,
@@ -123,7 +135,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let policy = Policy { base, bid_value: arguments.bid_value, nonce, first_bid_delay };
     let Some(path) = arguments.payloads else {
         tokio::select! {
-            result = wait_for_shutdown_signal() => return Ok(result?),
+            result = wait_for_shutdown_signal() => return Ok(result.map(|()| None)?),
             never = run_builder(config, key, arguments.nodes, policy) => match never {},
         }
     };
@@ -145,8 +157,5 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             }
         }
     };
-    if !arguments.keep_progress {
-        publication.remove_progress()?;
-    }
-    Ok(())
+    Ok(Some(publication))
 }
