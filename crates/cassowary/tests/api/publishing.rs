@@ -556,6 +556,68 @@ async fn slow_uploads_go_to_one_node_until_a_payload_is_not_included() {
 }
 
 #[tokio::test]
+async fn slow_uploads_beside_a_fast_one_go_to_one_node_after_a_miss() {
+    let mut network = TestNetwork::start(4000).await;
+    let upload_count = Arc::new(AtomicU64::new(0));
+    let shared = (network.get_url(), upload_count.clone());
+    let answer_request = async move |request: Request| {
+        let (url, upload_count) = shared;
+        if request.uri().path().ends_with("sealed_payloads")
+            && (1..3).contains(&upload_count.fetch_add(1, Ordering::SeqCst))
+        {
+            std::future::pending::<()>().await;
+        }
+        forward_request(&url, request).await
+    };
+    let url = start_server(Router::new().fallback(answer_request)).await;
+    let _builder = network.spawn_builder(&vec![url; 3], &[&"a".repeat(300_000)]);
+    for expected_count in [3, 4] {
+        let bid = network.serve_until_found(TestNetwork::find_bid).await;
+        network.add_block_with_bid(bid);
+        network.await_reveal().await;
+        let reveal_slot = network.read_slot();
+        network.serve_until_found(|it| (it.read_slot() > reveal_slot).then_some(())).await;
+        assert_eq!(upload_count.load(Ordering::SeqCst), expected_count);
+        network.add_own_block(network.read_slot(), PayloadStatus::Empty);
+    }
+}
+
+#[tokio::test]
+async fn hanging_dns_lookup_does_not_delay_the_exit() {
+    let mut network = TestNetwork::start(SLOT_MS).await;
+    // glibc opens `HOSTALIASES` before it sends a query, and this pipe has no writer.
+    let path = network.get_path("aliases");
+    rustix::fs::mkfifoat(rustix::fs::CWD, &path, rustix::fs::Mode::RUSR).unwrap();
+    let mut command = network.create_command(&[network.get_url(), "spare:1".into()], &["a"]);
+    network.expect_success(command.env("HOSTALIASES", path).spawn().unwrap(), &["a"]).await;
+}
+
+/// Expected failure: `journal/F312-slow-builder-clock.md`.
+#[tokio::test]
+#[should_panic(expected = "the bid is late")]
+async fn publisher_with_a_slow_clock_bids_in_time() {
+    let mut network = TestNetwork::start(500).await;
+    let mut config = network.node.config.clone();
+    config.genesis_time += 2;
+    config.save(&network.get_path("network.toml")).unwrap();
+    let bid_slot = Arc::new(AtomicU64::new(0));
+    let shared = (network.get_url(), bid_slot.clone());
+    let answer_request = async move |request: Request| {
+        let (url, bid_slot) = shared;
+        if let Some((_, slot)) = request.uri().path().split_once("/parents/") {
+            bid_slot.store(slot.parse().unwrap(), Ordering::SeqCst);
+        }
+        forward_request(&url, request).await
+    };
+    let url = start_server(Router::new().fallback(answer_request)).await;
+    let _builder = network.spawn_builder(&[url], &["a"]);
+    network.propose_until_found(|it| it.read_log().contains("a slow clock").then_some(())).await;
+    let slot = network.read_slot() + 2;
+    network.propose_until_found(|_| (bid_slot.load(Ordering::SeqCst) >= slot).then_some(())).await;
+    assert!(network.read_slot() < slot, "the bid is late");
+}
+
+#[tokio::test]
 async fn large_payload_is_revealed_after_an_outage_of_one_slot() {
     const OUTAGE: Duration = Duration::from_secs(4);
     for node_count in [1, 3] {

@@ -28,7 +28,7 @@ use cassowary_api::client::{ApiClient, ClientError, Event};
 use cassowary_api::schema::{BidParent, EventTopic};
 use cassowary_types::{
     ENVELOPE_PREFIX_BYTES, ExecutionPayloadBid, NetworkConfig, Root, SignedExecutionPayloadBid,
-    Slot, Timestamp, TreeHash, read_system_time,
+    Slot, Timestamp, TreeHash, get_epoch, read_system_time,
 };
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
@@ -43,7 +43,7 @@ pub use signer::PayloadSigner;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::Instant;
 use uplink::{MIN_CONGESTING_BYTES, UplinkState};
-use uploads::{UploadProgress, detect_outage};
+use uploads::UploadProgress;
 
 /// Parents that the builder bids on per node and round.
 const MAX_BID_PARENT_COUNT: usize = 4;
@@ -230,10 +230,10 @@ impl Builder {
             })
         };
         let Some(queue) = &self.queue else { return Ok(sign_bid(None).await.flatten()) };
-        if self.uplink.lock().is_draining(slot) {
+        let index = queue.count_included(node, slot, parent, cache).await?;
+        if self.uplink.lock().is_draining(slot, index) {
             return Ok(None);
         }
-        let index = queue.count_included(node, slot, parent, cache).await?;
         let content @ Some(_) = queue.get_content(index) else { return Ok(None) };
         let bid =
             sign_bid(content).await.flatten().filter(|bid| queue.record_bid(&bid.message, index));
@@ -258,11 +258,22 @@ impl Builder {
         let mut events = self.nodes[node_index].client.subscribe(&[EventTopic::Block]).await?;
         // The head covers a block that arrived while this builder or the node was down.
         self.check_block(node_index, BlockId::Head, sender).await?;
+        let mut warned_epoch = None;
         while let Some(event) = events.read_event().await? {
-            if let Event::Block(event) = event
-                && event.builder_index == self.signer.key.builder_index
-            {
+            let Event::Block(event) = event else { continue };
+            if event.builder_index == self.signer.key.builder_index {
                 self.check_block(node_index, BlockId::Root(event.block), sender).await?;
+            }
+            let (config, now) = (self.get_config(), read_system_time());
+            let epoch = get_epoch(config.get_slot_at(now));
+            if event.slot > config.get_slot_at(now + config.get_slot_duration() / 6)
+                && warned_epoch.replace(epoch) != Some(epoch)
+            {
+                tracing::warn!(
+                    slot = event.slot,
+                    node = self.nodes[node_index].client.get_url(),
+                    "a block precedes its slot on the local clock; a slow clock makes bids and reveals late"
+                );
             }
         }
         Ok(())
@@ -354,31 +365,10 @@ impl Builder {
         let payload_index = self.queue.as_ref().and_then(|queue| queue.find_index(&bid));
         let is_single_upload = payload_index
             .is_some_and(|index| self.uplink.lock().select_single_upload(slot, index, bytes));
-        let congestion = async {
-            let is_concurrent = !is_single_upload && self.nodes.len() > 1;
-            if payload_index.is_none() || !is_concurrent || bytes < MIN_CONGESTING_BYTES {
-                return false;
-            }
-            let has_outage =
-                detect_outage(&self.nodes, &progress, config.get_slot_duration()).await;
-            let mut uplink = self.uplink.lock();
-            if progress.has_success() {
-                uplink.record_timely_upload();
-                return false;
-            }
-            uplink.record_congestion(slot, progress.count_pending(), bytes, has_outage)
-        };
-        // Retries would take the uplink from the next slot's payload.
-        let cancellation = async {
-            congestion.await.then_some(())?;
-            tracing::warn!(
-                slot,
-                bytes,
-                "all uploads are slow; one node gets later payloads of this size"
-            );
-            tokio::time::sleep(config.get_slot_duration() / 3).await;
-            (!progress.has_success()).then(|| vec![Some(Err(ClientError::StreamTimeout))])
-        };
+        let monitored_index = payload_index
+            .filter(|_| !is_single_upload && self.nodes.len() > 1 && bytes >= MIN_CONGESTING_BYTES);
+        let cancellation =
+            async { self.wait_for_congestion(&progress, slot, monitored_index?, bytes).await };
         let submissions = self.nodes.iter().enumerate().map(async |(index, state)| {
             let node = &state.client;
             if is_single_upload && index != node_index {
@@ -413,10 +403,11 @@ impl Builder {
             let submit = || node.submit_envelope(envelope.clone()).inspect(record_result);
             Some(self.retry_upload(state, submit, deadline).await)
         });
+        let submissions = submissions.map(|it| it.inspect(|result| progress.record_reveal(result)));
         let results = async {
             tokio::select! {
                 results = join_all(submissions) => results,
-                Some(results) = cancellation => results,
+                Some(result) = cancellation => vec![Some(result)],
             }
         };
         let (results, ()) = tokio::join!(results, decision.clone());
@@ -426,6 +417,9 @@ impl Builder {
                 tracing::warn!(slot, %block_root, %error, "no node took the payload")
             }
             Some(Ok(())) => {
+                if monitored_index.is_some() {
+                    self.uplink.lock().record_success(slot);
+                }
                 tracing::info!(slot, %block_root, bytes, "revealed the payload")
             }
         }
