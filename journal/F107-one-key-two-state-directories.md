@@ -11,12 +11,18 @@ With `--bid-value`, the key file is locked, and an abstract Unix socket, named b
 Another independent test killed a publisher after its bid, and started one with another `--state-dir`, which signed the same bid. A bid outlives the lock by up to
 a slot, so a new holder now signs none for one slot. It still reveals its own earlier bids. On processes, that case gave two payloads, against one. Cost: one slot at each start with `--bid-value`.
 
-**Tests.** `copies_of_a_key_with_one_seed_count_no_payload_twice`, `publishers_with_one_key_never_sign_the_same_bid`, `successive_publishers_with_one_bid_value_bid_for_different_slots` and
+That wait failed if the clock stepped back between the two holders, as a reading of the code showed. A new holder therefore also awaits a new head from each node, and bids only for later slots.
+No earlier bid can have that parent. This needs a node that is not behind the last holder's.
+
+**Tests.** `publisher_with_a_bid_value_bids_on_no_parent_from_before_its_start`, `copies_of_a_key_with_one_seed_count_no_payload_twice`, `publishers_with_one_key_never_sign_the_same_bid`, `successive_publishers_with_one_bid_value_bid_for_different_slots` and
 `copy_of_a_key_on_one_machine_publishes_only_with_another_bid_value` in `crates/cassowary/tests/api/publishing.rs` run the command.
 
 **Open.** No lock reaches a copy of the key on another machine, so with one `--bid-value` both still sign the same bids.
-`copies_of_a_key_with_a_fixed_bid_value_never_sign_the_same_bid` is expected to fail. An exact value leaves no bit of the chain's format free.
-The wait also assumes that the clock does not step back by over two thirds of a slot between the two holders.
+`copies_of_a_key_with_a_fixed_bid_value_never_sign_the_same_bid` is expected to fail.
+
+**No fix is possible** while the value is exact and the chain's format stays. The bid's other fields follow from the key, the content, the slot and the branch, the envelope follows from the bid,
+and a signature is unique. Suppose that both processes bid for one slot and branch, and that nothing of one reaches the other except the chain. Each then sees exactly what it sees when it is alone and
+its bid wins, where it must count the payload. So both count it. They would have to choose different slots without any shared knowledge, and the last row below shows what that costs.
 
 | Option | Why it lost |
 | --- | --- |

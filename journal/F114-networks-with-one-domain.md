@@ -19,6 +19,10 @@ contradicts a known committee is refused, and is no forgery.
 **Still open** for two networks of an earlier `genesis`: an optimistic update has no branch, and a single validator gives equal committees.
 `known_issue_optimistic_update_of_a_network_with_the_same_keys_passes` is expected to fail.
 
+**No check of the update can fix it.** It has a header, the seats and their signature, and nothing else. The client's own committee has really signed that header, in the client's domain,
+and the header's roots are opaque. A real header after a gap looks the same. Telling them apart takes more data: the chain of parents, which failed as below, or a branch for each header,
+which Altair's optimistic update and every released node lack. A client that required one would stop following those nodes, and a server that may omit it proves nothing. A new domain would split the running network.
+
 **Built and undone.** The client required a chain of parents from each optimistic header to a known one. On two BLS networks it printed no foreign line, against 111 of 112.
 But while 50 to 67% of the committee sign, a node keeps its last stronger finality update, so the chain grows to thousands of requests. An independent test found a client behind a
 rate limit, and a browser program of 0.4.0, 1,202 slots behind in such a stall. That harms every network. `optimistic_header_needs_no_ancestors_while_under_two_thirds_sign` guards against it.

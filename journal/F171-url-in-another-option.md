@@ -17,3 +17,5 @@ in `crates/cassowary/tests/operator/options.rs`. All run the command.
 **Cost.** A relative path such as `a:b@c` needs a leading `./`. An error shows a file in an absent directory `net.1` as `net.1/***`.
 
 An option that creates its file or directory, such as `--data-dir`, takes `TOKEN@HOST` or `HOST/TOKEN` as that name.
+
+**Open.** `node1/TOKEN` has the form of `net/network.toml`, whose error must name the file. `errors_hide_the_token_after_a_host_without_a_dot` is expected to fail.

@@ -11,3 +11,5 @@ An independent test of the clients found it, in 11 of 24 kills. The slot stayed 
 **Rerun** on processes: all winning bids of 12 kills were revealed.
 
 **Cost.** Each bid is later by one synced write. If that takes over a sixth of a slot, a crash can still leave one slot empty.
+
+**Open** for such a disk: `bid_waits_for_its_record_on_a_slow_disk` is expected to fail. A bid names a parent that is known only shortly before its slot, so it is either late or not recorded. The payload is offered again.

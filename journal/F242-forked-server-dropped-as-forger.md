@@ -14,4 +14,4 @@ and the page makes the same check. Its test is "stops at an invalid signature un
 
 **Rerun** on processes: the client accused no server, and continued with the healed node.
 
-**Cost.** One request. A forger can claim a fork and stay in the list, as it can by answering 503. A server that changes forks between the two requests is still dropped.
+**Cost.** One request. A forger can claim a fork and stay in the list, as it can by answering 503. [F196](F196-forger-hides-behind-503.md) narrows that, and keeps a server that changes forks between two requests.

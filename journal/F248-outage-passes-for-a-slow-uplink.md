@@ -1,8 +1,14 @@
-# F248: a publisher takes a short outage for a slow uplink (open)
+# F248: A publisher took a short outage for a slow uplink
 
-An independent test of [F246](F246-uploads-share-a-slow-uplink.md)'s fix cut a publisher with three nodes off for 0.75 slots, just after its block. It never revealed that payload of 300 KiB, and made no bid for the next slot.
-It offered the payload again later, so nothing was lost. Release 0.5.0 revealed it late, and the chain did not include it either.
+An independent test of the fix for [F246](F246-uploads-share-a-slow-uplink.md) cut a publisher with three nodes off for 0.75 slots, just after its block. It never revealed that payload of 300 KiB, and made no bid for the next slot.
 
-The publisher cancels its uploads if none has ended in time, whatever the cause. No fix was tried. F246's fix stays, since without it a publisher on a slow uplink never publishes.
+**Cause.** The publisher cancelled its uploads if none had ended in time, whatever the reason.
 
-Expected to fail: `large_payload_is_revealed_after_an_outage_of_one_slot`.
+**Fix.** An upload that is refused does not count as slow. While uploads are pending, the publisher sends their nodes a small request in each twelfth of a slot. If none answers, it is an outage, and the
+reveal goes on. A congested uplink can drop those requests too, so an outage explains only the first of successive slow reveals.
+
+**Tests.** `large_payload_is_revealed_after_an_outage_of_one_slot` and `outage_that_holds_up_all_requests_is_not_taken_for_a_slow_uplink` in `crates/cassowary/tests/api/publishing.rs`.
+
+**Rerun** on processes: all nodes got the payload, and the publisher won the next slot. The case of F246 still missed one reveal.
+
+**Cost.** An uplink that delays small requests by over a sixth of a slot costs two reveals. If outages hit two large reveals in succession, the second is given up, and its payload is offered again.
