@@ -1,5 +1,6 @@
 //! Measures the whole process, so this file has only one test.
 #![cfg(all(target_os = "linux", target_env = "gnu"))]
+#![allow(clippy::unwrap_used, reason = "test helpers")]
 
 use std::hint::black_box;
 use std::time::{Duration, Instant};
