@@ -76,7 +76,7 @@ impl Join<'_> {
                     Fallback::OpenStoredAnchor => return Ok(()),
                     Fallback::DownloadAgain => {}
                 },
-                result => return Ok(missing.store_anchor(store, &result?)?),
+                result => return Ok(missing.store_anchor(store, history_reader, &result?)?),
             }
         }
     }

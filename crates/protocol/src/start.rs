@@ -1,10 +1,11 @@
 //! Selects the checkpoint that a node starts from, among those that it trusts: the stored one, the
 //! finality floor and the operator's.
 
+use cassowary_history::AnchorData;
 use cassowary_history::checkpoint::CheckpointError;
 use cassowary_state::Anchor;
 use cassowary_storage::{ChainStore, HistoryReader, StorageError};
-use cassowary_types::{Checkpoint, NetworkConfig, Root, TreeHash, get_start_slot};
+use cassowary_types::{Checkpoint, NetworkConfig, PeriodSummary, Root, TreeHash, get_start_slot};
 
 use crate::ProtocolError;
 
@@ -18,6 +19,8 @@ pub struct MissingAnchor {
     /// Whether the newest candidate is only the operator's, and so can be a mistake.
     is_unconfirmed: bool,
     has_stored_anchor: bool,
+    /// Of the stored anchor's state. Those of every descendant begin with them.
+    stored_summaries: Vec<PeriodSummary>,
 }
 
 /// What follows a failed download of the anchor.
@@ -66,6 +69,8 @@ impl MissingAnchor {
             candidates,
             is_unconfirmed: ![store.get_finalized(), finality_floor].contains(&Some(checkpoint)),
             has_stored_anchor: stored_anchor.is_some(),
+            stored_summaries: stored_anchor
+                .map_or(Vec::new(), |anchor| anchor.state.get_historical_summaries().to_vec()),
         }))
     }
 
@@ -107,9 +112,21 @@ impl MissingAnchor {
         })
     }
 
-    /// Stores `anchor`, which has been verified against `checkpoint`.
-    pub fn store_anchor(&self, store: &ChainStore, anchor: &Anchor) -> Result<(), ProtocolError> {
+    /// Stores `anchor`, which has been verified against `checkpoint`. Nothing is written if it
+    /// conflicts with a trusted checkpoint, the stored state or `history`.
+    pub fn store_anchor(
+        &self,
+        store: &ChainStore,
+        history: &HistoryReader,
+        anchor: &Anchor,
+    ) -> Result<(), ProtocolError> {
         check_descent(anchor, &self.trusted, |_| None)?;
+        history.check_anchor(&AnchorData::new(anchor))?;
+        if let Some(stored) = store.get_finalized()
+            && !anchor.state.get_historical_summaries().starts_with(&self.stored_summaries)
+        {
+            return Err(ProtocolError::ConflictingCheckpoints(stored, anchor.checkpoint));
+        }
         Ok(store.initialize(anchor)?)
     }
 }
@@ -164,6 +181,7 @@ mod tests {
             candidates: vec![checkpoint, genesis],
             is_unconfirmed,
             has_stored_anchor,
+            stored_summaries: Vec::new(),
         };
         for (error, is_contradicted) in [
             (CheckpointError::Unknown { checkpoint, peer_count: 3 }, false),

@@ -29,7 +29,7 @@ pub struct AnchorData {
 }
 
 impl AnchorData {
-    fn new(anchor: &Anchor) -> Self {
+    pub fn new(anchor: &Anchor) -> Self {
         let state = &anchor.state;
         let summaries = state.get_historical_summaries();
         let summary_sibling_roots = merkleize_containers(

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cassowary_history::{
-    ChunkRequest, PayloadCommitments, PayloadRequest, PeriodRequest, TARGET_PAYLOAD_RESPONSE_BYTES,
-    encode_payload_response, write_roots,
+    AnchorData, ChunkRequest, PayloadCommitments, PayloadRequest, PeriodRequest,
+    TARGET_PAYLOAD_RESPONSE_BYTES, encode_payload_response, write_roots,
 };
 use cassowary_light_client::HistoryRecord;
 use cassowary_types::constants::{CURRENT_SYNC_COMMITTEE_FIELD, SLOTS_PER_CHUNK};
@@ -29,6 +29,13 @@ pub struct HistoryReader(pub(super) Arc<Shared>);
 impl HistoryReader {
     pub fn get_coverage(&self) -> Arc<HistoryCoverage> {
         self.0.get_snapshot().coverage
+    }
+
+    /// Fails if the store would refuse `anchor` as that of another chain.
+    pub fn check_anchor(&self, anchor: &AnchorData) -> Result<(), StorageError> {
+        let unproven_coverage = self.0.published.read().unproven_coverage.clone();
+        let coverage = unproven_coverage.unwrap_or_else(|| self.get_coverage());
+        Snapshot { shared: &self.0, coverage }.check_anchor(anchor).map(drop)
     }
 
     /// Proves `slot` against the finalized checkpoint `trusted_root`, by default the anchor.

@@ -40,6 +40,8 @@ pub struct Shared {
 
 pub struct Published {
     pub coverage: Arc<HistoryCoverage>,
+    /// What is stored, while `coverage` is empty because nothing proves the anchor.
+    pub unproven_coverage: Option<Arc<HistoryCoverage>>,
     /// Items that readers withdrew, and the writer has not yet removed from the manifests.
     pub withdrawn_items: Vec<Item>,
 }
@@ -53,7 +55,11 @@ impl Shared {
         Self {
             disk,
             genesis_block_root,
-            published: RwLock::new(Published { coverage, withdrawn_items: Vec::new() }),
+            published: RwLock::new(Published {
+                coverage,
+                unproven_coverage: None,
+                withdrawn_items: Vec::new(),
+            }),
             chunk_indices: Cache::new("chunk_index", CHUNK_INDEX_CACHE_SIZE),
             trusted_states: Cache::new("trusted_state", TRUSTED_STATE_CACHE_SIZE),
             suffixes: Cache::new("suffix", SUFFIX_CACHE_SIZE),
@@ -178,6 +184,28 @@ impl Snapshot<'_> {
             return Ok(suffix.roots[suffix.get_row(slot)]);
         }
         Ok(self.open_chunk_at(slot)?.read_slot_roots(slot..slot + 1)?[0])
+    }
+
+    /// Fails if `given` is provably on another chain than the stored anchor. Returns false if it is
+    /// older, and nothing stored has the block root of its slot.
+    pub fn check_anchor(&self, given: &AnchorData) -> Result<bool, StorageError> {
+        let Some(stored) = &self.coverage.anchor else { return Ok(true) };
+        let (slot, is_newer) = (given.header.slot, given.header.slot > stored.header.slot);
+        let root = match stored.get_recent_root(slot) {
+            _ if is_newer => None,
+            None if slot == 0 => Some(self.shared.genesis_block_root),
+            None => accept_unavailable(self.read_slot_root(slot))?,
+            root => root,
+        };
+        let is_conflicting =
+            if is_newer { given.conflicts_with(stored) } else { stored.conflicts_with(given) };
+        if is_conflicting || root.is_some_and(|root| root != given.root) {
+            return Err(StorageError::ConflictingHistory {
+                stored: stored.root,
+                given: given.root,
+            });
+        }
+        Ok(is_newer || root.is_some())
     }
 
     /// Returns the header and post-state field roots of the finalized checkpoint block `root`.

@@ -133,7 +133,7 @@ impl NodeProcess {
             }
             missing => {
                 missing.map_or(Ok(()), |missing| {
-                    missing.store_anchor(&process.store, &fixture.genesis)
+                    missing.store_anchor(&process.store, &process.history_reader, &fixture.genesis)
                 })?;
                 process.open_node(keys, BTreeSet::new(), environment)?;
             }
@@ -270,7 +270,11 @@ impl NodeProcess {
                     match result {
                         Ok(anchor) => {
                             count_checkpoint(&anchor, &mut network.counters);
-                            join.missing.store_anchor(&self.store, &anchor)?;
+                            join.missing.store_anchor(
+                                &self.store,
+                                &self.history_reader,
+                                &anchor,
+                            )?;
                         }
                         Err(error) => {
                             network.counters.increment("refused_checkpoints");
@@ -279,7 +283,11 @@ impl NodeProcess {
                                     self.download_anchor(join, now);
                                     continue;
                                 }
-                                join.missing.store_anchor(&self.store, &self.fixture.genesis)?;
+                                join.missing.store_anchor(
+                                    &self.store,
+                                    &self.history_reader,
+                                    &self.fixture.genesis,
+                                )?;
                             }
                         }
                     }

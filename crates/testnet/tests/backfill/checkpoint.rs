@@ -5,13 +5,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cassowary_protocol::history::CheckpointError;
-use cassowary_state::Anchor;
-use cassowary_storage::{Disk, HistoryOptions, MemoryDisk, SnapshotStore};
+use cassowary_protocol::start::MissingAnchor;
+use cassowary_state::{Anchor, BlockOptions, ChainBuilder};
+use cassowary_storage::{Disk, HistoryOptions, HistoryStore, MemoryDisk, SnapshotStore};
 use cassowary_testnet::hostile::history::Behaviour;
 use cassowary_types::p2p::PeerId;
 use cassowary_types::{Checkpoint, Epoch, Root, get_start_slot};
 
-use crate::fixture::{LAST_EPOCH, Node, SKIPPED_EPOCH, WITHHELD_EPOCH, get_anchor};
+use crate::fixture::{
+    FIXTURE, HOLDER, KEY_SEED, LAST_EPOCH, Node, SKIPPED_EPOCH, WITHHELD_EPOCH, get_anchor,
+};
 use crate::network::Network;
 
 fn start_download(network: &mut Network, checkpoint: Checkpoint, has_keys: bool) -> PeerId {
@@ -297,4 +300,33 @@ fn download_of_an_older_snapshot_starts_no_replay_from_genesis() {
     network.get_node(joiner).service.set_finalized(get_anchor(LAST_EPOCH).clone());
     network.run_for(Duration::from_secs(40));
     assert_eq!(list_snapshots(&disk), [format!("snapshot-{LAST_EPOCH}")]);
+}
+
+#[test]
+fn distant_checkpoint_of_another_chain_is_refused_before_it_is_stored() {
+    let mut builder = ChainBuilder::new(KEY_SEED, 64);
+    let options =
+        BlockOptions { slot: Some(get_start_slot(LAST_EPOCH + 260)), ..Default::default() };
+    let descendant = builder.fork_at(get_anchor(LAST_EPOCH).state.clone()).build_block(&options);
+    let (descendant, fork) = (descendant.unwrap(), builder.build_block(&options).unwrap());
+    for (has_history, has_chain) in [(true, true), (true, false), (false, true)] {
+        let [history_disk, chain_disk] =
+            [(has_history, &HOLDER.history_disk), (has_chain, &HOLDER.chain_disk)].map(
+                |(is_kept, disk)| {
+                    Arc::new(if is_kept { disk.copy_synced() } else { Default::default() })
+                },
+            );
+        let (config, options) = (&FIXTURE.config, HistoryOptions::default());
+        let chain = Node::open(Default::default(), chain_disk, options, 0).chain;
+        let mut history =
+            HistoryStore::open(history_disk, config.genesis_block_root, options).unwrap();
+        for (anchor, is_accepted) in [(fork.to_anchor(), false), (descendant.to_anchor(), true)] {
+            history.expect_checkpoint(anchor.checkpoint);
+            let (reader, checkpoint) = (history.get_reader(), Some(anchor.checkpoint));
+            let expected = if is_accepted { checkpoint } else { chain.get_finalized() };
+            let missing = MissingAnchor::find(config, &chain, &reader, None, checkpoint);
+            let result = missing.unwrap().unwrap().store_anchor(&chain, &reader, &anchor);
+            assert_eq!((result.is_ok(), chain.get_finalized()), (is_accepted, expected));
+        }
+    }
 }

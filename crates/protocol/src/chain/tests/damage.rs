@@ -43,7 +43,7 @@ fn rejoin(
     let missing = MissingAnchor::find(config, &store, &history, Some(floor.checkpoint), None);
     if let Some(missing) = missing.unwrap() {
         assert_eq!(missing.checkpoint, floor.checkpoint);
-        missing.store_anchor(&store, floor).unwrap();
+        missing.store_anchor(&store, &history, floor).unwrap();
     }
     let mut chain = Chain::open(config.clone(), store).unwrap();
     assert_eq!(chain.get_finalized(), floor.checkpoint);

@@ -148,6 +148,8 @@ impl HistoryStore {
         let mut published = shared.published.write();
         // Items that readers withdrew during the commit stay withdrawn.
         self.withdraw_items(std::mem::take(&mut published.withdrawn_items));
+        published.unproven_coverage =
+            self.is_anchor_unproven.then(|| Arc::new(self.staged.clone()));
         let empty_coverage = HistoryCoverage::new(self.staged.options);
         let coverage = if self.is_anchor_unproven { &empty_coverage } else { &self.staged };
         published.coverage = coverage.build_snapshot(published.coverage.get_version() + 1);

@@ -11,7 +11,7 @@ use cassowary_history::{
     AnchorData, CHUNKS_PER_PERIOD, HistoryAnchor, VerifiedChunk, VerifiedPayloads, VerifiedPeriod,
 };
 use cassowary_types::constants::{SLOTS_PER_CHUNK, SLOTS_PER_PERIOD};
-use cassowary_types::{Checkpoint, Encode, Period, Root, Slot, get_period, get_start_slot};
+use cassowary_types::{Checkpoint, Encode, Period, Slot, get_period, get_start_slot};
 
 use super::coverage::split_chunk_index;
 use super::extent::{Extent, add_checksum_bytes};
@@ -126,19 +126,7 @@ impl HistoryStore {
         if let Some(stored) = &stored {
             let given = anchor.get_data();
             let is_newer = given.header.slot > stored.header.slot;
-            let is_conflicting = if is_newer {
-                given.conflicts_with(stored)
-            } else {
-                let root = self.find_stored_root(stored, given.header.slot)?;
-                is_unproven = root.is_none();
-                stored.conflicts_with(given) || root.is_some_and(|root| root != given.root)
-            };
-            if is_conflicting {
-                return Err(StorageError::ConflictingHistory {
-                    stored: stored.root,
-                    given: given.root,
-                });
-            }
+            is_unproven = !self.get_staged_snapshot().check_anchor(given)?;
             if !is_newer {
                 let (registry, config) =
                     (anchor.get_registry().clone(), anchor.get_config().clone());
@@ -153,19 +141,6 @@ impl HistoryStore {
             self.move_anchor(anchor.get_data().clone())?;
         }
         Ok(anchor)
-    }
-
-    /// Returns the block root of `slot` on the chain of the `stored` anchor, if the store has it.
-    fn find_stored_root(
-        &mut self,
-        stored: &AnchorData,
-        slot: Slot,
-    ) -> Result<Option<Root>, StorageError> {
-        match stored.get_recent_root(slot) {
-            None if slot == 0 => Ok(Some(self.metadata.genesis_block_root)),
-            None => accept_unavailable(self.get_staged_snapshot().read_slot_root(slot)),
-            root => Ok(root),
-        }
     }
 
     /// Stages the newer `anchor`, and links to it what only the previous one had proven. A branch
