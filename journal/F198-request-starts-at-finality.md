@@ -8,5 +8,6 @@ An independent test of the history fixes restarted a follower whose only peer ha
 Probes skip the retry delay, but reserve nothing against other peers, and each peer gets one search in 8 slots.
 
 **Tests.** `heads_converge_beside_a_peer_that_has_only_the_missed_blocks`, `search_finds_a_usable_start_slot_whenever_one_exists`.
+On processes, a heal beside a joiner without backfill took 0.3 slots. Release 0.5.1 had not healed after 67.
 
 **Cost.** For each refusing peer with later finality, every 8 slots: one request for 32 blocks for each halving of the distance.

@@ -8,4 +8,4 @@ Every later start exited too. Release 0.4.0 has this as well.
 **Fix.** The start runs the history store's own check first. It also compares the summaries of the stored state, which a node without `history/` did not do at all.
 A data directory that an earlier release has already changed stays so: remove its `chain/`.
 
-**Test.** `distant_checkpoint_of_another_chain_is_refused_before_it_is_stored`.
+**Test.** `distant_checkpoint_of_another_chain_is_refused_before_it_is_stored`. In the rerun on processes, every later start had the node's own checkpoint.

@@ -88,6 +88,31 @@ fn hostile_majority_delays_a_sync_by_a_bounded_time_per_peer() {
 }
 
 #[test]
+fn unreachable_block_counts_only_over_an_epoch_after_the_last_held_majority() {
+    let blocks = create_builder().build_blocks(600).unwrap();
+    let mut network = Network::new(&blocks, FAST_BYTES_PER_SECOND);
+    network.add_peers(1, Behaviour::WithoutHistory);
+    (0..300).for_each(|_| network.run_step());
+    let Host { sync, importer, .. } = &network.client;
+    let slots = [(566, 602), (566, 603), (567, 603)].map(|(signed_slot, clock_slot)| {
+        sync.find_unreachable_slot(&importer.chain, Some(signed_slot), clock_slot)
+    });
+    assert_eq!(slots, [None, Some(599), None]);
+}
+
+#[test]
+fn probes_of_peers_without_history_delay_a_sync_no_more_than_their_refusals() {
+    let blocks = create_builder().build_blocks(2048).unwrap();
+    let [baseline_seconds, seconds] = [0, 12].map(|peer_count| {
+        let mut network = Network::new(&blocks, FAST_BYTES_PER_SECOND);
+        network.add_peers(peer_count, Behaviour::WithoutHistory);
+        network.add_peers(1, Behaviour::Honest);
+        network.run_until_synced()
+    });
+    assert!(seconds < baseline_seconds + 12.0 * 0.15, "{seconds} s, baseline {baseline_seconds} s");
+}
+
+#[test]
 fn finalized_blocks_arrive_once_from_several_peers_and_without_payloads() {
     let mut builder = create_builder();
     let options = BlockOptions { payload_bytes: 2000, ..Default::default() };

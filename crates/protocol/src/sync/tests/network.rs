@@ -100,6 +100,8 @@ pub enum Behaviour {
     /// It sends a byte before each timeout, and never finishes.
     Trickling,
     Refusing,
+    /// It has no block before its finalized one.
+    WithoutHistory,
     /// It answers with one item, just before the request is overdue.
     Delaying,
     /// Its host is saturated, so each of its round trips is slow.
@@ -179,10 +181,13 @@ impl Network {
             Behaviour::Honest | Behaviour::RateLimited { .. } | Behaviour::Streaming { .. } => {
                 (result, ROUND_TRIP)
             }
+            Behaviour::WithoutHistory if request.service == Service::Chain => (result, ROUND_TRIP),
             Behaviour::Busy => (result, Duration::from_millis(500)),
             Behaviour::Silent => (Err(RequestError::Timeout), request.timeout),
             Behaviour::Trickling => (result, Duration::from_secs(1 << 30)),
-            Behaviour::Refusing => (Err(Refusal::Unavailable.into()), ROUND_TRIP),
+            Behaviour::Refusing | Behaviour::WithoutHistory => {
+                (Err(Refusal::Unavailable.into()), ROUND_TRIP)
+            }
             Behaviour::Delaying => {
                 let mut items = Vec::<Vec<u8>>::from_ssz_bytes(&result.unwrap()).unwrap();
                 items.truncate(1);
