@@ -155,6 +155,30 @@ test("stops at an invalid signature unless the node shows another committee", as
   await page.close();
 });
 
+test("ignores an invalid signature beside a finality update that a long fork can have", async () => {
+  const page = await context.newPage();
+  await page.goto(pageUrl);
+  await waitForLastPeriod(page);
+  const path = "eth/v1/beacon/light_client/updates?start_period=0&count=1";
+  const [oldUpdate] = await (await context.request.get(`${apiUrl}/${path}`)).json();
+  delete oldUpdate.data.next_sync_committee;
+  delete oldUpdate.data.next_sync_committee_branch;
+  await page.route(/finality_update/, async (route) => {
+    await route.fulfill({ response: await route.fetch(), json: oldUpdate });
+  });
+  await page.waitForRequest(/finality_update/);
+  await page.route(/optimistic_update/, async (route) => {
+    const response = await route.fetch();
+    const json = await response.json();
+    if (json.data) json.data.attested_header.beacon.proposer_index = "9999";
+    await route.fulfill({ response, json });
+  });
+  await page.getByText(/The head is \d+ slots old/).waitFor();
+  assert.doesNotMatch(await page.locator("#problem").innerText(), /signature is invalid/);
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  await page.close();
+});
+
 test("names the cause of a failed request", async () => {
   const server = createServer((_, response) => response.end("{}")).listen(0, "127.0.0.1");
   await once(server, "listening");

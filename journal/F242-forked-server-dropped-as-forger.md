@@ -8,7 +8,8 @@ An independent test of the clients found it. A node was cut off for over a perio
 the client only warns and moves on. The builder shares this code.
 
 An independent test of the fix found that the warning after a failed request omitted the signature, and that the example page still stopped. The warning now names it,
-and the page makes the same check. Its test is "stops at an invalid signature unless the node shows another committee"; the long fork was not rerun with the page.
+and the page makes the same check. Its test is "stops at an invalid signature unless the node shows another committee". The bindings themselves ignore an invalid signature if the last finality update does not claim the
+client's committee, so other programs continue too. That test is "ignores an invalid signature beside a finality update that a long fork can have"; the long fork was not rerun with the bindings.
 
 **Test.** `signature_of_a_fork_with_its_own_committee_is_no_forgery` in `crates/cassowary/tests/api/light_client_faults.rs`.
 

@@ -2,8 +2,8 @@
 //! fields, and a failed check throws. See `docs/light-client.md`.
 
 use cassowary_light_client::types::{
-    BeaconBlockHeader, LightClientFinalityUpdate, NETWORK_FORMAT_VERSION, NetworkConfig,
-    SignatureScheme, TreeHash, get_period,
+    BeaconBlockHeader, LightClientFinalityUpdate, LightClientOptimisticUpdate,
+    NETWORK_FORMAT_VERSION, NetworkConfig, SignatureScheme, TreeHash, get_period,
 };
 use cassowary_light_client::{Follower, HistoryRecord, Root, UpdateError, verify_bootstrap};
 use serde_json::from_str;
@@ -26,7 +26,33 @@ fn throw_forgery(result: Result<(), UpdateError>) -> Result<(), JsError> {
 }
 
 #[wasm_bindgen]
-pub struct LightClient(Follower, SignatureScheme);
+pub struct LightClient {
+    follower: Follower,
+    signature_scheme: SignatureScheme,
+    /// The last one that the caller has passed, valid or not. It shows the server's chain.
+    finality_update: Option<LightClientFinalityUpdate>,
+}
+
+impl LightClient {
+    /// A fork of over a period has its own committee. An invalid signature is therefore ignored if the
+    /// server's finality update does not claim the client's committee for `signature_slot`.
+    fn check_latest_update(
+        &self,
+        signature_slot: u64,
+        result: Result<(), UpdateError>,
+    ) -> Result<(), JsError> {
+        let may_be_fork =
+            |update| !self.follower.claims_own_committee(update, get_period(signature_slot));
+        match result {
+            Err(UpdateError::Signature)
+                if self.finality_update.as_ref().is_some_and(may_be_fork) =>
+            {
+                Ok(())
+            }
+            result => throw_forgery(result),
+        }
+    }
+}
 
 #[wasm_bindgen]
 impl LightClient {
@@ -50,50 +76,48 @@ impl LightClient {
             genesis_block_root: Root::ZERO,
             boot_nodes: Vec::new(),
         };
-        Ok(Self(
-            Follower::new(config, trusted_root, bootstrap)?.with_unproven_domain(),
-            signature_scheme,
-        ))
+        let follower = Follower::new(config, trusted_root, bootstrap)?.with_unproven_domain();
+        Ok(Self { follower, signature_scheme, finality_update: None })
     }
 
     /// The scheme that the trusted root proves: `bls` or `stand-in`.
     #[wasm_bindgen(getter, js_name = signatureScheme)]
     pub fn get_signature_scheme(&self) -> String {
-        self.1.to_string()
+        self.signature_scheme.to_string()
     }
 
     #[wasm_bindgen(js_name = getFinalizedHeader)]
     pub fn get_finalized_header(&self) -> Header {
-        self.0.get_finalized_header().into()
+        self.follower.get_finalized_header().into()
     }
 
     #[wasm_bindgen(js_name = getOptimisticHeader)]
     pub fn get_optimistic_header(&self) -> Header {
-        self.0.get_optimistic_header().into()
+        self.follower.get_optimistic_header().into()
     }
 
     /// Returns the period whose update `processUpdate` needs next, if any.
     #[wasm_bindgen(js_name = getRequiredPeriod)]
     pub fn get_required_period(&self, current_slot: u64) -> Option<u64> {
-        self.0.get_next_required_period(get_period(current_slot))
+        self.follower.get_next_required_period(get_period(current_slot))
     }
 
     /// If the required period stays the same after its update, continue with the later periods for
     /// which this holds.
     #[wasm_bindgen(js_name = hasCommittee)]
     pub fn has_committee(&self, period: u64) -> bool {
-        self.0.has_committee(period)
+        self.follower.has_committee(period)
     }
 
     /// Returns whether a period's `update` claims another committee, as that of a long fork does.
     #[wasm_bindgen(js_name = hasForeignCommittee)]
     pub fn has_foreign_committee(&self, update: &str) -> Result<bool, JsError> {
-        Ok(self.0.has_foreign_committee(&from_str(update)?))
+        Ok(self.follower.has_foreign_committee(&from_str(update)?))
     }
 
     #[wasm_bindgen(js_name = processUpdate)]
     pub fn process_update(&mut self, update: &str, current_slot: u64) -> Result<(), JsError> {
-        throw_forgery(self.0.process_update(from_str(update)?, current_slot))
+        throw_forgery(self.follower.process_update(from_str(update)?, current_slot))
     }
 
     /// If the update needs a committee that no period's update has supplied, this can return a root.
@@ -105,16 +129,18 @@ impl LightClient {
         current_slot: u64,
     ) -> Result<Option<String>, JsError> {
         let update: LightClientFinalityUpdate = from_str(update)?;
-        let header = update.finalized_header.beacon;
-        let result = self.0.process_finality_update(update, current_slot);
-        let root = result.as_ref().err().and_then(|it| self.0.find_required_bootstrap(it, &header));
-        throw_forgery(result).map(|()| root.map(|root| root.to_string()))
+        let (header, signature_slot) = (update.finalized_header.beacon, update.signature_slot);
+        self.finality_update = Some(update.clone());
+        let result = self.follower.process_finality_update(update, current_slot);
+        let root =
+            result.as_ref().err().and_then(|it| self.follower.find_required_bootstrap(it, &header));
+        self.check_latest_update(signature_slot, result).map(|()| root.map(|root| root.to_string()))
     }
 
     /// Ignores a bootstrap whose committee is not proven to be the next one.
     #[wasm_bindgen(js_name = offerNextCommittee)]
     pub fn offer_next_committee(&mut self, bootstrap: &str) -> Result<(), JsError> {
-        self.0.offer_next_committee(from_str(bootstrap)?);
+        self.follower.offer_next_committee(from_str(bootstrap)?);
         Ok(())
     }
 
@@ -124,7 +150,10 @@ impl LightClient {
         update: &str,
         current_slot: u64,
     ) -> Result<(), JsError> {
-        throw_forgery(self.0.process_optimistic_update(from_str(update)?, current_slot))
+        let update: LightClientOptimisticUpdate = from_str(update)?;
+        let signature_slot = update.signature_slot;
+        let result = self.follower.process_optimistic_update(update, current_slot);
+        self.check_latest_update(signature_slot, result)
     }
 }
 
