@@ -19,8 +19,10 @@ A slow peer needs its doubled timeout, so a failure there does not cost it its o
 `requests_that_outlast_their_timeout_do_not_exclude_a_peer_that_has_timed_out_once` now measures 17 to 123 s with the lost response included, after 3,000 s or 30,000 s of trickling.
 `extra_probes_do_not_keep_a_slow_peer_from_its_doubled_timeout` covers the slow peer.
 
-The extra requests need free memory. While the node is at its shared budget, trickling peers leave 12 MiB for them, or nothing if a proven peer is connected, and the wait lasts until memory is free.
-Expected to fail: `trickling_peers_do_not_exclude_a_new_peer_above_the_memory_budget`. The new peer gets no request for its item in 600 s, and gets one if memory is free.
+The extra requests need free memory. While the node is at its shared budget, trickling peers leave 12 MiB for them. Any connected proven peer used to reserve those, and now only one with a missing item does.
+Test: `trickling_peers_do_not_exclude_a_new_peer_above_the_memory_budget`.
+
+**Still open:** every payload fits in 12 MiB, but a larger chunk waits until memory is free. Expected to fail: `trickling_peers_do_not_exclude_a_chunk_of_20_mib_above_the_memory_budget`.
 
 Tests: `requests_that_outlast_their_timeout_do_not_exclude_a_new_peer` in `crates/history/src/backfill/tests.rs`, in which the wait is now at most 5 s, and
 `expiry_of_a_poll_or_of_another_service_does_not_extend_the_time_for_an_item` in `crates/protocol`. The long wait was not run on processes; `wasteful-peers` and `only-hostile` still pass. Cost: two more requests, within the total limits.

@@ -24,11 +24,19 @@ fn reservations_shrink_to_their_guarantee_above_the_memory_budget() {
     assert_eq!(scheduler.get_load().1, RESERVED_POOL.guaranteed_bytes);
 }
 
-/// The proven peer has no missing item. Each response of the others lasts until its timeout, which then doubles.
+#[test]
+fn trickling_peers_do_not_exclude_a_new_peer_above_the_memory_budget() {
+    check_new_peer_among_trickling_peers(10 << 20);
+}
+
 #[test]
 #[should_panic(expected = "the new peer got no request for its item")]
-fn trickling_peers_do_not_exclude_a_new_peer_above_the_memory_budget() {
-    const ITEM_BYTES: usize = 10 << 20;
+fn trickling_peers_do_not_exclude_a_chunk_of_20_mib_above_the_memory_budget() {
+    check_new_peer_among_trickling_peers(20 << 20);
+}
+
+/// The proven peer has no missing item. Each response of the others lasts until its timeout, which then doubles.
+fn check_new_peer_among_trickling_peers(item_bytes: usize) {
     const CONNECTION_TIME_S: u64 = 3000;
     install_memory_budget(|| -1);
     let (mut scheduler, mut items) = (Scheduler::new(Default::default()), Inventory::default());
@@ -53,7 +61,7 @@ fn trickling_peers_do_not_exclude_a_new_peer_above_the_memory_budget() {
         }
         for action in scheduler.poll_actions(now) {
             let Action::Request { ticket, peer, max_bytes, timeout, .. } = action else { continue };
-            let byte_count = if peer == new_peer { ITEM_BYTES } else { MAX_RESPONSE_BYTES };
+            let byte_count = if peer == new_peer { item_bytes } else { MAX_RESPONSE_BYTES };
             if byte_count > max_bytes {
                 scheduler.handle_failure(ticket, Failure::TooLarge { byte_count }, now);
             } else if peer == new_peer {

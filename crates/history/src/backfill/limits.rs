@@ -72,6 +72,8 @@ pub const PROBE_INTERVAL: Duration = Duration::from_secs(8);
 pub const SCARCE_SOURCE_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// A search adds four peers a second.
 pub const STALLED_PROBE_INTERVAL: Duration = Duration::from_millis(250);
+/// Half of the time for which a full peer table keeps a new source.
+pub const TRIAL_PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 pub const MIN_SOURCE_COUNT: usize = 4;
 pub const DOWNLOAD_STALL_TIME: Duration = Duration::from_secs(2);
 

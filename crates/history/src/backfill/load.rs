@@ -12,13 +12,16 @@ use super::limits::{
 };
 use super::probes::ClaimClass;
 
-/// A probe that counts towards no `Pool`, and whose timeout is not doubled. One of each kind may be open.
+/// A probe that counts towards no `Pool`, and whose timeout is not doubled.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum ExtraProbe {
-    /// For a peer that has never timed out.
+    /// For a peer that has never timed out. One may be open.
     First,
     /// For any other. Its peer may need the doubled timeout, and so keeps its turn for the pools.
+    /// One may be open.
     Retry,
+    /// A short first request to a new peer in a stalled download. The peer keeps its turn.
+    Trial,
 }
 
 #[derive(Debug)]

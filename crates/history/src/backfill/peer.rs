@@ -41,6 +41,7 @@ pub(super) struct Peer {
     /// Moving average of the responses delivered per second.
     pub response_rate: f64,
     pub response_limit: usize,
+    pub has_had_request: bool,
     /// A request has ended without a response, so later ones may get more time than their timeout.
     pub has_timed_out: bool,
     pub failure_backoff: Backoff,
@@ -63,6 +64,7 @@ impl Peer {
             verified_count: 0,
             response_rate: 0.0,
             response_limit: DEFAULT_RESPONSE_BYTES,
+            has_had_request: false,
             has_timed_out: false,
             failure_backoff: Backoff::default(),
             busy_backoff: Backoff::default(),

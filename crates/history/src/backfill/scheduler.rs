@@ -250,6 +250,10 @@ impl Scheduler {
                 peer.retry_backoff.record_failure(delays, now, &mut self.selector.random);
                 return;
             }
+            Failure::NoResponse if request.extra_probe == Some(ExtraProbe::Trial) => {
+                peer.has_timed_out = true;
+                return;
+            }
             Failure::TooLarge { byte_count } if byte_count > request.reserved_bytes => {
                 if request.reserved_bytes < MAX_RESPONSE_BYTES {
                     return peer.set_response_limit(byte_count);
@@ -302,6 +306,7 @@ impl Scheduler {
         // A probe was charged when it was sent.
         self.probe_credit.add_credit(request.claim_class, f64::from(request.is_probe) - cost);
         match self.requests.values_mut().rfind(|other| other.item == request.item) {
+            Some(_) if request.extra_probe == Some(ExtraProbe::Trial) => {}
             Some(other) => _ = other.straggler_time.get_or_insert(other.send_time),
             None => self.selector.requested.remove(request.item),
         }
@@ -442,6 +447,11 @@ impl Scheduler {
         for kind in [ExtraProbe::First, ExtraProbe::Retry] {
             actions.extend(self.assign_extra_probe(kind, &mut loads, now));
         }
+        while stall_time > DOWNLOAD_STALL_TIME
+            && let Some(action) = self.assign_trial_probe(&mut loads, now)
+        {
+            actions.push(action);
+        }
 
         let ready_times = (self.peers.values())
             .flat_map(|peer| [peer.get_ready_time(), peer.retry_backoff.get_retry_time()]);
@@ -468,30 +478,60 @@ impl Scheduler {
             |it: &Request| it.is_probe && it.is_in_flight && now >= it.send_time + it.timeout;
         if !self.requests.values().any(is_overdue)
             || self.requests.values().any(|request| request.extra_probe == Some(kind))
-            || !self.download_limit.allows_request(true, loads)
-            || loads.total.in_flight_count >= MAX_REQUESTS
-            || loads.total.open_count >= MAX_OPEN_REQUESTS
         {
             return None;
         }
-        let proven_bytes = self.iter_proven_peers().next().map_or(0, |_| PROVEN_RESERVED_BYTES);
-        let free_bytes =
-            self.max_reserved_bytes.saturating_sub(loads.total.reserved_bytes + proven_bytes);
-        let candidates = self.peers.iter().filter(|(id, peer)| {
-            peer.is_unproven()
-                && peer.has_timed_out == (kind == ExtraProbe::Retry)
-                && peer.retry_backoff.is_due(now)
-                && peer.get_ready_time() <= now
-                && peer.response_limit <= free_bytes
-                && loads.get_peer_load(**id).open_count == 0
-                && self.probe_credit.has_credit(peer.claim_class)
-                && peer.claims.items.intersects(&self.selector.missing)
+        let candidates = self.iter_extra_probe_peers(loads, now).filter(|(_, peer)| {
+            peer.has_timed_out == (kind == ExtraProbe::Retry) && peer.retry_backoff.is_due(now)
         });
         let candidates = BTreeSet::from_iter(
             candidates
                 .map(|(id, peer)| (peer.turn_time.max(peer.retry_backoff.get_retry_time()), *id)),
         );
         candidates.into_iter().find_map(|(_, id)| self.assign_item(id, Some(kind), loads, now))
+    }
+
+    /// A full peer table evicts its newest peer long before that peer's turn among silent ones. Trial probes
+    /// are at most half as many as the other probes, so they leave most of a slow downlink to those.
+    fn assign_trial_probe(&mut self, loads: &mut Loads, now: Timestamp) -> Option<Action> {
+        let kind = Some(ExtraProbe::Trial);
+        let trial_count = self.requests.values().filter(|it| it.extra_probe == kind).count();
+        if trial_count >= loads.get_pool_load(Pool::Probes).in_flight_count / 2
+            || loads.proven_in_flight_count > 0
+            || self.download_limit.is_capped
+        {
+            return None;
+        }
+        let candidates = self.iter_extra_probe_peers(loads, now).filter(|it| !it.1.has_had_request);
+        let candidates = BTreeSet::from_iter(candidates.map(|(id, it)| (it.connection_time, *id)));
+        candidates.into_iter().rev().find_map(|(_, id)| self.assign_item(id, kind, loads, now))
+    }
+
+    /// Yields the idle unproven peers with a missing item, if the total limits allow them a request.
+    fn iter_extra_probe_peers(
+        &self,
+        loads: &Loads,
+        now: Timestamp,
+    ) -> impl Iterator<Item = (&PeerId, &Peer)> {
+        let has_capacity = self.download_limit.allows_request(true, loads)
+            && loads.total.in_flight_count < MAX_REQUESTS
+            && loads.total.open_count < MAX_OPEN_REQUESTS;
+        // An extra probe ends at its timeout, so a proven peer that gains an item waits no longer.
+        let has_proven_source = (self.peers.values()).any(|peer| {
+            !peer.is_unproven() && peer.claims.items.intersects(&self.selector.missing)
+        });
+        let proven_bytes = if has_proven_source { PROVEN_RESERVED_BYTES } else { 0 };
+        let free_bytes =
+            self.max_reserved_bytes.saturating_sub(loads.total.reserved_bytes + proven_bytes);
+        self.peers.iter().filter(move |(id, peer)| {
+            has_capacity
+                && peer.is_unproven()
+                && peer.get_ready_time() <= now
+                && peer.response_limit <= free_bytes
+                && loads.get_peer_load(**id).open_count == 0
+                && self.probe_credit.has_credit(peer.claim_class)
+                && peer.claims.items.intersects(&self.selector.missing)
+        })
     }
 
     /// Returns the proven peer with the highest rate among those that can deliver a missing item now.
@@ -559,6 +599,15 @@ impl Scheduler {
         stragglers.min_by_key(|(_, request)| is_ordinary(request)).map(|(ticket, _)| *ticket)
     }
 
+    /// Returns a requested item that `peer` claims, and for which no response has arrived.
+    fn find_unanswered_item(&self, peer: &Peer) -> Option<Item> {
+        self.requests.values().map(|request| request.item).find(|item| {
+            self.selector.missing.contains(*item)
+                && peer.claims.items.contains(*item)
+                && self.requests.values().all(|it| it.item != *item || it.is_in_flight)
+        })
+    }
+
     fn assign_item(
         &mut self,
         id: PeerId,
@@ -567,15 +616,17 @@ impl Scheduler {
         now: Timestamp,
     ) -> Option<Action> {
         let peer = self.peers.get(&id)?;
-        let own_load = loads.get_peer_load(id);
+        let (own_load, is_trial) =
+            (loads.get_peer_load(id), extra_probe == Some(ExtraProbe::Trial));
         let straggler = self.find_straggler(id, peer, now);
         let straggler_item = straggler.map(|ticket| self.requests[&ticket].item);
         // A second copy costs bytes, so it is only for an idle peer or an item that a client needs.
         let item = (straggler_item.filter(|item| self.selector.prioritized.contains(item)))
             .or_else(|| self.selector.select_item(&peer.claims.items))
             .or(straggler_item
-                .filter(|_| own_load.in_flight_count == 0 && !self.download_limit.is_capped))?;
-        if let Some(ticket) = straggler.filter(|_| straggler_item == Some(item)) {
+                .filter(|_| own_load.in_flight_count == 0 && !self.download_limit.is_capped))
+            .or_else(|| is_trial.then(|| self.find_unanswered_item(peer))?)?;
+        if let Some(ticket) = straggler.filter(|_| straggler_item == Some(item) && !is_trial) {
             self.requests.entry(ticket).and_modify(|request| request.straggler_time = None);
         }
 
@@ -586,8 +637,13 @@ impl Scheduler {
         self.next_ticket += 1;
         self.probe_credit.add_credit(peer.claim_class, -f64::from(is_probe));
         self.selector.requested.insert(item);
-        let timeout =
-            BASE_REQUEST_TIMEOUT + Duration::from_secs((max_bytes / MIN_BYTES_PER_SECOND) as u64);
+        let timeout = match is_trial {
+            true => TRIAL_PROBE_TIMEOUT,
+            false => {
+                BASE_REQUEST_TIMEOUT
+                    + Duration::from_secs((max_bytes / MIN_BYTES_PER_SECOND) as u64)
+            }
+        };
         let request = Request {
             peer: id,
             item,
@@ -599,10 +655,12 @@ impl Scheduler {
             extra_probe,
             claim_class: peer.claim_class,
             is_in_flight: true,
-            straggler_time: Some(now + straggler_age),
+            // The ordinary probes of an item keep their pace.
+            straggler_time: (!is_trial).then_some(now + straggler_age),
         };
         loads.add_request(&request, now);
         self.requests.insert(ticket, request);
+        self.peers.entry(id).and_modify(|peer| peer.has_had_request = true);
         Some(Action::Request { ticket, peer: id, item, max_bytes, timeout })
     }
 }

@@ -415,7 +415,7 @@ fn silent_peers_do_not_keep_the_last_item_from_a_proven_source() {
 }
 
 #[test]
-#[should_panic(expected = "the holder got no request")]
 fn peer_that_is_evicted_after_4_s_gets_a_turn_among_silent_peers() {
-    measure_wait_among_silent_peers(false, |step| (4..20).contains(&(step % 40)));
+    let wait = measure_wait_among_silent_peers(false, |step| (4..20).contains(&(step % 40)));
+    assert!(wait < Duration::from_secs(5), "{wait:?}");
 }
