@@ -36,4 +36,5 @@ the larger window would overflow home links, so neither was kept. The unchanged 
 
 A fix would have to push a side's chain with the first packets of a connection, which is a new protocol. With 1 s slots, the same independent check measured at most 1.3 slots.
 
-Test: `long_partition_between_distant_regions_heals_within_two_slots_of_500_ms` in `crates/network/tests/virtual_links/connections.rs`, which is expected to fail.
+Expected to fail: `long_partition_between_distant_regions_heals_within_two_slots_of_500_ms` with tiny responses, and `long_partition_between_distant_regions_heals_within_two_slots_of_1_s` with 7 MB of payloads.
+Both are in `crates/network/tests/virtual_links/connections.rs`.

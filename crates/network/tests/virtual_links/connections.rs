@@ -135,12 +135,22 @@ fn restarted_node_resets_its_old_connections() {
     }
 }
 
-/// A heal needs at least a connection and three requests in sequence: a status, blocks and payloads.
 #[test]
 #[should_panic(expected = "the round trips of a heal exceed two slots")]
 fn long_partition_between_distant_regions_heals_within_two_slots_of_500_ms() {
-    let slot_duration = SECOND / 2;
-    let mut topology = Topology::new_regional([AccessLink::UNIFORM; 2], Region::Europe, 1);
+    check_distant_heal(SECOND / 2, AccessLink::UNIFORM, 1000);
+}
+
+/// The links carry the default payloads of 70 slots in 60 ms.
+#[test]
+#[should_panic(expected = "the round trips of a heal exceed two slots")]
+fn long_partition_between_distant_regions_heals_within_two_slots_of_1_s() {
+    check_distant_heal(SECOND, AccessLink::DATA_CENTRE, 7_000_000);
+}
+
+/// A heal needs at least a connection and three requests in sequence: a status, blocks and payloads.
+fn check_distant_heal(slot_duration: Duration, link: AccessLink, payload_bytes: usize) {
+    let mut topology = Topology::new_regional([link; 2], Region::Europe, 1);
     topology.hosts[1].region = Region::Other;
     let create = |index| CoreConfig { slot_duration, ..create_config(index) };
     let mut network = TestNetwork::new(topology, create).wait_for_connections();
@@ -153,10 +163,10 @@ fn long_partition_between_distant_regions_heals_within_two_slots_of_500_ms() {
         network.run_for(SECOND / 100);
         duration += SECOND / 100;
     }
-    for id in 0..3 {
-        let request = create_request(id, 0, Service::Chain, 1000);
+    for (id, byte_count) in (0..).zip([1000, 1000, payload_bytes]) {
+        let request = create_request(id, 0, Service::Chain, byte_count);
         let (result, request_duration) = network.run_request(1, ChannelId::Live, request);
-        assert_eq!(result, Ok(1000));
+        assert_eq!(result, Ok(byte_count));
         duration += request_duration;
     }
     assert!(
