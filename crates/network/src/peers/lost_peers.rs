@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use cassowary_types::Timestamp;
 use cassowary_types::p2p::PeerId;
@@ -13,6 +14,8 @@ use super::limits::*;
 use super::search::Need;
 use super::{Connection, DialTarget, PeerAction, PeerManager};
 use crate::Direction;
+
+const FIBONACCI_HASH_FACTOR: u8 = 159;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct StoredPeer {
@@ -51,6 +54,16 @@ impl LostPeer {
             first_connected_at,
             dialled_at: Timestamp::ZERO,
         }
+    }
+
+    /// A partition makes all nodes lose their peers at once, so each pair of identities has its own phase.
+    fn is_slow_redial_due(&self, local_peer: PeerId, interval: Duration, now: Timestamp) -> bool {
+        let ([.., local_byte], [.., remote_byte]) = (local_peer.0.0, self.peer.0.0);
+        let phase = remote_byte.wrapping_mul(FIBONACCI_HASH_FACTOR).wrapping_add(local_byte);
+        let get_interval_index = |time: Timestamp| {
+            (time + interval * phase.into() / 256).as_nanos() / interval.as_nanos()
+        };
+        get_interval_index(now) > get_interval_index(self.dialled_at)
     }
 
     /// The classes share the list and the redials equally. Neither churn on this side of a partition
@@ -172,7 +185,7 @@ impl PeerManager {
             if let Some(address) = lost.address
                 && (rank < MAX_REDIALLED_PEERS
                     || needs_peers
-                    || now >= lost.dialled_at + slow_interval)
+                    || lost.is_slow_redial_due(self.config.local_peer, slow_interval, now))
                 && state.backoff.is_due(now)
                 && !self.dials.contains_key(&address)
             {

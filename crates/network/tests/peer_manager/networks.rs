@@ -388,6 +388,30 @@ fn dead_peers_cost_a_node_with_enough_peers_few_dials_and_none_is_left_out() {
     assert!(dial_counts.iter().sum::<usize>() <= 1100 + 56 * 13, "{dial_counts:?}");
 }
 
+/// A partition makes every node lose its peers at once. The newest 8 may all be dead.
+#[test]
+fn rare_redials_of_peers_that_were_lost_together_cover_every_slot() {
+    let create_stored = |index| StoredPeer {
+        peer: get_peer_id(index),
+        address: get_address(index),
+        is_random: true,
+    };
+    let mut node = crate::harness::Node::new(|config| {
+        config.stored_peers = (100..164).map(create_stored).collect()
+    });
+    (1..=4).for_each(|index| assert!(node.accept_peer(index, &Hello::default())));
+    let mut dialled_at = node.now;
+    for _ in 0..40 * SLOT_DURATION.as_secs() {
+        for target in crate::harness::list_dials(&node.run_seconds(1)) {
+            if get_index(target.peer.unwrap()) >= 108 {
+                dialled_at = node.now;
+            }
+            node.manager.handle_dial_failure(target, DialFailure::Timeout, node.now);
+        }
+        assert!(node.now <= dialled_at + SLOT_DURATION, "no dial since {dialled_at:?}");
+    }
+}
+
 #[test]
 fn each_dead_peer_costs_a_node_without_enough_peers_about_one_dial_a_slot() {
     let mut simulation = Simulation::new(42, 48, 48);
