@@ -75,6 +75,8 @@ impl Builder {
         payload_index: usize,
         byte_count: usize,
     ) -> Option<Result<(), ClientError>> {
+        // A block can precede its slot on the local clock, but no upload does.
+        super::sleep_until(self.get_config().get_slot_start(slot)).await;
         let has_outage = self.detect_outage(progress).await;
         let overdue_count = progress.pending_nodes.lock().len();
         let has_success = progress.has_success.load(Ordering::Relaxed);
