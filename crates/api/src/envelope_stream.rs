@@ -2,6 +2,7 @@
 //! would keep the request memory from others for as long as its client reads.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::body::Body;
 use axum::http::header::CONTENT_LENGTH;
@@ -10,15 +11,18 @@ use bytes::Bytes;
 use cassowary_storage::{PAYLOAD_PIECE_BYTES, PayloadReader};
 use cassowary_types::{Decode, ENVELOPE_PREFIX_BYTES, SignedExecutionPayloadEnvelope};
 use futures::{StreamExt, TryStreamExt, stream};
+use tokio::time::{Instant, sleep};
 
 use crate::block_reader::{BlockLocation, BlockReader};
 use crate::encoding::{Annotated, Encoded, serialize_json};
 use crate::error::{ApiError, ApiResult};
-use crate::memory::{Account, attach_guard};
+use crate::limits::TRANSFER_GRACE_PERIOD;
+use crate::memory::{Account, Charge, attach_guard};
 use crate::negotiation::Format;
 use crate::schema::BLOCK_VERSION;
 use crate::server::Server;
 
+const CHARGE_RETRY_INTERVAL: Duration = Duration::from_millis(10);
 const TRANSACTIONS_JSON_START: &str = r#""transactions":"0x"#;
 
 struct EnvelopeEncoder {
@@ -49,12 +53,6 @@ impl EnvelopeEncoder {
         })
     }
 
-    /// hyper takes a piece before it has written all of the previous one, and JSON needs a copy.
-    fn get_working_bytes(&self) -> usize {
-        let piece_count = if self.json_parts.is_some() { 5 } else { 2 };
-        self.reader.get_resident_bytes() + piece_count * PAYLOAD_PIECE_BYTES
-    }
-
     fn encode_piece(&self, index: usize) -> ApiResult<Bytes> {
         let piece = self.reader.read_piece(index)?;
         let Some((start, end)) = &self.json_parts else { return Ok(piece.into()) };
@@ -65,6 +63,19 @@ impl EnvelopeEncoder {
         let end = if index + 1 == self.reader.get_piece_count() { &end[..] } else { &[] };
         let text = serde_utils::hex::encode(transactions);
         Ok([start, text.trim_start_matches("0x").as_bytes(), end].concat().into())
+    }
+}
+
+/// Waits for running downloads to end, or for stalled ones to become overdue.
+async fn charge_buffers(account: &Arc<Account>, format: Format) -> ApiResult<Charge> {
+    // hyper takes a piece before it has written all of the previous one, and JSON needs a copy.
+    let byte_count = PAYLOAD_PIECE_BYTES * if format == Format::Json { 5 } else { 2 };
+    let deadline = Instant::now() + TRANSFER_GRACE_PERIOD;
+    loop {
+        match account.charge_download(byte_count).await {
+            Err(_) if Instant::now() < deadline => sleep(CHARGE_RETRY_INTERVAL).await,
+            result => return result,
+        }
     }
 }
 
@@ -83,9 +94,16 @@ pub(crate) async fn stream_envelope(
         let json_parts = (format == Format::Json).then(|| encode_json_parts(&reader, is_finalized));
         Ok((EnvelopeEncoder { json_parts: json_parts.transpose()?, reader }, file_permit))
     };
+    let start_permit = server.download_starts.reserve_task::<EnvelopeEncoder>().await?;
+    let buffer_charge = charge_buffers(account, format).await?;
     let (encoder, file_permit) = Arc::clone(&server).run_long_read_task(open_envelope).await?;
-    let guard =
-        Arc::new((account.charge_download(encoder.get_working_bytes()).await?, file_permit));
+    account.renew_deadline();
+    let resident_charge = match encoder.reader.get_resident_bytes() {
+        0 => None,
+        byte_count => Some(account.charge_download(byte_count).await?),
+    };
+    drop(start_permit);
+    let guard = Arc::new((buffer_charge, resident_charge, file_permit));
 
     let mut response =
         Encoded { bytes: Bytes::new(), format, version: Some(BLOCK_VERSION) }.into_response();

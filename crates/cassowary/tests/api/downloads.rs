@@ -5,9 +5,10 @@ use cassowary_state::{BlockOptions, BuiltBlock, ChainBuilder};
 use cassowary_storage::{Disk, MemoryDisk, PAYLOAD_PIECE_BYTES};
 use cassowary_types::ENVELOPE_PREFIX_BYTES;
 use cassowary_types::constants::MAX_PAYLOAD_BYTES;
+use futures::future::join_all;
 use serde_json::{Value, json};
 
-use crate::fixture::{ALLOWED_ORIGIN, TestNode, create_chain_builder};
+use crate::fixture::{ALLOWED_ORIGIN, TEST_TIMEOUT, TestNode, create_chain_builder};
 use crate::routes::assert_not_yet_verified;
 
 const ROUTE: &str = "/eth/v1/beacon/execution_payload_envelopes";
@@ -65,6 +66,18 @@ async fn slow_downloads_leave_room_for_a_fast_one_and_outlast_archiving() {
     for (slot, media_type, download) in downloads {
         let body = download.bytes().await.unwrap();
         assert!(media_type == JSON || body == blocks[slot as usize - 1].envelope.encode());
+    }
+}
+
+#[tokio::test]
+async fn burst_of_downloads_waits_for_memory() {
+    let (node, _, _) = start_node(&[300_000]).await;
+    let (client, path) = (node.client.clone().with_timeout(TEST_TIMEOUT), format!("{ROUTE}/1"));
+    for result in
+        join_all((0..200).map(|_| async { client.get_bytes(&path).await.map(drop) })).await
+    {
+        // Only the timeout of a queue depends on the speed of the machine.
+        assert!(!result.is_err_and(|error| error.to_string().contains("request memory")));
     }
 }
 
