@@ -467,3 +467,42 @@ fn blocks_that_a_peer_missed_in_a_partition_bypass_the_upload_limit() {
         }
     }
 }
+
+/// Returns the time in which the estimate reaches 100 Mbit/s, after a busy uplink has recovered from
+/// 1 Mbit/s and `lost_count` of six peers have been cut off.
+fn measure_recovery_time(lost_count: usize) -> Duration {
+    let links = [AccessLink::new(1000.0, 1.0, 0.0)].into_iter().chain([AccessLink::DATA_CENTRE; 6]);
+    let topology = Topology::new_regional(links, Region::Europe, 1);
+    let mut network = TestNetwork::new(topology, create_config).wait_for_connections();
+    subscribe_blocks(&mut network);
+    (1..=6).for_each(|client| start_download(&mut network, client, 0, 400_000));
+    network.run_for(20 * SECOND);
+    let get_mbit_s =
+        |network: &TestNetwork| network.nodes[0].core.get_uplink_rate().unwrap() / 125e3;
+    assert!(get_mbit_s(&network) < 3.0);
+    network.links.set_link(0, AccessLink::DATA_CENTRE);
+    network
+        .links
+        .set_partition(move |source, destination| source.max(destination) > 6 - lost_count);
+    let started_at = network.now;
+    while get_mbit_s(&network) < 100.0 && network.now < started_at + 60 * SECOND {
+        let body = network.now.as_nanos().to_le_bytes().repeat(50).into();
+        network.send_command(
+            0,
+            ChannelId::Live,
+            NetworkCommand::Publish { topic: Topic::Block, body },
+        );
+        network.run_for(SECOND / 5);
+    }
+    network.now - started_at
+}
+
+#[test]
+#[should_panic(expected = "lost peers delayed the recovery")]
+fn lost_peers_do_not_delay_the_recovery_of_the_estimate() {
+    let [usual_time, time] = [0, 4].map(measure_recovery_time);
+    assert!(
+        time <= usual_time + 2 * SECOND,
+        "lost peers delayed the recovery from {usual_time:?} to {time:?}"
+    );
+}
