@@ -100,3 +100,17 @@ fn slow_duplicates_do_not_keep_a_fast_peer_idle() {
     let idle_seconds = measure_idle_seconds(&blocks, 1);
     assert!(idle_seconds < MAX_IDLE_SECONDS, "the fast peer was idle for {idle_seconds:.2} s");
 }
+
+#[test]
+fn fetch_ends_when_gossip_delivers_its_payload() {
+    let blocks = build_chain_with_payloads([PAYLOAD_BYTES].into_iter());
+    let mut network = Network::new(&blocks, 1e6);
+    network.add_peers(1, Behaviour::Honest);
+    while network.received_bytes < 1e6 {
+        network.run_step();
+    }
+    assert!(network.is_fetching_from(get_peer(0)));
+    network.client.importer.chain.import_payload(&blocks[0].envelope).unwrap();
+    (0..200).for_each(|_| network.run_step());
+    assert!(network.received_bytes < 1.1e6, "{}", network.received_bytes);
+}
