@@ -1,6 +1,7 @@
 //! What trees cost to keep, and what a failed relay costs.
 
 use cassowary_shards::{STRIPE_COUNT, split_with_wrong_parity};
+use cassowary_types::SignedExecutionPayloadBid;
 
 use super::*;
 
@@ -199,4 +200,30 @@ fn publisher_spreads_a_large_payload_over_time() {
     assert_eq!(sent_counts.iter().sum::<usize>(), shard_count);
     // 75 shards of 4 KiB fill 50 ms of a 50 Mbit/s downlink.
     assert!(sent_counts.iter().all(|count| *count <= 75), "{sent_counts:?}");
+}
+
+/// Releases before 0.5.2 take a capacity of 0 for 1, and would repeat a refused request without end.
+#[test]
+fn slow_parent_accepts_the_price_that_an_earlier_release_derives_from_its_offer() {
+    for mbit_s in [1.0, 3.0, 5.0, 20.0] {
+        let mut fixture = Fixture::new();
+        fixture.relay.set_uplink_rate(mbit_s * 125e3);
+        let bid = SignedExecutionPayloadBid::default().as_ssz_bytes();
+        fixture.relay.publish_message(Topic::Bid, bid.into(), fixture.now);
+        let mut request = RouteUpdate::default();
+        for stripe in 0..STRIPE_COUNT {
+            let frames = Vec::from_iter((0..2).flat_map(|_| fixture.advance_time().0));
+            let offer = frames.into_iter().rev().find_map(|(peer, frame)| match frame {
+                Frame::Routes(mut updates) if peer == PEERS[0] => updates.pop(),
+                _ => None,
+            });
+            let RouteUpdate { load, capacity, pushed, .. } = offer.unwrap();
+            assert_eq!(pushed.count_ones() as usize, stripe, "{mbit_s} Mbit/s");
+            let price = 50.0 * (f64::from(load + 1) / f64::from(capacity.max(1))).powi(4);
+            request.sequence += 1;
+            request.limits[..stripe].fill(u16::MAX);
+            request.limits[stripe] = price.min(32_767.0) as u16 + 1;
+            fixture.send_frame(PEERS[0], Frame::Routes(vec![request.clone()]));
+        }
+    }
 }

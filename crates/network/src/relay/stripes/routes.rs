@@ -10,8 +10,8 @@ pub type Cost = u16;
 
 /// The uplink, in bytes a second, whose capacity is one child for each stripe.
 pub const REFERENCE_RATE: f64 = 50e6 / 8.0;
-/// What a capacity of 0 stands for.
-const MIN_CAPACITY: f64 = 0.25;
+/// Prices take a capacity of 0 for 1, so such a node adds this to its load.
+pub const ZERO_CAPACITY_LOAD: usize = 3;
 /// Above this, CPU time limits a node before its uplink does.
 const MAX_CAPACITY: f64 = STRIPE_COUNT as f64 * 4.0;
 const PRICE_AT_CAPACITY: f64 = 50.0;
@@ -37,7 +37,7 @@ pub struct RouteUpdate {
     pub sequence: u32,
     /// The `sequence` of the receiver's last update that the sender has applied, or 0.
     pub acknowledged: u32,
-    /// The sender's children in all stripes.
+    /// The sender's children in all stripes, plus `ZERO_CAPACITY_LOAD` if `capacity` is 0.
     pub load: u16,
     pub capacity: u16,
     /// The stripes that the sender pushes to the receiver.
@@ -64,7 +64,7 @@ pub fn iter_stripes(stripes: StripeMask) -> impl Iterator<Item = usize> + Clone 
 /// Returns what a parent with `load` children costs beyond its delay. It rises steeply at the
 /// capacity, because the busiest uplink on a path decides when a large payload is complete.
 pub fn compute_price(load: usize, capacity: u16) -> u32 {
-    let utilization = load as f64 / f64::from(capacity).max(MIN_CAPACITY);
+    let utilization = load as f64 / f64::from(capacity.max(1));
     let price = PRICE_AT_CAPACITY * utilization.powi(4);
     let threshold = f64::from(MAX_CHECKED_PRICE);
     let doubling_count = (price / threshold).max(1.0).log2();

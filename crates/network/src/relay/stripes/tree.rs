@@ -10,7 +10,9 @@ use cassowary_shards::STRIPE_COUNT;
 use rand::Rng;
 use rand::seq::SliceRandom;
 
-use super::routes::{Cost, MAX_CHECKED_PRICE, Route, RouteUpdate, StripeMask, compute_price};
+use super::routes::{
+    Cost, MAX_CHECKED_PRICE, Route, RouteUpdate, StripeMask, ZERO_CAPACITY_LOAD, compute_price,
+};
 use crate::relay::peers::PeerIndex;
 
 /// A node's bits in a path. They wrongly exclude about one in a hundred candidates at a depth of six.
@@ -189,6 +191,10 @@ impl Trees {
         self.links.values().map(|link| link.pushed.count_ones() as usize).sum()
     }
 
+    fn compute_load(&self) -> usize {
+        self.count_children() + if self.capacity == 0 { ZERO_CAPACITY_LOAD } else { 0 }
+    }
+
     fn count_stripe_children(&self, stripe: usize) -> usize {
         self.links.values().filter(|link| link.pushed >> stripe & 1 == 1).count()
     }
@@ -218,7 +224,7 @@ impl Trees {
     }
 
     pub fn handle_update(&mut self, index: PeerIndex, update: RouteUpdate) {
-        let mut load = self.count_children();
+        let mut load = self.compute_load();
         let routes: [_; STRIPE_COUNT] = std::array::from_fn(|stripe| self.get_route(stripe));
         let link = self.links.get_mut(&index);
         let Some(link) = link.filter(|it| it.received.sequence < update.sequence) else { return };
@@ -301,7 +307,7 @@ impl Trees {
             false => {}
         }
         let routes = std::array::from_fn(|stripe| self.get_route(stripe));
-        let load = self.count_children() as u16;
+        let load = self.compute_load() as u16;
         let create_update = |(&index, link): (&PeerIndex, &Link)| {
             let update = RouteUpdate {
                 builder_index: self.builder_index,
