@@ -76,7 +76,9 @@ impl Join<'_> {
                     Fallback::OpenStoredAnchor => return Ok(()),
                     Fallback::DownloadAgain => {}
                 },
-                result => return Ok(missing.store_anchor(store, history_reader, &result?)?),
+                result => {
+                    return Ok(missing.store_anchor(store, &self.history.context, &result?)?);
+                }
             }
         }
     }

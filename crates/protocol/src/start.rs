@@ -8,6 +8,7 @@ use cassowary_storage::{ChainStore, HistoryReader, StorageError};
 use cassowary_types::{Checkpoint, NetworkConfig, PeriodSummary, Root, TreeHash, get_start_slot};
 
 use crate::ProtocolError;
+use crate::history::JobContext;
 
 /// An anchor that the driver has to obtain before it can open the node.
 #[derive(Debug)]
@@ -117,16 +118,17 @@ impl MissingAnchor {
     pub fn store_anchor(
         &self,
         store: &ChainStore,
-        history: &HistoryReader,
+        history: &JobContext,
         anchor: &Anchor,
     ) -> Result<(), ProtocolError> {
         check_descent(anchor, &self.trusted, |_| None)?;
-        history.check_anchor(&AnchorData::new(anchor))?;
+        history.reader.check_anchor(&AnchorData::new(anchor))?;
         if let Some(stored) = store.get_finalized()
             && !anchor.state.get_historical_summaries().starts_with(&self.stored_summaries)
         {
             return Err(ProtocolError::ConflictingCheckpoints(stored, anchor.checkpoint));
         }
+        history.keep_payloads(anchor)?;
         Ok(store.initialize(anchor)?)
     }
 }

@@ -5,12 +5,11 @@ use std::time::{Duration, Instant};
 
 use cassowary_network::Channel;
 use cassowary_protocol::history::{
-    HistoryProgress, HistoryService, HistoryStores, JobContext, Output, RootRequest,
-    SchedulerOptions,
+    HistoryProgress, HistoryService, JobContext, Output, RootRequest, SchedulerOptions,
 };
 use cassowary_state::Anchor;
 use cassowary_storage::StorageError;
-use cassowary_types::{NetworkConfig, Slot};
+use cassowary_types::Slot;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 
@@ -32,9 +31,8 @@ pub(super) struct Channels {
 }
 
 pub(super) fn spawn_service(
-    config: NetworkConfig,
+    context: Arc<JobContext>,
     options: HistoryDriverOptions,
-    stores: HistoryStores,
     mut channels: Channels,
 ) -> std::io::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread()
@@ -44,7 +42,6 @@ pub(super) fn spawn_service(
         .thread_name("history-worker")
         .on_thread_start(create_priority_hook(BACKGROUND_NICENESS))
         .build()?;
-    let context = Arc::new(JobContext::new(config, stores));
     let scheduler_options = SchedulerOptions {
         order: options.order,
         seed: rand::random(),

@@ -8,6 +8,7 @@ mod driver;
 use std::sync::Arc;
 
 use cassowary_network::Channel;
+use cassowary_protocol::history::JobContext;
 pub use cassowary_protocol::history::{
     CheckpointError, DownloadOrder, HistoryProgress, HistoryStores, RootRequest,
 };
@@ -49,6 +50,7 @@ struct CheckpointRequest {
 /// The service stops when its last handle is dropped, or when the network stops.
 #[derive(Clone)]
 pub struct HistoryHandle {
+    pub(crate) context: Arc<JobContext>,
     finalized: watch::Sender<Option<Anchor>>,
     prioritized_slots: mpsc::Sender<Slot>,
     prioritized_roots: mpsc::Sender<RootRequest>,
@@ -81,8 +83,10 @@ impl HistoryHandle {
             progress: progress_sender,
             failure: failure_sender,
         };
-        driver::spawn_service(config, options, stores, channels)?;
+        let context = Arc::new(JobContext::new(config, stores));
+        driver::spawn_service(context.clone(), options, channels)?;
         Ok(Self {
+            context,
             finalized,
             prioritized_slots,
             prioritized_roots,

@@ -35,7 +35,7 @@ pub struct JobContext {
     pub(super) config: NetworkConfig,
     /// The service runs one write job at a time, so no job waits for this lock.
     store: Mutex<HistoryStore>,
-    pub(super) reader: HistoryReader,
+    pub(crate) reader: HistoryReader,
     pub(super) snapshots: SnapshotStore,
     chain: ChainStore,
 }
@@ -172,6 +172,11 @@ impl JobContext {
     pub fn new(config: NetworkConfig, stores: HistoryStores) -> Self {
         let HistoryStores { history, snapshots, chain } = stores;
         Self { config, reader: history.get_reader(), store: history.into(), snapshots, chain }
+    }
+
+    /// Copies to the history the payloads that the chain store would drop in a jump to `anchor`.
+    pub(crate) fn keep_payloads(&self, anchor: &Anchor) -> Result<(), StorageError> {
+        self.store.lock().keep_payloads(&HistoryAnchor::new(anchor, &self.config), &self.chain)
     }
 
     fn verify(&self, request: ItemRequest, response: Bytes) -> Outcome {

@@ -70,6 +70,21 @@ impl ChainStore {
         Ok(self.reclaim_space()?)
     }
 
+    /// Yields the slot and root of each block in `slots` whose payload is stored. Those on the chain of
+    /// the newest block come first, and then a second time.
+    pub(crate) fn iter_payload_keys(
+        &self,
+        slots: Range<Slot>,
+    ) -> impl Iterator<Item = (Slot, Root)> {
+        let table = self.get_table();
+        let newest_key = table.iter_keys(Column::Leaf, 0..Slot::MAX).next_back();
+        let all_keys = table.iter_keys(Column::Payload, slots.clone());
+        let ancestors = newest_key.into_iter().flat_map(|key| self.0.blocks.iter_ancestors(key.1));
+        ancestors
+            .filter(move |key| slots.contains(&key.0) && table.has_key(Column::Payload, *key))
+            .chain(all_keys)
+    }
+
     /// Makes `checkpoint`, a stored descendant of the finalized block, durable together with every
     /// added block, and drops the blocks that conflict with it.
     pub fn finalize(&self, checkpoint: Checkpoint) -> Result<(), StorageError> {

@@ -12,14 +12,14 @@ use cassowary_history::{
 use cassowary_types::constants::{SLOTS_PER_CHUNK, SLOTS_PER_PERIOD};
 use cassowary_types::merkle::merkleize;
 use cassowary_types::{
-    BeaconBlockHeader, BlockRecord, Encode, Period, SignedExecutionPayloadEnvelope, Slot,
+    BeaconBlockHeader, BlockRecord, Encode, Period, Root, SignedExecutionPayloadEnvelope, Slot,
     SyncCommittee, SyncCommittees, get_period, get_start_slot,
 };
 
 use super::HistoryError::{self, NotYetVerified};
 use super::suffix::SuffixRecord;
 use super::{HistoryStore, accept_unavailable};
-use crate::StorageError;
+use crate::{ChainStore, StorageError};
 
 /// Blocks that this node finalized itself: consecutive, and up to the anchor's block.
 pub trait BlockSource {
@@ -61,6 +61,54 @@ impl HistoryStore {
         self.commit()?;
         Ok(needed_slot)
     }
+
+    /// Stores the retained payloads that `chain` drops if it is initialized with `anchor`, and commits.
+    /// Each is served once a chunk shows that it is included, and withdrawn if that has another block.
+    pub fn keep_payloads(
+        &mut self,
+        anchor: &HistoryAnchor,
+        chain: &ChainStore,
+    ) -> Result<(), StorageError> {
+        let data = anchor.get_data();
+        if chain.has_block(data.root) || chain.has_block(data.header.parent_root) {
+            return Ok(());
+        }
+        let retention = self.staged.options.payload_retention.unwrap_or(Slot::MAX);
+        let slots = data.header.slot.saturating_sub(retention)..data.header.slot;
+        let mut has_written = false;
+        for (slot, root) in chain.iter_payload_keys(slots) {
+            if !self.staged.has_payload(slot)
+                && data.get_recent_root(slot).is_none_or(|expected| expected == root)
+                && let Some(record) = accept_unavailable(require_present(chain.read_record(root)))?
+            {
+                self.copy_payload(anchor, chain, &record)?;
+                self.staged.lost_items.chunk_indices.insert(slot / SLOTS_PER_CHUNK);
+                has_written = true;
+            }
+        }
+        if has_written { self.commit() } else { Ok(()) }
+    }
+
+    /// Stores the payload of `record` from `source`, if it is retained, not yet stored, and valid.
+    fn copy_payload(
+        &mut self,
+        anchor: &HistoryAnchor,
+        source: &dyn BlockSource,
+        record: &BlockRecord,
+    ) -> Result<(), StorageError> {
+        let block = &record.block.message;
+        let bid = block.get_bid();
+        if !self.staged.has_payload(block.slot)
+            && block.slot >= self.staged.get_payload_start_slot()
+            && let Some(envelope) = accept_unavailable(require_present(source.get_payload(record)))?
+            && let Some(signer) =
+                anchor.get_registry().get_bid_signer(bid.builder_index, block.proposer_index)
+            && envelope.verify(record.root, bid, signer, anchor.get_config()).is_ok()
+        {
+            self.write_payload(block.slot, &envelope.as_ssz_bytes())?;
+        }
+        Ok(())
+    }
 }
 
 struct Archiver<'a> {
@@ -92,6 +140,20 @@ fn require_valid<T>(result: Result<T, VerifyError>) -> Result<T, HistoryError> {
 impl Archiver<'_> {
     fn get_record_at(&self, slot: Slot) -> Result<BlockRecord, HistoryError> {
         require_present(self.source.get_record_at(slot))
+    }
+
+    /// Returns the first record at or after `start_slot`.
+    fn find_record_from(&self, start_slot: Slot) -> Result<BlockRecord, HistoryError> {
+        let (mut slots, mut result) = (start_slot..self.anchor.get_slot() + 1, Err(NotYetVerified));
+        while !slots.is_empty() {
+            let middle_slot = slots.start.midpoint(slots.end);
+            let record = self.get_record_at(middle_slot)?;
+            match record.block.message.slot {
+                slot if slot < start_slot => slots.start = middle_slot + 1,
+                slot => (slots.end, result) = (slot, Ok(record)),
+            }
+        }
+        result
     }
 
     /// Returns the first slot of the oldest chunk whose blocks the source has to keep.
@@ -131,24 +193,15 @@ impl Archiver<'_> {
         let child_chunk = self.store.staged.find_child_chunk(index, record.block.message.slot);
         let mut included_hash = child_chunk.map(|entry| entry.summary.first_parent_payload_hash);
         let is_final = included_hash.is_some();
+        if !is_final && let Some(child) = accept_unavailable(self.find_record_from(slots.end))? {
+            included_hash = Some(child.block.message.get_bid().parent_payload_hash);
+        }
         let mut records = Vec::new();
         while record.block.message.slot >= slots.start {
             let block = &record.block.message;
             let bid = block.get_bid();
-            if included_hash == Some(bid.payload_hash)
-                && !self.store.staged.has_payload(block.slot)
-                && block.slot >= self.store.staged.get_payload_start_slot()
-                && let Some(envelope) =
-                    accept_unavailable(require_present(self.source.get_payload(&record)))?
-                && (self
-                    .anchor
-                    .get_registry()
-                    .get_bid_signer(bid.builder_index, block.proposer_index))
-                .is_some_and(|signer| {
-                    envelope.verify(record.root, bid, signer, self.anchor.get_config()).is_ok()
-                })
-            {
-                self.store.write_payload(block.slot, &envelope.as_ssz_bytes())?;
+            if included_hash == Some(bid.payload_hash) {
+                self.store.copy_payload(self.anchor, self.source, &record)?;
             }
             included_hash = Some(bid.parent_payload_hash);
             records.push(SuffixRecord {
@@ -196,6 +249,20 @@ impl Archiver<'_> {
         Ok(contents)
     }
 
+    /// Returns the block root of each slot of `request`. Those before the source's first block, as
+    /// in the chunk of a join, come from the previous anchor.
+    fn compute_slot_roots(&mut self, request: ChunkRequest) -> Result<Vec<Root>, HistoryError> {
+        if let Some(contents) = accept_unavailable(self.build_chunk(request))? {
+            return Ok(contents.compute_layout(request).get_slot_roots());
+        }
+        let get_root = |slot| match accept_unavailable(self.get_record_at(slot))? {
+            Some(record) => Ok(record.root),
+            None => (self.previous_anchor.as_ref().and_then(|it| it.get_recent_root(slot)))
+                .ok_or(NotYetVerified),
+        };
+        request.get_slots().map(get_root).collect()
+    }
+
     fn archive_chunk(&mut self, mut request: ChunkRequest) -> Result<(), HistoryError> {
         let mut contents = self.build_chunk(request)?;
         if request.has_branch {
@@ -203,10 +270,8 @@ impl Archiver<'_> {
             let mut tree = manifest.map(|manifest| manifest.tree.clone()).unwrap_or_default();
             tree.complete_branch(request.index, |index| {
                 // Only a chunk that no anchor's `block_roots` held needs this.
-                let sibling_request = ChunkRequest { index, ..request };
-                let sibling = accept_unavailable(self.build_chunk(sibling_request))?;
-                let roots =
-                    sibling.map(|sibling| sibling.compute_layout(sibling_request).get_slot_roots());
+                let sibling = ChunkRequest { index, ..request };
+                let roots = accept_unavailable(self.compute_slot_roots(sibling))?;
                 Ok::<_, StorageError>(roots.map(|roots| merkleize(&roots, CHUNK_DEPTH)))
             })?;
             contents.branch = tree.get_branch(request.index);

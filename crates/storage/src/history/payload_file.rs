@@ -137,6 +137,13 @@ impl PayloadFile {
         Ok(intact_length)
     }
 
+    /// Frees the envelopes after `end_offset`, which a failed commit has left. It frees only whole disk
+    /// blocks, since cutting an unreadable one would fail.
+    pub fn discard_after(&self, end_offset: u64) -> io::Result<()> {
+        let length = end_offset.max(TABLE_BYTES).next_multiple_of(BLOCK_BYTES as u64);
+        if self.data.get_length()? > length { self.data.set_length(length) } else { Ok(()) }
+    }
+
     /// Appends the envelope of `slot`, and returns the file's new length.
     pub fn append(&self, slot: Slot, envelope: &[u8]) -> io::Result<u64> {
         let offset = self.data.get_length()?.max(TABLE_BYTES);

@@ -133,7 +133,7 @@ impl NodeProcess {
             }
             missing => {
                 missing.map_or(Ok(()), |missing| {
-                    missing.store_anchor(&process.store, &process.history_reader, &fixture.genesis)
+                    missing.store_anchor(&process.store, &process.job_context, &fixture.genesis)
                 })?;
                 process.open_node(keys, BTreeSet::new(), environment)?;
             }
@@ -270,11 +270,7 @@ impl NodeProcess {
                     match result {
                         Ok(anchor) => {
                             count_checkpoint(&anchor, &mut network.counters);
-                            join.missing.store_anchor(
-                                &self.store,
-                                &self.history_reader,
-                                &anchor,
-                            )?;
+                            join.missing.store_anchor(&self.store, &self.job_context, &anchor)?;
                         }
                         Err(error) => {
                             network.counters.increment("refused_checkpoints");
@@ -285,7 +281,7 @@ impl NodeProcess {
                                 }
                                 join.missing.store_anchor(
                                     &self.store,
-                                    &self.history_reader,
+                                    &self.job_context,
                                     &self.fixture.genesis,
                                 )?;
                             }

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cassowary_protocol::history::CheckpointError;
+use cassowary_protocol::history::{CheckpointError, HistoryStores, JobContext};
 use cassowary_protocol::start::MissingAnchor;
 use cassowary_state::{Anchor, BlockOptions, ChainBuilder};
 use cassowary_storage::{Disk, HistoryOptions, HistoryStore, MemoryDisk, SnapshotStore};
@@ -318,15 +318,66 @@ fn distant_checkpoint_of_another_chain_is_refused_before_it_is_stored() {
             );
         let (config, options) = (&FIXTURE.config, HistoryOptions::default());
         let chain = Node::open(Default::default(), chain_disk, options, 0).chain;
-        let mut history =
-            HistoryStore::open(history_disk, config.genesis_block_root, options).unwrap();
+        let root = config.genesis_block_root;
+        let mut history = HistoryStore::open(history_disk.clone(), root, options).unwrap();
+        // Both checkpoints have this epoch.
+        history.expect_checkpoint(fork.to_anchor().checkpoint);
+        let (reader, snapshots) =
+            (history.get_reader(), SnapshotStore::open(history_disk, root).unwrap());
+        let context = JobContext::new(
+            config.clone(),
+            HistoryStores { history, snapshots, chain: chain.clone() },
+        );
         for (anchor, is_accepted) in [(fork.to_anchor(), false), (descendant.to_anchor(), true)] {
-            history.expect_checkpoint(anchor.checkpoint);
-            let (reader, checkpoint) = (history.get_reader(), Some(anchor.checkpoint));
+            let checkpoint = Some(anchor.checkpoint);
             let expected = if is_accepted { checkpoint } else { chain.get_finalized() };
             let missing = MissingAnchor::find(config, &chain, &reader, None, checkpoint);
-            let result = missing.unwrap().unwrap().store_anchor(&chain, &reader, &anchor);
+            let result = missing.unwrap().unwrap().store_anchor(&chain, &context, &anchor);
             assert_eq!((result.is_ok(), chain.get_finalized()), (is_accepted, expected));
         }
+    }
+}
+
+#[test]
+fn rejoin_keeps_the_unfinalized_payloads_that_peers_have_pruned() {
+    for history_slots in [None, Some(0)] {
+        let options = HistoryOptions { history_slots, payload_retention: None };
+        let mut network = Network::new(12);
+        let node = network.add_empty_node(options);
+        network.get_node(node).initialize(get_anchor(0));
+        network.get_node(node).finalize(3);
+        network.run_for(Duration::from_secs(1));
+        let Node { context, reader, chain, history_disk, chain_disk, .. } =
+            network.remove_node(node);
+        // The chain has another block in slot 330.
+        let fork_options =
+            BlockOptions { slot: Some(330), payload_bytes: 7, ..BlockOptions::default() };
+        let mut builder = ChainBuilder::new(KEY_SEED, 64).fork_at(get_anchor(9).state.clone());
+        let fork = builder.build_block(&fork_options).unwrap();
+        for built in FIXTURE.blocks.range(97..320).map(|(_, built)| built).chain([&fork]) {
+            chain.add_block(&built.block, &built.state).unwrap();
+            chain.add_payload(&built.envelope).unwrap();
+        }
+
+        let anchor = get_anchor(LAST_EPOCH);
+        let missing =
+            MissingAnchor::find(&FIXTURE.config, &chain, &reader, None, Some(anchor.checkpoint));
+        missing.unwrap().unwrap().store_anchor(&chain, &context, anchor).unwrap();
+        let [history_disk, chain_disk] =
+            [history_disk, chain_disk].map(|disk| Arc::new(disk.copy_synced()));
+        let mut node = Node::open(history_disk, chain_disk, options, 0);
+        assert!(node.reader.get_payload(300).is_err());
+        node.service.set_finalized(anchor.clone());
+        network.add_holder();
+        let node = network.add_node(node);
+        network.run_for(Duration::from_secs(60));
+
+        let node = &network.nodes[&node];
+        for (slot, built) in FIXTURE.blocks.range(..320) {
+            let expected = FIXTURE.included_slots.contains(slot).then_some(&*built.envelope);
+            assert!(node.reader.get_payload(*slot).ok().as_ref() == expected, "slot {slot}");
+        }
+        assert_eq!(node.reader.get_coverage().get_payload_ranges()[0], 0..=319);
+        node.assert_history_is_real();
     }
 }

@@ -1,8 +1,9 @@
 //! A node starts on a damaged chain store as the driver starts it, and carries on.
 
-use cassowary_storage::{Disk, HistoryStore};
+use cassowary_storage::{Disk, HistoryStore, SnapshotStore};
 
 use super::*;
+use crate::history::{HistoryStores, JobContext};
 use crate::start::MissingAnchor;
 
 #[derive(Clone, Copy, Debug)]
@@ -38,9 +39,13 @@ fn rejoin(
 ) -> Harness {
     let store = ChainStore::open(disk.clone(), config).unwrap();
     let history_disk = Arc::new(MemoryDisk::default());
-    let history = HistoryStore::open(history_disk, config.genesis_block_root, Default::default());
-    let history = history.unwrap().get_reader();
-    let missing = MissingAnchor::find(config, &store, &history, Some(floor.checkpoint), None);
+    let root = config.genesis_block_root;
+    let history = HistoryStore::open(history_disk.clone(), root, Default::default()).unwrap();
+    let snapshots = SnapshotStore::open(history_disk, root).unwrap();
+    let history =
+        JobContext::new(config.clone(), HistoryStores { history, snapshots, chain: store.clone() });
+    let missing =
+        MissingAnchor::find(config, &store, &history.reader, Some(floor.checkpoint), None);
     if let Some(missing) = missing.unwrap() {
         assert_eq!(missing.checkpoint, floor.checkpoint);
         missing.store_anchor(&store, &history, floor).unwrap();

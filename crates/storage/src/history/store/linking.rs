@@ -147,22 +147,32 @@ impl HistoryStore {
         Ok(())
     }
 
-    /// Withdraws the payloads in the slots of `entry` that are not those of its blocks, as after the
-    /// replacement of another chain's chunk.
-    pub(super) fn check_payloads(&mut self, entry: &ChunkEntry) -> Result<(), StorageError> {
-        let (stored_slots, slots) =
-            (self.staged.get_payloads(entry.index).slots, entry.get_request().get_slots());
+    /// Withdraws the payloads after the first `checked_slot_count` slots of `entry` that are not those of
+    /// its blocks, as after `keep_payloads` or the replacement of another chain's chunk.
+    pub(super) fn check_payloads(
+        &mut self,
+        entry: &ChunkEntry,
+        checked_slot_count: u16,
+    ) -> Result<(), StorageError> {
+        let slots = entry.get_request().get_slots();
+        let unchecked_slots = slots.clone().skip(checked_slot_count.into());
+        let stored_slots =
+            Vec::from_iter(unchecked_slots.filter(|it| self.staged.has_payload(*it)));
         if stored_slots.is_empty() {
             return Ok(());
         }
         let Some(slot_roots) = self.read_slot_roots(entry)? else { return Ok(()) };
         let (file, mut items) = (PayloadFile::open(&*self.shared.disk, slots.start)?, Vec::new());
-        for (slot, root) in slots.zip(slot_roots).filter(|(slot, _)| stored_slots.contains(*slot)) {
-            if !file.read(slot)?.is_some_and(|envelope| is_envelope_of_block(&envelope, root)) {
-                items.push(Item::Payload(slot));
+        for slot in stored_slots {
+            let root = slot_roots[(slot - slots.start) as usize];
+            match file.read(slot)? {
+                Some(envelope) if is_envelope_of_block(&envelope, root) => continue,
+                Some(_) => {}
+                None => self.shared.report_damage(Item::Payload(slot)),
             }
+            items.push(Item::Payload(slot));
         }
-        self.withdraw_damaged_items(items);
+        self.withdraw_items(items);
         Ok(())
     }
 }

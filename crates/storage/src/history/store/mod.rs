@@ -245,10 +245,7 @@ impl HistoryStore {
         // The anchor may have moved since `chunk` was verified.
         self.staged.unlinked_indices.insert(index);
         self.link_chunks(index..=index)?;
-        if linked_slot_count == 0 {
-            self.check_payloads(&entry)?;
-        }
-        Ok(())
+        self.check_payloads(&entry, linked_slot_count)
     }
 
     /// Stores `period`, unless the same or a better update is stored. Later signatures are better.
@@ -327,11 +324,13 @@ impl HistoryStore {
             return Ok(file.clone());
         }
         let file = PayloadFile::open(&*self.shared.disk, start_slot)?;
+        let indices =
+            start_slot / SLOTS_PER_CHUNK..(start_slot + SLOTS_PER_PAYLOAD_FILE) / SLOTS_PER_CHUNK;
+        let end_offsets = indices.clone().map(|index| self.staged.get_payloads(index).end_offset);
+        file.discard_after(end_offsets.fold(0, u64::max))?;
         if let Some(intact_length) = file.replace_unreadable_blocks()? {
-            for slot in
-                (start_slot..start_slot + SLOTS_PER_PAYLOAD_FILE).step_by(SLOTS_PER_CHUNK as usize)
-            {
-                self.withdraw_lost_payloads(&file, slot / SLOTS_PER_CHUNK, intact_length)?;
+            for index in indices {
+                self.withdraw_lost_payloads(&file, index, intact_length)?;
             }
         }
         file.merge_tables()?;

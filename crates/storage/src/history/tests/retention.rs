@@ -332,3 +332,50 @@ fn suffix_keeps_its_records_after_one_finalization_of_over_a_period() {
         assert_eq!(reader.get_coverage().is_verified(8110), is_fetched);
     }
 }
+
+#[test]
+fn stall_of_over_a_period_after_a_join_loses_no_payload() {
+    let options = HistoryOptions { history_slots: Some(0), payload_retention: None };
+    let mut store = CHAIN.open_store(Arc::default(), options);
+    assert!(CHAIN.archive(&mut store, 64, 16_383).unwrap() > 700);
+    let reader = store.get_reader();
+    for request in reader.get_coverage().get_missing_chunks() {
+        fetch_chunk(&mut store, &HOLDER, request.index).unwrap();
+    }
+    store.commit().unwrap();
+    for slot in 64..1450 {
+        assert!(reader.get_payload(slot).ok() == HOLDER.get_payload(slot).ok(), "slot {slot}");
+    }
+}
+
+#[test]
+fn failed_commits_leave_no_payloads_on_disk() {
+    let get_length =
+        |disk: &MemoryDisk| disk.open_file("payloads-0000000000").unwrap().get_length().unwrap();
+    let mut disk = CHAIN.create_holder(64).1;
+    for _ in 0..4 {
+        let mut store = CHAIN.open_store(disk.clone(), KEEP_ALL);
+        disk.fail_after(1000);
+        CHAIN.archive(&mut store, 64, 700).unwrap_err();
+        disk = Arc::new(disk.copy_written());
+    }
+    let mut store = CHAIN.open_store(disk.clone(), KEEP_ALL);
+    CHAIN.archive(&mut store, 64, 700).unwrap();
+    let (length, expected_length) = (get_length(&disk), get_length(&CHAIN.create_holder(700).1));
+    assert!(length < expected_length + 4096, "{length} bytes for {expected_length}");
+    for slot in 0..700 {
+        assert_eq!(store.get_reader().get_payload(slot).ok(), HOLDER.get_payload(slot).ok());
+    }
+}
+
+#[test]
+fn stall_of_over_a_period_after_a_rejoin_keeps_verified_slots() {
+    let options = HistoryOptions { history_slots: Some(0), payload_retention: Some(0) };
+    let mut store = CHAIN.open_store(CHAIN.create_holder(320).1, options);
+    store.set_anchor(CHAIN.get_anchor(640)).unwrap();
+    let reader = store.get_reader();
+    assert_eq!(reader.get_coverage().get_verified_ranges(), [0..=319]);
+    CHAIN.archive(&mut store, 640, 16_383).unwrap();
+    assert_eq!(reader.get_coverage().get_verified_ranges()[0], 0..=319);
+    CHAIN.check_verified_ranges(&reader, 97);
+}
