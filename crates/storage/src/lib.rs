@@ -21,8 +21,8 @@ pub use disk::{
 pub use error::StorageError;
 pub use history::*;
 pub use keys::{
-    BootClock, BootTime, CheckpointLimit, KeyChanges, KeyStore, KeysError, LastCurrent,
-    ManualBootClock, ValidatorKey, VoteBounds, json_file,
+    BootClock, BootTime, CheckpointLimit, KeyStore, KeysError, LastCurrent, ManualBootClock,
+    ValidatorKey, VoteBounds, json_file,
 };
 pub use payload_reader::{PAYLOAD_PIECE_BYTES, PayloadReader};
 pub use snapshots::*;

@@ -9,7 +9,7 @@ use super::json_file::{
     KEY_FILE_FORMAT_VERSION, SECRET_FILE_MODE, check_permissions, read_key_file, write_key_file,
 };
 use super::{KeysError, ValidatorKey};
-use crate::{Disk, StorageError};
+use crate::{Disk, FileMetadata, StorageError};
 
 pub const VALIDATOR_KEYS_FILE: &str = "validator_keys.json";
 pub const NODE_KEY_FILE: &str = "node_key";
@@ -38,6 +38,12 @@ pub fn read_validator_keys(
         Err(StorageError::WrongNetwork { name: VALIDATOR_KEYS_FILE, found, expected })?;
     }
     Ok(file.validators)
+}
+
+/// Returns the modification time of `validator_keys.json`, in nanoseconds since the Unix epoch.
+pub fn read_key_file_time(directory: &Path) -> Option<u64> {
+    let metadata = directory.join(VALIDATOR_KEYS_FILE).metadata().ok()?;
+    Some(FileMetadata::from(&metadata).modification_time_ns)
 }
 
 pub fn write_validator_keys(

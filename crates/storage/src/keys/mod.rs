@@ -31,14 +31,13 @@ use serde::{Deserialize, Serialize};
 
 use self::boot_clock::OsBootClock;
 pub use self::boot_clock::{BootClock, BootTime, ManualBootClock};
-use self::file_times::{DirectoryTimes, FileTimes};
+use self::file_times::FileTimes;
 use self::jobs::RecordQueues;
 use self::last_current::LastCurrentFile;
 pub use self::last_current::{CheckpointLimit, LastCurrent};
 use self::migration::SigningRecordV1;
 use self::record::{RecordFiles, SigningRecord};
 use self::stamp::RecordState;
-pub use self::trailer::KeyChanges;
 pub use self::vote_bounds::VoteBounds;
 use crate::{Disk, OsDisk, StorageError};
 
@@ -170,7 +169,7 @@ impl KeyStore {
         let keys = files::read_validator_keys(path, config)?;
         json_file::check_permissions(&path.join(files::NODE_KEY_FILE))?;
         let store =
-            Self::open_with_times(&*directory, config, keys, DirectoryTimes::read_times(path))?
+            Self::open_with_times(&*directory, config, keys, files::read_key_file_time(path))?
                 .with_boot_clock(Arc::new(OsBootClock::new()));
         if store.keys.is_empty() && !store.removed_indices.is_empty() {
             tracing::warn!(
@@ -210,14 +209,14 @@ impl KeyStore {
         config: &NetworkConfig,
         keys: Vec<ValidatorKey>,
     ) -> Result<Self, KeysError> {
-        Self::open_with_times(disk, config, keys, DirectoryTimes::default())
+        Self::open_with_times(disk, config, keys, None)
     }
 
     fn open_with_times(
         disk: &dyn Disk,
         config: &NetworkConfig,
         mut keys: Vec<ValidatorKey>,
-        directory_times: DirectoryTimes,
+        key_file_time_ns: Option<u64>,
     ) -> Result<Self, KeysError> {
         keys.sort_by_key(|key| key.index);
         if let Some(pair) = keys.windows(2).find(|pair| pair[0].index == pair[1].index) {
@@ -229,20 +228,18 @@ impl KeyStore {
         let last_current = LastCurrentFile::open(disk, record_files.has_record())?;
         let last_current_metadata = last_current.get_metadata()?;
         let times = FileTimes {
-            directory: directory_times,
+            key_file_time_ns,
             node_key: disk.open_file(files::NODE_KEY_FILE)?.get_metadata()?,
             record: record_files.newest_metadata,
             last_current: last_current.value.map(|it| (last_current_metadata, it.slot)),
         };
-        // An unused directory is normally moved to its node.
-        let is_renamed = times.is_renamed() && record.finality_floor.root != Root::ZERO;
         // A later release stamps the record of its validators before it writes `last_current`.
         let has_mixed_releases = record_files.is_of_release_0_4
             && last_current.has_slot_start()
             && record.vote_bounds.iter_entries().next().is_some();
         let is_unstamped_copy = !record_files.has_stamp
             && times.is_written_by_tool(config, record.first_unreserved_slot);
-        if is_renamed || has_mixed_releases || is_unstamped_copy {
+        if has_mixed_releases || is_unstamped_copy {
             (record_files.state, record_files.trailer.first_start_slot) = (RecordState::Copied, 0);
         }
         record.bind_keys(&keys);
@@ -255,8 +252,7 @@ impl KeyStore {
         }
         Ok(Self {
             has_foreign_signer,
-            // The next change of the directory's entries hides a rename.
-            is_dirty: is_renamed || !removed_indices.is_empty(),
+            is_dirty: !removed_indices.is_empty(),
             has_waiting_claim: false,
             job_queues: Default::default(),
             last_write_number: 0,
@@ -473,10 +469,6 @@ impl KeyStore {
             .vote_bounds
             .get_bounds(index)
             .filter(|_| self.removed_indices.binary_search(&index).is_err())
-    }
-
-    pub fn get_key_changes(&self) -> KeyChanges {
-        self.record_files.trailer.key_changes
     }
 
     pub fn has_removed_keys(&self) -> bool {

@@ -303,6 +303,8 @@ fn read_copy(
     file: &dyn DiskFile,
     keys: &[ValidatorKey],
 ) -> Result<Option<StoredCopy>, StorageError> {
+    // The read sets the access time.
+    let metadata = file.get_metadata()?;
     let Some(frame) = read_frame(file, 0)? else { return Ok(None) };
     let contents = if frame.version == 1 {
         let copy: RecordCopy<SigningRecordV1> = frame.decode_value(RECORD_NAME, 1)?;
@@ -323,11 +325,5 @@ fn read_copy(
         Stamp::get_end_offset(frame.end_offset),
         contents.sequence_number,
     )?;
-    Ok(Some(StoredCopy {
-        contents,
-        stamp,
-        trailer,
-        version: frame.version,
-        metadata: file.get_metadata()?,
-    }))
+    Ok(Some(StoredCopy { contents, stamp, trailer, version: frame.version, metadata }))
 }

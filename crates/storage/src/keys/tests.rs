@@ -496,34 +496,30 @@ fn an_addition_of_keys_is_stored_until_they_are_complete_whichever_write_fails()
         assert_eq!(store.raise_finality_floor(create_checkpoint(1)).is_ok(), failing_write >= 4);
         let disk = disk.copy_written();
         let mut store = open_with_added_keys(&disk);
-        assert!(store.get_key_changes().has_addition, "{failing_write}");
+        assert!(store.record_files.trailer.key_changes.has_addition, "{failing_write}");
         store.complete_records(1);
         for epoch in 2..5 {
             store.raise_finality_floor(create_checkpoint(epoch)).unwrap();
-            assert!(open_with_added_keys(&disk).get_key_changes().is_empty());
+            assert!(open_with_added_keys(&disk).record_files.trailer.key_changes.is_empty());
         }
     }
 }
 
 #[test]
-fn a_rename_makes_a_used_directory_a_copy_until_it_is_accepted() {
-    let (directory, config) = (tempfile::tempdir().unwrap(), create_config());
-    let [first_path, second_path] = ["first", "second"].map(|name| directory.path().join(name));
-    let rename_and_open = |old_path, new_path| {
-        std::thread::sleep(Duration::from_millis(20));
-        std::fs::rename(old_path, new_path).unwrap();
-        KeyStore::open_directory(Path::new(new_path), &config).unwrap()
+fn record_without_validators_stays_an_original_after_a_downgrade() {
+    let directory = tempfile::tempdir().unwrap();
+    let config = NetworkConfig { slot_duration_ms: 250, ..create_config() };
+    KeyStore::create_directory(directory.path(), &config, Vec::new(), 0).unwrap();
+    let open_after_delay = || {
+        std::thread::sleep(Duration::from_millis(2400));
+        KeyStore::open_directory(directory.path(), &config).unwrap()
     };
-    KeyStore::create_directory(&first_path, &config, create_keys(4), 0).unwrap();
-    let mut store = rename_and_open(&first_path, &second_path);
-    assert!(!store.is_copied());
-    store.raise_finality_floor(create_checkpoint(1)).unwrap();
+    let mut store = open_after_delay();
+    let slot = config.get_slot_at(std::time::UNIX_EPOCH.elapsed().unwrap());
+    let value =
+        LastCurrent { slot, head_slot: slot, head_root: Root::ZERO, limits: Default::default() };
+    store.record_current(value, Duration::ZERO).unwrap();
     drop(store);
-
-    rename_and_open(&second_path, &first_path).commit_record().unwrap();
-    std::fs::remove_file(first_path.join("node_key")).unwrap();
-    let open_store = || KeyStore::open_directory(&first_path, &config).unwrap();
-    assert!(open_store().is_copied());
-    open_store().commit_accepted_copy().unwrap();
-    assert!(!open_store().is_copied());
+    open_after_delay().downgrade_record().unwrap();
+    assert!(!KeyStore::open_directory(directory.path(), &config).unwrap().is_copied());
 }
