@@ -3,4 +3,7 @@
 An independent test of the operator's tools connected a current node to one peer, whose clock was 16 slots behind. The node waited in `clock_mismatch` until it reached a peer with the right time. Release 0.4.0 went on with a head that was 18 slots old.
 
 The peer holds the majority's blocks back until its own clock reaches them. The node then has the statuses and signatures of one [whose own clock leads](F146-clock-lead-over-an-epoch.md), which must stop before its votes lock its validators out.
-It therefore stays open. `only_peer_with_a_slow_clock_does_not_stop_a_current_node` is expected to fail.
+
+An attempt made a peer that knows of its lag clear `is_current` in its status, and stopped a node only beside a current peer. The node in the test then went on, and reported the head of slot 55 while the network's was of slot 105.
+That replaces a wait with an outdated answer, so it was undone. The node cannot get a newer head from that peer.
+`only_peer_with_a_slow_clock_does_not_stop_a_current_node` is expected to fail.

@@ -132,6 +132,7 @@ fn late_launch_with_all_stake_starts_whenever_the_larger_node_joins() {
         let mut network = create_stopped_network(&[31, 69], 200);
         start_from_unused_copy(&mut network, 0);
         network.run_slots(delay_slots);
+        network.run_steps(1);
         start_from_unused_copy(&mut network, 1);
         network.run_slots(6);
         assert_eq!(network.get_state_name(1), "current", "{delay_slots}");
