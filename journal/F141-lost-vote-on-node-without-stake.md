@@ -8,11 +8,10 @@ This is the remainder of [F97](F97-restored-node-surrounds-lost-votes.md): signa
 Moved keys now need [their former node as a peer](F147-moved-keys-are-own-evidence.md), an intact third or a justified previous epoch, even with all stake. Tests: `keys_that_move_to_a_node_without_peers_await_the_source_of_the_previous_epoch`, `keys_that_move_beside_a_follower_await_their_former_node`. In the rerun on processes no validator was slashed.
 Cost: if the former node stays stopped, a move of two thirds of the stake into the next epoch can need `--waive-evidence`.
 
-## Beside an intact third
+## What stays open
 
-The node was current there, and the moved keys' own signatures completed all stake, which ended their wait for a source. That now also takes the confirmation of their former node. The record [stores the move](F260-accepted-copy-covers-added-keys.md), so a restart does not end the wait.
-Keys that return to their node before any later finality are exempt: if they ran elsewhere meanwhile, that is the [second move](F147-moved-keys-are-own-evidence.md) that no node can detect.
+Beside an intact third, the node has the inputs of a move after the former node has stopped at the time of the cut. The keys must vote then, since no epoch is justified without them.
+`moved_keys_surround_no_vote_that_only_their_former_node_holds` is expected to fail, and `keys_of_a_stopped_node_vote_after_a_slow_move` is the other run. The steps of a move begin by comparing both nodes' heads.
 
-Tests: `moved_keys_surround_no_vote_that_only_their_former_node_holds`, `keys_that_return_to_their_node_in_a_stall_need_no_confirmation`. On processes, release 0.5.1 had 13 of 64 validators slashed. With the fix none was, and finality resumed 74 slots after the heal.
-
-Cost: [F261](F261-moved-keys-await-a-stopped-node.md).
+An attempt let the keys vote only after their former node's confirmation. On processes no validator was slashed, against 13 of 64 with release 0.5.1. It was undone, because it stalled finality in documented use:
+[without a former node](F261-moved-keys-await-a-stopped-node.md), and [with a copied one](F264-copied-former-node-confirms-nothing.md). [An earlier holder](F263-earlier-holder-confirms-a-move.md) also bypassed it.

@@ -322,12 +322,11 @@ impl ReadinessMachine {
         }
         self.clock_lag.iter_mut().for_each(|lag| lag.record_claim(lag_slots, clock_slot));
 
-        let added_keys = match &mut self.phase {
-            Phase::Waiting(wait) => Some(&mut wait.added_keys),
-            Phase::Current { .. } => self.recovery.as_mut().map(|it| &mut it.added_keys),
+        let query = match &mut self.phase {
+            Phase::Waiting(wait) => wait.added_keys.update_query(chain, sync),
+            Phase::Current { .. } => Vec::new(),
         };
-        let query = added_keys.map(|it| it.update_query(chain, sync));
-        sync.set_added_validators(query.unwrap_or_default());
+        sync.set_added_validators(query);
         confirm_removals(chain, keys, sync);
         if let Phase::Waiting(wait) = &mut self.phase {
             wait.assume_clock_lag(future_chain.unproven_lag_slots);
@@ -361,9 +360,8 @@ impl ReadinessMachine {
                 *stake = wait.get_stake();
             }
             let last_slot = wait.get_last_lost_slot(self.clock_lag);
-            self.recovery = (keys.may_lack_signatures() && !is_waived).then(|| {
-                Recovery::new(chain, keys, last_slot, wait.take_evidence(), wait.added_keys.clone())
-            });
+            self.recovery = (keys.may_lack_signatures() && !is_waived)
+                .then(|| Recovery::new(chain, keys, last_slot, wait.take_evidence()));
             self.phase = Phase::Current { permit, recent_votes: Box::default() };
         }
         let Phase::Current { permit, recent_votes } = &mut self.phase else { return None };

@@ -13,21 +13,10 @@ use crate::sync::Sync;
 use crate::sync::messages::MoveTag;
 
 /// The confirmations for the keys that are in the directory without a complete record.
-#[derive(Clone, Debug)]
+#[derive(Debug)]
 pub struct AddedKeys {
     /// A sample by stake, in which a validator can occur several times, with each one's best confirmation.
     sample: Vec<(ValidatorIndex, Option<MoveTag>)>,
-    /// Whether the keys have a former node. Those of a lost record, or after a stop for duplicates, have none.
-    is_move: bool,
-}
-
-/// Returns whether the incomplete keys have come from another node. Keys that return before any later
-/// finality pass for ones that have run nowhere else.
-fn detect_move(chain: &Chain, keys: &KeyStore) -> bool {
-    let (changes, finalized_epoch) = (keys.get_key_changes(), chain.get_finalized().epoch);
-    let has_recent_vote = (keys.count_keys_by_bounds().keys())
-        .any(|bounds| !bounds.is_complete && bounds.min_target_epoch >= finalized_epoch);
-    !keys.is_copied() && (changes.has_addition || (changes.has_removal && !has_recent_vote))
 }
 
 impl AddedKeys {
@@ -48,7 +37,7 @@ impl AddedKeys {
             let offset = stratum * stratum_stake + generator.random_range(0..stratum_stake);
             (stake_ends[stake_ends.partition_point(|(end, _)| *end <= offset)].1, None)
         });
-        Self { sample: sample.collect(), is_move: detect_move(chain, keys) }
+        Self { sample: sample.collect() }
     }
 
     /// Records the peers' confirmations, and returns the validators to ask for. A node that held a key
@@ -63,6 +52,8 @@ impl AddedKeys {
                 entries.for_each(|(_, best_tag)| *best_tag = Some(tag));
             }
         }
+        // Release 0.5.1 reads only the first 8 entries.
+        self.sample.sort_by_key(|(_, tag)| tag.is_some());
         let mut query = Vec::from_iter(self.iter_queried_entries().map(|(index, _)| *index));
         query.dedup();
         query
@@ -78,11 +69,6 @@ impl AddedKeys {
     pub fn are_confirmed(&self) -> bool {
         let unconfirmed_count = self.sample.iter().filter(|(_, tag)| tag.is_none()).count();
         unconfirmed_count <= MAX_MOVED_SAMPLE_COUNT / ABSENT_STAKE_DIVISOR as usize
-    }
-
-    /// Returns whether a former node that is out of reach can hold the source of the keys' last votes.
-    pub fn lacks_former_node(&self) -> bool {
-        self.is_move && !self.are_confirmed()
     }
 
     /// Returns whether a former node has finalized nothing that the keys' votes on a third node would explain.

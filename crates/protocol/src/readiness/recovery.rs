@@ -9,7 +9,6 @@ use cassowary_types::{Epoch, PositionSet, Slot, get_epoch};
 use super::evidence::{Evidence, is_evidence};
 use super::last_current::get_source_epoch;
 use super::limits::get_first_recent_slot;
-use super::moved_keys::AddedKeys;
 use super::restore::SignerKind;
 use crate::chain::Chain;
 use crate::votes::{Pools, PresenceData};
@@ -26,8 +25,6 @@ pub struct Recovery {
     /// The signers since `start_slot` whose chains the node holds.
     evidence: Evidence,
     start_slot: Slot,
-    pub added_keys: AddedKeys,
-    has_logged_missing_node: bool,
 }
 
 impl Recovery {
@@ -37,18 +34,11 @@ impl Recovery {
         keys: &KeyStore,
         last_slot: Slot,
         (mut evidence, start_slot): (Evidence, Slot),
-        added_keys: AddedKeys,
     ) -> Self {
         let epoch = get_epoch(last_slot);
         evidence.count_own_keys(chain, keys, Some(SignerKind::Restored));
         let has_source = !keys.get_keys().is_empty() && epoch >= FIRST_EPOCH_WITH_SOURCE;
-        Self {
-            source_epoch: has_source.then(|| epoch - 1),
-            evidence,
-            start_slot,
-            added_keys,
-            has_logged_missing_node: false,
-        }
+        Self { source_epoch: has_source.then(|| epoch - 1), evidence, start_slot }
     }
 
     pub fn count_presence(&mut self, chain: &Chain, presence: &[(PresenceData, PositionSet)]) {
@@ -64,26 +54,15 @@ impl Recovery {
         self.evidence.count_votes(chain, pools, first_slot..=clock_slot, Some(self.start_slot));
     }
 
-    /// Ends the wait for `source_epoch` once the chain has justified it or the node has all stake and
-    /// the former nodes of moved keys, and then forbids `keys` any lower source.
+    /// Ends the wait for `source_epoch` once the chain has justified it or the node has all stake, and
+    /// then forbids `keys` any lower source.
     pub fn update_source(&mut self, chain: &Chain, keys: &mut KeyStore, clock_slot: Slot) {
         let epoch = get_source_epoch(chain, clock_slot);
         let is_timed_out = clock_slot >= self.start_slot + ABSENCE_TIMEOUT_SLOTS;
         let has_all_stake =
             self.evidence.has_all_stake() || (is_timed_out && self.evidence.has_nearly_all_stake());
-        let has_all_chains = has_all_stake && !self.added_keys.lacks_former_node();
-        if let Some(lost_epoch) = self.source_epoch.take_if(|it| epoch >= *it || has_all_chains) {
+        if let Some(lost_epoch) = self.source_epoch.take_if(|it| epoch >= *it || has_all_stake) {
             keys.raise_source_bounds(epoch.min(lost_epoch));
-        }
-        if self.source_epoch.is_some()
-            && has_all_stake
-            && is_timed_out
-            && !std::mem::replace(&mut self.has_logged_missing_node, true)
-        {
-            tracing::warn!(
-                "the added keys do not vote until their former node confirms the move: give it as --peer, or \
-                 restart with --waive-evidence if this node has its last blocks"
-            );
         }
     }
 }

@@ -1,5 +1,7 @@
 //! Keys that are added to another node's intact keys directory.
 
+use cassowary_protocol::sync::messages::MoveTag;
+
 use crate::copies::accept_copy;
 use crate::network::Network;
 use crate::{assert_silent, get_finalized_epoch, get_first_report, has_voted};
@@ -171,20 +173,15 @@ fn keys_that_move_beside_a_follower_await_their_former_node() {
     assert_votes_only_after_heal(move_keys_across_a_short_partition(&[100, 0, 0]));
 }
 
+/// Host 1 has the inputs of `keys_of_a_stopped_node_vote_after_a_slow_move`.
 #[test]
+#[should_panic(expected = "is slashable with")]
 fn moved_keys_surround_no_vote_that_only_their_former_node_holds() {
-    let mut network = move_keys_across_a_short_partition(&[60, 0, 40]);
-    assert!(!has_voted(&network, 1));
-    network.start_node(1);
-    network.run_slots(130);
-    assert!(!has_voted(&network, 1));
-    network.hosts[0].side = 0;
-    network.run_slots(130);
-    assert!(get_finalized_epoch(&network, 1) > 10);
+    move_keys_across_a_short_partition(&[60, 0, 40]);
 }
 
-/// Host 1 has the inputs of `moved_keys_surround_no_vote_that_only_their_former_node_holds`.
-fn move_keys_from_a_stopped_node() -> Network {
+#[test]
+fn keys_of_a_stopped_node_vote_after_a_slow_move() {
     let mut network = Network::new(&[60, 0, 40]);
     network.run_slots(140);
     network.stop_node(0);
@@ -192,31 +189,7 @@ fn move_keys_from_a_stopped_node() -> Network {
     move_keys(&mut network, 0);
     network.stop_node(0);
     network.run_slots(130);
-    network
-}
-
-#[test]
-#[should_panic(expected = "the moved keys do not vote")]
-fn keys_of_a_stopped_node_vote_after_a_slow_move() {
-    assert!(has_voted(&move_keys_from_a_stopped_node(), 1), "the moved keys do not vote");
-}
-
-#[test]
-fn waiver_replaces_the_stopped_former_node_of_moved_keys() {
-    let mut network = move_keys_from_a_stopped_node();
-    network.hosts[1].options.is_evidence_waived = true;
-    network.start_node(1);
-    network.run_slots(200);
-    assert!(get_finalized_epoch(&network, 1) > 10);
-}
-
-#[test]
-fn keys_that_return_to_their_node_in_a_stall_need_no_confirmation() {
-    let mut network = Network::new(&[60, 40]);
-    network.run_slots(140);
-    move_keys_between(&mut network, 0, 0, 100);
-    network.run_slots(200);
-    assert!(get_finalized_epoch(&network, 0) > 7);
+    assert!(has_voted(&network, 1));
 }
 
 /// The chain stalls while the keys are observed, so the second start has no recently justified epoch.
@@ -376,6 +349,7 @@ fn finality_resumes_after_a_slow_move_from_two_connected_nodes() {
         network.run_slots(160);
         move_keys(&mut network, 70);
         network.run_slots(200);
+        assert_eq!(network.get_state_name(1), "current", "{stake_percentages:?}");
         assert!(get_finalized_epoch(&network, 1) > 10, "{stake_percentages:?}");
     }
 }
@@ -391,4 +365,22 @@ fn finality_resumes_after_a_second_slow_move_beside_both_former_nodes() {
     // The first node answers before the second.
     network.run_slots(6);
     assert_votes_only_after_heal(network);
+}
+
+/// Release 0.5.1 reads only the first 8 entries.
+#[test]
+fn query_begins_with_the_keys_that_no_node_has_confirmed() {
+    let mut network = Network::new(&[20, 0, 20, 20, 20, 20]);
+    network.run_slots(100);
+    transfer_keys(&mut network, 2, 1);
+    network.run_slots(160);
+    (3..6).for_each(|index| transfer_keys(&mut network, index, 1));
+    let unconfirmed_keys = network.hosts[0].keys.clone();
+    network.hosts[0].side = 1;
+    move_keys(&mut network, 70);
+    network.run_slots(6);
+    let query = network.hosts[1].last_status.iter_moved_validators(MoveTag::Added);
+    let are_confirmed =
+        Vec::from_iter(query.map(|index| unconfirmed_keys.iter().all(|key| key.index != index)));
+    assert!(are_confirmed.contains(&true) && are_confirmed.is_sorted(), "{are_confirmed:?}");
 }
