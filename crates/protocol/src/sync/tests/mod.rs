@@ -113,6 +113,25 @@ fn probes_of_peers_without_history_delay_a_sync_no_more_than_their_refusals() {
 }
 
 #[test]
+#[should_panic(expected = "head payloads were still missing")]
+fn search_for_other_payloads_waits_for_a_backlog_of_head_payloads() {
+    let blocks = build_unfinalized_chain(1000, 10);
+    let graffiti = Root::repeat_byte(1);
+    let options = BlockOptions { graffiti, participation: 0.0, ..Default::default() };
+    let fork = create_builder().fork_at(blocks[990].state.clone()).build_block(&options).unwrap();
+    let mut network = Network::new(&blocks, FAST_BYTES_PER_SECOND);
+    network.server.import_blocks(std::slice::from_ref(&fork));
+    network.add_peers(1, Behaviour::Honest);
+    let backlog = (0..1000).find_map(|_| {
+        network.run_step();
+        let chain = &network.client.importer.chain;
+        chain.has_payload(fork.root).then(|| chain.iter_needed_payloads().count())
+    });
+    let backlog = backlog.unwrap();
+    assert!(backlog <= 256, "{backlog} head payloads were still missing");
+}
+
+#[test]
 fn finalized_blocks_arrive_once_from_several_peers_and_without_payloads() {
     let mut builder = create_builder();
     let options = BlockOptions { payload_bytes: 2000, ..Default::default() };

@@ -292,6 +292,8 @@ impl Table {
         end: Key,
         is_forward: bool,
     ) -> Option<Entry> {
+        #[cfg(test)]
+        tests::SEEK_COUNT.set(tests::SEEK_COUNT.get() + 1);
         let (keys, contents) = ((start, Bound::Excluded(end)), self.contents.read());
         let mut resident = contents.entries.range(keys);
         let resident = if is_forward { resident.next() } else { resident.next_back() };

@@ -1,3 +1,4 @@
+use std::cell::Cell;
 use std::collections::BTreeMap;
 
 use rand::rngs::StdRng;
@@ -9,6 +10,11 @@ use crate::{Disk, DiskFile, MemoryDisk};
 const COLUMNS: [Column; 3] = [Column::Block, Column::Leaf, Column::Spill];
 
 type Model = [BTreeMap<BlockKey, Vec<u8>>; 3];
+
+thread_local! {
+    /// The calls of `Table::seek_entry`.
+    pub static SEEK_COUNT: Cell<usize> = const { Cell::new(0) };
+}
 
 fn create_table(disk: &Arc<MemoryDisk>) -> Table {
     Table::new(RecordDirectory::open(disk.clone(), Root::repeat_byte(1), &[]).unwrap(), 1)
@@ -68,6 +74,50 @@ fn table_equals_a_map_within_its_memory_and_a_manifest_restores_the_start_of_its
     }
     check_contents(&table, &model, 0..40_000);
     assert!((2..10).contains(&disk.list_files().unwrap().len()));
+}
+
+#[test]
+#[should_panic(expected = " seeks")]
+fn tombstones_at_the_end_of_a_column_are_visited_once() {
+    for is_forward in [true, false] {
+        let table = create_table(&Arc::default());
+        (1..2000).for_each(|slot| table.insert(Column::Block, (slot, Root::ZERO), &slot));
+        table.flush_inline().unwrap();
+        (1..2000).for_each(|slot| table.remove(Column::Block, (slot, Root::ZERO)));
+        SEEK_COUNT.set(0);
+        for key in (0..2000).map(|slot| (slot, Root::repeat_byte(1))) {
+            table.insert(Column::Block, key, &key.0);
+            let mut keys = table.iter_keys(Column::Block, key.0..Slot::MAX);
+            assert_eq!(if is_forward { keys.max() } else { keys.next_back() }, Some(key));
+        }
+        assert!(SEEK_COUNT.get() < 10_000, "{} seeks", SEEK_COUNT.get());
+    }
+}
+
+#[test]
+fn unbounded_iterations_see_every_key_after_removals_insertions_and_a_revert() {
+    const COLUMN: Column = Column::HeldBlock;
+    let (table, mut rng) = (create_table(&Arc::default()), StdRng::seed_from_u64(1));
+    let (mut expected, mut flushed) = (std::collections::BTreeSet::new(), None);
+    for step in 0..20_000 {
+        let key = (rng.random_range(0..12), Root::with_last_byte(rng.random_range(0..2)));
+        let is_member = rng.random_bool(0.2);
+        table.set_member(COLUMN, key, is_member);
+        _ = if is_member { expected.insert(key) } else { expected.remove(&key) };
+        if step % 100 == 0 {
+            let flush = table.begin_flush().unwrap();
+            let runs = flush.complete().unwrap();
+            table.apply_flush();
+            flushed = Some((flush.create_manifest(&runs), runs, expected.clone()));
+        } else if let Some((manifest, runs, keys)) = flushed.take_if(|_| step % 100 == 60) {
+            assert!(table.revert_chain_columns(&manifest, &runs));
+            expected = keys;
+        }
+        let start_slot = rng.random_range(0..12);
+        let keys = table.iter_keys(COLUMN, start_slot..Slot::MAX);
+        let expected = expected.range((start_slot, Root::ZERO)..).copied();
+        assert!(if rng.random() { keys.eq(expected) } else { keys.rev().eq(expected.rev()) });
+    }
 }
 
 #[test]

@@ -1,0 +1,9 @@
+# F297: a node that leaves a long fork catches up in quadratic time
+
+An independent test of the core healed followers after 9,000 and 18,000 slots on a minority's fork. After a restart they needed 11 and 53 s of CPU time, and 1.5 and 3.6 s without a fork. Release 0.4.0 has this too.
+
+**Cause.** A pruned fork that was in the table's runs leaves tombstones beyond the newest block. Each import searched for later blocks, and visited all of them.
+
+It is open. A likely fix records where a column's trailing tombstones begin, so that later iterations stop there.
+
+Expected to fail: `tombstones_at_the_end_of_a_column_are_visited_once`.
