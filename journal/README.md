@@ -256,17 +256,17 @@ Independent tests found those with an F, and a review of the project's own recor
 - [F188](F188-corrected-clock-skips-evidence.md): a cut-off node reports after a restart on a fast clock that is soon corrected
 - [F189](F189-moved-keys-pass-for-a-launch.md): keys that move to a cut-off standby can start a second chain
 - [F190](F190-late-launch-misses-a-node.md): a late launch with all stake can leave the larger node waiting
-- [F191](F191-peers-lack-missed-blocks.md): a node stays on its fork if no peer has the blocks that it missed (open)
+- [F191](F191-peers-lack-missed-blocks.md): a node stays on its fork if no peer has the blocks that it missed
 - [F192](F192-skipped-slots-before-first-chunk.md): skipped slots before a node's first chunk hid its older checkpoints
 - [F193](F193-payload-of-the-join-block.md): a joiner without backfill lacks the payload of its checkpoint block (breaks no promise)
 - [F194](F194-old-summary-doubles-blocks.md): a start from an old summary held blocks twice
-- [F195](F195-silent-peers-delay-a-join.md): silent peers that fill the peer table delay a join
-- [F196](F196-forger-hides-behind-503.md): the light client keeps a forger that refuses its period update (open)
-- [F197](F197-late-status-fails-a-pause.md): A late status makes the checker fail a pause of proposals (open)
-- [F198](F198-request-starts-at-finality.md): a node does not catch up from a peer that has only the blocks it lacks (open)
+- [F195](F195-silent-peers-delay-a-join.md): silent peers that fill the peer table delayed a join
+- [F196](F196-forger-hides-behind-503.md): The light client kept a forger that refused its period update
+- [F197](F197-late-status-fails-a-pause.md): A late status made the checker fail a pause of proposals
+- [F198](F198-request-starts-at-finality.md): a node does not catch up from a peer that has only the blocks it lacks
 - [F200](F200-restore-in-two-steps.md): a backup of release 0.4.0 that is restored in two steps is not detected
 - [F201](F201-key-exchange-stalls.md): two nodes that exchange keys wait for each other
-- [F202](F202-rollback-without-a-trace.md): a return to a renamed original directory is not detected
+- [F202](F202-rollback-without-a-trace.md): a return to an original directory is not detected
 - [F203](F203-only-peer-has-a-slow-clock.md): a node whose only peer has a slow clock stops
 - [F204](F204-restore-steps-pass-too-early.md): the steps to restore most of the stake can revert finality
 - [F205](F205-removed-node-key-marks-a-copy.md): removing `node_key` during an upgrade makes the signing record a copy
@@ -274,18 +274,18 @@ Independent tests found those with an F, and a review of the project's own recor
 - [F207](F207-last-current-hides-a-copy.md): a kill can hide that a record without a stamp is a copy
 - [F208](F208-restore-passes-for-launch.md): a restored majority beside a stale minority passes for a late launch
 - [F209](F209-split-keys-lack-confirmation.md): only one target of a split of keys gets its former node's confirmation
-- [F210](F210-second-removal-hides-the-first.md): a second removal of keys hides the first (open)
+- [F210](F210-second-removal-hides-the-first.md): a second removal of keys hides the first
 - [F215](F215-busy-peers-keep-their-turn.md): peers that always refuse as busy keep a new source from getting a request
 - [F216](F216-older-lost-peers-never-redialled.md): two sides never reconnect if each has since lost eight other peers
 - [F217](F217-download-limit-causes-timeouts.md): a low `--download-limit` makes a join among many peers 30 times too slow
-- [F218](F218-shards-flood-slow-downlink.md): shards flood a slow downlink, and the head stops (open)
-- [F219](F219-slow-relays-make-payloads-late.md): followers with slow uplinks make validators miss payloads (open)
+- [F218](F218-shards-flood-slow-downlink.md): shards flooded a slow downlink, and the head stopped
+- [F219](F219-slow-relays-make-payloads-late.md): followers with slow uplinks made validators miss payloads
 - [F225](F225-start-exits-on-summarized-damage.md): every start exits on a damaged block that its summary covers
 - [F226](F226-source-before-its-blocks.md): a power loss keeps a vote's source and loses the blocks that justified it
 - [F227](F227-stalled-disk-hides-signing.md): the status says that no validator signs while they vote beside a stalled disk
 - [F228](F228-stalled-keys-disk-reports-signing.md): the status says that validators sign while the disk of their keys stalls
 - [F230](F230-duplicate-payload-fetches.md): a heal downloads large payloads from several peers at once
-- [F231](F231-slow-duplicates-idle-a-fast-peer.md): slow peers' duplicate fetches keep a fast peer idle in a heal (open)
+- [F231](F231-slow-duplicates-idle-a-fast-peer.md): slow peers' duplicate fetches keep a fast peer idle in a heal
 - [F240](F240-idle-connection-after-post.md): A connection that was idle after a POST was charged as a request
 - [F241](F241-bid-precedes-its-record.md): A publisher that was killed just after a bid could not reveal it
 - [F242](F242-forked-server-dropped-as-forger.md): The light client dropped an honest node of a long fork as a forger
@@ -293,9 +293,41 @@ Independent tests found those with an F, and a review of the project's own recor
 - [F244](F244-slow-downloads-evict-each-other.md): Light clients on slow links evicted each other's large downloads
 - [F245](F245-payload-files-not-synced.md): A power loss emptied payload files whose lines the light client had printed
 - [F246](F246-uploads-share-a-slow-uplink.md): A builder with several nodes and a slow uplink never published a large payload
-- [F247](F247-unknown-roots-use-up-lookups.md): One client's unknown roots use up the header lookups of all
-- [F248](F248-outage-passes-for-a-slow-uplink.md): a publisher takes a short outage for a slow uplink (open)
-- [F249](F249-slow-downloads-block-others.md): Two slow downloads keep a large payload from other clients (open)
+- [F247](F247-unknown-roots-use-up-lookups.md): One client's unknown roots used up the header lookups of all
+- [F248](F248-outage-passes-for-a-slow-uplink.md): A publisher took a short outage for a slow uplink
+- [F249](F249-slow-downloads-block-others.md): Two slow downloads kept a large payload from other clients
+- [F250](F250-free-pages-exceed-the-limit.md): Free heap pages took a flooded node beyond 256 MiB
+- [F251](F251-config-key-in-both-spellings.md): A config key in both spellings was ignored, and an archive was deleted
+- [F252](F252-damaged-checkpoint-file.md): A checkpoint file's damaged epoch was stored as finalized
+- [F253](F253-rejoin-deletes-payloads.md): A rejoin from a checkpoint deleted payloads that the chain includes
+- [F254](F254-suffix-loses-its-last-payload.md): After a long stall, a node with `--history-slots` deleted the last payload of each chunk
+- [F255](F255-failed-commit-wastes-space.md): Each start on a full disk wasted the space that had been freed
+- [F256](F256-stall-unlinks-verified-chunks.md): Verified ranges shrank at the end of a long stall
+- [F260](F260-accepted-copy-covers-added-keys.md): `keys accept-copy` can cover keys that were added to the copy
+- [F261](F261-moved-keys-await-a-stopped-node.md): added keys await a former node that has stopped or does not exist
+- [F262](F262-chmod-passes-for-a-rename.md): a `chmod` of the keys directory passes for a rename
+- [F263](F263-earlier-holder-confirms-a-move.md): an earlier holder of moved keys stands in for their former node
+- [F264](F264-copied-former-node-confirms-nothing.md): a move stalls finality if the former node's record counts as a copy
+- [F265](F265-query-hides-keys-from-release-0-5-1.md): a former node of release 0.5.1 never sees the query for its keys
+- [F266](F266-downgraded-follower-counts-as-a-copy.md): a node without validators counts as a copy after a downgrade to 0.3.0 and back
+- [F275](F275-redials-stay-in-phase.md): the rare redials of lost peers stayed in phase
+- [F276](F276-lost-peers-keep-the-estimate-low.md): lost peers keep a recovered uplink's estimate low (open)
+- [F290](F290-stalled-keys-disk-freezes-finality.md): a node whose keys disk stalls says `synced` with old finality
+- [F291](F291-waiting-proposal-never-expires.md): a proposal that waits for its signing record never expires
+- [F292](F292-segment-removed-before-copies-are-durable.md): a segment is removed before the copies of its dropped blocks are durable
+- [F293](F293-archive-from-older-chain-store.md): backfill archives from a chain store that is older than the history
+- [F294](F294-no-event-for-orphaned-payload.md): the manual implied a `chain_reorg` event for an orphaned payload
+- [F295](F295-refused-checkpoint-replaces-chain.md): a refused distant checkpoint has already replaced the chain store
+- [F296](F296-joiners-scan-missing-payloads.md): in a long stall, joiners spend their time searching for payloads
+- [F297](F297-quadratic-catch-up-after-a-fork.md): a node that leaves a long fork catches up in quadratic time
+- [F305](F305-truncated-payload-is-a-forgery.md): A truncated payload made the light client drop an honest server
+- [F306](F306-remaining-time-omits-payloads.md): Backfill reported one remaining second for minutes
+- [F307](F307-second-run-empties-payload-file.md): A second run of the light client emptied a confirmed payload file
+- [F308](F308-cache-mixes-formats.md): A caching nginx served SSZ to JSON clients
+- [F310](F310-obsolete-bid-blocks-later-runs.md): An obsolete bid blocked later runs of a publisher
+- [F311](F311-dns-lookup-delays-builder-exit.md): A hanging DNS lookup kept a finished publisher alive
+- [F312](F312-slow-builder-clock.md): A builder with a slow clock gets no payload included (open)
+- [F313](F313-local-node-hides-slow-uplink.md): A local node hid a publisher's slow uplink
 - [K1](K1-restored-majority.md): restored and stale nodes take each other for evidence
 - [K2](K2-restore-with-clock-set-back.md): a restore with the clock set back looks like a quick restart
 - [K3](K3-quick-restart-on-slow-clock.md): a quick restart on a slow clock reverts finality
