@@ -4,6 +4,6 @@ An independent test of the core healed followers after 9,000 and 18,000 slots on
 
 **Cause.** A pruned fork that was in the table's runs leaves tombstones beyond the newest block. Each import searched for later blocks, and visited all of them.
 
-It is open. A likely fix records where a column's trailing tombstones begin, so that later iterations stop there.
+**Fix.** An iteration that finds only tombstones at either end of a column records how far they reach, and later ones skip them. An insertion widens those bounds, which are only in memory.
 
-Expected to fail: `tombstones_at_the_end_of_a_column_are_visited_once`.
+**Tests.** `tombstones_at_the_end_of_a_column_are_visited_once`, `tombstones_at_the_start_of_a_column_are_visited_once`, `unbounded_iterations_see_every_key_after_removals_insertions_and_a_revert`.

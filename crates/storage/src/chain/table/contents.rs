@@ -44,6 +44,26 @@ impl ResidentEntry {
     }
 }
 
+/// Lets iterations skip the tombstones at both ends of a column, such as those of a pruned fork.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) struct LiveBound {
+    /// The column has only tombstones before this slot.
+    pub start_slot: Slot,
+    /// The column has only tombstones from this slot on. `None` if it is unknown.
+    pub end_slot: Option<Slot>,
+    /// Increases whenever the column may have gained a key, which invalidates a concurrent scan's result.
+    revision: u64,
+}
+
+impl LiveBound {
+    /// Allows for a new key in `slot`.
+    pub fn include_slot(&mut self, slot: Slot) {
+        self.start_slot = self.start_slot.min(slot);
+        self.end_slot = self.end_slot.map(|end_slot| end_slot.max(slot.saturating_add(1)));
+        self.revision += 1;
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Contents {
     pub entries: BTreeMap<Key, ResidentEntry>,
@@ -59,6 +79,8 @@ pub(super) struct Contents {
     pub end_slot: Slot,
     /// The same for the runs and `flush`.
     pub flushed_end_slot: Slot,
+    /// By column.
+    pub live_bounds: [LiveBound; Column::COUNT],
     pub run_set: Arc<RunSet>,
     /// The runs that `run_set`, a reader or a summary may use.
     pub open_runs: BTreeMap<u64, Weak<Run>>,

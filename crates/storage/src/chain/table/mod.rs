@@ -82,6 +82,9 @@ impl Table {
             contents.remove_entries(get_key_range(column, 0..Slot::MAX), |_, _, _| true);
             contents.columns[column as usize] = manifest.columns[column as usize];
             contents.first_resident_slots[column as usize] = manifest.end_slot;
+            for slot in [0, manifest.end_slot] {
+                contents.live_bounds[column as usize].include_slot(slot);
+            }
         }
         drop(contents);
         for column in Column::SETS.into_iter().filter(|it| Column::CHAIN.contains(it)) {
@@ -265,6 +268,9 @@ impl Table {
         let mut contents = self.contents.write();
         let slot = key.get_entry_slot(value.as_deref());
         contents.remove_entries(key..=key, |_, _, _| true);
+        if value.is_some() {
+            contents.live_bounds[key.get_column_index()].include_slot(key.get_block_key().0);
+        }
         if value.is_some() || slot < contents.flushed_end_slot {
             let entry = ResidentEntry::new(value, contents.next_run_number);
             contents.changed_bytes += entry.count_bytes();
@@ -342,17 +348,49 @@ struct KeyIterator<'a> {
 
 impl KeyIterator<'_> {
     fn take_key(&mut self, is_forward: bool) -> Option<BlockKey> {
-        loop {
-            let (key, value) =
-                self.table.seek_entry(self.column, self.start, self.end, is_forward)?;
+        let (table, column) = (self.table, self.column);
+        let (live_bound, first_slot) = {
+            let contents = table.contents.read();
+            (contents.live_bounds[column as usize], contents.columns[column as usize].first_slot)
+        };
+        let (Bound::Included(start_key) | Bound::Excluded(start_key)) = self.start else {
+            return None;
+        };
+        let get_first_key = |slot| Key::new(column, (slot, Root::ZERO));
+        let is_first_step = matches!(self.start, Bound::Included(_));
+        let is_unbounded = self.end == get_first_key(Slot::MAX);
+        let live_end_key = get_first_key(live_bound.end_slot.unwrap_or(Slot::MAX));
+        let live_start_key = get_first_key(live_bound.start_slot);
+        if live_end_key.min(self.end) <= live_start_key.max(start_key) {
+            return None;
+        }
+        let mut start =
+            if start_key < live_start_key { Bound::Included(live_start_key) } else { self.start };
+        let (mut live_key, mut has_tombstones) = (None, false);
+        while live_key.is_none()
+            && let Some((key, value)) =
+                table.seek_entry(column, start, self.end.min(live_end_key), is_forward)
+        {
             match is_forward {
-                true => self.start = Bound::Excluded(key),
+                true => [start, self.start] = [Bound::Excluded(key); 2],
                 false => self.end = key,
             }
-            if value.is_some() {
-                return Some(key.get_block_key());
+            has_tombstones |= value.is_none();
+            live_key = value.map(|_| key);
+        }
+        let has_found_end = is_unbounded && (!is_forward || live_key.is_none());
+        let has_found_start = is_forward && start_key <= get_first_key(first_slot) && is_first_step;
+        if has_tombstones && (has_found_end || has_found_start) {
+            let current_bound = &mut table.contents.write().live_bounds[column as usize];
+            if *current_bound == live_bound {
+                let (slot, _) = live_key.unwrap_or(start_key).get_block_key();
+                match has_found_end {
+                    true => current_bound.end_slot = Some(slot.saturating_add(1)),
+                    false => current_bound.start_slot = slot,
+                }
             }
         }
+        live_key.map(|key| key.get_block_key())
     }
 }
 

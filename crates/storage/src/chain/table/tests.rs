@@ -77,7 +77,6 @@ fn table_equals_a_map_within_its_memory_and_a_manifest_restores_the_start_of_its
 }
 
 #[test]
-#[should_panic(expected = " seeks")]
 fn tombstones_at_the_end_of_a_column_are_visited_once() {
     for is_forward in [true, false] {
         let table = create_table(&Arc::default());
@@ -92,6 +91,19 @@ fn tombstones_at_the_end_of_a_column_are_visited_once() {
         }
         assert!(SEEK_COUNT.get() < 10_000, "{} seeks", SEEK_COUNT.get());
     }
+}
+
+#[test]
+fn tombstones_at_the_start_of_a_column_are_visited_once() {
+    let table = create_table(&Arc::default());
+    (0..2000).for_each(|slot| table.insert(Column::Block, (slot, Root::ZERO), &slot));
+    table.flush_inline().unwrap();
+    SEEK_COUNT.set(0);
+    for key in (0..2000).map(|slot| (slot, Root::ZERO)) {
+        assert_eq!(table.iter_keys(Column::Block, 0..Slot::MAX).next(), Some(key));
+        table.remove(Column::Block, key);
+    }
+    assert!(SEEK_COUNT.get() < 10_000, "{} seeks", SEEK_COUNT.get());
 }
 
 #[test]
@@ -113,7 +125,7 @@ fn unbounded_iterations_see_every_key_after_removals_insertions_and_a_revert() {
             assert!(table.revert_chain_columns(&manifest, &runs));
             expected = keys;
         }
-        let start_slot = rng.random_range(0..12);
+        let start_slot = rng.random_range(0..24_u64).saturating_sub(12);
         let keys = table.iter_keys(COLUMN, start_slot..Slot::MAX);
         let expected = expected.range((start_slot, Root::ZERO)..).copied();
         assert!(if rng.random() { keys.eq(expected) } else { keys.rev().eq(expected.rev()) });
