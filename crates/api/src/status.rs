@@ -113,7 +113,7 @@ fn assess_readiness(
             "the node has no block and state to start from".into(),
         ),
         None if chain.snapshot.is_some() => {
-            (NodeState::Stalled, "the head thread is not responding".into())
+            (NodeState::Stalled, "the head thread or a disk is not responding".into())
         }
         None => (NodeState::CatchingUp, chain.readiness.to_string()),
         Some(snapshot)
