@@ -4,7 +4,9 @@ An independent test of the operator's tools let four empty nodes join a chain wi
 
 **Cause.** After each status, the search for a peer's other payloads visited up to 16,384 missing ones, with an ancestor lookup each, only to leave them all to the fetches of head payloads.
 
-It is open. **The attempt** postponed that search behind a backlog of 256 head payloads, and ended the search for those at the slot of the peer's head. Most joiners were then current within a minute, against none before.
-But one could still import under ten payloads a second, with millions of page reads. Each search probably also visits the tombstones of the payloads that have arrived.
+**Fix.** That search waits while the peer's head builds on over 256 missing payloads. The search for head payloads ends at the slot of the peer's head.
+That alone left a joiner slow in four of five runs, so iterations now also [skip the tombstones](F297-quadratic-catch-up-after-a-fork.md) of the payloads that have arrived.
 
-Expected to fail: `search_for_other_payloads_waits_for_a_backlog_of_head_payloads`.
+**Test.** `search_for_other_payloads_waits_for_a_backlog_of_head_payloads`.
+
+**Cost.** In a long catch-up, the payloads of forks arrive last.

@@ -235,7 +235,9 @@ impl Claims {
             (FetchClass::HeadPayloads, None) => {
                 let head =
                     self.status.leaves.first().and_then(|it| chain.get_missing_payload(it.root));
-                let payloads = chain.iter_needed_payloads().chain(head.filter(|it| !it.is_needed));
+                let payloads = (chain.iter_needed_payloads())
+                    .take_while(|it| it.slot <= self.get_head_slot())
+                    .chain(head.filter(|it| !it.is_needed));
                 offer_payloads(payloads.filter(|it| self.is_payload_implied(it, chain)), query)
             }
             (FetchClass::OtherPayloads, None) => self.offer_other_payloads(query, chain),
@@ -315,6 +317,13 @@ impl Claims {
 
     /// A payload that a child builds on may have reached the peer since its status.
     fn offer_other_payloads(&mut self, query: &Query, chain: &Chain) -> Offer {
+        // The search would pass over every payload that `FetchClass::HeadPayloads` has yet to fetch.
+        if !self.failed_classes.contains(&FetchClass::HeadPayloads)
+            && let Some(payload) = chain.iter_needed_payloads().nth(MAX_HEAD_PAYLOAD_BACKLOG)
+            && self.is_payload_implied(&payload, chain)
+        {
+            return Offer::Blocked;
+        }
         // Without a block that finalizes the peer's checkpoint, its chain connects only through payloads.
         let has_proof = chain.has_finality_proof(self.status.finalized.epoch);
         let newest_slot = self.status.leaves.iter().map(|leaf| leaf.slot).max().unwrap_or(0);

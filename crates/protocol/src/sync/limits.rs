@@ -36,6 +36,8 @@ pub const MAX_BLOCK_TARGETS_PER_PEER: usize = MAX_STATUS_LEAF_COUNT + 16;
 pub const MAX_UNAVAILABLE_PAYLOADS_PER_PEER: usize = 4096;
 /// Of the payloads that no peer's head builds on, only this many of the newest missing ones are fetched.
 pub const MAX_SEARCHED_PAYLOAD_COUNT: usize = 16_384;
+/// A peer is not searched for other payloads while its head builds on more missing ones than this.
+pub const MAX_HEAD_PAYLOAD_BACKLOG: usize = 256;
 /// Fetches in flight, overdue ones included. Each may buffer `MAX_RESPONSE_BYTES`.
 pub const MAX_FETCH_COUNT: usize = 8;
 /// A duplicate fetch that has received more is not cancelled in favour of its original.

@@ -113,7 +113,6 @@ fn probes_of_peers_without_history_delay_a_sync_no_more_than_their_refusals() {
 }
 
 #[test]
-#[should_panic(expected = "head payloads were still missing")]
 fn search_for_other_payloads_waits_for_a_backlog_of_head_payloads() {
     let blocks = build_unfinalized_chain(1000, 10);
     let graffiti = Root::repeat_byte(1);
@@ -127,8 +126,7 @@ fn search_for_other_payloads_waits_for_a_backlog_of_head_payloads() {
         let chain = &network.client.importer.chain;
         chain.has_payload(fork.root).then(|| chain.iter_needed_payloads().count())
     });
-    let backlog = backlog.unwrap();
-    assert!(backlog <= 256, "{backlog} head payloads were still missing");
+    assert!(backlog.is_some_and(|count| count <= MAX_HEAD_PAYLOAD_BACKLOG), "{backlog:?}");
 }
 
 #[test]
