@@ -8,9 +8,14 @@ An independent test of the fix for [F244](F244-slow-downloads-evict-each-other.m
 A download holds 128 KiB, or 320 KiB in JSON, and an open file. No budget has changed.
 A first version refused 40% of the requests of 200 fast clients, so downloads now wait in a queue for that memory.
 
+An independent test then found that 400 clients on an uplink of 50 Mbit/s evicted each other, since over 200 downloads ran at once. Each size class now has a limit, and
+loses a download only if all of them have stalled: `streams_that_share_the_uplink_are_evicted_only_once_all_stall` in `crates/api/src/memory.rs`.
+
 **Tests.** `slow_downloads_leave_room_for_a_fast_one_and_outlast_archiving` and three more in `crates/cassowary/tests/api/downloads.rs`. They use the route, and replace an expected failure that only imitated its charges.
 
-**Rerun** on processes: beside six slow readers, the fast one took 0.1 s.
+**Rerun** on processes: beside six slow readers, the fast one took 0.1 s. The 400 clients finished in 70 s, without an eviction.
 
 **Cost.** The node reads a payload twice. Damage during a download closes its connection. A pruned file keeps its disk space until its downloads end.
 Checkpoints and long lists of updates are still held whole.
+
+**Open.** Sixteen slow readers still keep payloads of 4 MiB or more from others, within their size class. `many_slow_downloads_leave_room_for_a_fast_one` is expected to fail.

@@ -67,12 +67,16 @@ impl EnvelopeEncoder {
 }
 
 /// Waits for running downloads to end, or for stalled ones to become overdue.
-async fn charge_buffers(account: &Arc<Account>, format: Format) -> ApiResult<Charge> {
+async fn charge_buffers(
+    account: &Arc<Account>,
+    format: Format,
+    length: usize,
+) -> ApiResult<Charge> {
     // hyper takes a piece before it has written all of the previous one, and JSON needs a copy.
-    let byte_count = PAYLOAD_PIECE_BYTES * if format == Format::Json { 5 } else { 2 };
-    let deadline = Instant::now() + TRANSFER_GRACE_PERIOD;
+    let piece_count = if format == Format::Json { 5 } else { 2 };
+    let deadline = Instant::now() + 2 * TRANSFER_GRACE_PERIOD;
     loop {
-        match account.charge_download(byte_count).await {
+        match account.charge_download(piece_count * PAYLOAD_PIECE_BYTES, length).await {
             Err(_) if Instant::now() < deadline => sleep(CHARGE_RETRY_INTERVAL).await,
             result => return result,
         }
@@ -86,6 +90,7 @@ pub(crate) async fn stream_envelope(
     account: &Arc<Account>,
     location: BlockLocation,
     format: Format,
+    ssz_length: usize,
 ) -> ApiResult<Response> {
     let open_envelope = move |server: &Server| {
         let file_permit = Arc::clone(&server.payload_file_permits).try_acquire_owned();
@@ -94,13 +99,15 @@ pub(crate) async fn stream_envelope(
         let json_parts = (format == Format::Json).then(|| encode_json_parts(&reader, is_finalized));
         Ok((EnvelopeEncoder { json_parts: json_parts.transpose()?, reader }, file_permit))
     };
-    let start_permit = server.download_starts.reserve_task::<EnvelopeEncoder>().await?;
-    let buffer_charge = charge_buffers(account, format).await?;
+    let length = if format == Format::Json { 2 * ssz_length } else { ssz_length };
+    let queue = &server.download_starts[length.max(1).ilog2() as usize];
+    let start_permit = queue.reserve_task::<EnvelopeEncoder>().await?;
+    let buffer_charge = charge_buffers(account, format, length).await?;
     let (encoder, file_permit) = Arc::clone(&server).run_long_read_task(open_envelope).await?;
     account.renew_deadline();
     let resident_charge = match encoder.reader.get_resident_bytes() {
         0 => None,
-        byte_count => Some(account.charge_download(byte_count).await?),
+        byte_count => Some(account.charge_output(byte_count).await?),
     };
     drop(start_permit);
     let guard = Arc::new((buffer_charge, resident_charge, file_permit));

@@ -66,6 +66,9 @@ pub const MIN_TRANSFER_BYTES_PER_S: u64 = MIB as u64;
 /// A large response evicts only a download that is slower. Honest readers restart from the first byte,
 /// so under the rate above they would evict each other, and none would finish.
 pub const MIN_DOWNLOAD_BYTES_PER_S: u64 = 64 * 1024;
+/// Streamed downloads of one size class that may always run at once. More would only divide the
+/// node's uplink, until none is fast enough to finish.
+pub const MIN_CLASS_DOWNLOAD_COUNT: usize = 16;
 /// How far a client may fall behind either rate, and how long an idle connection is safe from eviction.
 pub const TRANSFER_GRACE_PERIOD: Duration = Duration::from_secs(1);
 /// What is read of a request before its admission. It covers the whole of a typical one.

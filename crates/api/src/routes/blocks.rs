@@ -87,7 +87,7 @@ pub async fn get_envelope(
     };
     let (location, length) = Arc::clone(&server).run_read_task(locate_envelope).await?;
     if length > MEDIUM_BODY_BYTES {
-        return stream_envelope(server, &account, location, format).await;
+        return stream_envelope(server, &account, location, format, length).await;
     }
     let encode = move |server: &Server| {
         let (envelope, is_finalized) = BlockReader::new(server).read_envelope(location)?;

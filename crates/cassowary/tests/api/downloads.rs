@@ -77,7 +77,7 @@ async fn burst_of_downloads_waits_for_memory() {
         join_all((0..200).map(|_| async { client.get_bytes(&path).await.map(drop) })).await
     {
         // Only the timeout of a queue depends on the speed of the machine.
-        assert!(!result.is_err_and(|error| error.to_string().contains("request memory")));
+        assert!(result.err().is_none_or(|error| error.to_string().contains("download starts")));
     }
 }
 
