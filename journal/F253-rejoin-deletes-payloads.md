@@ -12,4 +12,4 @@ The history holds one payload for each slot. Where two stored forks both have on
 
 **Rerun** on processes: none of 325 payloads was lost, and none of 581 after a stall.
 
-**Cost.** The start takes the time and the disk space of one copy of those payloads.
+**Cost.** The start takes the time and the disk space of one copy of those payloads, and [fails without it](F257-failed-copy-fills-the-disk.md).

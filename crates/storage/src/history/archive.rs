@@ -1,6 +1,7 @@
 //! Turns the blocks that this node finalized into history. Everything built here passes the same
 //! verifiers as a peer's response, and whatever cannot be built stays missing for backfill.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -75,18 +76,31 @@ impl HistoryStore {
         }
         let retention = self.staged.options.payload_retention.unwrap_or(Slot::MAX);
         let slots = data.header.slot.saturating_sub(retention)..data.header.slot;
-        let mut has_written = false;
-        for (slot, root) in chain.iter_payload_keys(slots) {
-            if !self.staged.has_payload(slot)
-                && data.get_recent_root(slot).is_none_or(|expected| expected == root)
-                && let Some(record) = accept_unavailable(require_present(chain.read_record(root)))?
-            {
-                self.copy_payload(anchor, chain, &record)?;
-                self.staged.lost_items.chunk_indices.insert(slot / SLOTS_PER_CHUNK);
-                has_written = true;
+        let mut copied_indices = BTreeSet::new();
+        let mut copy_payloads = || {
+            for (slot, root) in chain.iter_payload_keys(slots.clone()) {
+                if !self.staged.has_payload(slot)
+                    && data.get_recent_root(slot).is_none_or(|expected| expected == root)
+                    && let Some(record) =
+                        accept_unavailable(require_present(chain.read_record(root)))?
+                {
+                    copied_indices.insert(slot / SLOTS_PER_CHUNK);
+                    self.copy_payload(anchor, chain, &record)?;
+                }
             }
+            self.staged.lost_items.chunk_indices.extend(&copied_indices);
+            if copied_indices.is_empty() { Ok(()) } else { self.commit() }
+        };
+        let result = copy_payloads();
+        if result.is_err() {
+            tracing::error!(
+                "cannot copy the stored payloads before the checkpoint; on a full disk, free as much \
+                 space as chain/ takes, or delete payloads with a lower --payload-retention"
+            );
+            // Every other kind of start would fail on a disk that the copy has filled.
+            self.discard_uncommitted_payloads(copied_indices)?;
         }
-        if has_written { self.commit() } else { Ok(()) }
+        result
     }
 
     /// Stores the payload of `record` from `source`, if it is retained, not yet stored, and valid.

@@ -381,3 +381,28 @@ fn rejoin_keeps_the_unfinalized_payloads_that_peers_have_pruned() {
         node.assert_history_is_real();
     }
 }
+
+#[test]
+fn rejoin_that_cannot_copy_its_payloads_keeps_them_and_frees_the_copy() {
+    const PAYLOAD_FILE: &str = "payloads-0000000000";
+    let node = Node::open(Default::default(), Default::default(), HistoryOptions::default(), 0);
+    node.chain.initialize(get_anchor(0)).unwrap();
+    for (_, built) in FIXTURE.blocks.range(..320) {
+        node.chain.add_block(&built.block, &built.state).unwrap();
+        node.chain.add_payload(&built.envelope).unwrap();
+    }
+    let file = node.history_disk.open_file(PAYLOAD_FILE).unwrap();
+    // The write that reaches this offset fails, as on a full disk.
+    node.history_disk.make_unreadable(PAYLOAD_FILE, 80_000);
+    let anchor = get_anchor(20);
+    let missing = MissingAnchor::find(
+        &FIXTURE.config,
+        &node.chain,
+        &node.reader,
+        None,
+        Some(anchor.checkpoint),
+    );
+    missing.unwrap().unwrap().store_anchor(&node.chain, &node.context, anchor).unwrap_err();
+    assert!(FIXTURE.blocks.range(..320).all(|(_, built)| node.chain.has_payload(built.root)));
+    assert_eq!(file.get_length().unwrap(), 16_384, "only the table stays");
+}

@@ -5,6 +5,7 @@ mod linking;
 mod recovery;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use cassowary_history::{
@@ -74,6 +75,17 @@ fn iter_items(coverage: &HistoryCoverage) -> impl Iterator<Item = (Item, Locatio
 fn find_free_space(coverage: &HistoryCoverage) -> FreeSpace {
     let locations = iter_items(coverage).map(|(_, location)| location);
     FreeSpace::new(locations.filter(|it| it.file_id == MAIN_FILE_ID).map(|it| it.extent))
+}
+
+/// Returns the chunks of the payload file from `start_slot`.
+fn get_chunk_indices(start_slot: Slot) -> Range<u64> {
+    start_slot / SLOTS_PER_CHUNK..(start_slot + SLOTS_PER_PAYLOAD_FILE) / SLOTS_PER_CHUNK
+}
+
+fn get_payload_end_offset(coverage: &HistoryCoverage, start_slot: Slot) -> u64 {
+    get_chunk_indices(start_slot)
+        .map(|index| coverage.get_payloads(index).end_offset)
+        .fold(0, u64::max)
 }
 
 impl HistoryStore {
@@ -318,18 +330,29 @@ impl HistoryStore {
         Ok(())
     }
 
+    /// Frees what was written to the payload files of `chunk_indices` since the last commit.
+    pub(super) fn discard_uncommitted_payloads(
+        &mut self,
+        chunk_indices: BTreeSet<u64>,
+    ) -> Result<(), StorageError> {
+        self.has_failed_commit = true;
+        for index in chunk_indices {
+            let start_slot = get_payload_file_start(index * SLOTS_PER_CHUNK);
+            let file = PayloadFile::open(&*self.shared.disk, start_slot)?;
+            file.discard_after(get_payload_end_offset(&self.committed, start_slot))?;
+        }
+        Ok(())
+    }
+
     /// Opens the payload file from `start_slot` for appends, and repairs it if it cannot take them.
     fn open_payload_file(&mut self, start_slot: Slot) -> Result<PayloadFile, StorageError> {
         if let Some(file) = self.unsynced_payload_files.get(&start_slot) {
             return Ok(file.clone());
         }
         let file = PayloadFile::open(&*self.shared.disk, start_slot)?;
-        let indices =
-            start_slot / SLOTS_PER_CHUNK..(start_slot + SLOTS_PER_PAYLOAD_FILE) / SLOTS_PER_CHUNK;
-        let end_offsets = indices.clone().map(|index| self.staged.get_payloads(index).end_offset);
-        file.discard_after(end_offsets.fold(0, u64::max))?;
+        file.discard_after(get_payload_end_offset(&self.staged, start_slot))?;
         if let Some(intact_length) = file.replace_unreadable_blocks()? {
-            for index in indices {
+            for index in get_chunk_indices(start_slot) {
                 self.withdraw_lost_payloads(&file, index, intact_length)?;
             }
         }
