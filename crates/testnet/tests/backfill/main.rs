@@ -7,5 +7,6 @@ mod fixture;
 mod forgery;
 mod network;
 mod recovery;
+mod rejoin;
 mod serving;
 mod sockets;

@@ -1,0 +1,109 @@
+//! The payloads of a node that starts again from a newer checkpoint.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use cassowary_protocol::start::MissingAnchor;
+use cassowary_state::{BlockOptions, BuiltBlock, ChainBuilder};
+use cassowary_storage::{Disk, HistoryOptions, audit_history};
+
+use crate::fixture::{FIXTURE, KEY_SEED, LAST_EPOCH, Node, get_anchor};
+use crate::network::Network;
+
+/// Returns an archive that has finalized epoch 3, stored `unfinalized_blocks`, and rejoined beside a
+/// peer that has pruned their payloads.
+fn rejoin_archive<'a>(
+    history_slots: Option<u64>,
+    unfinalized_blocks: impl Iterator<Item = &'a BuiltBlock>,
+) -> Node {
+    let options = HistoryOptions { history_slots, payload_retention: None };
+    let mut network = Network::new(12);
+    let node = network.add_empty_node(options);
+    network.get_node(node).initialize(get_anchor(0));
+    network.get_node(node).finalize(3);
+    network.run_for(Duration::from_secs(1));
+    let Node { context, reader, chain, history_disk, chain_disk, .. } = network.remove_node(node);
+    for built in unfinalized_blocks {
+        chain.add_block(&built.block, &built.state).unwrap();
+        chain.add_payload(&built.envelope).unwrap();
+    }
+
+    let anchor = get_anchor(LAST_EPOCH);
+    let missing =
+        MissingAnchor::find(&FIXTURE.config, &chain, &reader, None, Some(anchor.checkpoint));
+    missing.unwrap().unwrap().store_anchor(&chain, &context, anchor).unwrap();
+    let [history_disk, chain_disk] =
+        [history_disk, chain_disk].map(|disk| Arc::new(disk.copy_synced()));
+    let mut node = Node::open(history_disk, chain_disk, options, 0);
+    assert!(node.reader.get_payload(200).is_err());
+    node.service.set_finalized(anchor.clone());
+    network.add_holder();
+    let node = network.add_node(node);
+    network.run_for(Duration::from_secs(60));
+    network.remove_node(node)
+}
+
+fn iter_unfinalized_blocks<'a>(end_slot: u64) -> impl Iterator<Item = &'a BuiltBlock> {
+    FIXTURE.blocks.range(97..end_slot).map(|(_, built)| built)
+}
+
+#[test]
+fn rejoin_keeps_the_unfinalized_payloads_that_peers_have_pruned() {
+    // The chain has another block in slot 330.
+    let options = BlockOptions { slot: Some(330), payload_bytes: 7, ..BlockOptions::default() };
+    let mut builder = ChainBuilder::new(KEY_SEED, 64).fork_at(get_anchor(9).state.clone());
+    let fork = builder.build_block(&options).unwrap();
+    for history_slots in [None, Some(0)] {
+        let node = rejoin_archive(history_slots, iter_unfinalized_blocks(320).chain([&fork]));
+        for (slot, built) in FIXTURE.blocks.range(..320) {
+            let expected = FIXTURE.included_slots.contains(slot).then_some(&*built.envelope);
+            assert!(node.reader.get_payload(*slot).ok().as_ref() == expected, "slot {slot}");
+        }
+        assert_eq!(node.reader.get_coverage().get_payload_ranges()[0], 0..=319);
+        node.assert_history_is_real();
+    }
+}
+
+/// Expected failure: `journal/F259-kept-payloads-without-a-verdict.md`.
+#[test]
+#[should_panic(expected = "F259: the payload of slot 255 is not served")]
+fn last_kept_payload_of_a_chunk_is_served_without_history_slots() {
+    let node = rejoin_archive(Some(0), iter_unfinalized_blocks(256));
+    node.reader.get_payload(254).unwrap();
+    node.reader.get_payload(255).expect("F259: the payload of slot 255 is not served");
+}
+
+/// Expected failure: `journal/F259-kept-payloads-without-a-verdict.md`.
+#[test]
+#[should_panic(expected = "F259: excluded payloads count as unchecked")]
+fn audit_after_a_rejoin_checks_every_item() {
+    let node = rejoin_archive(None, iter_unfinalized_blocks(320));
+    let report = audit_history(Arc::new(node.history_disk.copy_synced())).unwrap();
+    assert_eq!(report.failed_count, 0);
+    assert!(report.unchecked_count == 0, "F259: excluded payloads count as unchecked");
+}
+
+#[test]
+fn rejoin_that_cannot_copy_its_payloads_keeps_them_and_frees_the_copy() {
+    const PAYLOAD_FILE: &str = "payloads-0000000000";
+    let node = Node::open(Default::default(), Default::default(), HistoryOptions::default(), 0);
+    node.chain.initialize(get_anchor(0)).unwrap();
+    for (_, built) in FIXTURE.blocks.range(..320) {
+        node.chain.add_block(&built.block, &built.state).unwrap();
+        node.chain.add_payload(&built.envelope).unwrap();
+    }
+    let file = node.history_disk.open_file(PAYLOAD_FILE).unwrap();
+    // The write that reaches this offset fails, as on a full disk.
+    node.history_disk.make_unreadable(PAYLOAD_FILE, 80_000);
+    let anchor = get_anchor(20);
+    let missing = MissingAnchor::find(
+        &FIXTURE.config,
+        &node.chain,
+        &node.reader,
+        None,
+        Some(anchor.checkpoint),
+    );
+    missing.unwrap().unwrap().store_anchor(&node.chain, &node.context, anchor).unwrap_err();
+    assert!(FIXTURE.blocks.range(..320).all(|(_, built)| node.chain.has_payload(built.root)));
+    assert_eq!(file.get_length().unwrap(), 16_384, "only the table stays");
+}

@@ -1,0 +1,13 @@
+# F257: A rejoin's failed copy of its payloads left the disk full
+
+An independent test of the fix of [F253](F253-rejoin-deletes-payloads.md) found it. A node had 30 MB of unfinalized payloads on a disk of 50 MB. Its start with `--checkpoint` filled the disk, and then no option and no release could start it.
+
+**Cause.** The partial copy stayed until the next append to the same file.
+
+**Fix.** A failed copy is cut off before the exit, and the error names the ways to continue.
+
+**Test.** `rejoin_that_cannot_copy_its_payloads_keeps_them_and_frees_the_copy`.
+
+**Rerun** on processes: each such start still exits, and leaves the disk at 30 MB. With `--payload-retention 0` the node rejoins, and after a restart with the default it completes its history. A start without `--checkpoint` fills that disk too, as it archives the same payloads.
+
+**Cost.** Release 0.5.1 rejoined on that disk by deleting the payloads. The node cannot know before the jump whether a peer has them, so that is now the operator's decision.
