@@ -322,7 +322,8 @@ impl Claims {
             && let Some(payload) = chain.iter_needed_payloads().nth(MAX_HEAD_PAYLOAD_BACKLOG)
             && self.is_payload_implied(&payload, chain)
         {
-            return Offer::Blocked;
+            // The next status renews the offer. A blocked one would repeat this lookup in each poll.
+            return Offer::Exhausted;
         }
         // Without a block that finalizes the peer's checkpoint, its chain connects only through payloads.
         let has_proof = chain.has_finality_proof(self.status.finalized.epoch);
