@@ -25,7 +25,7 @@ If no other node has the block, nobody can ever verify its descendants. Release 
 its validators have over a third of the stake and have voted with a source on that branch, they cannot vote on another without being slashable, so finality waits for the inactivity leak. No fix is possible without a second
 copy, since the block's bytes are gone.
 
-Two local remedies were considered, and not built. Correcting the record from its checksum repairs only one flipped bit, whereas a disk loses whole sectors. A second copy of each block would have to lie in another file, which doubles
-the fsyncs before every vote's source and every finality, and still shares the disk. Any connected peer is a better copy.
+**An attempt** corrected one flipped bit of a block's record from its CRC-32, and the test below then passed. It was not kept: it does nothing for a lost sector, and other damage can pass for one flipped bit, so each corrected block would need its root and signature verified.
+A second copy in another file was not built. It would add an fsync to each finality, and still share the disk.
 
 Expected to fail: `branch_survives_damage_to_the_only_copy_of_a_block`.

@@ -6,9 +6,10 @@ that anchor's unfinished period get 503 until backfill links them.
 Release 0.4.0 kept the old anchor and answered from it. That served a forged chain as verified (F1), so it is undone, and these
 slots now leave the verified ranges too. One chunk from any peer verifies all of them again.
 
-No fix without a peer is possible. The new state holds one hash of that period's 8,192 block roots, and the node lacks the roots after
+No complete fix without a peer is possible. The new state holds one hash of that period's 8,192 block roots, and the node lacks the roots after
 its old anchor. A node on the real chain and one on a fork both hold a prefix that they cannot check against that hash, so any rule
 that keeps the first one's slots keeps the second one's.
+The state also has the attested root of the period's best update. If the node holds that block, parent roots would prove the slots up to it: about 300 of the test's 700. That has not been built.
 
 The second symptom is a 503 for an older `trusted_root` while the chunks with its block roots are still being fetched. That is
 the refusal that backfill may give, and it ends by itself. F31 fixed the case in which it did not end.
