@@ -5,17 +5,14 @@ An independent test of the fix of [F144](F144-late-launch-with-all-stake.md) fou
 A node with under a third of the stake sees all stake, and proposes in the other's start slot or while that restarts. The other then had a block that was not after its start, so it saw no launch, and no third was intact.
 A minority that had run since genesis had the same effect, and so had `keys install` after genesis with 75% of the stake, since an incomplete record ruled out a launch.
 
-## Fixed: blocks that follow the node's own start
+## Fixed: a block of the start slot
 
-A block of the start slot no longer rules out a launch. An unused copy also stores the slot of its first start, once a peer has confirmed its clock, and later starts compare blocks with that slot.
-A restart thus decides as an uninterrupted process would. The slot counts only while the record's stamp matches its file, so a restore by a file tool discards it.
-
-Tests: `late_launch_with_all_stake_survives_a_restart_of_the_larger_node`, `late_launch_with_all_stake_starts_whenever_the_larger_node_joins`, `backup_from_an_interrupted_launch_is_no_launch_beside_a_stale_minority`.
-On processes, a node with 44 of 64 validators was killed in its first wait. Release 0.5.1 stayed in `intact_evidence`, and the fixed network finalized after 93 slots.
-
-Cost: one write of the record. A [snapshot](K1-restored-majority.md) from that wait keeps the slot.
+It no longer rules out a launch. A start one slot earlier would not have seen it either. Test: `late_launch_with_all_stake_starts_whenever_the_larger_node_joins`.
 
 ## What stays open
+
+A restart during the first wait still misses the launch. Storing the slot of the first start fixed that on processes, but [reverted finality](F267-stored-start-passes-for-a-launch.md), and was undone.
+`late_launch_with_all_stake_survives_a_restart_of_the_larger_node` is expected to fail.
 
 Beside a minority that has run since genesis, the larger node has the inputs of a restored majority that reaches only a stale minority. An attempt let only a block with signatures of over half of the sync committee rule out a launch,
 and accepted a lost or late record once another signer was intact. Both parts [reverted finality](F208-restore-passes-for-launch.md), and were undone.

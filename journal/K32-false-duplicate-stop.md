@@ -17,7 +17,8 @@ Tests: `votes_beside_the_nodes_own_lost_signatures_are_no_evidence`, `votes_of_l
 ## What stays open
 
 A snapshot, or a node without keys, has no such sign after a reboot if every peer in reach shares its lag. `node_without_keys_takes_no_old_votes_for_evidence_after_a_reboot_on_a_shared_slow_clock` is expected to fail.
-Its directories, clocks and messages are those of a restore at the earlier time, when those votes were new, so no rule over the present messages helps. A majority's signatures of a nonce would. That needs a new message, which every validator
-answers at each such start, and was not tried.
+Its directories, clocks and votes are those of a restore at the earlier time. An attempt let a rebooted copy without keys count only presence, which no peer stores, and made every node answer requests for it.
+That passed the test, and was not kept. Every joiner then made a healthy network sign, and a restored validator reached all stake and surrounded a lost vote in `copied_node_awaits_finality_whose_block_only_it_has_held`.
+A majority's signatures of a nonce, in a new message, were not tried.
 
 A stop still ends only with a restart, a pause or a correction of the clock. Ending it after a quiet time was rejected: two stopped duplicates are both quiet, and would both resume and be slashed.

@@ -12,4 +12,5 @@ Test: `copy_signs_nothing_beside_its_running_original`.
 If both start together, are cut off from each other, or the original rarely signs, the copy sees nothing of it. Its inputs are those of a node whose keys were moved, which must sign by the next epoch. Waiting for two epochs after
 every copy would break that promise, and two copies that start together would still end the wait together. `two_copies_that_start_together_do_not_both_sign` is expected to fail.
 
-Connected copies that start together could detect each other by signing a nonce before their first duty. That needs a new gossip message, and was not tried. It cannot help copies that are cut off from each other.
+An attempt let a copy sign only sync votes for 16 slots, whose random delays reveal another copy. Two connected copies that started 1 s apart then no longer both signed. It was not kept, because no restored node proposed in that time,
+and four tests of restores missed their deadlines. It cannot help copies that are cut off from each other, or have no sync committee seat.

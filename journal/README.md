@@ -310,6 +310,8 @@ Independent tests found those with an F, and a review of the project's own recor
 - [F264](F264-copied-former-node-confirms-nothing.md): a move stalls finality if the former node's record counts as a copy
 - [F265](F265-query-hides-keys-from-release-0-5-1.md): a former node of release 0.5.1 never sees the query for its keys
 - [F266](F266-downgraded-follower-counts-as-a-copy.md): a node without validators counts as a copy after a downgrade to 0.3.0 and back
+- [F267](F267-stored-start-passes-for-a-launch.md): a copy that was started before a late launch later finalizes a second chain
+- [F268](F268-former-validator-counts-as-a-copy.md): a node of release 0.3.0 whose keys were removed counts as a copy after the upgrade
 - [F275](F275-redials-stay-in-phase.md): the rare redials of lost peers stayed in phase
 - [F276](F276-lost-peers-keep-the-estimate-low.md): lost peers keep a recovered uplink's estimate low (open)
 - [F290](F290-stalled-keys-disk-freezes-finality.md): a node whose keys disk stalls says `synced` with old finality

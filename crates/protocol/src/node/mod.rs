@@ -339,8 +339,6 @@ impl Node {
         self.importer.chain.set_has_evidence(permit.is_some() || is_searching);
         let Some(permit) = permit else {
             self.duties.disable();
-            self.readiness
-                .record_first_start(&self.importer.chain, self.duties.get_key_store_mut());
             return Ok(());
         };
         // The block that finalized the floor may be lost, but the checkpoint stays final.

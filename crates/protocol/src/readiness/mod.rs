@@ -37,9 +37,7 @@ use self::limits::*;
 use self::moved_keys::confirm_removals;
 use self::recovery::Recovery;
 pub use self::report::{Readiness, StakeShare, WaitReason};
-use self::restore::{
-    SignerKind, classify_own_keys, group_keys_by_kind, is_unused_at_launch, precedes_launch,
-};
+use self::restore::{SignerKind, classify_own_keys, group_keys_by_kind, is_unused_at_launch};
 use self::wait::Wait;
 use crate::chain::Chain;
 use crate::duties::{Duties, SigningPermit};
@@ -197,22 +195,6 @@ impl ReadinessMachine {
 
     pub fn may_report(&self) -> bool {
         !matches!(self.readiness, Readiness::Waiting { .. })
-    }
-
-    /// Stores the start slot of a possible launch, once a peer has confirmed the clock. Others can propose
-    /// on this node's presence, and their blocks must not rule out the launch at a restart.
-    pub fn record_first_start(&self, chain: &Chain, keys: &mut KeyStore) {
-        if let (Phase::Waiting(wait), Readiness::Waiting { reason, .. }) =
-            (&self.phase, self.readiness)
-            && matches!(
-                reason,
-                WaitReason::Evidence | WaitReason::IntactEvidence { .. } | WaitReason::PeerSearch
-            )
-            && wait.has_peer_clock()
-            && precedes_launch(chain, keys, wait.start_slot)
-        {
-            keys.set_first_start_slot(wait.start_slot);
-        }
     }
 
     /// Lets the `keys` of a current node regain what a copy of their record can lack. Returns the

@@ -24,17 +24,15 @@ pub fn is_unused_at_launch(keys: &KeyStore, start_slot: Slot) -> bool {
         && start_slot <= keys.get_last_signed_slot().unwrap_or(0) + LAUNCH_SLOTS
 }
 
-/// Returns whether neither directory shows that the network has run before `start_slot`, or before an
-/// earlier start on the same copy. A key without a
+/// Returns whether neither directory shows that the network has run before `start_slot`. A key without a
 /// record can have signed. Even a minority's block shows it, since a majority can have run without its proposer.
 pub fn precedes_launch(chain: &Chain, keys: &KeyStore, start_slot: Slot) -> bool {
-    let first_slot = keys.get_first_start_slot().map_or(start_slot, |slot| slot.min(start_slot));
     (keys.has_complete_records() || keys.is_recovered())
         && keys.get_last_signed_slot().is_none()
         && keys.get_finality_floor().is_none_or(|floor| floor.epoch == 0)
         && keys.get_last_current().is_none_or(|record| record.head_slot == 0)
         && chain.get_finalized().epoch == 0
-        && chain.iter_blocks(1).next().is_none_or(|(slot, _)| slot >= first_slot)
+        && chain.iter_blocks(1).next().is_none_or(|(slot, _)| slot >= start_slot)
 }
 
 /// Returns the highest epoch that the head's chain justifies.

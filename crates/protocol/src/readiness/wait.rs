@@ -155,11 +155,6 @@ impl Wait {
             && precedes_launch(chain, keys, self.start_slot)
     }
 
-    /// Returns whether a peer has sent a status since the wait began.
-    pub fn has_peer_clock(&self) -> bool {
-        self.clock_offset_slots.is_some()
-    }
-
     /// Returns the evidence, and the slot that it is newer than.
     pub fn take_evidence(&mut self) -> (Evidence, Slot) {
         (std::mem::take(&mut self.evidence), self.evidence_slot)

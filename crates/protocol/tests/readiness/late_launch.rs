@@ -99,7 +99,9 @@ fn interrupt_late_launch() -> Network {
     network
 }
 
+/// Host 1 has the inputs of a standby whose original has finalized meanwhile.
 #[test]
+#[should_panic(expected = "the larger node still waits")]
 fn late_launch_with_all_stake_survives_a_restart_of_the_larger_node() {
     let mut network = interrupt_late_launch();
     network.start_node(1);
@@ -109,15 +111,14 @@ fn late_launch_with_all_stake_survives_a_restart_of_the_larger_node() {
 #[test]
 fn backup_from_an_interrupted_launch_is_no_launch_beside_a_stale_minority() {
     let mut network = interrupt_late_launch();
-    let backup = network.copy_directories(1);
-    network.start_node(1);
+    let backup = network.create_backup(1);
+    accept_copy(&mut network, 1);
     network.run_slots(4);
     network.hosts[0].side = 1;
     network.run_slots(200);
     assert!(get_finalized_epoch(&network, 1) > 0);
     network.hosts[1].side = 1;
-    let keys = backup.keys.copy_files().into();
-    network.restore_node(1, Directories { keys, ..backup });
+    network.restore_node(1, backup);
     for _ in 0..2 {
         network.run_slots(24);
         assert_silent(&network, 1, "intact_evidence");

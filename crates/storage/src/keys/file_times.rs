@@ -18,6 +18,8 @@ const MAX_VOTE_INTERVAL_SLOTS: Slot = 2 * SLOTS_PER_EPOCH;
 pub struct FileTimes {
     /// The modification time of `validator_keys.json`.
     pub key_file_time_ns: Option<u64>,
+    /// Without keys, a node writes its record for the finality floor alone.
+    pub has_keys: bool,
     pub node_key: FileMetadata,
     /// The newest copy of the signing record.
     pub record: FileMetadata,
@@ -58,7 +60,9 @@ impl FileTimes {
             }
             None => {
                 let last_slot = first_unreserved_slot.saturating_add(MAX_VOTE_INTERVAL_SLOTS);
-                first_unreserved_slot > 0 && is_written_after(self.record, last_slot)
+                self.has_keys
+                    && first_unreserved_slot > 0
+                    && is_written_after(self.record, last_slot)
             }
         }
     }

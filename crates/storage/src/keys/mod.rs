@@ -230,6 +230,7 @@ impl KeyStore {
         let times = FileTimes {
             key_file_time_ns,
             node_key: disk.open_file(files::NODE_KEY_FILE)?.get_metadata()?,
+            has_keys: !keys.is_empty(),
             record: record_files.newest_metadata,
             last_current: last_current.value.map(|it| (last_current_metadata, it.slot)),
         };
@@ -240,7 +241,7 @@ impl KeyStore {
         let is_unstamped_copy = !record_files.has_stamp
             && times.is_written_by_tool(config, record.first_unreserved_slot);
         if has_mixed_releases || is_unstamped_copy {
-            (record_files.state, record_files.trailer.first_start_slot) = (RecordState::Copied, 0);
+            record_files.state = RecordState::Copied;
         }
         record.bind_keys(&keys);
         let removed_indices: Vec<_> = (record.vote_bounds.iter_entries().map(|(index, _)| index))
@@ -285,22 +286,6 @@ impl KeyStore {
     /// signed and reported. It stays so, also across restarts, until `accept_copy`.
     pub fn is_copied(&self) -> bool {
         self.record_files.state == RecordState::Copied
-    }
-
-    /// Returns the slot of `set_first_start_slot`, unless the directory has been copied again since.
-    pub fn get_first_start_slot(&self) -> Option<Slot> {
-        Some(self.record_files.trailer.first_start_slot).filter(|slot| *slot > 0)
-    }
-
-    /// States that a process has started on this copy in `slot`, so that its original has not run after it.
-    pub fn set_first_start_slot(&mut self, slot: Slot) {
-        if self.is_copied()
-            && self.has_record()
-            && self.get_first_start_slot().is_none()
-            && slot > 0
-        {
-            (self.record_files.trailer.first_start_slot, self.is_dirty) = (slot, true);
-        }
     }
 
     /// Returns whether the record has been written since it became a copy or was lost.

@@ -158,10 +158,6 @@ impl RecordFiles {
         };
         let is_recovered = has_stored_state(RecordState::Recovered);
         let key_changes = find_key_changes(&copies, keys);
-        // A process can have run on the original of a further copy.
-        let first_start_slot = (copies.last())
-            .filter(|(_, copy)| copy.stamp.is_some_and(|it| it.matches_file(copy.metadata)))
-            .map_or(0, |(_, copy)| copy.trailer.first_start_slot);
         let is_recovered_if_accepted = copies.is_empty()
             || is_recovered
             || (has_stored_state(RecordState::Copied) && key_changes.is_empty());
@@ -200,7 +196,7 @@ impl RecordFiles {
                 genesis_block_root,
                 next_sequence_number,
                 state,
-                trailer: Trailer { key_changes, first_start_slot },
+                trailer: Trailer { key_changes },
                 has_used_copy,
                 is_recovered_if_accepted,
                 is_of_release_0_4,
@@ -244,9 +240,6 @@ impl RecordFiles {
             || record.vote_bounds.iter_groups().all(|(bounds, _)| bounds.is_complete)
         {
             self.trailer.key_changes = KeyChanges::default();
-        }
-        if state != RecordState::Copied {
-            self.trailer.first_start_slot = 0;
         }
         let trailer = self.trailer;
         let write = move || {

@@ -65,7 +65,7 @@ impl Stamp {
     }
 
     /// A power loss can leave a change time that is too old, which is no sign of a copy.
-    pub fn matches_file(self, metadata: FileMetadata) -> bool {
+    fn matches_file(self, metadata: FileMetadata) -> bool {
         let delay = metadata.change_time_ns.saturating_sub(self.write_time_ns);
         (metadata.inode, metadata.birth_time_ns) == (self.inode, self.birth_time_ns)
             && Duration::from_nanos(delay) <= MAX_WRITE_DELAY

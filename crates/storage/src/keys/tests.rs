@@ -523,3 +523,15 @@ fn record_without_validators_stays_an_original_after_a_downgrade() {
     open_after_delay().downgrade_record().unwrap();
     assert!(!KeyStore::open_directory(directory.path(), &config).unwrap().is_copied());
 }
+
+#[test]
+fn record_of_release_0_3_0_may_be_written_long_after_its_last_signature_only_without_keys() {
+    for (key_count, expected) in [(0, false), (4, true)] {
+        let (directory, config) = (tempfile::tempdir().unwrap(), create_config());
+        KeyStore::create_directory(directory.path(), &config, create_keys(key_count), 9).unwrap();
+        std::thread::sleep(Duration::from_millis(2100));
+        let open_store = || KeyStore::open_directory(directory.path(), &config).unwrap();
+        open_store().downgrade_record().unwrap();
+        assert_eq!(open_store().is_copied(), expected, "{key_count}");
+    }
+}

@@ -4,12 +4,12 @@
 
 use std::io;
 
-use cassowary_types::{Decode, Encode, Slot};
+use cassowary_types::{Decode, Encode};
 
 use crate::DiskFile;
 
 const FORMAT_VERSION: u8 = 1;
-const TRAILER_BYTES: usize = 15;
+const TRAILER_BYTES: usize = 7;
 
 /// The edits of `validator_keys.json` since the record last covered the sources of all its validators.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, ssz_derive::Encode, ssz_derive::Decode)]
@@ -29,8 +29,6 @@ impl KeyChanges {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, ssz_derive::Encode, ssz_derive::Decode)]
 pub struct Trailer {
     pub key_changes: KeyChanges,
-    /// See `KeyStore::get_first_start_slot`. It is 0 if there is none.
-    pub first_start_slot: Slot,
 }
 
 impl Trailer {
