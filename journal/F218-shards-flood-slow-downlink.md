@@ -21,7 +21,7 @@ The node does not try to tell whose link is slow. Further sources are [cheap](..
 - A fetch ends when the shards have yielded its payload.
 - A key waits up to 32 slots for its ciphertext. At 3 Mbit/s, a complete ciphertext had been dropped as too old, and the payload was fetched again.
 
-Tests: `follower_with_several_peers_keeps_up_with_payloads_that_nearly_fill_its_downlink` in the simulator, the first four in `crates/network/tests/virtual_links/payloads.rs`, and `key_waits_for_a_ciphertext_on_a_slow_downlink`.
+Tests: `follower_with_several_peers_keeps_up_with_payloads_that_nearly_fill_its_downlink` in the simulator, those of downlinks in `crates/network/tests/virtual_links/payloads.rs`, and `key_waits_for_a_ciphertext_on_a_slow_downlink`.
 
 | Rerun on processes | Before | With the fix |
 | --- | --- | --- |

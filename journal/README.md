@@ -314,6 +314,7 @@ Independent tests found those with an F, and a review of the project's own recor
 - [F268](F268-former-validator-counts-as-a-copy.md): a node of release 0.3.0 whose keys were removed counts as a copy after the upgrade
 - [F275](F275-redials-stay-in-phase.md): the rare redials of lost peers stayed in phase
 - [F276](F276-lost-peers-keep-the-estimate-low.md): lost peers keep a recovered uplink's estimate low (open)
+- [F277](F277-window-idles-a-slow-downlink.md): the window of shards left a slow downlink idle
 - [F290](F290-stalled-keys-disk-freezes-finality.md): a node whose keys disk stalls says `synced` with old finality
 - [F291](F291-waiting-proposal-never-expires.md): a proposal that waits for its signing record never expires
 - [F292](F292-segment-removed-before-copies-are-durable.md): a segment is removed before the copies of its dropped blocks are durable

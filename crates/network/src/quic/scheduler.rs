@@ -163,8 +163,16 @@ impl Connection {
         has_packets.then(|| if is_windowed { self.pacer.get_ready_time(burst) } else { now })
     }
 
+    /// The frames of windowed queues are shards.
+    fn get_min_rate(&self, queue: Queue) -> f64 {
+        let has_shards =
+            queue == Queue::Shard || self.sender.get_next_sequence_number(queue).is_some();
+        if has_shards { self.path.window.get_min_shard_rate() } else { 0.0 }
+    }
+
     fn count_window_packets(&self, queue: Queue) -> usize {
-        let window = self.path.window.get_bytes();
+        let min_window = self.get_min_rate(queue) * self.quic.min_rtt().as_secs_f64();
+        let window = self.path.window.get_bytes().max(min_window as u64);
         let window = if queue == Queue::History { window } else { window + window / 8 };
         (window.saturating_sub(self.path.in_flight_bytes) as usize).div_ceil(PACKET_BYTES)
     }
@@ -244,7 +252,9 @@ impl Transport {
         }
         if connection.is_windowed(queue, now) {
             let window = &connection.path.window;
-            connection.pacer.rate = window.get_pacing_rate(connection.quic.min_rtt());
+            connection.pacer.rate = window
+                .get_pacing_rate(connection.quic.min_rtt())
+                .max(connection.get_min_rate(queue));
             let paced_count = connection.pacer.count_bytes(BULK_QUANTUM_DURATION) / PACKET_BYTES;
             // A batch wakes the peer once, so it costs little more than one packet.
             let batch_count = (window.get_bytes() as usize / PACKET_BYTES / MIN_BATCHES_PER_WINDOW)

@@ -20,6 +20,8 @@ const MIN_OVERRUN_BYTES: f64 = 32.0 * 1024.0;
 const OVERRUN_DURATION: Duration = Duration::from_secs(3);
 /// Losing most bytes of this time is an overrun too. On a short path, no round has `MIN_OVERRUN_BYTES`.
 const LOSS_INTERVAL: Duration = Duration::from_millis(200);
+/// `Window::get_min_shard_rate` as a multiple of the delivered rate.
+const SHARD_RATE_GAIN: f64 = 1.25;
 /// Half of Cubic's step, because batches of packets meet a full queue more often than single ones.
 const TCP_DECREASE: f64 = 0.85;
 /// Beyond this round trip, Cubic outgrows an increase of one packet for each round.
@@ -81,6 +83,8 @@ pub struct Window {
     round: Round,
     /// The outcomes of the packets of up to `LOSS_INTERVAL`.
     interval: Round,
+    /// The bytes a second that were acknowledged of the previous `interval`.
+    delivered_rate: f64,
 }
 
 impl Window {
@@ -97,6 +101,7 @@ impl Window {
             overrun_until: now,
             round: Round::new(now),
             interval: Round::new(now),
+            delivered_rate: 0.0,
         }
     }
 
@@ -110,6 +115,12 @@ impl Window {
         gain * self.bytes / min_round_trip.max(MIN_ROUND_TRIP / 10).as_secs_f64()
     }
 
+    /// Returns the bytes a second that shards may use whatever the window is. Behind a short queue, losses
+    /// shrink the window far below the path's rate, and it grows too slowly for a payload's deadline.
+    pub fn get_min_shard_rate(&self) -> f64 {
+        SHARD_RATE_GAIN * self.delivered_rate
+    }
+
     pub fn record_outcome(&mut self, outcome: Outcome) {
         match outcome.is_lost {
             true if outcome.sent_at < self.decreased_at => {}
@@ -117,6 +128,7 @@ impl Window {
             false => self.round.acknowledged_bytes += outcome.byte_count as f64,
         }
         if outcome.sent_at >= self.interval.started_at + LOSS_INTERVAL {
+            self.delivered_rate = self.interval.acknowledged_bytes / LOSS_INTERVAL.as_secs_f64();
             self.interval = Round::new(outcome.sent_at);
         }
         let Round { lost_bytes, acknowledged_bytes, .. } = &mut self.interval;

@@ -118,6 +118,21 @@ fn check_slow_downlinks(cases: &[(f64, u64)]) {
     }
 }
 
+/// One payload takes 3.9 s of such a downlink. Its queue holds a fifth of a round trip.
+#[test]
+fn losses_at_a_short_queue_do_not_leave_a_slow_downlink_idle() {
+    let link = AccessLink { queue_ms: 20, ..AccessLink::new(16.0, 2.0, 0.2) };
+    for seed in 0..4 {
+        let links = [AccessLink::DATA_CENTRE, link, link, link];
+        let mut topology = Topology::new_regional(links, Region::AmericaEast, seed);
+        (topology.hosts[0].region, topology.hosts[2].region) =
+            (Region::Europe, Region::AmericaWest);
+        let delays = measure_delays(build_trees(topology), Topic::SealedPayload, 7000 << 10);
+        let total_delay: Duration = delays.iter().flat_map(|it| it.iter().max()).sum();
+        assert!(total_delay / (PAYLOAD_COUNT as u32) < SECOND * 51 / 10, "seed {seed}: {delays:?}");
+    }
+}
+
 /// The senders forget a payload after a slot, while its shards are still in their queues.
 #[test]
 fn payload_that_takes_longer_than_a_slot_arrives_about_once() {
