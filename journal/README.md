@@ -323,6 +323,9 @@ Independent tests found those with an F, and a review of the project's own recor
 - [F295](F295-refused-checkpoint-replaces-chain.md): a refused distant checkpoint has already replaced the chain store
 - [F296](F296-joiners-scan-missing-payloads.md): in a long stall, joiners spend their time searching for payloads
 - [F297](F297-quadratic-catch-up-after-a-fork.md): a node that leaves a long fork catches up in quadratic time
+- [F298](F298-removed-segments-stay-open.md): removed log segments stay open
+- [F299](F299-finality-overtakes-dropped-payloads.md): finality overtakes the recovery of dropped payloads
+- [F300](F300-rejoin-loses-dropped-payloads.md): a rejoin from a checkpoint loses the payloads behind a damaged block
 - [F305](F305-truncated-payload-is-a-forgery.md): A truncated payload made the light client drop an honest server
 - [F306](F306-remaining-time-omits-payloads.md): Backfill reported one remaining second for minutes
 - [F307](F307-second-run-empties-payload-file.md): A second run of the light client emptied a confirmed payload file

@@ -281,6 +281,22 @@ fn reclaiming_space_neither_syncs_nor_holds_a_lock_during_a_removal() {
 }
 
 #[test]
+#[should_panic(expected = "the removed segment is open")]
+fn removed_segment_holds_no_file_descriptor() {
+    let (disk, mut builder, store, _) = create_store(10);
+    let segment = disk.open_file(&get_segment_name(1)).unwrap();
+    store.seal_log().unwrap();
+    let blocks = builder.build_blocks(22).unwrap();
+    blocks.iter().for_each(|built| add_with_payload(&store, built));
+    store.add_state(blocks[21].root, &blocks[21].state).unwrap();
+    store.finalize(blocks[21].to_anchor().checkpoint).unwrap();
+    store.prune_archived(32);
+    store.reclaim_space().unwrap();
+    assert!(!disk.list_files().unwrap().contains(&get_segment_name(1)));
+    assert_eq!(Arc::strong_count(&segment), 1, "the removed segment is open");
+}
+
+#[test]
 fn old_segments_hold_no_file_descriptor_and_stay_readable() {
     let (disk, mut builder, _, _) = create_store(0);
     let blocks = builder.build_blocks(2 * log::MAX_OPEN_SEGMENTS).unwrap();

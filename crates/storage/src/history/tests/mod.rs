@@ -1,5 +1,6 @@
 //! A chain with every irregularity, and the holders and joiners that the tests build from it.
 
+mod dropped_payloads;
 mod durability;
 mod forgery;
 mod linking;
