@@ -6,4 +6,5 @@ It was put down to the checker, but a client saw finality revert.
 A node with a copied record now [awaits the finality](F17-restore-after-reorg.md) that a lost block can have brought, whether or not anyone can prove it. Test: `copied_follower_awaits_finality_whose_block_is_lost`.
 
 It stays open for a snapshot, and for a node without validators whose keys directory is empty. That node has the inputs of a new one, and with the same rule no node could join while finality stalls.
+That rule was tried for such nodes: the test then passed, and so did the other readiness tests. It was not kept, for that cost.
 `wiped_follower_awaits_finality_whose_block_is_lost` is expected to fail.
