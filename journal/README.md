@@ -303,6 +303,9 @@ Independent tests found those with an F, and a review of the project's own recor
 - [F254](F254-suffix-loses-its-last-payload.md): After a long stall, a node with `--history-slots` deleted the last payload of each chunk
 - [F255](F255-failed-commit-wastes-space.md): Each start on a full disk wasted the space that had been freed
 - [F256](F256-stall-unlinks-verified-chunks.md): Verified ranges shrank at the end of a long stall
+- [F257](F257-failed-copy-fills-the-disk.md): A rejoin's failed copy of its payloads left the disk full
+- [F258](F258-probes-share-a-slow-downlink.md): On a slow downlink, many holders make a join slower
+- [F259](F259-kept-payloads-without-a-verdict.md): After a rejoin, one kept payload can stay unserved, and others unchecked
 - [F260](F260-accepted-copy-covers-added-keys.md): `keys accept-copy` can cover keys that were added to the copy
 - [F261](F261-moved-keys-await-a-stopped-node.md): added keys await a former node that has stopped or does not exist
 - [F262](F262-chmod-passes-for-a-rename.md): a `chmod` of the keys directory passes for a rename

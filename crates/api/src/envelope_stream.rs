@@ -100,8 +100,7 @@ pub(crate) async fn stream_envelope(
         Ok((EnvelopeEncoder { json_parts: json_parts.transpose()?, reader }, file_permit))
     };
     let length = if format == Format::Json { 2 * ssz_length } else { ssz_length };
-    let queue = &server.download_starts[length.max(1).ilog2() as usize];
-    let start_permit = queue.reserve_task::<EnvelopeEncoder>().await?;
+    let start_permit = server.download_starts.reserve_start(length).await?;
     let buffer_charge = charge_buffers(account, format, length).await?;
     let (encoder, file_permit) = Arc::clone(&server).run_long_read_task(open_envelope).await?;
     account.renew_deadline();

@@ -69,6 +69,8 @@ pub const MIN_DOWNLOAD_BYTES_PER_S: u64 = 64 * 1024;
 /// Streamed downloads of one size class that may always run at once. More would only divide the
 /// node's uplink, until none is fast enough to finish.
 pub const MIN_CLASS_DOWNLOAD_COUNT: usize = 16;
+/// Of all size classes. Each holds `REQUEST_BYTES`, so more would evict the running downloads.
+pub const MAX_WAITING_DOWNLOAD_COUNT: usize = 256;
 /// How far a client may fall behind either rate, and how long an idle connection is safe from eviction.
 pub const TRANSFER_GRACE_PERIOD: Duration = Duration::from_secs(1);
 /// What is read of a request before its admission. It covers the whole of a typical one.

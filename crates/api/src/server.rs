@@ -17,6 +17,7 @@ use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, mpsc};
 
 use crate::cors::allow_origins;
+use crate::download_queues::DownloadQueues;
 use crate::encoding::{Encoded, EncodingCache};
 use crate::error::{ApiError, ApiResult};
 use crate::events::EventHub;
@@ -64,8 +65,7 @@ pub(crate) struct Server {
     /// One for each download that keeps a file open. They are at most a quarter of the descriptors
     /// that connections leave.
     pub payload_file_permits: Arc<Semaphore>,
-    /// Lets a burst of downloads wait in order for memory. One for each binary logarithm of a length.
-    pub download_starts: [TaskQueue; usize::BITS as usize],
+    pub download_starts: DownloadQueues,
     pub disk_tasks: TaskQueue,
     read_tasks: TaskQueue,
     /// Separate, so that readers of payloads cannot delay light clients.
@@ -106,7 +106,7 @@ pub async fn serve(listener: TcpListener, context: ApiContext) {
             max_connection_count.min(RESERVED_DESCRIPTOR_COUNT) / 4,
         )
         .into(),
-        download_starts: std::array::from_fn(|_| TaskQueue::new("download starts", 1)),
+        download_starts: DownloadQueues::new(),
         disk_tasks: TaskQueue::new("disk tasks", MAX_DISK_TASK_COUNT),
         read_tasks: TaskQueue::new("read tasks", MAX_BLOCKING_TASK_COUNT),
         large_read_tasks: TaskQueue::new("large read tasks", MAX_LARGE_READ_TASK_COUNT),
