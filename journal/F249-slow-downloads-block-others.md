@@ -11,6 +11,8 @@ A first version refused 40% of the requests of 200 fast clients, so downloads no
 An independent test then found that 400 clients on an uplink of 50 Mbit/s evicted each other, since over 200 downloads ran at once. Each size class now has a limit, and
 loses a download only if all of them have stalled: `streams_that_share_the_uplink_are_evicted_only_once_all_stall` in `crates/api/src/memory.rs`.
 
+A third test found that each class had its own queue of 256. Four full ones exceeded the request memory: of 1,200 clients, at most 11 finished in 72 s, against 214 on 0.5.1. The classes now share that limit (`size_classes_share_one_limit_of_waiting_downloads`), and 343 finished in 70 s, at the link's rate.
+
 **Tests.** `slow_downloads_leave_room_for_a_fast_one_and_outlast_archiving` and three more in `crates/cassowary/tests/api/downloads.rs`. They use the route, and replace an expected failure that only imitated its charges.
 
 **Rerun** on processes: beside six slow readers, the fast one took 0.1 s. The 400 clients finished in 70 s, without an eviction.
@@ -18,4 +20,4 @@ loses a download only if all of them have stalled: `streams_that_share_the_uplin
 **Cost.** The node reads a payload twice. Damage during a download closes its connection. A pruned file keeps its disk space until its downloads end.
 Checkpoints and long lists of updates are still held whole.
 
-**Open.** Sixteen slow readers still keep payloads of 4 MiB or more from others, within their size class. `many_slow_downloads_leave_room_for_a_fast_one` is expected to fail.
+**Open.** Sixteen slow readers still keep payloads of 4 MiB or more from others, within their size class. So do 20 for 2 MiB, and 38 for 1 MiB. Release 0.5.1 evicted readers below 64 KiB/s, and so served others in those two cases. `many_slow_downloads_leave_room_for_a_fast_one` is expected to fail.

@@ -11,3 +11,6 @@ An independent test of the fix of [F253](F253-rejoin-deletes-payloads.md) found 
 **Rerun** on processes: each such start still exits, and leaves the disk at 30 MB. With `--payload-retention 0` the node rejoins, and after a restart with the default it completes its history. A start without `--checkpoint` fills that disk too, as it archives the same payloads.
 
 **Cost.** Release 0.5.1 rejoined on that disk by deleting the payloads. The node cannot know before the jump whether a peer has them, so that is now the operator's decision.
+
+**Open.** A further independent test found that a copy which just fits is committed, and can leave no space for the checkpoint's state. No option frees it then, so the operator has to free the size of one state. No fix has been tried. `retention_of_zero_frees_a_copy_that_left_no_space_for_the_state` is expected to fail.
+If the copy's last sync fails, the next start counts its payloads as damaged, and copies them again.

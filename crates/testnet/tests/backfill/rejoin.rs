@@ -83,27 +83,47 @@ fn audit_after_a_rejoin_checks_every_item() {
     assert!(report.unchecked_count == 0, "F259: excluded payloads count as unchecked");
 }
 
-#[test]
-fn rejoin_that_cannot_copy_its_payloads_keeps_them_and_frees_the_copy() {
-    const PAYLOAD_FILE: &str = "payloads-0000000000";
+const PAYLOAD_FILE: &str = "payloads-0000000000";
+const PAYLOAD_TABLE_BYTES: u64 = 16_384;
+
+fn create_stalled_node() -> Node {
     let node = Node::open(Default::default(), Default::default(), HistoryOptions::default(), 0);
     node.chain.initialize(get_anchor(0)).unwrap();
     for (_, built) in FIXTURE.blocks.range(..320) {
         node.chain.add_block(&built.block, &built.state).unwrap();
         node.chain.add_payload(&built.envelope).unwrap();
     }
-    let file = node.history_disk.open_file(PAYLOAD_FILE).unwrap();
-    // The write that reaches this offset fails, as on a full disk.
-    node.history_disk.make_unreadable(PAYLOAD_FILE, 80_000);
-    let anchor = get_anchor(20);
-    let missing = MissingAnchor::find(
-        &FIXTURE.config,
-        &node.chain,
-        &node.reader,
-        None,
-        Some(anchor.checkpoint),
-    );
+    node
+}
+
+/// Returns the length of `PAYLOAD_FILE` after a rejoin that fails and loses no payload.
+fn fail_rejoin(node: &Node) -> u64 {
+    let (anchor, config) = (get_anchor(20), &FIXTURE.config);
+    let missing =
+        MissingAnchor::find(config, &node.chain, &node.reader, None, Some(anchor.checkpoint));
     missing.unwrap().unwrap().store_anchor(&node.chain, &node.context, anchor).unwrap_err();
     assert!(FIXTURE.blocks.range(..320).all(|(_, built)| node.chain.has_payload(built.root)));
-    assert_eq!(file.get_length().unwrap(), 16_384, "only the table stays");
+    node.history_disk.open_file(PAYLOAD_FILE).unwrap().get_length().unwrap()
+}
+
+#[test]
+fn rejoin_that_cannot_copy_its_payloads_keeps_them_and_frees_the_copy() {
+    let node = create_stalled_node();
+    node.history_disk.open_file(PAYLOAD_FILE).unwrap();
+    // The write that reaches this offset fails, as on a full disk.
+    node.history_disk.make_unreadable(PAYLOAD_FILE, 80_000);
+    assert_eq!(fail_rejoin(&node), PAYLOAD_TABLE_BYTES);
+}
+
+/// Expected failure: `journal/F257-failed-copy-fills-the-disk.md`.
+#[test]
+#[should_panic(expected = "F257: the committed copy stays")]
+fn retention_of_zero_frees_a_copy_that_left_no_space_for_the_state() {
+    let node = create_stalled_node();
+    node.chain_disk.fail_after(0);
+    assert!(fail_rejoin(&node) > PAYLOAD_TABLE_BYTES);
+    let options = HistoryOptions { payload_retention: Some(0), ..HistoryOptions::default() };
+    let node = Node::open(node.history_disk, Arc::new(node.chain_disk.copy_written()), options, 0);
+    node.chain_disk.fail_after(0);
+    assert!(fail_rejoin(&node) <= PAYLOAD_TABLE_BYTES, "F257: the committed copy stays");
 }
