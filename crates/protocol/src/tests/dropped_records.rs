@@ -172,3 +172,25 @@ fn records_behind_a_damaged_header_are_verified() {
         harness.advance_time(SLOT_DURATION);
     }
 }
+
+#[test]
+fn dropped_payloads_survive_finality_that_arrives_before_their_scan() {
+    for drop_branch in [repair_node, restart_node] {
+        let (mut harness, mut blocks, offsets) = create_node(40);
+        blocks.extend(harness.builder.build_blocks(100).unwrap());
+        damage_log(&harness, offsets[4].end - 7);
+        let mut harness = drop_branch(harness);
+        harness.advance_time(100 * SLOT_DURATION);
+        for built in &blocks[4..] {
+            let (id, peer, body) = (MessageId(0), get_peer(0), built.block.as_ssz_bytes().into());
+            let event = NetworkEvent::Gossip { id, peer, topic: Topic::Block, body };
+            harness.node.handle_event(event, harness.now).unwrap();
+        }
+        harness.poll_node();
+        let store = harness.node.get_chain().get_store();
+        assert_eq!(store.get_finalized().unwrap().epoch, 2);
+        for BuiltBlock { header, root, .. } in &blocks[..40] {
+            assert!(store.has_payload(*root), "the payload of slot {} is lost", header.slot);
+        }
+    }
+}

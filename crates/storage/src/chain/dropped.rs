@@ -5,6 +5,7 @@
 //! what a builder has embedded in a payload.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -36,6 +37,8 @@ pub struct DroppedRecords {
     last_segment: u64,
     /// The highest slot of a scanned record, but at most the clock's slot during that scan.
     last_slot: Slot,
+    /// No payload in the segments has this slot or a later one.
+    pub payload_end_slot: Slot,
     /// The clock slot from which another scan is due.
     due_slot: Option<Slot>,
     /// The absent blocks that the last scan's records need. Storing one makes a scan due.
@@ -60,7 +63,11 @@ impl DroppedRecords {
         }
     }
 
-    fn is_due(&self, current_slot: Slot) -> bool {
+    pub fn get_segments(&self) -> RangeInclusive<u64> {
+        *self.first_segment..=self.last_segment
+    }
+
+    pub fn is_due(&self, current_slot: Slot) -> bool {
         self.scan.is_some() || self.due_slot.is_some_and(|slot| slot <= current_slot)
     }
 }
@@ -76,6 +83,7 @@ impl ChainStore {
             first_segment: self.0.index.write().pin_segments(first_segment),
             last_segment,
             last_slot: 0,
+            payload_end_slot: Slot::MAX,
             due_slot: Some(0),
             missing_roots: BTreeSet::new(),
             scan: None,
@@ -145,11 +153,19 @@ impl ChainStore {
         Ok(None)
     }
 
+    /// Returns the numbers in `segments` that have a file, in ascending order.
+    pub(super) fn list_segments(
+        &self,
+        segments: RangeInclusive<u64>,
+    ) -> Result<Vec<u64>, StorageError> {
+        let mut numbers = list_file_numbers(&self.0.directory.disk.list_files()?, SEGMENT_PREFIX);
+        numbers.retain(|number| segments.contains(number));
+        Ok(numbers)
+    }
+
     fn begin_scan(&self, dropped: &mut DroppedRecords) -> Result<(), StorageError> {
-        let segments = *dropped.first_segment..=dropped.last_segment;
-        let numbers = list_file_numbers(&self.0.directory.disk.list_files()?, SEGMENT_PREFIX);
-        let unopened_segments =
-            numbers.into_iter().rev().filter(|it| segments.contains(it)).collect();
+        let mut unopened_segments = self.list_segments(dropped.get_segments())?;
+        unopened_segments.reverse();
         dropped.scan =
             Some(Scan { unopened_segments, segment: None, skipped_roots: BTreeSet::new() });
         (dropped.due_slot, dropped.missing_roots) = Default::default();

@@ -1,6 +1,7 @@
 //! Writes that are `DiskJob`s. Readers see a payload, a state or finality only after
 //! `apply_job_results` has found it durable. Only the writer calls these methods.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -70,6 +71,11 @@ impl ChainStore {
         Ok(number)
     }
 
+    /// Returns the blocks whose payload is appended and not yet readable.
+    pub(super) fn list_unsynced_payloads(&self) -> BTreeSet<Root> {
+        self.0.jobs.lock().unsynced_payloads.iter().map(|(_, root, _)| *root).collect()
+    }
+
     /// Returns the record number up to which every payload is durable and readable.
     pub fn get_durable_number(&self) -> u64 {
         self.0.jobs.lock().durable_number
@@ -98,6 +104,7 @@ impl ChainStore {
         let (_, base_root) = self.0.blocks.find_base_key(checkpoint.root).ok_or_else(|| {
             StorageError::Damaged(format!("no stored state precedes checkpoint {checkpoint}"))
         })?;
+        self.restore_dropped_payloads(checkpoint.root)?;
         let (number, location) =
             self.append_awaited(Finality::build_key(checkpoint, base_root), Bytes::new())?;
         self.0.jobs.lock().finality = Some((number, Finality { checkpoint, base_root, location }));

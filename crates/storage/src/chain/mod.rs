@@ -7,6 +7,7 @@
 mod anchor;
 mod block_table;
 mod dropped;
+mod dropped_payloads;
 mod index;
 mod jobs;
 mod keys;

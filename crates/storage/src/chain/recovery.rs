@@ -9,7 +9,7 @@ use cassowary_types::{Checkpoint, NetworkConfig, Slot, TreeHash, get_start_slot}
 use super::anchor::{STATE_PREFIX, get_state_file_name, parse_state_root};
 use super::block_table::BlockTable;
 use super::index::{Finality, Index};
-use super::keys::KEYS_FILE_NAME;
+use super::keys::{KEYS_FILE_NAME, read_registry};
 use super::log::{Log, SEGMENT_PREFIX};
 use super::record_file::{RecordDirectory, RecordKey, RecordKind};
 use super::salvage::SalvagedRecords;
@@ -111,8 +111,14 @@ impl ChainStore {
         })?;
         let mut has_salvaged_records = false;
         if let Some(checkpoint) = finality_floor.or(finalities.last().map(|it| it.checkpoint))
-            && let Some(records) =
-                SalvagedRecords::scan(&directory, config, &blocks, &torn_ends, checkpoint)?
+            && let Some(records) = SalvagedRecords::scan(
+                &directory,
+                config,
+                &blocks,
+                &torn_ends,
+                |key| key.number <= get_start_slot(checkpoint.epoch),
+                || read_registry(&directory).map(Arc::new),
+            )?
         {
             records.restore_chain(checkpoint.root, |key, body| {
                 has_salvaged_records = true;

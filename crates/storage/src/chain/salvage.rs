@@ -5,6 +5,7 @@
 //! therefore used only if hashes and signatures link all of its bytes to a trusted checkpoint.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use cassowary_state::Registry;
@@ -14,44 +15,44 @@ use cassowary_types::constants::{
 };
 use cassowary_types::merkle::merkleize;
 use cassowary_types::{
-    Checkpoint, Decode, NetworkConfig, Root, SignedExecutionPayloadEnvelope, TreeHash,
-    get_start_slot,
+    BeaconBlock, Checkpoint, Decode, NetworkConfig, Root, SignedBeaconBlock,
+    SignedExecutionPayloadEnvelope, TreeHash,
 };
 
 use super::block_table::{BlockTable, Entry};
-use super::keys::read_registry;
 use super::log::{Location, get_segment_name};
 use super::record_file::{RecordDirectory, RecordKey, RecordKind};
-use super::{Column, StoredBlock, ignore_damage};
+use super::{BlockKey, Column, StoredBlock, ignore_damage};
 use crate::StorageError;
 
-/// The unverified records that the log's recovery did not reach.
+/// Unverified records of the log.
 pub struct SalvagedRecords<'a> {
     directory: &'a RecordDirectory,
     config: &'a NetworkConfig,
     blocks: &'a BlockTable,
-    registry: Registry,
+    registry: Arc<Registry>,
     candidates: BTreeMap<Root, Vec<(RecordKey, Location)>>,
 }
 
 impl<'a> SalvagedRecords<'a> {
-    /// Lists the records up to `checkpoint`'s slot that follow each of `torn_ends` in its segment. Returns
+    /// Lists the records that `is_candidate` accepts, from each of `starts` to the end of its segment. Returns
     /// `None` if there are none, or if the keys that verify them are damaged.
     pub fn scan(
         directory: &'a RecordDirectory,
         config: &'a NetworkConfig,
         blocks: &'a BlockTable,
-        torn_ends: &[Location],
-        checkpoint: Checkpoint,
+        starts: &[Location],
+        mut is_candidate: impl FnMut(RecordKey) -> bool,
+        load_registry: impl FnOnce() -> Result<Arc<Registry>, StorageError>,
     ) -> Result<Option<Self>, StorageError> {
         let mut candidates = BTreeMap::<_, Vec<_>>::new();
-        for &Location { segment, offset } in torn_ends {
+        for &Location { segment, offset } in starts {
             let file = directory.open_unchecked_file(&get_segment_name(segment))?;
             let mut offsets = offset..file.get_length()?;
             while !offsets.is_empty() {
                 let location = Location { segment, offset: offsets.start };
                 file.salvage_record(&mut offsets, |key| {
-                    if key.number <= get_start_slot(checkpoint.epoch) {
+                    if is_candidate(key) {
                         candidates.entry(key.root).or_default().push((key, location));
                     }
                     false
@@ -61,7 +62,7 @@ impl<'a> SalvagedRecords<'a> {
         if candidates.is_empty() {
             return Ok(None);
         }
-        let registry = ignore_damage(read_registry(directory))?;
+        let registry = ignore_damage(load_registry())?;
         Ok(registry.map(|registry| Self { directory, config, blocks, registry, candidates }))
     }
 
@@ -73,14 +74,21 @@ impl<'a> SalvagedRecords<'a> {
         mut store_record: impl FnMut(RecordKey, Bytes) -> Result<(), StorageError>,
     ) -> Result<(), StorageError> {
         let (mut absent_root, mut records) = (self.find_absent_ancestor(root), Vec::new());
-        let is_valid_block = |key, body: &[u8]| self.is_valid_block(key, body);
-        while let Some(record) = self.find_record(RecordKind::Block, absent_root, is_valid_block)? {
+        while let Some(record) = self.find_block(absent_root)? {
             absent_root = self.find_absent_ancestor(record.0.linked_root);
             records.push(record);
         }
         for (key, location) in records.into_iter().rev() {
             store_record(key, self.read_body(key.kind, key.root, location)?.into())?;
         }
+        self.restore_payloads(store_record)
+    }
+
+    /// Passes the absent payloads of stored blocks to `store_record`.
+    pub fn restore_payloads(
+        &self,
+        mut store_record: impl FnMut(RecordKey, Bytes) -> Result<(), StorageError>,
+    ) -> Result<(), StorageError> {
         for root in self.candidates.keys() {
             if let Some((key, location)) = self.find_absent_payload(*root)? {
                 store_record(key, self.read_body(key.kind, key.root, location)?.into())?;
@@ -89,10 +97,62 @@ impl<'a> SalvagedRecords<'a> {
         Ok(())
     }
 
+    pub fn iter_keys(&self, kind: RecordKind) -> impl Iterator<Item = RecordKey> {
+        self.candidates.values().flatten().map(|it| it.0).filter(move |key| key.kind == kind)
+    }
+
+    /// Returns the payload of `root` if it matches that block, which is stored or among the records. If
+    /// neither has the block intact, `is_trusted` must accept the payload's location.
+    pub fn read_payload(
+        &self,
+        (slot, root): BlockKey,
+        mut is_trusted: impl FnMut(Location) -> Result<bool, StorageError>,
+    ) -> Result<Option<Vec<u8>>, StorageError> {
+        let mut payloads = self
+            .iter_candidates(RecordKind::Payload, root)
+            .filter(|it| it.0.number == slot)
+            .peekable();
+        if payloads.peek().is_none() {
+            return Ok(None);
+        }
+        let mut block = self.read_stored_block(root)?;
+        if block.is_none()
+            && let Some((_, location)) = self.find_block(root)?
+        {
+            block = self.read_block(root, location)?;
+        }
+        for (key, location) in payloads {
+            if (block.is_some() || is_trusted(location)?)
+                && let Some(body) = ignore_damage(self.read_body(key.kind, root, location))?
+                && block.as_ref().is_none_or(|it| self.is_valid_payload(&it.message, key, &body))
+            {
+                return Ok(Some(body));
+            }
+        }
+        Ok(None)
+    }
+
     /// Returns the newest of `root` and its ancestors that the table lacks.
     fn find_absent_ancestor(&self, root: Root) -> Root {
         let oldest_key = self.blocks.iter_search_path(root, 0).last();
         oldest_key.and_then(|key| self.blocks.get_entry(key)).map_or(root, |it| it.1.parent_root)
+    }
+
+    fn iter_candidates(
+        &self,
+        kind: RecordKind,
+        root: Root,
+    ) -> impl Iterator<Item = (RecordKey, Location)> {
+        self.candidates
+            .get(&root)
+            .into_iter()
+            .flatten()
+            .copied()
+            .filter(move |it| it.0.kind == kind)
+    }
+
+    fn find_block(&self, root: Root) -> Result<Option<(RecordKey, Location)>, StorageError> {
+        self.find_record(RecordKind::Block, root, |key, body| self.is_valid_block(key, body))
     }
 
     fn find_record(
@@ -101,8 +161,7 @@ impl<'a> SalvagedRecords<'a> {
         root: Root,
         is_valid: impl Fn(RecordKey, &[u8]) -> bool,
     ) -> Result<Option<(RecordKey, Location)>, StorageError> {
-        let candidates = self.candidates.get(&root).into_iter().flatten();
-        for &(key, location) in candidates.filter(|(key, _)| key.kind == kind) {
+        for (key, location) in self.iter_candidates(kind, root) {
             let body = ignore_damage(self.read_body(kind, root, location))?;
             if body.is_some_and(|body| is_valid(key, &body)) {
                 return Ok(Some((key, location)));
@@ -115,21 +174,38 @@ impl<'a> SalvagedRecords<'a> {
         &self,
         root: Root,
     ) -> Result<Option<(RecordKey, Location)>, StorageError> {
-        let entry = (self.blocks.find_value::<Entry>(Column::Block, root))
-            .filter(|(key, _)| !self.blocks.table.has_key(Column::Payload, *key));
-        let Some((_, entry)) = entry else { return Ok(None) };
-        let body = ignore_damage(self.read_body(RecordKind::Block, root, entry.location))?;
-        let Some(stored) = body.and_then(|body| StoredBlock::from_ssz_bytes(&body).ok()) else {
+        if self.blocks.find_key(Column::Payload, root).is_some() {
             return Ok(None);
-        };
-        let block = &stored.block.message;
-        let bid = &block.body.signed_execution_payload_bid.message;
-        let signer = self.registry.get_bid_signer(bid.builder_index, block.proposer_index);
+        }
+        let Some(block) = self.read_stored_block(root)? else { return Ok(None) };
         self.find_record(RecordKind::Payload, root, |key, body| {
-            let envelope = SignedExecutionPayloadEnvelope::from_ssz_bytes(body).ok();
-            envelope.zip(signer).is_some_and(|(envelope, signer)| {
-                key.number == block.slot && envelope.verify(root, bid, signer, self.config).is_ok()
-            })
+            self.is_valid_payload(&block.message, key, body)
+        })
+    }
+
+    fn read_stored_block(
+        &self,
+        root: Root,
+    ) -> Result<Option<Arc<SignedBeaconBlock>>, StorageError> {
+        let entry = self.blocks.find_value::<Entry>(Column::Block, root);
+        entry.map_or(Ok(None), |(_, entry)| self.read_block(root, entry.location))
+    }
+
+    fn read_block(
+        &self,
+        root: Root,
+        location: Location,
+    ) -> Result<Option<Arc<SignedBeaconBlock>>, StorageError> {
+        let body = ignore_damage(self.read_body(RecordKind::Block, root, location))?;
+        Ok(body.and_then(|body| Some(StoredBlock::from_ssz_bytes(&body).ok()?.block)))
+    }
+
+    fn is_valid_payload(&self, block: &BeaconBlock, key: RecordKey, body: &[u8]) -> bool {
+        let bid = block.get_bid();
+        let signer = self.registry.get_bid_signer(bid.builder_index, block.proposer_index);
+        let envelope = SignedExecutionPayloadEnvelope::from_ssz_bytes(body).ok();
+        envelope.zip(signer).is_some_and(|(envelope, signer)| {
+            key.number == block.slot && envelope.verify(key.root, bid, signer, self.config).is_ok()
         })
     }
 

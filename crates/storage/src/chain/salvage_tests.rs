@@ -207,3 +207,33 @@ fn floor_on_a_pruned_fork_is_not_recovered() {
     assert_finalized_chain(&open_with_floor(&disk, &builder, fork.to_anchor().checkpoint), &blocks);
     assert!(files == read_files(&disk));
 }
+
+#[test]
+fn dropped_payload_behind_a_damaged_header_needs_a_matching_block() {
+    let (disk, mut builder, store, mut blocks) = create_store(10);
+    blocks.extend(builder.build_blocks(1).unwrap());
+    let mut forged = SignedExecutionPayloadEnvelope::clone(&blocks[10].envelope);
+    forged.message.payload.transactions = vec![1].try_into().unwrap();
+    store.add_block(&blocks[10].block, &blocks[10].state).unwrap();
+    store.add_payload(&forged).unwrap();
+    let [body, header] = [2, 6].map(|index| store.find_block_location(blocks[index].root).unwrap());
+    zero_header(&disk, Location { offset: body.offset + HEADER_BYTES as u64, ..body });
+    zero_header(&disk, header);
+
+    let store = open(&disk, &builder);
+    let mut dropped =
+        store.find_dropped_payloads(blocks[0].state.get_registry(), |_, _| true).unwrap();
+    for BuiltBlock { header, root, envelope, .. } in &blocks[2..] {
+        let expected = (![7, 11].contains(&header.slot)).then(|| envelope.encode());
+        assert!(
+            dropped.read_payload(header.slot, *root).unwrap() == expected,
+            "slot {}",
+            header.slot
+        );
+    }
+    blocks.extend(builder.build_blocks(21).unwrap());
+    blocks[2..].iter().for_each(|built| store.add_block(&built.block, &built.state).unwrap());
+    store.finalize(blocks[31].to_anchor().checkpoint).unwrap();
+    assert!(blocks[..10].iter().all(|built| store.has_payload(built.root)));
+    assert!(!store.has_payload(blocks[10].root));
+}

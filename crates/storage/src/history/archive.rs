@@ -76,16 +76,33 @@ impl HistoryStore {
         }
         let retention = self.staged.options.payload_retention.unwrap_or(Slot::MAX);
         let slots = data.header.slot.saturating_sub(retention)..data.header.slot;
+        // No later chunk checks a payload up to the history's anchor, and the log still has pruned forks.
+        let archived = self.staged.anchor.clone();
+        let is_unarchived_or_canonical = |slot, root| {
+            archived
+                .as_ref()
+                .is_none_or(|it| slot > it.header.slot || it.get_recent_root(slot) == Some(root))
+        };
+        let mut dropped =
+            chain.find_dropped_payloads(anchor.get_registry(), is_unarchived_or_canonical)?;
+        let keys = (dropped.list_newest_chain().into_iter())
+            .chain(chain.iter_payload_keys(slots.clone()))
+            .chain(dropped.list_keys());
         let mut copied_indices = BTreeSet::new();
-        let mut copy_payloads = || {
-            for (slot, root) in chain.iter_payload_keys(slots.clone()) {
+        let copy_payloads = || {
+            for (slot, root) in keys.filter(|key| slots.contains(&key.0)) {
+                let mut expected_roots =
+                    archived.iter().chain([data]).filter_map(|it| it.get_recent_root(slot));
                 if !self.staged.has_payload(slot)
-                    && data.get_recent_root(slot).is_none_or(|expected| expected == root)
-                    && let Some(record) =
-                        accept_unavailable(require_present(chain.read_record(root)))?
+                    && expected_roots.all(|expected| expected == root)
+                    && let Some(envelope) =
+                        accept_unavailable(require_present(match chain.has_payload(root) {
+                            true => chain.read_payload_bytes(root),
+                            false => dropped.read_payload(slot, root),
+                        }))?
                 {
                     copied_indices.insert(slot / SLOTS_PER_CHUNK);
-                    self.copy_payload(anchor, chain, &record)?;
+                    self.write_payload(slot, &envelope)?;
                 }
             }
             self.staged.lost_items.chunk_indices.extend(&copied_indices);
