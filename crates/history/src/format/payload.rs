@@ -52,7 +52,7 @@ struct Commitment {
 pub struct PayloadCommitments(Vec<Commitment>);
 
 impl PayloadCommitments {
-    /// `blocks` yields the root and outline of verified blocks whose payloads were included.
+    /// `blocks` yields the root and outline of verified blocks.
     pub fn new<'a>(blocks: impl Iterator<Item = (Root, &'a BlockOutline)>) -> Self {
         let build_commitment = |(block_root, outline): (Root, &BlockOutline)| Commitment {
             block_root,

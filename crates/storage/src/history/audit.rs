@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use cassowary_history::{
-    CHUNKS_PER_PERIOD, ChunkRequest, HistoryAnchor, PayloadRequest, PeriodRequest, VerifyError,
+    CHUNKS_PER_PERIOD, ChunkRequest, HistoryAnchor, PayloadCommitments, PeriodRequest, VerifyError,
     encode_payload_response, write_roots,
 };
 use cassowary_types::{Encode, Period, Slot};
@@ -13,9 +13,7 @@ use rayon::prelude::*;
 use super::manifest::{ChunkEntry, Item, PeriodEntry};
 use super::metadata::Metadata;
 use super::snapshot::Snapshot;
-use super::{
-    HistoryCoverage, HistoryError, HistoryOptions, HistoryReader, HistoryStore, accept_unavailable,
-};
+use super::{HistoryCoverage, HistoryError, HistoryOptions, HistoryStore, accept_unavailable};
 use crate::{Disk, StorageError};
 
 #[derive(Debug)]
@@ -52,7 +50,7 @@ pub fn audit_history(disk: Arc<dyn Disk>) -> Result<AuditReport, StorageError> {
     let coverage = &snapshot.coverage;
     let anchor =
         metadata.restore_anchor(&*disk, coverage.anchor.clone().ok_or_else(create_error)?)?;
-    let auditor = Auditor { anchor, reader: &reader, snapshot: &snapshot };
+    let auditor = Auditor { anchor, snapshot: &snapshot };
     let manifests = || (0..).zip(&coverage.manifests);
     let periods = manifests().filter_map(|(period, manifest)| Some((period, manifest.record?)));
     let payload_slots = (0..coverage.manifests.len() as u64 * CHUNKS_PER_PERIOD)
@@ -89,7 +87,6 @@ fn check_items<Item: Send>(
 /// Each check returns whether the anchor could check the item, or an error if it was withdrawn.
 struct Auditor<'a> {
     anchor: HistoryAnchor,
-    reader: &'a HistoryReader,
     snapshot: &'a Snapshot<'a>,
 }
 
@@ -136,15 +133,17 @@ impl Auditor<'_> {
         )
     }
 
+    /// Also checks a payload that a rejoin has kept and the chain does not include.
     fn check_payload(&self, slot: Slot) -> Result<bool, HistoryError> {
-        if accept_unavailable(self.snapshot.read_slot_root(slot))?.is_none() {
+        let Some(root) = accept_unavailable(self.snapshot.read_slot_root(slot))? else {
             return Ok(false);
-        }
+        };
         let envelope =
             self.snapshot.read_payload_bytes(&self.snapshot.open_payload_file(slot)?, slot)?;
-        let commitments =
-            self.reader.get_payload_commitments(&PayloadRequest { slots: vec![slot] });
-        let Some(commitments) = accept_unavailable(commitments)? else { return Ok(false) };
+        let Some(outline) = accept_unavailable(self.snapshot.read_outline(slot))? else {
+            return Ok(false);
+        };
+        let commitments = PayloadCommitments::new([(root, &outline)].into_iter());
         let result =
             self.anchor.verify_payloads(&commitments, encode_payload_response(&[envelope]));
         self.apply_result(Item::Payload(slot), result)

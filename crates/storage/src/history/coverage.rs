@@ -163,6 +163,17 @@ impl HistoryCoverage {
             || self.suffix_slots.range(slots.clone()).next().is_some()
                 && get_period(slots.start) < get_period(self.get_anchor_slot())
                 && self.get_branch(index).is_none()
+            || self.follows_stored_payload(index)
+    }
+
+    /// Returns whether the last block before chunk `index` has a stored and retained payload, which is
+    /// served only once the block's child shows that it is included.
+    fn follows_stored_payload(&self, index: u64) -> bool {
+        let mut earlier_chunks = (0..index).rev().map_while(|index| self.get_chunk(index));
+        let last_slot =
+            earlier_chunks.find_map(|it| it.summary.block_slots.get_last_slot(it.index));
+        last_slot
+            .is_some_and(|slot| slot >= self.get_payload_start_slot() && self.has_payload(slot))
     }
 
     /// Returns whether chunk `index` is within `history_slots` or stored. A stored chunk is linked and

@@ -76,12 +76,7 @@ impl HistoryReader {
 
     /// `NotFound` for a skipped slot.
     pub fn get_header(&self, slot: Slot) -> Result<SignedBeaconBlockHeader, HistoryError> {
-        let snapshot = self.0.get_snapshot();
-        if let Some(suffix) = snapshot.open_suffix(slot)? {
-            return Ok(suffix.outlines[suffix.get_block_row(slot)?].header);
-        }
-        let chunk = snapshot.open_chunk_at(slot)?;
-        Ok(chunk.read_outline(chunk.get_block_row(slot)?)?.header)
+        Ok(self.0.get_snapshot().read_outline(slot)?.header)
     }
 
     /// `NotFound` for a skipped slot.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use cassowary_history::{
-    AnchorData, ChunkIndex, ChunkRequest, MAX_CHUNK_LAYOUT_BYTES, PayloadCommitments,
+    AnchorData, BlockOutline, ChunkIndex, ChunkRequest, MAX_CHUNK_LAYOUT_BYTES, PayloadCommitments,
     PayloadRequest, PeriodRecord, get_root_prefix,
 };
 use cassowary_types::constants::SLOTS_PER_CHUNK;
@@ -184,6 +184,15 @@ impl Snapshot<'_> {
             return Ok(suffix.roots[suffix.get_row(slot)]);
         }
         Ok(self.open_chunk_at(slot)?.read_slot_roots(slot..slot + 1)?[0])
+    }
+
+    /// Returns the outline of the block in `slot`, from its chunk or suffix. `NotFound` for a skipped slot.
+    pub fn read_outline(&self, slot: Slot) -> Result<BlockOutline, HistoryError> {
+        if let Some(suffix) = self.open_suffix(slot)? {
+            return Ok(suffix.outlines[suffix.get_block_row(slot)?].clone());
+        }
+        let chunk = self.open_chunk_at(slot)?;
+        chunk.read_outline(chunk.get_block_row(slot)?)
     }
 
     /// Fails if `given` is provably on another chain than the stored anchor. Returns false if it is

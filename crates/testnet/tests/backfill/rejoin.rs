@@ -64,23 +64,19 @@ fn rejoin_keeps_the_unfinalized_payloads_that_peers_have_pruned() {
     }
 }
 
-/// Expected failure: `journal/F259-kept-payloads-without-a-verdict.md`.
 #[test]
-#[should_panic(expected = "F259: the payload of slot 255 is not served")]
 fn last_kept_payload_of_a_chunk_is_served_without_history_slots() {
     let node = rejoin_archive(Some(0), iter_unfinalized_blocks(256));
     node.reader.get_payload(254).unwrap();
-    node.reader.get_payload(255).expect("F259: the payload of slot 255 is not served");
+    node.reader.get_payload(255).unwrap();
 }
 
-/// Expected failure: `journal/F259-kept-payloads-without-a-verdict.md`.
 #[test]
-#[should_panic(expected = "F259: excluded payloads count as unchecked")]
 fn audit_after_a_rejoin_checks_every_item() {
     let node = rejoin_archive(None, iter_unfinalized_blocks(320));
     let report = audit_history(Arc::new(node.history_disk.copy_synced())).unwrap();
     assert_eq!(report.failed_count, 0);
-    assert!(report.unchecked_count == 0, "F259: excluded payloads count as unchecked");
+    assert!(report.unchecked_count == 0, "excluded payloads count as unchecked");
 }
 
 const PAYLOAD_FILE: &str = "payloads-0000000000";

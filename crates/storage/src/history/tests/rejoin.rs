@@ -1,0 +1,32 @@
+//! The payloads that `keep_payloads` copies and prunes before a jump of the anchor.
+
+use super::*;
+use crate::ChainStore;
+
+/// Returns a chain store at genesis, with the blocks and payloads up to `last_slot`.
+fn create_chain_store(last_slot: Slot) -> ChainStore {
+    let disk = Arc::<MemoryDisk>::default();
+    let chain = ChainStore::open(disk, CHAIN.builder.get_config()).unwrap();
+    chain.initialize(CHAIN.builder.get_anchor()).unwrap();
+    for built in CHAIN.blocks.iter().take_while(|built| built.header.slot <= last_slot) {
+        chain.add_block(&built.block, &built.state).unwrap();
+        chain.add_payload(&built.envelope).unwrap();
+    }
+    chain
+}
+
+#[test]
+fn backfill_ends_at_the_child_of_the_last_kept_payload() {
+    let options = HistoryOptions { history_slots: Some(0), ..KEEP_ALL };
+    // The child of slot 700 follows two chunks without a block.
+    for (last_slot, expected_chunk_count) in [(600, 3), (700, 6)] {
+        let mut store = CHAIN.open_store(CHAIN.create_holder(64).1, options);
+        store.keep_payloads(&CHAIN.get_anchor(LAST_SLOT), &create_chain_store(last_slot)).unwrap();
+        store.set_anchor(CHAIN.get_anchor(LAST_SLOT)).unwrap();
+        (0..expected_chunk_count).for_each(|_| backfill(&mut store, &HOLDER).unwrap());
+        let reader = store.get_reader();
+        assert!(reader.get_coverage().is_complete());
+        assert_eq!(reader.get_payload(last_slot).unwrap(), HOLDER.get_payload(last_slot).unwrap());
+        assert_eq!(reader.get_coverage().iter_stored_chunks().count(), expected_chunk_count);
+    }
+}
