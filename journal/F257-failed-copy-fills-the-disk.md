@@ -12,5 +12,18 @@ An independent test of the fix of [F253](F253-rejoin-deletes-payloads.md) found 
 
 **Cost.** Release 0.5.1 rejoined on that disk by deleting the payloads. The node cannot know before the jump whether a peer has them, so that is now the operator's decision.
 
-**Open.** A further independent test found that a copy which just fits is committed, and can leave no space for the checkpoint's state. No option frees it then, so the operator has to free the size of one state. No fix has been tried. `retention_of_zero_frees_a_copy_that_left_no_space_for_the_state` is expected to fail.
+## A copy that just fits
+
+A further independent test found that such a copy is committed, and can leave no space for the checkpoint's state. No option freed it.
+
+**Cause.** The retention counted from the stored anchor, which precedes the whole copy and could not move.
+
+**Fix.** Before the copy, a rejoin removes each payload file that has no payload within the retention of the new checkpoint, whose state is verified by then. Undoing the copy after the failure would be unsafe: a write that reports an error can still have stored the new finality, and then the copy is the only one.
+
+**Tests.** `retention_of_zero_frees_a_copy_that_left_no_space_for_the_state`, `pruning_before_a_jump_keeps_every_retained_payload_across_a_crash`.
+
+**Rerun** on processes, on 11 disk sizes around that of the copy, each with a failed start and then one with `--payload-retention 0`. 0.5.2 exited again on 3 of them, including the one where the copy just fits. With the fix the node rejoined on all 11, and reported no damage.
+
+**Cost.** Payloads outside the checkpoint's retention are deleted even if that start then fails.
+
 If the copy's last sync fails, the next start counts its payloads as damaged, and copies them again.

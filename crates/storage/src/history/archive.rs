@@ -76,6 +76,7 @@ impl HistoryStore {
         }
         let retention = self.staged.options.payload_retention.unwrap_or(Slot::MAX);
         let slots = data.header.slot.saturating_sub(retention)..data.header.slot;
+        self.prune_payload_files(slots.start)?;
         // No later chunk checks a payload up to the history's anchor, and the log still has pruned forks.
         let archived = self.staged.anchor.clone();
         let is_unarchived_or_canonical = |slot, root| {

@@ -111,9 +111,7 @@ fn rejoin_that_cannot_copy_its_payloads_keeps_them_and_frees_the_copy() {
     assert_eq!(fail_rejoin(&node), PAYLOAD_TABLE_BYTES);
 }
 
-/// Expected failure: `journal/F257-failed-copy-fills-the-disk.md`.
 #[test]
-#[should_panic(expected = "F257: the committed copy stays")]
 fn retention_of_zero_frees_a_copy_that_left_no_space_for_the_state() {
     let node = create_stalled_node();
     node.chain_disk.fail_after(0);
@@ -121,5 +119,5 @@ fn retention_of_zero_frees_a_copy_that_left_no_space_for_the_state() {
     let options = HistoryOptions { payload_retention: Some(0), ..HistoryOptions::default() };
     let node = Node::open(node.history_disk, Arc::new(node.chain_disk.copy_written()), options, 0);
     node.chain_disk.fail_after(0);
-    assert!(fail_rejoin(&node) <= PAYLOAD_TABLE_BYTES, "F257: the committed copy stays");
+    assert!(fail_rejoin(&node) <= PAYLOAD_TABLE_BYTES, "the committed copy stays");
 }

@@ -1,15 +1,18 @@
 //! The commit: sync the data, record it in the manifests, sync, and only then publish.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 
 use cassowary_types::constants::SLOTS_PER_CHUNK;
-use cassowary_types::{Period, get_period};
+use cassowary_types::{Period, Slot, get_period};
 
-use super::{HistoryStore, get_manifest_offset, iter_items, parse_data_file_name};
+use super::{
+    HistoryStore, get_chunk_indices, get_manifest_offset, iter_items, parse_data_file_name,
+};
 use crate::StorageError;
 use crate::disk::BLOCK_BYTES;
-use crate::history::limits::MANIFEST_RECORD_BYTES;
+use crate::history::limits::{MANIFEST_RECORD_BYTES, SLOTS_PER_PAYLOAD_FILE};
 use crate::history::lost_items::LOST_ITEMS_FILE;
 use crate::history::manifest::{MAIN_FILE_ID, PayloadEntry, PeriodManifest};
 use crate::history::metadata::COPY_COUNT;
@@ -32,11 +35,9 @@ impl HistoryStore {
         self.staged.release_suffixes();
         self.staged.release_lost_items();
         let pruned_slot = get_payload_file_start(self.staged.get_payload_start_slot());
-        for index in self.pruned_slot / SLOTS_PER_CHUNK..pruned_slot / SLOTS_PER_CHUNK {
-            if self.staged.get_payloads(index) != PayloadEntry::default() {
-                *self.staged.edit_payloads(index) = PayloadEntry::default();
-            }
-        }
+        self.clear_payload_entries(
+            self.pruned_slot / SLOTS_PER_CHUNK..pruned_slot / SLOTS_PER_CHUNK,
+        );
         let used_file_ids: BTreeSet<u64> = iter_items(&self.staged)
             .map(|(_, location)| location.file_id)
             .filter(|file_id| *file_id != MAIN_FILE_ID)
@@ -70,6 +71,36 @@ impl HistoryStore {
             }
         }
         Ok(())
+    }
+
+    /// Removes the payload files that hold no payload from `start_slot` on, and commits. Unlike `commit`,
+    /// it does not wait for an anchor whose retention starts there, which a full disk cannot store.
+    pub(in crate::history) fn prune_payload_files(
+        &mut self,
+        start_slot: Slot,
+    ) -> Result<(), StorageError> {
+        let mut pruned_names = Vec::new();
+        for name in self.shared.disk.list_files()? {
+            if let Some(file_slot) = parse_payload_file_name(&name).filter(|it| *it < start_slot)
+                && !(start_slot..file_slot + SLOTS_PER_PAYLOAD_FILE)
+                    .any(|slot| self.staged.has_payload(slot))
+            {
+                self.clear_payload_entries(get_chunk_indices(file_slot));
+                pruned_names.push(name);
+            }
+        }
+        if !pruned_names.is_empty() {
+            self.commit()?;
+        }
+        Ok(pruned_names.iter().try_for_each(|name| self.shared.disk.remove_file(name))?)
+    }
+
+    fn clear_payload_entries(&mut self, chunk_indices: Range<u64>) {
+        for index in chunk_indices {
+            if self.staged.get_payloads(index) != PayloadEntry::default() {
+                *self.staged.edit_payloads(index) = PayloadEntry::default();
+            }
+        }
     }
 
     /// Moves the records of periods that have ended to the main file, which closes their own.

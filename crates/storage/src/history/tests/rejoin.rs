@@ -1,5 +1,7 @@
 //! The payloads that `keep_payloads` copies and prunes before a jump of the anchor.
 
+use std::sync::atomic::Ordering;
+
 use super::*;
 use crate::ChainStore;
 
@@ -28,5 +30,32 @@ fn backfill_ends_at_the_child_of_the_last_kept_payload() {
         assert!(reader.get_coverage().is_complete());
         assert_eq!(reader.get_payload(last_slot).unwrap(), HOLDER.get_payload(last_slot).unwrap());
         assert_eq!(reader.get_coverage().iter_stored_chunks().count(), expected_chunk_count);
+    }
+}
+
+#[test]
+fn pruning_before_a_jump_keeps_every_retained_payload_across_a_crash() {
+    let (intact_disk, chain) = (CHAIN.create_holder(1450).1, create_chain_store(0));
+    // Slot 700 has the last payload of the first file.
+    for start_slot in [700, 701] {
+        let options = HistoryOptions { payload_retention: Some(8500 - start_slot), ..KEEP_ALL };
+        for write_count in 0.. {
+            let disk = Arc::new(intact_disk.copy_synced());
+            let mut store = CHAIN.open_store(disk.clone(), options);
+            disk.fail_after(write_count);
+            let result = store.keep_payloads(&CHAIN.get_anchor(8500), &chain);
+            for disk in [disk.copy_synced(), disk.copy_written()] {
+                let reader = CHAIN.open_store(Arc::new(disk), options).get_reader();
+                assert_eq!(reader.0.withdrawn_count.load(Ordering::Relaxed), 0);
+                for slot in start_slot..1450 {
+                    assert_eq!(reader.get_payload(slot).ok(), HOLDER.get_payload(slot).ok());
+                }
+            }
+            if result.is_ok() {
+                let has_file = disk.list_files().unwrap().contains(&"payloads-0000000000".into());
+                assert_eq!(has_file, start_slot == 700);
+                break;
+            }
+        }
     }
 }
