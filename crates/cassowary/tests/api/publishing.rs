@@ -678,6 +678,31 @@ async fn outage_that_holds_up_all_requests_is_not_taken_for_a_slow_uplink() {
 }
 
 #[tokio::test]
+async fn payload_is_revealed_while_the_event_stream_is_half_open() {
+    let mut network = TestNetwork::start(2000).await;
+    let has_read_head = Arc::new(AtomicBool::new(false));
+    let shared = (network.get_url(), has_read_head.clone());
+    let answer_request = async move |request: Request| {
+        let ((url, has_read_head), path) = (shared, request.uri().path().to_owned());
+        if path.ends_with("/events") {
+            let events = futures::stream::pending::<std::io::Result<Vec<u8>>>();
+            return axum::body::Body::from_stream(events).into_response();
+        }
+        let response = forward_request(&url, request).await;
+        has_read_head.fetch_or(path.ends_with("/blocks/head"), Ordering::SeqCst);
+        response
+    };
+    let url = start_server(Router::new().fallback(answer_request)).await;
+    let _builder = network.spawn_builder(&[url], &["a"]);
+    let find_bid =
+        |it: &TestNetwork| it.find_bid().filter(|_| has_read_head.load(Ordering::SeqCst));
+    let bid = network.serve_until_found(find_bid).await;
+    network.add_block_with_bid(bid);
+    network.await_reveal().await;
+    assert_eq!(network.included, [(bid.message.slot, "a".into())]);
+}
+
+#[tokio::test]
 async fn paused_node_does_not_delay_the_input() {
     let paused_listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let (mut network, lines) = (TestNetwork::start(SLOT_MS).await, ["line"; 30]);

@@ -20,6 +20,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::convert::Infallible;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -53,6 +54,8 @@ const REVEAL_WINDOW_SLOTS: u32 = 4;
 const MAX_REVEALS_PER_NODE_AND_SLOT: usize = 4;
 /// Concurrent uploads of payloads to one node, which bound its share of the builder's uplink.
 const MAX_UPLOADS_PER_NODE: usize = 2;
+/// Twelfths of a slot at which the builder asks for the head of a node that has announced no block.
+const HEAD_POLL_TWELFTHS: [u32; 2] = [1, 4];
 /// The upper bound of the wait before a reconnection or another reveal attempt.
 const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -69,6 +72,8 @@ struct NodeState {
     client: ApiClient,
     cache: BranchCache,
     upload_permits: Semaphore,
+    /// The slot of the last `block` event that the builder has handled.
+    last_event_slot: AtomicU64,
 }
 
 struct Builder {
@@ -103,7 +108,8 @@ impl Builder {
     ) -> Self {
         let create_state = |client| {
             let upload_permits = Semaphore::new(MAX_UPLOADS_PER_NODE);
-            NodeState { client, cache: BranchCache::default(), upload_permits }
+            let (cache, last_event_slot) = Default::default();
+            NodeState { client, cache, upload_permits, last_event_slot }
         };
         let nodes = nodes.into_iter().map(create_state).collect();
         Self {
@@ -121,7 +127,9 @@ impl Builder {
             join_all(self.nodes.iter().map(|node| self.run_bidder(&node.client, &node.cache)));
         let watchers =
             join_all((0..self.nodes.len()).map(|index| self.run_watcher(index, &sender)));
-        tokio::join!(self.run_revealer(receiver), bidders, watchers).0
+        let pollers =
+            join_all((0..self.nodes.len()).map(|index| self.run_head_poller(index, &sender)));
+        tokio::join!(self.run_revealer(receiver), bidders, watchers, pollers).0
     }
 
     fn get_config(&self) -> &NetworkConfig {
@@ -250,6 +258,23 @@ impl Builder {
         }
     }
 
+    /// An event stream can be silent while requests succeed, if it is half-open or a proxy has sent it
+    /// to another node. Bids then still win.
+    async fn run_head_poller(&self, node_index: usize, sender: &mpsc::Sender<WinningBlock>) {
+        let (config, node) = (self.get_config(), &self.nodes[node_index]);
+        let mut schedule = BidSchedule::default();
+        loop {
+            let slot =
+                schedule.wait_for_twelfth(config, HEAD_POLL_TWELFTHS, read_system_time).await;
+            if node.last_event_slot.load(Ordering::Relaxed) != slot
+                && self.queue.as_ref().is_none_or(|queue| queue.has_bid(slot))
+                && let Err(error) = self.check_block(node_index, BlockId::Head, sender).await
+            {
+                tracing::debug!(node = node.client.get_url(), %error, "cannot get the head");
+            }
+        }
+    }
+
     async fn watch_blocks(
         &self,
         node_index: usize,
@@ -264,6 +289,7 @@ impl Builder {
             if event.builder_index == self.signer.key.builder_index {
                 self.check_block(node_index, BlockId::Root(event.block), sender).await?;
             }
+            self.nodes[node_index].last_event_slot.store(event.slot, Ordering::Relaxed);
             let (config, now) = (self.get_config(), read_system_time());
             let epoch = get_epoch(config.get_slot_at(now));
             if event.slot > config.get_slot_at(now + config.get_slot_duration() / 6)

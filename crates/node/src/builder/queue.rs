@@ -209,6 +209,10 @@ impl PayloadQueue {
         })
     }
 
+    pub fn has_bid(&self, slot: Slot) -> bool {
+        self.state.borrow().progress.bids.contains_key(&slot)
+    }
+
     pub fn find_index(&self, bid: &ExecutionPayloadBid) -> Option<usize> {
         self.state.borrow().progress.find_index(bid)
     }

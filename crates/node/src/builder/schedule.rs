@@ -1,4 +1,4 @@
-//! When a builder bids.
+//! When a builder bids, and when it checks whether a bid has won.
 
 use cassowary_types::{NetworkConfig, Slot, Timestamp};
 
@@ -12,21 +12,31 @@ pub(super) struct BidSchedule {
 }
 
 impl BidSchedule {
-    /// Waits for the next round, and returns the slot to bid for. It reads the clock at least once
-    /// a slot, since the clock can step.
+    /// Waits for the next round, and returns the slot to bid for.
     pub async fn wait_for_round(
         &mut self,
         config: &NetworkConfig,
         read_time: impl Fn() -> Timestamp,
     ) -> Slot {
+        self.wait_for_twelfth(config, BID_TWELFTHS, read_time).await + 1
+    }
+
+    /// Waits for the next of the ascending `round_twelfths`, and returns the current slot. It reads the
+    /// clock at least once a slot, since the clock can step.
+    pub async fn wait_for_twelfth(
+        &mut self,
+        config: &NetworkConfig,
+        round_twelfths: [u32; 2],
+        read_time: impl Fn() -> Timestamp,
+    ) -> Slot {
         loop {
             let now = read_time();
             let slot = config.get_slot_at(now);
-            let times = BID_TWELFTHS.map(|twelfths| config.get_slot_time(slot, twelfths));
+            let times = round_twelfths.map(|twelfths| config.get_slot_time(slot, twelfths));
             let round_time = times.into_iter().rfind(|time| *time <= now);
             if round_time.is_some() && self.last_round_time != round_time {
                 self.last_round_time = round_time;
-                return slot + 1;
+                return slot;
             }
             let next_time = times.into_iter().find(|time| *time > now);
             let wait = next_time.unwrap_or(config.get_slot_start(slot + 1)).saturating_sub(now);
