@@ -14,6 +14,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep};
 
 use crate::block_reader::{BlockLocation, BlockReader};
+use crate::download_queues::DownloadQueues;
 use crate::encoding::{Annotated, Encoded, serialize_json};
 use crate::error::{ApiError, ApiResult};
 use crate::limits::TRANSFER_GRACE_PERIOD;
@@ -66,6 +67,16 @@ impl EnvelopeEncoder {
     }
 }
 
+async fn wait_for_turn(
+    queues: &DownloadQueues,
+    account: &Account,
+    length: usize,
+) -> ApiResult<impl Send> {
+    // An eviction costs a waiting request nothing, but a running download all of its progress.
+    account.expire_deadline();
+    queues.reserve_start(length).await
+}
+
 /// Waits for running downloads to end, or for stalled ones to become overdue.
 async fn charge_buffers(
     account: &Arc<Account>,
@@ -100,7 +111,7 @@ pub(crate) async fn stream_envelope(
         Ok((EnvelopeEncoder { json_parts: json_parts.transpose()?, reader }, file_permit))
     };
     let length = if format == Format::Json { 2 * ssz_length } else { ssz_length };
-    let start_permit = server.download_starts.reserve_start(length).await?;
+    let start_permit = wait_for_turn(&server.download_starts, account, length).await?;
     let buffer_charge = charge_buffers(account, format, length).await?;
     let (encoder, file_permit) = Arc::clone(&server).run_long_read_task(open_envelope).await?;
     account.renew_deadline();
@@ -122,4 +133,32 @@ pub(crate) async fn stream_envelope(
     *response.body_mut() =
         Body::from_stream(pieces.map_ok(move |piece| attach_guard(piece, Arc::clone(&guard))));
     Ok(response)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+
+    use futures::poll;
+
+    use super::*;
+    use crate::limits::REQUEST_BYTES;
+    use crate::memory::MemoryBudget;
+
+    #[tokio::test(start_paused = true)]
+    async fn waiting_download_is_evicted_before_a_running_one() {
+        let (budget, queues) = (MemoryBudget::new(2 * REQUEST_BYTES), DownloadQueues::new());
+        let running = budget.admit_request().await.unwrap();
+        tokio::time::advance(2 * TRANSFER_GRACE_PERIOD).await;
+        running.account.record_transfer(PAYLOAD_PIECE_BYTES);
+        let waiting = budget.admit_request().await.unwrap();
+        let _turn = queues.reserve_start(1 << 20).await.unwrap();
+        let mut turn = pin!(wait_for_turn(&queues, &waiting.account, 1 << 20));
+        assert!(poll!(&mut turn).is_pending());
+        running.account.record_wait();
+        waiting.account.record_wait();
+
+        assert!(poll!(pin!(budget.admit_request())).is_pending());
+        assert_eq!([&running, &waiting].map(|it| it.eviction.handle().is_aborted()), [false, true]);
+    }
 }
