@@ -31,7 +31,7 @@ A former node also answers for keys that left before its finality, with another 
 
 Tests: `keys_from_two_nodes_await_the_one_that_is_cut_off`, `finality_resumes_after_a_slow_move_from_two_connected_nodes`. On processes, release 0.5.1 had 46 of 64 validators slashed and did not recover. With the fix none was, and finality resumed after the heal.
 
-Cost: without an intact third, every former node must be a peer, or the target needs `--waive-evidence`. A status has up to 512 bytes more during the wait. A former node of release 0.5.1 confirms one sample in each exchange.
+Cost: without an intact third, [every former node must be a peer](F323-slow-move-needs-former-nodes.md), or the target needs `--waive-evidence`. A status has up to 512 bytes more during the wait. A former node of release 0.5.1 confirms one sample in each exchange.
 
 ## What stays open
 

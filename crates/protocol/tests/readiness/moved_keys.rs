@@ -384,3 +384,25 @@ fn query_begins_with_the_keys_that_no_node_has_confirmed() {
         Vec::from_iter(query.map(|index| unconfirmed_keys.iter().all(|key| key.index != index)));
     assert!(are_confirmed.contains(&true) && are_confirmed.is_sorted(), "{are_confirmed:?}");
 }
+
+/// Host 1 cannot tell a stopped former node from one that is cut off and holds later votes of its keys.
+#[test]
+#[should_panic(expected = "the target is in intact_evidence with 1 of 2 former nodes")]
+fn finality_resumes_after_a_slow_move_from_a_node_that_has_stopped() {
+    for running_count in [2, 1] {
+        let mut network = Network::new(&[50, 0, 50]);
+        network.run_slots(100);
+        [0, 2].into_iter().for_each(|index| transfer_keys(&mut network, index, 1));
+        if running_count == 1 {
+            network.stop_node(2);
+        }
+        network.run_slots(70);
+        network.start_node(1);
+        network.run_slots(200);
+        assert!(
+            network.get_node(1).get_chain().get_finalized().epoch > 5,
+            "the target is in {} with {running_count} of 2 former nodes",
+            network.get_state_name(1)
+        );
+    }
+}
