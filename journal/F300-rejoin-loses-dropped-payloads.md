@@ -12,6 +12,6 @@ In the test that found [F299](F299-finality-overtakes-dropped-payloads.md), the 
 
 **Tests.** `dropped_payloads_are_kept_across_a_jump_of_the_anchor`, `distant_jump_prefers_the_newest_branch_and_keeps_no_fork_of_archived_slots`, `dropped_payload_behind_a_damaged_header_needs_a_matching_block`.
 
-**Rerun** on processes, with 16 damaged block records: release 0.5.2 lost 75 to 234 payloads in each run. The fix lost none after a flipped bit, and the block's own payload in the 4 runs with an overwritten header.
+**Rerun** on processes, with 16 damaged block records: release 0.5.2 lost 75 to 234 payloads in each run. The fix lost none after a flipped bit, and the block's own payload in the 4 runs with an [overwritten header](F320-lost-header-costs-payloads.md).
 
 **Cost.** After damage or a torn write, such a start reads the record headers of the affected segments, and keeps those of the dropped records in memory during the copy.

@@ -117,6 +117,12 @@ impl BlockTable {
         std::iter::successors(self.find_value(Column::Block, root), get_next).map(|it| it.0)
     }
 
+    /// Returns the newest of `root` and its ancestors that the table lacks.
+    pub fn find_absent_ancestor(&self, root: Root) -> Root {
+        let oldest_key = self.iter_search_path(root, 0).last();
+        oldest_key.and_then(|key| self.get_entry(key)).map_or(root, |it| it.1.parent_root)
+    }
+
     pub fn insert_block(&self, root: Root, slot: Slot, parent_root: Root, location: Location) {
         if let Some((key, entry)) = self.find_value::<Entry>(Column::Block, root) {
             return self.table.insert(Column::Block, key, &Entry { location, ..entry });

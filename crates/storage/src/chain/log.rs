@@ -97,11 +97,13 @@ impl Log {
     /// Calls `visit` for each intact record from `start` on in the ascending `segments`, and syncs
     /// what a killed process left in the page cache. Nothing is written over a torn or unreadable
     /// end: the next append starts a new segment. Returns where each such end begins.
+    /// `visit_skipped` gets the damaged records whose key is known.
     pub fn recover(
         &mut self,
         segments: &[u64],
         start: Option<Location>,
         mut visit: impl FnMut(RecordKey, Location),
+        mut visit_skipped: impl FnMut(RecordKey, Location),
     ) -> Result<Vec<Location>, StorageError> {
         let mut torn_ends = Vec::new();
         for &segment in segments.iter().filter(|it| start.is_none_or(|start| start.segment <= **it))
@@ -112,7 +114,10 @@ impl Log {
             let name = get_segment_name(segment);
             if let Some(file) = self.directory.open_file(&name)? {
                 let visit_record = |offset, key| visit(key, locate(offset));
-                self.end.offset = file.scan_from(self.end.offset, visit_record)?;
+                self.end.offset =
+                    file.scan_from(self.end.offset, visit_record, |offset, key| {
+                        visit_skipped(key, locate(offset))
+                    })?;
                 self.push_tail(file, true);
             }
             if self.directory.open_unchecked_file(&name)?.get_length()? > self.end.offset {
@@ -170,6 +175,12 @@ impl Log {
     /// Returns `None` if `segment` has to be opened.
     pub fn find_file(&self, segment: u64) -> Option<RecordFile> {
         self.open_files.iter().find(|(number, _)| *number == segment).map(|(_, file)| file.clone())
+    }
+
+    /// Returns the open files of the segments before `first_segment`, for the caller to close.
+    pub fn take_files_before(&mut self, first_segment: u64) -> Vec<RecordFile> {
+        let file_count = self.open_files.partition_point(|(number, _)| *number < first_segment);
+        self.open_files.drain(..file_count).map(|(_, file)| file).collect()
     }
 
     pub fn get_last_number(&self) -> u64 {

@@ -214,6 +214,9 @@ impl ChainStore {
         self.0.index.write().is_reclaim_due = false;
         let names = self.0.directory.disk.list_files()?;
         let first_segment = self.0.index.read().get_first_used_segment();
+        // An open file keeps its disk space. It is closed outside of the lock.
+        let unused_files = self.0.log.lock().take_files_before(first_segment);
+        drop(unused_files);
         let is_unused_summary = |number| {
             let index = self.0.index.read();
             number < index.next_summary_number
@@ -427,5 +430,13 @@ impl BlockSource for ChainStore {
         record: &BlockRecord,
     ) -> Result<Option<Arc<SignedExecutionPayloadEnvelope>>, StorageError> {
         Ok(self.read_payload(record.root)?.map(Arc::new))
+    }
+
+    fn get_payload_at(
+        &self,
+        slot: Slot,
+    ) -> Result<Option<Arc<SignedExecutionPayloadEnvelope>>, StorageError> {
+        let Some((_, root)) = self.get_finalized_root_at(slot) else { return Ok(None) };
+        Ok(self.read_payload(root)?.map(Arc::new))
     }
 }

@@ -207,14 +207,15 @@ impl RecordFile {
     /// Calls `visit` with the offset and key of each intact record. Skips one with a damaged body or a
     /// flipped bit in its header, stops at other damage, and returns the offset after the last intact record.
     pub fn scan(&self, visit: impl FnMut(u64, RecordKey)) -> Result<u64, StorageError> {
-        self.scan_from(PREAMBLE_BYTES, visit)
+        self.scan_from(PREAMBLE_BYTES, visit, |_, _| {})
     }
 
-    /// Like `scan`, from the record at `offset` on.
+    /// Like `scan`, from the record at `offset` on. Calls `visit_skipped` for each skipped record.
     pub fn scan_from(
         &self,
         mut offset: u64,
         mut visit: impl FnMut(u64, RecordKey),
+        mut visit_skipped: impl FnMut(u64, RecordKey),
     ) -> Result<u64, StorageError> {
         let mut intact_length = offset;
         while let Some(bytes) = self.read_bytes(offset, HEADER_BYTES)? {
@@ -230,6 +231,7 @@ impl RecordFile {
             } else {
                 tracing::warn!(name = %self.name, offset, "skipping a torn or damaged record");
                 count_damaged_record();
+                visit_skipped(offset, header.key);
             }
             offset = end_offset;
         }

@@ -105,9 +105,15 @@ impl ChainStore {
             }
             _ => {}
         };
-        let torn_ends = log.recover(&segments, replay_start, |key, location| match key.kind {
+        let visit = |key: RecordKey, location| match key.kind {
             RecordKind::Finality => finalities.push(Finality::from_record(key, location)),
             _ => index_record(key, location),
+        };
+        let mut damaged_blocks = BTreeMap::new();
+        let torn_ends = log.recover(&segments, replay_start, visit, |key, location| {
+            if key.kind == RecordKind::Block {
+                damaged_blocks.insert(key.root, (key, location));
+            }
         })?;
         let mut has_salvaged_records = false;
         if let Some(checkpoint) = finality_floor.or(finalities.last().map(|it| it.checkpoint))
@@ -131,17 +137,28 @@ impl ChainStore {
 
         // A power loss during `finalize` can keep the finality record and lose an earlier block.
         // That checkpoint was never reported, so the one before it applies.
-        let complete = finalities.iter().rfind(|finality| {
+        let is_complete = |finality: &Finality| {
             blocks.find_key(Column::State, finality.base_root).is_some_and(|base_key| {
                 blocks
                     .iter_search_path(finality.checkpoint.root, base_key.0)
                     .any(|it| it == base_key)
             })
-        });
-        let mut finality = complete.or(finalities.last()).copied();
+        };
+        let mut finality =
+            finalities.iter().copied().rfind(is_complete).or(finalities.last().copied());
         if let Some(key) = finality_floor.and_then(|it| build_floor_key(&blocks, it, finality)) {
             finality = Some(Finality::from_record(key, log.append(key, Default::default())?));
             log.prepare_sync()()?;
+        }
+        // A damaged block before the base state stays listed, as in a running node. No replay needs it, and it
+        // links earlier blocks whose payloads the history can still lack.
+        if let Some(Finality { checkpoint, .. }) = finality.filter(is_complete) {
+            while let Some((key, location)) =
+                damaged_blocks.remove(&blocks.find_absent_ancestor(checkpoint.root))
+            {
+                has_salvaged_records = true;
+                index_record(key, location);
+            }
         }
         summary.iter_mut().for_each(|it| it.later_blocks.sort_unstable());
         let finalized_slot = finality.map_or(0, |it| get_start_slot(it.checkpoint.epoch));

@@ -73,9 +73,9 @@ impl<'a> SalvagedRecords<'a> {
         root: Root,
         mut store_record: impl FnMut(RecordKey, Bytes) -> Result<(), StorageError>,
     ) -> Result<(), StorageError> {
-        let (mut absent_root, mut records) = (self.find_absent_ancestor(root), Vec::new());
+        let (mut absent_root, mut records) = (self.blocks.find_absent_ancestor(root), Vec::new());
         while let Some(record) = self.find_block(absent_root)? {
-            absent_root = self.find_absent_ancestor(record.0.linked_root);
+            absent_root = self.blocks.find_absent_ancestor(record.0.linked_root);
             records.push(record);
         }
         for (key, location) in records.into_iter().rev() {
@@ -130,12 +130,6 @@ impl<'a> SalvagedRecords<'a> {
             }
         }
         Ok(None)
-    }
-
-    /// Returns the newest of `root` and its ancestors that the table lacks.
-    fn find_absent_ancestor(&self, root: Root) -> Root {
-        let oldest_key = self.blocks.iter_search_path(root, 0).last();
-        oldest_key.and_then(|key| self.blocks.get_entry(key)).map_or(root, |it| it.1.parent_root)
     }
 
     fn iter_candidates(

@@ -281,7 +281,6 @@ fn reclaiming_space_neither_syncs_nor_holds_a_lock_during_a_removal() {
 }
 
 #[test]
-#[should_panic(expected = "the removed segment is open")]
 fn removed_segment_holds_no_file_descriptor() {
     let (disk, mut builder, store, _) = create_store(10);
     let segment = disk.open_file(&get_segment_name(1)).unwrap();

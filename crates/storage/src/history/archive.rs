@@ -33,6 +33,13 @@ pub trait BlockSource {
         &self,
         record: &BlockRecord,
     ) -> Result<Option<Arc<SignedExecutionPayloadEnvelope>>, StorageError>;
+    /// Returns the payload of the last block at or before `slot`, if possible without reading that block.
+    fn get_payload_at(
+        &self,
+        slot: Slot,
+    ) -> Result<Option<Arc<SignedExecutionPayloadEnvelope>>, StorageError> {
+        self.get_record_at(slot)?.map_or(Ok(None), |record| self.get_payload(&record))
+    }
 }
 
 impl HistoryStore {
@@ -409,9 +416,7 @@ impl Archiver<'_> {
         for request in coverage.iter_missing_payloads(first_slot) {
             let (mut batch, mut envelopes, mut byte_count) = (Vec::new(), Vec::new(), 0);
             for slot in request.slots {
-                let record = self.get_record_at(slot);
-                let envelope =
-                    record.and_then(|record| require_present(self.source.get_payload(&record)));
+                let envelope = require_present(self.source.get_payload_at(slot));
                 let Some(envelope) = accept_unavailable(envelope)? else { continue };
                 byte_count += envelope.ssz_bytes_len();
                 if byte_count > TARGET_PAYLOAD_RESPONSE_BYTES {

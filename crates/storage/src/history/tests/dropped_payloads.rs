@@ -1,4 +1,4 @@
-//! Intact payloads whose blocks a start has dropped, because an ancestor is damaged.
+//! Intact payloads before and after a damaged block.
 
 use std::sync::Arc;
 
@@ -6,19 +6,26 @@ use cassowary_history::HistoryAnchor;
 use cassowary_state::{Anchor, BlockOptions, BuiltBlock, ChainBuilder};
 use cassowary_types::Decode;
 
+use super::{KEEP_ALL, fetch_chunk};
 use crate::history::payload_file::PayloadFile;
-use crate::{ChainStore, DroppedRecord, HistoryOptions, HistoryStore, MemoryDisk};
+use crate::{ChainStore, Disk, DroppedRecord, HistoryStore, MemoryDisk};
 
-/// Returns 96 blocks, and a store that had the first 40 with their payloads and has dropped slots 5 to 40.
-fn create_damaged_store() -> (ChainBuilder, Vec<BuiltBlock>, ChainStore) {
+/// Returns 96 blocks, and a store on `disk` that has the first 40 with their payloads.
+fn create_store(disk: Arc<MemoryDisk>) -> (ChainBuilder, Vec<BuiltBlock>, ChainStore) {
     let mut builder = ChainBuilder::new(1, 64);
-    let chain = ChainStore::open(Arc::new(MemoryDisk::default()), builder.get_config()).unwrap();
+    let chain = ChainStore::open(disk, builder.get_config()).unwrap();
     chain.initialize(builder.get_anchor()).unwrap();
     let blocks = builder.build_blocks(96).unwrap();
     for built in &blocks[..40] {
         chain.add_block(&built.block, &built.state).unwrap();
         chain.add_payload(&built.envelope).unwrap();
     }
+    (builder, blocks, chain)
+}
+
+/// Like `create_store`, but the store has dropped slots 5 to 40.
+fn create_damaged_store() -> (ChainBuilder, Vec<BuiltBlock>, ChainStore) {
+    let (builder, blocks, chain) = create_store(Arc::default());
     chain.withdraw_block(blocks[4].root);
     (builder, blocks, chain)
 }
@@ -51,8 +58,8 @@ fn keep_payloads(
     target: &BuiltBlock,
 ) -> PayloadFile {
     let (config, disk) = (builder.get_config(), Arc::new(MemoryDisk::default()));
-    let options = HistoryOptions { history_slots: None, payload_retention: None };
-    let mut history = HistoryStore::open(disk.clone(), config.genesis_block_root, options).unwrap();
+    let mut history =
+        HistoryStore::open(disk.clone(), config.genesis_block_root, KEEP_ALL).unwrap();
     history.set_anchor(Arc::new(HistoryAnchor::new(archived, config))).unwrap();
     history.keep_payloads(&HistoryAnchor::new(&target.to_anchor(), config), chain).unwrap();
     PayloadFile::open(&*disk, 0).unwrap()
@@ -96,4 +103,83 @@ fn distant_jump_prefers_the_newest_branch_and_keeps_no_fork_of_archived_slots() 
     let file = keep_payloads(&builder, &chain, &blocks[63].to_anchor(), &target);
     assert!(file.read(10).unwrap() == Some(blocks[9].envelope.encode()));
     assert!(file.read(41).unwrap().is_none());
+}
+
+/// Zeroes one root in the `part` of the record of `built`: its "header" or its "body".
+fn damage_block(disk: &MemoryDisk, built: &BuiltBlock, part: &str) {
+    let pattern = if part == "body" { &built.header.state_root[..] } else { &built.root[..] };
+    let file = disk.open_file("log-000000000001").unwrap();
+    let mut bytes = vec![0; file.get_length().unwrap() as usize];
+    file.read_at(0, &mut bytes).unwrap();
+    let offset = bytes.windows(pattern.len()).position(|window| window == pattern).unwrap();
+    file.write_at(offset as u64, &vec![0; pattern.len()]).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "the payload is lost with the header of its block")]
+fn payload_of_a_damaged_block_is_kept_across_a_jump_of_the_anchor() {
+    for part in ["body", "header"] {
+        let disk = Arc::new(MemoryDisk::default());
+        let (builder, blocks, _) = create_store(disk.clone());
+        damage_block(&disk, &blocks[4], part);
+        let chain = ChainStore::open(disk, builder.get_config()).unwrap();
+        let file = keep_payloads(&builder, &chain, builder.get_anchor(), &blocks[95]);
+        assert!(file.read(6).unwrap().is_some());
+        assert!(
+            file.read(5).unwrap().is_some(),
+            "the payload is lost with the {part} of its block"
+        );
+    }
+}
+
+/// Finalizes 96 blocks and damages the `part` of the fifth one's record before the archive reads it. Requires
+/// every payload in the history once a peer has delivered the chunk.
+fn check_payloads_of_a_damaged_chunk(part: &str, is_restarted: bool) {
+    let [(.., peer, _), (disk, builder, mut chain, mut history, anchor)] =
+        [false, true].map(|is_damaged| {
+            let disk = Arc::new(MemoryDisk::default());
+            let (builder, blocks, chain) = create_store(disk.clone());
+            blocks[40..]
+                .iter()
+                .for_each(|built| chain.add_block(&built.block, &built.state).unwrap());
+            chain.initialize(&blocks[95].to_anchor()).unwrap();
+            if is_damaged {
+                damage_block(&disk, &blocks[4], part);
+            }
+            let config = builder.get_config();
+            let anchor = Arc::new(HistoryAnchor::new(&blocks[95].to_anchor(), config));
+            let mut history = HistoryStore::open(
+                Arc::new(MemoryDisk::default()),
+                config.genesis_block_root,
+                KEEP_ALL,
+            )
+            .unwrap();
+            chain.prune_archived(history.archive(anchor.clone(), &chain).unwrap());
+            (disk, builder, chain, history, anchor)
+        });
+    if is_restarted {
+        let floor = chain.get_finalized();
+        chain = ChainStore::open(disk, builder.get_config()).unwrap().recover_floor(floor).unwrap();
+    }
+    fetch_chunk(&mut history, &peer.get_reader(), 0).unwrap();
+    history.archive(anchor, &chain).unwrap();
+    let lost_slots = Vec::from_iter((1..=40).filter(|slot| !history.staged.has_payload(*slot)));
+    assert!(lost_slots.is_empty(), "the payloads of slots {lost_slots:?} are lost");
+}
+
+#[test]
+fn payload_of_a_damaged_finalized_block_is_archived() {
+    check_payloads_of_a_damaged_chunk("body", false);
+    check_payloads_of_a_damaged_chunk("header", false);
+}
+
+#[test]
+fn unarchived_payloads_before_a_damaged_block_survive_a_restart() {
+    check_payloads_of_a_damaged_chunk("body", true);
+}
+
+#[test]
+#[should_panic(expected = "the payloads of slots [1, 2, 3, 4, 5] are lost")]
+fn unarchived_payloads_before_a_lost_header_survive_a_restart() {
+    check_payloads_of_a_damaged_chunk("header", true);
 }
