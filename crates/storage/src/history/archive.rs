@@ -18,7 +18,6 @@ use cassowary_types::{
 };
 
 use super::HistoryError::{self, NotYetVerified};
-use super::suffix::SuffixRecord;
 use super::{HistoryStore, accept_unavailable};
 use crate::{ChainStore, StorageError};
 
@@ -72,6 +71,7 @@ impl HistoryStore {
 
     /// Stores the retained payloads that `chain` drops if it is initialized with `anchor`, and commits.
     /// Each is served once a chunk shows that it is included, and withdrawn if that has another block.
+    /// The finalized blocks that still wait for their chunk are stored too.
     pub fn keep_payloads(
         &mut self,
         anchor: &HistoryAnchor,
@@ -84,6 +84,7 @@ impl HistoryStore {
         let retention = self.staged.options.payload_retention.unwrap_or(Slot::MAX);
         let slots = data.header.slot.saturating_sub(retention)..data.header.slot;
         self.prune_payload_files(slots.start)?;
+        self.keep_finalized_blocks(chain)?;
         // No later chunk checks a payload up to the history's anchor, and the log still has pruned forks.
         let archived = self.staged.anchor.clone();
         let is_unarchived_or_canonical = |slot, root| {
@@ -128,6 +129,19 @@ impl HistoryStore {
         result
     }
 
+    /// Writes a suffix for each missing chunk that `chain` has finalized to its end.
+    fn keep_finalized_blocks(&mut self, chain: &ChainStore) -> Result<(), StorageError> {
+        let first_slot = chain.get_first_finalized_slot().unwrap_or(Slot::MAX);
+        let end_slot = chain.get_finalized().map_or(0, |it| get_start_slot(it.epoch));
+        for index in first_slot / SLOTS_PER_CHUNK..end_slot / SLOTS_PER_CHUNK {
+            if u64::from(self.staged.get_chunk_slot_count(index)) < SLOTS_PER_CHUNK {
+                let slots = index * SLOTS_PER_CHUNK..(index + 1) * SLOTS_PER_CHUNK;
+                self.write_suffix(&read_last_records(chain, slots)?.0)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Stores the payload of `record` from `source`, if it is retained, not yet stored, and valid.
     fn copy_payload(
         &mut self,
@@ -164,6 +178,25 @@ fn require_present<T>(result: Result<Option<T>, StorageError>) -> Result<T, Hist
         Ok(None) | Err(StorageError::Damaged(_)) => Err(NotYetVerified),
         Err(error) => Err(error.into()),
     }
+}
+
+/// Returns the records that `source` has in `slots` after the last damaged one, in slot order, and whether
+/// one is damaged. That includes the parent of the first, which a chunk needs.
+fn read_last_records(
+    source: &dyn BlockSource,
+    slots: Range<Slot>,
+) -> Result<(Vec<BlockRecord>, bool), StorageError> {
+    let first_slot = source.get_first_slot()?.unwrap_or(Slot::MAX);
+    let (mut records, mut end_slot, mut is_damaged) = (Vec::new(), slots.end, false);
+    while end_slot > first_slot {
+        let record = accept_unavailable(require_present(source.get_record_at(end_slot - 1)))?;
+        is_damaged = record.is_none();
+        let Some(record) = record.filter(|it| it.block.message.slot >= slots.start) else { break };
+        end_slot = record.block.message.slot;
+        records.push(record);
+    }
+    records.reverse();
+    Ok((records, is_damaged))
 }
 
 fn require_valid<T>(result: Result<T, VerifyError>) -> Result<T, HistoryError> {
@@ -214,8 +247,9 @@ impl Archiver<'_> {
             let age = anchor.get_slot().saturating_sub(slots.end);
             // Backfill normally delivers a needed chunk long before the source has grown much.
             let retention = coverage.options.payload_retention.unwrap_or(Slot::MAX);
-            let is_released = (!is_needed || age > retention.min(SLOTS_PER_PERIOD))
-                && (accept_unavailable(self.archive_suffix(slots.clone()))? == Some(true)
+            let is_expired = age > retention.min(SLOTS_PER_PERIOD);
+            let is_released = (!is_needed || is_expired)
+                && (self.archive_suffix(slots.clone(), is_expired)?
                     || !is_needed && age > SLOTS_PER_PERIOD);
             if !is_released {
                 needed_slot = needed_slot.min(slots.start);
@@ -226,36 +260,38 @@ impl Archiver<'_> {
 
     /// Stores the blocks that the source has at the end of `slots`, those of a missing chunk, and their
     /// included payloads. Returns whether that is final, because a later chunk has the last one's child.
-    fn archive_suffix(&mut self, slots: Range<Slot>) -> Result<bool, HistoryError> {
-        let mut record = self.get_record_at(slots.end - 1)?;
+    /// Backfill fetches a chunk with a damaged block, and the source keeps the earlier ones until `is_expired`.
+    fn archive_suffix(
+        &mut self,
+        slots: Range<Slot>,
+        is_expired: bool,
+    ) -> Result<bool, StorageError> {
         let index = slots.start / SLOTS_PER_CHUNK;
-        let child_chunk = self.store.staged.find_child_chunk(index, record.block.message.slot);
+        let (records, is_damaged) = read_last_records(self.source, slots.clone())?;
+        if is_damaged
+            && self.store.staged.get_stored_chunk(index).is_none()
+            && self.store.staged.lost_items.chunk_indices.insert(index)
+        {
+            tracing::warn!(?slots, "a finalized block is damaged, and its chunk is fetched");
+        }
+        let Some(last) = accept_unavailable(self.get_record_at(slots.end - 1))? else {
+            return Ok(false);
+        };
+        let child_chunk = self.store.staged.find_child_chunk(index, last.block.message.slot);
         let mut included_hash = child_chunk.map(|entry| entry.summary.first_parent_payload_hash);
         let is_final = included_hash.is_some();
         if !is_final && let Some(child) = accept_unavailable(self.find_record_from(slots.end))? {
             included_hash = Some(child.block.message.get_bid().parent_payload_hash);
         }
-        let mut records = Vec::new();
-        while record.block.message.slot >= slots.start {
-            let block = &record.block.message;
-            let bid = block.get_bid();
+        for record in records.iter().rev() {
+            let bid = record.block.message.get_bid();
             if included_hash == Some(bid.payload_hash) {
-                self.store.copy_payload(self.anchor, self.source, &record)?;
+                self.store.copy_payload(self.anchor, self.source, record)?;
             }
             included_hash = Some(bid.parent_payload_hash);
-            records.push(SuffixRecord {
-                block: (*record.block).clone(),
-                field_roots: record.field_roots.to_vec(),
-            });
-            let parent = block.slot.checked_sub(1).map(|slot| self.get_record_at(slot));
-            let Some(parent) = accept_unavailable(parent.unwrap_or(Err(NotYetVerified)))? else {
-                break;
-            };
-            record = parent;
         }
-        records.reverse();
-        self.store.write_suffix(records)?;
-        Ok(is_final)
+        self.store.write_suffix(&records)?;
+        Ok(is_final && (!is_damaged || is_expired))
     }
 
     /// Returns the stored prefix of the chunk, extended with the source's blocks.

@@ -26,6 +26,29 @@ impl HistoryCoverage {
         self.lost_items.periods.insert(period);
     }
 
+    /// Lists the absent chunks that satisfy `was_stored`, and returns those that were not listed.
+    pub(super) fn add_lost_chunks(&mut self, was_stored: fn(&Self, u64) -> bool) -> Vec<u64> {
+        let indices = 0..self.manifests.len() as u64 * CHUNKS_PER_PERIOD;
+        Vec::from_iter(indices.filter(|index| {
+            self.get_stored_chunk(*index).is_none()
+                && was_stored(self, *index)
+                && self.lost_items.chunk_indices.insert(*index)
+        }))
+    }
+
+    /// Returns whether a manifest has the root or a payload of chunk `index`. Both outlast its withdrawal.
+    pub(super) fn has_chunk_metadata(&self, index: u64) -> bool {
+        let manifest = self.get_manifest(index / CHUNKS_PER_PERIOD);
+        manifest.is_some_and(|manifest| manifest.tree.get_chunk_root(index).is_some())
+            || !self.get_payloads(index).slots.is_empty()
+    }
+
+    /// A payload is committed only with its chunk, its suffix, or an entry in `chunk_indices`.
+    pub(super) fn has_payloads_without_suffix(&self, index: u64) -> bool {
+        !self.get_payloads(index).slots.is_empty()
+            && self.suffix_slots.iter().all(|slot| slot / SLOTS_PER_CHUNK != index)
+    }
+
     /// Drops the lost items that are stored again, and the payloads that have left the retention.
     pub(super) fn release_lost_items(&mut self) {
         let mut items = std::mem::take(&mut self.lost_items);

@@ -12,7 +12,7 @@ use cassowary_history::{
     AnchorData, CHUNKS_PER_PERIOD, HistoryAnchor, VerifiedChunk, VerifiedPayloads, VerifiedPeriod,
 };
 use cassowary_types::constants::{SLOTS_PER_CHUNK, SLOTS_PER_PERIOD};
-use cassowary_types::{Checkpoint, Encode, Period, Slot, get_period, get_start_slot};
+use cassowary_types::{BlockRecord, Checkpoint, Encode, Period, Slot, get_period, get_start_slot};
 
 use super::coverage::split_chunk_index;
 use super::extent::{Extent, add_checksum_bytes};
@@ -315,7 +315,7 @@ impl HistoryStore {
     }
 
     /// Stores `records`, the last ones of a missing chunk up to the anchor, unless they are stored.
-    pub(super) fn write_suffix(&mut self, records: Vec<SuffixRecord>) -> Result<(), StorageError> {
+    pub(super) fn write_suffix(&mut self, records: &[BlockRecord]) -> Result<(), StorageError> {
         let Some(first_slot) = records.first().map(|it| it.block.message.slot) else {
             return Ok(());
         };
@@ -323,6 +323,10 @@ impl HistoryStore {
         let stored =
             snapshot.coverage.find_suffix(first_slot).map(|slot| snapshot.read_suffix(slot));
         if accept_unavailable(stored.transpose())?.flatten().is_none() {
+            let records = Vec::from_iter(records.iter().map(|record| SuffixRecord {
+                block: (*record.block).clone(),
+                field_roots: record.field_roots.to_vec(),
+            }));
             let name = get_suffix_file_name(first_slot);
             self.metadata.write_file(&*self.shared.disk, &name, 0, &records)?;
             self.staged.suffix_slots.insert(first_slot);

@@ -80,12 +80,13 @@ impl HistoryStore {
         // A killed process may have written a manifest without syncing it.
         file.map_or(Ok(()), |file| file.sync())?;
         committed.unlinked_indices = committed.iter_stored_chunks().map(|it| it.index).collect();
-        let mut lost_anchor_slots = Vec::new();
+        let (mut lost_anchor_slots, mut are_lost_items_damaged) = (Vec::new(), false);
         for name in disk.list_files()? {
             if let Some(file_id) = parse_data_file_name(&name) {
                 committed.files.insert(file_id, disk.open_file(&name)?);
             } else if name == LOST_ITEMS_FILE {
                 let items = metadata.read_newest([(&*disk.open_file(&name)?, 0)])?;
+                are_lost_items_damaged = items.is_none();
                 committed.lost_items = items.map(|items| items.value).unwrap_or_default();
             } else if let Some(first_slot) = parse_suffix_file_name(&name) {
                 committed.suffix_slots.insert(first_slot);
@@ -138,6 +139,16 @@ impl HistoryStore {
                 damaged_copy_count,
                 "restoring torn or damaged history metadata from its other copy"
             );
+        }
+        if are_lost_items_damaged {
+            tracing::warn!("rebuilding the torn or damaged list of lost history items");
+            store.damaged_copy_count += 1;
+            store.staged.add_lost_chunks(HistoryCoverage::has_chunk_metadata);
+            // No list has this period, so the commit writes the file.
+            store.committed.lost_items.periods.insert(Period::MAX);
+        }
+        for index in store.staged.add_lost_chunks(HistoryCoverage::has_payloads_without_suffix) {
+            store.shared.report_damage(format_args!("Suffix of chunk {index}"));
         }
         // The commit writes whatever differs from `committed`, which restores both copies.
         unmirrored_periods.into_iter().for_each(|period| _ = store.staged.edit_manifest(period));

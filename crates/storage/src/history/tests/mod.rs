@@ -4,6 +4,7 @@ mod dropped_payloads;
 mod durability;
 mod forgery;
 mod linking;
+mod lost_items;
 mod rejoin;
 mod retention;
 mod serving;

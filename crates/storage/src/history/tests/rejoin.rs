@@ -1,4 +1,4 @@
-//! The payloads that `keep_payloads` copies and prunes before a jump of the anchor.
+//! What `keep_payloads` copies and prunes before a jump of the anchor.
 
 use std::sync::atomic::Ordering;
 
@@ -58,4 +58,41 @@ fn pruning_before_a_jump_keeps_every_retained_payload_across_a_crash() {
             }
         }
     }
+}
+
+/// Returns the history of a node without peers that joined at slot 64, finalized `finalized_slot`,
+/// and jumped to slot 8,400.
+fn rejoin_without_join_chunk(finalized_slot: Slot) -> HistoryReader {
+    let chain = create_chain_store(0);
+    chain.initialize(&CHAIN.get_block_at(64).unwrap().to_anchor()).unwrap();
+    for built in CHAIN.blocks.iter().filter(|it| (65..=finalized_slot).contains(&it.header.slot)) {
+        chain.add_block(&built.block, &built.state).unwrap();
+        chain.add_payload(&built.envelope).unwrap();
+    }
+    chain.finalize(CHAIN.get_block_at(finalized_slot).unwrap().to_anchor().checkpoint).unwrap();
+    let disk = Arc::<MemoryDisk>::default();
+    let mut store = CHAIN.open_store(disk.clone(), KEEP_ALL);
+    assert_eq!(store.archive(CHAIN.get_anchor(finalized_slot), &chain).unwrap(), 0);
+    store.keep_payloads(&CHAIN.get_anchor(8400), &chain).unwrap();
+    let mut store = CHAIN.open_store(Arc::new(disk.copy_synced()), KEEP_ALL);
+    store.set_anchor(CHAIN.get_anchor(8400)).unwrap();
+    store.get_reader()
+}
+
+#[test]
+fn rejoin_keeps_the_blocks_that_wait_for_their_join_chunk() {
+    let reader = rejoin_without_join_chunk(576);
+    for slot in 65..576 {
+        assert!(reader.get_block(slot).ok() == HOLDER.get_block(slot).ok(), "slot {slot}");
+        assert!(reader.get_payload(slot).ok() == HOLDER.get_payload(slot).ok(), "slot {slot}");
+        CHAIN.check_record(&reader, slot, 8400);
+    }
+}
+
+/// Expected failure: `journal/F341-rejoin-deletes-blocks-of-join-chunk.md`.
+#[test]
+#[should_panic(expected = "F341: the block of slot 220 is not served")]
+fn rejoin_keeps_the_blocks_of_a_join_chunk_whose_end_was_not_finalized() {
+    let reader = rejoin_without_join_chunk(224);
+    reader.get_block(220).expect("F341: the block of slot 220 is not served");
 }
