@@ -16,6 +16,7 @@ use crate::history::HistoryHandle;
 use crate::{CheckpointSource, NodeError, NodeOptions};
 
 const PEER_RETRY_DELAY: Duration = Duration::from_secs(10);
+const SOURCE_RETRY_DELAY: Duration = Duration::from_secs(10);
 
 pub struct Join<'a> {
     pub options: &'a NodeOptions,
@@ -42,6 +43,23 @@ async fn retry_until_source_ends<T>(
     }
 }
 
+/// Reads an anchor whose block implies its epoch. A URL is asked until it has one, since the download
+/// can be damaged, and a checkpoint after an epoch without blocks is replaced by the next.
+async fn read_trusted_source(
+    source: &CheckpointSource,
+) -> Result<(Checkpoint, Vec<u8>), NodeError> {
+    loop {
+        let (claimed, bytes) = source.read_anchor(|| {}).await?;
+        match Anchor::check_implied_epoch(&bytes) {
+            Err(error) if matches!(source, CheckpointSource::Api(_)) => {
+                tracing::warn!(%error, "cannot trust the checkpoint from {source}; asking again");
+                tokio::time::sleep(SOURCE_RETRY_DELAY).await;
+            }
+            result => return result.map(|()| (claimed, bytes)).map_err(|it| source.wrap_error(it)),
+        }
+    }
+}
+
 impl Join<'_> {
     /// Starts from the newest of the stored checkpoint, the finality floor and the operator's
     /// checkpoint. Nothing is written if they conflict.
@@ -53,10 +71,7 @@ impl Join<'_> {
             && checkpoint.is_none()
             && !self.has_finality()
         {
-            let (claimed, bytes) = anchor_file.insert(source.read_anchor(|| {}).await?);
-            if matches!(source, CheckpointSource::File(_)) {
-                Anchor::check_implied_epoch(bytes).map_err(|cause| source.wrap_error(cause))?;
-            }
+            let (claimed, _) = anchor_file.insert(read_trusted_source(source).await?);
             tracing::warn!(checkpoint = %claimed, "trusting {source} for the checkpoint, because --checkpoint is not given");
             checkpoint = Some(*claimed);
         }

@@ -20,6 +20,26 @@ pub struct Anchor {
     pub state: Arc<BeaconState>,
 }
 
+fn check_roots(
+    checkpoint: Checkpoint,
+    block: &SignedBeaconBlock,
+    state_root: Root,
+) -> Result<(), AnchorError> {
+    let header = block.message.compute_header();
+    let (actual, expected) = (header.tree_hash_root(), checkpoint.root);
+    if actual != expected {
+        return Err(AnchorError::BlockRoot { actual, expected });
+    }
+    if header.slot > get_start_slot(checkpoint.epoch) {
+        return Err(AnchorError::BlockSlot { slot: header.slot, epoch: checkpoint.epoch });
+    }
+    let (actual, expected) = (state_root, header.state_root);
+    if actual != expected {
+        return Err(AnchorError::StateRoot { actual, expected });
+    }
+    Ok(())
+}
+
 impl Anchor {
     /// Checks the block, its signature, the state and the network against the trusted `checkpoint`.
     pub fn verify(
@@ -30,7 +50,7 @@ impl Anchor {
         if self.checkpoint != checkpoint {
             return Err(AnchorError::Checkpoint { actual: self.checkpoint, expected: checkpoint });
         }
-        self.check_roots()?;
+        check_roots(checkpoint, &self.block, self.state.compute_root())?;
         let (actual, expected) = (self.state.get_genesis_block_root(), config.genesis_block_root);
         if actual != expected {
             return Err(AnchorError::WrongNetwork { actual, expected });
@@ -42,22 +62,6 @@ impl Anchor {
         }
         let is_valid = registry.is_block_signature_valid(&self.block, checkpoint.root, config);
         is_valid.then_some(()).ok_or(AnchorError::InvalidSignature)
-    }
-
-    fn check_roots(&self) -> Result<(), AnchorError> {
-        let header = self.block.message.compute_header();
-        let (actual, expected) = (header.tree_hash_root(), self.checkpoint.root);
-        if actual != expected {
-            return Err(AnchorError::BlockRoot { actual, expected });
-        }
-        if header.slot > get_start_slot(self.checkpoint.epoch) {
-            return Err(AnchorError::BlockSlot { slot: header.slot, epoch: self.checkpoint.epoch });
-        }
-        let (actual, expected) = (self.state.compute_root(), header.state_root);
-        if actual != expected {
-            return Err(AnchorError::StateRoot { actual, expected });
-        }
-        Ok(())
     }
 
     pub fn encode_with_keys(&self) -> Vec<u8> {
@@ -80,6 +84,13 @@ impl Anchor {
     /// Returns the checkpoint that either encoding claims. Fails if `bytes` are incomplete.
     pub fn read_checkpoint(bytes: &[u8]) -> Result<Checkpoint, AnchorError> {
         Ok(Self::read_sections(bytes)?.0)
+    }
+
+    /// Like `read_checkpoint`, and checks that checkpoint, block and state hash to each other.
+    pub fn read_consistent_checkpoint(bytes: &[u8]) -> Result<Checkpoint, AnchorError> {
+        let (checkpoint, block, state) = Self::read_sections(bytes)?;
+        check_roots(checkpoint, &block, BeaconState::compute_encoded_root(state)?)?;
+        Ok(checkpoint)
     }
 
     /// No hash covers the epoch of the checkpoint. Fails unless it follows from the block's slot, as
@@ -108,7 +119,7 @@ impl Anchor {
         let (checkpoint, block, state) = Self::read_sections(bytes)?;
         let state = Arc::new(BeaconState::decode(state, registry)?);
         let anchor = Self { checkpoint, block: Arc::new(block), state };
-        anchor.check_roots()?;
+        check_roots(checkpoint, &anchor.block, anchor.state.compute_root())?;
         Ok(anchor)
     }
 

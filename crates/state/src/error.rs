@@ -93,7 +93,7 @@ pub enum AnchorError {
     BlockSlot { slot: Slot, epoch: Epoch },
     #[error(
         "checkpoint epoch {epoch} does not follow from anchor block slot {slot}, so the file may be \
-         damaged; add --checkpoint with the ROOT:EPOCH that its export printed"
+         damaged; add --checkpoint with the ROOT:EPOCH that its export printed or its node reports"
     )]
     UnconfirmedEpoch { slot: Slot, epoch: Epoch },
     #[error("anchor state root is {actual}, expected {expected}")]

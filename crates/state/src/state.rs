@@ -37,6 +37,11 @@ pub struct Validator {
     pub exit_epoch: Option<Epoch>,
 }
 
+pub(crate) fn compute_summaries_root(summaries: &[PeriodSummary]) -> Root {
+    let leaves: Vec<Root> = summaries.iter().map(TreeHash::tree_hash_root).collect();
+    SUMMARIES.compute_root(leaves.len(), &leaves, 0)
+}
+
 impl BeaconState {
     pub(crate) fn new(
         fields: FixedFields,
@@ -62,10 +67,8 @@ impl BeaconState {
 
     /// Hashes only what changed since the last call on this state or on one that shares the data.
     pub fn get_field_roots(&self) -> FieldRoots {
-        let summaries_root = self.summaries.get_root_with(|summaries| {
-            let leaves: Vec<Root> = summaries.iter().map(TreeHash::tree_hash_root).collect();
-            SUMMARIES.compute_root(leaves.len(), &leaves, 0)
-        });
+        let summaries_root =
+            self.summaries.get_root_with(|summaries| compute_summaries_root(summaries));
         let column_roots = self.columns.as_trees().map(ChunkTree::get_root);
         self.fields.get_field_roots(column_roots, summaries_root, self.registry.get_root())
     }

@@ -12,6 +12,7 @@ use tokio::net::TcpListener;
 use crate::fixture::{DEAD_URL, RunningNode, Workspace, read_log_until};
 
 const EXPORT_FILE: &str = "export.ssz";
+const EPOCH_OFFSET: usize = 16;
 
 /// Returns a node that has finalized, and the checkpoint that it has exported to `EXPORT_FILE`.
 async fn export_checkpoint(workspace: &Workspace) -> (RunningNode, String) {
@@ -172,7 +173,6 @@ async fn truncated_download_does_not_replace_an_export() {
 
 #[tokio::test]
 async fn file_with_a_damaged_epoch_is_refused_and_an_intact_one_then_joins() {
-    const EPOCH_OFFSET: usize = 16;
     let workspace = Workspace::create().await;
     let (_holder, checkpoint) = export_checkpoint(&workspace).await;
     let mut bytes = std::fs::read(workspace.get_path(EXPORT_FILE)).unwrap();
@@ -186,4 +186,43 @@ async fn file_with_a_damaged_epoch_is_refused_and_an_intact_one_then_joins() {
         workspace.start_node("joiner", &format!("--checkpoint-file {EXPORT_FILE}")).await;
     let status = joiner.wait_for_status(has_finalized_anchor).await;
     assert_eq!(status.stored_finalized.unwrap().to_string(), checkpoint.trim());
+}
+
+#[tokio::test]
+async fn damaged_download_does_not_replace_an_export() {
+    let workspace = Workspace::create().await;
+    let (holder, _) = export_checkpoint(&workspace).await;
+    let anchor = std::fs::read(workspace.get_path(EXPORT_FILE)).unwrap();
+    let status = serde_json::json!({ "data": holder.client.get_status().await.unwrap() });
+    for (offset, expected) in [
+        (EPOCH_OFFSET + 1, "status does not confirm"),
+        (EPOCH_OFFSET + 8, "anchor block root"),
+        (anchor.len() / 2, "anchor state root"),
+    ] {
+        let (mut body, status) = (anchor.clone(), status.to_string());
+        body[offset] ^= 1;
+        let router = axum::Router::new()
+            .route("/cassowary/v1/status", axum::routing::get(async || status))
+            .fallback(async || body);
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = listener.local_addr().unwrap();
+        tokio::spawn(axum::serve(listener, router).into_future());
+        let arguments = format!("checkpoint export --api {url} --output {EXPORT_FILE}");
+        let log = workspace.run_to_failure(&arguments).await;
+        assert!(log.contains(expected), "{log}");
+        assert!(std::fs::read(workspace.get_path(EXPORT_FILE)).unwrap() == anchor);
+    }
+}
+
+#[tokio::test]
+async fn damaged_epoch_from_a_url_is_not_stored() {
+    let workspace = Workspace::create().await;
+    let mut bytes = std::fs::read(workspace.get_path("net/genesis.ssz")).unwrap();
+    bytes[EPOCH_OFFSET] += 1;
+    let (url, request_count) = start_source(bytes, 0).await;
+    let mut joiner = workspace.start_node("joiner", &format!("--checkpoint-url {url}")).await;
+    let status = joiner
+        .wait_for_status(|it| has_finalized_anchor(it) || request_count.load(Ordering::SeqCst) > 1)
+        .await;
+    assert!(!has_finalized_anchor(&status));
 }

@@ -2,14 +2,16 @@
 
 use std::sync::Arc;
 
-use cassowary_types::{Encode, PublicKey, Root};
+use cassowary_types::merkle::merkleize;
+use cassowary_types::{Encode, PeriodSummary, PublicKey, Root};
 
 use super::assemble_state;
 use super::sections::{Format, SectionReader, write_section};
 use crate::column::{CHUNK_BYTES, ChunkTree, is_all_zero};
-use crate::fields::Columns;
+use crate::fields::{Columns, FixedFields};
 use crate::layout::{BUILDER_KEYS, COLUMN_LAYOUTS, ListLayout, VALIDATOR_KEYS};
 use crate::registry::{decode_keys, encode_keys};
+use crate::state::compute_summaries_root;
 use crate::{BeaconState, EncodingError, Registry};
 
 const STATE_FORMAT: Format = Format { magic: *b"CASSTATE", version: 1 };
@@ -42,18 +44,8 @@ impl BeaconState {
     /// Reads either encoding. `registry` is required without keys, and is shared if given. The
     /// encoding has no checksum: compare the state's root with a trusted one before using it.
     pub fn decode(bytes: &[u8], registry: Option<&Arc<Registry>>) -> Result<Self, EncodingError> {
-        let mut reader = STATE_FORMAT.read_header(bytes)?;
-        let registry_root: Root = reader.read_ssz("genesis_validators_root")?;
-        let fields = reader.read_ssz("state fields")?;
-        let summaries = reader.read_ssz("historical_summaries")?;
-        let mut trees = COLUMN_LAYOUTS.map(|layout| ChunkTree::new(layout, 0));
-        for (tree, layout) in trees.iter_mut().zip(COLUMN_LAYOUTS) {
-            *tree = read_column(&mut reader, layout)?;
-        }
-        let validator_bytes = reader.read_bytes("validator keys")?;
-        let builder_bytes = reader.read_bytes("builder keys")?;
-        reader.finish()?;
-
+        let Sections { registry_root, fields, summaries, columns, validator_bytes, builder_bytes } =
+            read_sections(bytes)?;
         let registry = match registry {
             Some(registry) => registry.clone(),
             None if validator_bytes.is_empty() => return Err(EncodingError::MissingKeys),
@@ -66,8 +58,42 @@ impl BeaconState {
         if registry_root != expected {
             return Err(EncodingError::WrongNetwork { actual: registry_root, expected });
         }
-        assemble_state(fields, Columns::from_trees(trees), summaries, registry)
+        assemble_state(fields, columns, summaries, registry)
     }
+
+    /// Returns the root of the state in either encoding, for which it needs no keys.
+    pub(crate) fn compute_encoded_root(bytes: &[u8]) -> Result<Root, EncodingError> {
+        let Sections { registry_root, fields, summaries, columns, .. } = read_sections(bytes)?;
+        let column_roots = columns.as_trees().map(ChunkTree::get_root);
+        let field_roots =
+            fields.get_field_roots(column_roots, compute_summaries_root(&summaries), registry_root);
+        Ok(merkleize(&field_roots, field_roots.len().ilog2() as usize))
+    }
+}
+
+struct Sections<'a> {
+    registry_root: Root,
+    fields: FixedFields,
+    summaries: Vec<PeriodSummary>,
+    columns: Columns,
+    validator_bytes: &'a [u8],
+    builder_bytes: &'a [u8],
+}
+
+fn read_sections(bytes: &[u8]) -> Result<Sections<'_>, EncodingError> {
+    let mut reader = STATE_FORMAT.read_header(bytes)?;
+    let registry_root: Root = reader.read_ssz("genesis_validators_root")?;
+    let fields = reader.read_ssz("state fields")?;
+    let summaries = reader.read_ssz("historical_summaries")?;
+    let mut trees = COLUMN_LAYOUTS.map(|layout| ChunkTree::new(layout, 0));
+    for (tree, layout) in trees.iter_mut().zip(COLUMN_LAYOUTS) {
+        *tree = read_column(&mut reader, layout)?;
+    }
+    let validator_bytes = reader.read_bytes("validator keys")?;
+    let builder_bytes = reader.read_bytes("builder keys")?;
+    reader.finish()?;
+    let columns = Columns::from_trees(trees);
+    Ok(Sections { registry_root, fields, summaries, columns, validator_bytes, builder_bytes })
 }
 
 /// Writes the item count, then one section per chunk, which is empty for an all-zero chunk.

@@ -100,6 +100,16 @@ fn anchor_round_trips_with_and_without_keys() {
     assert!(matches!(error, AnchorError::WrongNetwork { .. }));
 }
 
+/// Expected failure: `journal/F342-export-of-damaged-download.md`.
+#[test]
+#[should_panic(expected = "F342: a damaged signature passes")]
+fn damaged_block_signature_is_detected_without_keys() {
+    let (mut anchor, _) = build_anchor(40);
+    std::sync::Arc::make_mut(&mut anchor.block).signature = Default::default();
+    let result = Anchor::read_consistent_checkpoint(&anchor.encode_without_keys());
+    assert!(result.is_err(), "F342: a damaged signature passes");
+}
+
 #[test]
 fn changed_anchor_file_is_rejected() {
     let (anchor, builder) = build_anchor(40);
