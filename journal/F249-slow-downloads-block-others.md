@@ -20,22 +20,8 @@ A third test found that each class had its own queue of 256. Four full ones exce
 **Cost.** The node reads a payload twice. Damage during a download closes its connection. A pruned file keeps its disk space until its downloads end.
 Checkpoints and long lists of updates are still held whole.
 
-## The limit of a size class
+**Open.** Sixteen slow readers still keep payloads of 4 MiB or more from others, within their size class. So do 20 for 2 MiB, and 38 for 1 MiB. Release 0.5.1 evicted readers below 64 KiB/s, and so served others in those two cases. `many_slow_downloads_leave_room_for_a_fast_one` is expected to fail.
 
-Sixteen slow readers still filled their class, although the node's uplink was idle. A fixed limit cannot tell them from 16 clients that saturate the uplink.
-
-**Fix.** A full class measures the total rate of its downloads, and raises its limit while that total grows with their number: `crates/api/src/download_limit.rs`. It evicts nobody, and no budget has changed.
-
-**An attempt that failed** compared each download with its own earlier rate, which suits clients of mixed speeds. It held in a simulation with equal shares. On a real uplink of 50 Mbit/s, TCP's shares were not equal:
-109 downloads ran at once, and 24 finished in 150 s, against 80 on 0.5.2.
-
-**Tests.** `downloads_on_slow_links_of_their_own_raise_the_limit_of_their_class` and the next two in `crates/api/src/memory.rs`.
-
-**Rerun** on processes, with 10 MB payloads: a fast client got one after 4 s beside 16 links of 1 Mbit/s, after 25 s beside 80, and after 20 s beside 60 of 0.25 to 2 Mbit/s, and then always. On 0.5.2, 1 of its 48 requests succeeded.
-Beside 60 programs that read at mixed rates from large socket buffers, only 5 of 16 did, against 1 of 16.
-
-**Cost.** On a saturated uplink, about 25 downloads run instead of 16, so each takes half as long again: 74 of 400 clients finished in 150 s, against 80.
-Slow readers of one class can hold 18.5 MiB. The checkpoint route then has no room above about 650,000 validators.
-
-**Open.** Others still get 503 until the limit has grown, by half every 4 s. It does not grow beyond the memory bound, below a mean rate of about 11 KiB/s, or after that mean has fallen by a third:
-all that the node can measure is then the same as on a saturated uplink. `many_slow_downloads_leave_room_for_a_fast_one` is expected to fail.
+**Two attempts failed.** The first compared each download with its own earlier rate. On a saturated uplink, 109 downloads then ran at once, and 24 finished in 150 s, against 80.
+The second raised a class's limit while its total rate grew, and served a fast client after 4 to 25 s. It was undone after an independent test: the memory of that class cut the completed
+downloads of an idle class from 122 to 22, and large reveals truncated 51 to 80 downloads, against at most 14.

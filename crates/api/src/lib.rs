@@ -6,7 +6,6 @@ pub mod client;
 mod connection;
 mod context;
 mod cors;
-mod download_limit;
 mod download_queues;
 mod encoding;
 mod envelope_stream;

@@ -66,15 +66,9 @@ pub const MIN_TRANSFER_BYTES_PER_S: u64 = MIB as u64;
 /// A large response evicts only a download that is slower. Honest readers restart from the first byte,
 /// so under the rate above they would evict each other, and none would finish.
 pub const MIN_DOWNLOAD_BYTES_PER_S: u64 = 64 * 1024;
-/// Streamed downloads of one size class that may always run at once. If they saturate the node's
-/// uplink, more would only divide it, until none is fast enough to finish.
+/// Streamed downloads of one size class that may always run at once. More would only divide the
+/// node's uplink, until none is fast enough to finish.
 pub const MIN_CLASS_DOWNLOAD_COUNT: usize = 16;
-/// The factor by which further downloads of a size class may lower its mean rate.
-pub const MAX_DOWNLOAD_SLOWDOWN: f64 = 1.5;
-/// The rate below which they may not lower it.
-pub const MIN_DOWNLOAD_SHARE_BYTES_PER_S: u64 = 10 * 1024;
-/// How often those rates are measured. A socket takes a slow client's bytes in bursts.
-pub const DOWNLOAD_SAMPLE_INTERVAL: Duration = Duration::from_secs(4);
 /// Of all size classes. Each holds `REQUEST_BYTES`, so more would evict the running downloads.
 pub const MAX_WAITING_DOWNLOAD_COUNT: usize = 256;
 /// The part of them that a size class leaves to others once it has a quarter.

@@ -17,7 +17,6 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
-use crate::download_limit::{DownloadLimit, DownloadMeter};
 use crate::error::{ApiError, ApiResult};
 use crate::limits::{
     GUARANTEED_REQUEST_MEMORY_BYTES, MAX_PENDING_ADMISSION_COUNT, MEDIUM_BODY_BYTES,
@@ -43,8 +42,6 @@ pub(crate) struct MemoryBudget {
 struct Ledger {
     charged_bytes: usize,
     balances: HashMap<u64, Balance>,
-    /// By size class.
-    download_limits: HashMap<u32, DownloadLimit>,
 }
 
 struct Balance {
@@ -70,7 +67,6 @@ pub(crate) struct Account {
     deadline_us: AtomicU64,
     /// The same for `MIN_DOWNLOAD_BYTES_PER_S`.
     download_deadline_us: AtomicU64,
-    download_meter: Mutex<DownloadMeter>,
     /// Whether the request has waited for anything but a thread. If not, it is evicted last.
     has_waited: AtomicBool,
     connection: AbortHandle,
@@ -114,7 +110,6 @@ impl MemoryBudget {
                 budget: Arc::clone(self),
                 deadline_us: AtomicU64::new(0),
                 download_deadline_us: AtomicU64::new(0),
-                download_meter: Mutex::new(DownloadMeter::new()),
                 has_waited: AtomicBool::new(false),
                 connection,
             });
@@ -162,26 +157,10 @@ impl Ledger {
         active.filter_map(|it| it.size_class).fold(0, |bits, class| bits | 1 << class)
     }
 
-    /// Returns whether `size_class` is below its limit. Large responses may hold `max_bytes`.
-    fn check_class_limit(&mut self, size_class: u32, max_bytes: usize) -> bool {
-        let streams = self.balances.values().filter(|it| it.size_class.is_some());
-        let members = streams.clone().filter(|it| it.size_class == Some(size_class));
-        let member_count = members.clone().count();
-        let limit = self.download_limits.entry(size_class).or_insert_with(DownloadLimit::new);
-        // As many as would fit in memory whole, if that is more.
-        if member_count < (max_bytes >> size_class).max(MIN_CLASS_DOWNLOAD_COUNT) {
-            *limit = DownloadLimit::new();
-            return true;
-        }
-        // The other half stays for other classes, waiting requests and uploads.
-        member_count < limit.update_max_count(members.map(|it| &it.account.download_meter))
-            && streams.map(|it| it.byte_count).sum::<usize>() < max_bytes / 2
-    }
-
-    /// Fails if `size_class` is at its limit, unless all its downloads have stalled. Then it evicts one.
-    fn admit_stream(&mut self, size_class: u32, max_bytes: usize, time_us: u64) -> ApiResult<()> {
+    /// Fails if `size_class` has `max_count` downloads, unless all have stalled. Then it evicts one.
+    fn admit_stream(&mut self, size_class: u32, max_count: usize, time_us: u64) -> ApiResult<()> {
         let is_member = |balance: &Balance| balance.size_class == Some(size_class);
-        if self.check_class_limit(size_class, max_bytes) {
+        if self.balances.values().filter(|it| is_member(it)).count() < max_count {
             Ok(())
         } else if self.find_active_classes(time_us) & 1 << size_class == 0 {
             self.evict_accounts(self.charged_bytes - 1, is_member)
@@ -240,7 +219,6 @@ impl Account {
         length: usize,
     ) -> ApiResult<Charge> {
         self.renew_deadline();
-        *self.download_meter.lock() = DownloadMeter::new();
         self.charge(byte_count, Eviction::Overdue, length.checked_ilog2()).await
     }
 
@@ -271,7 +249,9 @@ impl Account {
             return Err(EXHAUSTED);
         }
         if let Some(class) = size_class {
-            ledger.admit_stream(class, max_bytes, self.budget.get_time_us())?;
+            // As many as would fit in memory whole, if that is more.
+            let max_count = (max_bytes >> class).max(MIN_CLASS_DOWNLOAD_COUNT);
+            ledger.admit_stream(class, max_count, self.budget.get_time_us())?;
         }
         let max_bytes = max_bytes.min(ledger.compute_shared_limit(self, byte_count));
         if ledger.charged_bytes > max_bytes {
@@ -312,7 +292,6 @@ impl Account {
 
     /// Extends the deadline for `byte_count` bytes sent or received, to at most a grace period.
     pub fn record_transfer(&self, byte_count: usize) {
-        self.download_meter.lock().record_transfer(byte_count);
         let time_us = self.budget.get_time_us();
         let max_deadline_us = time_us + TRANSFER_GRACE_PERIOD.as_micros() as u64;
         for (deadline, bytes_per_s) in [
@@ -366,7 +345,6 @@ impl Drop for Charge {
 #[cfg(test)]
 mod tests {
     use std::pin::pin;
-    use std::time::Duration;
 
     use futures::{FutureExt, poll};
     use tokio::task::unconstrained;
@@ -469,65 +447,6 @@ mod tests {
             advance(2 * TRANSFER_GRACE_PERIOD).await;
             assert!(start_stream(&budget, length).await.is_some() && count_evicted() == 1);
         }
-    }
-
-    /// Runs clients that download 10 MiB again and again. `get_rate` returns the bytes per second for
-    /// a client's index, the number of downloads and the second. Returns, for each second, that number
-    /// and whether a further client is admitted.
-    async fn simulate_downloads(
-        client_count: usize,
-        get_rate: impl Fn(usize, usize, usize) -> usize,
-    ) -> Vec<(usize, bool)> {
-        const LENGTH: usize = 10 << 20;
-        let (budget, mut samples) = (MemoryBudget::new(MAX_REQUEST_MEMORY_BYTES), Vec::new());
-        let mut clients = Vec::from_iter((0..client_count).map(|_| None));
-        for second in 0..900 {
-            for client in clients.iter_mut().filter(|it| it.is_none()) {
-                *client = start_stream(&budget, LENGTH).await.map(|stream| (stream, 0));
-            }
-            let download_count = clients.iter().flatten().count();
-            samples.push((download_count, start_stream(&budget, LENGTH).await.is_some()));
-            assert!(start_stream(&budget, LENGTH / 2).await.is_some(), "another class is refused");
-            for (index, client) in clients.iter_mut().enumerate() {
-                client.take_if(|((admission, _), sent_bytes)| {
-                    assert!(!is_evicted(admission), "client {index} is evicted at {second} s");
-                    let byte_count = get_rate(index, download_count, second);
-                    admission.account.record_transfer(byte_count);
-                    *sent_bytes += byte_count;
-                    *sent_bytes >= LENGTH
-                });
-            }
-            advance(Duration::from_secs(1)).await;
-        }
-        samples
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn downloads_on_slow_links_of_their_own_raise_the_limit_of_their_class() {
-        for (first_rate, later_rate) in [(125_000, 125_000), (20_000, 20_000), (125_000, 90_000)] {
-            let get_rate = |index, _, _| if index < 16 { first_rate } else { later_rate };
-            let samples = simulate_downloads(50, get_rate).await;
-            assert!(samples[24..].iter().all(|it| *it == (50, true)), "{samples:?}");
-        }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn saturated_uplink_raises_the_limit_by_at_most_half_also_after_outages() {
-        for outage_seconds in [0, 10] {
-            let get_rate = |_, download_count, second| match second % 100 < 100 - outage_seconds {
-                true => 6_250_000 / download_count,
-                false => 1,
-            };
-            let samples = simulate_downloads(100, get_rate).await;
-            assert!(samples.iter().all(|(count, _)| (16..=24).contains(count)), "{samples:?}");
-        }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn raised_limit_leaves_half_of_the_memory() {
-        let samples = simulate_downloads(200, |_, _, _| 125_000).await;
-        let max_bytes = samples.iter().max().unwrap().0 * (REQUEST_BYTES + MEDIUM_BODY_BYTES);
-        assert!(max_bytes <= MAX_REQUEST_MEMORY_BYTES / 2, "{max_bytes} bytes");
     }
 
     /// Expected failure: `journal/F249-slow-downloads-block-others.md`.
