@@ -337,6 +337,20 @@ Independent tests found those with an F, and a review of the project's own recor
 - [F311](F311-dns-lookup-delays-builder-exit.md): A hanging DNS lookup kept a finished publisher alive
 - [F312](F312-slow-builder-clock.md): A builder with a slow clock gets no payload included (open)
 - [F313](F313-local-node-hides-slow-uplink.md): A local node hid a publisher's slow uplink
+- [F320](F320-lost-header-costs-payloads.md): the loss of a block's record header can cost intact payloads
+- [F321](F321-damaged-block-costs-its-payload.md): a damaged finalized block costs its intact payload
+- [F322](F322-restart-drops-unarchived-payloads.md): a restart drops the unarchived payloads before a damaged block
+- [F323](F323-slow-move-needs-former-nodes.md): a slow move of two thirds of the stake needs every former node
+- [F340](F340-damaged-block-deletes-chunk-start.md): One damaged block made a node with `--history-slots` delete the start of its chunk
+- [F341](F341-rejoin-deletes-blocks-of-join-chunk.md): A rejoin deleted the finalized blocks that waited for their join chunk
+- [F342](F342-export-of-damaged-download.md): `checkpoint export` replaced an intact file with a damaged download
+- [F343](F343-damaged-epoch-from-url.md): A damaged epoch from `--checkpoint-url` was stored as finalized
+- [F344](F344-lost-suffix-file.md): The loss of a chunk suffix's file went unnoticed
+- [F345](F345-damaged-lost-items.md): A damaged `lost-items` file was read as an empty one
+- [F380](F380-silent-event-stream.md): A builder with a silent event stream won slots and revealed nothing
+- [F381](F381-one-size-class-fills-the-download-queue.md): One size class filled the queue of downloads
+- [F382](F382-waiting-requests-evict-downloads.md): A burst of requests evicted running downloads
+- [F383](F383-order-of-finality-events.md): The order of finality update events was not defined
 - [K1](K1-restored-majority.md): restored and stale nodes take each other for evidence
 - [K2](K2-restore-with-clock-set-back.md): a restore with the clock set back looks like a quick restart
 - [K3](K3-quick-restart-on-slow-clock.md): a quick restart on a slow clock reverts finality
