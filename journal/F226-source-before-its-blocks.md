@@ -16,3 +16,5 @@ Test: `a_source_is_durable_only_after_the_blocks_that_justify_it`. The simulator
 
 Cost: at most one more fsync for each justified epoch. If the justifying block arrives in its epoch's last slot or later, the signatures of that moment wait for this fsync too.
 While the data disk stalls, the node therefore publishes no block or vote from the next epoch on.
+
+That planted bug shows in 7 of the first 600 seeds, and in none of the first 96, which `check-simulator` used to run. It now runs 600.
