@@ -419,3 +419,39 @@ fn peer_that_is_evicted_after_4_s_gets_a_turn_among_silent_peers() {
     let wait = measure_wait_among_silent_peers(false, |step| (4..20).contains(&(step % 40)));
     assert!(wait < Duration::from_secs(5), "{wait:?}");
 }
+
+/// Returns a scheduler that misses `item_count` chunks, with unproven peers that announce them.
+fn create_scheduler_with_new_peers(item_count: u64, peer_count: u8) -> Scheduler {
+    let mut items = Inventory::default();
+    items[ItemKind::Chunk] = (0..item_count).collect();
+    let mut scheduler = create_scheduler(&items, 0);
+    (0..peer_count).for_each(|byte| _ = connect_holder(&mut scheduler, byte, Duration::ZERO));
+    scheduler
+}
+
+fn connect_holder(scheduler: &mut Scheduler, byte: u8, now: Duration) -> PeerId {
+    let (peer, items) = (PeerId(Root::repeat_byte(byte)), scheduler.get_missing().clone());
+    scheduler.add_peer(peer, now);
+    scheduler.set_claims(peer, Claims { items, ..Claims::default() });
+    peer
+}
+
+/// Expected failure: `journal/F360-trial-probe-drops-straggler-mark.md`.
+#[test]
+#[should_panic(expected = "F360: the straggler is not repeated")]
+fn straggler_is_repeated_after_its_copy_fails_during_a_trial_probe() {
+    let mut scheduler = create_scheduler_with_new_peers(1, 2);
+    poll_requests(&mut scheduler, Duration::ZERO);
+    let (copy_ticket, _, copy_peer) = poll_requests(&mut scheduler, Duration::from_secs(2))[0];
+    let now = Duration::from_secs(3);
+    let trial_peer = connect_holder(&mut scheduler, 2, now);
+    let (trial_ticket, ..) = poll_requests(&mut scheduler, now)[0];
+    assert!(scheduler.has_fixed_timeout(trial_ticket));
+    for (ticket, peer) in [(copy_ticket, copy_peer), (trial_ticket, trial_peer)] {
+        scheduler.remove_peer(peer);
+        scheduler.handle_failure(ticket, Failure::NoResponse, now);
+    }
+    let source = connect_holder(&mut scheduler, 3, now);
+    scheduler.mark_proven(source);
+    assert_eq!(poll_requests(&mut scheduler, now).len(), 1, "F360: the straggler is not repeated");
+}
