@@ -347,6 +347,7 @@ Independent tests found those with an F, and a review of the project's own recor
 - [F343](F343-damaged-epoch-from-url.md): A damaged epoch from `--checkpoint-url` was stored as finalized
 - [F344](F344-lost-suffix-file.md): The loss of a chunk suffix's file went unnoticed
 - [F345](F345-damaged-lost-items.md): A damaged `lost-items` file was read as an empty one
+- [F360](F360-trial-probe-drops-straggler-mark.md): a trial probe kept an overdue item from being requested again
 - [F380](F380-silent-event-stream.md): A builder with a silent event stream won slots and revealed nothing
 - [F381](F381-one-size-class-fills-the-download-queue.md): One size class filled the queue of downloads
 - [F382](F382-waiting-requests-evict-downloads.md): A burst of requests evicted running downloads
