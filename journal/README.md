@@ -82,369 +82,369 @@ Its figures are those of the code at the time. [performance.md](../docs/performa
 
 Independent tests found those with an F, and a review of the project's own records those with a K. All are model-labelled.
 
-- [F1](F1-fork-history-stays-verified.md): a fork's history stayed verified under a new checkpoint
-- [F2](F2-history-slots-deletes-payloads.md): `--history-slots` deleted retained payloads
-- [F3](F3-builder-counts-equal-payloads.md): The builder counted the equal payloads of others as its own
-- [F4](F4-builder-believes-foreign-node.md): A node of another network made the builder publish payloads again
-- [F5](F5-builder-clock-correction.md): A corrected clock made the builder publish payloads again, or stop
-- [F6](F6-early-messages-block-head-thread.md): early messages of a peer without keys block the head thread
-- [F7](F7-repeated-bid-blocks-head-thread.md): copies of one early bid block the head thread
-- [F8](F8-header-of-one-signer.md): The light client printed a header of one signer
-- [F9](F9-proof-cache-across-anchors.md): a cached checkpoint gave branches that did not verify
-- [F10](F10-verify-passes-without-manifest.md): `history verify` passed without a manifest
-- [F11](F11-excluded-payload-is-finalized.md): An excluded payload was served as finalized
-- [F12](F12-head-freezes-at-finalized-block.md): the head freezes at the finalized block after an interrupted catch-up
-- [F13](F13-sync-vote-bans-honest-node.md): sync votes get an honest node banned after a partition of over a period
-- [F14](F14-stream-keeps-its-buffer.md): an open stream keeps memory that no limit counts
-- [F15](F15-records-fill-event-queue.md): empty records fill the transport's event queue
-- [F16](F16-unacknowledged-packets.md): a peer that acknowledges only old packets grows a node's memory
-- [F17](F17-restore-after-reorg.md): one restored node reverts finality beside healthy peers
-- [F18](F18-quick-restart-never-expires.md): a node with an old data directory answers before it has caught up
-- [F19](F19-failing-replay-is-never-refused.md): a restored node waited without end for a replay that could not succeed
-- [F20](F20-keys-without-record-at-launch.md): keys without a signing record never start a new network
-- [F21](F21-downgrade-halts-finality.md): the documented downgrade ends finality
-- [F22](F22-partial-write-blocks-stream.md): one lost packet blocks all later shards to a peer
-- [F23](F23-black-hole-lowers-uplink-rate.md): after a path-MTU black hole, a node paces itself at 32 kB/s
-- [F24](F24-lossy-peers-lower-uplink-rate.md): lossy peers throttle a node for all its peers
-- [F25](F25-interrupted-handshake.md): an interrupted handshake delays the heal
-- [F26](F26-heal-after-majority-outage.md): a heal after an outage of the majority takes 14 slots
-- [F27](F27-sync-keeps-all-votes.md): a node that syncs an unfinalized chain keeps the votes of every block
-- [F28](F28-silent-peers-starve-backfill.md): silent peers stopped the backfill of large payloads
-- [F29](F29-slow-readers-block-uploads.md): slow readers made a holder refuse every large payload
-- [F30](F30-lost-payload-blocks-its-group.md): one lost payload blocked the later ones of its group
-- [F31](F31-history-slots-refuses-record.md): a node with `--history-slots` refused a verified record
-- [F32](F32-joiner-lacks-old-forks.md): a joiner never fetches the forks behind its peers' 63 newest leaves
-- [F33](F33-double-votes-in-fetched-blocks.md): double votes in blocks that arrive late are not slashed
-- [F34](F34-flag-does-not-override-key.md): A flag did not override its config key
-- [F35](F35-slot-ignores-expected-scheme.md): `--slot` ignored the expected signature scheme
-- [F36](F36-usage-error-prints-url.md): A usage error printed a URL's path
-- [F37](F37-payload-of-another-fork.md): The light client took another fork's payload for a forgery
-- [F38](F38-false-signing-domain.md): A false genesis made the light client drop honest servers
-- [F39](F39-builder-stalls-after-outage.md): The builder stalled after an outage of over 8,192 slots
-- [F40](F40-builder-waits-for-paused-node.md): One paused node throttled the builder
-- [F41](F41-light-client-slow-clock.md): A slow clock stopped the light client
-- [F42](F42-client-progress-timeout.md): The clients timed out transfers that made progress
-- [F42](F42-write-timeout-ignores-progress.md): A large payload never reached a client on a slow link
-- [F43](F43-server-without-period-update.md): A node without backfill stopped the light client
-- [F44](F44-event-stream-omits-events.md): An event stream omitted events and stayed open
-- [F45](F45-optimistic-update-goes-back.md): The optimistic update's event went back
-- [F46](F46-waiting-node-has-no-validators.md): A waiting node reported no validators
-- [F47](F47-vote-metric-omits-missed-votes.md): The vote metric omitted missed votes
-- [F48](F48-two-routes-share-a-queue.md): A flood of `validators` filled the queue of `validator_balances`
-- [F49](F49-archived-envelope-gets-503.md): The envelope of an archived block got 503
-- [F50](F50-errors-break-documented-form.md): Two errors lacked the documented form
-- [F51](F51-builder-believes-false-finality.md): One lying server made the builder drop its payloads
-- [F52](F52-network-from-checkpoint-freezes.md): a network that restarts from an exported checkpoint alone never advances its head
-- [F53](F53-retired-checkpoint-url.md): A restored node exited on a retired checkpoint URL
-- [F54](F54-checkpoint-url-stops-joiner.md): One failure of the checkpoint URL stopped a joiner
-- [F55](F55-missing-join-chunk-stops-pruning.md): a join chunk that no peer had stopped the pruning of `chain/`
-- [F56](F56-no-snapshot-after-rejoin.md): a node that rejoined could not serve its checkpoints
-- [F57](F57-failed-export-destroys-file.md): A failed export destroyed the previous one
-- [F58](F58-builder-exits-0-unpublished.md): The builder exited with 0 without publishing
-- [F59](F59-config-error-prints-password.md): A config error printed a URL's password
-- [F60](F60-devnet-passes-unrecorded-slots.md): `devnet` passed slots that it had not recorded
-- [F61](F61-merge-blames-missing-host.md): `devnet-merge` blamed the nodes of a missing host
-- [F62](F62-devnet-passes-without-attack.md): `devnet` passed although its hostile peer never attacked
-- [F63](F63-light-client-exits-on-403.md): One 403 ended a running light client
-- [F64](F64-shared-state-file.md): Light clients with one `--state` file failed
-- [F65](F65-fatal-error-is-not-json.md): The cause of an exit was not JSON
-- [F66](F66-page-hides-old-head.md): The example page showed an old head without a warning
-- [F67](F67-page-names-wrong-cause.md): The example page named the wrong cause of a failure
-- [F68](F68-remaining-time-is-wrong.md): the remaining time of a backfill did not fall steadily
-- [F69](F69-stopped-pipeline-republishes.md): A stopped pipeline published its input again
-- [F70](F70-builder-needs-missing-records.md): The builder never exited on a node that had just joined
-- [F71](F71-two-inputs-count-one-payload.md): Two inputs of one key counted the same payload
-- [F72](F72-forged-blocks-stall-head.md): peers without keys stall a head with forged blocks
-- [F73](F73-damaged-block-hides-history.md): A damaged block in the chain store hid its copy in history
-- [F74](F74-outside-kill-violates-vote-times.md): One outside kill failed a run with P7
-- [F75](F75-second-outside-kill-unlisted.md): A second outside kill of a node was not listed
-- [F76](F76-old-checkpoint-file-stops-node.md): The checkpoint file of the first join refused a later checkpoint
-- [F77](F77-dangling-keys-link.md): a dangling `validator_keys.json` link gives a healthy node without validators
-- [F78](F78-verify-as-root-locks-out-node.md): `history verify` as root left a file that the node could not open
-- [F79](F79-log-lines-lost-uncounted.md): Log lines were lost without a count
-- [F80](F80-builder-low-sync-participation.md): The builder waited silently while under two thirds of the sync committee signed
-- [F81](F81-invented-blocks-fill-uplink.md): Invented blocks filled the builder's uplink
-- [F82](F82-head-state-names-lower-finality.md): The head's state, named by slot or root, gave lower finality
-- [F83](F83-two-nodes-with-one-key.md): two nodes with one `node_key` cut each other off
-- [F84](F84-liveness-of-absent-validator.md): Liveness listed a validator that does not exist
-- [F85](F85-finality-proven-by-old-fork.md): a lagging node never reaches the head if only an old fork proves its peers' finality
-- [F86](F86-upload-limit-throttles-heal.md): `--upload-limit` throttled the heal of a partition
-- [F87](F87-all-data-directories-lost.md): after the loss of all data directories, `--checkpoint-file` alone starts no node
-- [F88](F88-finality-eight-slots-late.md): after a heal, finality is reported up to eight slots late
-- [F89](F89-stopped-duplicate-signs-presence.md): a node that has stopped for duplicate keys still signs presence
-- [F90](F90-restart-loop-raises-no-alert.md): A node in a restart loop raised no alert
-- [F91](F91-install-accepts-readable-secret-keys.md): `keys install` accepted a secret keys file that others can read
-- [F92](F92-headers-of-another-network.md): A lying server made the light client print another network's headers
-- [F93](F93-stale-server-cancels-slow-one.md): A stale server beside a slow one stopped the light client
-- [F94](F94-unproven-server-configuration.md): The light client relied on its servers' unproven configurations
-- [F95](F95-export-changes-file-access.md): An export changed the owner and mode of its output
-- [F96](F96-trickling-checkpoint-url-holds-joiner.md): A trickling checkpoint URL held a joiner
-- [F97](F97-restored-node-surrounds-lost-votes.md): a node that is restored from files surrounds its lost votes
-- [F98](F98-copy-of-record-without-stamp.md): a backup of release 0.4.0 that `cp -r` restores is not detected
-- [F99](F99-all-validators-restored.md): all validators are restored while the only holder of the chain is cut off
-- [F100](F100-moved-nodes-prolong-stall.md): moved nodes stay idle for two more epochs
-- [F101](F101-commands-as-root.md): commands that root runs leave files that the node cannot open
-- [F102](F102-two-slow-clocks.md): two nodes that share a slow clock still report old heads
-- [F103](F103-late-launch.md): a late launch from copied keys directories waits while one node is absent
-- [F104](F104-slow-fsync-separates-heads.md): with fsyncs of half a slot, a synced node never reports the others' head
-- [F105](F105-read-of-damaged-block-drops-branch.md): a client's read of a damaged block makes a node drop its branch
-- [F106](F106-partial-chunk-loses-its-link.md): a partial chunk left the verified ranges 8,192 slots after a short jump
-- [F107](F107-one-key-two-state-directories.md): Two builders with one key counted the same payloads
-- [F108](F108-partial-line-of-growing-input.md): `--keep-progress` published half a line
-- [F109](F109-node-of-earlier-launch.md): A node of an earlier launch made the builder repeat its input
-- [F110](F110-failed-sync-after-removal.md): A failed fsync after success made the restart publish again
-- [F111](F111-rejoin-discards-chunk-suffix.md): a second join discarded the slots of the first join's chunk
-- [F112](F112-damaged-chunk-suffix-is-ignored.md): a damaged chunk suffix was neither reported nor fetched again
-- [F113](F113-payload-table-is-not-restored.md): a payload table with flipped bits was not restored
-- [F114](F114-networks-with-one-domain.md): The light client printed headers of a network with the same key set
-- [F115](F115-old-damage-is-never-repaired.md): damaged history outside `--history-slots` was never fetched again
-- [F116](F116-false-clock-delays-polls.md): A spare server's false clock cut the light client to one line in 16 s
-- [F117](F117-second-declared-fault.md): `devnet` failed a second declared fault of a node that a script had restarted
-- [F118](F118-peers-end-slow-checkpoint-download.md): Peers' refusal ended a slow download of the checkpoint
-- [F119](F119-export-drops-access-list.md): An export dropped the access control list of its output
-- [F120](F120-full-head-returns-as-empty.md): after a restart of all nodes within one slot, the full head returns as empty
-- [F121](F121-repair-at-heal-drops-branch.md): a damaged block that every peer holds makes a node drop its branch at a heal
-- [F122](F122-lost-preamble-stops-node.md): a running node exits if the first sector of its log is lost
-- [F123](F123-added-keys-surround-their-votes.md): keys that are added to a directory escape the rules for a lost record
-- [F124](F124-boot-node-yields-to-copy.md): a pinned boot node yields its identity to a copy
-- [F125](F125-many-nodes-with-one-key.md): four or more nodes with one key never notice each other
-- [F126](F126-copy-advertises-boot-address.md): a boot node yields to a copy that advertises its address
-- [F127](F127-copies-finalize-second-chain.md): copies of 96% of the stake finalize a chain that conflicts with an intact node's
-- [F128](F128-upgraded-follower-is-silent.md): a follower that joined in a stall is silent after an upgrade
-- [F129](F129-wiped-node-is-intact-on-stale-chain.md): a node that lost its data counts as intact on a stale chain
-- [F130](F130-retired-url-blocks-fallback.md): A retired checkpoint URL kept a wiped node from its fallback
-- [F131](F131-moved-boot-node-keeps-temporary-identity.md): a moved boot node never takes its pinned identity back
-- [F132](F132-slow-clock-delays-light-client-in-stall.md): In a stall, a spare server's slow clock delayed the light client
-- [F133](F133-export-inherits-default-access-list.md): An export gave its output the directory's default access control list
-- [F140](F140-restored-supermajority-waits.md): two thirds of the stake that are restored after a long outage wait for the operator
-- [F141](F141-lost-vote-on-node-without-stake.md): moved keys surround a vote that only their former node holds
-- [F142](F142-contact-skips-lost-finality.md): a restored node that was in contact in its start epoch reverts finality
-- [F143](F143-waiver-reports-older-head.md): `--waive-evidence` reports an older head
-- [F144](F144-late-launch-with-all-stake.md): a late launch from copied keys directories waits although all stake signs
-- [F145](F145-accept-copy-on-parent-directory.md): `keys accept-copy` accepts a directory that is no keys directory
-- [F146](F146-clock-lead-over-an-epoch.md): a clock that leads by over 32 slots since the launch never stops its node
-- [F147](F147-moved-keys-are-own-evidence.md): keys that move to a stale, cut-off node finalize a second chain
-- [F148](F148-copy-without-last-current.md): a backup of release 0.3.0 that `cp -r` restores is not detected
-- [F149](F149-restore-after-leak.md): a node that is restored after an inactivity leak reverts finality
-- [F150](F150-edited-slot-times.md): an edited `genesis_time` or `slot_duration_ms` halts a network
-- [F151](F151-impossible-finality-delays-start.md): a claim of impossible finality delays a start
-- [F152](F152-trickling-peers-hold-probes.md): trickling peers keep a new source from getting a request
-- [F153](F153-late-peers-delay-loss-repair.md): peers that acknowledge late delay the repair of losses to all others
-- [F160](F160-restart-of-fork-choice-loses-votes.md): a restart of fork choice loses votes, and the head differs
-- [F161](F161-inherited-directory-lock.md): a test finds its own directory in use by another process
-- [F162](F162-checker-refuses-chunk-suffix.md): the simulator reports a right answer of a chunk suffix as a violation of P4
-- [F163](F163-own-block-on-gossip-budget.md): a node drops its own proposal while the gossip budget is used up
-- [F164](F164-damaged-header-hides-finality.md): a damaged header of an archived record stops the only node that has finalized
-- [F168](F168-fork-choice-dump-of-anchor.md): `/eth/v2/debug/fork_choice` gives a false parent and finality for the finalized block
-- [F169](F169-finality-of-unconnected-block.md): heads stay apart once nobody holds the payloads of a finalized chain
-- [F170](F170-false-slots-flood-a-server.md): In a stall, one server's false slots made the light client flood another
-- [F171](F171-url-in-another-option.md): A URL that was given to the wrong option was logged with its password
-- [F173](F173-checker-excuses.md): The devnet checker misjudged a replaced disk and a long pause
-- [F174](F174-slow-clock-leaves-healthy-server.md): With a slow clock, the light client left a healthy server for a hanging one
-- [F176](F176-page-hides-failed-update.md): The example page hid a failed request for a period's update
-- [F177](F177-update-without-period-finality.md): A period's update without finality in that period stopped builders and light clients
-- [F178](F178-404-disables-timeout.md): A 404 disabled the light client's `--timeout`
-- [F179](F179-clock-periods-behind.md): A clock that was over a period slow stopped the light client
-- [F180](F180-outage-leaves-payload-gap.md): a node with `--history-slots` never fetched the payloads of its own outage
-- [F181](F181-proof-needs-unrequested-chunk.md): during backfill, a verified slot got 503 against an older checkpoint
-- [F182](F182-lost-manifest-is-not-fetched.md): with `--history-slots`, a lost manifest and a suffix's damaged payload were never replaced
-- [F183](F183-full-disk-blocks-lower-retention.md): on a full disk, an upgraded node could not lower its retention
-- [F184](F184-first-period-loses-bootstraps.md): a node with `--history-slots 0` lost the bootstraps of its first period
-- [F185](F185-verify-fails-on-subdirectory.md): `history verify` failed on a volume's `lost+found`
-- [F186](F186-damaged-retained-anchor.md): a damaged retained anchor was neither reported nor replaced
-- [F187](F187-rejoin-loses-suffix-records.md): a distant rejoin lost the records of an earlier chunk suffix
-- [F188](F188-corrected-clock-skips-evidence.md): a cut-off node reports after a restart on a fast clock that is soon corrected
-- [F189](F189-moved-keys-pass-for-a-launch.md): keys that move to a cut-off standby can start a second chain
-- [F190](F190-late-launch-misses-a-node.md): a late launch with all stake can leave the larger node waiting
-- [F191](F191-peers-lack-missed-blocks.md): a node stays on its fork if no peer has the blocks that it missed
-- [F192](F192-skipped-slots-before-first-chunk.md): skipped slots before a node's first chunk hid its older checkpoints
-- [F193](F193-payload-of-the-join-block.md): a joiner without backfill lacks the payload of its checkpoint block (breaks no promise)
-- [F194](F194-old-summary-doubles-blocks.md): a start from an old summary held blocks twice
-- [F195](F195-silent-peers-delay-a-join.md): silent peers that fill the peer table delayed a join
-- [F196](F196-forger-hides-behind-503.md): The light client kept a forger that refused its period update
-- [F197](F197-late-status-fails-a-pause.md): A late status made the checker fail a pause of proposals
-- [F198](F198-request-starts-at-finality.md): a node does not catch up from a peer that has only the blocks it lacks
-- [F200](F200-restore-in-two-steps.md): a backup of release 0.4.0 that is restored in two steps is not detected
-- [F201](F201-key-exchange-stalls.md): two nodes that exchange keys wait for each other
-- [F202](F202-rollback-without-a-trace.md): a return to an original directory is not detected
-- [F203](F203-only-peer-has-a-slow-clock.md): a node whose only peer has a slow clock stops
-- [F204](F204-restore-steps-pass-too-early.md): the steps to restore most of the stake can revert finality
-- [F205](F205-removed-node-key-marks-a-copy.md): removing `node_key` during an upgrade makes the signing record a copy
-- [F206](F206-restart-raises-unsigned-source.md): a restart locks validators out by a source that they never signed
-- [F207](F207-last-current-hides-a-copy.md): a kill can hide that a record without a stamp is a copy
-- [F208](F208-restore-passes-for-launch.md): a restored majority beside a stale minority passes for a late launch
-- [F209](F209-split-keys-lack-confirmation.md): only one target of a split of keys gets its former node's confirmation
-- [F210](F210-second-removal-hides-the-first.md): a second removal of keys hides the first
-- [F215](F215-busy-peers-keep-their-turn.md): peers that always refuse as busy keep a new source from getting a request
-- [F216](F216-older-lost-peers-never-redialled.md): two sides never reconnect if each has since lost eight other peers
-- [F217](F217-download-limit-causes-timeouts.md): a low `--download-limit` makes a join among many peers 30 times too slow
-- [F218](F218-shards-flood-slow-downlink.md): shards flooded a slow downlink, and the head stopped
-- [F219](F219-slow-relays-make-payloads-late.md): followers with slow uplinks made validators miss payloads
-- [F225](F225-start-exits-on-summarized-damage.md): every start exits on a damaged block that its summary covers
-- [F226](F226-source-before-its-blocks.md): a power loss keeps a vote's source and loses the blocks that justified it
-- [F227](F227-stalled-disk-hides-signing.md): the status says that no validator signs while they vote beside a stalled disk
-- [F228](F228-stalled-keys-disk-reports-signing.md): the status says that validators sign while the disk of their keys stalls
-- [F230](F230-duplicate-payload-fetches.md): a heal downloads large payloads from several peers at once
-- [F231](F231-slow-duplicates-idle-a-fast-peer.md): slow peers' duplicate fetches keep a fast peer idle in a heal
-- [F240](F240-idle-connection-after-post.md): A connection that was idle after a POST was charged as a request
-- [F241](F241-bid-precedes-its-record.md): A publisher that was killed just after a bid could not reveal it
-- [F242](F242-forked-server-dropped-as-forger.md): The light client dropped an honest node of a long fork as a forger
-- [F243](F243-held-headers-refused.md): Two searches for headers gave 503 for blocks that the node served
-- [F244](F244-slow-downloads-evict-each-other.md): Light clients on slow links evicted each other's large downloads
-- [F245](F245-payload-files-not-synced.md): A power loss emptied payload files whose lines the light client had printed
-- [F246](F246-uploads-share-a-slow-uplink.md): A builder with several nodes and a slow uplink never published a large payload
-- [F247](F247-unknown-roots-use-up-lookups.md): One client's unknown roots used up the header lookups of all
-- [F248](F248-outage-passes-for-a-slow-uplink.md): A publisher took a short outage for a slow uplink
-- [F249](F249-slow-downloads-block-others.md): Two slow downloads kept a large payload from other clients
-- [F250](F250-free-pages-exceed-the-limit.md): Free heap pages took a flooded node beyond 256 MiB
-- [F251](F251-config-key-in-both-spellings.md): A config key in both spellings was ignored, and an archive was deleted
-- [F252](F252-damaged-checkpoint-file.md): A checkpoint file's damaged epoch was stored as finalized
-- [F253](F253-rejoin-deletes-payloads.md): A rejoin from a checkpoint deleted payloads that the chain includes
-- [F254](F254-suffix-loses-its-last-payload.md): After a long stall, a node with `--history-slots` deleted the last payload of each chunk
-- [F255](F255-failed-commit-wastes-space.md): Each start on a full disk wasted the space that had been freed
-- [F256](F256-stall-unlinks-verified-chunks.md): Verified ranges shrank at the end of a long stall
-- [F257](F257-failed-copy-fills-the-disk.md): A rejoin's failed copy of its payloads left the disk full
-- [F258](F258-probes-share-a-slow-downlink.md): On a slow downlink, many holders make a join slower
-- [F259](F259-kept-payloads-without-a-verdict.md): After a rejoin, one kept payload can stay unserved, and others unchecked
-- [F260](F260-accepted-copy-covers-added-keys.md): `keys accept-copy` can cover keys that were added to the copy
-- [F261](F261-moved-keys-await-a-stopped-node.md): added keys await a former node that has stopped or does not exist
-- [F262](F262-chmod-passes-for-a-rename.md): a `chmod` of the keys directory passes for a rename
-- [F263](F263-earlier-holder-confirms-a-move.md): an earlier holder of moved keys stands in for their former node
-- [F264](F264-copied-former-node-confirms-nothing.md): a move stalls finality if the former node's record counts as a copy
-- [F265](F265-query-hides-keys-from-release-0-5-1.md): a former node of release 0.5.1 never sees the query for its keys
-- [F266](F266-downgraded-follower-counts-as-a-copy.md): a node without validators counts as a copy after a downgrade to 0.3.0 and back
-- [F267](F267-stored-start-passes-for-a-launch.md): a copy that was started before a late launch later finalizes a second chain
-- [F268](F268-former-validator-counts-as-a-copy.md): a node of release 0.3.0 whose keys were removed counts as a copy after the upgrade
-- [F275](F275-redials-stay-in-phase.md): the rare redials of lost peers stayed in phase
-- [F276](F276-lost-peers-keep-the-estimate-low.md): lost peers keep a recovered uplink's estimate low (open)
-- [F277](F277-window-idles-a-slow-downlink.md): the window of shards left a slow downlink idle
-- [F290](F290-stalled-keys-disk-freezes-finality.md): a node whose keys disk stalls says `synced` with old finality
-- [F291](F291-waiting-proposal-never-expires.md): a proposal that waits for its signing record never expires
-- [F292](F292-segment-removed-before-copies-are-durable.md): a segment is removed before the copies of its dropped blocks are durable
-- [F293](F293-archive-from-older-chain-store.md): backfill archives from a chain store that is older than the history
-- [F294](F294-no-event-for-orphaned-payload.md): the manual implied a `chain_reorg` event for an orphaned payload
-- [F295](F295-refused-checkpoint-replaces-chain.md): a refused distant checkpoint has already replaced the chain store
-- [F296](F296-joiners-scan-missing-payloads.md): in a long stall, joiners spend their time searching for payloads
-- [F297](F297-quadratic-catch-up-after-a-fork.md): a node that leaves a long fork catches up in quadratic time
-- [F298](F298-removed-segments-stay-open.md): removed log segments stay open
-- [F299](F299-finality-overtakes-dropped-payloads.md): finality overtakes the recovery of dropped payloads
-- [F300](F300-rejoin-loses-dropped-payloads.md): a rejoin from a checkpoint loses the payloads behind a damaged block
-- [F305](F305-truncated-payload-is-a-forgery.md): A truncated payload made the light client drop an honest server
-- [F306](F306-remaining-time-omits-payloads.md): Backfill reported one remaining second for minutes
-- [F307](F307-second-run-empties-payload-file.md): A second run of the light client emptied a confirmed payload file
-- [F308](F308-cache-mixes-formats.md): A caching nginx served SSZ to JSON clients
-- [F310](F310-obsolete-bid-blocks-later-runs.md): An obsolete bid blocked later runs of a publisher
-- [F311](F311-dns-lookup-delays-builder-exit.md): A hanging DNS lookup kept a finished publisher alive
-- [F312](F312-slow-builder-clock.md): A builder with a slow clock gets no payload included (open)
-- [F313](F313-local-node-hides-slow-uplink.md): A local node hid a publisher's slow uplink
-- [F320](F320-lost-header-costs-payloads.md): the loss of a block's record header can cost intact payloads
-- [F321](F321-damaged-block-costs-its-payload.md): a damaged finalized block costs its intact payload
-- [F322](F322-restart-drops-unarchived-payloads.md): a restart drops the unarchived payloads before a damaged block
-- [F323](F323-slow-move-needs-former-nodes.md): a slow move of two thirds of the stake needs every former node
-- [F340](F340-damaged-block-deletes-chunk-start.md): One damaged block made a node with `--history-slots` delete the start of its chunk
-- [F341](F341-rejoin-deletes-blocks-of-join-chunk.md): A rejoin deleted the finalized blocks that waited for their join chunk
-- [F342](F342-export-of-damaged-download.md): `checkpoint export` replaced an intact file with a damaged download
-- [F343](F343-damaged-epoch-from-url.md): A damaged epoch from `--checkpoint-url` was stored as finalized
-- [F344](F344-lost-suffix-file.md): The loss of a chunk suffix's file went unnoticed
-- [F345](F345-damaged-lost-items.md): A damaged `lost-items` file was read as an empty one
-- [F360](F360-trial-probe-drops-straggler-mark.md): a trial probe kept an overdue item from being requested again
-- [F380](F380-silent-event-stream.md): A builder with a silent event stream won slots and revealed nothing
-- [F381](F381-one-size-class-fills-the-download-queue.md): One size class filled the queue of downloads
-- [F382](F382-waiting-requests-evict-downloads.md): A burst of requests evicted running downloads
-- [F383](F383-order-of-finality-events.md): The order of finality update events was not defined
-- [K1](K1-restored-majority.md): restored and stale nodes take each other for evidence
-- [K2](K2-restore-with-clock-set-back.md): a restore with the clock set back looks like a quick restart
-- [K3](K3-quick-restart-on-slow-clock.md): a quick restart on a slow clock reverts finality
-- [K4](K4-votes-of-hidden-slots.md): a restored node on a slow clock signs votes that conflict with lost ones
-- [K5](K5-unused-keys-then-recent-backup.md): a start with unused keys, then a restore from a recent backup, reverts finality
-- [K6](K6-head-reported-before-fsync.md): after a power loss of all nodes, the first head is older than the last
-- [K7](K7-duplicate-signs-before-detection.md): a second node with a copied record signs before it detects the first
-- [K8](K8-older-head-on-slow-clock.md): a restored node on a slow clock reports an older head
-- [K9](K9-clock-before-genesis.md): a wiped node whose clock is before genesis reports the genesis block
-- [K10](K10-heal-with-short-slots.md): with 500 ms slots, a heal between distant regions takes over two slots
-- [K11](K11-slow-clock-trails-head.md): a running node on a slow clock is `synced` and never has the others' head
-- [K12](K12-clock-proves-absence.md): A slow clock denied blocks that exist
-- [K13](K13-waiver-after-restore.md): `--waive-evidence` reverts finality after a restore or on a wrong clock
-- [K14](K14-downgrade-deletes-record.md): the documented downgrade deletes the slashing protection and the finality floor
-- [K15](K15-leak-finalizes-both-sides.md): in a long partition the leak finalizes both sides
-- [K16](K16-full-head-with-damaged-payload.md): a node reports a full head whose payload is damaged
-- [K17](K17-damaged-history-stays-listed.md): damaged history stayed listed, and damage to an index cost intact data
-- [K18](K18-verified-slots-after-distant-checkpoint.md): verified slots are refused after a distant checkpoint (open)
-- [K19](K19-builder-restart.md): A restarted builder published its input again
-- [K20](K20-vote-limits-depend-on-order.md): the limits on votes depend on arrival order
-- [K21](K21-ex-ante-reorgs.md): ex-ante reorgs orphan honest blocks
-- [K22](K22-heal-at-24-nodes-a-core.md): 6,000 nodes at 24 a core heal in 3.6 slots
-- [K23](K23-large-payload-misses-deadline.md): a timely payload can miss the committee's deadline
-- [K24](K24-branch-without-votes-waits-for-allowance.md): a winning branch that begins without votes waits for the fork allowance
-- [K25](K25-half-of-the-stake-gone.md): no restarted node signs while half of the stake is out of reach
-- [K26](K26-hostile-claims-delay-a-start.md): one hostile key or peer delays a start
-- [K27](K27-node-exits-on-damage.md): a running node exits on damage that its next start repairs
-- [K28](K28-repair-restores-whole-chain.md): a repair, or a start without a summary, restores the whole unfinalized chain
-- [K29](K29-wiped-node-without-a-state-source.md): a wiped node waits if no peer has a state that it trusts (open)
-- [K30](K30-stalled-disk-stops-head.md): a stalled disk stops the head
-- [K31](K31-clock-drifts-ahead.md): a clock that drifts ahead locks validators out
-- [K32](K32-false-duplicate-stop.md): a restored node on a slow clock stops for duplicate keys
-- [K33](K33-outage-counts-as-leak.md): an outage of the whole network counts as a leak
-- [K34](K34-slashing-undoes-justification.md): a slashing that undoes a justification orphans the blocks from it on
-- [K35](K35-period-without-finality.md): The light client stops after a whole period without finality
-- [K36](K36-joiners-lose-relay-peers.md): simulated joiners lost the peers that bring them blocks (not reproduced)
-- [K37](K37-install-for-used-keys.md): `keys install` claims that used keys have never signed
-- [K40](K40-old-forks-grow-memory.md): forks of old blocks grow fork choice without a bound
-- [K41](K41-peer-makes-head-thread-read.md): a peer without keys makes the head thread read from disk
-- [K42](K42-saved-votes-refill-budget.md): saved votes refill the regeneration budget without a limit
-- [K43](K43-backfill-reservations.md): backfill's 96 MiB did not shrink with the shared budget
-- [K44](K44-disk-use-has-no-bound.md): disk use has no bound (a limit of the design)
-- [K45](K45-stand-in-signatures.md): anyone can forge a signature of the stand-in scheme
-- [K46](K46-block-forwarded-before-transition.md): a slot's first block is forwarded before its state transition
-- [K47](K47-genesis-keys-are-trusted.md): a node does not check the keys of its genesis state
-- [K48](K48-checkpoint-source-is-trusted.md): a checkpoint URL or file alone is trusted entirely (a limit of the design)
-- [K49](K49-false-clock-hides-staleness.md): A server's false clock hid that it was stale
-- [K50](K50-free-identities.md): identities are free, and bans are short
-- [K51](K51-unverified-route-claims.md): delays and capacities in stripe routes are unverified claims
-- [K52](K52-slow-statuses-extend-false-claims.md): two slow peers extend the time for which a false claim reserves its data
-- [K53](K53-presence-cost.md): one presence request costs every node a round of signatures
-- [K54](K54-api-without-authentication.md): The API does not tell clients apart
-- [K55](K55-bids-are-not-paid.md): bids are not paid, so withholding costs a builder little
-- [K56](K56-slasher-limits.md): the slasher misses long surround votes, and offenders beyond 4,096
-- [K60](K60-best-update-names-lower-finality.md): A period's best update can name lower finality after a reorganization
-- [K61](K61-partial-list-of-heads.md): The list of heads could be partial
-- [K62](K62-permanent-absence-gets-503.md): data that a node will never have gets 503 (breaks no promise)
-- [K63](K63-retention-beyond-all-peers.md): a retention beyond that of all peers is never complete (breaks no promise)
-- [K64](K64-additive-view-digest.md): the view digest is a sum of hashes
-- [K65](K65-uplink-estimate-too-high.md): blocks wait behind history when the uplink's estimate is too high
-- [K66](K66-durability-fixes-never-ran.md): three durability fixes had never run against their fault
-- [K67](K67-two-unexplained-delays.md): two unexplained delays at a start
-- [K68](K68-documents-contradict.md): the documents contradicted each other in twelve places
-- [K70](K70-lost-finalizing-block.md): `stale-peers` 23183130 reverts a follower's finality
-- [K71](K71-false-stop-seed.md): `clock-restore` 23180275 stops for duplicate keys
-- [K72](K72-false-stop-seed.md): `clock-restore` 27000531 stops for duplicate keys
-- [K73](K73-adopted-floor-digest.md): view digests differ after one node has adopted its floor
-- [K74](K74-commands-starve-the-socket.md): a stream of commands stops the network thread's packets
-- [K75](K75-refusal-test-fails-under-load.md): The test of refusals failed under load
-- [K76](K76-unknown-blocks-fails-under-load.md): `floods/unknown-blocks` fails under load
-- [K77](K77-old-votes-pause-failed-once.md): `pauses/old-votes` failed once under load
-- [K78](K78-overloaded-machine.md): lost epochs and slow heals on an overloaded machine
-- [K79](K79-outside-script-failed-once.md): `outside_script_…` failed once under load
-- [K80](K80-loosened-clock-test.md): the test of a corrected clock allowed a lost epoch
-- [K81](K81-window-test-was-loosened.md): the test of the source window had been loosened
-- [K82](K82-late-stripe-test.md): no test showed in a network that late-stripe reports save repairs
-- [K83](K83-lease-tests.md): two tests of leases were changed after failures
-- [K84](K84-tcp-share-seeds.md): the test beside TCP ran only seeds that pass
-- [K85](K85-extra-seeds.md): simulator tests run extra seeds, and planted bugs get 96
-- [K86](K86-restart-scenarios-were-changed.md): two restart scenarios had been changed after a failure
-- [K87](K87-scenarios-changed-after-failures.md): four scenarios had been changed after a failure
-- [K88](K88-heal-after-slow-restart.md): a node in a test of a long partition never became current
-- [K89](K89-datagram-order-test.md): the test of the datagrams' order fails under load
-- [K90](K90-excused-restores.md): the simulator excuses restores beside a stale majority
-- [K91](K91-excused-slow-clocks.md): the simulator excuses every start on a slow clock
-- [K92](K92-excused-blank-nodes.md): the simulator excuses blank nodes before genesis, and false duplicate stops
-- [K93](K93-checker-rules-after-failures.md): three rules that the simulator gained after failures
-- [K94](K94-convergence-exceptions.md): the simulator's check of P5 has exceptions
-- [K95](K95-digests-and-floods.md): the simulator never compares digests in a run with a flood
-- [K96](K96-unchecked-after-damage.md): the simulator stops checking durability after any damage
-- [K97](K97-simulator-scope.md): the simulator's scenarios have limits
-- [K98](K98-devnet-excuses-of-convergence.md): The devnet checker's excuses of convergence
-- [K99](K99-first-head-without-running-peer.md): The devnet checker compared no first head after a restart of all nodes
-- [K100](K100-devnet-excuses-of-loss.md): The devnet checker's excuses of lost history and early full heads
-- [K101](K101-devnet-excuses-of-answers.md): The devnet checker's excuses of answers
-- [D4 and D5](D4-D5-builder-documents.md): The documents disagreed about the builder
+- [F1](bugs/F1-fork-history-stays-verified.md): a fork's history stayed verified under a new checkpoint
+- [F2](bugs/F2-history-slots-deletes-payloads.md): `--history-slots` deleted retained payloads
+- [F3](bugs/F3-builder-counts-equal-payloads.md): The builder counted the equal payloads of others as its own
+- [F4](bugs/F4-builder-believes-foreign-node.md): A node of another network made the builder publish payloads again
+- [F5](bugs/F5-builder-clock-correction.md): A corrected clock made the builder publish payloads again, or stop
+- [F6](bugs/F6-early-messages-block-head-thread.md): early messages of a peer without keys block the head thread
+- [F7](bugs/F7-repeated-bid-blocks-head-thread.md): copies of one early bid block the head thread
+- [F8](bugs/F8-header-of-one-signer.md): The light client printed a header of one signer
+- [F9](bugs/F9-proof-cache-across-anchors.md): a cached checkpoint gave branches that did not verify
+- [F10](bugs/F10-verify-passes-without-manifest.md): `history verify` passed without a manifest
+- [F11](bugs/F11-excluded-payload-is-finalized.md): An excluded payload was served as finalized
+- [F12](bugs/F12-head-freezes-at-finalized-block.md): the head freezes at the finalized block after an interrupted catch-up
+- [F13](bugs/F13-sync-vote-bans-honest-node.md): sync votes get an honest node banned after a partition of over a period
+- [F14](bugs/F14-stream-keeps-its-buffer.md): an open stream keeps memory that no limit counts
+- [F15](bugs/F15-records-fill-event-queue.md): empty records fill the transport's event queue
+- [F16](bugs/F16-unacknowledged-packets.md): a peer that acknowledges only old packets grows a node's memory
+- [F17](bugs/F17-restore-after-reorg.md): one restored node reverts finality beside healthy peers
+- [F18](bugs/F18-quick-restart-never-expires.md): a node with an old data directory answers before it has caught up
+- [F19](bugs/F19-failing-replay-is-never-refused.md): a restored node waited without end for a replay that could not succeed
+- [F20](bugs/F20-keys-without-record-at-launch.md): keys without a signing record never start a new network
+- [F21](bugs/F21-downgrade-halts-finality.md): the documented downgrade ends finality
+- [F22](bugs/F22-partial-write-blocks-stream.md): one lost packet blocks all later shards to a peer
+- [F23](bugs/F23-black-hole-lowers-uplink-rate.md): after a path-MTU black hole, a node paces itself at 32 kB/s
+- [F24](bugs/F24-lossy-peers-lower-uplink-rate.md): lossy peers throttle a node for all its peers
+- [F25](bugs/F25-interrupted-handshake.md): an interrupted handshake delays the heal
+- [F26](bugs/F26-heal-after-majority-outage.md): a heal after an outage of the majority takes 14 slots
+- [F27](bugs/F27-sync-keeps-all-votes.md): a node that syncs an unfinalized chain keeps the votes of every block
+- [F28](bugs/F28-silent-peers-starve-backfill.md): silent peers stopped the backfill of large payloads
+- [F29](bugs/F29-slow-readers-block-uploads.md): slow readers made a holder refuse every large payload
+- [F30](bugs/F30-lost-payload-blocks-its-group.md): one lost payload blocked the later ones of its group
+- [F31](bugs/F31-history-slots-refuses-record.md): a node with `--history-slots` refused a verified record
+- [F32](bugs/F32-joiner-lacks-old-forks.md): a joiner never fetches the forks behind its peers' 63 newest leaves
+- [F33](bugs/F33-double-votes-in-fetched-blocks.md): double votes in blocks that arrive late are not slashed
+- [F34](bugs/F34-flag-does-not-override-key.md): A flag did not override its config key
+- [F35](bugs/F35-slot-ignores-expected-scheme.md): `--slot` ignored the expected signature scheme
+- [F36](bugs/F36-usage-error-prints-url.md): A usage error printed a URL's path
+- [F37](bugs/F37-payload-of-another-fork.md): The light client took another fork's payload for a forgery
+- [F38](bugs/F38-false-signing-domain.md): A false genesis made the light client drop honest servers
+- [F39](bugs/F39-builder-stalls-after-outage.md): The builder stalled after an outage of over 8,192 slots
+- [F40](bugs/F40-builder-waits-for-paused-node.md): One paused node throttled the builder
+- [F41](bugs/F41-light-client-slow-clock.md): A slow clock stopped the light client
+- [F42](bugs/F42-client-progress-timeout.md): The clients timed out transfers that made progress
+- [F42](bugs/F42-write-timeout-ignores-progress.md): A large payload never reached a client on a slow link
+- [F43](bugs/F43-server-without-period-update.md): A node without backfill stopped the light client
+- [F44](bugs/F44-event-stream-omits-events.md): An event stream omitted events and stayed open
+- [F45](bugs/F45-optimistic-update-goes-back.md): The optimistic update's event went back
+- [F46](bugs/F46-waiting-node-has-no-validators.md): A waiting node reported no validators
+- [F47](bugs/F47-vote-metric-omits-missed-votes.md): The vote metric omitted missed votes
+- [F48](bugs/F48-two-routes-share-a-queue.md): A flood of `validators` filled the queue of `validator_balances`
+- [F49](bugs/F49-archived-envelope-gets-503.md): The envelope of an archived block got 503
+- [F50](bugs/F50-errors-break-documented-form.md): Two errors lacked the documented form
+- [F51](bugs/F51-builder-believes-false-finality.md): One lying server made the builder drop its payloads
+- [F52](bugs/F52-network-from-checkpoint-freezes.md): a network that restarts from an exported checkpoint alone never advances its head
+- [F53](bugs/F53-retired-checkpoint-url.md): A restored node exited on a retired checkpoint URL
+- [F54](bugs/F54-checkpoint-url-stops-joiner.md): One failure of the checkpoint URL stopped a joiner
+- [F55](bugs/F55-missing-join-chunk-stops-pruning.md): a join chunk that no peer had stopped the pruning of `chain/`
+- [F56](bugs/F56-no-snapshot-after-rejoin.md): a node that rejoined could not serve its checkpoints
+- [F57](bugs/F57-failed-export-destroys-file.md): A failed export destroyed the previous one
+- [F58](bugs/F58-builder-exits-0-unpublished.md): The builder exited with 0 without publishing
+- [F59](bugs/F59-config-error-prints-password.md): A config error printed a URL's password
+- [F60](bugs/F60-devnet-passes-unrecorded-slots.md): `devnet` passed slots that it had not recorded
+- [F61](bugs/F61-merge-blames-missing-host.md): `devnet-merge` blamed the nodes of a missing host
+- [F62](bugs/F62-devnet-passes-without-attack.md): `devnet` passed although its hostile peer never attacked
+- [F63](bugs/F63-light-client-exits-on-403.md): One 403 ended a running light client
+- [F64](bugs/F64-shared-state-file.md): Light clients with one `--state` file failed
+- [F65](bugs/F65-fatal-error-is-not-json.md): The cause of an exit was not JSON
+- [F66](bugs/F66-page-hides-old-head.md): The example page showed an old head without a warning
+- [F67](bugs/F67-page-names-wrong-cause.md): The example page named the wrong cause of a failure
+- [F68](bugs/F68-remaining-time-is-wrong.md): the remaining time of a backfill did not fall steadily
+- [F69](bugs/F69-stopped-pipeline-republishes.md): A stopped pipeline published its input again
+- [F70](bugs/F70-builder-needs-missing-records.md): The builder never exited on a node that had just joined
+- [F71](bugs/F71-two-inputs-count-one-payload.md): Two inputs of one key counted the same payload
+- [F72](bugs/F72-forged-blocks-stall-head.md): peers without keys stall a head with forged blocks
+- [F73](bugs/F73-damaged-block-hides-history.md): A damaged block in the chain store hid its copy in history
+- [F74](bugs/F74-outside-kill-violates-vote-times.md): One outside kill failed a run with P7
+- [F75](bugs/F75-second-outside-kill-unlisted.md): A second outside kill of a node was not listed
+- [F76](bugs/F76-old-checkpoint-file-stops-node.md): The checkpoint file of the first join refused a later checkpoint
+- [F77](bugs/F77-dangling-keys-link.md): a dangling `validator_keys.json` link gives a healthy node without validators
+- [F78](bugs/F78-verify-as-root-locks-out-node.md): `history verify` as root left a file that the node could not open
+- [F79](bugs/F79-log-lines-lost-uncounted.md): Log lines were lost without a count
+- [F80](bugs/F80-builder-low-sync-participation.md): The builder waited silently while under two thirds of the sync committee signed
+- [F81](bugs/F81-invented-blocks-fill-uplink.md): Invented blocks filled the builder's uplink
+- [F82](bugs/F82-head-state-names-lower-finality.md): The head's state, named by slot or root, gave lower finality
+- [F83](bugs/F83-two-nodes-with-one-key.md): two nodes with one `node_key` cut each other off
+- [F84](bugs/F84-liveness-of-absent-validator.md): Liveness listed a validator that does not exist
+- [F85](bugs/F85-finality-proven-by-old-fork.md): a lagging node never reaches the head if only an old fork proves its peers' finality
+- [F86](bugs/F86-upload-limit-throttles-heal.md): `--upload-limit` throttled the heal of a partition
+- [F87](bugs/F87-all-data-directories-lost.md): after the loss of all data directories, `--checkpoint-file` alone starts no node
+- [F88](bugs/F88-finality-eight-slots-late.md): after a heal, finality is reported up to eight slots late
+- [F89](bugs/F89-stopped-duplicate-signs-presence.md): a node that has stopped for duplicate keys still signs presence
+- [F90](bugs/F90-restart-loop-raises-no-alert.md): A node in a restart loop raised no alert
+- [F91](bugs/F91-install-accepts-readable-secret-keys.md): `keys install` accepted a secret keys file that others can read
+- [F92](bugs/F92-headers-of-another-network.md): A lying server made the light client print another network's headers
+- [F93](bugs/F93-stale-server-cancels-slow-one.md): A stale server beside a slow one stopped the light client
+- [F94](bugs/F94-unproven-server-configuration.md): The light client relied on its servers' unproven configurations
+- [F95](bugs/F95-export-changes-file-access.md): An export changed the owner and mode of its output
+- [F96](bugs/F96-trickling-checkpoint-url-holds-joiner.md): A trickling checkpoint URL held a joiner
+- [F97](bugs/F97-restored-node-surrounds-lost-votes.md): a node that is restored from files surrounds its lost votes
+- [F98](bugs/F98-copy-of-record-without-stamp.md): a backup of release 0.4.0 that `cp -r` restores is not detected
+- [F99](bugs/F99-all-validators-restored.md): all validators are restored while the only holder of the chain is cut off
+- [F100](bugs/F100-moved-nodes-prolong-stall.md): moved nodes stay idle for two more epochs
+- [F101](bugs/F101-commands-as-root.md): commands that root runs leave files that the node cannot open
+- [F102](bugs/F102-two-slow-clocks.md): two nodes that share a slow clock still report old heads
+- [F103](bugs/F103-late-launch.md): a late launch from copied keys directories waits while one node is absent
+- [F104](bugs/F104-slow-fsync-separates-heads.md): with fsyncs of half a slot, a synced node never reports the others' head
+- [F105](bugs/F105-read-of-damaged-block-drops-branch.md): a client's read of a damaged block makes a node drop its branch
+- [F106](bugs/F106-partial-chunk-loses-its-link.md): a partial chunk left the verified ranges 8,192 slots after a short jump
+- [F107](bugs/F107-one-key-two-state-directories.md): Two builders with one key counted the same payloads
+- [F108](bugs/F108-partial-line-of-growing-input.md): `--keep-progress` published half a line
+- [F109](bugs/F109-node-of-earlier-launch.md): A node of an earlier launch made the builder repeat its input
+- [F110](bugs/F110-failed-sync-after-removal.md): A failed fsync after success made the restart publish again
+- [F111](bugs/F111-rejoin-discards-chunk-suffix.md): a second join discarded the slots of the first join's chunk
+- [F112](bugs/F112-damaged-chunk-suffix-is-ignored.md): a damaged chunk suffix was neither reported nor fetched again
+- [F113](bugs/F113-payload-table-is-not-restored.md): a payload table with flipped bits was not restored
+- [F114](bugs/F114-networks-with-one-domain.md): The light client printed headers of a network with the same key set
+- [F115](bugs/F115-old-damage-is-never-repaired.md): damaged history outside `--history-slots` was never fetched again
+- [F116](bugs/F116-false-clock-delays-polls.md): A spare server's false clock cut the light client to one line in 16 s
+- [F117](bugs/F117-second-declared-fault.md): `devnet` failed a second declared fault of a node that a script had restarted
+- [F118](bugs/F118-peers-end-slow-checkpoint-download.md): Peers' refusal ended a slow download of the checkpoint
+- [F119](bugs/F119-export-drops-access-list.md): An export dropped the access control list of its output
+- [F120](bugs/F120-full-head-returns-as-empty.md): after a restart of all nodes within one slot, the full head returns as empty
+- [F121](bugs/F121-repair-at-heal-drops-branch.md): a damaged block that every peer holds makes a node drop its branch at a heal
+- [F122](bugs/F122-lost-preamble-stops-node.md): a running node exits if the first sector of its log is lost
+- [F123](bugs/F123-added-keys-surround-their-votes.md): keys that are added to a directory escape the rules for a lost record
+- [F124](bugs/F124-boot-node-yields-to-copy.md): a pinned boot node yields its identity to a copy
+- [F125](bugs/F125-many-nodes-with-one-key.md): four or more nodes with one key never notice each other
+- [F126](bugs/F126-copy-advertises-boot-address.md): a boot node yields to a copy that advertises its address
+- [F127](bugs/F127-copies-finalize-second-chain.md): copies of 96% of the stake finalize a chain that conflicts with an intact node's
+- [F128](bugs/F128-upgraded-follower-is-silent.md): a follower that joined in a stall is silent after an upgrade
+- [F129](bugs/F129-wiped-node-is-intact-on-stale-chain.md): a node that lost its data counts as intact on a stale chain
+- [F130](bugs/F130-retired-url-blocks-fallback.md): A retired checkpoint URL kept a wiped node from its fallback
+- [F131](bugs/F131-moved-boot-node-keeps-temporary-identity.md): a moved boot node never takes its pinned identity back
+- [F132](bugs/F132-slow-clock-delays-light-client-in-stall.md): In a stall, a spare server's slow clock delayed the light client
+- [F133](bugs/F133-export-inherits-default-access-list.md): An export gave its output the directory's default access control list
+- [F140](bugs/F140-restored-supermajority-waits.md): two thirds of the stake that are restored after a long outage wait for the operator
+- [F141](bugs/F141-lost-vote-on-node-without-stake.md): moved keys surround a vote that only their former node holds
+- [F142](bugs/F142-contact-skips-lost-finality.md): a restored node that was in contact in its start epoch reverts finality
+- [F143](bugs/F143-waiver-reports-older-head.md): `--waive-evidence` reports an older head
+- [F144](bugs/F144-late-launch-with-all-stake.md): a late launch from copied keys directories waits although all stake signs
+- [F145](bugs/F145-accept-copy-on-parent-directory.md): `keys accept-copy` accepts a directory that is no keys directory
+- [F146](bugs/F146-clock-lead-over-an-epoch.md): a clock that leads by over 32 slots since the launch never stops its node
+- [F147](bugs/F147-moved-keys-are-own-evidence.md): keys that move to a stale, cut-off node finalize a second chain
+- [F148](bugs/F148-copy-without-last-current.md): a backup of release 0.3.0 that `cp -r` restores is not detected
+- [F149](bugs/F149-restore-after-leak.md): a node that is restored after an inactivity leak reverts finality
+- [F150](bugs/F150-edited-slot-times.md): an edited `genesis_time` or `slot_duration_ms` halts a network
+- [F151](bugs/F151-impossible-finality-delays-start.md): a claim of impossible finality delays a start
+- [F152](bugs/F152-trickling-peers-hold-probes.md): trickling peers keep a new source from getting a request
+- [F153](bugs/F153-late-peers-delay-loss-repair.md): peers that acknowledge late delay the repair of losses to all others
+- [F160](bugs/F160-restart-of-fork-choice-loses-votes.md): a restart of fork choice loses votes, and the head differs
+- [F161](bugs/F161-inherited-directory-lock.md): a test finds its own directory in use by another process
+- [F162](bugs/F162-checker-refuses-chunk-suffix.md): the simulator reports a right answer of a chunk suffix as a violation of P4
+- [F163](bugs/F163-own-block-on-gossip-budget.md): a node drops its own proposal while the gossip budget is used up
+- [F164](bugs/F164-damaged-header-hides-finality.md): a damaged header of an archived record stops the only node that has finalized
+- [F168](bugs/F168-fork-choice-dump-of-anchor.md): `/eth/v2/debug/fork_choice` gives a false parent and finality for the finalized block
+- [F169](bugs/F169-finality-of-unconnected-block.md): heads stay apart once nobody holds the payloads of a finalized chain
+- [F170](bugs/F170-false-slots-flood-a-server.md): In a stall, one server's false slots made the light client flood another
+- [F171](bugs/F171-url-in-another-option.md): A URL that was given to the wrong option was logged with its password
+- [F173](bugs/F173-checker-excuses.md): The devnet checker misjudged a replaced disk and a long pause
+- [F174](bugs/F174-slow-clock-leaves-healthy-server.md): With a slow clock, the light client left a healthy server for a hanging one
+- [F176](bugs/F176-page-hides-failed-update.md): The example page hid a failed request for a period's update
+- [F177](bugs/F177-update-without-period-finality.md): A period's update without finality in that period stopped builders and light clients
+- [F178](bugs/F178-404-disables-timeout.md): A 404 disabled the light client's `--timeout`
+- [F179](bugs/F179-clock-periods-behind.md): A clock that was over a period slow stopped the light client
+- [F180](bugs/F180-outage-leaves-payload-gap.md): a node with `--history-slots` never fetched the payloads of its own outage
+- [F181](bugs/F181-proof-needs-unrequested-chunk.md): during backfill, a verified slot got 503 against an older checkpoint
+- [F182](bugs/F182-lost-manifest-is-not-fetched.md): with `--history-slots`, a lost manifest and a suffix's damaged payload were never replaced
+- [F183](bugs/F183-full-disk-blocks-lower-retention.md): on a full disk, an upgraded node could not lower its retention
+- [F184](bugs/F184-first-period-loses-bootstraps.md): a node with `--history-slots 0` lost the bootstraps of its first period
+- [F185](bugs/F185-verify-fails-on-subdirectory.md): `history verify` failed on a volume's `lost+found`
+- [F186](bugs/F186-damaged-retained-anchor.md): a damaged retained anchor was neither reported nor replaced
+- [F187](bugs/F187-rejoin-loses-suffix-records.md): a distant rejoin lost the records of an earlier chunk suffix
+- [F188](bugs/F188-corrected-clock-skips-evidence.md): a cut-off node reports after a restart on a fast clock that is soon corrected
+- [F189](bugs/F189-moved-keys-pass-for-a-launch.md): keys that move to a cut-off standby can start a second chain
+- [F190](bugs/F190-late-launch-misses-a-node.md): a late launch with all stake can leave the larger node waiting
+- [F191](bugs/F191-peers-lack-missed-blocks.md): a node stays on its fork if no peer has the blocks that it missed
+- [F192](bugs/F192-skipped-slots-before-first-chunk.md): skipped slots before a node's first chunk hid its older checkpoints
+- [F193](bugs/F193-payload-of-the-join-block.md): a joiner without backfill lacks the payload of its checkpoint block (breaks no promise)
+- [F194](bugs/F194-old-summary-doubles-blocks.md): a start from an old summary held blocks twice
+- [F195](bugs/F195-silent-peers-delay-a-join.md): silent peers that fill the peer table delayed a join
+- [F196](bugs/F196-forger-hides-behind-503.md): The light client kept a forger that refused its period update
+- [F197](bugs/F197-late-status-fails-a-pause.md): A late status made the checker fail a pause of proposals
+- [F198](bugs/F198-request-starts-at-finality.md): a node does not catch up from a peer that has only the blocks it lacks
+- [F200](bugs/F200-restore-in-two-steps.md): a backup of release 0.4.0 that is restored in two steps is not detected
+- [F201](bugs/F201-key-exchange-stalls.md): two nodes that exchange keys wait for each other
+- [F202](bugs/F202-rollback-without-a-trace.md): a return to an original directory is not detected
+- [F203](bugs/F203-only-peer-has-a-slow-clock.md): a node whose only peer has a slow clock stops
+- [F204](bugs/F204-restore-steps-pass-too-early.md): the steps to restore most of the stake can revert finality
+- [F205](bugs/F205-removed-node-key-marks-a-copy.md): removing `node_key` during an upgrade makes the signing record a copy
+- [F206](bugs/F206-restart-raises-unsigned-source.md): a restart locks validators out by a source that they never signed
+- [F207](bugs/F207-last-current-hides-a-copy.md): a kill can hide that a record without a stamp is a copy
+- [F208](bugs/F208-restore-passes-for-launch.md): a restored majority beside a stale minority passes for a late launch
+- [F209](bugs/F209-split-keys-lack-confirmation.md): only one target of a split of keys gets its former node's confirmation
+- [F210](bugs/F210-second-removal-hides-the-first.md): a second removal of keys hides the first
+- [F215](bugs/F215-busy-peers-keep-their-turn.md): peers that always refuse as busy keep a new source from getting a request
+- [F216](bugs/F216-older-lost-peers-never-redialled.md): two sides never reconnect if each has since lost eight other peers
+- [F217](bugs/F217-download-limit-causes-timeouts.md): a low `--download-limit` makes a join among many peers 30 times too slow
+- [F218](bugs/F218-shards-flood-slow-downlink.md): shards flooded a slow downlink, and the head stopped
+- [F219](bugs/F219-slow-relays-make-payloads-late.md): followers with slow uplinks made validators miss payloads
+- [F225](bugs/F225-start-exits-on-summarized-damage.md): every start exits on a damaged block that its summary covers
+- [F226](bugs/F226-source-before-its-blocks.md): a power loss keeps a vote's source and loses the blocks that justified it
+- [F227](bugs/F227-stalled-disk-hides-signing.md): the status says that no validator signs while they vote beside a stalled disk
+- [F228](bugs/F228-stalled-keys-disk-reports-signing.md): the status says that validators sign while the disk of their keys stalls
+- [F230](bugs/F230-duplicate-payload-fetches.md): a heal downloads large payloads from several peers at once
+- [F231](bugs/F231-slow-duplicates-idle-a-fast-peer.md): slow peers' duplicate fetches keep a fast peer idle in a heal
+- [F240](bugs/F240-idle-connection-after-post.md): A connection that was idle after a POST was charged as a request
+- [F241](bugs/F241-bid-precedes-its-record.md): A publisher that was killed just after a bid could not reveal it
+- [F242](bugs/F242-forked-server-dropped-as-forger.md): The light client dropped an honest node of a long fork as a forger
+- [F243](bugs/F243-held-headers-refused.md): Two searches for headers gave 503 for blocks that the node served
+- [F244](bugs/F244-slow-downloads-evict-each-other.md): Light clients on slow links evicted each other's large downloads
+- [F245](bugs/F245-payload-files-not-synced.md): A power loss emptied payload files whose lines the light client had printed
+- [F246](bugs/F246-uploads-share-a-slow-uplink.md): A builder with several nodes and a slow uplink never published a large payload
+- [F247](bugs/F247-unknown-roots-use-up-lookups.md): One client's unknown roots used up the header lookups of all
+- [F248](bugs/F248-outage-passes-for-a-slow-uplink.md): A publisher took a short outage for a slow uplink
+- [F249](bugs/F249-slow-downloads-block-others.md): Two slow downloads kept a large payload from other clients
+- [F250](bugs/F250-free-pages-exceed-the-limit.md): Free heap pages took a flooded node beyond 256 MiB
+- [F251](bugs/F251-config-key-in-both-spellings.md): A config key in both spellings was ignored, and an archive was deleted
+- [F252](bugs/F252-damaged-checkpoint-file.md): A checkpoint file's damaged epoch was stored as finalized
+- [F253](bugs/F253-rejoin-deletes-payloads.md): A rejoin from a checkpoint deleted payloads that the chain includes
+- [F254](bugs/F254-suffix-loses-its-last-payload.md): After a long stall, a node with `--history-slots` deleted the last payload of each chunk
+- [F255](bugs/F255-failed-commit-wastes-space.md): Each start on a full disk wasted the space that had been freed
+- [F256](bugs/F256-stall-unlinks-verified-chunks.md): Verified ranges shrank at the end of a long stall
+- [F257](bugs/F257-failed-copy-fills-the-disk.md): A rejoin's failed copy of its payloads left the disk full
+- [F258](bugs/F258-probes-share-a-slow-downlink.md): On a slow downlink, many holders make a join slower
+- [F259](bugs/F259-kept-payloads-without-a-verdict.md): After a rejoin, one kept payload can stay unserved, and others unchecked
+- [F260](bugs/F260-accepted-copy-covers-added-keys.md): `keys accept-copy` can cover keys that were added to the copy
+- [F261](bugs/F261-moved-keys-await-a-stopped-node.md): added keys await a former node that has stopped or does not exist
+- [F262](bugs/F262-chmod-passes-for-a-rename.md): a `chmod` of the keys directory passes for a rename
+- [F263](bugs/F263-earlier-holder-confirms-a-move.md): an earlier holder of moved keys stands in for their former node
+- [F264](bugs/F264-copied-former-node-confirms-nothing.md): a move stalls finality if the former node's record counts as a copy
+- [F265](bugs/F265-query-hides-keys-from-release-0-5-1.md): a former node of release 0.5.1 never sees the query for its keys
+- [F266](bugs/F266-downgraded-follower-counts-as-a-copy.md): a node without validators counts as a copy after a downgrade to 0.3.0 and back
+- [F267](bugs/F267-stored-start-passes-for-a-launch.md): a copy that was started before a late launch later finalizes a second chain
+- [F268](bugs/F268-former-validator-counts-as-a-copy.md): a node of release 0.3.0 whose keys were removed counts as a copy after the upgrade
+- [F275](bugs/F275-redials-stay-in-phase.md): the rare redials of lost peers stayed in phase
+- [F276](bugs/F276-lost-peers-keep-the-estimate-low.md): lost peers keep a recovered uplink's estimate low (open)
+- [F277](bugs/F277-window-idles-a-slow-downlink.md): the window of shards left a slow downlink idle
+- [F290](bugs/F290-stalled-keys-disk-freezes-finality.md): a node whose keys disk stalls says `synced` with old finality
+- [F291](bugs/F291-waiting-proposal-never-expires.md): a proposal that waits for its signing record never expires
+- [F292](bugs/F292-segment-removed-before-copies-are-durable.md): a segment is removed before the copies of its dropped blocks are durable
+- [F293](bugs/F293-archive-from-older-chain-store.md): backfill archives from a chain store that is older than the history
+- [F294](bugs/F294-no-event-for-orphaned-payload.md): the manual implied a `chain_reorg` event for an orphaned payload
+- [F295](bugs/F295-refused-checkpoint-replaces-chain.md): a refused distant checkpoint has already replaced the chain store
+- [F296](bugs/F296-joiners-scan-missing-payloads.md): in a long stall, joiners spend their time searching for payloads
+- [F297](bugs/F297-quadratic-catch-up-after-a-fork.md): a node that leaves a long fork catches up in quadratic time
+- [F298](bugs/F298-removed-segments-stay-open.md): removed log segments stay open
+- [F299](bugs/F299-finality-overtakes-dropped-payloads.md): finality overtakes the recovery of dropped payloads
+- [F300](bugs/F300-rejoin-loses-dropped-payloads.md): a rejoin from a checkpoint loses the payloads behind a damaged block
+- [F305](bugs/F305-truncated-payload-is-a-forgery.md): A truncated payload made the light client drop an honest server
+- [F306](bugs/F306-remaining-time-omits-payloads.md): Backfill reported one remaining second for minutes
+- [F307](bugs/F307-second-run-empties-payload-file.md): A second run of the light client emptied a confirmed payload file
+- [F308](bugs/F308-cache-mixes-formats.md): A caching nginx served SSZ to JSON clients
+- [F310](bugs/F310-obsolete-bid-blocks-later-runs.md): An obsolete bid blocked later runs of a publisher
+- [F311](bugs/F311-dns-lookup-delays-builder-exit.md): A hanging DNS lookup kept a finished publisher alive
+- [F312](bugs/F312-slow-builder-clock.md): A builder with a slow clock gets no payload included (open)
+- [F313](bugs/F313-local-node-hides-slow-uplink.md): A local node hid a publisher's slow uplink
+- [F320](bugs/F320-lost-header-costs-payloads.md): the loss of a block's record header can cost intact payloads
+- [F321](bugs/F321-damaged-block-costs-its-payload.md): a damaged finalized block costs its intact payload
+- [F322](bugs/F322-restart-drops-unarchived-payloads.md): a restart drops the unarchived payloads before a damaged block
+- [F323](bugs/F323-slow-move-needs-former-nodes.md): a slow move of two thirds of the stake needs every former node
+- [F340](bugs/F340-damaged-block-deletes-chunk-start.md): One damaged block made a node with `--history-slots` delete the start of its chunk
+- [F341](bugs/F341-rejoin-deletes-blocks-of-join-chunk.md): A rejoin deleted the finalized blocks that waited for their join chunk
+- [F342](bugs/F342-export-of-damaged-download.md): `checkpoint export` replaced an intact file with a damaged download
+- [F343](bugs/F343-damaged-epoch-from-url.md): A damaged epoch from `--checkpoint-url` was stored as finalized
+- [F344](bugs/F344-lost-suffix-file.md): The loss of a chunk suffix's file went unnoticed
+- [F345](bugs/F345-damaged-lost-items.md): A damaged `lost-items` file was read as an empty one
+- [F360](bugs/F360-trial-probe-drops-straggler-mark.md): a trial probe kept an overdue item from being requested again
+- [F380](bugs/F380-silent-event-stream.md): A builder with a silent event stream won slots and revealed nothing
+- [F381](bugs/F381-one-size-class-fills-the-download-queue.md): One size class filled the queue of downloads
+- [F382](bugs/F382-waiting-requests-evict-downloads.md): A burst of requests evicted running downloads
+- [F383](bugs/F383-order-of-finality-events.md): The order of finality update events was not defined
+- [K1](bugs/K1-restored-majority.md): restored and stale nodes take each other for evidence
+- [K2](bugs/K2-restore-with-clock-set-back.md): a restore with the clock set back looks like a quick restart
+- [K3](bugs/K3-quick-restart-on-slow-clock.md): a quick restart on a slow clock reverts finality
+- [K4](bugs/K4-votes-of-hidden-slots.md): a restored node on a slow clock signs votes that conflict with lost ones
+- [K5](bugs/K5-unused-keys-then-recent-backup.md): a start with unused keys, then a restore from a recent backup, reverts finality
+- [K6](bugs/K6-head-reported-before-fsync.md): after a power loss of all nodes, the first head is older than the last
+- [K7](bugs/K7-duplicate-signs-before-detection.md): a second node with a copied record signs before it detects the first
+- [K8](bugs/K8-older-head-on-slow-clock.md): a restored node on a slow clock reports an older head
+- [K9](bugs/K9-clock-before-genesis.md): a wiped node whose clock is before genesis reports the genesis block
+- [K10](bugs/K10-heal-with-short-slots.md): with 500 ms slots, a heal between distant regions takes over two slots
+- [K11](bugs/K11-slow-clock-trails-head.md): a running node on a slow clock is `synced` and never has the others' head
+- [K12](bugs/K12-clock-proves-absence.md): A slow clock denied blocks that exist
+- [K13](bugs/K13-waiver-after-restore.md): `--waive-evidence` reverts finality after a restore or on a wrong clock
+- [K14](bugs/K14-downgrade-deletes-record.md): the documented downgrade deletes the slashing protection and the finality floor
+- [K15](bugs/K15-leak-finalizes-both-sides.md): in a long partition the leak finalizes both sides
+- [K16](bugs/K16-full-head-with-damaged-payload.md): a node reports a full head whose payload is damaged
+- [K17](bugs/K17-damaged-history-stays-listed.md): damaged history stayed listed, and damage to an index cost intact data
+- [K18](bugs/K18-verified-slots-after-distant-checkpoint.md): verified slots are refused after a distant checkpoint (open)
+- [K19](bugs/K19-builder-restart.md): A restarted builder published its input again
+- [K20](bugs/K20-vote-limits-depend-on-order.md): the limits on votes depend on arrival order
+- [K21](bugs/K21-ex-ante-reorgs.md): ex-ante reorgs orphan honest blocks
+- [K22](bugs/K22-heal-at-24-nodes-a-core.md): 6,000 nodes at 24 a core heal in 3.6 slots
+- [K23](bugs/K23-large-payload-misses-deadline.md): a timely payload can miss the committee's deadline
+- [K24](bugs/K24-branch-without-votes-waits-for-allowance.md): a winning branch that begins without votes waits for the fork allowance
+- [K25](bugs/K25-half-of-the-stake-gone.md): no restarted node signs while half of the stake is out of reach
+- [K26](bugs/K26-hostile-claims-delay-a-start.md): one hostile key or peer delays a start
+- [K27](bugs/K27-node-exits-on-damage.md): a running node exits on damage that its next start repairs
+- [K28](bugs/K28-repair-restores-whole-chain.md): a repair, or a start without a summary, restores the whole unfinalized chain
+- [K29](bugs/K29-wiped-node-without-a-state-source.md): a wiped node waits if no peer has a state that it trusts (open)
+- [K30](bugs/K30-stalled-disk-stops-head.md): a stalled disk stops the head
+- [K31](bugs/K31-clock-drifts-ahead.md): a clock that drifts ahead locks validators out
+- [K32](bugs/K32-false-duplicate-stop.md): a restored node on a slow clock stops for duplicate keys
+- [K33](bugs/K33-outage-counts-as-leak.md): an outage of the whole network counts as a leak
+- [K34](bugs/K34-slashing-undoes-justification.md): a slashing that undoes a justification orphans the blocks from it on
+- [K35](bugs/K35-period-without-finality.md): The light client stops after a whole period without finality
+- [K36](bugs/K36-joiners-lose-relay-peers.md): simulated joiners lost the peers that bring them blocks (not reproduced)
+- [K37](bugs/K37-install-for-used-keys.md): `keys install` claims that used keys have never signed
+- [K40](bugs/K40-old-forks-grow-memory.md): forks of old blocks grow fork choice without a bound
+- [K41](bugs/K41-peer-makes-head-thread-read.md): a peer without keys makes the head thread read from disk
+- [K42](bugs/K42-saved-votes-refill-budget.md): saved votes refill the regeneration budget without a limit
+- [K43](bugs/K43-backfill-reservations.md): backfill's 96 MiB did not shrink with the shared budget
+- [K44](bugs/K44-disk-use-has-no-bound.md): disk use has no bound (a limit of the design)
+- [K45](bugs/K45-stand-in-signatures.md): anyone can forge a signature of the stand-in scheme
+- [K46](bugs/K46-block-forwarded-before-transition.md): a slot's first block is forwarded before its state transition
+- [K47](bugs/K47-genesis-keys-are-trusted.md): a node does not check the keys of its genesis state
+- [K48](bugs/K48-checkpoint-source-is-trusted.md): a checkpoint URL or file alone is trusted entirely (a limit of the design)
+- [K49](bugs/K49-false-clock-hides-staleness.md): A server's false clock hid that it was stale
+- [K50](bugs/K50-free-identities.md): identities are free, and bans are short
+- [K51](bugs/K51-unverified-route-claims.md): delays and capacities in stripe routes are unverified claims
+- [K52](bugs/K52-slow-statuses-extend-false-claims.md): two slow peers extend the time for which a false claim reserves its data
+- [K53](bugs/K53-presence-cost.md): one presence request costs every node a round of signatures
+- [K54](bugs/K54-api-without-authentication.md): The API does not tell clients apart
+- [K55](bugs/K55-bids-are-not-paid.md): bids are not paid, so withholding costs a builder little
+- [K56](bugs/K56-slasher-limits.md): the slasher misses long surround votes, and offenders beyond 4,096
+- [K60](bugs/K60-best-update-names-lower-finality.md): A period's best update can name lower finality after a reorganization
+- [K61](bugs/K61-partial-list-of-heads.md): The list of heads could be partial
+- [K62](bugs/K62-permanent-absence-gets-503.md): data that a node will never have gets 503 (breaks no promise)
+- [K63](bugs/K63-retention-beyond-all-peers.md): a retention beyond that of all peers is never complete (breaks no promise)
+- [K64](bugs/K64-additive-view-digest.md): the view digest is a sum of hashes
+- [K65](bugs/K65-uplink-estimate-too-high.md): blocks wait behind history when the uplink's estimate is too high
+- [K66](bugs/K66-durability-fixes-never-ran.md): three durability fixes had never run against their fault
+- [K67](bugs/K67-two-unexplained-delays.md): two unexplained delays at a start
+- [K68](bugs/K68-documents-contradict.md): the documents contradicted each other in twelve places
+- [K70](bugs/K70-lost-finalizing-block.md): `stale-peers` 23183130 reverts a follower's finality
+- [K71](bugs/K71-false-stop-seed.md): `clock-restore` 23180275 stops for duplicate keys
+- [K72](bugs/K72-false-stop-seed.md): `clock-restore` 27000531 stops for duplicate keys
+- [K73](bugs/K73-adopted-floor-digest.md): view digests differ after one node has adopted its floor
+- [K74](bugs/K74-commands-starve-the-socket.md): a stream of commands stops the network thread's packets
+- [K75](bugs/K75-refusal-test-fails-under-load.md): The test of refusals failed under load
+- [K76](bugs/K76-unknown-blocks-fails-under-load.md): `floods/unknown-blocks` fails under load
+- [K77](bugs/K77-old-votes-pause-failed-once.md): `pauses/old-votes` failed once under load
+- [K78](bugs/K78-overloaded-machine.md): lost epochs and slow heals on an overloaded machine
+- [K79](bugs/K79-outside-script-failed-once.md): `outside_script_…` failed once under load
+- [K80](bugs/K80-loosened-clock-test.md): the test of a corrected clock allowed a lost epoch
+- [K81](bugs/K81-window-test-was-loosened.md): the test of the source window had been loosened
+- [K82](bugs/K82-late-stripe-test.md): no test showed in a network that late-stripe reports save repairs
+- [K83](bugs/K83-lease-tests.md): two tests of leases were changed after failures
+- [K84](bugs/K84-tcp-share-seeds.md): the test beside TCP ran only seeds that pass
+- [K85](bugs/K85-extra-seeds.md): simulator tests run extra seeds, and planted bugs get 96
+- [K86](bugs/K86-restart-scenarios-were-changed.md): two restart scenarios had been changed after a failure
+- [K87](bugs/K87-scenarios-changed-after-failures.md): four scenarios had been changed after a failure
+- [K88](bugs/K88-heal-after-slow-restart.md): a node in a test of a long partition never became current
+- [K89](bugs/K89-datagram-order-test.md): the test of the datagrams' order fails under load
+- [K90](bugs/K90-excused-restores.md): the simulator excuses restores beside a stale majority
+- [K91](bugs/K91-excused-slow-clocks.md): the simulator excuses every start on a slow clock
+- [K92](bugs/K92-excused-blank-nodes.md): the simulator excuses blank nodes before genesis, and false duplicate stops
+- [K93](bugs/K93-checker-rules-after-failures.md): three rules that the simulator gained after failures
+- [K94](bugs/K94-convergence-exceptions.md): the simulator's check of P5 has exceptions
+- [K95](bugs/K95-digests-and-floods.md): the simulator never compares digests in a run with a flood
+- [K96](bugs/K96-unchecked-after-damage.md): the simulator stops checking durability after any damage
+- [K97](bugs/K97-simulator-scope.md): the simulator's scenarios have limits
+- [K98](bugs/K98-devnet-excuses-of-convergence.md): The devnet checker's excuses of convergence
+- [K99](bugs/K99-first-head-without-running-peer.md): The devnet checker compared no first head after a restart of all nodes
+- [K100](bugs/K100-devnet-excuses-of-loss.md): The devnet checker's excuses of lost history and early full heads
+- [K101](bugs/K101-devnet-excuses-of-answers.md): The devnet checker's excuses of answers
+- [D4 and D5](bugs/D4-D5-builder-documents.md): The documents disagreed about the builder

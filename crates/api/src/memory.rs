@@ -449,7 +449,7 @@ mod tests {
         }
     }
 
-    /// Expected failure: `journal/F249-slow-downloads-block-others.md`.
+    /// Expected failure: `journal/bugs/F249-slow-downloads-block-others.md`.
     #[tokio::test(start_paused = true)]
     #[should_panic(expected = "16 slow downloads block another")]
     async fn many_slow_downloads_leave_room_for_a_fast_one() {

@@ -592,7 +592,7 @@ async fn hanging_dns_lookup_does_not_delay_the_exit() {
     network.expect_success(command.env("HOSTALIASES", path).spawn().unwrap(), &["a"]).await;
 }
 
-/// Expected failure: `journal/F312-slow-builder-clock.md`.
+/// Expected failure: `journal/bugs/F312-slow-builder-clock.md`.
 #[tokio::test]
 #[should_panic(expected = "the bid is late")]
 async fn publisher_with_a_slow_clock_bids_in_time() {

@@ -151,7 +151,7 @@ async fn errors_hide_the_token_of_a_url_that_is_a_valid_path() {
     }
 }
 
-/// Expected failure: `journal/F171-url-in-another-option.md`.
+/// Expected failure: `journal/bugs/F171-url-in-another-option.md`.
 #[tokio::test]
 #[should_panic(expected = "the token is logged")]
 async fn errors_hide_the_token_after_a_host_without_a_dot() {

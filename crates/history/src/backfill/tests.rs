@@ -436,7 +436,7 @@ fn connect_holder(scheduler: &mut Scheduler, byte: u8, now: Duration) -> PeerId 
     peer
 }
 
-/// Expected failure: `journal/F360-trial-probe-drops-straggler-mark.md`.
+/// Expected failure: `journal/bugs/F360-trial-probe-drops-straggler-mark.md`.
 #[test]
 #[should_panic(expected = "F360: the straggler is not repeated")]
 fn straggler_is_repeated_after_its_copy_fails_during_a_trial_probe() {

@@ -36,7 +36,7 @@ async fn bid_waits_for_its_record_until_the_deadline() {
     assert_eq!([measure_bid_seconds(1).await, measure_bid_seconds(3).await], [1, 2]);
 }
 
-/// Expected failure: `journal/F241-bid-precedes-its-record.md`.
+/// Expected failure: `journal/bugs/F241-bid-precedes-its-record.md`.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the bid leaves before its record is durable")]
 async fn bid_waits_for_its_record_on_a_slow_disk() {

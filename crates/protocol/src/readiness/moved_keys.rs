@@ -1,5 +1,5 @@
 //! Keys that move between nodes. Only their former node is certain to hold the chain of their last votes,
-//! so their new node asks its peers to confirm the removal. See `journal/F147-moved-keys-are-own-evidence.md`.
+//! so their new node asks its peers to confirm the removal. See `journal/bugs/F147-moved-keys-are-own-evidence.md`.
 
 use cassowary_storage::KeyStore;
 use cassowary_types::{Gwei, ValidatorIndex};

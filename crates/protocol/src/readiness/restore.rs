@@ -1,4 +1,4 @@
-//! What the node's directories show of a restore. See `journal/K1-restored-majority.md`.
+//! What the node's directories show of a restore. See `journal/bugs/K1-restored-majority.md`.
 
 use cassowary_storage::{KeyStore, ValidatorKey, VoteBounds};
 use cassowary_types::{Epoch, Slot};

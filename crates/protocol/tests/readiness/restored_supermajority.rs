@@ -1,5 +1,5 @@
 //! One node with over two thirds of the stake is restored from an old backup. It can have finalized alone,
-//! so the other stake does not show what it has lost. See `journal/F140-restored-supermajority-waits.md`.
+//! so the other stake does not show what it has lost. See `journal/bugs/F140-restored-supermajority-waits.md`.
 
 use crate::copies::accept_copy;
 use crate::network::Network;

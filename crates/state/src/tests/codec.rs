@@ -100,7 +100,7 @@ fn anchor_round_trips_with_and_without_keys() {
     assert!(matches!(error, AnchorError::WrongNetwork { .. }));
 }
 
-/// Expected failure: `journal/F342-export-of-damaged-download.md`.
+/// Expected failure: `journal/bugs/F342-export-of-damaged-download.md`.
 #[test]
 #[should_panic(expected = "F342: a damaged signature passes")]
 fn damaged_block_signature_is_detected_without_keys() {

@@ -89,7 +89,7 @@ fn lost_suffix_file_is_reported_and_replaced_by_its_chunk() {
     check_lost_suffix_file(None);
 }
 
-/// Expected failure: `journal/F344-lost-suffix-file.md`.
+/// Expected failure: `journal/bugs/F344-lost-suffix-file.md`.
 #[test]
 #[should_panic(expected = "the damage is not reported once")]
 fn lost_suffix_file_without_retained_payloads_is_reported() {

@@ -89,7 +89,7 @@ fn rejoin_keeps_the_blocks_that_wait_for_their_join_chunk() {
     }
 }
 
-/// Expected failure: `journal/F341-rejoin-deletes-blocks-of-join-chunk.md`.
+/// Expected failure: `journal/bugs/F341-rejoin-deletes-blocks-of-join-chunk.md`.
 #[test]
 #[should_panic(expected = "F341: the block of slot 220 is not served")]
 fn rejoin_keeps_the_blocks_of_a_join_chunk_whose_end_was_not_finalized() {

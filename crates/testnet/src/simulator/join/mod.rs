@@ -228,7 +228,7 @@ mod tests {
         );
     }
 
-    /// Expected failure: `journal/F258-probes-share-a-slow-downlink.md`.
+    /// Expected failure: `journal/bugs/F258-probes-share-a-slow-downlink.md`.
     #[test]
     #[should_panic(expected = "F258: a join beside 32 holders is slow")]
     fn many_holders_do_not_delay_a_join_on_a_slow_downlink() {

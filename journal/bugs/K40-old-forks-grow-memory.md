@@ -1,0 +1,26 @@
+# K40: forks of old blocks grow fork choice without a bound
+
+The project's own measurements listed it. While finality stalls, validators that sign one fork of a much older block in each slot add up to 5 MiB a day. It is open.
+
+## The attempt
+
+[unfinalized-memory.md](../unfinalized-memory.md#forks-of-old-blocks) names a fix that had not been tried: keep only the best of a node's children without weight in memory. An experiment measured the most that it can save. Each fold dropped
+every old leaf without weight that had such a sibling with a higher root, and did not even store it. Blocks in memory, in `tests/rule/old_forks.rs`:
+
+| The fork's parent | 15,000 slots | 30,000 | 60,000 |
+| --- | --- | --- | --- |
+| Genesis, before | 11,594 | 26,488 | 56,560 |
+| Genesis, with only the best child | 1,354 | 1,144 | 1,264 |
+| The block at half the slot, before | 17,049 | 39,439 | 84,503 |
+| The block at half the slot, with only the best child | 11,929 | 26,767 | 56,855 |
+
+So it bounds forks of one parent, and the journal was wrong to call it a bound: an attacker takes another parent each time, and each fork is its parent's best. The change was not kept.
+
+A bound has to move such a fork out of memory together with its parent, and bring it back when a descent without weight reaches that parent. A fork that had a vote while its interval was folded is then part of that interval's
+records. Unfolding an interval would bring back its forks, their parents' intervals, and so on, so the peak would remain. That needs a tree whose nodes are paged one by one, in place of folding.
+
+## The documents
+
+`docs/limits.md` said that no peer can make a node use unbounded memory, and `docs/promises.md` assumed this attack away. The promise now stands without that assumption, and both name this as an open bug.
+
+Expected to fail: `forks_of_old_blocks_leave_memory`.
