@@ -179,11 +179,6 @@ impl BeaconState {
         self.resolve_checkpoint(self.compute_finality().justified)
     }
 
-    /// Returns the checkpoint that the end of the epoch would finalize without more votes. O(1).
-    pub fn get_unrealized_finalized_checkpoint(&self) -> Checkpoint {
-        self.resolve_checkpoint(self.compute_finality().finalized)
-    }
-
     /// Returns one entry of `compute_vote_weights`.
     pub fn get_vote_weight(&self, index: usize) -> Gwei {
         let increments = u64::from(self.columns.effective_balances.get(index));

@@ -16,10 +16,6 @@ pub fn install_memory_budget(read_free_bytes: impl Fn() -> isize + Send + Sync +
     _ = READ_FREE_BYTES.set(Box::new(read_free_bytes));
 }
 
-pub fn is_over_budget() -> bool {
-    READ_FREE_BYTES.get().is_some_and(|read_free_bytes| read_free_bytes() < 0)
-}
-
 #[derive(Clone, Copy, Debug)]
 pub struct PoolLimit {
     pub guaranteed_bytes: usize,

@@ -4,7 +4,6 @@ use axum::Extension;
 use axum::extract::State;
 use cassowary_light_client::HistoryRecord;
 use cassowary_storage::{HistoryError, MAX_RECORD_RANGE_SLOTS, read_from_page_cache};
-use cassowary_types::constants::SLOTS_PER_PERIOD;
 use cassowary_types::{Root, Slot};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
@@ -139,19 +138,6 @@ fn convert_error(
         }
         (HistoryError::NotYetVerified, Some(root)) if server.is_verified(slot) => {
             server.request_root(root, address);
-            // Peers before 0.5.1 look up no root. It lies between `slot` and the anchor's
-            // `block_roots`, usually near one.
-            let coverage = server.history.get_coverage();
-            let find_range =
-                |slot| coverage.get_verified_ranges().iter().find(|it| it.contains(&slot));
-            server.request_slot(find_range(slot).map_or(slot, |range| range.end() + 1));
-            let anchor_slot = coverage.get_anchor_header().map_or(0, |header| header.slot);
-            let last_slot = anchor_slot.saturating_sub(SLOTS_PER_PERIOD);
-            let last_slot =
-                find_range(last_slot).map_or(last_slot, |it| it.start().saturating_sub(1));
-            if last_slot > slot {
-                server.request_slot(last_slot);
-            }
             ApiError::NotYetVerified(format!("the proof of slot {slot} against {root}"))
         }
         (error, _) => server.convert_slot_error(error, slot),

@@ -80,9 +80,6 @@ pub struct Arguments {
     /// The node dials until it has this many peers, and accepts three times as many.
     #[arg(long, value_name = "COUNT", default_value_t = DEFAULT_TARGET_PEER_COUNT, value_parser = clap::value_parser!(u16).range(1..=256))]
     target_peers: u16,
-    /// Accepted for the command lines of 0.3.0.
-    #[arg(long, hide = true, value_parser = ["relay"])]
-    dissemination: Option<String>,
     /// Slots of blocks to backfill before the checkpoint.
     #[arg(long, value_name = "SLOTS|all", default_value = "all")]
     history_slots: SlotCount,

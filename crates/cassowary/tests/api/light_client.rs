@@ -169,17 +169,25 @@ async fn start_long_history_holder() -> (TestNode, BTreeMap<u64, Root>) {
 }
 
 #[tokio::test]
-async fn trusted_root_before_the_anchors_block_roots_is_searched_from_both_ends() {
+async fn trusted_root_before_the_anchors_block_roots_is_looked_up() {
     let (holder, roots) = start_long_history_holder().await;
     // The slot is in chunk 2, and the anchor's `block_roots` begin in chunk 48.
-    for root in [roots[&5], roots[&45]] {
+    for root_index in [5, 45] {
+        let root = roots[&root_index];
         let anchor = holder.chain.get_finalized_anchor();
         let mut joiner = TestNode::start(&holder.config, anchor, true).await;
         let path = format!("/cassowary/v1/history/600?trusted_root={root}");
         let mut fetched_indices = BTreeSet::new();
         while joiner.client.get_bytes(&path).await.is_err() {
             let previous_count = fetched_indices.len();
-            while let Ok(slot) = joiner.requested_slots.try_recv() {
+            let mut slots =
+                Vec::from_iter(std::iter::from_fn(|| joiner.requested_slots.try_recv().ok()));
+            // The history service asks a peer for the slot of a requested root.
+            while let Ok(request) = joiner.requested_roots.try_recv() {
+                assert_eq!(request.root, root);
+                slots.push(root_index * 256);
+            }
+            for slot in slots {
                 // Backfill also prioritizes the chunk of the slot's child.
                 for index in [slot / 256, (slot + 32) / 256] {
                     if fetched_indices.insert(index) {
@@ -189,9 +197,8 @@ async fn trusted_root_before_the_anchors_block_roots_is_searched_from_both_ends(
             }
             assert!(fetched_indices.len() > previous_count, "stuck with {fetched_indices:?}");
         }
-        assert!(fetched_indices.len() <= 10, "fetched the chunks {fetched_indices:?}");
+        assert!(fetched_indices.len() <= 5, "fetched the chunks {fetched_indices:?}");
         assert_eq!(joiner.get_json(&path).await, holder.get_json(&path).await);
-        assert_eq!(joiner.requested_roots.try_recv().map(|it| it.root), Ok(root));
     }
 }
 

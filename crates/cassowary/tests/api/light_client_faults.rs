@@ -460,7 +460,7 @@ async fn concurrent_clients_share_a_state_file() {
             assert_success_without_forgery(output, "trusted ");
         }
     };
-    // A client of release 0.4.0 is about to rename this file.
+    // Another program is about to rename this file.
     let other_path = directory.path().join("state.tmp");
     std::fs::write(&other_path, "other").unwrap();
     join_all((0..4).map(run_clients)).await;

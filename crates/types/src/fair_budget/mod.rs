@@ -101,7 +101,7 @@ impl<Key: Ord + Copy, Item> FairBudget<Key, Item> {
 
     /// Returns the item that `pop` would take.
     pub fn peek(&self) -> Option<(Key, &Item)> {
-        let (_, _, key) = self.select_key(|_, _, _| true)?;
+        let (_, _, key) = self.select_key(|_, _| true)?;
         Some((key, self.accounts.get(&key)?.items.front()?))
     }
 
@@ -112,35 +112,7 @@ impl<Key: Ord + Copy, Item> FairBudget<Key, Item> {
 
     /// Like `pop`, but skips keys until `is_ready` accepts one. It gets the key and its held amount.
     /// A skipped key keeps its position.
-    pub fn pop_if(&mut self, mut is_ready: impl FnMut(Key, usize) -> bool) -> Option<(Key, Item)> {
-        self.pop_selected(|key, held_amount, _| is_ready(key, held_amount))
-    }
-
-    /// Like `pop_if`, but `is_ready` gets the key's oldest item.
-    pub fn pop_matching(
-        &mut self,
-        mut is_ready: impl FnMut(Key, &Item) -> bool,
-    ) -> Option<(Key, Item)> {
-        self.pop_selected(|key, _, item| is_ready(key, item))
-    }
-
-    /// Returns the oldest item of each key.
-    pub fn iter_oldest_items(&self) -> impl Iterator<Item = (Key, &Item)> {
-        self.accounts.iter().filter_map(|(key, account)| Some((*key, account.items.front()?)))
-    }
-
-    /// Removes the oldest items of each key for as long as `is_match` holds. Keys keep their charges.
-    pub fn extract_oldest_if(&mut self, is_match: impl Fn(&Item) -> bool) -> Vec<Item> {
-        Vec::from_iter(std::iter::from_fn(|| {
-            let (key, _) = self.iter_oldest_items().find(|(_, item)| is_match(item))?;
-            self.update_account(key, |account| account.items.pop_front())
-        }))
-    }
-
-    fn pop_selected(
-        &mut self,
-        is_ready: impl FnMut(Key, usize, &Item) -> bool,
-    ) -> Option<(Key, Item)> {
+    pub fn pop_if(&mut self, is_ready: impl FnMut(Key, usize) -> bool) -> Option<(Key, Item)> {
         let (standing, key_time, key) = self.select_key(is_ready)?;
         let group = &mut self.groups[standing as usize];
         group.key_time = group.key_time.max(key_time);
@@ -166,11 +138,6 @@ impl<Key: Ord + Copy, Item> FairBudget<Key, Item> {
         // Without this step, keys that are replaced after one item would always be first.
         group.key_time += cost / key_count as VirtualTime;
         group.group_time += cost / group_weight as VirtualTime;
-    }
-
-    /// Delays `key` as a charge of `amount` would. Nothing was consumed, so idle keys keep their start.
-    pub fn penalize(&mut self, key: Key, amount: usize) {
-        self.update_account(key, |it| it.position.0 += (amount as VirtualTime) << FRACTION_BITS);
     }
 
     /// Charges `amount` and counts it against the capacity until `release`.
@@ -211,7 +178,7 @@ impl<Key: Ord + Copy, Item> FairBudget<Key, Item> {
 
     fn select_key(
         &self,
-        mut is_ready: impl FnMut(Key, usize, &Item) -> bool,
+        mut is_ready: impl FnMut(Key, usize) -> bool,
     ) -> Option<(Standing, VirtualTime, Key)> {
         let free_amount = self.capacity.saturating_sub(self.get_held_amount());
         let mut standings = [Standing::Established, Standing::New];
@@ -219,13 +186,12 @@ impl<Key: Ord + Copy, Item> FairBudget<Key, Item> {
         standings.into_iter().find_map(|standing| {
             let group = &self.groups[standing as usize];
             let (position, key) = group.waiting_keys.iter().find(|(_, key)| {
-                let Some(&Account { held_amount, ref items, .. }) = self.accounts.get(key) else {
+                let Some(&Account { held_amount, .. }) = self.accounts.get(key) else {
                     return false;
                 };
                 let counted_amount =
                     if standing == Standing::New { group.held_amount } else { held_amount };
-                counted_amount < free_amount
-                    && items.front().is_some_and(|item| is_ready(**key, held_amount, item))
+                counted_amount < free_amount && is_ready(**key, held_amount)
             })?;
             Some((standing, position.0, *key))
         })

@@ -56,9 +56,6 @@ pub struct Arguments {
     /// Builders send nothing before the reveal: `payloads.sealed_share = 0`.
     #[arg(long)]
     unsealed: bool,
-    /// Accepted for the command lines of 0.3.0.
-    #[arg(long, hide = true, value_parser = ["relay"])]
-    dissemination: Option<String>,
     /// Holds data directories, logs and the report. Its previous run is deleted.
     #[arg(long, default_value = "devnet")]
     dir: PathBuf,

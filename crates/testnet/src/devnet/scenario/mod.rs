@@ -47,7 +47,6 @@ pub struct Scenario {
     pub boot_nodes: Vec<String>,
     /// How many of the boot nodes each process dials.
     pub boot_nodes_per_process: usize,
-    pub dissemination: Dissemination,
     pub payloads: PayloadLoad,
     pub votes: VoteLoad,
     pub sites: Sites,
@@ -99,14 +98,6 @@ pub struct Checks {
     pub min_counts: BTreeMap<String, u64>,
 }
 
-/// The key `dissemination` remains for the scenarios of 0.3.0.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum Dissemination {
-    #[default]
-    Relay,
-}
-
 impl Default for Scenario {
     fn default() -> Self {
         Self {
@@ -122,7 +113,6 @@ impl Default for Scenario {
             history_payload_bytes: None,
             boot_nodes: Vec::new(),
             boot_nodes_per_process: 4,
-            dissemination: Dissemination::default(),
             payloads: PayloadLoad::default(),
             votes: VoteLoad::default(),
             sites: Sites::default(),
