@@ -505,3 +505,24 @@ fn compressed_frames_round_trip_and_those_beyond_the_ratio_are_refused() {
     let compressed = [&[2], &plain[..2], &zstd::bulk::compress(&plain[2..], 1).unwrap()].concat();
     assert_eq!(Frame::decode(compressed.into()), None);
 }
+
+#[test]
+fn unsubscribed_topic_is_withdrawn_from_peers_and_no_longer_delivered() {
+    let (mut fixture, topic) = (Fixture::new(), Topic::SubnetVote(5));
+    for is_subscribed in [true, false] {
+        match is_subscribed {
+            true => fixture.relay.subscribe_topic(topic),
+            false => fixture.relay.unsubscribe_topic(topic),
+        }
+        let body = Bytes::from(vec![u8::from(is_subscribed)]);
+        fixture.send_frame(PEERS[0], Frame::Messages(vec![(topic, body)]));
+        let (frames, mut messages) = fixture.advance_time();
+        messages.extend(fixture.advance_time().1);
+        assert_eq!(messages.len(), usize::from(is_subscribed));
+        let interests = frames.iter().filter_map(|(_, frame)| match frame {
+            Frame::Interest { subscribed, .. } => Some(subscribed & 1 << 5 != 0),
+            _ => None,
+        });
+        assert_eq!(Vec::from_iter(interests), [is_subscribed; 2]);
+    }
+}

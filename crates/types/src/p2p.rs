@@ -42,6 +42,8 @@ pub enum Topic {
     ProposerSlashing,
     /// `AttesterSlashing`.
     AttesterSlashing,
+    /// `SignedOperation`. A node subscribes to it only from chain version 2 on.
+    Operation,
 }
 
 impl Topic {
@@ -54,7 +56,7 @@ impl Topic {
             Self::Seal | Self::SealKey => {
                 const { crate::SIGNED_SEAL_BYTES + size_of::<crate::Root>() }
             }
-            Self::SubnetVote(_) | Self::Aggregate => 4608,
+            Self::SubnetVote(_) | Self::Aggregate | Self::Operation => 4608,
             Self::Bid | Self::PtcVote | Self::SyncVote | Self::ProposerSlashing => 512,
         }
     }
@@ -189,6 +191,8 @@ pub struct OutboundRequest {
 #[derive(Clone, Debug)]
 pub enum NetworkCommand {
     Subscribe(Topic),
+    /// Messages of the topic that peers have already sent can still arrive.
+    Unsubscribe(Topic),
     /// May repeat a message that was received earlier with the verdict `Ignore`.
     Publish {
         topic: Topic,

@@ -18,6 +18,13 @@ impl NetworkCore {
         }
     }
 
+    pub(super) fn unsubscribe_topic(&mut self, topic: Topic) {
+        self.relay.unsubscribe_topic(topic);
+        if let Topic::SubnetVote(subnet) = topic {
+            self.manager.unsubscribe_subnet(subnet);
+        }
+    }
+
     pub(super) fn publish_message(&mut self, topic: Topic, body: Bytes) {
         if body.len() > topic.get_max_message_bytes() {
             tracing::error!(?topic, byte_count = body.len(), "cannot publish an oversized message");

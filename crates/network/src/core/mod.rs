@@ -217,6 +217,7 @@ impl NetworkCore {
         self.set_time(now);
         match command {
             NetworkCommand::Subscribe(topic) => self.subscribe_topic(topic),
+            NetworkCommand::Unsubscribe(topic) => self.unsubscribe_topic(topic),
             NetworkCommand::Publish { topic, body } => self.publish_message(topic, body),
             NetworkCommand::ReportVerdict { id, verdict } => self.apply_verdict(id, verdict),
             NetworkCommand::Request(request) => self.send_request(channel, request),

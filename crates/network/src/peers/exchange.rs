@@ -18,6 +18,10 @@ impl PeerManager {
         self.search.restart();
     }
 
+    pub fn unsubscribe_subnet(&mut self, subnet: u8) {
+        self.record.subnets &= !1u64.checked_shl(subnet.into()).unwrap_or(0);
+    }
+
     pub fn advertise_history(&mut self, coverage: HistoryCoverage) {
         self.record.set_history(coverage);
     }

@@ -25,7 +25,7 @@ pub(super) enum Class {
     Bid,
     SubnetVote,
     Aggregate,
-    /// Sync votes, and PTC votes beyond the majority. Only the next block needs them, so they
+    /// Sync votes, operations, and PTC votes beyond the majority. Only the next block needs them, so they
     /// make most hops in the batches of other classes.
     Background,
 }
@@ -110,6 +110,7 @@ impl Relay {
             Bid => Class::Bid,
             SubnetVote(_) => Class::SubnetVote,
             Aggregate => Class::Aggregate,
+            Operation => Class::Background,
         }
     }
 

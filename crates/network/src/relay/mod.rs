@@ -238,6 +238,11 @@ impl Relay {
         self.is_selection_due = true;
     }
 
+    pub fn unsubscribe_topic(&mut self, topic: Topic) {
+        self.subscribed &= !get_topic_mask(topic);
+        self.is_selection_due = true;
+    }
+
     fn send_frame(&mut self, index: PeerIndex, frame: &Frame) {
         self.send_encoded_frame(index, frame.encode());
     }

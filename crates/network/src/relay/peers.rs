@@ -24,7 +24,7 @@ pub(super) type PeerIndex = u32;
 const BLOCK_PROVIDER_COUNTS: (usize, usize) = (4, 2);
 /// With three and a fifth of the relays faulty, 0.8% of the nodes would have no honest one.
 const PTC_PROVIDER_COUNTS: (usize, usize) = (3, 1);
-/// The same for bids, aggregates and sync votes.
+/// The same for bids, aggregates, sync votes and operations.
 const VOTE_PROVIDER_COUNTS: (usize, usize) = (2, 1);
 const SUBNET_PROVIDER_COUNTS: (usize, usize) = (0, 3);
 /// The range of the backoff of a provider that has delivered nothing.
@@ -112,7 +112,7 @@ fn get_block_group() -> TopicMask {
 /// connection, so it never waits for the block.
 fn iter_groups(subscribed: TopicMask) -> impl Iterator<Item = TopicMask> {
     use Topic::*;
-    let vote_group = [Bid, Aggregate, SyncVote].map(get_topic_mask).iter().sum();
+    let vote_group = [Bid, Aggregate, SyncVote, Operation].map(get_topic_mask).iter().sum();
     let subnets = (0..MAX_SUBNET_COUNT as u8).map(|subnet| get_topic_mask(SubnetVote(subnet)));
     let groups =
         [get_block_group(), get_topic_mask(PtcVote), vote_group].into_iter().chain(subnets);

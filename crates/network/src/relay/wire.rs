@@ -17,7 +17,7 @@ pub type ContentId = u128;
 pub type TopicMask = u128;
 
 /// The topics after the subnets. A payload travels as its header and shards, so it has no index.
-const GLOBAL_TOPICS: [Topic; 10] = [
+const GLOBAL_TOPICS: [Topic; 11] = [
     Topic::Block,
     Topic::PayloadHeader,
     Topic::ProposerSlashing,
@@ -28,6 +28,7 @@ const GLOBAL_TOPICS: [Topic; 10] = [
     Topic::SyncVote,
     Topic::Seal,
     Topic::SealKey,
+    Topic::Operation,
 ];
 /// The metric label and the traffic class of each kind byte. An offer follows the shards that were
 /// pushed before it, so that its receiver does not request those again.

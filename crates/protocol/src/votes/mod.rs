@@ -171,7 +171,8 @@ impl Pools {
             | Topic::PayloadHeader
             | Topic::SealedPayload
             | Topic::Seal
-            | Topic::SealKey => Err(GossipOutcome::Ignore.into()),
+            | Topic::SealKey
+            | Topic::Operation => Err(GossipOutcome::Ignore.into()),
             _ if is_presence(topic, bytes) => {
                 self.presence.insert(chain, &mut self.verifier, topic, bytes)
             }
