@@ -1,7 +1,7 @@
 //! The server's entry point, and the state that its routes share.
 
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
-use std::sync::{Arc, OnceLock};
 
 use arc_swap::ArcSwap;
 use cassowary_network::Network;
@@ -10,7 +10,6 @@ use cassowary_protocol::history::RootRequest;
 use cassowary_storage::{ChainStore, HistoryError, HistoryReader};
 use cassowary_types::{
     LightClientFinalityUpdate, LightClientOptimisticUpdate, NetworkConfig, Root, Slot,
-    ValidatorIndex,
 };
 use metrics_exporter_prometheus::PrometheusHandle;
 use tokio::net::TcpListener;
@@ -50,8 +49,6 @@ pub(crate) struct Server {
     pub events: EventHub,
     pub finality_update: EncodingCache<LightClientFinalityUpdate>,
     pub optimistic_update: EncodingCache<LightClientOptimisticUpdate>,
-    /// Built by the first request that names a public key. The registry is fixed at genesis.
-    pub indices_by_key_hash: OnceLock<Vec<ValidatorIndex>>,
     /// The lowest attested slot of the next `light_client_optimistic_update` event.
     pub next_attested_slot: AtomicU64,
     /// The highest finalized epoch that `finality_checkpoints` can have given for a head's state.
@@ -94,7 +91,6 @@ pub async fn serve(listener: TcpListener, context: ApiContext) {
         events: EventHub::new(max_connection_count * MAX_SUBSCRIBER_COUNT / MAX_CONNECTION_COUNT),
         finality_update: EncodingCache::default(),
         optimistic_update: EncodingCache::default(),
-        indices_by_key_hash: OnceLock::new(),
         next_attested_slot: AtomicU64::new(0),
         min_head_state_epoch: AtomicU64::new(context.start_finalized_epoch),
         bid_cache: BidCache::new(MAX_FORK_CHOICE_BLOCK_COUNT),

@@ -47,7 +47,7 @@ pub fn start_caching_keys(
             lower_priority();
             let keys = (registry.get_builder_keys().iter())
                 .chain(registry.iter_validator_keys(next_signers.iter().copied()))
-                .chain(registry.get_validator_keys());
+                .chain(registry.get_validator_keys().iter());
             keys.skip(thread_index).step_by(thread_count).for_each(|key| scheme.cache_key(key));
         })
     };
@@ -73,7 +73,9 @@ mod tests {
         let committees = [19, 20, 21].map(|slot| state.get_committee(slot).unwrap().to_vec());
         assert!(list_next_signers(state, 20)[512..].starts_with(&committees.concat()));
 
-        let keys = [registry.get_validator_keys(), registry.get_builder_keys()].concat();
+        let keys = [registry.get_validator_keys(), registry.get_builder_keys()]
+            .map(|it| it.to_vec())
+            .concat();
         assert!(!keys.iter().all(|key| scheme.is_key_cached(key)));
         // The state knows no committee of this slot.
         let threads = start_caching_keys(state, 1_000_000, scheme).unwrap();

@@ -30,7 +30,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             GenesisOptions { validator_count, signature_scheme: scheme, ..Default::default() };
         let mut builder = ChainBuilder::with_options(&options);
         let registry = builder.get_state().get_registry().clone();
-        let keys = registry.get_validator_keys();
+        let keys = registry.get_validator_keys().to_vec();
         let create_set = |index: usize| {
             let message = Root::left_padding_from(&index.to_be_bytes());
             let signature = scheme.sign(&derive_secret_key(options.seed, index as u64), message);
@@ -39,7 +39,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         let sets: Vec<_> = (0..SET_COUNT.min(validator_count)).map(create_set).collect();
 
         let start_time = Instant::now();
-        black_box(scheme.aggregate_keys(keys));
+        black_box(scheme.aggregate_keys(&keys));
         println!("  first use of every key: {:?}", start_time.elapsed());
         measure("sign", 8, || {
             (0..8).all(|index| create_set(index).signature == sets[index].signature)

@@ -22,7 +22,7 @@ impl BeaconState {
         let committee = shuffling.get_committee(slot);
         let keys = self.registry.iter_validator_keys(committee.iter().copied());
         if let Some(key) = scheme.aggregate_keys(keys) {
-            let mut entries = self.registry.committee_keys.lock();
+            let mut entries = self.registry.caches.committee_keys.lock();
             entries.truncate(MAX_CACHED_COMMITTEE_KEY_COUNT - 1);
             entries.push_front(((shuffling.get_id(), slot), key));
         }
@@ -42,7 +42,8 @@ impl BeaconState {
             return None;
         }
         let id = (shuffling.get_id(), slot);
-        let &(_, key) = self.registry.committee_keys.lock().iter().find(|entry| entry.0 == id)?;
+        let &(_, key) =
+            self.registry.caches.committee_keys.lock().iter().find(|entry| entry.0 == id)?;
         let committee = shuffling.get_committee(slot);
         let (before, rest) = committee.split_at_checked(attestation.first_position as usize)?;
         let (covered, after) = rest.split_at(bits.len().min(rest.len()));

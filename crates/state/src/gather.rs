@@ -10,8 +10,8 @@ const BATCH_SIZE: usize = 128;
 /// A committee's keys are 1.5 KB apart, so each read misses the cache. A loop that only loads
 /// `read_ends` of each key keeps many misses in flight, where the consumer's longer loop would
 /// wait for them a few at a time. See `journal/state-cost.md`.
-pub fn gather_keys<'a, T>(
-    items: &'a [T],
+pub fn gather_keys<'a, T: 'a>(
+    items: &'a (impl std::ops::Index<usize, Output = T> + ?Sized),
     mut indices: impl Iterator<Item = ValidatorIndex> + 'a,
     read_ends: impl Fn(&T) -> u8 + 'a,
 ) -> impl Iterator<Item = &'a T> {

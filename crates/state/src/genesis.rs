@@ -75,7 +75,7 @@ pub fn create_genesis(
         randao_mix: parameters.entropy,
         ..FixedFields::default()
     };
-    let registry = Arc::new(Registry::new(validator_keys, builder_keys));
+    let registry = Arc::new(Registry::from_keys(validator_keys, builder_keys)?);
     let mut state = BeaconState::new(fields, columns, Vec::new(), registry);
     (0..2).for_each(|epoch| state.push_epoch_duties(epoch));
     (0..2).for_each(|period| state.push_sync_committee(period, signature_scheme));

@@ -2,11 +2,11 @@
 
 use cassowary_types::constants::{MAX_PERIOD_COUNT, MAX_VALIDATOR_COUNT, SLOTS_PER_PERIOD};
 use cassowary_types::merkle::{merkleize, merkleize_bytes, merkleize_from_height, mix_in_length};
-use cassowary_types::{Decode, PeriodSummary, Root, TreeHash, hash};
+use cassowary_types::{Decode, PeriodSummary, PublicKey, Root, TreeHash, hash};
 
-use crate::{MAX_BUILDER_COUNT, MAX_PIECE_BYTES};
+use crate::{MAX_BUILDER_COUNT, MAX_LIST_LENGTH, MAX_PIECE_BYTES};
 
-const KEY_BYTES: usize = 48;
+pub const KEY_BYTES: usize = 48;
 const SUMMARY_BYTES: usize = 265;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,7 +48,24 @@ pub const U64_PER_VALIDATOR: ListLayout = ListLayout::new(ItemKind::Packed(8), M
 pub const PARTICIPATION: ListLayout = ListLayout::new(ItemKind::Packed(8), 1 << 16);
 pub const SUMMARIES: ListLayout = ListLayout::new(ItemKind::PeriodSummary, MAX_PERIOD_COUNT);
 pub const VALIDATOR_KEYS: ListLayout = ListLayout::new(ItemKind::PublicKey, MAX_VALIDATOR_COUNT);
+/// Any list of keys in version 2.
+pub const LEDGER_KEYS: ListLayout = ListLayout::new(ItemKind::PublicKey, MAX_LIST_LENGTH);
 pub const BUILDER_KEYS: ListLayout = ListLayout::new(ItemKind::PublicKey, MAX_BUILDER_COUNT);
+
+pub fn decode_keys(bytes: &[u8]) -> impl ExactSizeIterator<Item = PublicKey> {
+    bytes.as_chunks().0.iter().map(|key| PublicKey(key.into()))
+}
+
+/// Returns the root of a tree of `height` whose first leaves are the roots of `keys`.
+pub fn compute_keys_root(keys: &[PublicKey], height: usize) -> Root {
+    let mut blocks = vec![[0; 64]; keys.len()];
+    for (block, key) in blocks.iter_mut().zip(keys) {
+        block[..KEY_BYTES].copy_from_slice(key.0.as_slice());
+    }
+    let mut leaves = vec![0; blocks.len() * 32];
+    hash::hash_blocks(blocks.as_flattened(), &mut leaves);
+    merkleize_bytes(&leaves, height)
+}
 
 impl ListLayout {
     const fn new(kind: ItemKind, limit: usize) -> Self {
@@ -94,15 +111,7 @@ impl ListLayout {
         let height = self.get_piece_height();
         Some(match self.kind {
             ItemKind::Packed(_) => merkleize_bytes(bytes, height),
-            ItemKind::PublicKey => {
-                let mut blocks = vec![[0; 64]; bytes.len() / KEY_BYTES];
-                for (block, key) in blocks.iter_mut().zip(bytes.chunks_exact(KEY_BYTES)) {
-                    block[..KEY_BYTES].copy_from_slice(key);
-                }
-                let mut leaves = vec![0; blocks.len() * 32];
-                hash::hash_blocks(blocks.as_flattened(), &mut leaves);
-                merkleize_bytes(&leaves, height)
-            }
+            ItemKind::PublicKey => compute_keys_root(&Vec::from_iter(decode_keys(bytes)), height),
             ItemKind::PeriodSummary => {
                 let summaries = Vec::<PeriodSummary>::from_ssz_bytes(bytes).ok()?;
                 let leaves: Vec<Root> = summaries.iter().map(TreeHash::tree_hash_root).collect();

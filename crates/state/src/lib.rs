@@ -14,6 +14,7 @@ mod fields;
 mod gather;
 mod genesis;
 mod hashed;
+mod key_list;
 mod layout;
 mod limits;
 mod participation;
@@ -34,8 +35,9 @@ pub use chain_builder::{
 pub use codec::{StateAssembler, StateManifest, VerifiedPiece};
 pub use error::*;
 pub use genesis::{GenesisParameters, create_genesis};
+pub use key_list::KeyList;
 pub use limits::*;
-pub use registry::Registry;
+pub use registry::{KeyCounts, Registry};
 pub use shuffling::{Committee, Shuffling, ShufflingRecord, ShufflingTable};
 pub use state::{BeaconState, Validator};
 pub use transition::{

@@ -1,83 +1,95 @@
-//! The immutable keys of a network.
+//! The keys of validators and builders.
+
+use std::sync::Arc;
 
 use cassowary_types::constants::SELF_BUILD_INDEX;
 use cassowary_types::hash::hash_pair;
-use cassowary_types::{
-    Domain, NetworkConfig, PublicKey, Root, Signature, SignedBeaconBlock, ValidatorIndex,
-};
+use cassowary_types::*;
 
 use crate::committee_key::CommitteeKeys;
 use crate::gather::gather_keys;
-use crate::layout::{BUILDER_KEYS, ListLayout, VALIDATOR_KEYS};
+use crate::layout::{BUILDER_KEYS, LEDGER_KEYS, VALIDATOR_KEYS};
 use crate::shuffling::ShufflingCache;
-use crate::{GenesisError, GenesisParameters};
+use crate::{GenesisError, KeyList, MAX_LIST_LENGTH};
 
-/// Validator and builder keys, shared by all states of a network, with the bounded shuffling cache.
+/// The validator and builder keys of a state. A key gets its index only after finality, so of any two
+/// registries of a network, one is a prefix of the other. They share their chunks and caches.
 pub struct Registry {
-    pub(crate) validators: KeyList,
-    pub(crate) builders: KeyList,
-    pub(crate) shufflings: ShufflingCache<Vec<ValidatorIndex>>,
-    pub(crate) committee_keys: CommitteeKeys,
+    validators: KeyList,
+    builders: KeyList,
+    pub(crate) caches: Arc<Caches>,
     root: Root,
 }
 
-pub(crate) struct KeyList {
-    pub keys: Vec<PublicKey>,
-    pub piece_roots: Vec<Root>,
-    root: Root,
+/// Bounded caches whose entries hold for every state of a network.
+#[derive(Default)]
+pub(crate) struct Caches {
+    pub shufflings: ShufflingCache<Vec<ValidatorIndex>>,
+    pub committee_keys: CommitteeKeys,
 }
 
-pub(crate) fn encode_keys(keys: &[PublicKey], output: &mut Vec<u8>) {
-    output.reserve(size_of_val(keys));
-    keys.iter().for_each(|key| output.extend_from_slice(key.0.as_slice()));
-}
-
-pub(crate) fn decode_keys(bytes: &[u8]) -> impl Iterator<Item = PublicKey> {
-    bytes.as_chunks().0.iter().map(|key| PublicKey(key.into()))
-}
-
-impl KeyList {
-    fn new(keys: Vec<PublicKey>, layout: ListLayout) -> Self {
-        let compute_piece_root = |piece_keys| {
-            let mut bytes = Vec::new();
-            encode_keys(piece_keys, &mut bytes);
-            layout.compute_piece_root(&bytes).expect("every byte string is a key")
-        };
-        let piece_roots: Vec<Root> =
-            keys.chunks(layout.get_piece_items()).map(compute_piece_root).collect();
-        let root = layout.compute_root(keys.len(), &piece_roots, layout.get_piece_height());
-        Self { keys, piece_roots, root }
-    }
+/// The lengths of a registry's lists.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct KeyCounts {
+    pub validators: usize,
+    pub builders: usize,
 }
 
 impl Registry {
     pub fn from_keys(
-        validator_keys: Vec<PublicKey>,
-        builder_keys: Vec<PublicKey>,
+        validator_keys: impl IntoIterator<Item = PublicKey>,
+        builder_keys: impl IntoIterator<Item = PublicKey>,
     ) -> Result<Self, GenesisError> {
-        GenesisParameters::check_counts(validator_keys.len(), builder_keys.len())?;
-        Ok(Self::new(validator_keys, builder_keys))
+        let validators = KeyList::from_iter(validator_keys);
+        if !(1..=MAX_LIST_LENGTH).contains(&validators.len()) {
+            return Err(GenesisError::ValidatorCount(validators.len()));
+        }
+        Ok(Self::new(validators, KeyList::from_iter(builder_keys), Arc::default()))
     }
 
-    /// The key counts must be within their limits.
-    pub(crate) fn new(validator_keys: Vec<PublicKey>, builder_keys: Vec<PublicKey>) -> Self {
-        let validators = KeyList::new(validator_keys, VALIDATOR_KEYS);
-        let builders = KeyList::new(builder_keys, BUILDER_KEYS);
-        let root = hash_pair(validators.root, builders.root);
-        let (shufflings, committee_keys) = Default::default();
-        Self { validators, builders, shufflings, committee_keys, root }
+    pub(crate) fn new(validators: KeyList, builders: KeyList, caches: Arc<Caches>) -> Self {
+        let fits_genesis = VALIDATOR_KEYS.is_valid_length(validators.len())
+            && BUILDER_KEYS.is_valid_length(builders.len());
+        let layouts = if fits_genesis { [VALIDATOR_KEYS, BUILDER_KEYS] } else { [LEDGER_KEYS; 2] };
+        let root =
+            hash_pair(validators.compute_root(layouts[0]), builders.compute_root(layouts[1]));
+        Self { validators, builders, caches, root }
     }
 
-    pub fn get_validator_keys(&self) -> &[PublicKey] {
-        &self.validators.keys
+    /// Returns the registry with further keys.
+    pub fn extend(
+        &self,
+        validator_keys: impl IntoIterator<Item = PublicKey>,
+        builder_keys: impl IntoIterator<Item = PublicKey>,
+    ) -> Self {
+        let (mut validators, mut builders) = (self.validators.clone(), self.builders.clone());
+        validators.extend(validator_keys);
+        builders.extend(builder_keys);
+        Self::new(validators, builders, self.caches.clone())
     }
 
-    pub fn get_builder_keys(&self) -> &[PublicKey] {
-        &self.builders.keys
+    /// Returns the registry of the first `counts` keys, or `None` if it has fewer.
+    pub fn truncate(&self, counts: KeyCounts) -> Option<Self> {
+        let validators = self.validators.copy_prefix(counts.validators);
+        let builders = self.builders.copy_prefix(counts.builders);
+        let prefix = Self::new(validators, builders, self.caches.clone());
+        (prefix.get_counts() == counts).then_some(prefix)
+    }
+
+    pub fn get_counts(&self) -> KeyCounts {
+        KeyCounts { validators: self.validators.len(), builders: self.builders.len() }
+    }
+
+    pub fn get_validator_keys(&self) -> &KeyList {
+        &self.validators
+    }
+
+    pub fn get_builder_keys(&self) -> &KeyList {
+        &self.builders
     }
 
     pub fn get_validator_key(&self, index: u64) -> Option<&PublicKey> {
-        self.validators.keys.get(usize::try_from(index).ok()?)
+        self.validators.get(usize::try_from(index).ok()?)
     }
 
     /// Yields the keys of `indices`, loading them in batches. Use it for a committee's keys.
@@ -88,14 +100,14 @@ impl Registry {
         &'a self,
         indices: impl Iterator<Item = ValidatorIndex> + 'a,
     ) -> impl Iterator<Item = &'a PublicKey> {
-        gather_keys(&self.validators.keys, indices, |key| key.0[0] ^ key.0[47])
+        gather_keys(&self.validators, indices, |key| key.0[0] ^ key.0[47])
     }
 
     /// Returns the builder's key, or the proposer's for a self-built bid.
     pub fn get_bid_signer(&self, builder_index: u64, proposer_index: u64) -> Option<&PublicKey> {
         match builder_index {
             SELF_BUILD_INDEX => self.get_validator_key(proposer_index),
-            _ => self.builders.keys.get(usize::try_from(builder_index).ok()?),
+            _ => self.builders.get(usize::try_from(builder_index).ok()?),
         }
     }
 
@@ -115,7 +127,7 @@ impl Registry {
         }
     }
 
-    /// Returns the hash tree root, which is the network's `genesis_validators_root`.
+    /// Returns a root that identifies both lists. That of the genesis keys is `genesis_validators_root`.
     pub fn get_root(&self) -> Root {
         self.root
     }

@@ -75,7 +75,7 @@ impl Shuffling {
 
     /// Returns whether `get_committee` needs no regeneration.
     pub fn is_cached(&self) -> bool {
-        self.registry.shufflings.contains(self.id)
+        self.registry.caches.shufflings.contains(self.id)
     }
 
     /// Does not regenerate the committees. Uses only `slot % SLOTS_PER_EPOCH`.
@@ -85,7 +85,7 @@ impl Shuffling {
 
     /// Uses only `slot % SLOTS_PER_EPOCH`.
     pub fn get_committee(&self, slot: Slot) -> Committee {
-        let members = self.registry.shufflings.get_or_insert(self.id);
+        let members = self.registry.caches.shufflings.get_or_insert(self.id);
         members.get_or_init(|| self.compute_members());
         Committee { members, range: self.get_member_range(slot) }
     }
@@ -93,7 +93,7 @@ impl Shuffling {
     /// Returns the work that `get_committee` would do, for another thread. The order of the cache
     /// changes now, and so does not depend on that thread.
     pub(crate) fn create_shuffle_task(self) -> impl FnOnce() + Send {
-        let members = self.registry.shufflings.get_or_insert(self.id);
+        let members = self.registry.caches.shufflings.get_or_insert(self.id);
         move || _ = members.get_or_init(|| self.compute_members())
     }
 

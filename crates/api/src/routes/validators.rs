@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::fmt::Display;
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::ops::Range;
 use std::str::FromStr;
 use std::sync::Arc;
@@ -10,7 +9,7 @@ use std::sync::Arc;
 use axum::Extension;
 use axum::extract::{Request, State};
 use cassowary_state::BeaconState;
-use cassowary_types::{Epoch, Gwei, PublicKey, Root, ValidatorIndex};
+use cassowary_types::{Epoch, Gwei, PublicKey, Root};
 use serde::{Deserialize, Serialize};
 use serde_utils::quoted_u64;
 
@@ -59,37 +58,12 @@ impl FromStr for ValidatorId {
     }
 }
 
-fn hash_key(key: &PublicKey) -> u32 {
-    BuildHasherDefault::<DefaultHasher>::new().hash_one(key.0) as u32
-}
-
-/// Returns the indices of `keys` in the order of their hashes. Comparing the keys themselves would
-/// miss the CPU's cache each time.
-fn sort_indices(keys: &[PublicKey]) -> Vec<ValidatorIndex> {
-    let mut entries = Vec::from_iter(keys.iter().map(hash_key).zip(0..));
-    entries.sort_unstable_by_key(|(hash, _)| *hash);
-    entries.iter().map(|(_, index)| *index).collect()
-}
-
-fn resolve_indices(server: &Server, state: &BeaconState, ids: Vec<ValidatorId>) -> BTreeSet<u64> {
-    let keys = state.get_registry().get_validator_keys();
-    let mut indices = BTreeSet::new();
-    for id in ids {
-        match id {
-            ValidatorId::Index(index) => _ = indices.insert(index),
-            ValidatorId::Key(key) => {
-                let sorted = server.indices_by_key_hash.get_or_init(|| sort_indices(keys));
-                let (hash, get_key) =
-                    (hash_key(&key), |index: &ValidatorIndex| &keys[*index as usize]);
-                let start = sorted.partition_point(|it| hash_key(get_key(it)) < hash);
-                let candidates =
-                    sorted[start..].iter().take_while(|it| hash_key(get_key(it)) == hash);
-                let matches = candidates.filter(|it| *get_key(it) == key);
-                indices.extend(matches.map(|index| u64::from(*index)));
-            }
-        }
-    }
-    indices
+fn resolve_indices(state: &BeaconState, ids: Vec<ValidatorId>) -> BTreeSet<u64> {
+    let resolve_index = |id| match id {
+        ValidatorId::Index(index) => Some(index),
+        ValidatorId::Key(key) => Some(state.get_registry().get_validator_keys().find(&key)? as u64),
+    };
+    ids.into_iter().filter_map(resolve_index).collect()
 }
 
 #[derive(Serialize)]
@@ -158,8 +132,8 @@ pub async fn get_validator(
 ) -> ApiResult<Encoded> {
     let id = parse_parameter("id", &id)?;
     let SelectedState { state, is_finalized } = require_state(&server, &state_id)?;
-    let encode = move |server: &Server| {
-        let index = resolve_indices(server, &state, vec![id]).pop_first();
+    let encode = move |_: &Server| {
+        let index = resolve_indices(&state, vec![id]).pop_first();
         let data = index
             .and_then(|index| describe_validator(&state, index))
             .ok_or_else(|| ApiError::NotFound("no such validator".into()))?;
@@ -263,8 +237,8 @@ async fn list_validators(
         }
     };
     let working_bytes = (ids.len() + page.clone().count()) * VALIDATOR_WORKING_BYTES;
-    let select_entries = move |server: &Server| {
-        let mut indices = resolve_indices(server, &state, ids);
+    let select_entries = move || {
+        let mut indices = resolve_indices(&state, ids);
         indices.extend(page);
         let entries = indices.into_iter().filter_map(|index| describe_validator(&state, index));
         Vec::from_iter(entries.filter(|entry| {
@@ -274,15 +248,14 @@ async fn list_validators(
     // The type of its closure gives each route a queue of its own.
     match detail {
         Detail::Everything => {
-            let encode = move |server: &Server| {
-                Ok(encode_json(&Annotated::new(select_entries(server)).with_finality(is_finalized)))
+            let encode = move |_: &Server| {
+                Ok(encode_json(&Annotated::new(select_entries()).with_finality(is_finalized)))
             };
             server.run_large_read_task(account, working_bytes, encode).await
         }
         Detail::Balance => {
-            let encode = move |server: &Server| {
-                let balances =
-                    Vec::from_iter(select_entries(server).into_iter().map(|it| it.balance));
+            let encode = move |_: &Server| {
+                let balances = Vec::from_iter(select_entries().into_iter().map(|it| it.balance));
                 Ok(encode_json(&Annotated::new(balances).with_finality(is_finalized)))
             };
             server.run_large_read_task(account, working_bytes, encode).await

@@ -6,12 +6,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use cassowary_node::builder::BuilderKey;
-use cassowary_state::{Anchor, GenesisParameters};
+use cassowary_state::{Anchor, GenesisParameters, KeyList};
 use cassowary_storage::json_file::check_permissions;
 use cassowary_storage::{KeyStore, ValidatorKey, create_directory_durably};
-use cassowary_types::{
-    GENESIS_FILE, NetworkConfig, PublicKey, SecretKey, SignatureScheme, read_system_time,
-};
+use cassowary_types::{GENESIS_FILE, NetworkConfig, SecretKey, SignatureScheme, read_system_time};
 
 use crate::directory_owner::enter_as_owner;
 use crate::key_files::{
@@ -150,8 +148,8 @@ fn install_keys(arguments: InstallArguments) -> anyhow::Result<()> {
     let path = network.with_file_name(PUBLIC_KEYS_FILE);
     let name = path.display().to_string();
     let proven_keys = verify_key_files(scheme, vec![(name.clone(), PublicKeys::load(&path)?)])?;
-    let is_equal = |proven: &[KeyWithProof], registered: &[PublicKey]| {
-        proven.iter().map(|key| &key.public_key).eq(registered)
+    let is_equal = |proven: &[KeyWithProof], registered: &KeyList| {
+        proven.iter().map(|key| &key.public_key).eq(registered.iter())
     };
     ensure!(
         is_equal(&proven_keys.validators, registry.get_validator_keys())
@@ -185,7 +183,7 @@ fn install_keys(arguments: InstallArguments) -> anyhow::Result<()> {
 fn find_indices(
     scheme: SignatureScheme,
     secret_keys: Vec<SecretKey>,
-    registered_keys: &[PublicKey],
+    registered_keys: &KeyList,
 ) -> anyhow::Result<Vec<(u32, SecretKey)>> {
     let indices: HashMap<_, _> = registered_keys.iter().zip(0..).collect();
     let find_index = |secret_key| {

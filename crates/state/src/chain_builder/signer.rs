@@ -39,7 +39,7 @@ impl ChainBuilder {
         &'a self,
         indices: impl Iterator<Item = ValidatorIndex> + 'a,
     ) -> impl Iterator<Item = &'a SecretKey> {
-        gather_keys(&self.secret_keys, indices, |key| key.0[0] ^ key.0[31])
+        gather_keys(&*self.secret_keys, indices, |key| key.0[0] ^ key.0[31])
     }
 
     /// Signs `data` for the committee positions in `bits`. Under the stand-in scheme, a majority

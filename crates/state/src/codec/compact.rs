@@ -3,16 +3,15 @@
 use std::sync::Arc;
 
 use cassowary_types::merkle::merkleize;
-use cassowary_types::{Encode, PeriodSummary, PublicKey, Root};
+use cassowary_types::{Encode, PeriodSummary, Root};
 
 use super::assemble_state;
 use super::sections::{Format, SectionReader, write_section};
 use crate::column::{CHUNK_BYTES, ChunkTree, is_all_zero};
 use crate::fields::{Columns, FixedFields};
-use crate::layout::{BUILDER_KEYS, COLUMN_LAYOUTS, ListLayout, VALIDATOR_KEYS};
-use crate::registry::{decode_keys, encode_keys};
+use crate::layout::{BUILDER_KEYS, COLUMN_LAYOUTS, ListLayout, VALIDATOR_KEYS, decode_keys};
 use crate::state::compute_summaries_root;
-use crate::{BeaconState, EncodingError, Registry};
+use crate::{BeaconState, EncodingError, KeyList, Registry};
 
 const STATE_FORMAT: Format = Format { magic: *b"CASSTATE", version: 1 };
 
@@ -36,8 +35,8 @@ impl BeaconState {
         write_section(output, |output| self.summaries.ssz_append(output));
         self.columns.as_trees().into_iter().for_each(|tree| write_column(output, tree));
         for keys in [self.registry.get_validator_keys(), self.registry.get_builder_keys()] {
-            let keys = if includes_keys { keys } else { &[] };
-            write_section(output, |output| encode_keys(keys, output));
+            let key_count = if includes_keys { keys.len() } else { 0 };
+            write_section(output, |output| keys.encode_range(0..key_count, output));
         }
     }
 
@@ -52,6 +51,7 @@ impl BeaconState {
             None => Arc::new(Registry::new(
                 read_keys(validator_bytes, VALIDATOR_KEYS)?,
                 read_keys(builder_bytes, BUILDER_KEYS)?,
+                Arc::default(),
             )),
         };
         let expected = registry.get_root();
@@ -122,7 +122,7 @@ fn read_column(reader: &mut SectionReader, layout: ListLayout) -> Result<ChunkTr
     Ok(tree)
 }
 
-fn read_keys(bytes: &[u8], layout: ListLayout) -> Result<Vec<PublicKey>, EncodingError> {
+fn read_keys(bytes: &[u8], layout: ListLayout) -> Result<KeyList, EncodingError> {
     let key_bytes = layout.get_item_bytes();
     if !bytes.len().is_multiple_of(key_bytes)
         || !layout.is_valid_length(bytes.len().div_ceil(key_bytes))

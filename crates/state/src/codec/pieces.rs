@@ -15,10 +15,9 @@ use super::sections::{Format, write_section};
 use crate::column::{CHUNK_BYTES, ChunkTree};
 use crate::fields::{Columns, FixedFields, merkleize_fields};
 use crate::layout::{
-    BUILDER_KEYS, COLUMN_COUNT, COLUMN_LAYOUTS, ListLayout, SUMMARIES, VALIDATOR_KEYS,
+    BUILDER_KEYS, COLUMN_COUNT, COLUMN_LAYOUTS, ListLayout, SUMMARIES, VALIDATOR_KEYS, decode_keys,
 };
-use crate::registry::{decode_keys, encode_keys};
-use crate::{BeaconState, EncodingError, MAX_MANIFEST_BYTES, PieceError, Registry};
+use crate::{BeaconState, EncodingError, KeyList, MAX_MANIFEST_BYTES, PieceError, Registry};
 
 const MANIFEST_FORMAT: Format = Format { magic: *b"CASMANIF", version: 1 };
 const SUMMARIES_LIST: usize = COLUMN_COUNT;
@@ -88,8 +87,10 @@ impl BeaconState {
             SUMMARIES_LIST => (self.summaries.as_ssz_bytes().chunks(SUMMARIES.get_piece_bytes()))
                 .filter_map(|bytes| SUMMARIES.compute_piece_root(bytes))
                 .collect(),
-            VALIDATOR_KEYS_LIST => self.registry.validators.piece_roots.clone(),
-            BUILDER_KEYS_LIST => self.registry.builders.piece_roots.clone(),
+            VALIDATOR_KEYS_LIST => {
+                self.registry.get_validator_keys().compute_piece_roots(VALIDATOR_KEYS)
+            }
+            BUILDER_KEYS_LIST => self.registry.get_builder_keys().compute_piece_roots(BUILDER_KEYS),
             _ => self.columns.as_trees()[list].compute_piece_roots(),
         }
     }
@@ -120,8 +121,8 @@ impl BeaconState {
             SUMMARIES_LIST => {
                 self.summaries[items].iter().for_each(|summary| summary.ssz_append(&mut output));
             }
-            VALIDATOR_KEYS_LIST => encode_keys(&registry.get_validator_keys()[items], &mut output),
-            BUILDER_KEYS_LIST => encode_keys(&registry.get_builder_keys()[items], &mut output),
+            VALIDATOR_KEYS_LIST => registry.get_validator_keys().encode_range(items, &mut output),
+            BUILDER_KEYS_LIST => registry.get_builder_keys().encode_range(items, &mut output),
             list => (self.columns.as_trees()[list].iter_chunk_bytes())
                 .skip(range.get_first_chunk())
                 .take(range.get_byte_count().div_ceil(CHUNK_BYTES))
@@ -250,7 +251,8 @@ impl StateAssembler {
     pub fn finish(self) -> Result<BeaconState, PieceError> {
         let StateManifest { fields, lengths, pieces: ranges, .. } = self.manifest;
         let mut trees = std::array::from_fn(|list| ChunkTree::new(get_layout(list), lengths[list]));
-        let (mut summaries, mut validator_keys, mut builder_keys) = (vec![], vec![], vec![]);
+        let (mut summaries, mut validator_keys, mut builder_keys) =
+            (vec![], KeyList::default(), KeyList::default());
         for (index, ((range, _), bytes)) in ranges.into_iter().zip(self.pieces).enumerate() {
             let bytes = bytes.ok_or(PieceError::MissingPiece(index))?;
             match range.list {
@@ -263,9 +265,9 @@ impl StateAssembler {
                 list => trees[list].fill_chunks(range.get_first_chunk(), &bytes),
             }
         }
-        validator_keys.shrink_to_fit();
-        let registry =
-            self.registry.unwrap_or_else(|| Arc::new(Registry::new(validator_keys, builder_keys)));
+        let registry = self.registry.unwrap_or_else(|| {
+            Arc::new(Registry::new(validator_keys, builder_keys, Arc::default()))
+        });
         Ok(assemble_state(fields, Columns::from_trees(trees), summaries, registry)?)
     }
 }

@@ -19,7 +19,8 @@ pub fn read_registry(directory: &RecordDirectory) -> Result<Registry, StorageErr
     let file = directory.open_required_file(KEYS_FILE_NAME)?;
     let mut offset = PREAMBLE_BYTES;
     let mut read_next = || file.read_next(&mut offset, RecordKind::Keys, Root::ZERO);
-    let (validator_count, builder_keys): (u32, _) = decode_stored(&read_next()?, Root::ZERO)?;
+    let (validator_count, builder_keys): (u32, Vec<PublicKey>) =
+        decode_stored(&read_next()?, Root::ZERO)?;
     let mut validator_keys = Vec::with_capacity(MAX_VALIDATOR_COUNT.min(validator_count as usize));
     while validator_keys.len() < validator_count as usize {
         validator_keys.extend(decode_stored::<Vec<PublicKey>>(&read_next()?, Root::ZERO)?);
@@ -40,7 +41,7 @@ impl ChainStore {
 
     /// Makes `registry` the shared one, and writes it durably unless its file is intact.
     pub(super) fn store_registry(&self, registry: &Arc<Registry>) -> Result<(), StorageError> {
-        let key_batches = registry.get_validator_keys().chunks(KEYS_PER_RECORD);
+        let key_batches = registry.get_validator_keys().iter_batches(KEYS_PER_RECORD);
         let mut intact_count = 0;
         if let Some(file) = self.0.directory.open_file(KEYS_FILE_NAME)? {
             file.scan(|_, _| intact_count += 1)?;
@@ -52,7 +53,7 @@ impl ChainStore {
             let first_body = (validator_count, registry.get_builder_keys().to_vec()).as_ssz_bytes();
             let mut offset = file.write(PREAMBLE_BYTES, key, &first_body)?;
             for batch in key_batches {
-                offset = file.write(offset, key, &batch.to_vec().as_ssz_bytes())?;
+                offset = file.write(offset, key, &batch.as_ssz_bytes())?;
             }
             file.sync()?;
         }

@@ -214,10 +214,10 @@ impl Metadata {
             (registry.get_validator_keys(), registry.get_builder_keys());
         let config_start = 3 * size_of::<u32>();
         let keys_start = config_start + config_json.len();
-        let offsets = [config_start, keys_start, keys_start + size_of_val(validator_keys)];
+        let offsets = [config_start, keys_start, keys_start + validator_keys.len() * 48];
         let offset_bytes = offsets.map(|offset| (offset as u32).to_le_bytes()).concat();
-        let batches = validator_keys.chunks(KEYS_PER_WRITE).chain([builder_keys]);
-        let key_bytes = batches.map(|batch| batch.to_vec().as_ssz_bytes());
+        let batches = validator_keys.iter_batches(KEYS_PER_WRITE).chain([builder_keys.to_vec()]);
+        let key_bytes = batches.map(|batch| batch.as_ssz_bytes());
         let (mut length, mut hasher) = (0, crc32fast::Hasher::new());
         for bytes in [[offset_bytes, config_json].concat()].into_iter().chain(key_bytes) {
             file.write_at((HEADER_BYTES + length) as u64, &bytes)?;

@@ -31,7 +31,7 @@ impl Keys {
     pub fn find_seat_keys(&self, committee: &SyncCommittee) -> Vec<SecretKey> {
         let mut indices: HashMap<&PublicKey, u64> =
             committee.pubkeys.iter().map(|key| (key, 0)).collect();
-        for (index, key) in (0..).zip(self.registry.get_validator_keys()) {
+        for (index, key) in (0..).zip(self.registry.get_validator_keys().iter()) {
             indices.entry(key).and_modify(|entry| *entry = index);
         }
         committee.pubkeys.iter().map(|key| derive_secret_key(self.seed, indices[key])).collect()

@@ -1,0 +1,224 @@
+//! An append-only list of public keys, whose versions share their chunks, roots and indices.
+
+use std::hash::{BuildHasher, RandomState};
+use std::sync::{Arc, LazyLock, OnceLock};
+
+use cassowary_types::merkle::merkleize_from_height;
+use cassowary_types::{PublicKey, Root};
+use hashbrown::HashTable;
+
+use crate::hashed::Hashed;
+use crate::layout::{KEY_BYTES, ListLayout, compute_keys_root};
+
+/// An append copies and rehashes this many keys at most.
+const CHUNK_KEYS: usize = 256;
+const CHUNK_HEIGHT: usize = CHUNK_KEYS.ilog2() as usize;
+/// The keys of a full piece of a state.
+const GROUP_KEYS: usize = 8192;
+const GROUP_CHUNKS: usize = GROUP_KEYS / CHUNK_KEYS;
+
+/// Keyed, because the sender of a transfer chooses the bytes of an account's key.
+static KEY_HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::new);
+
+/// Values that derive from `GROUP_KEYS` consecutive keys, which no append changes.
+#[derive(Default)]
+struct Group {
+    root: OnceLock<Root>,
+    /// Offsets into the group, by the hash of their key.
+    offsets: OnceLock<HashTable<u16>>,
+}
+
+/// Indexing panics past the end, like a slice.
+#[derive(Clone, Default)]
+pub struct KeyList {
+    length: usize,
+    chunks: Vec<Hashed<[PublicKey; CHUNK_KEYS]>>,
+    /// One for each full group.
+    groups: Vec<Arc<Group>>,
+}
+
+impl KeyList {
+    pub fn len(&self) -> usize {
+        self.length
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.length == 0
+    }
+
+    #[inline]
+    pub fn get(&self, index: usize) -> Option<&PublicKey> {
+        (index < self.length).then(|| &self.chunks[index / CHUNK_KEYS][index % CHUNK_KEYS])
+    }
+
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = &PublicKey> + ExactSizeIterator + Clone {
+        self.iter_from(0)
+    }
+
+    /// Yields nothing if `start` is past the end.
+    pub fn iter_from(
+        &self,
+        start: usize,
+    ) -> impl DoubleEndedIterator<Item = &PublicKey> + ExactSizeIterator + Clone {
+        (start..self.length).map(|index| &self[index])
+    }
+
+    /// Yields copies of `batch_size` consecutive keys, and then of the remaining ones.
+    pub fn iter_batches(&self, batch_size: usize) -> impl ExactSizeIterator<Item = Vec<PublicKey>> {
+        let copy_batch = move |start| self.iter_from(start).take(batch_size).copied().collect();
+        (0..self.length).step_by(batch_size).map(copy_batch)
+    }
+
+    pub fn to_vec(&self) -> Vec<PublicKey> {
+        self.iter().copied().collect()
+    }
+
+    /// Returns the index of `key`. The first call indexes the list, with 6 bytes for each key, for
+    /// every list that shares those keys.
+    pub fn find(&self, key: &PublicKey) -> Option<usize> {
+        let hash = KEY_HASHER.hash_one(key);
+        let find_in_group = |(group_index, group): (usize, &Arc<Group>)| {
+            let start = group_index * GROUP_KEYS;
+            let offsets = group.offsets.get_or_init(|| self.index_group(start));
+            let offset = offsets.find(hash, |offset| self[start + usize::from(*offset)] == *key)?;
+            Some(start + usize::from(*offset))
+        };
+        let find_in_chunk = |chunk_index: usize| {
+            let is_match = |it: &PublicKey| it.0[..8] == key.0[..8] && it == key;
+            Some(chunk_index * CHUNK_KEYS + self.get_chunk(chunk_index).iter().position(is_match)?)
+        };
+        (self.groups.iter().enumerate().find_map(find_in_group)).or_else(|| {
+            (self.groups.len() * GROUP_CHUNKS..self.chunks.len()).find_map(find_in_chunk)
+        })
+    }
+
+    fn index_group(&self, start: usize) -> HashTable<u16> {
+        let hash_key = |offset: &u16| KEY_HASHER.hash_one(self[start + usize::from(*offset)]);
+        let mut offsets = HashTable::with_capacity(GROUP_KEYS);
+        for offset in 0..GROUP_KEYS as u16 {
+            offsets.insert_unique(hash_key(&offset), offset, hash_key);
+        }
+        offsets
+    }
+
+    fn get_chunk(&self, index: usize) -> &[PublicKey] {
+        &self.chunks[index][..CHUNK_KEYS.min(self.length - index * CHUNK_KEYS)]
+    }
+
+    /// Returns the first `length` keys, or all if there are fewer.
+    pub(crate) fn copy_prefix(&self, length: usize) -> Self {
+        if length >= self.length {
+            return self.clone();
+        }
+        let full_length = length - length % CHUNK_KEYS;
+        let mut prefix = Self {
+            length: full_length,
+            chunks: self.chunks[..length / CHUNK_KEYS].to_vec(),
+            groups: self.groups[..length / GROUP_KEYS].to_vec(),
+        };
+        prefix.extend((full_length..length).map(|index| self[index]));
+        prefix
+    }
+
+    /// Appends the SSZ encoding of the keys `range`.
+    pub(crate) fn encode_range(&self, range: std::ops::Range<usize>, output: &mut Vec<u8>) {
+        output.reserve(range.len() * KEY_BYTES);
+        range.for_each(|index| output.extend_from_slice(self[index].0.as_slice()));
+    }
+
+    /// Returns the root of the subtree of `height` that holds the chunks of group `group_index`.
+    fn compute_group_root(&self, group_index: usize, height: usize) -> Root {
+        let get_chunk_root = |index: usize| {
+            self.chunks[index]
+                .get_root_with(|_| compute_keys_root(self.get_chunk(index), CHUNK_HEIGHT))
+        };
+        let indices = (group_index * GROUP_CHUNKS..self.chunks.len()).take(GROUP_CHUNKS);
+        merkleize_from_height(&Vec::from_iter(indices.map(get_chunk_root)), CHUNK_HEIGHT, height)
+    }
+
+    pub(crate) fn compute_piece_roots(&self, layout: ListLayout) -> Vec<Root> {
+        let get_piece_root = |index| {
+            let compute_root = || self.compute_group_root(index, layout.get_piece_height());
+            let group = self.groups.get(index);
+            group.map_or_else(compute_root, |group| *group.root.get_or_init(compute_root))
+        };
+        (0..self.length.div_ceil(GROUP_KEYS)).map(get_piece_root).collect()
+    }
+
+    /// The length must be within the limit of `layout`.
+    pub(crate) fn compute_root(&self, layout: ListLayout) -> Root {
+        let piece_roots = self.compute_piece_roots(layout);
+        layout.compute_root(self.length, &piece_roots, layout.get_piece_height())
+    }
+}
+
+impl Extend<PublicKey> for KeyList {
+    fn extend<Keys: IntoIterator<Item = PublicKey>>(&mut self, keys: Keys) {
+        let mut keys = keys.into_iter().peekable();
+        while keys.peek().is_some() {
+            if self.length.is_multiple_of(CHUNK_KEYS) {
+                self.chunks.push(Hashed::new([PublicKey::default(); CHUNK_KEYS]));
+            }
+            let chunk = self.chunks[self.length / CHUNK_KEYS].make_mut();
+            for (item, key) in chunk[self.length % CHUNK_KEYS..].iter_mut().zip(&mut keys) {
+                *item = key;
+                self.length += 1;
+            }
+        }
+        self.groups.resize_with(self.length / GROUP_KEYS, Arc::default);
+    }
+}
+
+impl FromIterator<PublicKey> for KeyList {
+    fn from_iter<Keys: IntoIterator<Item = PublicKey>>(keys: Keys) -> Self {
+        let mut list = Self::default();
+        list.extend(keys);
+        list
+    }
+}
+
+impl std::ops::Index<usize> for KeyList {
+    type Output = PublicKey;
+
+    #[inline]
+    fn index(&self, index: usize) -> &PublicKey {
+        self.get(index).unwrap_or_else(|| panic!("key index {index} is out of range"))
+    }
+}
+
+impl std::fmt::Debug for KeyList {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "KeyList({} keys)", self.length)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cassowary_types::{TreeHash, VariableList};
+
+    use super::*;
+    use crate::layout::VALIDATOR_KEYS;
+
+    fn create_key(index: usize) -> PublicKey {
+        PublicKey(std::array::from_fn(|byte| ((index + 1) >> (byte % 3 * 8)) as u8).into())
+    }
+
+    #[test]
+    fn prefixes_and_their_extensions_match_a_plain_list() {
+        let list = KeyList::from_iter((0..17_000).map(create_key));
+        list.compute_root(VALIDATOR_KEYS);
+        assert_eq!(list.find(&create_key(17_000)), None);
+        for length in [0, 1, 255, 256, 257, 8191, 8192, 8193, 16_383, 17_000] {
+            let mut branch = list.copy_prefix(length);
+            assert_eq!(branch.find(&create_key(length)), None);
+            branch.extend((20_000..20_002).map(create_key));
+            let keys = Vec::from_iter((0..length).chain(20_000..20_002).map(create_key));
+            assert_eq!(branch.to_vec(), keys);
+            for index in [0, length / 2, length, length + 1] {
+                assert_eq!(branch.find(&keys[index]), Some(index));
+            }
+            let expected = VariableList::<_, typenum::U1048576>::new(keys).unwrap();
+            assert_eq!(branch.compute_root(VALIDATOR_KEYS), expected.tree_hash_root());
+        }
+    }
+}
