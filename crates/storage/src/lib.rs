@@ -3,9 +3,11 @@
 mod chain;
 mod disk;
 mod error;
+pub mod frame;
 mod history;
 mod keys;
 mod payload_reader;
+mod payloads;
 mod snapshots;
 
 pub use chain::{
@@ -25,6 +27,10 @@ pub use keys::{
     ValidatorKey, VoteBounds, json_file,
 };
 pub use payload_reader::{PAYLOAD_PIECE_BYTES, PayloadReader};
+pub use payloads::{
+    PAYLOAD_FORMAT_VERSION, PayloadBatch, PayloadStore, SLOTS_PER_PAYLOAD_SEGMENT,
+    get_payload_segment_start,
+};
 pub use snapshots::*;
 
 /// The subdirectory of a data directory that holds the [`ChainStore`].

@@ -230,6 +230,10 @@ impl Disk for ReclaimingDisk {
         file
     }
 
+    fn open_existing_file(&self, name: &str) -> std::io::Result<Option<Arc<dyn crate::DiskFile>>> {
+        self.disk.open_existing_file(name)
+    }
+
     fn remove_file(&self, name: &str) -> std::io::Result<()> {
         if let Some(store) = &*self.store.lock() {
             assert!(!store.0.log.is_locked() && !store.0.index.is_locked());

@@ -125,6 +125,11 @@ impl Disk for MemoryDisk {
             .clone())
     }
 
+    fn open_existing_file(&self, name: &str) -> io::Result<Option<Arc<dyn DiskFile>>> {
+        self.call_count.fetch_add(1, Ordering::Relaxed);
+        Ok(self.files.lock().get(name).map(|file| file.clone() as _))
+    }
+
     fn remove_file(&self, name: &str) -> io::Result<()> {
         self.call_count.fetch_add(1, Ordering::Relaxed);
         self.files.lock().remove(name);
@@ -201,6 +206,15 @@ impl DiskFile for MemoryFile {
             contents.bytes.resize(end, 0);
         }
         contents.bytes[start..end].copy_from_slice(bytes);
+        Ok(())
+    }
+
+    fn punch_hole(&self, offsets: std::ops::Range<u64>) -> io::Result<()> {
+        let Ok(mut contents) = self.begin_write() else { return Ok(()) };
+        let end = contents.bytes.len().min(offsets.end as usize);
+        let start = end.min(offsets.start as usize);
+        contents.record_undo(start, end);
+        contents.bytes[start..end].fill(0);
         Ok(())
     }
 

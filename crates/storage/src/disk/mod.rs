@@ -18,9 +18,23 @@ pub use os::{OsDisk, create_directory_durably, read_from_page_cache, sync_parent
 /// fails if the block is unreadable. A write of the whole block replaces it.
 pub const BLOCK_BYTES: usize = 4096;
 
+/// Replaces the disk block at `offset` with zeros if it is unreadable, so that a write to a part of it succeeds.
+pub fn clear_unreadable_block(file: &dyn DiskFile, offset: u64) -> io::Result<()> {
+    let block_offset = offset - offset % BLOCK_BYTES as u64;
+    match file.read_at(block_offset, &mut [0]) {
+        Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+            file.write_at(block_offset, &[0; BLOCK_BYTES])
+        }
+        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(()),
+        result => result,
+    }
+}
+
 pub trait Disk: Debug + Send + Sync {
     /// Opens the file `name`, and creates it durably if it does not exist.
     fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>>;
+    /// Like `open_file`, but returns `None` instead of creating the file.
+    fn open_existing_file(&self, name: &str) -> io::Result<Option<Arc<dyn DiskFile>>>;
     /// Removes the file `name` if it exists. A power loss may bring it back.
     fn remove_file(&self, name: &str) -> io::Result<()>;
     /// Returns the file names in sorted order.
@@ -53,6 +67,10 @@ pub trait DiskFile: Debug + Send + Sync {
     /// A hint that lets the device write a range while the caller prepares more. Only `sync` makes
     /// it durable, and reports its errors.
     fn start_writeback(&self, _offsets: std::ops::Range<u64>) {}
+
+    /// Frees a range whose bytes are no longer needed, which may then read as zeros. It does nothing if the
+    /// file system lacks the operation or the space for it.
+    fn punch_hole(&self, offsets: std::ops::Range<u64>) -> io::Result<()>;
 
     /// Like `read_at`, but returns false if the range is missing or lost, which is damage. Any other
     /// error says nothing about the data.

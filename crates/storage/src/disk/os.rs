@@ -125,11 +125,11 @@ impl Drop for OsDisk {
     }
 }
 
-impl Disk for OsDisk {
-    fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+impl OsDisk {
+    fn open_os_file(&self, name: &str, may_create: bool) -> io::Result<Arc<dyn DiskFile>> {
         let path = self.path.join(name);
         let mut options = OpenOptions::new();
-        options.read(true).write(true).create(true).mode(0o600);
+        options.read(true).write(true).create(may_create).mode(0o600);
         let file = name_path(options.open(&path), &path)?;
         // An empty file is new, or its creator stopped before it synced the directory.
         if name_path(file.metadata(), &path)?.len() == 0 {
@@ -138,6 +138,19 @@ impl Disk for OsDisk {
             name_path(result, &self.path)?;
         }
         Ok(Arc::new(OsFile { path, file, has_failed_sync: self.has_failed_sync.clone() }))
+    }
+}
+
+impl Disk for OsDisk {
+    fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        self.open_os_file(name, true)
+    }
+
+    fn open_existing_file(&self, name: &str) -> io::Result<Option<Arc<dyn DiskFile>>> {
+        match self.open_os_file(name, false) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            result => result.map(Some),
+        }
     }
 
     fn remove_file(&self, name: &str) -> io::Result<()> {
@@ -217,6 +230,25 @@ impl DiskFile for OsFile {
                 );
             }
         }
+    }
+
+    #[cfg(target_os = "linux")]
+    fn punch_hole(&self, offsets: std::ops::Range<u64>) -> io::Result<()> {
+        use rustix::fs::FallocateFlags;
+        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        // Zeroing a part of a block reads it, and needs space on a copy-on-write file system.
+        let block_bytes = super::BLOCK_BYTES as u64;
+        let start = offsets.start.next_multiple_of(block_bytes);
+        let length = (offsets.end - offsets.end % block_bytes).saturating_sub(start);
+        match (length > 0).then(|| rustix::fs::fallocate(&self.file, flags, start, length)) {
+            None | Some(Ok(()) | Err(Errno::OPNOTSUPP | Errno::NOSPC | Errno::DQUOT)) => Ok(()),
+            Some(Err(errno)) => name_path(Err(errno.into()), &self.path),
+        }
+    }
+
+    #[cfg(not(target_os = "linux"))]
+    fn punch_hole(&self, _: std::ops::Range<u64>) -> io::Result<()> {
+        Ok(())
     }
 
     fn sync(&self) -> io::Result<()> {

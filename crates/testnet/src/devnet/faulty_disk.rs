@@ -50,6 +50,14 @@ impl Disk for Faulty<dyn Disk> {
         Ok(Arc::new(Faulty { inner, faults: self.faults.clone() }))
     }
 
+    fn open_existing_file(&self, name: &str) -> io::Result<Option<Arc<dyn DiskFile>>> {
+        let faults = self.faults.clone();
+        Ok(self
+            .inner
+            .open_existing_file(name)?
+            .map(|inner| Arc::new(Faulty { inner, faults }) as _))
+    }
+
     fn remove_file(&self, name: &str) -> io::Result<()> {
         self.inner.remove_file(name)
     }
@@ -83,6 +91,10 @@ impl DiskFile for Faulty<dyn DiskFile> {
     fn sync(&self) -> io::Result<()> {
         self.faults.apply()?;
         self.inner.sync()
+    }
+
+    fn punch_hole(&self, offsets: Range<u64>) -> io::Result<()> {
+        self.inner.punch_hole(offsets)
     }
 
     fn start_writeback(&self, offsets: Range<u64>) {
