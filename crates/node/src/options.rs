@@ -8,7 +8,7 @@ use cassowary_api::AllowedOrigin;
 #[cfg(feature = "testing")]
 use cassowary_network::Channel;
 use cassowary_network::PeerAddress;
-use cassowary_storage::{Disk, HistoryOptions, OsDisk};
+use cassowary_storage::{Disk, OsDisk, PayloadRetention};
 use cassowary_types::{Checkpoint, NetworkConfig, Timestamp, read_system_time};
 
 use crate::NodeError;
@@ -34,7 +34,10 @@ pub struct NodeOptions {
     pub advertised_address: Option<PeerAddress>,
     pub api_address: SocketAddr,
     pub api_allowed_origins: Vec<AllowedOrigin>,
-    pub history: HistoryOptions,
+    /// Slots of blocks to backfill. `None` is all.
+    pub history_slots: Option<u64>,
+    /// `None` keeps the value that the data directory stores.
+    pub payload_retention: Option<PayloadRetention>,
     pub download_order: DownloadOrder,
     pub upload_mbit_s: Option<f64>,
     pub download_mbit_s: Option<f64>,

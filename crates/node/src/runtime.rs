@@ -14,8 +14,8 @@ use cassowary_network::limits::MAX_PEER_COUNT_FACTOR;
 use cassowary_network::{Channel, Network, NetworkOptions, PeerAddress};
 use cassowary_protocol::{Node, StartOptions};
 use cassowary_storage::{
-    CHAIN_DIRECTORY, ChainStore, HISTORY_DIRECTORY, HistoryReader, HistoryStore, KeyStore,
-    KeysError, SnapshotStore,
+    CHAIN_DIRECTORY, ChainStore, HISTORY_DIRECTORY, HistoryOptions, HistoryReader, HistoryStore,
+    KeyStore, KeysError, PayloadRetention, SnapshotStore,
 };
 use cassowary_types::p2p::{NetworkCommand, NetworkEvent, PeerId, Refusal};
 use cassowary_types::{NetworkConfig, SignatureScheme};
@@ -41,9 +41,14 @@ fn open_stores(
 ) -> Result<HistoryStores, NodeError> {
     let genesis_root = options.config.genesis_block_root;
     let open_disk = |name| environment.open_disk(&options.data_directory.join(name));
-    let chain = ChainStore::open(open_disk(CHAIN_DIRECTORY)?, &options.config)?;
-    let history_disk = open_disk(HISTORY_DIRECTORY)?;
-    let mut history = HistoryStore::open(history_disk.clone(), genesis_root, options.history)?;
+    let (chain_disk, history_disk) = (open_disk(CHAIN_DIRECTORY)?, open_disk(HISTORY_DIRECTORY)?);
+    // On a full disk, the stores need the space that a lower retention frees.
+    let payload_retention =
+        PayloadRetention::apply(&*history_disk, genesis_root, options.payload_retention)?;
+    let history_options =
+        HistoryOptions { history_slots: options.history_slots, payload_retention };
+    let chain = ChainStore::open(chain_disk, &options.config)?;
+    let mut history = HistoryStore::open(history_disk.clone(), genesis_root, history_options)?;
     if let Some(checkpoint) = options.checkpoint {
         history.expect_checkpoint(checkpoint);
     }

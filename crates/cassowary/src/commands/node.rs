@@ -10,7 +10,7 @@ use cassowary_network::PeerAddress;
 use cassowary_network::limits::DEFAULT_TARGET_PEER_COUNT;
 use cassowary_node::history::DownloadOrder;
 use cassowary_node::{CheckpointSource, Environment, NodeOptions, run_node};
-use cassowary_storage::HistoryOptions;
+use cassowary_storage::PayloadRetention;
 use cassowary_types::{Checkpoint, GENESIS_FILE, NetworkConfig};
 
 use crate::shutdown::{ignore_hangup_signal, wait_for_shutdown_signal};
@@ -83,9 +83,10 @@ pub struct Arguments {
     /// Slots of blocks to backfill before the checkpoint.
     #[arg(long, value_name = "SLOTS|all", default_value = "all")]
     history_slots: SlotCount,
-    /// Slots before the finalized checkpoint whose payloads are backfilled and kept.
-    #[arg(long, value_name = "SLOTS|all", default_value = "8192")]
-    payload_retention: SlotCount,
+    /// Slots before the finalized checkpoint whose payloads are backfilled and kept. `auto` keeps
+    /// all and backfills recent ones. Default: the data directory's last value, at first `auto`.
+    #[arg(long, value_name = "SLOTS|all|auto")]
+    payload_retention: Option<PayloadRetention>,
     /// The order in which history is requested.
     #[arg(long, value_name = "ORDER", default_value = "rarest-first")]
     backfill_order: BackfillOrder,
@@ -121,10 +122,8 @@ impl Arguments {
             advertised_address: self.advertise,
             api_address: self.api,
             api_allowed_origins: self.api_allowed_origins,
-            history: HistoryOptions {
-                history_slots: self.history_slots.0,
-                payload_retention: self.payload_retention.0,
-            },
+            history_slots: self.history_slots.0,
+            payload_retention: self.payload_retention,
             download_order: match self.backfill_order {
                 BackfillOrder::RarestFirst => DownloadOrder::RarestFirst,
                 BackfillOrder::HoldersOnly => DownloadOrder::HoldersOnly,

@@ -271,7 +271,7 @@ impl Backfill {
 
         let advertised = if !missing[ItemKind::Chunk].is_empty() {
             HistoryCoverage::Partial
-        } else if coverage.get_chunk_slot_count(0) > 0 {
+        } else if coverage.has_all_chunks() {
             HistoryCoverage::Complete
         } else {
             HistoryCoverage::Recent

@@ -54,7 +54,8 @@ impl HistoryStore {
         let previous_anchor = self.staged.anchor.clone();
         let source_end_slot = anchor.get_slot();
         let anchor = self.stage_anchor(anchor)?;
-        let mut needed_slot = source_end_slot;
+        let mut needed_slot =
+            if source_end_slot == anchor.get_slot() { source_end_slot } else { 0 };
         // The source of an older anchor lacks the newest blocks, so it waits until it catches up.
         if let Some(first_slot) =
             source.get_first_slot()?.filter(|_| source_end_slot == anchor.get_slot())
@@ -81,8 +82,8 @@ impl HistoryStore {
         if chain.has_block(data.root) || chain.has_block(data.header.parent_root) {
             return Ok(());
         }
-        let retention = self.staged.options.payload_retention.unwrap_or(Slot::MAX);
-        let slots = data.header.slot.saturating_sub(retention)..data.header.slot;
+        let retention = self.staged.options.payload_retention;
+        let slots = retention.get_first_kept_slot(data.header.slot)..data.header.slot;
         self.prune_payload_files(slots.start)?;
         self.keep_finalized_blocks(chain)?;
         // No later chunk checks a payload up to the history's anchor, and the log still has pruned forks.
@@ -246,8 +247,8 @@ impl Archiver<'_> {
             let is_needed = coverage.is_chunk_in_history(slots.start / SLOTS_PER_CHUNK);
             let age = anchor.get_slot().saturating_sub(slots.end);
             // Backfill normally delivers a needed chunk long before the source has grown much.
-            let retention = coverage.options.payload_retention.unwrap_or(Slot::MAX);
-            let is_expired = age > retention.min(SLOTS_PER_PERIOD);
+            let is_expired =
+                age > SLOTS_PER_PERIOD || slots.end < coverage.get_payload_start_slot();
             let is_released = (!is_needed || is_expired)
                 && (self.archive_suffix(slots.clone(), is_expired)?
                     || !is_needed && age > SLOTS_PER_PERIOD);

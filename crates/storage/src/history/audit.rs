@@ -13,7 +13,10 @@ use rayon::prelude::*;
 use super::manifest::{ChunkEntry, Item, PeriodEntry};
 use super::metadata::Metadata;
 use super::snapshot::Snapshot;
-use super::{HistoryCoverage, HistoryError, HistoryOptions, HistoryStore, accept_unavailable};
+use super::{
+    HistoryCoverage, HistoryError, HistoryOptions, HistoryStore, PayloadRetention,
+    accept_unavailable,
+};
 use crate::{Disk, StorageError};
 
 #[derive(Debug)]
@@ -43,7 +46,7 @@ pub fn audit_history(disk: Arc<dyn Disk>) -> Result<AuditReport, StorageError> {
     let create_error =
         || StorageError::Damaged("the directory has no intact history anchor and keys".into());
     let metadata = Metadata::detect(&*disk)?.ok_or_else(create_error)?;
-    let options = HistoryOptions { history_slots: None, payload_retention: None };
+    let options = HistoryOptions { history_slots: None, payload_retention: PayloadRetention::All };
     let mut store = HistoryStore::open(disk.clone(), metadata.genesis_block_root, options)?;
     let reader = store.get_reader();
     let snapshot = reader.0.get_snapshot();

@@ -98,6 +98,13 @@ impl HistoryCoverage {
         self.are_blocks_complete
     }
 
+    /// Returns whether every block from genesis to the anchor is stored.
+    pub fn has_all_chunks(&self) -> bool {
+        let mut requests = (0..).map_while(|index| self.anchor.as_ref()?.get_chunk_request(index));
+        self.anchor.is_some()
+            && requests.all(|it| self.get_chunk_slot_count(it.index) >= it.slot_count)
+    }
+
     /// Returns how many slots of chunk `index` are stored and linked to the anchor, from 0 to 256.
     pub fn get_chunk_slot_count(&self, index: u64) -> u16 {
         self.get_chunk(index).map_or(0, |entry| entry.summary.slot_count)
@@ -120,7 +127,13 @@ impl HistoryCoverage {
     /// Returns the ranges in which every slot is verified and every included payload is stored.
     pub fn get_payload_ranges(&self) -> Vec<RangeInclusive<Slot>> {
         let start_slot = self.get_payload_start_slot();
-        self.collect_ranges(start_slot, |entry| self.get_missing_payload_slots(entry))
+        let backfill_slot = self.get_payload_backfill_slot();
+        let mut ranges =
+            self.collect_ranges(start_slot, |entry| self.get_missing_payload_slots(entry));
+        ranges.retain(|range| {
+            *range.end() >= backfill_slot || range.clone().any(|slot| self.has_payload(slot))
+        });
+        ranges
     }
 
     pub fn get_missing_chunks(&self) -> Vec<ChunkRequest> {
@@ -134,12 +147,12 @@ impl HistoryCoverage {
     /// Returns at most one request for each chunk. Only verified slots are listed, whatever
     /// `history_slots` is, since sync imports finalized blocks without their payloads.
     pub fn get_missing_payloads(&self) -> Vec<PayloadRequest> {
-        self.iter_missing_payloads(0).collect()
+        self.iter_needed_payloads().collect()
     }
 
     /// Returns the number of slots in missing chunks whose payloads will be backfilled, if included.
     pub fn count_unverified_payload_slots(&self) -> u64 {
-        let start_slot = self.get_payload_start_slot();
+        let start_slot = self.get_payload_backfill_slot();
         let count_slots = |request: ChunkRequest| {
             let slots = request.get_slots();
             let stored_end_slot = slots.start + u64::from(self.get_chunk_slot_count(request.index));
@@ -236,8 +249,25 @@ impl HistoryCoverage {
 
     /// Returns the first slot whose payload is retained.
     pub(super) fn get_payload_start_slot(&self) -> Slot {
-        let retention = self.options.payload_retention.unwrap_or(u64::MAX);
-        self.get_anchor_slot().saturating_sub(retention)
+        self.options.payload_retention.get_first_kept_slot(self.get_anchor_slot())
+    }
+
+    pub(super) fn get_payload_backfill_slot(&self) -> Slot {
+        self.options.payload_retention.get_first_backfilled_slot(self.get_anchor_slot())
+    }
+
+    /// Returns whether backfill fetches the payload of `slot`, if it is included and absent.
+    pub(super) fn is_payload_needed(&self, slot: Slot) -> bool {
+        slot >= self.get_payload_backfill_slot() || self.lost_items.payload_slots.contains(&slot)
+    }
+
+    fn iter_needed_payloads(&self) -> impl Iterator<Item = PayloadRequest> + '_ {
+        let first_lost_slot = self.lost_items.payload_slots.first().copied().unwrap_or(Slot::MAX);
+        let start_slot = first_lost_slot.min(self.get_payload_backfill_slot());
+        self.iter_missing_payloads(start_slot).filter_map(|mut request| {
+            request.slots.retain(|slot| self.is_payload_needed(*slot));
+            (!request.slots.is_empty()).then_some(request)
+        })
     }
 
     pub(super) fn is_verified(&self, slot: Slot) -> bool {
@@ -385,7 +415,7 @@ impl HistoryCoverage {
         let are_blocks_complete = self.anchor.is_some()
             && self.iter_missing_chunks().next().is_none()
             && self.iter_missing_periods().next().is_none();
-        let is_complete = are_blocks_complete && self.iter_missing_payloads(0).next().is_none();
+        let is_complete = are_blocks_complete && self.iter_needed_payloads().next().is_none();
         let verified_ranges = self.collect_ranges(0, |_| SlotSet::default());
         Arc::new(Self {
             version,

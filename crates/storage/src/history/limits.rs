@@ -12,3 +12,5 @@ pub const SUFFIX_CACHE_SIZE: usize = 8;
 pub const MANIFEST_RECORD_BYTES: u64 = 12 * 1024;
 /// Pruning removes whole payload files, so it keeps fewer than this many slots too many.
 pub const SLOTS_PER_PAYLOAD_FILE: u64 = 1024;
+/// Slots before the anchor whose payloads `PayloadRetention::Auto` backfills.
+pub const AUTO_PAYLOAD_BACKFILL_SLOTS: u64 = 8192;

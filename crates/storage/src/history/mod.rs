@@ -18,6 +18,7 @@ mod payload_file;
 mod proof;
 mod reader;
 mod retained;
+mod retention;
 mod scrub;
 mod snapshot;
 mod store;
@@ -31,21 +32,17 @@ pub use coverage::HistoryCoverage;
 pub use limits::MAX_RECORD_RANGE_SLOTS;
 pub use metadata::HISTORY_FORMAT_VERSION;
 pub use reader::HistoryReader;
+pub use retention::PayloadRetention;
 pub use store::HistoryStore;
 
 use crate::StorageError;
 
-/// How many slots before the anchor's block a node needs. `None` is everything.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// What a node backfills and keeps.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct HistoryOptions {
+    /// Slots before the anchor whose blocks are backfilled. `None` is all.
     pub history_slots: Option<u64>,
-    pub payload_retention: Option<u64>,
-}
-
-impl Default for HistoryOptions {
-    fn default() -> Self {
-        Self { history_slots: None, payload_retention: Some(8192) }
-    }
+    pub payload_retention: PayloadRetention,
 }
 
 #[derive(Debug, thiserror::Error)]

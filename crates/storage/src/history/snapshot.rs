@@ -295,7 +295,7 @@ impl Snapshot<'_> {
     pub fn open_payload_file(&self, slot: Slot) -> Result<PayloadFile, HistoryError> {
         if self.coverage.has_payload(slot) {
             Ok(PayloadFile::open(&*self.shared.disk, slot).map_err(StorageError::from)?)
-        } else if slot < self.coverage.get_payload_start_slot() {
+        } else if !self.coverage.is_payload_needed(slot) {
             Err(HistoryError::Pruned)
         } else {
             Err(self.explain_absence(slot))

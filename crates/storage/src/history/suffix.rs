@@ -147,7 +147,7 @@ impl Snapshot<'_> {
     ) -> Result<Vec<Slot>, StorageError> {
         let mut slots = Vec::new();
         for slot in records.iter().skip(1).map(|record| record.block.message.slot) {
-            if slot >= self.coverage.get_payload_start_slot()
+            if slot >= self.coverage.get_payload_backfill_slot()
                 && !self.coverage.has_payload(slot)
                 && let Some(suffix) = accept_unavailable(self.open_suffix(slot))?.flatten()
                 && accept_unavailable(self.is_payload_included(&suffix, slot))? == Some(true)

@@ -17,7 +17,7 @@ use anyhow::{Context, ensure};
 use cassowary_state::{Anchor, ChainBuilder, GenesisOptions};
 use cassowary_storage::{
     CHAIN_DIRECTORY, CHAIN_FORMAT_VERSION, HISTORY_DIRECTORY, HISTORY_FORMAT_VERSION,
-    HistoryOptions, SNAPSHOT_FORMAT_VERSION,
+    SNAPSHOT_FORMAT_VERSION,
 };
 use cassowary_types::constants::{MAX_PAYLOAD_BYTES, MAX_PERIOD_COUNT, SLOTS_PER_PERIOD};
 use cassowary_types::{
@@ -62,7 +62,7 @@ impl Default for GeneratorOptions {
             // With genesis, 1,080,000 slots.
             slot_count: 1_079_999,
             signature_scheme: SignatureScheme::StandIn,
-            payload_retention: HistoryOptions::default().payload_retention,
+            payload_retention: Some(8192),
             payload_median_bytes: None,
             gap_slot_count: 0,
         }

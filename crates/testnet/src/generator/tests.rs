@@ -3,7 +3,8 @@ use std::time::Duration;
 
 use cassowary_state::apply_block;
 use cassowary_storage::{
-    ChainStore, HistoryError, HistoryStore, OsDisk, SERVED_CHECKPOINT_EPOCHS, SnapshotStore,
+    ChainStore, HistoryError, HistoryOptions, HistoryStore, OsDisk, PayloadRetention,
+    SERVED_CHECKPOINT_EPOCHS, SnapshotStore,
 };
 use cassowary_types::{TreeHash, get_epoch, get_start_slot};
 
@@ -36,7 +37,8 @@ fn stores_match_the_ground_truth() {
     }
 
     let disk = Arc::new(OsDisk::open(&data_directory.join("history")).unwrap());
-    let store_options = HistoryOptions { history_slots: None, payload_retention: Some(1000) };
+    let store_options =
+        HistoryOptions { history_slots: None, payload_retention: PayloadRetention::Slots(1000) };
     let store = HistoryStore::open(disk.clone(), config.genesis_block_root, store_options).unwrap();
     let reader = store.get_reader();
     assert!(reader.get_coverage().is_complete());

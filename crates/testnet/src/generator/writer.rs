@@ -10,7 +10,8 @@ use cassowary_history::HistoryAnchor;
 use cassowary_state::{Anchor, BuiltBlock, ChainBuilder, apply_block};
 use cassowary_storage::{
     BlockSource, CHAIN_DIRECTORY, ChainStore, HISTORY_DIRECTORY, HistoryOptions, HistoryStore,
-    OsDisk, SERVED_CHECKPOINT_EPOCHS, SNAPSHOT_INTERVAL_EPOCHS, SnapshotStore, StorageError,
+    OsDisk, PayloadRetention, SERVED_CHECKPOINT_EPOCHS, SNAPSHOT_INTERVAL_EPOCHS, SnapshotStore,
+    StorageError,
 };
 use cassowary_types::constants::SLOTS_PER_PERIOD;
 use cassowary_types::*;
@@ -91,8 +92,12 @@ impl Writer {
         let (config, genesis) = (builder.get_config().clone(), builder.get_anchor());
         let (root, state) = (genesis.checkpoint.root, &genesis.state);
         let disk = Arc::new(OsDisk::open(&directory.join(DATA_DIRECTORY).join(HISTORY_DIRECTORY))?);
-        let history_options =
-            HistoryOptions { history_slots: None, payload_retention: options.payload_retention };
+        let history_options = HistoryOptions {
+            history_slots: None,
+            payload_retention: options
+                .payload_retention
+                .map_or(PayloadRetention::All, PayloadRetention::Slots),
+        };
         let genesis_block = GeneratedBlock {
             record: state.create_block_record(genesis.block.clone(), root, state.get_field_roots()),
             header: state.get_latest_block_header(),

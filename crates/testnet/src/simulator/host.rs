@@ -10,6 +10,7 @@ use cassowary_network::{ChannelId, CoreConfig};
 use cassowary_protocol::Node;
 use cassowary_storage::{
     BootTime, Disk, HistoryOptions, HistoryStore, KeyStore, ManualBootClock, MemoryDisk,
+    PayloadRetention,
 };
 use cassowary_types::p2p::{HistoryCoverage, NetworkCommand, PeerId};
 use cassowary_types::{Checkpoint, Root, Timestamp, ValidatorIndex};
@@ -312,8 +313,12 @@ impl Host {
             )
         };
         let mut driver = Box::new(CoreDriver::new(self.index, config, network));
-        let options =
-            HistoryOptions { history_slots: None, payload_retention: scenario.payload_retention };
+        let options = HistoryOptions {
+            history_slots: None,
+            payload_retention: scenario
+                .payload_retention
+                .map_or(PayloadRetention::All, PayloadRetention::Slots),
+        };
         let role = &scenario.roles[self.index];
         if let Role::Joiner { checkpoint_age } = role {
             self.checkpoint

@@ -9,11 +9,14 @@ use cassowary_protocol::history::{HistoryService, HistoryStores, JobContext, Out
 use cassowary_state::{Anchor, BlockOptions, BuiltBlock, ChainBuilder};
 use cassowary_storage::{
     ChainStore, HistoryError, HistoryOptions, HistoryReader, HistoryStore, MemoryDisk,
-    SnapshotStore,
+    PayloadRetention, SnapshotStore,
 };
 use cassowary_types::{
     Checkpoint, Epoch, NetworkConfig, PayloadStatus, Slot, Timestamp, get_start_slot,
 };
+
+const HOLDER_OPTIONS: HistoryOptions =
+    HistoryOptions { history_slots: None, payload_retention: PayloadRetention::Slots(8192) };
 
 pub const KEY_SEED: u64 = 7;
 /// In the second period, and more than 256 epochs after genesis.
@@ -39,7 +42,7 @@ pub static FIXTURE: LazyLock<Fixture> = LazyLock::new(generate_chain);
 
 /// A node that followed the chain from genesis, and so built its history from its own blocks.
 pub static HOLDER: LazyLock<Node> = LazyLock::new(|| {
-    let mut node = Node::open(Default::default(), Default::default(), HistoryOptions::default(), 0);
+    let mut node = Node::open(Default::default(), Default::default(), HOLDER_OPTIONS, 0);
     node.initialize(&FIXTURE.anchors[0]);
     for epoch in (5..LAST_EPOCH).step_by(8).chain([LAST_EPOCH]) {
         node.finalize(epoch);
@@ -137,7 +140,7 @@ impl Node {
     pub fn restart(&self, seed: u64) -> Self {
         let [history_disk, chain_disk] =
             [&self.history_disk, &self.chain_disk].map(|disk| Arc::new(disk.copy_synced()));
-        let mut node = Self::open(history_disk, chain_disk, HistoryOptions::default(), seed);
+        let mut node = Self::open(history_disk, chain_disk, HOLDER_OPTIONS, seed);
         if let Some(checkpoint) = node.chain.get_finalized() {
             node.service.set_finalized(get_anchor(checkpoint.epoch).clone());
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use cassowary_protocol::start::MissingAnchor;
 use cassowary_state::{BlockOptions, BuiltBlock, ChainBuilder};
-use cassowary_storage::{Disk, HistoryOptions, audit_history};
+use cassowary_storage::{Disk, HistoryOptions, PayloadRetention, audit_history};
 
 use crate::fixture::{FIXTURE, KEY_SEED, LAST_EPOCH, Node, get_anchor};
 use crate::network::Network;
@@ -16,7 +16,7 @@ fn rejoin_archive<'a>(
     history_slots: Option<u64>,
     unfinalized_blocks: impl Iterator<Item = &'a BuiltBlock>,
 ) -> Node {
-    let options = HistoryOptions { history_slots, payload_retention: None };
+    let options = HistoryOptions { history_slots, payload_retention: PayloadRetention::All };
     let mut network = Network::new(12);
     let node = network.add_empty_node(options);
     network.get_node(node).initialize(get_anchor(0));
@@ -116,7 +116,10 @@ fn retention_of_zero_frees_a_copy_that_left_no_space_for_the_state() {
     let node = create_stalled_node();
     node.chain_disk.fail_after(0);
     assert!(fail_rejoin(&node) > PAYLOAD_TABLE_BYTES);
-    let options = HistoryOptions { payload_retention: Some(0), ..HistoryOptions::default() };
+    let options = HistoryOptions {
+        payload_retention: PayloadRetention::Slots(0),
+        ..HistoryOptions::default()
+    };
     let node = Node::open(node.history_disk, Arc::new(node.chain_disk.copy_written()), options, 0);
     node.chain_disk.fail_after(0);
     assert!(fail_rejoin(&node) <= PAYLOAD_TABLE_BYTES, "the committed copy stays");

@@ -178,7 +178,9 @@ impl HistoryStore {
             }
         }
         self.withdraw_damaged_items(items);
-        for index in 0..self.staged.manifests.len() as u64 * CHUNKS_PER_PERIOD {
+        let first_index =
+            get_payload_file_start(self.staged.get_payload_start_slot()) / SLOTS_PER_CHUNK;
+        for index in first_index..self.staged.manifests.len() as u64 * CHUNKS_PER_PERIOD {
             let entry = self.staged.get_payloads(index);
             if !entry.slots.is_empty() {
                 let file = PayloadFile::open(&*self.shared.disk, index * SLOTS_PER_CHUNK)?;

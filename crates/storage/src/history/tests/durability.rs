@@ -11,7 +11,8 @@ fn iter_verified_slots(coverage: &HistoryCoverage) -> impl Iterator<Item = Slot>
 
 #[test]
 fn crash_at_any_write_keeps_all_that_was_reported() {
-    let options = HistoryOptions { history_slots: Some(300), payload_retention: Some(6) };
+    let options =
+        HistoryOptions { history_slots: Some(300), payload_retention: PayloadRetention::Slots(6) };
     let peer = CHAIN.create_holder(8180).0.get_reader();
     // A joiner backfills, then archives across a period boundary and prunes payloads.
     let run = |store: &mut HistoryStore| {
@@ -242,7 +243,7 @@ fn replacement_reuses_the_space_of_a_withdrawn_chunk() {
 fn another_network_is_refused_and_an_older_anchor_is_ignored() {
     let (mut store, disk) = CHAIN.create_holder(700);
     store.set_anchor(CHAIN.get_anchor(100)).unwrap();
-    assert_eq!(CHAIN.archive(&mut store, 0, 200).unwrap(), 200);
+    assert_eq!(CHAIN.archive(&mut store, 0, 200).unwrap(), 0);
     assert_eq!(store.get_reader().get_coverage().get_verified_ranges(), [0..=699]);
 
     disk.fail_after(0);

@@ -76,7 +76,7 @@ fn damaged_block_whose_chunk_no_peer_has_releases_the_source_after_a_period() {
     }
 }
 
-fn check_lost_suffix_file(payload_retention: Option<u64>) {
+fn check_lost_suffix_file(payload_retention: PayloadRetention) {
     let disk = Arc::<MemoryDisk>::default();
     let options = HistoryOptions { payload_retention, ..NO_BACKFILL };
     CHAIN.archive(&mut CHAIN.open_store(disk.clone(), options), 64, 700).unwrap();
@@ -86,20 +86,20 @@ fn check_lost_suffix_file(payload_retention: Option<u64>) {
 
 #[test]
 fn lost_suffix_file_is_reported_and_replaced_by_its_chunk() {
-    check_lost_suffix_file(None);
+    check_lost_suffix_file(PayloadRetention::All);
 }
 
 /// Expected failure: `journal/bugs/F344-lost-suffix-file.md`.
 #[test]
 #[should_panic(expected = "the damage is not reported once")]
 fn lost_suffix_file_without_retained_payloads_is_reported() {
-    check_lost_suffix_file(Some(0));
+    check_lost_suffix_file(PayloadRetention::Slots(0));
 }
 
 #[test]
 fn damaged_list_of_lost_items_is_reported_and_rebuilt() {
     let disk = Arc::<MemoryDisk>::default();
-    let options = HistoryOptions { payload_retention: Some(0), ..NO_BACKFILL };
+    let options = HistoryOptions { payload_retention: PayloadRetention::Slots(0), ..NO_BACKFILL };
     CHAIN.archive(&mut CHAIN.open_store(disk.clone(), options), 0, 700).unwrap();
     disk.open_file("data-0").unwrap().write_at(50_000, b"damaged").unwrap();
     assert_eq!(audit_history(disk.clone()).unwrap().failed_count, 1);

@@ -19,7 +19,8 @@ use cassowary_types::{BlockRecord, PayloadStatus, Root, SignedExecutionPayloadEn
 use super::*;
 use crate::{Disk, MemoryDisk};
 
-const KEEP_ALL: HistoryOptions = HistoryOptions { history_slots: None, payload_retention: None };
+const KEEP_ALL: HistoryOptions =
+    HistoryOptions { history_slots: None, payload_retention: PayloadRetention::All };
 const LAST_SLOT: Slot = 41_100;
 
 /// Chunks 3 and 4 and period 2 have no block. Period 3 has one block, and so no update. Period 0

@@ -38,7 +38,10 @@ fn pruning_before_a_jump_keeps_every_retained_payload_across_a_crash() {
     let (intact_disk, chain) = (CHAIN.create_holder(1450).1, create_chain_store(0));
     // Slot 700 has the last payload of the first file.
     for start_slot in [700, 701] {
-        let options = HistoryOptions { payload_retention: Some(8500 - start_slot), ..KEEP_ALL };
+        let options = HistoryOptions {
+            payload_retention: PayloadRetention::Slots(8500 - start_slot),
+            ..KEEP_ALL
+        };
         for write_count in 0.. {
             let disk = Arc::new(intact_disk.copy_synced());
             let mut store = CHAIN.open_store(disk.clone(), options);

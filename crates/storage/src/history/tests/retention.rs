@@ -5,7 +5,7 @@ use super::*;
 #[test]
 fn history_slots_deletes_no_payload() {
     for history_slots in [Some(0), Some(100)] {
-        let options = HistoryOptions { history_slots, payload_retention: None };
+        let options = HistoryOptions { history_slots, payload_retention: PayloadRetention::All };
         // The payloads up to slot 700 are stored before the option applies.
         let (_, disk) = CHAIN.create_holder(700);
         let mut store = CHAIN.open_store(disk.clone(), options);
@@ -23,7 +23,7 @@ fn payloads_that_sync_has_skipped_are_fetched_outside_history_slots() {
     // The second node's gap is in the chunk of its join.
     for (join_slot, history_slots) in [(0, Some(0)), (64, Some(0)), (0, Some(100))] {
         let disk = Arc::<MemoryDisk>::default();
-        let options = HistoryOptions { history_slots, payload_retention: None };
+        let options = HistoryOptions { history_slots, payload_retention: PayloadRetention::All };
         let source =
             TestSource { chain: &CHAIN, first_slot: join_slot, absent_payload_slots: 150..220 };
         CHAIN.open_store(disk.clone(), options).archive(CHAIN.get_anchor(700), &source).unwrap();
@@ -43,7 +43,8 @@ fn payloads_that_sync_has_skipped_are_fetched_outside_history_slots() {
 fn joiner_with_history_slots_proves_against_each_checkpoint_since_its_join() {
     for history_slots in [Some(0), Some(300)] {
         let disk = Arc::<MemoryDisk>::default();
-        let options = HistoryOptions { history_slots, payload_retention: Some(0) };
+        let options =
+            HistoryOptions { history_slots, payload_retention: PayloadRetention::Slots(0) };
         let mut store = CHAIN.open_store(disk.clone(), options);
         store.set_anchor(CHAIN.get_anchor(8320)).unwrap();
         backfill(&mut store, &HOLDER).unwrap();
@@ -69,7 +70,8 @@ fn joiner_with_history_slots_proves_against_each_checkpoint_since_its_join() {
 #[test]
 fn damaged_retained_anchor_withdraws_no_slot() {
     let disk = Arc::<MemoryDisk>::default();
-    let options = HistoryOptions { history_slots: Some(300), payload_retention: Some(0) };
+    let options =
+        HistoryOptions { history_slots: Some(300), payload_retention: PayloadRetention::Slots(0) };
     let mut store = CHAIN.open_store(disk.clone(), options);
     store.set_anchor(CHAIN.get_anchor(8320)).unwrap();
     backfill(&mut store, &HOLDER).unwrap();
@@ -91,9 +93,11 @@ fn damaged_retained_anchor_withdraws_no_slot() {
 #[test]
 fn higher_retention_fetches_the_payloads_of_a_suffix() {
     let disk = Arc::<MemoryDisk>::default();
-    let options = HistoryOptions { history_slots: Some(0), payload_retention: Some(0) };
+    let options =
+        HistoryOptions { history_slots: Some(0), payload_retention: PayloadRetention::Slots(0) };
     CHAIN.archive(&mut CHAIN.open_store(disk.clone(), options), 64, 700).unwrap();
-    let mut store = CHAIN.open_store(disk, HistoryOptions { payload_retention: None, ..options });
+    let mut store = CHAIN
+        .open_store(disk, HistoryOptions { payload_retention: PayloadRetention::All, ..options });
     store.set_anchor(CHAIN.get_anchor(700)).unwrap();
     backfill(&mut store, &HOLDER).unwrap();
     for slot in 64..700 {
@@ -106,9 +110,11 @@ fn higher_retention_fetches_the_payloads_of_a_suffix() {
 
 #[test]
 fn join_chunk_that_no_peer_has_releases_the_source_and_loses_nothing() {
-    for (history_slots, payload_retention, release_slot) in
-        [(None, Some(200), 8400), (None, None, 24_600), (Some(0), None, 8210)]
-    {
+    for (history_slots, payload_retention, release_slot) in [
+        (None, PayloadRetention::Slots(200), 8400),
+        (None, PayloadRetention::All, 24_600),
+        (Some(0), PayloadRetention::All, 8210),
+    ] {
         let (disk, options) =
             (Arc::<MemoryDisk>::default(), HistoryOptions { history_slots, payload_retention });
         let mut store = CHAIN.open_store(disk.clone(), options);
@@ -125,7 +131,7 @@ fn join_chunk_that_no_peer_has_releases_the_source_and_loses_nothing() {
         store.set_anchor(CHAIN.get_anchor(release_slot)).unwrap();
         fetch_chunk(&mut store, &HOLDER, 31).unwrap();
         store.commit().unwrap();
-        for slot in (8100..8192).filter(|_| payload_retention.is_none()) {
+        for slot in (8100..8192).filter(|_| payload_retention == PayloadRetention::All) {
             assert_eq!(reader.get_payload(slot).ok(), HOLDER.get_payload(slot).ok(), "slot {slot}");
         }
         assert!(!disk.list_files().unwrap().iter().any(|name| name.starts_with("chunk-suffix-")));
@@ -138,7 +144,8 @@ fn joiner_without_backfill_serves_every_slot_since_its_join() {
     // The second chain has skipped slots after the join chunk, and the first ends its period.
     for join_slot in [8100, 600] {
         let (disk, mut first_slot) = (Arc::<MemoryDisk>::default(), join_slot);
-        let options = HistoryOptions { history_slots: Some(0), payload_retention: None };
+        let options =
+            HistoryOptions { history_slots: Some(0), payload_retention: PayloadRetention::All };
         let mut trusted_slots = Vec::new();
         for slot in [join_slot, join_slot + 28, join_slot + 60, 8210, 8400, 16_300, 16_383, 24_600]
         {
@@ -173,7 +180,8 @@ fn joiner_without_backfill_serves_every_slot_since_its_join() {
 
 #[test]
 fn suffix_that_is_damaged_or_ends_at_a_rejoin_is_replaced_by_its_chunk() {
-    let options = HistoryOptions { history_slots: Some(0), payload_retention: None };
+    let options =
+        HistoryOptions { history_slots: Some(0), payload_retention: PayloadRetention::All };
     for rejoin_slot in [None, Some(224), Some(288)] {
         let disk = Arc::<MemoryDisk>::default();
         let mut store = CHAIN.open_store(disk.clone(), options);
@@ -209,7 +217,8 @@ fn damaged_items_outside_history_slots_are_fetched_again() {
     }
     disk.open_file("payloads-0000000000").unwrap().write_at(17_000, b"damaged").unwrap();
     assert_eq!(audit_history(disk.clone()).unwrap().failed_count, 3);
-    let options = HistoryOptions { history_slots: Some(100), payload_retention: None };
+    let options =
+        HistoryOptions { history_slots: Some(100), payload_retention: PayloadRetention::All };
     let mut store = CHAIN.open_store(Arc::new(disk.copy_synced()), options);
     let reader = store.get_reader();
     assert!(!reader.get_coverage().is_complete());
@@ -222,7 +231,8 @@ fn damaged_items_outside_history_slots_are_fetched_again() {
 
 #[test]
 fn lost_manifest_or_suffix_payload_is_fetched_again_without_backfill() {
-    let options = HistoryOptions { history_slots: Some(0), payload_retention: None };
+    let options =
+        HistoryOptions { history_slots: Some(0), payload_retention: PayloadRetention::All };
     for file_name in ["manifest", "payloads-0000000000"] {
         let disk = Arc::<MemoryDisk>::default();
         CHAIN.archive(&mut CHAIN.open_store(disk.clone(), options), 64, 700).unwrap();
@@ -248,7 +258,8 @@ fn lower_retention_frees_space_before_any_table_copy_is_written() {
     };
     // Release 0.4.0 wrote no copies.
     list_files(&old_disk, "payload-table-").iter().for_each(|it| old_disk.remove_file(it).unwrap());
-    let options = HistoryOptions { history_slots: None, payload_retention: Some(100) };
+    let options =
+        HistoryOptions { history_slots: None, payload_retention: PayloadRetention::Slots(100) };
     let genesis_root = CHAIN.builder.get_config().genesis_block_root;
     for write_count in 0.. {
         let disk = Arc::new(old_disk.copy_written());
@@ -268,7 +279,10 @@ fn lower_retention_frees_space_before_any_table_copy_is_written() {
 #[test]
 fn joiner_without_backfill_keeps_the_bootstraps_of_its_first_period() {
     for join_slot in [608, 8128] {
-        let options = HistoryOptions { history_slots: Some(0), payload_retention: Some(0) };
+        let options = HistoryOptions {
+            history_slots: Some(0),
+            payload_retention: PayloadRetention::Slots(0),
+        };
         let mut store = CHAIN.open_store(Arc::default(), options);
         let mut first_slot = join_slot;
         for slot in [join_slot, 8160, 8500] {
@@ -285,7 +299,8 @@ fn joiner_without_backfill_keeps_the_bootstraps_of_its_first_period() {
 
 #[test]
 fn period_record_that_a_rejoin_outdates_is_fetched_without_backfill() {
-    let options = HistoryOptions { history_slots: Some(0), payload_retention: Some(0) };
+    let options =
+        HistoryOptions { history_slots: Some(0), payload_retention: PayloadRetention::Slots(0) };
     let mut store = CHAIN.open_store(CHAIN.create_holder(255).1, options);
     store.set_anchor(CHAIN.get_anchor(16_383)).unwrap();
     backfill(&mut store, &HOLDER).unwrap();
@@ -294,7 +309,8 @@ fn period_record_that_a_rejoin_outdates_is_fetched_without_backfill() {
 
 #[test]
 fn suffix_keeps_its_records_after_a_distant_rejoin() {
-    let options = HistoryOptions { history_slots: Some(0), payload_retention: Some(0) };
+    let options =
+        HistoryOptions { history_slots: Some(0), payload_retention: PayloadRetention::Slots(0) };
     let mut store = CHAIN.open_store(Arc::default(), options);
     for slot in [600, 8400] {
         CHAIN.archive(&mut store, 600, slot).unwrap();
@@ -309,7 +325,8 @@ fn suffix_keeps_its_records_after_a_distant_rejoin() {
 #[test]
 #[should_panic(expected = "slot 8200 against slot 8224: Pruned")]
 fn joiner_with_history_slots_proves_against_a_checkpoint_before_its_join() {
-    let options = HistoryOptions { history_slots: Some(8300), payload_retention: Some(0) };
+    let options =
+        HistoryOptions { history_slots: Some(8300), payload_retention: PayloadRetention::Slots(0) };
     let mut store = CHAIN.open_store(Arc::default(), options);
     store.set_anchor(CHAIN.get_anchor(16_383)).unwrap();
     backfill(&mut store, &HOLDER).unwrap();
@@ -321,7 +338,10 @@ fn joiner_with_history_slots_proves_against_a_checkpoint_before_its_join() {
 fn suffix_keeps_its_records_after_one_finalization_of_over_a_period() {
     // Only the first sequence has no anchor with the block roots of slots 8,161 to 8,191.
     for (slots, is_fetched) in [([8100, 8160, 24_600], true), ([8100, 8210, 24_600], false)] {
-        let options = HistoryOptions { history_slots: Some(0), payload_retention: Some(0) };
+        let options = HistoryOptions {
+            history_slots: Some(0),
+            payload_retention: PayloadRetention::Slots(0),
+        };
         let mut store = CHAIN.open_store(Arc::default(), options);
         for slot in slots {
             CHAIN.archive(&mut store, 8100, slot).unwrap();
@@ -335,7 +355,8 @@ fn suffix_keeps_its_records_after_one_finalization_of_over_a_period() {
 
 #[test]
 fn stall_of_over_a_period_after_a_join_loses_no_payload() {
-    let options = HistoryOptions { history_slots: Some(0), payload_retention: None };
+    let options =
+        HistoryOptions { history_slots: Some(0), payload_retention: PayloadRetention::All };
     let mut store = CHAIN.open_store(Arc::default(), options);
     assert!(CHAIN.archive(&mut store, 64, 16_383).unwrap() > 700);
     let reader = store.get_reader();
@@ -370,7 +391,8 @@ fn failed_commits_leave_no_payloads_on_disk() {
 
 #[test]
 fn stall_of_over_a_period_after_a_rejoin_keeps_verified_slots() {
-    let options = HistoryOptions { history_slots: Some(0), payload_retention: Some(0) };
+    let options =
+        HistoryOptions { history_slots: Some(0), payload_retention: PayloadRetention::Slots(0) };
     let mut store = CHAIN.open_store(CHAIN.create_holder(320).1, options);
     store.set_anchor(CHAIN.get_anchor(640)).unwrap();
     let reader = store.get_reader();
@@ -378,4 +400,65 @@ fn stall_of_over_a_period_after_a_rejoin_keeps_verified_slots() {
     CHAIN.archive(&mut store, 640, 16_383).unwrap();
     assert_eq!(reader.get_coverage().get_verified_ranges()[0], 0..=319);
     CHAIN.check_verified_ranges(&reader, 97);
+}
+
+fn apply_retention(disk: &MemoryDisk, requested: Option<PayloadRetention>) -> HistoryOptions {
+    let genesis_root = CHAIN.builder.get_config().genesis_block_root;
+    let payload_retention = PayloadRetention::apply(disk, genesis_root, requested).unwrap();
+    HistoryOptions { history_slots: None, payload_retention }
+}
+
+#[test]
+fn default_retention_keeps_every_payload_of_a_follower() {
+    let disk = CHAIN.create_holder(700).1;
+    let mut store = CHAIN.open_store(disk.clone(), apply_retention(&disk, None));
+    CHAIN.archive(&mut store, 700, LAST_SLOT).unwrap();
+    let reader = CHAIN.open_store(disk.clone(), apply_retention(&disk, None)).get_reader();
+    assert_eq!(reader.get_coverage().get_payload_ranges(), [0..=LAST_SLOT - 1]);
+    for slot in (0..1450).chain(8000..8500) {
+        assert_eq!(reader.get_payload(slot).ok(), HOLDER.get_payload(slot).ok(), "slot {slot}");
+    }
+}
+
+#[test]
+fn default_joiner_completes_beside_peers_without_old_payloads() {
+    let options = HistoryOptions { payload_retention: PayloadRetention::Slots(8192), ..KEEP_ALL };
+    let mut peer = CHAIN.open_store(Arc::default(), options);
+    CHAIN.archive(&mut peer, 0, 16_383).unwrap();
+    let mut joiner = CHAIN.open_store(Arc::default(), HistoryOptions::default());
+    joiner.set_anchor(CHAIN.get_anchor(16_383)).unwrap();
+    backfill(&mut joiner, &peer.get_reader()).unwrap();
+    let reader = joiner.get_reader();
+    assert!(reader.get_coverage().is_complete() && reader.get_payload(8200).is_ok());
+    assert!(matches!(reader.get_payload(1), Err(HistoryError::Pruned)));
+}
+
+#[test]
+fn only_an_explicit_option_changes_the_stored_retention() {
+    let disk = CHAIN.create_holder(16_383).1;
+    for retention in [PayloadRetention::All, PayloadRetention::Slots(16_000)] {
+        for requested in [Some(retention), None] {
+            let options = apply_retention(&disk, requested);
+            assert_eq!(options.payload_retention, retention);
+            assert!(CHAIN.open_store(disk.clone(), options).get_reader().get_payload(400).is_ok());
+        }
+    }
+    disk.open_file("retention").unwrap().write_at(58, b"0").unwrap();
+    disk.open_file("retention").unwrap().write_at(57, b"0").unwrap();
+    assert_eq!(apply_retention(&disk, None).payload_retention, PayloadRetention::Auto);
+}
+
+#[test]
+fn lower_retention_deletes_payloads_before_its_first_write() {
+    let (disk, retention) = (CHAIN.create_holder(8500).1, Some(PayloadRetention::Slots(100)));
+    // Reading the anchor syncs its two files, which needs no space.
+    disk.fail_after(2);
+    let genesis_root = CHAIN.builder.get_config().genesis_block_root;
+    PayloadRetention::apply(&*disk, genesis_root, retention).unwrap_err();
+    let names = disk.list_files().unwrap().into_iter().filter(|it| it.starts_with("payloads-"));
+    assert!(names.eq(["payloads-0000008192"]));
+    disk.fail_after(u64::MAX);
+    let reader = CHAIN.open_store(disk.clone(), apply_retention(&disk, retention)).get_reader();
+    assert!(reader.get_coverage().is_complete());
+    assert_eq!(reader.0.withdrawn_count.load(std::sync::atomic::Ordering::Relaxed), 0);
 }
