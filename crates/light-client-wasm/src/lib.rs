@@ -75,6 +75,7 @@ impl LightClient {
             slot_duration_ms: 0,
             genesis_block_root: Root::ZERO,
             boot_nodes: Vec::new(),
+            schedule: Default::default(),
         };
         let follower = Follower::new(config, trusted_root, bootstrap)?.with_unproven_domain();
         Ok(Self { follower, signature_scheme, finality_update: None })

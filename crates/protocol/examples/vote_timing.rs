@@ -49,7 +49,7 @@ fn build_gossip(builder: &ChainBuilder) -> Result<Vec<(&'static str, Topic, Vec<
         positions
             .iter()
             .for_each(|position| _ = aggregation_bits.set(position - first_position, true));
-        let signature = builder.sign(signers, Domain::Attester, data.tree_hash_root());
+        let signature = builder.sign(signers, Domain::for_vote(&data), data.tree_hash_root());
         Attestation { first_position: first_position as u64, aggregation_bits, data, signature }
             .as_ssz_bytes()
     };

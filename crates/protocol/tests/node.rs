@@ -44,7 +44,7 @@ impl Harness {
 
     fn sign_block(&self, message: BeaconBlock) -> SignedBeaconBlock {
         let config = self.builder.get_config();
-        let root = config.get_signing_root(Domain::Proposer, message.tree_hash_root());
+        let root = config.get_block_signing_root(message.slot, message.tree_hash_root());
         let secret_key = &self.builder.get_secret_keys()[message.proposer_index as usize];
         SignedBeaconBlock { signature: config.signature_scheme.sign(secret_key, root), message }
     }

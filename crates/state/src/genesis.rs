@@ -90,6 +90,7 @@ pub fn create_genesis(
         genesis_block_root: state.get_latest_block_root(),
         genesis_validators_root: state.registry.get_root(),
         boot_nodes: Vec::new(),
+        schedule: Default::default(),
     };
     let checkpoint = config.get_genesis_checkpoint();
     Ok((config, Anchor { checkpoint, block: Arc::new(block), state: Arc::new(state) }))

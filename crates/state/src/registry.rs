@@ -119,7 +119,7 @@ impl Registry {
         config: &NetworkConfig,
     ) -> bool {
         let SignedBeaconBlock { message: block, signature } = block;
-        let message = config.get_signing_root(Domain::Proposer, root);
+        let message = config.get_block_signing_root(block.slot, root);
         match block.slot {
             0 => *signature == Signature::default(),
             _ => (self.get_validator_key(block.proposer_index))

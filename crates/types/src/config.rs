@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Checkpoint, Root, SignatureScheme, Slot};
+use crate::{Checkpoint, Parameters, Root, Rules, SCHEDULE_FILE, Schedule, SignatureScheme, Slot};
 
 pub const NETWORK_FORMAT_VERSION: u32 = 1;
 /// The name under which a new network's file is written.
@@ -35,6 +35,9 @@ pub struct NetworkConfig {
     /// Peer addresses that every node dials.
     #[serde(default)]
     pub boot_nodes: Vec<String>,
+    /// From `SCHEDULE_FILE`, because release 0.5.3 refuses a network file with further keys.
+    #[serde(skip)]
+    pub schedule: Schedule,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -49,14 +52,37 @@ pub enum ConfigError {
     SlotDuration(u64),
     #[error("genesis_time is {0}, expected seconds since the Unix epoch")]
     GenesisTime(u64),
+    #[error("cannot read the schedule {path}: {cause}")]
+    ReadSchedule { path: PathBuf, cause: std::io::Error },
+    #[error("invalid schedule {path}: {cause}")]
+    ParseSchedule { path: PathBuf, cause: Box<toml::de::Error> },
+    #[error("{name} is {actual} in the network file, but the chain commits to {expected}")]
+    Clock { name: &'static str, actual: u64, expected: u64 },
+}
+
+/// Reads the schedule at `path`, which is empty if there is no such file.
+fn load_schedule(path: PathBuf) -> Result<Schedule, ConfigError> {
+    match std::fs::read_to_string(&path) {
+        Ok(text) => toml::from_str(&text)
+            .map_err(|cause| ConfigError::ParseSchedule { path, cause: cause.into() }),
+        Err(cause) if cause.kind() == std::io::ErrorKind::NotFound => Ok(Schedule::default()),
+        Err(cause) => Err(ConfigError::ReadSchedule { path, cause }),
+    }
+}
+
+fn write_toml(path: &Path, value: &impl Serialize) -> std::io::Result<()> {
+    std::fs::write(path, toml::to_string(value).map_err(std::io::Error::other)?)?;
+    std::fs::File::open(path)?.sync_all()
 }
 
 impl NetworkConfig {
+    /// Reads the network file at `path` and the schedule beside it.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
         let text = std::fs::read_to_string(path)
             .map_err(|cause| ConfigError::Read { path: path.into(), cause })?;
-        let config: Self = toml::from_str(&text)
+        let mut config: Self = toml::from_str(&text)
             .map_err(|cause| ConfigError::Parse { path: path.into(), cause: cause.into() })?;
+        config.schedule = load_schedule(path.with_file_name(SCHEDULE_FILE))?;
         config.validate()?;
         Ok(config)
     }
@@ -72,13 +98,30 @@ impl NetworkConfig {
         if self.genesis_time > 100_000_000_000 {
             return Err(ConfigError::GenesisTime(self.genesis_time));
         }
+        self.schedule.get_ids().iter().try_for_each(|id| {
+            self.check_clock(&self.schedule.advance_rules(Rules::VERSION_1, id.epoch).parameters)
+        })
+    }
+
+    /// Fails if `parameters` commit to another genesis time or slot duration.
+    pub fn check_clock(&self, parameters: &Parameters) -> Result<(), ConfigError> {
+        for (name, actual, expected) in [
+            ("genesis_time", self.genesis_time, parameters.genesis_time),
+            ("slot_duration_ms", self.slot_duration_ms, parameters.slot_duration_ms),
+        ] {
+            if expected != 0 && actual != expected {
+                return Err(ConfigError::Clock { name, actual, expected });
+            }
+        }
         Ok(())
     }
 
-    /// Writes a network file and syncs it.
+    /// Writes and syncs a network file, and the schedule beside it unless that is empty.
     pub fn save(&self, path: &Path) -> std::io::Result<()> {
-        std::fs::write(path, toml::to_string(self).map_err(std::io::Error::other)?)?;
-        std::fs::File::open(path)?.sync_all()
+        if !self.schedule.get_upgrades().is_empty() {
+            write_toml(&path.with_file_name(SCHEDULE_FILE), &self.schedule)?;
+        }
+        write_toml(path, self)
     }
 
     pub fn get_genesis_checkpoint(&self) -> Checkpoint {

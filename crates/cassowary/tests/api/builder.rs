@@ -15,7 +15,7 @@ use cassowary_node::builder::{
 use cassowary_shards::decrypt_envelope;
 use cassowary_state::{BlockOptions, ChainBuilder, complete_block, derive_builder_secret_key};
 use cassowary_storage::{KeysError, StorageError};
-use cassowary_types::{Decode, Domain, Root, SealKey, Slot};
+use cassowary_types::{Decode, Root, SealKey, Slot};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, watch};
@@ -88,7 +88,7 @@ fn propose_block(node: &mut TestNode, builder: &ChainBuilder) -> Root {
     let mut state = (**builder.get_state()).clone();
     let root = complete_block(&mut state, &mut block.message, &node.config).unwrap().root;
     let proposer_key = &builder.get_secret_keys()[block.message.proposer_index as usize];
-    let message = node.config.get_signing_root(Domain::Proposer, root);
+    let message = node.config.get_block_signing_root(block.message.slot, root);
     block.signature = node.config.signature_scheme.sign(proposer_key, message);
     node.import_block(&block.into());
     assert_eq!(node.chain.get_head().root, root);

@@ -20,8 +20,7 @@ use cassowary_state::{
     BlockOptions, ChainBuilder, GenesisOptions, complete_block, derive_builder_secret_key,
 };
 use cassowary_types::{
-    Decode, Domain, Encode, Gwei, PayloadStatus, Root, SignedExecutionPayloadBid, Slot,
-    read_system_time,
+    Decode, Encode, Gwei, PayloadStatus, Root, SignedExecutionPayloadBid, Slot, read_system_time,
 };
 use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
@@ -206,8 +205,9 @@ impl TestNetwork {
         let (mut state, config) = ((**self.chain.get_state()).clone(), &self.node.config);
         let root = complete_block(&mut state, &mut block.message, config).unwrap().root;
         let key = &self.chain.get_secret_keys()[block.message.proposer_index as usize];
-        block.signature =
-            config.signature_scheme.sign(key, config.get_signing_root(Domain::Proposer, root));
+        block.signature = config
+            .signature_scheme
+            .sign(key, config.get_block_signing_root(block.message.slot, root));
         self.node.import_block(&block.into());
         self.chain = self.chain.fork_at(state.into());
         root

@@ -205,7 +205,7 @@ impl Forger {
         let signers = vote.iter_positions().filter_map(|position| committee.get(position));
         vote.signature = self.sign(
             signers.map(|index| u64::from(*index)),
-            Domain::Attester,
+            Domain::for_vote(&data),
             data.tree_hash_root(),
         );
         vote
@@ -219,8 +219,12 @@ impl Forger {
             payload_present: input.draw(),
         };
         let members = branch.get_state().get_ptc();
-        let signature =
-            self.sign_seats(members, &aggregation_bits, Domain::PtcAttester, data.tree_hash_root());
+        let signature = self.sign_seats(
+            members,
+            &aggregation_bits,
+            Domain::for_ptc_vote(&data),
+            data.tree_hash_root(),
+        );
         PayloadAttestation { aggregation_bits, data, signature }
     }
 
@@ -329,7 +333,11 @@ impl Forger {
             let body_root = Root::repeat_byte(input.draw());
             let message =
                 BeaconBlockHeader { slot, proposer_index, body_root, ..Default::default() };
-            let signature = self.sign([proposer_index], Domain::Proposer, message.tree_hash_root());
+            let signature = self.sign(
+                [proposer_index],
+                Domain::for_block(message.slot),
+                message.tree_hash_root(),
+            );
             SignedBeaconBlockHeader { message, signature }
         });
         ProposerSlashing { signed_header_1, signed_header_2 }
@@ -342,7 +350,8 @@ impl Forger {
         indices.extend(input.draw::<bool>().then(|| draw_validator(input)));
         let [attestation_1, attestation_2] = [(); 2].map(|()| {
             let (data, _) = self.draw_vote_data(input, slot);
-            let signature = self.sign(indices.clone(), Domain::Attester, data.tree_hash_root());
+            let signature =
+                self.sign(indices.clone(), Domain::for_vote(&data), data.tree_hash_root());
             IndexedAttestation {
                 attesting_indices: VariableList::new(indices.clone()).unwrap(),
                 data,
@@ -374,7 +383,7 @@ impl Forger {
         let is_valid = message.slot == slot
             && complete_block(&mut state, &mut message, branch.get_config()).is_ok();
         let root = message.compute_header().tree_hash_root();
-        let signature = self.sign([message.proposer_index], Domain::Proposer, root);
+        let signature = self.sign([message.proposer_index], Domain::for_block(message.slot), root);
         let block = SignedBeaconBlock { message, signature };
         if is_valid {
             let checkpoint = Checkpoint { epoch: slot.div_ceil(SLOTS_PER_EPOCH), root };

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use cassowary_state::{Anchor, BeaconState, Registry, StateAssembler, StateManifest};
 use cassowary_types::p2p::PeerId;
 use cassowary_types::{
-    Checkpoint, Decode, Domain, Encode, NetworkConfig, Signature, SignedBeaconBlock, TreeHash,
+    Checkpoint, Decode, Encode, NetworkConfig, Signature, SignedBeaconBlock, TreeHash,
 };
 
 use super::CheckpointError;
@@ -91,7 +91,8 @@ impl Assembly {
         let is_valid = if block.message.slot == 0 {
             block.signature == Signature::default()
         } else {
-            let message = self.config.get_signing_root(Domain::Proposer, self.checkpoint.root);
+            let message =
+                self.config.get_block_signing_root(block.message.slot, self.checkpoint.root);
             let key = registry.get_validator_key(block.message.proposer_index);
             key.is_some_and(|key| {
                 self.config.signature_scheme.verify(key, message, &block.signature)

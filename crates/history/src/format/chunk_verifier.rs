@@ -201,7 +201,9 @@ impl HistoryAnchor {
         roots: &[Root],
     ) -> Result<(), VerifyError> {
         let config = self.get_config();
-        let domain = config.get_domain(Domain::Proposer);
+        // An upgrade starts a period, so all blocks of a chunk have one domain.
+        let slot = blocks.first().map_or(0, |block| block.message.slot);
+        let domain = config.get_domain(Domain::for_block(slot));
         let messages = merkleize_containers(roots.iter().map(|root| [*root, domain]));
         let mut sets = Vec::with_capacity(blocks.len());
         for (block, message) in blocks.iter().zip(messages) {

@@ -24,6 +24,7 @@ impl MockChain {
             genesis_block_root: Root::repeat_byte(1),
             genesis_validators_root: Root::repeat_byte(2),
             boot_nodes: Vec::new(),
+            schedule: Default::default(),
         };
         Self { config, committee_offset: 0 }
     }

@@ -64,6 +64,7 @@ mod tests {
             genesis_block_root: Root::ZERO,
             genesis_validators_root: Root::ZERO,
             boot_nodes: Vec::new(),
+            schedule: Default::default(),
         };
         let start_time = Instant::now();
         // The clock is an hour ahead for its first 10 s.

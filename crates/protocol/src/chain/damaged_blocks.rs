@@ -44,7 +44,11 @@ impl Chain {
         if !self.damaged_blocks.contains(&root)
             || !self.list_damaged_blocks().contains(&(slot, root))
             || !self.has_block(parent_root)
-            || !self.has_proposer_signature(root, block.message.proposer_index, &block.signature)
+            || !self.has_proposer_signature(
+                (slot, root),
+                block.message.proposer_index,
+                &block.signature,
+            )
         {
             return Ok(());
         }

@@ -11,8 +11,8 @@ use cassowary_state::BeaconState;
 use cassowary_storage::StorageError;
 use cassowary_types::constants::SLOTS_PER_EPOCH;
 use cassowary_types::{
-    Attestation, Domain, Epoch, Gwei, PositionSet, Root, SignedBeaconBlock, TreeHash,
-    ValidatorIndex, get_epoch,
+    Attestation, Epoch, Gwei, PositionSet, Root, SignedBeaconBlock, TreeHash, ValidatorIndex,
+    get_epoch,
 };
 
 use super::limits::{ENDORSED_BLOCKS_PER_SLOT, MAX_ENDORSED_ROOTS, MAX_ENDORSING_VOTES};
@@ -158,7 +158,7 @@ impl Chain {
         }
         let signers = Vec::from_iter(vote.iter_positions().map(|position| committee[position]));
         let keys = self.get_registry().iter_validator_keys(signers.iter().copied());
-        let message = self.config.get_signing_root(Domain::Attester, vote.data.tree_hash_root());
+        let message = self.config.get_vote_signing_root(&vote.data);
         let is_signed =
             self.config.signature_scheme.fast_aggregate_verify(keys, message, &vote.signature);
         Ok(is_signed.then_some(signers))

@@ -6,7 +6,7 @@ use cassowary_state::{BeaconState, apply_block, verify_blocks};
 use cassowary_storage::StorageError;
 use cassowary_types::constants::SLOTS_PER_EPOCH;
 use cassowary_types::{
-    BeaconBlockHeader, Domain, ProposerSlashing, Root, Signature, SignedBeaconBlock,
+    BeaconBlockHeader, ProposerSlashing, Root, Signature, SignedBeaconBlock,
     SignedBeaconBlockHeader, Slot, TreeHash, get_start_slot,
 };
 
@@ -108,11 +108,11 @@ impl Chain {
 
     pub(super) fn has_proposer_signature(
         &self,
-        root: Root,
+        (slot, root): (Slot, Root),
         proposer_index: u64,
         signature: &Signature,
     ) -> bool {
-        let message = self.config.get_signing_root(Domain::Proposer, root);
+        let message = self.config.get_block_signing_root(slot, root);
         let key = self.get_registry().get_validator_key(proposer_index);
         key.is_some_and(|key| self.config.signature_scheme.verify(key, message, signature))
     }
@@ -145,8 +145,9 @@ impl Chain {
         if header.slot <= get_start_slot(finalized.epoch) {
             return Err(ImportOutcome::Ignored(IgnoreReason::Finalized));
         }
-        if signature.is_some_and(|it| !self.has_proposer_signature(root, header.proposer_index, it))
-        {
+        if signature.is_some_and(|it| {
+            !self.has_proposer_signature((header.slot, root), header.proposer_index, it)
+        }) {
             return Err(ImportOutcome::Invalid(InvalidReason::ProposerSignature));
         }
         if header.slot > current_slot {

@@ -95,7 +95,7 @@ pub fn propose_block(
             message: own_bid,
             signature: sign(Domain::Builder, own_bid.tree_hash_root()),
         },
-        randao_reveal: sign(Domain::Randao, state.get_epoch().tree_hash_root()),
+        randao_reveal: sign(Domain::Randao(state.get_epoch()), state.get_epoch().tree_hash_root()),
         ..Default::default()
     };
     body.sync_aggregate.sync_committee_signature = scheme.get_empty_signature();
@@ -125,6 +125,7 @@ pub fn propose_block(
     });
     metrics::counter!("cassowary_duty_signatures_total", "kind" => "block").increment(1);
     detector.add_own_message(slot, DutyMessage::Block(message.state_root));
-    let block = Arc::new(SignedBeaconBlock { message, signature: sign(Domain::Proposer, root) });
+    let block =
+        Arc::new(SignedBeaconBlock { message, signature: sign(Domain::for_block(slot), root) });
     Ok(Some(Proposal { block, envelope }))
 }

@@ -44,7 +44,8 @@ impl Voter<'_> {
         let find_subnet = |member: &Member| get_subnet(member.1, state.get_validator_count());
         for members in members.chunk_by(|left, right| find_subnet(left) == find_subnet(right)) {
             let subnet = find_subnet(&members[0]);
-            let aggregate = self.sign_aggregate(members, Domain::Attester, data_root, "vote");
+            let aggregate =
+                self.sign_aggregate(members, Domain::for_vote(&data), data_root, "vote");
             if let Some(attestation) = aggregate.to_attestation(data) {
                 self.messages.push(SignedMessage::Vote(subnet, attestation.into()));
             }
@@ -93,8 +94,12 @@ impl Voter<'_> {
             payload_present,
         };
         self.signer.detector.add_own_message(head.slot, DutyMessage::PtcVote(data));
-        let aggregate =
-            self.sign_aggregate(&members, Domain::PtcAttester, data.tree_hash_root(), "ptc_vote");
+        let aggregate = self.sign_aggregate(
+            &members,
+            Domain::for_ptc_vote(&data),
+            data.tree_hash_root(),
+            "ptc_vote",
+        );
         let bytes = aggregate.to_payload_attestation(data).as_ssz_bytes();
         self.messages.push(SignedMessage::SeatVote(Topic::PtcVote, bytes));
         Ok(())

@@ -98,7 +98,11 @@ impl PtcPool {
         let block = chain.get_block(root).ok_or(GossipOutcome::UnknownBlock(root))?;
         reject_unless(block.header.slot == data.slot, "the PTC vote's slot is not its block's")?;
         let signing_root = group.map_or_else(
-            || chain.get_config().get_signing_root(Domain::PtcAttester, data.tree_hash_root()),
+            || {
+                chain
+                    .get_config()
+                    .get_signing_root(Domain::for_ptc_vote(&data), data.tree_hash_root())
+            },
             |group| group.signing_root,
         );
         let members = chain.get_ptc(root)?;

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use cassowary_state::BeaconState;
 use cassowary_types::{
-    AttesterSlashing, Domain, Encode, IndexedAttestation, ProposerSlashing, Root,
-    SignedBeaconBlockHeader, TreeHash,
+    AttesterSlashing, Encode, IndexedAttestation, ProposerSlashing, Root, SignedBeaconBlockHeader,
+    TreeHash,
 };
 
 use super::limits::{MAX_PENDING_SLASHING_BYTES, MAX_PENDING_SLASHINGS};
@@ -27,7 +27,8 @@ impl Slashing for ProposerSlashing {
     fn is_valid(&self, chain: &Chain) -> bool {
         let config = chain.get_config();
         let is_signed = |header: &SignedBeaconBlockHeader| {
-            let root = config.get_signing_root(Domain::Proposer, header.message.tree_hash_root());
+            let root =
+                config.get_block_signing_root(header.message.slot, header.message.tree_hash_root());
             let key = chain.get_registry().get_validator_key(header.message.proposer_index);
             key.is_some_and(|key| config.signature_scheme.verify(key, root, &header.signature))
         };
@@ -50,7 +51,7 @@ impl Slashing for AttesterSlashing {
         let (config, keys) = (chain.get_config(), chain.get_registry().get_validator_keys());
         let is_signed = |vote: &IndexedAttestation| {
             let indices = &vote.attesting_indices;
-            let root = config.get_signing_root(Domain::Attester, vote.data.tree_hash_root());
+            let root = config.get_vote_signing_root(&vote.data);
             let signer_keys = indices.iter().map(|index| &keys[*index as usize]);
             indices.is_sorted_by(|left, right| left < right)
                 && indices.last().is_some_and(|index| *index < keys.len() as u64)

@@ -34,7 +34,7 @@ pub(crate) fn sign_vote(
     let (committee, signers) =
         (state.get_committee(data.slot).unwrap(), PositionSet::from_positions(positions));
     let validators = signers.iter().map(|position| committee[position]);
-    let signature = builder.sign(validators, Domain::Attester, data.tree_hash_root());
+    let signature = builder.sign(validators, Domain::for_vote(&data), data.tree_hash_root());
     Aggregate { signers, signature }.to_attestation(data).unwrap()
 }
 

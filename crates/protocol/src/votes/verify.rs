@@ -4,8 +4,7 @@ use std::collections::VecDeque;
 
 use cassowary_state::Shuffling;
 use cassowary_types::{
-    Attestation, AttestationData, Domain, PositionSet, Root, Slot, Timestamp, TreeHash,
-    ValidatorIndex, get_epoch,
+    Attestation, AttestationData, PositionSet, Root, Slot, Timestamp, ValidatorIndex, get_epoch,
 };
 
 use super::aggregate::Aggregate;
@@ -96,7 +95,7 @@ fn build_context(chain: &mut Chain, data: &AttestationData) -> Validation<VoteCo
     reject_unless(data.target == target, "the target is not the checkpoint of the vote's block")?;
     Ok(VoteContext {
         data: *data,
-        signing_root: chain.get_config().get_signing_root(Domain::Attester, data.tree_hash_root()),
+        signing_root: chain.get_config().get_vote_signing_root(data),
         shuffling: chain.get_shuffling(root, epoch)?,
     })
 }

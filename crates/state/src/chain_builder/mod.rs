@@ -206,7 +206,11 @@ impl ChainBuilder {
                 signature: bid_signature,
             },
             sync_aggregate: self.build_sync_aggregate(&state, options, &mut random),
-            randao_reveal: self.sign([proposer], Domain::Randao, pack_u64(state.get_epoch())),
+            randao_reveal: self.sign(
+                [proposer],
+                Domain::Randao(state.get_epoch()),
+                pack_u64(state.get_epoch()),
+            ),
             graffiti: options.graffiti,
             proposer_slashings: create_list(options.proposer_slashings.clone()),
             attester_slashings: create_list(options.attester_slashings.clone()),
@@ -225,7 +229,7 @@ impl ChainBuilder {
             body,
         };
         let applied = complete_block(&mut state, &mut message, &self.config)?;
-        let signature = self.sign([proposer], Domain::Proposer, applied.root);
+        let signature = self.sign([proposer], Domain::for_block(slot), applied.root);
 
         let envelope =
             ExecutionPayloadEnvelope { payload, builder_index, beacon_block_root: applied.root };

@@ -56,12 +56,12 @@ impl ChainBuilder {
         let is_majority = signer_count as usize * 2 > members.len();
         if !is_majority || self.config.signature_scheme != SignatureScheme::StandIn {
             let signers = iter_set_bits(bits).map(|position| members[position]);
-            return self.sign(signers, Domain::Attester, data.tree_hash_root());
+            return self.sign(signers, Domain::for_vote(data), data.tree_hash_root());
         }
         let unset_bits: Vec<u8> = bits.iter().map(|byte| !byte).collect();
         let others =
             iter_set_bits(&unset_bits).map_while(|position| members.get(position).copied());
-        let message = self.config.get_signing_root(Domain::Attester, data.tree_hash_root());
+        let message = self.config.get_vote_signing_root(data);
         self.get_key_sum(shuffling, data.slot)
             .sign_excluding(self.iter_secret_keys(others), message)
     }

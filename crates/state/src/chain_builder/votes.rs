@@ -152,7 +152,7 @@ impl ChainBuilder {
         let data =
             PayloadAttestationData { beacon_block_root: self.head_root, slot, payload_present };
         let signers = iter_set_bits(bits.as_slice()).map(|seat| members[seat]);
-        let signature = self.sign(signers, Domain::PtcAttester, data.tree_hash_root());
+        let signature = self.sign(signers, Domain::for_ptc_vote(&data), data.tree_hash_root());
         PayloadAttestation { aggregation_bits: bits, data, signature }
     }
 
@@ -165,8 +165,11 @@ impl ChainBuilder {
                 body_root: Root::repeat_byte(byte),
                 ..BeaconBlockHeader::default()
             };
-            let signature =
-                self.sign([validator_index], Domain::Proposer, message.tree_hash_root());
+            let signature = self.sign(
+                [validator_index],
+                Domain::for_block(message.slot),
+                message.tree_hash_root(),
+            );
             SignedBeaconBlockHeader { message, signature }
         });
         ProposerSlashing { signed_header_1, signed_header_2 }
@@ -188,7 +191,7 @@ impl ChainBuilder {
             IndexedAttestation {
                 attesting_indices: create_list(signers.clone().map(u64::from).collect()),
                 data,
-                signature: self.sign(signers, Domain::Attester, data.tree_hash_root()),
+                signature: self.sign(signers, Domain::for_vote(&data), data.tree_hash_root()),
             }
         });
         AttesterSlashing { attestation_1, attestation_2 }

@@ -82,7 +82,8 @@ const MUTATIONS: &[(&str, Mutation)] = &[
 
 fn sign_block(builder: &ChainBuilder, message: BeaconBlock) -> SignedBeaconBlock {
     let proposer = message.proposer_index as ValidatorIndex;
-    let signature = builder.sign([proposer], Domain::Proposer, message.tree_hash_root());
+    let signature =
+        builder.sign([proposer], Domain::for_block(message.slot), message.tree_hash_root());
     SignedBeaconBlock { message, signature }
 }
 

@@ -36,7 +36,9 @@ pub fn check_attestation<'a>(
     // A failure falls through, because BLS refuses a term that is the identity.
     if !matches!(verifier.check, SignatureCheck::Skipped)
         && let Some(keys) = state.subtract_absent_keys(attestation, config.signature_scheme)
-        && verifier.verify(&keys, Domain::Attester, compute_root, &attestation.signature).is_ok()
+        && verifier
+            .verify(&keys, Domain::for_vote(data), compute_root, &attestation.signature)
+            .is_ok()
     {
         return Ok(());
     }
@@ -44,7 +46,7 @@ pub fn check_attestation<'a>(
     verifier.verify_validators(
         &state.registry,
         signers,
-        Domain::Attester,
+        Domain::for_vote(data),
         compute_root,
         &attestation.signature,
     )

@@ -36,7 +36,7 @@ pub fn apply_block(
     // The signature is checked first, because skipped epochs cost far more.
     let key = state.registry.get_validator_key(header.proposer_index);
     verifier
-        .verify(key, Domain::Proposer, || header.tree_hash_root(), &block.signature)
+        .verify(key, Domain::for_block(header.slot), || header.tree_hash_root(), &block.signature)
         .map_err(|_| BlockError::InvalidSignature("signature"))?;
     let batched =
         verify_signatures.then(|| apply_deferring_signatures(state, header, block, config));
@@ -166,7 +166,7 @@ impl BeaconState {
     fn process_randao(&mut self, reveal: &Signature, verifier: Verifier) -> Result<(), BlockError> {
         let key = self.registry.get_validator_key(self.get_current_proposer().into());
         verifier
-            .verify(key, Domain::Randao, || pack_u64(self.get_epoch()), reveal)
+            .verify(key, Domain::Randao(self.get_epoch()), || pack_u64(self.get_epoch()), reveal)
             .map_err(|_| BlockError::InvalidSignature("randao_reveal"))?;
         self.fields.randao_mix = mix_randao(self.fields.randao_mix, reveal);
         Ok(())

@@ -58,7 +58,7 @@ pub fn check_payload_attestation<'a>(
     verifier.verify_validators(
         &state.registry,
         signers,
-        Domain::PtcAttester,
+        Domain::for_ptc_vote(&attestation.data),
         || data.tree_hash_root(),
         &attestation.signature,
     )

@@ -93,7 +93,7 @@ mod tests {
             let sign_block = |message: cassowary_types::BeaconBlock| {
                 let signature = builder.sign(
                     [message.proposer_index as u32],
-                    Domain::Proposer,
+                    Domain::for_block(message.slot),
                     message.tree_hash_root(),
                 );
                 SignedBeaconBlock { message, signature }

@@ -29,7 +29,12 @@ pub fn check_proposer_slashing<'a>(
     let verifier = Verifier { config, check: signature_check.into() };
     signed_headers.into_iter().try_for_each(|header| {
         let compute_root = || header.message.tree_hash_root();
-        verifier.verify([key], Domain::Proposer, compute_root, &header.signature)
+        verifier.verify(
+            [key],
+            Domain::Proposer(get_epoch(first.slot).min(state.get_epoch())),
+            compute_root,
+            &header.signature,
+        )
     })
 }
 
@@ -69,7 +74,12 @@ impl BeaconState {
         require(is_registered, OperationError::UnknownIndex(last_index))?;
         let keys = indices.iter().map(|index| &validator_keys[*index as usize]);
         let compute_root = || attestation.data.tree_hash_root();
-        verifier.verify(keys, Domain::Attester, compute_root, &attestation.signature)
+        verifier.verify(
+            keys,
+            Domain::Attester(attestation.data.target.epoch.min(self.get_epoch())),
+            compute_root,
+            &attestation.signature,
+        )
     }
 
     pub(super) fn process_proposer_slashing(

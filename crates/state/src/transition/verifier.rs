@@ -40,7 +40,7 @@ impl DeferredSignatures {
         signature: Signature,
         config: &NetworkConfig,
     ) {
-        let message = config.get_signing_root(Domain::Proposer, header.tree_hash_root());
+        let message = config.get_block_signing_root(header.slot, header.tree_hash_root());
         let signers = Signers::Validators(vec![header.proposer_index as ValidatorIndex]);
         self.0.push((signers, message, signature));
     }

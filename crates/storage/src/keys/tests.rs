@@ -15,6 +15,7 @@ fn create_config() -> NetworkConfig {
         genesis_block_root: Root::repeat_byte(1),
         genesis_validators_root: Root::repeat_byte(2),
         boot_nodes: Vec::new(),
+        schedule: Default::default(),
     }
 }
 

@@ -34,7 +34,7 @@ fn sign_aggregates(builder: &ChainBuilder, slots: std::ops::Range<Slot>) -> Resu
     for slot in slots {
         process_slots(&mut state, slot, config)?;
         let data = state.build_attestation_data(slot, false)?;
-        let signing_root = config.get_signing_root(Domain::Attester, data.tree_hash_root());
+        let signing_root = config.get_vote_signing_root(&data);
         let find_subnet = |index: &ValidatorIndex| get_subnet(*index, state.get_validator_count());
         let mut first_position = 0;
         for members in state.get_committee(slot)?.chunk_by(|a, b| find_subnet(a) == find_subnet(b))

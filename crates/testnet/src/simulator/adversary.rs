@@ -235,7 +235,7 @@ impl Adversary {
         let builder = turn.ledger.create_chain_builder(vote.data.beacon_block_root)?;
         vote.signature = builder.sign(
             Self::list_signers(turn, vote)?,
-            Domain::Attester,
+            Domain::for_vote(&vote.data),
             vote.data.tree_hash_root(),
         );
         Ok(())
@@ -290,7 +290,7 @@ impl Adversary {
                     let proposer = [message.proposer_index as ValidatorIndex];
                     let signature = turn.ledger.create_chain_builder(root)?.sign(
                         proposer,
-                        Domain::Proposer,
+                        Domain::for_block(message.slot),
                         message.tree_hash_root(),
                     );
                     let body = SignedBeaconBlock { message, signature }.as_ssz_bytes().into();
@@ -389,7 +389,7 @@ impl Adversary {
             };
             let signature = builder.sign(
                 seats.clone().map(|(_, index)| *index),
-                Domain::PtcAttester,
+                Domain::for_ptc_vote(&data),
                 data.tree_hash_root(),
             );
             let vote =

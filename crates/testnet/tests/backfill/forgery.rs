@@ -45,7 +45,7 @@ fn fake_history_is_linked_and_signed_across_chunks() {
         assert_eq!(block.message.parent_root, parent.message.tree_hash_root());
         assert_ne!(root, FIXTURE.blocks[&block.message.slot].root);
         let key = registry.get_validator_key(block.message.proposer_index).unwrap();
-        let message = config.get_signing_root(Domain::Proposer, root);
+        let message = config.get_block_signing_root(block.message.slot, root);
         assert!(config.signature_scheme.verify(key, message, &block.signature));
 
         let (body, bid) = (&block.message.body, block.message.get_bid());

@@ -28,6 +28,7 @@ pub async fn fetch_config(
         genesis_block_root: Root::ZERO,
         genesis_validators_root: genesis.genesis_validators_root,
         boot_nodes: Vec::new(),
+        schedule: Default::default(),
     };
     let result = config.validate();
     result.map_err(|error| Failure::Mismatch(format!("its configuration is invalid: {error}")))?;

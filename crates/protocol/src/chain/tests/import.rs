@@ -24,8 +24,11 @@ fn outcomes_separate_the_causes() {
     assert_eq!(import(unsigned), ImportOutcome::Invalid(InvalidReason::ProposerSignature));
     let mut message = blocks[0].block.message.clone();
     message.state_root = Root::ZERO;
-    let signature =
-        builder.sign([message.proposer_index as u32], Domain::Proposer, message.tree_hash_root());
+    let signature = builder.sign(
+        [message.proposer_index as u32],
+        Domain::for_block(message.slot),
+        message.tree_hash_root(),
+    );
     let outcome = import(SignedBeaconBlock { message, signature });
     assert!(matches!(outcome, ImportOutcome::Invalid(InvalidReason::Transition(_))));
     assert!(node.chain.get_store().get_unfinalized_roots().is_empty());

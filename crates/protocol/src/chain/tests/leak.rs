@@ -30,7 +30,8 @@ fn build_side(voters: Range<ValidatorIndex>) -> Vec<Arc<SignedBeaconBlock>> {
         });
         message.body.attestations = Vec::from_iter(votes).try_into().unwrap();
         let root = complete_block(&mut state, &mut message, builder.get_config()).unwrap().root;
-        let signature = builder.sign([message.proposer_index as u32], Domain::Proposer, root);
+        let signature =
+            builder.sign([message.proposer_index as u32], Domain::for_block(message.slot), root);
         blocks.push(Arc::new(SignedBeaconBlock { message, signature }));
         builder = builder.fork_at(state.into());
     }

@@ -66,7 +66,7 @@ impl Keys {
         self.sign_sync_aggregate(&mut message.body.sync_aggregate, seat_keys, parent_root);
         let root = message.tree_hash_root();
         let secret_key = derive_secret_key(self.seed, message.proposer_index);
-        let signing_root = self.config.get_signing_root(Domain::Proposer, root);
+        let signing_root = self.config.get_block_signing_root(message.slot, root);
         block.signature = self.config.signature_scheme.sign(&secret_key, signing_root);
         root
     }

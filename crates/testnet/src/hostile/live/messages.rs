@@ -201,8 +201,11 @@ impl MessageSource {
         let build_vote = |_| {
             data.source.root = if are_conflicting { draw_root() } else { data.source.root };
             let position = (!positions.is_empty()).then(|| random_range(positions.clone()))?;
-            let signature =
-                self.builder.sign([committee[position]], Domain::Attester, data.tree_hash_root());
+            let signature = self.builder.sign(
+                [committee[position]],
+                Domain::for_vote(&data),
+                data.tree_hash_root(),
+            );
             Some(encode(Topic::Aggregate, &build_single_vote(position, data, signature)?))
         };
         (0..VOTES_PER_BATCH).map(build_vote).collect()
@@ -260,7 +263,8 @@ impl MessageSource {
             message.body.attester_slashings.push(slashing).ok()?;
         }
         let root = message.compute_header().tree_hash_root();
-        let signature = self.builder.sign([self.validators.start], Domain::Proposer, root);
+        let signature =
+            self.builder.sign([self.validators.start], Domain::for_block(message.slot), root);
         Some(encode(Topic::Block, &SignedBeaconBlock { message, signature }))
     }
 }
