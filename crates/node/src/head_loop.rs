@@ -19,6 +19,7 @@ use tokio::sync::{Notify, mpsc, oneshot};
 
 use crate::gossip_events::GossipEvents;
 use crate::history::HistoryHandle;
+use crate::memory::resize_memory_budget;
 use crate::{Clock, NodeError};
 
 /// Timers run on the monotonic clock, so the loop also wakes to notice a changed system clock.
@@ -239,6 +240,7 @@ impl Driver for HeadChannels {
         for event in events {
             if let ChainEvent::Finalized(anchor) = &event {
                 self.history.set_finalized(anchor.clone());
+                resize_memory_budget(anchor.state.get_validator_count());
             }
             self.event_sender.send_event(NodeEvent::Chain(event.into()), time);
         }

@@ -7,7 +7,7 @@ use std::thread::{Builder, JoinHandle, available_parallelism};
 
 use cassowary_state::BeaconState;
 use cassowary_types::constants::SLOTS_PER_EPOCH;
-use cassowary_types::{SignatureScheme, Slot, ValidatorIndex};
+use cassowary_types::{SignatureScheme, Slot, ValidatorIndex, get_start_slot};
 
 use crate::priority::{BACKGROUND_NICENESS, create_priority_hook};
 
@@ -15,11 +15,14 @@ use crate::priority::{BACKGROUND_NICENESS, create_priority_hook};
 const MAX_THREAD_COUNT: usize = 4;
 
 /// Returns the validators that sign in the epoch's worth of slots from `slot`, in the order in which
-/// their signatures arrive. It omits those that `state` is too old to know.
+/// their signatures arrive, and then all that are active in `state`, which can be too old to know that.
 fn list_next_signers(state: &BeaconState, slot: Slot) -> Arc<[ValidatorIndex]> {
     let mut indices = state.get_sync_committee_indices(slot).unwrap_or_default().to_vec();
     // The block of `slot` includes the votes of the slot before.
-    for slot in slot.saturating_sub(1)..slot.saturating_add(SLOTS_PER_EPOCH) {
+    let state_start_slot = get_start_slot(state.get_epoch());
+    let state_slots = state_start_slot..state_start_slot + SLOTS_PER_EPOCH;
+    let next_slots = slot.saturating_sub(1)..slot.saturating_add(SLOTS_PER_EPOCH);
+    for slot in next_slots.clone().chain(state_slots.filter(|slot| !next_slots.contains(slot))) {
         if let Ok(committee) = state.get_committee(slot) {
             indices.extend_from_slice(&committee);
         }
@@ -27,8 +30,8 @@ fn list_next_signers(state: &BeaconState, slot: Slot) -> Arc<[ValidatorIndex]> {
     indices.into()
 }
 
-/// Starts threads that cache every key of the registry and then end, unless `scheme` has no cache.
-/// Another thread that needs a key earlier decompresses it itself.
+/// Starts threads that cache the keys of the builders and the active validators and then end, unless
+/// `scheme` has no cache. Another thread that needs a key earlier, or a newer key, decompresses it itself.
 pub fn start_caching_keys(
     state: &BeaconState,
     slot: Slot,
@@ -38,7 +41,8 @@ pub fn start_caching_keys(
         return Ok(Vec::new());
     }
     let (registry, next_signers) = (state.get_registry(), list_next_signers(state, slot));
-    scheme.reserve_key_cache(state.get_validator_count() + registry.get_builder_keys().len());
+    let key_count = state.get_validator_count().min(next_signers.len());
+    scheme.reserve_key_cache(key_count + registry.get_builder_keys().len());
     let thread_count = available_parallelism().map_or(1, usize::from).min(MAX_THREAD_COUNT);
     let start_thread = |thread_index| {
         let (registry, next_signers) = (registry.clone(), next_signers.clone());
@@ -46,8 +50,7 @@ pub fn start_caching_keys(
         Builder::new().name("key-cache".into()).spawn(move || {
             lower_priority();
             let keys = (registry.get_builder_keys().iter())
-                .chain(registry.iter_validator_keys(next_signers.iter().copied()))
-                .chain(registry.get_validator_keys().iter());
+                .chain(registry.iter_validator_keys(next_signers.iter().copied()));
             keys.skip(thread_index).step_by(thread_count).for_each(|key| scheme.cache_key(key));
         })
     };

@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Once};
 use std::time::Duration;
 
@@ -26,6 +26,8 @@ const TRIM_HEADROOM_DIVISOR: isize = 8;
 const MIN_TRIM_GROWTH_BYTES: isize = 4 * 1024 * 1024;
 const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(1);
 const OVER_BUDGET_MEASUREMENT_INTERVAL: Duration = Duration::from_millis(20);
+
+static CURRENT_BUDGET_BYTES: AtomicUsize = AtomicUsize::new(BUDGET_BYTES);
 
 /// Makes glibc return large buffers to the system. By default, freeing one raises both thresholds to
 /// its size, and each thread's arena then keeps up to twice that much.
@@ -58,11 +60,11 @@ fn trim_heap() {
 /// Returns free heap pages to the system while the process is over its budget. glibc keeps them in
 /// the arena of the thread that allocated them, so the peaks of all threads would add up. A trim
 /// briefly locks every arena, also the head thread's, so it is frequent only near the limit.
-fn trim_heap_after_growth(statm: &File, budget_bytes: usize) {
+fn trim_heap_after_growth(statm: &File) {
     // The most free bytes since the last trim.
     let mut max_free_bytes = 0;
     loop {
-        let free_bytes = read_free_bytes(statm, budget_bytes);
+        let free_bytes = read_free_bytes(statm);
         max_free_bytes = max_free_bytes.max(free_bytes);
         if free_bytes >= 0 {
             std::thread::sleep(MEASUREMENT_INTERVAL);
@@ -71,14 +73,15 @@ fn trim_heap_after_growth(statm: &File, budget_bytes: usize) {
         let max_growth_bytes = (HEADROOM_BYTES + free_bytes) / TRIM_HEADROOM_DIVISOR;
         if max_free_bytes - free_bytes >= max_growth_bytes.max(MIN_TRIM_GROWTH_BYTES) {
             trim_heap();
-            max_free_bytes = read_free_bytes(statm, budget_bytes).max(free_bytes);
+            max_free_bytes = read_free_bytes(statm).max(free_bytes);
         }
         std::thread::sleep(OVER_BUDGET_MEASUREMENT_INTERVAL);
     }
 }
 
-fn read_free_bytes(statm: &File, budget_bytes: usize) -> isize {
+fn read_free_bytes(statm: &File) -> isize {
     static IS_OVER_BUDGET: AtomicBool = AtomicBool::new(false);
+    let budget_bytes = CURRENT_BUDGET_BYTES.load(Ordering::Relaxed);
     let free_bytes =
         budget_bytes as isize - read_resident_bytes(statm).unwrap_or(budget_bytes) as isize;
     match (IS_OVER_BUDGET.swap(free_bytes < 0, Ordering::Relaxed), free_bytes < 0) {
@@ -96,18 +99,23 @@ fn read_resident_bytes(statm: &File) -> Option<usize> {
     Some(page_count.parse::<usize>().ok()? * rustix::param::page_size())
 }
 
-/// Only the first call in a process has an effect.
+/// Adapts the budget to a registry of `validator_count` keys.
+pub fn resize_memory_budget(validator_count: usize) {
+    let added_bytes = validator_count.saturating_sub(INCLUDED_VALIDATOR_COUNT) * VALIDATOR_BYTES;
+    CURRENT_BUDGET_BYTES.store(BUDGET_BYTES + added_bytes, Ordering::Relaxed);
+}
+
+/// Further calls in a process only resize the budget.
 pub fn start_memory_budget(validator_count: usize) {
     static TRIM_THREAD: Once = Once::new();
-    let budget_bytes =
-        BUDGET_BYTES + validator_count.saturating_sub(INCLUDED_VALIDATOR_COUNT) * VALIDATOR_BYTES;
+    resize_memory_budget(validator_count);
     match File::open("/proc/self/statm") {
         Ok(statm) => {
             let statm = Arc::new(statm);
             let pool_statm = Arc::clone(&statm);
-            install_memory_budget(move || read_free_bytes(&pool_statm, budget_bytes));
+            install_memory_budget(move || read_free_bytes(&pool_statm));
             TRIM_THREAD.call_once(|| {
-                std::thread::spawn(move || trim_heap_after_growth(&statm, budget_bytes));
+                std::thread::spawn(move || trim_heap_after_growth(&statm));
             });
         }
         Err(error) => {

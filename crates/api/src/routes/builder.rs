@@ -107,7 +107,7 @@ pub(super) fn read_bid_and_signer(
     server: &Server,
     root: Root,
 ) -> ApiResult<(ExecutionPayloadBid, PublicKey)> {
-    let snapshot = server.require_snapshot()?;
+    server.require_snapshot()?;
     let block = match server.chain_store.read_block(root)? {
         Some(block) => block,
         None => {
@@ -117,7 +117,7 @@ pub(super) fn read_bid_and_signer(
             reader.read_block(location.map_err(|_| unknown_error)?)?
         }
     };
-    let (bid, registry) = (block.message.get_bid(), snapshot.head_state.get_registry());
+    let (bid, registry) = (block.message.get_bid(), server.chain_store.load_registry()?);
     let signer = registry.get_bid_signer(bid.builder_index, block.message.proposer_index);
     let signer =
         signer.ok_or_else(|| ApiError::BadRequest(format!("block {root} has no builder")))?;

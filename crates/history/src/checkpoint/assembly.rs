@@ -5,9 +5,7 @@ use std::sync::Arc;
 
 use cassowary_state::{Anchor, BeaconState, Registry, StateAssembler, StateManifest};
 use cassowary_types::p2p::PeerId;
-use cassowary_types::{
-    Checkpoint, Decode, Encode, NetworkConfig, Signature, SignedBeaconBlock, TreeHash,
-};
+use cassowary_types::{Checkpoint, Decode, Encode, NetworkConfig, SignedBeaconBlock, TreeHash};
 
 use super::CheckpointError;
 use crate::backfill::ItemSet;
@@ -87,17 +85,13 @@ impl Assembly {
     }
 
     fn verify_signature(&self, block: &SignedBeaconBlock) -> Result<(), String> {
-        let Some(registry) = &self.registry else { return Ok(()) };
-        let is_valid = if block.message.slot == 0 {
-            block.signature == Signature::default()
-        } else {
-            let message =
-                self.config.get_block_signing_root(block.message.slot, self.checkpoint.root);
-            let key = registry.get_validator_key(block.message.proposer_index);
-            key.is_some_and(|key| {
-                self.config.signature_scheme.verify(key, message, &block.signature)
-            })
+        // Until the state is complete, the proposer's key can be beyond the known ones.
+        let is_decidable = |registry: &&Arc<Registry>| {
+            self.state.is_some()
+                || registry.get_validator_key(block.message.proposer_index).is_some()
         };
+        let Some(registry) = self.registry.as_ref().filter(is_decidable) else { return Ok(()) };
+        let is_valid = registry.is_block_signature_valid(block, self.checkpoint.root, &self.config);
         is_valid.then_some(()).ok_or_else(|| "the checkpoint block's signature is invalid".into())
     }
 

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use cassowary_state::{Registry, ShufflingRecord, ShufflingTable};
+use cassowary_state::{ShufflingRecord, ShufflingTable};
 use cassowary_storage::{BlockKey, ChainStore, Column};
 use cassowary_types::hash::hash_parts;
 use cassowary_types::{BeaconBlockHeader, Checkpoint, Root, Slot, ValidatorIndex};
@@ -31,20 +31,19 @@ struct ContextRecord {
 
 pub struct Contexts {
     store: ChainStore,
-    registry: Arc<Registry>,
     unsaved: BTreeMap<BlockKey, Arc<BranchContext>>,
     exit_queues: Mutex<RecentMap<BlockKey, Arc<ShufflingTable>>>,
 }
 
 impl Contexts {
-    pub fn new(store: ChainStore, registry: Arc<Registry>) -> Self {
+    pub fn new(store: ChainStore) -> Self {
         let exit_queues = RecentMap::new("exit_queues", MAX_CACHED_EXIT_QUEUE_BATCHES).into();
-        Self { store, registry, unsaved: BTreeMap::new(), exit_queues }
+        Self { store, unsaved: BTreeMap::new(), exit_queues }
     }
 
     /// Returns the saved contexts, for another thread.
     pub fn create_reader(&self) -> Self {
-        Self::new(self.store.clone(), self.registry.clone())
+        Self::new(self.store.clone())
     }
 
     pub fn get(&self, key: BlockKey) -> Option<Arc<BranchContext>> {
@@ -99,13 +98,13 @@ impl Contexts {
     fn read_context(&self, key: BlockKey) -> Option<BranchContext> {
         let record: ContextRecord = self.store.get_table().get(Column::Context, key)?;
         let queues = self.load_exit_queues(record.batch_key)?;
-        let shufflings = record.shufflings.iter();
+        let (shufflings, registry) = (record.shufflings.iter(), self.store.load_registry().ok()?);
         Some(BranchContext {
             justified: record.justified,
             unrealized_justified: record.unrealized_justified,
             finalized: record.finalized,
             finalized_header: record.finalized_header.map(Arc::new),
-            shufflings: (shufflings.map(|it| queues.decode_shuffling(it, &self.registry)))
+            shufflings: (shufflings.map(|it| queues.decode_shuffling(it, &registry)))
                 .collect::<Option<_>>()?,
         })
     }

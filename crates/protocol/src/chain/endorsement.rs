@@ -109,7 +109,9 @@ impl Chain {
         for (index, vote) in votes.take(MAX_ENDORSING_VOTES) {
             let Some(signers) = self.verify_signers(first.parent_root, &vote)? else { break };
             let epoch = get_epoch(vote.data.slot) as u32;
-            for signer in signers.into_iter().map(|signer| signer as usize) {
+            // A validator that the finalized state lacks has no weight in it.
+            let signers = signers.into_iter().map(|signer| signer as usize);
+            for signer in signers.filter(|signer| *signer < state.get_validator_count()) {
                 if first_unused_epochs[signer] <= epoch {
                     undo_log.push((signer, first_unused_epochs[signer]));
                     first_unused_epochs[signer] = epoch + 1;

@@ -145,7 +145,12 @@ impl Chain {
         if header.slot <= get_start_slot(finalized.epoch) {
             return Err(ImportOutcome::Ignored(IgnoreReason::Finalized));
         }
-        if signature.is_some_and(|it| {
+        if signature.is_some() && self.registry.get_validator_key(header.proposer_index).is_none() {
+            // Only the parent's state can tell, and anyone could make the node regenerate that.
+            if !is_requested || header.slot > current_slot || !self.has_block(header.parent_root) {
+                return Err(ImportOutcome::Ignored(IgnoreReason::UnknownProposer));
+            }
+        } else if signature.is_some_and(|it| {
             !self.has_proposer_signature((header.slot, root), header.proposer_index, it)
         }) {
             return Err(ImportOutcome::Invalid(InvalidReason::ProposerSignature));
@@ -217,6 +222,7 @@ impl Chain {
         block: &SignedBeaconBlock,
         state: Arc<BeaconState>,
     ) -> Result<(), LookupError> {
+        self.add_keys(&state)?;
         let (slot, parent_root) = (block.message.slot, block.message.parent_root);
         let parent = self.tree.get(parent_root).ok_or(LookupError::UnknownBlock(parent_root))?;
         let finalized = state.get_finalized_checkpoint();

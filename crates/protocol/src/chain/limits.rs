@@ -3,7 +3,8 @@
 use cassowary_types::Slot;
 use cassowary_types::memory::PoolLimit;
 
-/// Bytes of the cached states, counting shared data once and the keys not at all.
+/// Bytes of the cached states, counting shared data once and the keys not at all. It grows in
+/// proportion to a registry beyond `MAX_VALIDATOR_COUNT`.
 pub const MAX_STATE_CACHE_BYTES: usize = 48 * 1024 * 1024;
 /// The pinned states stay in any case.
 pub const STATE_CACHE_POOL: PoolLimit =

@@ -118,7 +118,9 @@ impl Chain {
         let gap = slot.saturating_sub(block.slot);
         let is_uncharged = self.states.grant_outage_crossing(&self.tree, slot, gap);
         let origin = if is_uncharged { Origin::Local } else { self.states.lookup_origin };
-        let shuffling = self.states.load(&self.tree, root, slot, origin)?.get_shuffling(epoch)?;
+        let state = self.states.load(&self.tree, root, slot, origin)?;
+        self.add_keys(&state)?;
+        let shuffling = state.get_shuffling(epoch)?;
         self.shufflings.insert((root, epoch), shuffling.clone());
         Ok(shuffling)
     }

@@ -24,6 +24,7 @@ mod snapshot;
 mod spill;
 mod state_cache;
 mod states;
+mod subnets;
 mod summary;
 mod surplus;
 #[cfg(test)]
@@ -37,7 +38,7 @@ use std::sync::Arc;
 pub use cassowary_fork_choice::BlockWeights;
 use cassowary_fork_choice::ForkChoice;
 use cassowary_state::{Anchor, BeaconState, Registry, Shuffling, VerifiedBlock};
-use cassowary_storage::ChainStore;
+use cassowary_storage::{ChainStore, StorageError};
 use cassowary_types::{
     BeaconBlockHeader, Checkpoint, Epoch, Head, NetworkConfig, Root, Slot, ValidatorIndex,
 };
@@ -55,6 +56,7 @@ use self::recent_map::RecentMap;
 pub use self::snapshot::ChainSnapshot;
 pub(crate) use self::states::Origin;
 use self::states::States;
+pub use self::subnets::Subnets;
 use self::surplus::SurplusAllowance;
 use self::tree::BlockTree;
 
@@ -86,6 +88,9 @@ pub struct Chain {
     /// The results of `verify_ahead`, for the next calls of `import_block`.
     verified_blocks: VecDeque<VerifiedBlock>,
     shufflings: RecentMap<(Root, Epoch), Shuffling>,
+    /// By shuffling identifier.
+    subnets: RecentMap<Root, Subnets>,
+    registry: Arc<Registry>,
     ptcs: RecentMap<Root, Arc<[ValidatorIndex]>>,
     /// One event per import of the current batch.
     pending_events: Vec<ChainEvent>,
@@ -127,8 +132,17 @@ impl Chain {
         &self.fork_choice
     }
 
+    /// Returns the keys of every held block and of every result of `get_shuffling`. Another node can
+    /// know further ones, so an index beyond them proves no fault.
     pub fn get_registry(&self) -> &Arc<Registry> {
-        self.snapshot.head_state.get_registry()
+        &self.registry
+    }
+
+    /// Extends `get_registry` by the keys of the valid `state`.
+    fn add_keys(&mut self, state: &BeaconState) -> Result<(), StorageError> {
+        self.registry = self.store.add_keys(state.get_registry())?;
+        self.states.set_validator_count(self.registry.get_counts().validators);
+        Ok(())
     }
 
     /// Returns the head as of the last `update_head`.

@@ -29,11 +29,13 @@ pub enum IgnoreReason {
     ProposalLimit,
     #[error("the allowance for further blocks in occupied slots is used up")]
     SurplusLimit,
+    #[error("proposer_index is beyond the keys that the node knows")]
+    UnknownProposer,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum InvalidReason {
-    #[error("proposer_index is unknown or the proposer signature is invalid")]
+    #[error("the proposer signature is invalid")]
     ProposerSignature,
     #[error("the block's slot is not after its parent's")]
     SlotOrder,
@@ -94,6 +96,7 @@ impl ImportOutcome {
             Self::Ignored(IgnoreReason::RegenerationBudget) => "regeneration_budget",
             Self::Ignored(IgnoreReason::ProposalLimit) => "proposal_limit",
             Self::Ignored(IgnoreReason::SurplusLimit) => "surplus_limit",
+            Self::Ignored(IgnoreReason::UnknownProposer) => "unknown_proposer",
             Self::Invalid(_) => "invalid",
         }
     }

@@ -94,6 +94,7 @@ impl Chain {
         let record =
             summary.as_ref().map(|it| SummaryRecord::from_ssz_bytes(&it.bytes)).transpose();
         let record = record.map_err(|it| StorageError::Damaged(format!("the summary: {it:?}")))?;
+        let registry = store.add_keys(state.get_registry())?;
         let tree = BlockTree::open(store.clone(), &state, record.as_ref().map(|it| it.tree))?;
         let mut states = States::new(config.clone(), store.clone(), state.get_validator_count());
         states.cache.pin(Pin::Finalized, checkpoint.root, state.clone());
@@ -132,6 +133,8 @@ impl Chain {
             surplus: SurplusAllowance::default(),
             verified_blocks: VecDeque::new(),
             shufflings: RecentMap::new("shufflings", MAX_CACHED_SHUFFLINGS),
+            subnets: RecentMap::new("subnets", MAX_CACHED_SHUFFLINGS),
+            registry,
             ptcs: RecentMap::new("ptcs", MAX_CACHED_PTCS),
             pending_events: Vec::new(),
             snapshot: Arc::new(snapshot),

@@ -3,6 +3,8 @@
 use std::sync::Arc;
 
 use cassowary_state::BeaconState;
+use cassowary_types::constants::MAX_VALIDATOR_COUNT;
+use cassowary_types::memory::PoolLimit;
 use cassowary_types::{Root, Slot};
 
 use super::limits::{MAX_CHECKPOINT_STATES, MAX_RECENT_STATES, STATE_CACHE_POOL};
@@ -35,6 +37,13 @@ pub struct StateCache {
     use_count: u64,
 }
 
+/// States grow with the registry, and a cache that holds only the pinned ones replays every checkpoint.
+fn scale_pool(validator_count: usize) -> PoolLimit {
+    let scale = |bytes| bytes * validator_count.max(MAX_VALIDATOR_COUNT) / MAX_VALIDATOR_COUNT;
+    let PoolLimit { guaranteed_bytes, max_bytes } = STATE_CACHE_POOL;
+    PoolLimit { guaranteed_bytes: scale(guaranteed_bytes), max_bytes: scale(max_bytes) }
+}
+
 impl StateCache {
     /// Returns the most advanced state of the block `root` that is not after `max_slot`.
     pub fn get(&mut self, root: Root, max_slot: Slot) -> Option<Arc<BeaconState>> {
@@ -49,7 +58,7 @@ impl StateCache {
 
     /// Adds `state`, whose latest block is `root`.
     pub fn insert(&mut self, root: Root, state: Arc<BeaconState>) {
-        let key = (state.get_slot(), root);
+        let (key, pool) = ((state.get_slot(), root), scale_pool(state.get_validator_count()));
         let Err(index) = self.entries.binary_search_by_key(&key, |entry| entry.key) else { return };
         self.invalidate_size(index);
         self.use_count += 1;
@@ -57,7 +66,7 @@ impl StateCache {
         let entry = Entry { key, state, is_checkpoint: false, last_use, unshared_bytes: None };
         self.entries.insert(index, entry);
         self.evict_beyond(MAX_RECENT_STATES, false);
-        let limit = STATE_CACHE_POOL.get_limit(self.compute_bytes(), 0);
+        let limit = pool.get_limit(self.compute_bytes(), 0);
         while self.compute_bytes() > limit {
             if !self.evict_oldest(|entry| entry.key != key) {
                 break;

@@ -66,8 +66,9 @@ fn is_outage(tree: &BlockTree, slot: Slot, gap: Slot) -> bool {
     tree.iter_from(slot - gap + gap / 4).next().is_none_or(|block| block.slot > slot - gap / 4)
 }
 
-impl States {
-    pub fn new(config: NetworkConfig, store: ChainStore, validator_count: usize) -> Self {
+impl Budgets {
+    /// Returns the budgets at the start of a slot.
+    fn new(config: &NetworkConfig, validator_count: usize) -> Self {
         let affordable_slots =
             config.slot_duration_ms.saturating_mul(REPLAYED_VALIDATOR_SLOTS_PER_MS)
                 / validator_count.max(1) as u64;
@@ -75,12 +76,13 @@ impl States {
             affordable_slots.clamp(MIN_REQUESTED_REGENERATION_SLOTS, REQUESTED_REGENERATION_SLOTS);
         let gossip =
             (affordable_slots / 8).clamp(MIN_GOSSIP_REGENERATION_SLOTS, GOSSIP_REGENERATION_SLOTS);
-        let budgets = Budgets {
-            requested,
-            requested_votes: requested,
-            gossip,
-            extension: 8 * affordable_slots,
-        };
+        Self { requested, requested_votes: requested, gossip, extension: 8 * affordable_slots }
+    }
+}
+
+impl States {
+    pub fn new(config: NetworkConfig, store: ChainStore, validator_count: usize) -> Self {
+        let budgets = Budgets::new(&config, validator_count);
         Self {
             cache: StateCache::default(),
             head_root: Root::ZERO,
@@ -96,6 +98,11 @@ impl States {
             full_budgets: budgets,
             budgets,
         }
+    }
+
+    /// Adapts the budgets of the following slots to the cost of a replay.
+    pub fn set_validator_count(&mut self, validator_count: usize) {
+        self.full_budgets = Budgets::new(&self.config, validator_count);
     }
 
     pub fn get_current_slot(&self) -> Slot {

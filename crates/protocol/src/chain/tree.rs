@@ -89,7 +89,7 @@ impl BlockTree {
         anchor_state: &BeaconState,
         counters: Option<TreeCounters>,
     ) -> Result<Self, LookupError> {
-        let contexts = Contexts::new(store.clone(), anchor_state.get_registry().clone());
+        let contexts = Contexts::new(store.clone());
         let spill = Arc::new(TableSpill::new(store.clone()));
         let mut tree = Self::new(store, counters.unwrap_or_default(), contexts, spill);
         if counters.is_none() {

@@ -13,10 +13,8 @@ use std::ops::Range;
 
 use cassowary_state::{BeaconState, BlockError, StateError};
 use cassowary_storage::{DiskJob, KeyStore, KeysError, StorageError};
-use cassowary_types::p2p::{NetworkCommand, Topic};
-use cassowary_types::{
-    Epoch, Head, NetworkConfig, PayloadStatus, Slot, Timestamp, get_epoch, get_subnet,
-};
+use cassowary_types::p2p::NetworkCommand;
+use cassowary_types::{Epoch, Head, NetworkConfig, PayloadStatus, Slot, Timestamp, get_epoch};
 
 use self::outbox::{Outbox, SignedMessage};
 pub use self::proposal::{Proposal, get_bid_parents};
@@ -173,16 +171,6 @@ impl Duties {
     /// Gives access to the finality floor.
     pub fn get_key_store_mut(&mut self) -> &mut KeyStore {
         &mut self.signer.keys
-    }
-
-    /// Returns the subnet topics of the local validators. They never change.
-    pub fn get_subnet_topics(&self, chain: &Chain) -> Vec<Topic> {
-        let validator_count = chain.get_registry().get_validator_keys().len();
-        let subnets =
-            self.signer.keys.get_keys().iter().map(|key| get_subnet(key.index, validator_count));
-        let mut topics: Vec<Topic> = subnets.map(Topic::SubnetVote).collect();
-        topics.dedup();
-        topics
     }
 
     /// Returns when to call `poll` next if no event comes first, given a `poll` at `now`. The time

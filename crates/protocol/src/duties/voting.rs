@@ -4,7 +4,7 @@ use cassowary_state::BeaconState;
 use cassowary_types::p2p::Topic;
 use cassowary_types::{
     AttestationData, Domain, Encode, Head, PayloadAttestationData, PositionSet, Root, Slot,
-    SyncVote, Timestamp, TreeHash, ValidatorIndex, get_subnet,
+    SyncVote, Timestamp, TreeHash, ValidatorIndex,
 };
 
 use super::DutyError;
@@ -41,7 +41,8 @@ impl Voter<'_> {
             self.signer.detector.add_own_message(data.slot, DutyMessage::Vote(data));
         }
         let data_root = data.tree_hash_root();
-        let find_subnet = |member: &Member| get_subnet(member.1, state.get_validator_count());
+        let subnets = self.chain.get_subnets(&state.get_shuffling(data.target.epoch)?);
+        let find_subnet = |member: &Member| subnets.get_subnet(member.1);
         for members in members.chunk_by(|left, right| find_subnet(left) == find_subnet(right)) {
             let subnet = find_subnet(&members[0]);
             let aggregate =

@@ -3,6 +3,7 @@
 mod batch;
 mod repair;
 mod step;
+mod subscriptions;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,6 +17,9 @@ use cassowary_types::p2p::{
 use cassowary_types::{Encode, Epoch, NetworkConfig, Slot, Timestamp};
 
 pub use self::step::Driver;
+use self::subscriptions::Subscriptions;
+#[cfg(test)]
+pub(crate) use self::subscriptions::compute_subnet_mask;
 use crate::ProtocolError;
 use crate::chain::{Chain, ChainEvent, ChainSnapshot, SyncMode};
 use crate::duties::{Duties, SigningStatus};
@@ -28,17 +32,6 @@ use crate::votes::Pools;
 
 /// The next slot's state is prepared after the slot's votes, and before builders bid on it.
 const PRECOMPUTE_TWELFTHS: u32 = 8;
-
-const GLOBAL_TOPICS: [Topic; 8] = [
-    Topic::Block,
-    Topic::Payload,
-    Topic::Bid,
-    Topic::Aggregate,
-    Topic::PtcVote,
-    Topic::SyncVote,
-    Topic::ProposerSlashing,
-    Topic::AttesterSlashing,
-];
 
 /// The sizes of what peers can make a node hold.
 #[derive(Clone, Copy, Debug)]
@@ -53,6 +46,7 @@ pub struct Node {
     importer: Importer,
     sync: Sync,
     duties: Duties,
+    subscriptions: Subscriptions,
     commands: Vec<NetworkCommand>,
     /// Events of head updates inside `poll`, which the next `update_head` returns.
     events: Vec<ChainEvent>,
@@ -85,17 +79,19 @@ impl Node {
         options: StartOptions,
         now: Timestamp,
     ) -> Result<Self, ProtocolError> {
-        let chain = Chain::open(config.clone(), store)?;
+        let mut chain = Chain::open(config.clone(), store)?;
         let mut pools = Pools::new();
         let mut duties = Duties::new(&chain, &mut pools, keys, now)?;
-        let topics = GLOBAL_TOPICS.into_iter().chain(duties.get_subnet_topics(&chain));
+        let (mut subscriptions, mut commands) = (Subscriptions::default(), Vec::new());
+        subscriptions.update_topics(&mut chain, pools.get_local_validators(), &mut commands);
         Ok(Self {
             readiness: ReadinessMachine::new(&chain, duties.get_key_store_mut(), options, now),
             sync: Sync::new(config.clone(), now),
             config,
             importer: Importer::new(chain, pools),
             duties,
-            commands: topics.map(NetworkCommand::Subscribe).collect(),
+            subscriptions,
+            commands,
             events: Vec::new(),
             unsynced_payload: None,
             unsynced_record: None,
@@ -413,7 +409,13 @@ impl Node {
             self.importer.chain.precompute(next_slot)?;
             let keys = self.duties.get_key_store();
             self.readiness.measure_participation(&mut self.importer, keys, &self.sync);
-            self.importer.pools.compact_old_slots(self.config.signature_scheme);
+            let Importer { chain, pools, .. } = &mut self.importer;
+            pools.compact_old_slots(self.config.signature_scheme);
+            self.subscriptions.update_topics(
+                chain,
+                pools.get_local_validators(),
+                &mut self.commands,
+            );
         }
         Ok(())
     }

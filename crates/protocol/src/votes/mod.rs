@@ -300,7 +300,8 @@ impl Pools {
         reject_unless(is_signed, "the subnet vote's positions or signature are invalid")?;
         let signers = aggregate.signers.iter().map(|position| committee[position]);
         self.local_signatures.add_signers(data.slot, DutyMessage::Vote(*data), signers);
-        let vote = SubnetVote { data, aggregate, subnet, committee, is_local };
+        let subnets = chain.get_subnets(&context.shuffling);
+        let vote = SubnetVote { data, aggregate, subnet, committee, subnets, is_local };
         self.subnet_votes.insert(chain, vote, now)
     }
 
@@ -373,6 +374,10 @@ impl Pools {
     pub(crate) fn set_local_validators(&mut self, validators: Arc<[ValidatorIndex]>) {
         self.local_signatures.local_validators = validators.clone();
         self.subnet_votes.set_local_validators(validators);
+    }
+
+    pub(crate) fn get_local_validators(&self) -> &[ValidatorIndex] {
+        &self.local_signatures.local_validators
     }
 
     /// Adds this node's own subnet vote, which it publishes as an aggregate if nobody else does.

@@ -98,9 +98,13 @@ impl Pools {
         // The votes were verified on the head's chain, whose committee can differ.
         let members = state.get_sync_committee_indices(state.get_slot()).ok()?;
         let signing_root = config.get_signing_root(Domain::SyncCommittee, parent_root);
-        is_signed_by(chain, members, signing_root, &aggregate).then(|| SyncAggregate {
-            sync_committee_bits: aggregate.signers.to_seats(),
-            sync_committee_signature: aggregate.signature,
+        let key_count = chain.get_registry().get_counts().validators;
+        let is_known = members.iter().all(|index| (*index as usize) < key_count);
+        (is_known && is_signed_by(chain, members, signing_root, &aggregate)).then(|| {
+            SyncAggregate {
+                sync_committee_bits: aggregate.signers.to_seats(),
+                sync_committee_signature: aggregate.signature,
+            }
         })
     }
 

@@ -15,6 +15,8 @@ use crate::chain::Chain;
 pub trait Slashing: Encode {
     /// Returns the validators that the evidence proves slashable, in increasing order.
     fn get_offenders(&self) -> Vec<u64>;
+    /// Returns the highest validator index whose key the evidence needs.
+    fn get_max_index(&self) -> Option<u64>;
     /// Checks everything that does not depend on a state.
     fn is_valid(&self, chain: &Chain) -> bool;
 }
@@ -22,6 +24,10 @@ pub trait Slashing: Encode {
 impl Slashing for ProposerSlashing {
     fn get_offenders(&self) -> Vec<u64> {
         vec![self.signed_header_1.message.proposer_index]
+    }
+
+    fn get_max_index(&self) -> Option<u64> {
+        Some(self.signed_header_1.message.proposer_index)
     }
 
     fn is_valid(&self, chain: &Chain) -> bool {
@@ -45,6 +51,11 @@ impl Slashing for AttesterSlashing {
         let other_indices = &self.attestation_2.attesting_indices;
         let indices = self.attestation_1.attesting_indices.iter().copied();
         indices.filter(|index| other_indices.binary_search(index).is_ok()).collect()
+    }
+
+    fn get_max_index(&self) -> Option<u64> {
+        let votes = [&self.attestation_1, &self.attestation_2];
+        votes.into_iter().filter_map(|vote| vote.attesting_indices.last().copied()).max()
     }
 
     fn is_valid(&self, chain: &Chain) -> bool {
@@ -112,6 +123,8 @@ impl<T: Slashing> SlashingPool<T> {
         let offenders = slashing.get_offenders();
         reject_unless(!offenders.is_empty(), "the slashing names no validator twice")?;
         ignore_unless(offenders.iter().any(|index| self.needs_evidence(chain, *index)))?;
+        let find_key = |index| chain.get_registry().get_validator_key(index);
+        ignore_unless(slashing.get_max_index().and_then(find_key).is_some())?;
         check_limit(self.has_capacity(chain), "pending_slashings")?;
         reject_unless(slashing.is_valid(chain), "the slashing's evidence is invalid")?;
         self.offenders.extend(&offenders);

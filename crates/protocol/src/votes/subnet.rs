@@ -4,19 +4,17 @@
 //! aggregate covers, so aggregates are disjoint and a block can merge them into one attestation.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Arc;
 
 use cassowary_types::{
     Attestation, AttestationData, NetworkConfig, PositionSet, Slot, Timestamp, ValidatorIndex,
-    get_subnet,
 };
 
 use super::aggregate::{Aggregate, merge_aggregates};
 use super::attestations::AttestationPool;
 use super::limits::{MAX_FORWARDED_VOTES, MAX_SUBNET_GROUPS};
 use super::outcome::{Validation, count_limit_drop, ignore_unless, reject_unless};
-use crate::chain::Chain;
+use crate::chain::{Chain, Subnets};
 
 /// Twelfths of a slot between two turns of one role.
 const TURN_INTERVAL_TWELFTHS: u32 = 6;
@@ -43,16 +41,6 @@ impl Role {
             earliest.saturating_sub(first_turn).as_nanos().div_ceil(interval.as_nanos());
         first_turn + interval.saturating_mul(u32::try_from(turn_count).unwrap_or(u32::MAX))
     }
-}
-
-/// Returns the positions of `committee` whose validators belong to `subnet`.
-pub fn get_subnet_positions(
-    committee: &[ValidatorIndex],
-    subnet: u8,
-    validator_count: usize,
-) -> Range<usize> {
-    let start = committee.partition_point(|index| get_subnet(*index, validator_count) < subnet);
-    start..committee.partition_point(|index| get_subnet(*index, validator_count) <= subnet)
 }
 
 /// Returns the primary and the backup aggregator among a subnet's `members`, which must not be
@@ -106,6 +94,7 @@ pub struct SubnetVote<'a> {
     pub aggregate: Aggregate,
     pub subnet: u8,
     pub committee: &'a [ValidatorIndex],
+    pub subnets: Subnets,
     /// Whether this node's validators signed it.
     pub is_local: bool,
 }
@@ -149,9 +138,8 @@ impl SubnetPool {
     }
 
     pub fn insert(&mut self, chain: &Chain, vote: SubnetVote, now: Timestamp) -> Validation {
-        let SubnetVote { data, aggregate, subnet, committee, is_local } = vote;
-        let validator_count = chain.get_registry().get_validator_keys().len();
-        let is_in_subnet = |position| get_subnet(committee[position], validator_count) == subnet;
+        let SubnetVote { data, aggregate, subnet, committee, subnets, is_local } = vote;
+        let is_in_subnet = |position| subnets.get_subnet(committee[position]) == subnet;
         let bounds = aggregate.signers.get_bounds();
         let is_valid = bounds.is_some_and(|(low, high)| is_in_subnet(low) && is_in_subnet(high));
         reject_unless(is_valid, "a signer belongs to another subnet")?;
@@ -159,7 +147,7 @@ impl SubnetPool {
         let groups = self.groups.entry((data.slot, subnet)).or_default();
         let index = groups.iter().position(|group| group.data == *data).unwrap_or(groups.len());
         if index == groups.len() {
-            let members = &committee[get_subnet_positions(committee, subnet, validator_count)];
+            let members = &committee[subnets.get_positions(committee, subnet)];
             let [is_primary, is_backup] = select_aggregators(members, data.slot)
                 .map(|index| self.local_validators.binary_search(&index).is_ok());
             self.group_count += 1;

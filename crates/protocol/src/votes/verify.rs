@@ -26,7 +26,8 @@ pub fn fits_members(aggregate: &Aggregate, members: &[ValidatorIndex]) -> bool {
     aggregate.signers.get_bounds().is_some_and(|(_, highest)| highest < members.len())
 }
 
-/// Returns whether the `members` at the signers' positions signed `signing_root`.
+/// Returns whether the `members` at the signers' positions signed `signing_root`. They must be in
+/// `Chain::get_registry`.
 pub fn is_signed_by(
     chain: &Chain,
     members: &[ValidatorIndex],

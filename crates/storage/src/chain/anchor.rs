@@ -8,6 +8,7 @@ use cassowary_state::{Anchor, BeaconState, apply_block};
 use cassowary_types::{Checkpoint, Root, Slot, get_start_slot};
 
 use super::index::Finality;
+use super::keys::KeyFile;
 use super::preamble::PREAMBLE_BYTES;
 use super::record_file::{RecordDirectory, RecordKey, RecordKind};
 use super::table::Column;
@@ -34,11 +35,13 @@ pub fn parse_state_root(name: &str) -> Option<Root> {
     name.strip_prefix(STATE_PREFIX)?.parse().ok()
 }
 
-pub fn write_state_file(
+pub(super) fn write_state_file(
     directory: &RecordDirectory,
+    keys: &KeyFile,
     root: Root,
     state: &BeaconState,
 ) -> Result<(), StorageError> {
+    keys.save_keys(directory, Some(state.get_registry()))?;
     let key = RecordKey::new(RecordKind::State, state.get_slot(), root);
     let file = directory.create_file(&get_state_file_name(root))?;
     file.write(PREAMBLE_BYTES, key, &state.encode_without_keys())?;
@@ -122,7 +125,7 @@ impl ChainStore {
     pub fn add_state(&self, root: Root, state: &BeaconState) -> Result<(), StorageError> {
         self.finish_jobs()?;
         if !self.has_state(root) {
-            write_state_file(&self.0.directory, root, state)?;
+            write_state_file(&self.0.directory, &self.0.keys, root, state)?;
             self.index_state(root);
         }
         Ok(())

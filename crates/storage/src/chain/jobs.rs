@@ -139,9 +139,9 @@ impl ChainStore {
             self.apply_job_results()?;
         }
         if !self.has_state(root) {
-            let directory = self.0.directory.clone();
+            let (directory, keys) = (self.0.directory.clone(), self.0.keys.clone());
             self.0.jobs.lock().file_queue.add_job(move || {
-                write_state_file(&directory, root, &state).map(|()| NewFile::State(root))
+                write_state_file(&directory, &keys, root, &state).map(|()| NewFile::State(root))
             });
         }
         Ok(())
@@ -221,6 +221,7 @@ impl ChainStore {
             let Some(store) = shared.upgrade().map(Self) else { return Ok(()) };
             // The draft keeps the runs that it replaces, so it ends before they are removed.
             if let Some(draft) = draft.lock().take() {
+                store.0.keys.save_keys(&store.0.directory, None)?;
                 let files = draft.write_files(&store.0.directory)?;
                 store.get_table().apply_flush();
                 let mut index = store.0.index.write();

@@ -29,7 +29,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cassowary_state::{BeaconState, Registry};
+use cassowary_state::BeaconState;
 use cassowary_types::{
     BlockRecord, Checkpoint, Decode, Encode, NetworkConfig, Root, SignedBeaconBlock,
     SignedExecutionPayloadEnvelope, Slot, SyncCommittees,
@@ -80,7 +80,7 @@ struct Shared {
     blocks: BlockTable,
     index: RwLock<Index>,
     summary: Mutex<Option<ChainSummary>>,
-    registry: Mutex<Option<Arc<Registry>>>,
+    keys: Arc<keys::KeyFile>,
 }
 
 fn describe_damage(subject: &str, cause: impl std::fmt::Display) -> StorageError {

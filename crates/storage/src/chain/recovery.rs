@@ -123,7 +123,7 @@ impl ChainStore {
                 &blocks,
                 &torn_ends,
                 |key| key.number <= get_start_slot(checkpoint.epoch),
-                || read_registry(&directory).map(Arc::new),
+                || read_registry(&directory),
             )?
         {
             records.restore_chain(checkpoint.root, |key, body| {
@@ -177,7 +177,7 @@ impl ChainStore {
             log: log.into(),
             blocks,
             index: index.into(),
-            registry: None.into(),
+            keys: Arc::default(),
         }));
         // The chain expects only unfinalized blocks among a summary's later ones.
         if has_salvaged_records {

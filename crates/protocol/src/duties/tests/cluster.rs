@@ -12,6 +12,7 @@ use cassowary_types::{Decode, Encode, SignedBeaconBlock, Slot, Timestamp, Valida
 
 use crate::chain::ImportOutcome;
 use crate::duties::SigningPermit;
+use crate::node::compute_subnet_mask;
 use crate::votes::tests::open_chain;
 use crate::{Chain, Duties, GossipOutcome, Pools};
 
@@ -183,8 +184,13 @@ impl Cluster {
 
     pub fn publish(&mut self, message: Message) {
         for (index, node) in self.nodes.iter_mut().enumerate() {
-            let is_subscribed = !matches!(message.topic, Topic::SubnetVote(_))
-                || node.duties.get_subnet_topics(&node.chain).contains(&message.topic);
+            let is_subscribed = match message.topic {
+                Topic::SubnetVote(subnet) => {
+                    let validators = node.pools.get_local_validators();
+                    compute_subnet_mask(&mut node.chain, validators) >> subnet & 1 == 1
+                }
+                _ => true,
+            };
             if let Some(delay) = (self.links)(&message, index)
                 && is_subscribed
                 && index != message.sender

@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use cassowary_state::{BlockOptions, GenesisOptions, derive_builder_secret_key};
+use cassowary_types::p2p::Topic;
 use cassowary_types::{
     Attestation, AttestationData, Domain, Encode, Epoch, ExecutionPayloadBid, PayloadAttestation,
     Root, SignatureScheme, SignedBeaconBlock, SignedExecutionPayloadBid, TreeHash,
