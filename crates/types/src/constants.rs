@@ -30,6 +30,7 @@ pub const STATE_FIELD_COUNT: usize = 32;
 pub const BLOCK_ROOTS_FIELD: usize = 4;
 pub const HISTORICAL_SUMMARIES_FIELD: usize = 5;
 pub const PERIOD_FIRST_BLOCK_SLOT_FIELD: usize = 7;
+pub const RULES_SUMMARY_FIELD: usize = 8;
 pub const FINALIZED_CHECKPOINT_FIELD: usize = 20;
 pub const CURRENT_SYNC_COMMITTEE_FIELD: usize = 22;
 pub const NEXT_SYNC_COMMITTEE_FIELD: usize = 23;

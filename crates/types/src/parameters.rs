@@ -41,12 +41,6 @@ macro_rules! define_parameters {
                 vec![$(self.$name,)+]
             }
 
-            /// The inverse of `get_values`. It ignores the values that a later version appends.
-            pub fn from_values(values: &[u64]) -> Self {
-                let mut values = values.iter().copied();
-                Self { $($name: values.next().unwrap_or_default(),)+ }
-            }
-
             pub fn set(&mut self, name: &str, value: u64) -> Result<(), ParameterError> {
                 let (name, field, range) = match name {
                     $(stringify!($name) => (stringify!($name), &mut self.$name, $range),)+
@@ -67,7 +61,7 @@ define_parameters! {
     /// Equal to the network file's value, or 0 if the chain does not commit to its clock.
     genesis_time = 0, in 0..=u64::MAX;
     /// Equal to the network file's value, or 0 if the chain does not commit to its clock.
-    slot_duration_ms = 0, in 0..=u64::MAX;
+    slot_duration_ms = 0, in 0..=u32::MAX.into();
     /// The limit of a payload's transactions. It applies by the payload's slot.
     max_payload_bytes = MAX_PAYLOAD_BYTES as u64, in 1024..=MAX_PAYLOAD_BYTES as u64;
     /// The finalized epochs between an exit and its withdrawal, in which the stake is slashable.

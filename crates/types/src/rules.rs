@@ -40,13 +40,6 @@ impl Rules {
     pub fn has_ledger(&self) -> bool {
         self.version >= 2
     }
-
-    /// Returns the root of these rules with `parameters_root` for their parameters.
-    pub fn compute_root_with(&self, parameters_root: Root) -> Root {
-        let [version, upgrade_epoch, ledger_epoch] =
-            [self.version, self.upgrade_epoch, self.ledger_epoch].map(pack_u64);
-        merkleize(&[version, upgrade_epoch, ledger_epoch, self.schedule_digest, parameters_root], 3)
-    }
 }
 
 impl Default for Rules {
@@ -69,6 +62,9 @@ impl TreeHash for Rules {
     }
 
     fn tree_hash_root(&self) -> Root {
-        self.compute_root_with(self.parameters.compute_root())
+        let [version, upgrade_epoch, ledger_epoch] =
+            [self.version, self.upgrade_epoch, self.ledger_epoch].map(pack_u64);
+        let parameters_root = self.parameters.compute_root();
+        merkleize(&[version, upgrade_epoch, ledger_epoch, self.schedule_digest, parameters_root], 3)
     }
 }

@@ -14,7 +14,7 @@ use crate::{
 /// The schedule's file, which is looked up beside the network file.
 pub const SCHEDULE_FILE: &str = "upgrades.toml";
 pub const EPOCHS_PER_PERIOD: Epoch = SLOTS_PER_PERIOD / SLOTS_PER_EPOCH;
-pub const MAX_UPGRADE_COUNT: usize = 1024;
+pub const MAX_UPGRADE_COUNT: usize = 128;
 pub const MAX_ALLOCATION_COUNT: usize = 1024;
 /// The limit of all balances that a schedule adds, which keeps the supply far below 2^64.
 pub const MAX_ALLOCATED_GWEI: Gwei = 1 << 61;
