@@ -8,7 +8,7 @@ use cassowary_types::constants::SLOTS_PER_EPOCH;
 use cassowary_types::*;
 
 use crate::codec::sections::{Format, write_section};
-use crate::{AnchorError, BeaconState, EncodingError, Registry};
+use crate::{AnchorError, BeaconState, EncodingError, KeyCounts, Registry};
 
 const ANCHOR_FORMAT: Format = Format { magic: *b"CASANCHR", version: 1 };
 
@@ -56,7 +56,8 @@ impl Anchor {
             return Err(AnchorError::WrongNetwork { actual, expected });
         }
         let registry = self.state.get_registry();
-        let (actual, expected) = (registry.get_root(), config.genesis_validators_root);
+        let (actual, expected) =
+            (self.state.get_genesis_validators_root(), config.genesis_validators_root);
         if actual != expected {
             return Err(EncodingError::WrongNetwork { actual, expected }.into());
         }
@@ -65,19 +66,21 @@ impl Anchor {
     }
 
     pub fn encode_with_keys(&self) -> Vec<u8> {
-        self.encode(true)
+        self.encode_omitting_keys(KeyCounts::default())
     }
 
+    /// Omits the keys of genesis, so any registry of the network decodes it.
     pub fn encode_without_keys(&self) -> Vec<u8> {
-        self.encode(false)
+        self.encode_omitting_keys(self.state.get_genesis_key_counts())
     }
 
-    fn encode(&self, includes_keys: bool) -> Vec<u8> {
+    /// See `BeaconState::encode_omitting_keys`.
+    pub fn encode_omitting_keys(&self, omitted: KeyCounts) -> Vec<u8> {
         let mut output = Vec::new();
         ANCHOR_FORMAT.write_header(&mut output);
         write_section(&mut output, |output| self.checkpoint.ssz_append(output));
         write_section(&mut output, |output| self.block.ssz_append(output));
-        write_section(&mut output, |output| self.state.encode_into(output, includes_keys));
+        write_section(&mut output, |output| self.state.encode_into(output, omitted));
         output
     }
 
@@ -103,7 +106,7 @@ impl Anchor {
     }
 
     fn read_sections(bytes: &[u8]) -> Result<(Checkpoint, SignedBeaconBlock, &[u8]), AnchorError> {
-        let mut reader = ANCHOR_FORMAT.read_header(bytes)?;
+        let (_, mut reader) = ANCHOR_FORMAT.read_header(bytes)?;
         let sections = (
             reader.read_ssz("checkpoint")?,
             reader.read_ssz("block")?,
@@ -114,7 +117,7 @@ impl Anchor {
     }
 
     /// Reads either encoding, and checks that checkpoint, block and state hash to each other.
-    /// `registry` is required without keys, and is shared if given.
+    /// `registry` must have the omitted keys, and is shared.
     pub fn decode(bytes: &[u8], registry: Option<&Arc<Registry>>) -> Result<Self, AnchorError> {
         let (checkpoint, block, state) = Self::read_sections(bytes)?;
         let state = Arc::new(BeaconState::decode(state, registry)?);

@@ -47,6 +47,11 @@ impl ChunkTree {
         Self { layout, contents: Hashed::new(Contents { length, chunks }) }
     }
 
+    /// Returns the same items in a list with another limit. Their chunks keep their roots.
+    pub fn with_layout(&self, layout: ListLayout) -> Self {
+        Self { layout, contents: Hashed::new(Contents::clone(&self.contents)) }
+    }
+
     pub fn len(&self) -> usize {
         self.contents.length
     }
@@ -73,6 +78,18 @@ impl ChunkTree {
         self.contents.get_root_with(|contents| {
             self.layout.compute_root(contents.length, &self.get_chunk_roots(), CHUNK_HEIGHT)
         })
+    }
+
+    /// Returns the branch from leaf `index` to the root of the list.
+    pub fn compute_branch(&self, index: usize) -> Vec<Root> {
+        let chunk = bytemuck::bytes_of(&*self.contents.chunks[index >> CHUNK_HEIGHT]);
+        let leaves = Vec::from_iter(chunk.as_chunks().0.iter().map(Root::from));
+        self.layout.compute_branch(
+            (self.len(), index),
+            &leaves,
+            &self.get_chunk_roots(),
+            CHUNK_HEIGHT,
+        )
     }
 
     pub fn compute_piece_roots(&self) -> Vec<Root> {
@@ -174,6 +191,34 @@ impl<T: Pod + PartialEq> Column<T> {
         }
     }
 
+    pub fn update(&mut self, index: usize, compute_item: impl FnOnce(T) -> T) {
+        self.set(index, compute_item(self.get(index)));
+    }
+
+    pub fn get_last(&self) -> Option<T> {
+        self.len().checked_sub(1).map(|index| self.get(index))
+    }
+
+    /// Returns the number of items for which `is_leading` holds, all of which must precede the others.
+    pub fn count_leading(&self, is_leading: impl Fn(T) -> bool) -> usize {
+        if self.get_last().is_none_or(&is_leading) {
+            return self.len();
+        }
+        let get_first_item = |chunk: &Chunk| -> T { bytemuck::cast_slice(chunk.as_slice())[0] };
+        let chunk_count =
+            self.tree.contents.chunks.partition_point(|it| is_leading(get_first_item(it)));
+        let start = chunk_count.saturating_sub(1) * Self::CHUNK_ITEMS;
+        let items = self.get_run(start, Self::CHUNK_ITEMS.min(self.len() - start));
+        start + items.partition_point(|item| is_leading(*item))
+    }
+
+    /// The chunks must be full.
+    pub fn remove_first_chunks(&mut self, chunk_count: usize) {
+        let contents = self.tree.contents.make_mut();
+        contents.chunks.drain(..chunk_count);
+        contents.length -= chunk_count * Self::CHUNK_ITEMS;
+    }
+
     pub fn push(&mut self, value: T) {
         let index = self.len();
         let contents = self.tree.contents.make_mut();
@@ -217,14 +262,14 @@ impl<T: Pod + PartialEq> Column<T> {
         &mut bytemuck::cast_slice_mut(chunk.as_mut_slice())[..item_count]
     }
 
-    /// Replaces the items of a chunk. An unchanged chunk stays shared and keeps its root.
+    /// Replaces the first items of a chunk, whose others must be zero. An unchanged chunk stays shared and keeps its root.
     pub fn set_chunk(&mut self, chunk_index: usize, items: &[T]) {
         if is_all_zero(bytemuck::cast_slice(items)) {
             if !self.tree.contents.chunks[chunk_index].is_shared_with(&ZERO_CHUNK) {
                 self.tree.contents.make_mut().chunks[chunk_index] = ZERO_CHUNK.clone();
             }
         } else if self.get_run(chunk_index * Self::CHUNK_ITEMS, items.len()) != items {
-            self.get_chunk_mut(chunk_index).copy_from_slice(items);
+            self.get_chunk_mut(chunk_index)[..items.len()].copy_from_slice(items);
         }
     }
 

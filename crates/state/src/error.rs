@@ -2,8 +2,9 @@
 
 use std::path::PathBuf;
 
-use cassowary_types::constants::MAX_VALIDATOR_COUNT;
-use cassowary_types::{Checkpoint, Epoch, Root, Slot};
+use cassowary_types::constants::{MAX_LIST_LENGTH, MAX_VALIDATOR_COUNT, MaxDeposits, MaxSubjects};
+use cassowary_types::{Checkpoint, Epoch, Gwei, MAX_ALLOCATED_GWEI, PublicKey, Role, Root, Slot};
+use typenum::Unsigned;
 
 use crate::MAX_BUILDER_COUNT;
 
@@ -32,6 +33,8 @@ pub enum BlockError {
     InvalidSignature(&'static str),
     #[error("invalid {field}: {cause}")]
     Operation { field: &'static str, cause: OperationError },
+    #[error("invalid operations[{position}]: {cause}")]
+    Ledger { position: usize, cause: LedgerError },
     #[error("state_root is {actual}, expected {expected}")]
     StateRoot { actual: Root, expected: Root },
 }
@@ -55,6 +58,80 @@ pub enum OperationError {
     NoSlashableValidator,
     #[error("signature is invalid")]
     InvalidSignature,
+    #[error("builder {0} has exited")]
+    ExitedBuilder(u64),
+    #[error("value is {value} Gwei, but the builder's balance is {balance} Gwei")]
+    InsufficientBalance { value: Gwei, balance: Gwei },
+}
+
+/// Why a state refuses a transfer, deposit, exit or other operation of version 2.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum LedgerError {
+    #[error("operations need chain version 2, but the chain is at version 1")]
+    Version1,
+    #[error("{0}")]
+    Malformed(&'static str),
+    #[error("the operation lists {0} validators and builders, expected 1 to {max}", max = MaxSubjects::USIZE)]
+    SubjectCount(usize),
+    #[error("a deposit's amount is {0} Gwei, expected 32 to 2048 whole increments of 10^9 Gwei")]
+    InvalidStake(Gwei),
+    #[error("{key} is not a valid public key", key = .0.0)]
+    InvalidKey(PublicKey),
+    #[error("the proof of possession of key {key} is invalid for this sender", key = .0.0)]
+    InvalidProof(PublicKey),
+    #[error("signature is invalid for this network and its current upgrade")]
+    InvalidSignature,
+    #[error("last_valid_epoch {last_valid_epoch} is before the current epoch {epoch}")]
+    Expired { last_valid_epoch: Epoch, epoch: Epoch },
+    #[error("sender {key} has no account", key = .0.0)]
+    UnknownAccount(PublicKey),
+    #[error("nonce {nonce} is already used, expected {expected}")]
+    UsedNonce { nonce: u64, expected: u64 },
+    #[error("nonce {nonce} is above the account's next nonce {expected}")]
+    FutureNonce { nonce: u64, expected: u64 },
+    #[error("fee is {fee} Gwei, expected at least {min_fee} Gwei")]
+    FeeTooLow { fee: Gwei, min_fee: Gwei },
+    #[error(
+        "insufficient balance: the operation costs {cost} Gwei, but the sender has {spendable} Gwei \
+         above min_account_balance"
+    )]
+    InsufficientBalance { cost: Gwei, spendable: Gwei },
+    #[error("amount is {amount} Gwei, but a new account needs min_account_balance, {minimum} Gwei")]
+    BelowMinimumBalance { amount: Gwei, minimum: Gwei },
+    #[error("the chain has its limit of {MAX_LIST_LENGTH} accounts")]
+    AccountLimit,
+    #[error("key {key} is already registered, or repeated", key = .0.0)]
+    RepeatedKey(PublicKey),
+    #[error("{role} {index} is not registered")]
+    UnknownIndex { role: Role, index: u64 },
+    #[error("validator {0} is not active yet")]
+    NotActivated(u64),
+    #[error("{role} {index} is already exiting or has exited")]
+    AlreadyExiting { role: Role, index: u64 },
+    #[error("the sender does not own {role} {index}")]
+    NotOwner { role: Role, index: u64 },
+    #[error("{role} {index} already has an owner")]
+    HasOwner { role: Role, index: u64 },
+    #[error("the last active validator cannot exit")]
+    LastValidator,
+    #[error(
+        "the block exceeds its limit of {deposits} deposits, or of {subjects} listed validators and builders",
+        deposits = MaxDeposits::USIZE,
+        subjects = MaxSubjects::USIZE
+    )]
+    BlockLimit,
+}
+
+impl LedgerError {
+    /// Returns whether every honest node refuses the operation, whatever its head. That is not so for
+    /// `InvalidSignature`: the signature may be valid on the other side of an upgrade.
+    pub fn is_always_invalid(&self) -> bool {
+        use LedgerError::*;
+        matches!(
+            self,
+            Malformed(_) | SubjectCount(_) | InvalidStake(_) | InvalidKey(_) | InvalidProof(_)
+        )
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -63,6 +140,8 @@ pub enum GenesisError {
     ValidatorCount(usize),
     #[error("builder count is {0}, expected at most {MAX_BUILDER_COUNT}")]
     BuilderCount(usize),
+    #[error("the balances add up to more than {MAX_ALLOCATED_GWEI} Gwei")]
+    Supply,
     #[error("{balance_count} balances for {key_count} validator keys")]
     BalanceCount { balance_count: usize, key_count: usize },
 }
@@ -71,9 +150,9 @@ pub enum GenesisError {
 pub enum EncodingError {
     #[error("malformed {0}")]
     Malformed(&'static str),
-    #[error("format version is {actual}, but this release reads version {expected}")]
+    #[error("format version is {actual}, but this release reads up to version {expected}")]
     UnsupportedVersion { actual: u32, expected: u32 },
-    #[error("the state is encoded without keys and no registry was given")]
+    #[error("the encoded state omits keys that the given registry lacks")]
     MissingKeys,
     #[error("genesis_validators_root is {actual}, expected {expected}")]
     WrongNetwork { actual: Root, expected: Root },

@@ -2,8 +2,8 @@
 
 use cassowary_types::merkle::{merkleize, merkleize_bytes, pack_u64};
 use cassowary_types::{
-    BeaconBlockHeader, Checkpoint, ExecutionPayloadBid, FieldRoots, FixedVector, Gwei, Root, Slot,
-    SyncCommittee, SyncData, TreeHash, ValidatorIndex,
+    BeaconBlockHeader, Checkpoint, ExecutionPayloadBid, FieldRoots, FixedVector, Gwei, Root,
+    RulesSummary, Slot, SyncCommittee, SyncData, TreeHash, ValidatorIndex,
 };
 use ssz_derive::{Decode, Encode};
 use tree_hash_derive::TreeHash;
@@ -15,6 +15,7 @@ use crate::layout::COLUMN_COUNT;
 use crate::participation::Participation;
 
 pub const GWEI_PER_INCREMENT: Gwei = 1_000_000_000;
+pub const MIN_STAKE_INCREMENTS: u64 = 32;
 /// 64 times the usual effective balance of 32 increments.
 pub const MAX_EFFECTIVE_INCREMENTS: u64 = 2048;
 
@@ -22,6 +23,15 @@ pub const MAX_EFFECTIVE_INCREMENTS: u64 = 2048;
 pub const SLASHED: u8 = 1;
 pub const EXIT_INITIATED: u8 = 2;
 pub const EXITED: u8 = 4;
+/// The withdrawal delay has passed since the exit.
+pub const RELEASED: u8 = 8;
+/// A slashed validator has paid the correlation penalty.
+pub const PENALIZED: u8 = 16;
+
+/// Returns whether nothing of the balance of a validator with `flags` is at stake any more.
+pub fn is_withdrawable(flags: u8) -> bool {
+    flags & RELEASED != 0 && flags & (SLASHED | PENALIZED) != SLASHED
+}
 
 pub type SeatIndices = FixedVector<ValidatorIndex, U512>;
 
@@ -29,9 +39,10 @@ pub type SeatIndices = FixedVector<ValidatorIndex, U512>;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode, TreeHash)]
 pub struct EpochSeed {
     pub seed: Root,
-    /// A hash chain over the validators that are inactive in the epoch.
+    /// A hash chain over the validators that have exited by the epoch, and over each new count of
+    /// activated ones.
     pub exits_digest: Root,
-    /// Their count. They are the first items of `exit_indices`.
+    /// The count of exited validators. They are the first items of `exit_indices`.
     pub exited_count: u64,
 }
 
@@ -91,7 +102,7 @@ pub struct FixedFields {
 pub struct Columns {
     pub block_roots: Column<[u8; 32]>,
     pub balances: Column<Gwei>,
-    /// In increments. Zero for an exited validator.
+    /// In increments. Zero for a validator that is not active.
     pub effective_balances: Column<u16>,
     pub validator_flags: Column<u8>,
     pub inactivity_scores: Column<u32>,
@@ -99,6 +110,7 @@ pub struct Columns {
     pub current_participation: Participation,
     /// The exit queue. Items that an epoch seed counts never change, and `exit_epochs` never decreases.
     pub exit_indices: Column<ValidatorIndex>,
+    /// In version 2 it lacks the exits that are not scheduled yet.
     pub exit_epochs: Column<u32>,
 }
 
@@ -142,9 +154,7 @@ impl Columns {
 
     /// Returns the number of validators whose exit epoch is at most `epoch`.
     pub fn count_exits_until(&self, epoch: u64) -> usize {
-        let count_in_chunk =
-            |epochs: &[u32]| epochs.partition_point(|exit_epoch| u64::from(*exit_epoch) <= epoch);
-        self.exit_epochs.iter_chunks().map(count_in_chunk).sum()
+        self.exit_epochs.count_leading(|exit_epoch| u64::from(exit_epoch) <= epoch)
     }
 }
 
@@ -153,12 +163,14 @@ fn get_seats_root(seats: &Hashed<SeatIndices>) -> Root {
 }
 
 impl FixedFields {
-    /// Returns the roots of all fields, given those of the fields that `self` lacks.
+    /// Returns the roots of all fields, given those of the fields that `self` lacks. Field 1 is
+    /// the registry in version 1.
     pub fn get_field_roots(
         &self,
         column_roots: [Root; COLUMN_COUNT],
         summaries_root: Root,
-        registry_root: Root,
+        ledger_field_root: Root,
+        rules_summary: RulesSummary,
     ) -> FieldRoots {
         let [roots, balances, effective, flags, scores, previous, current, indices, epochs] =
             column_roots;
@@ -169,14 +181,14 @@ impl FixedFields {
         };
         [
             self.genesis_block_root,
-            registry_root,
+            ledger_field_root,
             pack_u64(self.slot),
             self.latest_block_header.tree_hash_root(),
             roots,
             summaries_root,
             self.best_sync_data.get_root(),
             pack_u64(self.period_first_block_slot),
-            pack_u64(self.latest_block_has_period_finality.into()),
+            rules_summary.pack(self.latest_block_has_period_finality),
             self.latest_bid.get_root(),
             get_seats_root(&self.latest_ptc),
             balances,

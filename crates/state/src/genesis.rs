@@ -8,7 +8,7 @@ use cassowary_types::*;
 use crate::column::ChunkTree;
 use crate::fields::{Columns, FixedFields, GWEI_PER_INCREMENT, MAX_EFFECTIVE_INCREMENTS};
 use crate::hashed::Hashed;
-use crate::layout::COLUMN_LAYOUTS;
+use crate::layout::get_column_layouts;
 use crate::{Anchor, BeaconState, GenesisError, MAX_BUILDER_COUNT, Registry};
 
 /// The `payload_hash` of the genesis bid. No payload has it, and it differs from the zero
@@ -26,6 +26,44 @@ pub struct GenesisParameters {
     /// One per validator key.
     pub balances: Vec<Gwei>,
     pub builder_keys: Vec<PublicKey>,
+    /// `None` for chain version 1.
+    pub ledger: Option<GenesisLedger>,
+}
+
+/// What a genesis of chain version 2 adds.
+#[derive(Clone, Debug, Default)]
+pub struct GenesisLedger {
+    pub parameters: Parameters,
+    /// The total that is divided equally among the builders' balances.
+    pub builder_funds: Gwei,
+    pub allocations: Vec<Allocation>,
+    /// The account that owns all validators and builders. Without one, each names its own later.
+    pub owner: Option<PublicKey>,
+}
+
+impl BeaconState {
+    fn create_genesis_ledger(&mut self, genesis: &GenesisLedger) -> Result<(), GenesisError> {
+        let amounts = genesis.allocations.iter().map(|it| it.amount).chain([genesis.builder_funds]);
+        if amounts.chain(self.columns.balances.iter()).fold(0, Gwei::saturating_add)
+            > MAX_ALLOCATED_GWEI
+        {
+            return Err(GenesisError::Supply);
+        }
+        self.create_ledger(Rules::create_genesis(genesis.parameters));
+        let counts = self.registry.get_counts();
+        let ledger = self.get_ledger_mut();
+        let allocated_amount = ledger.allocate(genesis.builder_funds, &genesis.allocations);
+        if let Some(owner) = &genesis.owner {
+            let account_index = ledger.get_or_create_account(owner);
+            for (role, count) in
+                [(Role::Validator, counts.validators), (Role::Builder, counts.builders)]
+            {
+                (0..count).for_each(|index| ledger.set_owner(role, index, account_index));
+            }
+        }
+        self.get_counters_mut().genesis_supply += allocated_amount;
+        Ok(())
+    }
 }
 
 impl GenesisParameters {
@@ -56,7 +94,7 @@ pub fn create_genesis(
 
     let lengths = Columns::get_lengths(key_count, 0);
     let mut columns = Columns::from_trees(std::array::from_fn(|index| {
-        ChunkTree::new(COLUMN_LAYOUTS[index], lengths[index])
+        ChunkTree::new(get_column_layouts(false)[index], lengths[index])
     }));
     let weights: Vec<u16> = (balances.iter())
         .map(|balance| (balance / GWEI_PER_INCREMENT).min(MAX_EFFECTIVE_INCREMENTS) as u16)
@@ -80,6 +118,9 @@ pub fn create_genesis(
     (0..2).for_each(|epoch| state.push_epoch_duties(epoch));
     (0..2).for_each(|period| state.push_sync_committee(period, signature_scheme));
     state.select_ptc();
+    if let Some(ledger) = &parameters.ledger {
+        state.create_genesis_ledger(ledger)?;
+    }
     block.message.state_root = state.compute_root();
 
     let config = NetworkConfig {

@@ -120,20 +120,40 @@ impl KeyList {
         prefix
     }
 
+    /// Returns the heap bytes that `self` does not share with `other`.
+    pub(crate) fn estimate_unshared_bytes(&self, other: Option<&Self>) -> usize {
+        if other.is_some_and(|other| std::ptr::eq(self, other)) {
+            return 0;
+        }
+        let pairs = self.chunks.iter().zip(other.map_or(&[][..], |other| &other.chunks));
+        let shared_count = pairs.filter(|(own, other)| own.is_shared_with(other)).count();
+        size_of_val(self.chunks.as_slice())
+            + (self.chunks.len() - shared_count) * CHUNK_KEYS * KEY_BYTES
+    }
+
     /// Appends the SSZ encoding of the keys `range`.
     pub(crate) fn encode_range(&self, range: std::ops::Range<usize>, output: &mut Vec<u8>) {
         output.reserve(range.len() * KEY_BYTES);
         range.for_each(|index| output.extend_from_slice(self[index].0.as_slice()));
     }
 
+    fn get_chunk_root(&self, index: usize) -> Root {
+        self.chunks[index].get_root_with(|_| compute_keys_root(self.get_chunk(index), CHUNK_HEIGHT))
+    }
+
+    /// Returns the branch from the key at `index` to the root of the list.
+    pub(crate) fn compute_branch(&self, index: usize, layout: ListLayout) -> Vec<Root> {
+        let keys = self.get_chunk(index / CHUNK_KEYS).iter();
+        let leaves = Vec::from_iter(keys.map(cassowary_types::TreeHash::tree_hash_root));
+        let nodes = Vec::from_iter((0..self.chunks.len()).map(|it| self.get_chunk_root(it)));
+        layout.compute_branch((self.length, index), &leaves, &nodes, CHUNK_HEIGHT)
+    }
+
     /// Returns the root of the subtree of `height` that holds the chunks of group `group_index`.
     fn compute_group_root(&self, group_index: usize, height: usize) -> Root {
-        let get_chunk_root = |index: usize| {
-            self.chunks[index]
-                .get_root_with(|_| compute_keys_root(self.get_chunk(index), CHUNK_HEIGHT))
-        };
         let indices = (group_index * GROUP_CHUNKS..self.chunks.len()).take(GROUP_CHUNKS);
-        merkleize_from_height(&Vec::from_iter(indices.map(get_chunk_root)), CHUNK_HEIGHT, height)
+        let chunk_roots = Vec::from_iter(indices.map(|index| self.get_chunk_root(index)));
+        merkleize_from_height(&chunk_roots, CHUNK_HEIGHT, height)
     }
 
     pub(crate) fn compute_piece_roots(&self, layout: ListLayout) -> Vec<Root> {

@@ -1,9 +1,10 @@
 //! The Merkle geometry of the state's large lists, shared by hashing, encoding and pieces.
 
 use cassowary_types::constants::{MAX_PERIOD_COUNT, MAX_VALIDATOR_COUNT, SLOTS_PER_PERIOD};
-use cassowary_types::merkle::{merkleize, merkleize_bytes, merkleize_from_height, mix_in_length};
+use cassowary_types::merkle::*;
 use cassowary_types::{Decode, PeriodSummary, PublicKey, Root, TreeHash, hash};
 
+use crate::ledger::{AccountRow, DepositRow, SlashingRow};
 use crate::{MAX_BUILDER_COUNT, MAX_LIST_LENGTH, MAX_PIECE_BYTES};
 
 pub const KEY_BYTES: usize = 48;
@@ -11,7 +12,7 @@ const SUMMARY_BYTES: usize = 265;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum ItemKind {
-    /// Integers or roots of this many bytes, packed into leaves.
+    /// Integers or byte vectors of this many bytes, packed into leaves.
     Packed(usize),
     PublicKey,
     PeriodSummary,
@@ -27,30 +28,54 @@ pub struct ListLayout {
 }
 
 pub const COLUMN_COUNT: usize = 9;
-/// In the order of `Columns::as_trees`.
-pub const COLUMN_LAYOUTS: [ListLayout; COLUMN_COUNT] = [
-    BLOCK_ROOTS,
-    U64_PER_VALIDATOR,
-    U16_PER_VALIDATOR,
-    U8_PER_VALIDATOR,
-    U32_PER_VALIDATOR,
-    PARTICIPATION,
-    PARTICIPATION,
-    U32_PER_VALIDATOR,
-    U32_PER_VALIDATOR,
+pub const LEDGER_COLUMN_COUNT: usize = 9;
+/// In the order of `LedgerColumns::as_trees`.
+pub const LEDGER_COLUMN_LAYOUTS: [ListLayout; LEDGER_COLUMN_COUNT] = [
+    ListLayout::for_column::<AccountRow>(MAX_LIST_LENGTH),
+    ListLayout::for_column::<u16>(MAX_LIST_LENGTH),
+    ListLayout::for_column::<u32>(MAX_LIST_LENGTH),
+    ListLayout::for_column::<u32>(MAX_LIST_LENGTH),
+    ListLayout::for_column::<SlashingRow>(MAX_LIST_LENGTH),
+    ListLayout::for_column::<DepositRow>(MAX_LIST_LENGTH),
+    ListLayout::for_column::<u64>(MAX_LIST_LENGTH),
+    ListLayout::for_column::<u32>(MAX_LIST_LENGTH),
+    ListLayout::for_column::<u32>(MAX_LIST_LENGTH),
 ];
 pub const BLOCK_ROOTS: ListLayout =
     ListLayout { kind: ItemKind::Packed(32), limit: SLOTS_PER_PERIOD as usize, is_vector: true };
-pub const U8_PER_VALIDATOR: ListLayout = ListLayout::new(ItemKind::Packed(1), MAX_VALIDATOR_COUNT);
-pub const U16_PER_VALIDATOR: ListLayout = ListLayout::new(ItemKind::Packed(2), MAX_VALIDATOR_COUNT);
-pub const U32_PER_VALIDATOR: ListLayout = ListLayout::new(ItemKind::Packed(4), MAX_VALIDATOR_COUNT);
-pub const U64_PER_VALIDATOR: ListLayout = ListLayout::new(ItemKind::Packed(8), MAX_VALIDATOR_COUNT);
-pub const PARTICIPATION: ListLayout = ListLayout::new(ItemKind::Packed(8), 1 << 16);
+pub const PARTICIPATION: ListLayout = ListLayout::for_column::<u64>(1 << 16);
 pub const SUMMARIES: ListLayout = ListLayout::new(ItemKind::PeriodSummary, MAX_PERIOD_COUNT);
 pub const VALIDATOR_KEYS: ListLayout = ListLayout::new(ItemKind::PublicKey, MAX_VALIDATOR_COUNT);
 /// Any list of keys in version 2.
 pub const LEDGER_KEYS: ListLayout = ListLayout::new(ItemKind::PublicKey, MAX_LIST_LENGTH);
 pub const BUILDER_KEYS: ListLayout = ListLayout::new(ItemKind::PublicKey, MAX_BUILDER_COUNT);
+
+/// In the order of `Columns::as_trees`. The limits set the depths of the trees.
+pub fn get_column_layouts(has_ledger: bool) -> [ListLayout; COLUMN_COUNT] {
+    let limit = if has_ledger { MAX_LIST_LENGTH } else { MAX_VALIDATOR_COUNT };
+    [
+        BLOCK_ROOTS,
+        ListLayout::for_column::<u64>(limit),
+        ListLayout::for_column::<u16>(limit),
+        ListLayout::for_column::<u8>(limit),
+        ListLayout::for_column::<u32>(limit),
+        PARTICIPATION,
+        PARTICIPATION,
+        ListLayout::for_column::<u32>(limit),
+        ListLayout::for_column::<u32>(limit),
+    ]
+}
+
+/// In the order of `BeaconState::iter_trees`.
+pub fn iter_column_layouts(has_ledger: bool) -> impl Iterator<Item = ListLayout> {
+    let ledger_layouts = has_ledger.then_some(LEDGER_COLUMN_LAYOUTS).into_iter().flatten();
+    get_column_layouts(has_ledger).into_iter().chain(ledger_layouts)
+}
+
+/// Returns the layouts of the validator keys and of the builder keys.
+pub fn get_registry_layouts(has_ledger: bool) -> [ListLayout; 2] {
+    if has_ledger { [LEDGER_KEYS; 2] } else { [VALIDATOR_KEYS, BUILDER_KEYS] }
+}
 
 pub fn decode_keys(bytes: &[u8]) -> impl ExactSizeIterator<Item = PublicKey> {
     bytes.as_chunks().0.iter().map(|key| PublicKey(key.into()))
@@ -70,6 +95,10 @@ pub fn compute_keys_root(keys: &[PublicKey], height: usize) -> Root {
 impl ListLayout {
     const fn new(kind: ItemKind, limit: usize) -> Self {
         Self { kind, limit, is_vector: false }
+    }
+
+    pub const fn for_column<Item>(limit: usize) -> Self {
+        Self::new(ItemKind::Packed(size_of::<Item>()), limit)
     }
 
     pub fn get_item_bytes(&self) -> usize {
@@ -118,6 +147,25 @@ impl ListLayout {
                 merkleize(&leaves, height)
             }
         })
+    }
+
+    /// Returns the branch from leaf `index` to the hash tree root of a list of `length` items. Its
+    /// subtree of `height` has the leaves `leaves`, and all such subtrees have the roots `nodes`.
+    pub fn compute_branch(
+        &self,
+        (length, index): (usize, usize),
+        leaves: &[Root],
+        nodes: &[Root],
+        height: usize,
+    ) -> Vec<Root> {
+        let mut branch = compute_branch(leaves, index % (1 << height), height);
+        branch.extend((height..self.get_height(self.limit)).map(|level| {
+            let start = ((index >> level) ^ 1) << (level - height);
+            let siblings = nodes.iter().skip(start).take(1 << (level - height));
+            merkleize_from_height(&Vec::from_iter(siblings.copied()), height, level)
+        }));
+        branch.push(pack_u64(length as u64));
+        branch
     }
 
     /// Returns the hash tree root of `length` items, given their subtree roots at `height`.

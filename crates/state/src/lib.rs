@@ -1,7 +1,7 @@
 //! State transition, committees and period summaries. `docs/chain.md` is the specification.
 //!
 //! The crate reads no clock and starts no thread. A [`BeaconState`] is cheap to clone: its columns
-//! are copy-on-write, and all states of a network share one [`Registry`].
+//! are copy-on-write, and so are the keys of its [`Registry`].
 
 mod anchor;
 #[cfg(feature = "testing")]
@@ -16,6 +16,7 @@ mod genesis;
 mod hashed;
 mod key_list;
 mod layout;
+mod ledger;
 mod limits;
 mod participation;
 mod registry;
@@ -25,23 +26,28 @@ mod state;
 #[cfg(test)]
 mod tests;
 mod transition;
+mod validator;
 
 pub use anchor::Anchor;
 #[cfg(feature = "testing")]
 pub use chain_builder::{
-    BlockOptions, BuiltBlock, ChainBuilder, GenesisOptions, derive_builder_secret_key,
-    derive_secret_key,
+    BlockOptions, BuiltBlock, ChainBuilder, GenesisOptions, derive_account_secret_key,
+    derive_builder_secret_key, derive_secret_key,
 };
 pub use codec::{StateAssembler, StateManifest, VerifiedPiece};
 pub use error::*;
-pub use genesis::{GenesisParameters, create_genesis};
+pub use fields::{GWEI_PER_INCREMENT, MAX_EFFECTIVE_INCREMENTS, MIN_STAKE_INCREMENTS};
+pub use genesis::{GenesisLedger, GenesisParameters, create_genesis};
 pub use key_list::KeyList;
+pub use ledger::{Builder, PendingDeposit, PendingPayment, Supply};
 pub use limits::*;
 pub use registry::{KeyCounts, Registry};
 pub use shuffling::{Committee, Shuffling, ShufflingRecord, ShufflingTable};
-pub use state::{BeaconState, Validator};
+pub use state::BeaconState;
 pub use transition::{
-    AppliedBlock, SignatureCheck, StalledBlock, VerifiedBlock, apply_block, check_attestation,
-    check_attester_slashing, check_bid, check_payload_attestation, check_proposer_slashing,
-    complete_block, derive_stalled_blocks, find_new_participants, process_slots, verify_blocks,
+    AppliedBlock, SignatureCheck, StalledBlock, VerifiedBlock, admit_operation, apply_block,
+    check_attestation, check_attester_slashing, check_bid, check_bid_funds, check_operation,
+    check_payload_attestation, check_proposer_slashing, complete_block, derive_stalled_blocks,
+    find_new_participants, process_slots, select_operations, verify_blocks,
 };
+pub use validator::{Validator, ValidatorStatus};

@@ -1,13 +1,19 @@
 //! Named limits of the state crate.
 
+pub use cassowary_types::constants::MAX_LIST_LENGTH;
+
 /// Epochs whose committees stay in memory. Each costs 4 bytes per validator.
 pub const MAX_CACHED_SHUFFLING_COUNT: usize = 5;
 /// Committees whose aggregate key stays in memory.
 pub const MAX_CACHED_COMMITTEE_KEY_COUNT: usize = 8;
 /// Builders at genesis.
 pub const MAX_BUILDER_COUNT: usize = 4096;
-/// The limit of each list of validators, builders and accounts in version 2.
-pub const MAX_LIST_LENGTH: usize = 1 << 31;
+/// Signatures of operations and proofs of deposits whose result stays in memory.
+pub const MAX_CACHED_SIGNATURE_COUNT: usize = 16_384;
+/// Deposits that one epoch transition registers or refunds. Part of the chain's rules.
+pub const MAX_DEPOSITS_PER_EPOCH: usize = 256;
+/// Validators whose rewards one epoch transition withdraws. Part of the chain's rules.
+pub const MAX_SWEPT_VALIDATORS_PER_EPOCH: usize = 8192;
 /// Upper bound of the length of an encoded state manifest.
 pub const MAX_MANIFEST_BYTES: usize = 128 * 1024;
 /// Upper bound of the length of a state piece.

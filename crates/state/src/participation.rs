@@ -28,6 +28,12 @@ impl Participation {
         Self(ChunkTree::new(PARTICIPATION, Self::get_word_count(validator_count)).into())
     }
 
+    /// Returns whether each slot's bit strings cover a committee of `active_count` validators.
+    pub fn has_capacity(&self, active_count: usize) -> bool {
+        self.0.len().is_multiple_of(BIT_STRING_COUNT)
+            && self.0.len() >= Self::get_word_count(active_count)
+    }
+
     fn get_word_range(&self, slot: Slot, flag: usize) -> std::ops::Range<usize> {
         let stride = self.0.len() / BIT_STRING_COUNT;
         let start = ((slot % SLOTS_PER_EPOCH) as usize * FLAG_COUNT + flag) * stride;
@@ -58,9 +64,10 @@ impl Participation {
         range.zip(words).map(add_word).collect()
     }
 
-    /// Returns each validator's flags as a bit mask. The mask of an inactive validator is
+    /// Returns the flags of each activated validator as a bit mask. The mask of an exited one is
     /// unspecified. Visits only the unset bits, which are few on a healthy chain.
-    pub fn expand_flags(&self, shuffling: &Shuffling, validator_count: usize) -> Vec<u8> {
+    pub fn expand_flags(&self, shuffling: &Shuffling) -> Vec<u8> {
+        let validator_count = shuffling.get_activated_count();
         if self.0.is_zero() {
             return vec![0; validator_count];
         }

@@ -1,6 +1,6 @@
 //! The keys of validators and builders.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use cassowary_types::constants::SELF_BUILD_INDEX;
 use cassowary_types::hash::hash_pair;
@@ -8,8 +8,9 @@ use cassowary_types::*;
 
 use crate::committee_key::CommitteeKeys;
 use crate::gather::gather_keys;
-use crate::layout::{BUILDER_KEYS, LEDGER_KEYS, VALIDATOR_KEYS};
+use crate::layout::{BUILDER_KEYS, VALIDATOR_KEYS, get_registry_layouts};
 use crate::shuffling::ShufflingCache;
+use crate::transition::SignatureCache;
 use crate::{GenesisError, KeyList, MAX_LIST_LENGTH};
 
 /// The validator and builder keys of a state. A key gets its index only after finality, so of any two
@@ -18,7 +19,8 @@ pub struct Registry {
     validators: KeyList,
     builders: KeyList,
     pub(crate) caches: Arc<Caches>,
-    root: Root,
+    /// With the list limits of version 1, and with those of version 2.
+    roots: [OnceLock<Root>; 2],
 }
 
 /// Bounded caches whose entries hold for every state of a network.
@@ -26,6 +28,7 @@ pub struct Registry {
 pub(crate) struct Caches {
     pub shufflings: ShufflingCache<Vec<ValidatorIndex>>,
     pub committee_keys: CommitteeKeys,
+    pub signatures: SignatureCache,
 }
 
 /// The lengths of a registry's lists.
@@ -33,6 +36,14 @@ pub(crate) struct Caches {
 pub struct KeyCounts {
     pub validators: usize,
     pub builders: usize,
+}
+
+impl KeyCounts {
+    /// Returns whether the counts are within the limits of genesis, and of version 1.
+    pub(crate) fn fits_genesis(self) -> bool {
+        VALIDATOR_KEYS.is_valid_length(self.validators)
+            && BUILDER_KEYS.is_valid_length(self.builders)
+    }
 }
 
 impl Registry {
@@ -47,13 +58,45 @@ impl Registry {
         Ok(Self::new(validators, KeyList::from_iter(builder_keys), Arc::default()))
     }
 
-    pub(crate) fn new(validators: KeyList, builders: KeyList, caches: Arc<Caches>) -> Self {
-        let fits_genesis = VALIDATOR_KEYS.is_valid_length(validators.len())
-            && BUILDER_KEYS.is_valid_length(builders.len());
-        let layouts = if fits_genesis { [VALIDATOR_KEYS, BUILDER_KEYS] } else { [LEDGER_KEYS; 2] };
-        let root =
-            hash_pair(validators.compute_root(layouts[0]), builders.compute_root(layouts[1]));
-        Self { validators, builders, caches, root }
+    fn new(validators: KeyList, builders: KeyList, caches: Arc<Caches>) -> Self {
+        Self { validators, builders, caches, roots: Default::default() }
+    }
+
+    /// Returns the keys of `known` up to `counts`, followed by the given ones.
+    pub(crate) fn complete(
+        known: Option<&Arc<Self>>,
+        counts: KeyCounts,
+        validator_keys: impl IntoIterator<Item = PublicKey>,
+        builder_keys: impl IntoIterator<Item = PublicKey>,
+    ) -> Arc<Self> {
+        let mut registry = match known {
+            Some(known) if known.get_counts() == counts => return known.clone(),
+            Some(known) => known.copy_prefix(counts),
+            None => Self::new(KeyList::default(), KeyList::default(), Arc::default()),
+        };
+        registry.validators.extend(validator_keys);
+        registry.builders.extend(builder_keys);
+        Arc::new(registry)
+    }
+
+    fn copy_prefix(&self, counts: KeyCounts) -> Self {
+        let validators = self.validators.copy_prefix(counts.validators);
+        Self::new(validators, self.builders.copy_prefix(counts.builders), self.caches.clone())
+    }
+
+    /// Returns the number of builders with which the first `validator_count` keys hash to
+    /// `genesis_validators_root`. A state of version 1 does not store it.
+    pub(crate) fn find_genesis_builder_count(
+        &self,
+        validator_count: usize,
+        genesis_validators_root: Root,
+    ) -> Option<usize> {
+        let validators_root =
+            self.validators.copy_prefix(validator_count).compute_root(VALIDATOR_KEYS);
+        (0..=self.builders.len().min(crate::MAX_BUILDER_COUNT)).rev().find(|count| {
+            let builders_root = self.builders.copy_prefix(*count).compute_root(BUILDER_KEYS);
+            hash_pair(validators_root, builders_root) == genesis_validators_root
+        })
     }
 
     /// Returns the registry with further keys.
@@ -70,10 +113,7 @@ impl Registry {
 
     /// Returns the registry of the first `counts` keys, or `None` if it has fewer.
     pub fn truncate(&self, counts: KeyCounts) -> Option<Self> {
-        let validators = self.validators.copy_prefix(counts.validators);
-        let builders = self.builders.copy_prefix(counts.builders);
-        let prefix = Self::new(validators, builders, self.caches.clone());
-        (prefix.get_counts() == counts).then_some(prefix)
+        Some(self.copy_prefix(counts)).filter(|prefix| prefix.get_counts() == counts)
     }
 
     pub fn get_counts(&self) -> KeyCounts {
@@ -88,8 +128,19 @@ impl Registry {
         &self.builders
     }
 
+    pub fn get_keys(&self, role: Role) -> &KeyList {
+        match role {
+            Role::Validator => &self.validators,
+            Role::Builder => &self.builders,
+        }
+    }
+
+    pub fn get_key(&self, role: Role, index: u64) -> Option<&PublicKey> {
+        self.get_keys(role).get(usize::try_from(index).ok()?)
+    }
+
     pub fn get_validator_key(&self, index: u64) -> Option<&PublicKey> {
-        self.validators.get(usize::try_from(index).ok()?)
+        self.get_key(Role::Validator, index)
     }
 
     /// Yields the keys of `indices`, loading them in batches. Use it for a committee's keys.
@@ -107,7 +158,7 @@ impl Registry {
     pub fn get_bid_signer(&self, builder_index: u64, proposer_index: u64) -> Option<&PublicKey> {
         match builder_index {
             SELF_BUILD_INDEX => self.get_validator_key(proposer_index),
-            _ => self.builders.get(usize::try_from(builder_index).ok()?),
+            _ => self.get_key(Role::Builder, builder_index),
         }
     }
 
@@ -129,12 +180,27 @@ impl Registry {
 
     /// Returns a root that identifies both lists. That of the genesis keys is `genesis_validators_root`.
     pub fn get_root(&self) -> Root {
-        self.root
+        self.get_root_with_limits(!self.get_counts().fits_genesis())
+    }
+
+    /// Returns the root that a state of version 2 holds.
+    pub(crate) fn get_ledger_root(&self) -> Root {
+        self.get_root_with_limits(true)
+    }
+
+    fn get_root_with_limits(&self, has_ledger: bool) -> Root {
+        *self.roots[usize::from(has_ledger)].get_or_init(|| {
+            let [validators, builders] = get_registry_layouts(has_ledger);
+            hash_pair(
+                self.validators.compute_root(validators),
+                self.builders.compute_root(builders),
+            )
+        })
     }
 }
 
 impl std::fmt::Debug for Registry {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter.debug_struct("Registry").field("root", &self.root).finish_non_exhaustive()
+        formatter.debug_struct("Registry").field("root", &self.get_root()).finish_non_exhaustive()
     }
 }

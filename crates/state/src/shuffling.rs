@@ -6,14 +6,14 @@ use std::sync::{Arc, OnceLock};
 
 use cassowary_types::constants::SLOTS_PER_EPOCH;
 use cassowary_types::hash::hash_pair;
-use cassowary_types::{Epoch, Root, Slot, ValidatorIndex};
+use cassowary_types::{Epoch, Root, Slot, ValidatorIndex, iter_set_bits};
 use parking_lot::Mutex;
 
 use crate::column::{ChunkTree, Column};
 use crate::fields::EpochSeed;
-use crate::layout::U32_PER_VALIDATOR;
+use crate::layout::ListLayout;
 use crate::selection::{Purpose, Sampler};
-use crate::{MAX_CACHED_SHUFFLING_COUNT, Registry};
+use crate::{BeaconState, MAX_CACHED_SHUFFLING_COUNT, MAX_LIST_LENGTH, Registry};
 
 const COMMITTEE_COUNT: usize = SLOTS_PER_EPOCH as usize;
 
@@ -46,22 +46,35 @@ pub struct Shuffling {
     id: Root,
     epoch: Epoch,
     seed: Root,
-    /// The first `exited_count` items are inactive in `epoch`.
+    /// The active validators are those below it, except the first `exited_count` of `exit_indices`.
+    activated_count: usize,
     exit_indices: Column<ValidatorIndex>,
     exited_count: usize,
     registry: Arc<Registry>,
 }
 
 impl Shuffling {
-    pub(crate) fn new(
-        epoch: Epoch,
-        epoch_seed: &EpochSeed,
-        exit_indices: Column<ValidatorIndex>,
-        registry: Arc<Registry>,
-    ) -> Self {
-        let EpochSeed { seed, exits_digest, exited_count } = *epoch_seed;
-        let id = hash_pair(seed, exits_digest);
-        Self { id, epoch, seed, exit_indices, exited_count: exited_count as usize, registry }
+    /// `state` may be any descendant of one that has `epoch_seed`.
+    pub(crate) fn new(epoch: Epoch, epoch_seed: &EpochSeed, state: &BeaconState) -> Self {
+        Self {
+            id: hash_pair(epoch_seed.seed, epoch_seed.exits_digest),
+            epoch,
+            seed: epoch_seed.seed,
+            activated_count: state.count_activations_until(epoch),
+            exit_indices: state.columns.exit_indices.clone(),
+            exited_count: epoch_seed.exited_count as usize,
+            registry: state.registry.clone(),
+        }
+    }
+
+    /// Returns a registry that has the key of every member.
+    pub fn get_registry(&self) -> &Arc<Registry> {
+        &self.registry
+    }
+
+    /// Every member has a lower index.
+    pub fn get_activated_count(&self) -> usize {
+        self.activated_count
     }
 
     /// Equal identifiers imply equal epochs and committees.
@@ -104,8 +117,8 @@ impl Shuffling {
         })
     }
 
-    fn get_active_count(&self) -> usize {
-        self.registry.get_validator_keys().len() - self.exited_count
+    pub fn get_active_count(&self) -> usize {
+        self.activated_count - self.exited_count
     }
 
     fn get_member_range(&self, slot: Slot) -> Range<usize> {
@@ -131,10 +144,11 @@ impl Shuffling {
             labels.swap(index, sampler.sample_below(index as u64 + 1) as usize);
         }
 
-        let mut exited_indices: Vec<_> = self.exit_indices.iter().take(self.exited_count).collect();
-        exited_indices.sort_unstable();
-        let mut exited_indices = exited_indices.into_iter().peekable();
-        let active_indices = (0..).filter(|index| exited_indices.next_if_eq(index).is_none());
+        let mut active_bits = vec![u8::MAX; self.registry.get_validator_keys().len().div_ceil(8)];
+        for index in self.exit_indices.iter().take(self.exited_count) {
+            active_bits[index as usize / 8] &= !(1 << (index % 8));
+        }
+        let active_indices = iter_set_bits(&active_bits).map(|index| index as ValidatorIndex);
         let mut members = vec![0; labels.len()];
         for (label, validator_index) in labels.into_iter().zip(active_indices) {
             let cursor = &mut cursors[usize::from(label) % COMMITTEE_COUNT];
@@ -151,7 +165,9 @@ pub struct ShufflingRecord {
     id: Root,
     epoch: Epoch,
     seed: Root,
-    exited_count: u64,
+    exited_count: u32,
+    /// Zero in a record of release 0.5.3, under which every key was activated.
+    activated_count: u32,
     queue_index: u64,
 }
 
@@ -176,7 +192,9 @@ impl ShufflingTable {
             self.0.push(exit_indices.clone());
             self.0.len() - 1
         }) as u64;
-        ShufflingRecord { id, epoch, seed, exited_count: exited_count as u64, queue_index }
+        let (exited_count, activated_count) =
+            (exited_count as u32, shuffling.activated_count as u32);
+        ShufflingRecord { id, epoch, seed, exited_count, activated_count, queue_index }
     }
 
     pub fn list_exit_queues(&self) -> Vec<Vec<ValidatorIndex>> {
@@ -185,28 +203,33 @@ impl ShufflingTable {
 
     pub fn from_exit_queues(queues: &[Vec<ValidatorIndex>]) -> Self {
         let create_column = |queue: &Vec<ValidatorIndex>| {
-            let mut tree = ChunkTree::new(U32_PER_VALIDATOR, queue.len());
+            let mut tree =
+                ChunkTree::new(ListLayout::for_column::<u32>(MAX_LIST_LENGTH), queue.len());
             tree.fill_chunks(0, bytemuck::cast_slice(queue));
             tree.into()
         };
         Self(queues.iter().map(create_column).collect())
     }
 
+    /// Returns `None` unless `registry` has the key of every member.
     pub fn decode_shuffling(
         &self,
         record: &ShufflingRecord,
         registry: &Arc<Registry>,
     ) -> Option<Shuffling> {
-        let &ShufflingRecord { id, epoch, seed, exited_count, queue_index } = record;
-        let (exit_indices, registry) =
-            (self.0.get(queue_index as usize)?.clone(), registry.clone());
-        Some(Shuffling {
+        let &ShufflingRecord { id, epoch, seed, exited_count, activated_count, queue_index } =
+            record;
+        let key_count = registry.get_validator_keys().len();
+        let activated_count =
+            if activated_count == 0 { key_count } else { activated_count as usize };
+        (activated_count <= key_count).then_some(Shuffling {
             id,
             epoch,
             seed,
-            exit_indices,
+            activated_count,
+            exit_indices: self.0.get(queue_index as usize)?.clone(),
             exited_count: exited_count as usize,
-            registry,
+            registry: registry.clone(),
         })
     }
 }

@@ -3,14 +3,14 @@
 use std::sync::{Arc, OnceLock};
 
 use cassowary_types::constants::{SLOTS_PER_EPOCH, SLOTS_PER_PERIOD};
+use cassowary_types::merkle::merkleize;
 use cassowary_types::*;
 
-use crate::column::ChunkTree;
-use crate::fields::{
-    Columns, EXIT_INITIATED, FixedFields, GWEI_PER_INCREMENT, SLASHED, merkleize_fields,
-};
+use crate::column::{ChunkTree, Column};
+use crate::fields::{Columns, FixedFields, GWEI_PER_INCREMENT, SLASHED, merkleize_fields};
 use crate::hashed::Hashed;
 use crate::layout::SUMMARIES;
+use crate::ledger::{LEDGER_DEPTH, Ledger};
 use crate::selection::{Purpose, Sampler, StakeIndex};
 use crate::{Committee, Registry, Shuffling, StateError};
 
@@ -22,19 +22,10 @@ pub struct BeaconState {
     pub(crate) columns: Columns,
     pub(crate) summaries: Hashed<Vec<PeriodSummary>>,
     pub(crate) registry: Arc<Registry>,
+    /// `None` in version 1.
+    pub(crate) ledger: Option<Box<Ledger>>,
     /// Derived from `effective_balances`, and replaced whenever they change.
     pub(crate) stake_index: Arc<OnceLock<StakeIndex>>,
-}
-
-/// One row of the validator columns.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Validator {
-    pub key: PublicKey,
-    pub balance: Gwei,
-    /// Zero from `exit_epoch` on.
-    pub effective_balance: Gwei,
-    pub is_slashed: bool,
-    pub exit_epoch: Option<Epoch>,
 }
 
 pub(crate) fn compute_summaries_root(summaries: &[PeriodSummary]) -> Root {
@@ -50,7 +41,7 @@ impl BeaconState {
         registry: Arc<Registry>,
     ) -> Self {
         let summaries = Hashed::new(summaries);
-        Self { fields, columns, summaries, registry, stake_index: Arc::default() }
+        Self { fields, columns, summaries, registry, ledger: None, stake_index: Arc::default() }
     }
 
     pub fn get_slot(&self) -> Slot {
@@ -70,32 +61,35 @@ impl BeaconState {
         let summaries_root =
             self.summaries.get_root_with(|summaries| compute_summaries_root(summaries));
         let column_roots = self.columns.as_trees().map(ChunkTree::get_root);
-        self.fields.get_field_roots(column_roots, summaries_root, self.registry.get_root())
+        let registry_root = self.get_registry_root();
+        let ledger_field_root = self.ledger.as_ref().map_or(registry_root, |ledger| {
+            merkleize(&ledger.compute_leaves(registry_root), LEDGER_DEPTH)
+        });
+        self.fields.get_field_roots(
+            column_roots,
+            summaries_root,
+            ledger_field_root,
+            self.get_rules_summary(),
+        )
+    }
+
+    /// Returns the root of the keys with the list limits of the state's version.
+    pub(crate) fn get_registry_root(&self) -> Root {
+        if self.ledger.is_some() {
+            self.registry.get_ledger_root()
+        } else {
+            self.registry.get_root()
+        }
+    }
+
+    /// Yields the columns of version 1, and then those of the ledger.
+    pub(crate) fn iter_trees(&self) -> impl Iterator<Item = &ChunkTree> {
+        let ledger_trees = self.ledger.iter().flat_map(|ledger| ledger.columns.as_trees());
+        self.columns.as_trees().into_iter().chain(ledger_trees)
     }
 
     pub fn get_registry(&self) -> &Arc<Registry> {
         &self.registry
-    }
-
-    pub fn get_validator_count(&self) -> usize {
-        self.registry.get_validator_keys().len()
-    }
-
-    pub fn get_validator(&self, index: u64) -> Option<Validator> {
-        let key = *self.registry.get_validator_key(index)?;
-        let (columns, row) = (&self.columns, index as usize);
-        let flags = columns.validator_flags.get(row);
-        let find_exit_epoch = || {
-            let position = columns.exit_indices.iter().position(|exit| u64::from(exit) == index)?;
-            Some(columns.exit_epochs.get(position).into())
-        };
-        Some(Validator {
-            key,
-            balance: columns.balances.get(row),
-            effective_balance: u64::from(columns.effective_balances.get(row)) * GWEI_PER_INCREMENT,
-            is_slashed: flags & SLASHED != 0,
-            exit_epoch: (flags & EXIT_INITIATED != 0).then(find_exit_epoch).flatten(),
-        })
     }
 
     /// Returns the header of the latest block, with `state_root` filled in.
@@ -181,18 +175,22 @@ impl BeaconState {
 
     /// Returns one entry of `compute_vote_weights`.
     pub fn get_vote_weight(&self, index: usize) -> Gwei {
-        let increments = u64::from(self.columns.effective_balances.get(index));
-        if self.is_slashed(index) { 0 } else { increments * GWEI_PER_INCREMENT }
+        if self.is_slashed(index) { 0 } else { self.get_increments(index) * GWEI_PER_INCREMENT }
+    }
+
+    /// Returns the effective balance of validator `index` in increments.
+    pub(crate) fn get_increments(&self, index: usize) -> u64 {
+        self.columns.effective_balances.get(index).into()
     }
 
     /// Returns the sum of `compute_vote_weights`, at least one increment.
     pub fn compute_total_vote_weight(&self) -> Gwei {
-        let get_increments = |index| u64::from(self.columns.effective_balances.get(index));
+        let get_increments = |index| self.get_increments(index);
         let slashed_increments: u64 = self.iter_slashed_indices().map(get_increments).sum();
         (self.get_total_weight() - slashed_increments).max(1) * GWEI_PER_INCREMENT
     }
 
-    /// Returns each validator's effective balance, 0 if it is slashed or has exited.
+    /// Returns each validator's effective balance, 0 if it is slashed or not active.
     pub fn compute_vote_weights(&self) -> Vec<Gwei> {
         let mut weights = Vec::with_capacity(self.get_validator_count());
         for chunk in self.columns.effective_balances.iter_chunks() {
@@ -203,8 +201,15 @@ impl BeaconState {
     }
 
     pub(crate) fn iter_slashed_indices(&self) -> impl Iterator<Item = usize> {
-        let flags = self.columns.validator_flags.iter_nonzero();
-        flags.filter(|(_, flags)| flags & SLASHED != 0).map(|(index, _)| index)
+        let chunks = self.columns.validator_flags.iter_chunks();
+        ((0..).step_by(Column::<u8>::CHUNK_ITEMS).zip(chunks))
+            .filter(|(_, flags)| flags.iter().fold(0, |union, flags| union | flags) & SLASHED != 0)
+            .flat_map(|(start, flags)| (start..).zip(flags))
+            .filter_map(|(index, flags)| (flags & SLASHED != 0).then_some(index))
+    }
+
+    pub(crate) fn add_validator_flags(&mut self, index: usize, flags: u8) {
+        self.columns.validator_flags.update(index, |old_flags| old_flags | flags);
     }
 
     pub(crate) fn is_slashed(&self, index: usize) -> bool {
@@ -265,8 +270,7 @@ impl BeaconState {
             return Err(StateError::EpochOutOfRange { epoch, state_epoch });
         }
         let epoch_seed = &self.fields.epoch_seeds[(epoch + 1 - state_epoch) as usize];
-        let exit_indices = self.columns.exit_indices.clone();
-        Ok(Shuffling::new(epoch, epoch_seed, exit_indices, self.registry.clone()))
+        Ok(Shuffling::new(epoch, epoch_seed, self))
     }
 
     pub fn get_committee(&self, slot: Slot) -> Result<Committee, StateError> {
@@ -314,10 +318,14 @@ impl BeaconState {
     pub fn estimate_unshared_bytes(&self, other: Option<&Self>) -> usize {
         // The PTC, the pending rewards and the other small fields that each block replaces.
         const PER_BLOCK_BYTES: usize = 4096;
-        let other_trees = other.map(|other| other.columns.as_trees());
+        let mut other_trees = other.into_iter().flat_map(Self::iter_trees);
         let mut byte_count = size_of::<Self>() + PER_BLOCK_BYTES;
-        for (index, tree) in self.columns.as_trees().into_iter().enumerate() {
-            byte_count += tree.estimate_unshared_bytes(other_trees.map(|trees| trees[index]));
+        for tree in self.iter_trees() {
+            byte_count += tree.estimate_unshared_bytes(other_trees.next());
+        }
+        if let Some(ledger) = &self.ledger {
+            let other_keys = other.and_then(|other| Some(&*other.ledger.as_ref()?.account_keys));
+            byte_count += PER_BLOCK_BYTES + ledger.account_keys.estimate_unshared_bytes(other_keys);
         }
         if other.is_none_or(|other| !Arc::ptr_eq(&other.stake_index, &self.stake_index)) {
             byte_count += StakeIndex::estimate_bytes(self.get_validator_count());
@@ -335,6 +343,14 @@ impl BeaconState {
 
     /// Returns the total effective balance in increments, at least 1.
     pub(crate) fn get_total_weight(&self) -> u64 {
+        match &self.ledger {
+            Some(ledger) => ledger.fields.active_increments.max(1),
+            None => self.compute_total_weight(),
+        }
+    }
+
+    /// Like `get_total_weight`, also while the epoch transition changes the weights.
+    pub(crate) fn compute_total_weight(&self) -> u64 {
         self.get_stake_index().get_total_weight().max(1)
     }
 

@@ -1,16 +1,9 @@
 //! Consensus blocks and their headers.
 #![cfg_attr(not(test), deny(clippy::arithmetic_side_effects, clippy::indexing_slicing))]
 
-use ssz_types::VariableList;
 use tree_hash::TreeHash;
 
-use crate::constants::{
-    MaxAttestations, MaxAttesterSlashings, MaxPayloadAttestations, MaxProposerSlashings,
-};
-use crate::{
-    Attestation, AttesterSlashing, PayloadAttestation, Root, Signature, SignedExecutionPayloadBid,
-    Slot, SyncAggregate,
-};
+use crate::{BeaconBlockBody, Root, Signature, Slot};
 
 ssz_container! {
     #[derive(Copy, Default)]
@@ -33,22 +26,6 @@ ssz_container! {
     pub struct ProposerSlashing {
         pub signed_header_1: SignedBeaconBlockHeader,
         pub signed_header_2: SignedBeaconBlockHeader,
-    }
-
-    /// The four fixed-size fields are the left half of the Merkle tree, so one root for the right
-    /// half completes a proof of any of them.
-    #[derive(Default)]
-    pub struct BeaconBlockBody {
-        pub signed_execution_payload_bid: SignedExecutionPayloadBid,
-        /// Signs the parent block's root.
-        pub sync_aggregate: SyncAggregate,
-        pub randao_reveal: Signature,
-        pub graffiti: Root,
-        pub proposer_slashings: VariableList<ProposerSlashing, MaxProposerSlashings>,
-        pub attester_slashings: VariableList<AttesterSlashing, MaxAttesterSlashings>,
-        pub attestations: VariableList<Attestation, MaxAttestations>,
-        /// PTC votes on the parent block's payload.
-        pub payload_attestations: VariableList<PayloadAttestation, MaxPayloadAttestations>,
     }
 
     #[derive(Default)]

@@ -7,6 +7,9 @@ pub const SYNC_COMMITTEE_SIZE: usize = 512;
 /// Seats of the payload timeliness committee (PTC) of one slot.
 pub const PTC_SIZE: usize = 512;
 
+/// The limit of each list of validators, builders and accounts in chain version 2.
+pub const MAX_LIST_LENGTH: usize = 1 << 31;
+/// The limit of the validators at genesis, and of the active ones.
 pub const MAX_VALIDATOR_COUNT: usize = 1 << 20;
 /// Type-level `MAX_VALIDATOR_COUNT / SLOTS_PER_EPOCH`.
 pub type MaxCommitteeSize = typenum::U32768;
@@ -16,6 +19,11 @@ pub type MaxAttestations = typenum::U16;
 pub type MaxPayloadAttestations = typenum::U4;
 pub type MaxProposerSlashings = typenum::U16;
 pub type MaxAttesterSlashings = typenum::U1;
+pub type MaxOperations = typenum::U32;
+/// The limit of the deposits in one operation, and in one block.
+pub type MaxDeposits = typenum::U64;
+/// The limit of the validators and builders that one operation lists, and that one block does.
+pub type MaxSubjects = typenum::U1024;
 /// Upper bound of the SSZ length of a signed block.
 pub const MAX_BLOCK_BYTES: usize = 640 * 1024;
 

@@ -12,8 +12,10 @@ macro_rules! ssz_container {
     )+};
 }
 
+mod account;
 mod backoff;
 mod block;
+mod body;
 mod config;
 pub mod constants;
 mod domain;
@@ -22,6 +24,7 @@ pub mod hash;
 mod light_client;
 pub mod memory;
 pub mod merkle;
+mod operations;
 pub mod p2p;
 mod parameters;
 mod payload;
@@ -38,12 +41,15 @@ mod signature;
 mod transfer_account;
 mod vote;
 
+pub use account::*;
 pub use backoff::Backoff;
 pub use block::*;
+pub use body::*;
 pub use config::*;
 pub use domain::*;
 pub use fair_budget::*;
 pub use light_client::*;
+pub use operations::*;
 pub use parameters::*;
 pub use payload::*;
 pub use payload_header::*;

@@ -95,6 +95,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         balances: vec![VALIDATOR_BALANCE; validator_count],
         entropy: generate_secret_keys(1)?[0].0,
         slot_duration_ms: arguments.slot_ms,
+        ledger: None,
         // After the keys, which take a while under BLS.
         genesis_time: arguments.genesis_time.unwrap_or_else(|| {
             (read_system_time() + Duration::from_secs(arguments.genesis_delay.into())).as_secs()

@@ -1,10 +1,13 @@
 //! Test networks whose keys and balances derive from a seed.
 
 use cassowary_types::hash::hash_parts;
-use cassowary_types::{Gwei, NetworkConfig, Root, SecretKey, SignatureScheme};
+use cassowary_types::{
+    Allocation, Epoch, Gwei, NetworkConfig, Parameters, Root, Schedule, SecretKey, SignatureScheme,
+    Upgrade,
+};
 
 use crate::fields::GWEI_PER_INCREMENT;
-use crate::{Anchor, GenesisError, GenesisParameters, create_genesis};
+use crate::{Anchor, GenesisError, GenesisLedger, GenesisParameters, create_genesis};
 
 fn derive_bytes(label: &str, seed: u64, index: u64) -> Root {
     hash_parts(&[label.as_bytes(), &seed.to_le_bytes(), &index.to_le_bytes()])
@@ -20,6 +23,11 @@ pub fn derive_builder_secret_key(seed: u64, index: u64) -> SecretKey {
     SecretKey(derive_bytes("builder", seed, index))
 }
 
+/// Returns the test key of account `index`.
+pub fn derive_account_secret_key(seed: u64, index: u64) -> SecretKey {
+    SecretKey(derive_bytes("account", seed, index))
+}
+
 #[derive(Clone, Debug)]
 pub struct GenesisOptions {
     pub seed: u64,
@@ -30,6 +38,12 @@ pub struct GenesisOptions {
     pub has_uneven_balances: bool,
     pub genesis_time: u64,
     pub slot_duration_ms: u64,
+    /// `Some` starts at chain version 2, where account 0 owns all validators and builders, and the
+    /// builders share 1% of the stake.
+    pub parameters: Option<Parameters>,
+    /// The accounts of a genesis at version 2. Each has a quarter of the stake.
+    pub account_count: usize,
+    pub schedule: Schedule,
 }
 
 impl Default for GenesisOptions {
@@ -42,6 +56,9 @@ impl Default for GenesisOptions {
             has_uneven_balances: false,
             genesis_time: 0,
             slot_duration_ms: 12_000,
+            parameters: None,
+            account_count: 2,
+            schedule: Schedule::default(),
         }
     }
 }
@@ -57,6 +74,31 @@ impl GenesisOptions {
         multiplier * 32 * GWEI_PER_INCREMENT
     }
 
+    /// Returns the funds that a genesis at version 2 has. An `Upgrade` can allocate the same.
+    pub fn derive_ledger(&self) -> GenesisLedger {
+        let stake: Gwei = (0..self.validator_count as u64).map(|it| self.derive_balance(it)).sum();
+        let create_allocation = |index| {
+            let secret_key = derive_account_secret_key(self.seed, index);
+            Allocation {
+                public_key: self.signature_scheme.derive_public_key(&secret_key),
+                amount: stake / 4,
+            }
+        };
+        let allocations = Vec::from_iter((0..self.account_count as u64).map(create_allocation));
+        GenesisLedger {
+            parameters: self.parameters.unwrap_or_default(),
+            builder_funds: stake / 100,
+            owner: allocations.first().map(|allocation| allocation.public_key),
+            allocations,
+        }
+    }
+
+    /// Returns an upgrade at `epoch` that allocates the funds of `derive_ledger`.
+    pub fn derive_upgrade(&self, epoch: Epoch) -> Upgrade {
+        let GenesisLedger { builder_funds, allocations, .. } = self.derive_ledger();
+        Upgrade { builder_funds, allocations, ..Upgrade::new(epoch) }
+    }
+
     /// Returns the network's configuration and genesis anchor.
     pub fn create_genesis(&self) -> Result<(NetworkConfig, Anchor), GenesisError> {
         GenesisParameters::check_counts(self.validator_count, self.builder_count)?;
@@ -66,7 +108,7 @@ impl GenesisOptions {
                 .map(|secret_key| self.signature_scheme.derive_public_key(&secret_key))
                 .collect()
         };
-        create_genesis(GenesisParameters {
+        let (config, anchor) = create_genesis(GenesisParameters {
             signature_scheme: self.signature_scheme,
             genesis_time: self.genesis_time,
             slot_duration_ms: self.slot_duration_ms,
@@ -74,6 +116,8 @@ impl GenesisOptions {
             validator_keys: derive_keys(self.validator_count, derive_secret_key),
             balances: (0..self.validator_count as u64).map(|i| self.derive_balance(i)).collect(),
             builder_keys: derive_keys(self.builder_count, derive_builder_secret_key),
-        })
+            ledger: self.parameters.map(|_| self.derive_ledger()),
+        })?;
+        Ok((NetworkConfig { schedule: self.schedule.clone(), ..config }, anchor))
     }
 }

@@ -1,6 +1,7 @@
 //! Builds valid signed chains from seeded keys, for tests and generated histories.
 
 mod keys;
+mod operations;
 mod signer;
 mod votes;
 
@@ -13,7 +14,9 @@ use cassowary_types::*;
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
-pub use keys::{GenesisOptions, derive_builder_secret_key, derive_secret_key};
+pub use keys::{
+    GenesisOptions, derive_account_secret_key, derive_builder_secret_key, derive_secret_key,
+};
 
 use self::signer::CommitteeKeySums;
 use crate::shuffling::ShufflingCache;
@@ -34,11 +37,14 @@ pub struct BlockOptions {
     pub sync_participation: f64,
     /// `SELF_BUILD_INDEX` for a self-built payload.
     pub builder_index: u64,
+    /// By default it is random, and a builder that cannot pay that bids 0.
+    pub bid_value: Option<Gwei>,
     /// The length of the transactions. Half of the bytes are random and half are zero.
     pub payload_bytes: usize,
     pub graffiti: Root,
     pub proposer_slashings: Vec<ProposerSlashing>,
     pub attester_slashings: Vec<AttesterSlashing>,
+    pub operations: Vec<SignedOperation>,
 }
 
 impl Default for BlockOptions {
@@ -50,6 +56,8 @@ impl Default for BlockOptions {
             late_fraction: 0.0,
             sync_participation: 1.0,
             builder_index: SELF_BUILD_INDEX,
+            bid_value: None,
+            operations: Vec::new(),
             payload_bytes: 64,
             graffiti: Root::ZERO,
             proposer_slashings: Vec::new(),
@@ -90,6 +98,7 @@ impl BuiltBlock {
 pub struct ChainBuilder {
     seed: u64,
     config: NetworkConfig,
+    /// At least those of the head's validators. Validator `i` must have `derive_secret_key(seed, i)`.
     secret_keys: Arc<[SecretKey]>,
     key_sums: Arc<ShufflingCache<CommitteeKeySums>>,
     anchor: Anchor,
@@ -129,11 +138,19 @@ impl ChainBuilder {
 
     /// Returns a builder whose head is the latest block of the post-state `state`.
     pub fn fork_at(&self, state: Arc<BeaconState>) -> Self {
-        Self {
-            head_root: state.get_latest_block_root(),
-            state,
-            late_votes: Vec::new(),
-            ..self.clone()
+        let head_root = state.get_latest_block_root();
+        let mut builder = Self { head_root, state, late_votes: Vec::new(), ..self.clone() };
+        builder.derive_missing_keys();
+        builder
+    }
+
+    /// Derives a sixteenth more keys than the head has validators, so that few blocks copy them.
+    fn derive_missing_keys(&mut self) {
+        let count = self.state.get_validator_count();
+        if count > self.secret_keys.len() {
+            let indices = self.secret_keys.len() as u64..(count + count / 16) as u64;
+            let new_keys = indices.map(|index| derive_secret_key(self.seed, index));
+            self.secret_keys = self.secret_keys.iter().cloned().chain(new_keys).collect();
         }
     }
 
@@ -156,7 +173,7 @@ impl ChainBuilder {
     }
 
     pub fn get_secret_keys(&self) -> &[SecretKey] {
-        &self.secret_keys
+        &self.secret_keys[..self.state.get_validator_count()]
     }
 
     /// Builds `block_count` default blocks.
@@ -187,13 +204,16 @@ impl ChainBuilder {
             SELF_BUILD_INDEX => self.secret_keys[proposer as usize].clone(),
             _ => derive_builder_secret_key(self.seed, builder_index),
         };
+        let random_value =
+            if builder_index == SELF_BUILD_INDEX { 0 } else { random.next_u64() >> 38 };
+        let is_affordable = state.get_max_bid_value(builder_index) >= Some(random_value);
         let bid = ExecutionPayloadBid {
             parent_block_root: self.head_root,
             parent_payload_hash: payload.parent_hash,
             payload_hash: payload.compute_hash(),
             slot,
             builder_index,
-            value: if builder_index == SELF_BUILD_INDEX { 0 } else { random.next_u64() >> 38 },
+            value: options.bid_value.unwrap_or(if is_affordable { random_value } else { 0 }),
         };
         let bid_signature =
             self.sign_with_keys([&builder_key], Domain::Builder, bid.tree_hash_root());
@@ -215,6 +235,7 @@ impl ChainBuilder {
             proposer_slashings: create_list(options.proposer_slashings.clone()),
             attester_slashings: create_list(options.attester_slashings.clone()),
             attestations: create_list(attestations),
+            operations: create_list(options.operations.clone()),
             payload_attestations: create_list(self.collect_payload_attestations(
                 is_parent_full,
                 options,
@@ -239,6 +260,7 @@ impl ChainBuilder {
             message: envelope,
         };
         self.state = Arc::new(state);
+        self.derive_missing_keys();
         self.head_root = applied.root;
         self.late_votes = late_votes;
         Ok(BuiltBlock {

@@ -1,99 +1,156 @@
-//! The stored form of a state. It omits all-zero chunks and, optionally, the keys.
+//! The stored form of a state. It omits all-zero chunks and, optionally, a prefix of the keys.
 
 use std::sync::Arc;
 
-use cassowary_types::merkle::merkleize;
-use cassowary_types::{Encode, PeriodSummary, Root};
+use cassowary_types::{Encode, PublicKey, Root};
 
-use super::assemble_state;
 use super::sections::{Format, SectionReader, write_section};
+use super::{LEDGER_FORMAT_VERSION, ListContents, Lists, StateHead};
 use crate::column::{CHUNK_BYTES, ChunkTree, is_all_zero};
-use crate::fields::{Columns, FixedFields};
-use crate::layout::{BUILDER_KEYS, COLUMN_LAYOUTS, ListLayout, VALIDATOR_KEYS, decode_keys};
+use crate::layout::*;
 use crate::state::compute_summaries_root;
-use crate::{BeaconState, EncodingError, KeyList, Registry};
+use crate::{BeaconState, EncodingError, KeyCounts, KeyList, Registry};
 
-const STATE_FORMAT: Format = Format { magic: *b"CASSTATE", version: 1 };
+const STATE_FORMAT: Format = Format { magic: *b"CASSTATE", version: LEDGER_FORMAT_VERSION };
+/// The positions in `Lists::columns` of a column with an item for each validator, and for each builder.
+const VALIDATOR_COLUMN: usize = 1;
+const BUILDER_COLUMN: usize = COLUMN_COUNT + LEDGER_COLUMN_COUNT - 1;
 
 impl BeaconState {
     pub fn encode_with_keys(&self) -> Vec<u8> {
-        let mut output = Vec::new();
-        self.encode_into(&mut output, true);
-        output
+        self.encode_omitting_keys(KeyCounts::default())
     }
 
+    /// Omits the keys of genesis, so any registry of the network decodes it.
     pub fn encode_without_keys(&self) -> Vec<u8> {
+        self.encode_omitting_keys(self.get_genesis_key_counts())
+    }
+
+    /// Omits the first `omitted` keys, which the reader's registry must have. A state of version 1
+    /// omits all or none.
+    pub fn encode_omitting_keys(&self, omitted: KeyCounts) -> Vec<u8> {
         let mut output = Vec::new();
-        self.encode_into(&mut output, false);
+        self.encode_into(&mut output, omitted);
         output
     }
 
-    pub(crate) fn encode_into(&self, output: &mut Vec<u8>, includes_keys: bool) {
-        STATE_FORMAT.write_header(output);
-        write_section(output, |output| self.registry.get_root().ssz_append(output));
+    pub(crate) fn encode_into(&self, output: &mut Vec<u8>, omitted: KeyCounts) {
+        Format { version: self.get_format_version(), ..STATE_FORMAT }.write_header(output);
+        write_section(output, |output| self.get_registry_root().ssz_append(output));
         write_section(output, |output| self.fields.ssz_append(output));
         write_section(output, |output| self.summaries.ssz_append(output));
-        self.columns.as_trees().into_iter().for_each(|tree| write_column(output, tree));
-        for keys in [self.registry.get_validator_keys(), self.registry.get_builder_keys()] {
-            let key_count = if includes_keys { keys.len() } else { 0 };
-            write_section(output, |output| keys.encode_range(0..key_count, output));
-        }
-    }
-
-    /// Reads either encoding. `registry` is required without keys, and is shared if given. The
-    /// encoding has no checksum: compare the state's root with a trusted one before using it.
-    pub fn decode(bytes: &[u8], registry: Option<&Arc<Registry>>) -> Result<Self, EncodingError> {
-        let Sections { registry_root, fields, summaries, columns, validator_bytes, builder_bytes } =
-            read_sections(bytes)?;
-        let registry = match registry {
-            Some(registry) => registry.clone(),
-            None if validator_bytes.is_empty() => return Err(EncodingError::MissingKeys),
-            None => Arc::new(Registry::new(
-                read_keys(validator_bytes, VALIDATOR_KEYS)?,
-                read_keys(builder_bytes, BUILDER_KEYS)?,
-                Arc::default(),
-            )),
+        self.iter_trees().for_each(|tree| write_column(output, tree));
+        let write_keys = |output: &mut Vec<u8>, keys: &KeyList, start: usize| {
+            write_section(output, |output| keys.encode_range(start..keys.len(), output));
         };
-        let expected = registry.get_root();
-        if registry_root != expected {
-            return Err(EncodingError::WrongNetwork { actual: registry_root, expected });
+        if let Some(ledger) = &self.ledger {
+            write_section(output, |output| ledger.fields.ssz_append(output));
+            write_keys(output, &ledger.account_keys, 0);
         }
-        assemble_state(fields, columns, summaries, registry)
+        let counts = self.registry.get_counts();
+        let omits_all =
+            omitted.validators >= counts.validators && omitted.builders >= counts.builders;
+        let omitted =
+            if self.ledger.is_some() || omits_all { omitted } else { KeyCounts::default() };
+        write_keys(output, self.registry.get_validator_keys(), omitted.validators);
+        write_keys(output, self.registry.get_builder_keys(), omitted.builders);
     }
 
-    /// Returns the root of the state in either encoding, for which it needs no keys.
+    /// Reads any of these encodings. `registry` must have the omitted keys, may have more than the state,
+    /// and is shared. The encoding has no checksum: compare the state's root with a trusted one before
+    /// using it.
+    pub fn decode(bytes: &[u8], registry: Option<&Arc<Registry>>) -> Result<Self, EncodingError> {
+        let sections = read_sections(bytes)?;
+        let registry = sections.restore_registry(registry)?;
+        sections.head.assemble_state(sections.lists, registry)
+    }
+
+    /// Returns the root of the state in any encoding, for which it needs no keys.
     pub(crate) fn compute_encoded_root(bytes: &[u8]) -> Result<Root, EncodingError> {
-        let Sections { registry_root, fields, summaries, columns, .. } = read_sections(bytes)?;
-        let column_roots = columns.as_trees().map(ChunkTree::get_root);
-        let field_roots =
-            fields.get_field_roots(column_roots, compute_summaries_root(&summaries), registry_root);
-        Ok(merkleize(&field_roots, field_roots.len().ilog2() as usize))
+        let Sections { registry_root, head, lists, .. } = read_sections(bytes)?;
+        let roots = Lists {
+            columns: lists.columns.iter().map(ChunkTree::get_root).collect(),
+            summaries: compute_summaries_root(&lists.summaries),
+            account_keys: lists.account_keys.compute_root(LEDGER_KEYS),
+        };
+        Ok(head.compute_state_root(roots, registry_root))
     }
 }
 
 struct Sections<'a> {
     registry_root: Root,
-    fields: FixedFields,
-    summaries: Vec<PeriodSummary>,
-    columns: Columns,
+    head: StateHead,
+    lists: ListContents,
+    /// The keys that are not omitted.
     validator_bytes: &'a [u8],
     builder_bytes: &'a [u8],
 }
 
+impl Sections<'_> {
+    fn restore_registry(
+        &self,
+        known: Option<&Arc<Registry>>,
+    ) -> Result<Arc<Registry>, EncodingError> {
+        let has_ledger = self.head.ledger.is_some();
+        let get_length = |column| self.lists.columns.get(column).map(ChunkTree::len);
+        let validators = get_length(VALIDATOR_COLUMN).unwrap_or(0);
+        let builders = match (get_length(BUILDER_COLUMN), known) {
+            (Some(count), _) => count,
+            (None, Some(known)) if self.validator_bytes.is_empty() => known
+                .find_genesis_builder_count(validators, self.registry_root)
+                .ok_or(EncodingError::WrongNetwork {
+                    actual: self.registry_root,
+                    expected: known.get_root(),
+                })?,
+            (None, _) => self.builder_bytes.len() / KEY_BYTES,
+        };
+        let counts = KeyCounts { validators, builders };
+        if !has_ledger && !counts.fits_genesis() {
+            return Err(EncodingError::Malformed("key list"));
+        }
+        let known_counts = known.map(|known| known.get_counts()).unwrap_or_default();
+        let registry = Registry::complete(
+            known,
+            counts,
+            skip_known_keys(self.validator_bytes, validators, known_counts.validators)?,
+            skip_known_keys(self.builder_bytes, builders, known_counts.builders)?,
+        );
+        let expected = if has_ledger { registry.get_ledger_root() } else { registry.get_root() };
+        match self.registry_root == expected {
+            true => Ok(registry),
+            false => Err(EncodingError::WrongNetwork { actual: self.registry_root, expected }),
+        }
+    }
+}
+
+/// `bytes` has the last of `count` keys. Yields those after the first `known_count`.
+fn skip_known_keys(
+    bytes: &[u8],
+    count: usize,
+    known_count: usize,
+) -> Result<impl Iterator<Item = PublicKey>, EncodingError> {
+    let omitted_count =
+        count.checked_sub(bytes.len() / KEY_BYTES).ok_or(EncodingError::Malformed("key list"))?;
+    let skipped_count = known_count.checked_sub(omitted_count).ok_or(EncodingError::MissingKeys)?;
+    Ok(decode_keys(bytes).skip(skipped_count))
+}
+
 fn read_sections(bytes: &[u8]) -> Result<Sections<'_>, EncodingError> {
-    let mut reader = STATE_FORMAT.read_header(bytes)?;
+    let (version, mut reader) = STATE_FORMAT.read_header(bytes)?;
+    let has_ledger = version == LEDGER_FORMAT_VERSION;
     let registry_root: Root = reader.read_ssz("genesis_validators_root")?;
     let fields = reader.read_ssz("state fields")?;
     let summaries = reader.read_ssz("historical_summaries")?;
-    let mut trees = COLUMN_LAYOUTS.map(|layout| ChunkTree::new(layout, 0));
-    for (tree, layout) in trees.iter_mut().zip(COLUMN_LAYOUTS) {
-        *tree = read_column(&mut reader, layout)?;
-    }
-    let validator_bytes = reader.read_bytes("validator keys")?;
-    let builder_bytes = reader.read_bytes("builder keys")?;
+    let columns = iter_column_layouts(has_ledger).map(|layout| read_column(&mut reader, layout));
+    let columns = columns.collect::<Result<_, _>>()?;
+    let ledger = has_ledger.then(|| reader.read_ssz("ledger fields")).transpose()?;
+    let account_bytes = if has_ledger { read_key_bytes(&mut reader)? } else { &[] };
+    let (validator_bytes, builder_bytes) =
+        (read_key_bytes(&mut reader)?, read_key_bytes(&mut reader)?);
     reader.finish()?;
-    let columns = Columns::from_trees(trees);
-    Ok(Sections { registry_root, fields, summaries, columns, validator_bytes, builder_bytes })
+    let lists = Lists { columns, summaries, account_keys: decode_keys(account_bytes).collect() };
+    let head = StateHead { fields, ledger };
+    Ok(Sections { registry_root, head, lists, validator_bytes, builder_bytes })
 }
 
 /// Writes the item count, then one section per chunk, which is empty for an all-zero chunk.
@@ -107,11 +164,11 @@ fn write_column(output: &mut Vec<u8>, tree: &ChunkTree) {
 
 fn read_column(reader: &mut SectionReader, layout: ListLayout) -> Result<ChunkTree, EncodingError> {
     let length = reader.read_ssz::<u32>("column length")? as usize;
-    if !layout.is_valid_length(length) {
+    let byte_count = length.saturating_mul(layout.get_item_bytes());
+    if !layout.is_valid_length(length) || !reader.may_hold_sections(byte_count / CHUNK_BYTES) {
         return Err(EncodingError::Malformed("column length"));
     }
     let mut tree = ChunkTree::new(layout, length);
-    let byte_count = length.saturating_mul(layout.get_item_bytes());
     for (chunk_index, offset) in (0..byte_count).step_by(CHUNK_BYTES).enumerate() {
         let bytes = reader.read_bytes("column chunk")?;
         if ![0, CHUNK_BYTES.min(byte_count.saturating_sub(offset))].contains(&bytes.len()) {
@@ -122,12 +179,11 @@ fn read_column(reader: &mut SectionReader, layout: ListLayout) -> Result<ChunkTr
     Ok(tree)
 }
 
-fn read_keys(bytes: &[u8], layout: ListLayout) -> Result<KeyList, EncodingError> {
-    let key_bytes = layout.get_item_bytes();
-    if !bytes.len().is_multiple_of(key_bytes)
-        || !layout.is_valid_length(bytes.len().div_ceil(key_bytes))
-    {
-        return Err(EncodingError::Malformed("key list"));
-    }
-    Ok(decode_keys(bytes).collect())
+fn read_key_bytes<'a>(reader: &mut SectionReader<'a>) -> Result<&'a [u8], EncodingError> {
+    let bytes = reader.read_bytes("key list")?;
+    bytes
+        .len()
+        .is_multiple_of(KEY_BYTES)
+        .then_some(bytes)
+        .ok_or(EncodingError::Malformed("key list"))
 }

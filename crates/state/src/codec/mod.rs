@@ -1,47 +1,95 @@
 //! Encodings of the state: a compact one for disk, and separately verifiable pieces for peers.
+//!
+//! Both consist of a `StateHead` and the state's large lists. The format version is the state's
+//! chain version.
 #![cfg_attr(not(test), deny(clippy::arithmetic_side_effects, clippy::indexing_slicing))]
 
 mod compact;
+mod consistency;
 mod pieces;
 pub mod sections;
 
 use std::sync::Arc;
 
-use cassowary_types::{PeriodSummary, get_period};
+use cassowary_types::merkle::merkleize;
+use cassowary_types::{PeriodSummary, Root};
 
 pub use pieces::{StateAssembler, StateManifest, VerifiedPiece};
 
 use crate::column::ChunkTree;
-use crate::fields::{Columns, FixedFields};
-use crate::transition::MAX_SLOT;
-use crate::{BeaconState, EncodingError, Registry};
+use crate::fields::{Columns, FixedFields, merkleize_fields};
+use crate::hashed::Hashed;
+use crate::layout::{COLUMN_COUNT, LEDGER_COLUMN_COUNT};
+use crate::ledger::{LEDGER_DEPTH, Ledger, LedgerColumns, LedgerFields};
+use crate::{BeaconState, EncodingError, KeyList, Registry};
 
-/// Builds a state from decoded parts, after checking the lengths and indices that accessors rely
-/// on. Only a comparison of its root with a trusted one shows that the values are right.
-fn assemble_state(
+/// The format version of a state with a ledger.
+const LEDGER_FORMAT_VERSION: u32 = 2;
+
+/// The fields outside the large lists.
+#[derive(Clone, Debug)]
+struct StateHead {
     fields: FixedFields,
-    columns: Columns,
-    summaries: Vec<PeriodSummary>,
-    registry: Arc<Registry>,
-) -> Result<BeaconState, EncodingError> {
-    let validator_count = registry.get_validator_keys().len();
-    let exit_count = columns.exit_indices.len();
-    let index_lists: [&[u32]; 4] = [
-        &fields.latest_ptc,
-        &fields.current_sync_indices,
-        &fields.next_sync_indices,
-        &fields.proposer_lookahead,
-    ];
-    let is_consistent = columns.as_trees().map(ChunkTree::len)
-        == Columns::get_lengths(validator_count, exit_count)
-        && exit_count <= validator_count
-        && (index_lists.into_iter().flatten().copied().chain(columns.exit_indices.iter()))
-            .all(|index| (index as usize) < validator_count)
-        && fields.epoch_seeds.iter().all(|seed| seed.exited_count <= exit_count as u64)
-        && (fields.latest_block_header.slot..=MAX_SLOT).contains(&fields.slot)
-        && summaries.len() as u64 == get_period(fields.slot);
-    if !is_consistent {
-        return Err(EncodingError::Malformed("state: inconsistent lengths or indices"));
+    ledger: Option<LedgerFields>,
+}
+
+/// The large lists other than the registry's, or their roots. Version 1 has no accounts, and only
+/// the first `COLUMN_COUNT` columns.
+struct Lists<Column, Summaries, Keys> {
+    columns: Vec<Column>,
+    summaries: Summaries,
+    account_keys: Keys,
+}
+
+type ListContents = Lists<ChunkTree, Vec<PeriodSummary>, KeyList>;
+type ListRoots = Lists<Root, Root, Root>;
+
+fn split_columns<T>(mut columns: Vec<T>) -> ([T; COLUMN_COUNT], Option<[T; LEDGER_COLUMN_COUNT]>) {
+    let ledger_columns = columns.split_off(COLUMN_COUNT).try_into().ok();
+    let columns = columns.try_into().unwrap_or_else(|_| unreachable!("split_off sets the length"));
+    (columns, ledger_columns)
+}
+
+impl StateHead {
+    fn compute_state_root(&self, roots: ListRoots, registry_root: Root) -> Root {
+        let (column_roots, ledger_roots) = split_columns(roots.columns);
+        let field_root = self.ledger.as_ref().zip(ledger_roots).map(|(ledger, ledger_roots)| {
+            let leaves = ledger.get_leaves(roots.account_keys, ledger_roots, registry_root);
+            merkleize(&leaves, LEDGER_DEPTH)
+        });
+        let field_root = field_root.unwrap_or(registry_root);
+        let rules = self.ledger.as_ref().map(LedgerFields::get_rules_summary).unwrap_or_default();
+        merkleize_fields(&self.fields.get_field_roots(
+            column_roots,
+            roots.summaries,
+            field_root,
+            rules,
+        ))
     }
-    Ok(BeaconState::new(fields, columns, summaries, registry))
+
+    /// Builds a state from decoded parts, after checking the lengths and indices that accessors rely
+    /// on. Only a comparison of its root with a trusted one shows that the values are right.
+    fn assemble_state(
+        self,
+        lists: ListContents,
+        registry: Arc<Registry>,
+    ) -> Result<BeaconState, EncodingError> {
+        let (trees, ledger_trees) = split_columns(lists.columns);
+        let mut state =
+            BeaconState::new(self.fields, Columns::from_trees(trees), lists.summaries, registry);
+        state.ledger = self.ledger.zip(ledger_trees).map(|(fields, trees)| {
+            let account_keys = Hashed::new(lists.account_keys);
+            Box::new(Ledger { fields, account_keys, columns: LedgerColumns::from_trees(trees) })
+        });
+        match state.is_consistent() {
+            true => Ok(state),
+            false => Err(EncodingError::Malformed("state: inconsistent lengths or indices")),
+        }
+    }
+}
+
+impl BeaconState {
+    fn get_format_version(&self) -> u32 {
+        if self.ledger.is_some() { LEDGER_FORMAT_VERSION } else { 1 }
+    }
 }

@@ -2,67 +2,69 @@
 //!
 //! The manifest holds the fixed-size fields and, for each large list, its length and the roots of
 //! its pieces, so it hashes to the state root by itself. A piece is the SSZ encoding of one subtree
-//! of a list. Pieces are numbered through the columns, the summaries and then the keys.
+//! of a list. Pieces are numbered through the lists in the order of `list_layouts`.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use cassowary_types::hash::hash_pair;
-use cassowary_types::{Decode, Encode, PeriodSummary, Root};
+use cassowary_types::{Decode, Encode, PeriodSummary, Role, Root};
 use ssz_derive::{Decode, Encode};
 
-use super::assemble_state;
 use super::sections::{Format, write_section};
+use super::{LEDGER_FORMAT_VERSION, Lists, StateHead};
 use crate::column::{CHUNK_BYTES, ChunkTree};
-use crate::fields::{Columns, FixedFields, merkleize_fields};
-use crate::layout::{
-    BUILDER_KEYS, COLUMN_COUNT, COLUMN_LAYOUTS, ListLayout, SUMMARIES, VALIDATOR_KEYS, decode_keys,
+use crate::layout::*;
+use crate::{
+    BeaconState, EncodingError, KeyCounts, KeyList, MAX_MANIFEST_BYTES, PieceError, Registry,
 };
-use crate::{BeaconState, EncodingError, KeyList, MAX_MANIFEST_BYTES, PieceError, Registry};
 
-const MANIFEST_FORMAT: Format = Format { magic: *b"CASMANIF", version: 1 };
-const SUMMARIES_LIST: usize = COLUMN_COUNT;
-const VALIDATOR_KEYS_LIST: usize = COLUMN_COUNT + 1;
-const BUILDER_KEYS_LIST: usize = COLUMN_COUNT + 2;
-const LIST_COUNT: usize = COLUMN_COUNT + 3;
+const MANIFEST_FORMAT: Format = Format { magic: *b"CASMANIF", version: LEDGER_FORMAT_VERSION };
 
-#[expect(
-    clippy::indexing_slicing,
-    reason = "`list` enumerates the state's lists, and is not decoded"
-)]
-fn get_layout(list: usize) -> ListLayout {
-    match list {
-        SUMMARIES_LIST => SUMMARIES,
-        VALIDATOR_KEYS_LIST => VALIDATOR_KEYS,
-        BUILDER_KEYS_LIST => BUILDER_KEYS,
-        _ => COLUMN_LAYOUTS[list],
-    }
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum ListId {
+    /// By its position in `Lists::columns`.
+    Column(usize),
+    Summaries,
+    Keys(Role),
+    AccountKeys,
 }
 
-/// The items of one piece.
+fn list_layouts(has_ledger: bool) -> Vec<(ListId, ListLayout)> {
+    let mut layouts =
+        Vec::from_iter((0..).map(ListId::Column).zip(iter_column_layouts(has_ledger)));
+    let [validator_keys, builder_keys] = get_registry_layouts(has_ledger);
+    layouts.push((ListId::Summaries, SUMMARIES));
+    layouts.push((ListId::Keys(Role::Validator), validator_keys));
+    layouts.push((ListId::Keys(Role::Builder), builder_keys));
+    layouts.extend(has_ledger.then_some((ListId::AccountKeys, LEDGER_KEYS)));
+    layouts
+}
+
+/// The items of one list, or of one of its pieces.
 #[derive(Clone, Debug)]
-struct PieceRange {
-    list: usize,
-    items: std::ops::Range<usize>,
+struct ItemRange {
+    list: ListId,
+    layout: ListLayout,
+    items: Range<usize>,
 }
 
-impl PieceRange {
+impl ItemRange {
     fn get_first_chunk(&self) -> usize {
-        self.items.start.saturating_mul(get_layout(self.list).get_item_bytes()) / CHUNK_BYTES
+        self.items.start.saturating_mul(self.layout.get_item_bytes()) / CHUNK_BYTES
     }
 
     fn get_byte_count(&self) -> usize {
-        self.items.len().saturating_mul(get_layout(self.list).get_item_bytes())
+        self.items.len().saturating_mul(self.layout.get_item_bytes())
     }
-}
 
-fn iter_piece_ranges(lengths: [usize; LIST_COUNT]) -> impl Iterator<Item = PieceRange> {
-    lengths.into_iter().enumerate().flat_map(|(list, length)| {
-        let piece_items = get_layout(list).get_piece_items();
-        (0..length).step_by(piece_items).map(move |start| PieceRange {
-            list,
-            items: start..length.min(start.saturating_add(piece_items)),
+    fn into_pieces(self) -> impl Iterator<Item = Self> {
+        let (piece_items, end) = (self.layout.get_piece_items(), self.items.end);
+        self.items.clone().step_by(piece_items).map(move |start| Self {
+            items: start..end.min(start.saturating_add(piece_items)),
+            ..self
         })
-    })
+    }
 }
 
 #[derive(Encode, Decode)]
@@ -71,74 +73,89 @@ struct ListEntry {
     piece_roots: Vec<Root>,
 }
 
+enum ListView<'a> {
+    Column(&'a ChunkTree),
+    Summaries(&'a [PeriodSummary]),
+    Keys(&'a KeyList),
+}
+
 #[expect(clippy::indexing_slicing, reason = "it encodes this node's own data")]
 impl BeaconState {
-    fn get_list_lengths(&self) -> [usize; LIST_COUNT] {
-        std::array::from_fn(|list| match list {
-            SUMMARIES_LIST => self.summaries.len(),
-            VALIDATOR_KEYS_LIST => self.registry.get_validator_keys().len(),
-            BUILDER_KEYS_LIST => self.registry.get_builder_keys().len(),
-            _ => self.columns.as_trees()[list].len(),
-        })
+    fn get_list(&self, list: ListId) -> ListView<'_> {
+        match list {
+            ListId::Column(index) => ListView::Column(Vec::from_iter(self.iter_trees())[index]),
+            ListId::Summaries => ListView::Summaries(&self.summaries),
+            ListId::Keys(role) => ListView::Keys(self.registry.get_keys(role)),
+            ListId::AccountKeys => ListView::Keys(&self.get_ledger().account_keys),
+        }
     }
 
-    fn compute_piece_roots(&self, list: usize) -> Vec<Root> {
-        match list {
-            SUMMARIES_LIST => (self.summaries.as_ssz_bytes().chunks(SUMMARIES.get_piece_bytes()))
-                .filter_map(|bytes| SUMMARIES.compute_piece_root(bytes))
-                .collect(),
-            VALIDATOR_KEYS_LIST => {
-                self.registry.get_validator_keys().compute_piece_roots(VALIDATOR_KEYS)
-            }
-            BUILDER_KEYS_LIST => self.registry.get_builder_keys().compute_piece_roots(BUILDER_KEYS),
-            _ => self.columns.as_trees()[list].compute_piece_roots(),
-        }
+    fn iter_lists(&self) -> impl Iterator<Item = ItemRange> {
+        list_layouts(self.ledger.is_some()).into_iter().map(|(list, layout)| {
+            let length = match self.get_list(list) {
+                ListView::Column(tree) => tree.len(),
+                ListView::Summaries(summaries) => summaries.len(),
+                ListView::Keys(keys) => keys.len(),
+            };
+            ItemRange { list, layout, items: 0..length }
+        })
     }
 
     /// Returns the input of `StateManifest::verify`.
     pub fn encode_manifest(&self) -> Vec<u8> {
         let mut output = Vec::new();
-        MANIFEST_FORMAT.write_header(&mut output);
+        Format { version: self.get_format_version(), ..MANIFEST_FORMAT }.write_header(&mut output);
         write_section(&mut output, |output| self.fields.ssz_append(output));
-        for (list, length) in self.get_list_lengths().into_iter().enumerate() {
-            let piece_roots = self.compute_piece_roots(list);
-            let entry = ListEntry { length: length as u32, piece_roots };
-            write_section(&mut output, |output| entry.ssz_append(output));
+        if let Some(ledger) = &self.ledger {
+            write_section(&mut output, |output| ledger.fields.ssz_append(output));
+        }
+        for range in self.iter_lists() {
+            let length = range.items.len() as u32;
+            let piece_roots = match self.get_list(range.list) {
+                ListView::Column(tree) => tree.compute_piece_roots(),
+                ListView::Keys(keys) => keys.compute_piece_roots(range.layout),
+                ListView::Summaries(_) => (range.into_pieces())
+                    .filter_map(|piece| SUMMARIES.compute_piece_root(&self.encode_items(piece)))
+                    .collect(),
+            };
+            write_section(&mut output, |output| {
+                ListEntry { length, piece_roots }.ssz_append(output)
+            });
         }
         output
     }
 
     pub fn get_piece_count(&self) -> usize {
-        iter_piece_ranges(self.get_list_lengths()).count()
+        self.iter_lists().flat_map(ItemRange::into_pieces).count()
     }
 
     /// Returns the input of `StateManifest::verify_piece`, or `None` past the last piece.
     pub fn encode_piece(&self, index: usize) -> Option<Vec<u8>> {
-        let range = iter_piece_ranges(self.get_list_lengths()).nth(index)?;
-        let (items, registry) = (range.items.clone(), &self.registry);
+        Some(self.encode_items(self.iter_lists().flat_map(ItemRange::into_pieces).nth(index)?))
+    }
+
+    fn encode_items(&self, range: ItemRange) -> Vec<u8> {
         let mut output = Vec::with_capacity(range.get_byte_count());
-        match range.list {
-            SUMMARIES_LIST => {
-                self.summaries[items].iter().for_each(|summary| summary.ssz_append(&mut output));
+        match self.get_list(range.list) {
+            ListView::Summaries(summaries) => {
+                summaries[range.items].iter().for_each(|summary| summary.ssz_append(&mut output));
             }
-            VALIDATOR_KEYS_LIST => registry.get_validator_keys().encode_range(items, &mut output),
-            BUILDER_KEYS_LIST => registry.get_builder_keys().encode_range(items, &mut output),
-            list => (self.columns.as_trees()[list].iter_chunk_bytes())
+            ListView::Keys(keys) => keys.encode_range(range.items, &mut output),
+            ListView::Column(tree) => (tree.iter_chunk_bytes())
                 .skip(range.get_first_chunk())
                 .take(range.get_byte_count().div_ceil(CHUNK_BYTES))
                 .for_each(|bytes| output.extend_from_slice(bytes)),
         }
-        Some(output)
+        output
     }
 }
 
 /// A manifest that hashes to a state root.
 #[derive(Clone, Debug)]
 pub struct StateManifest {
-    fields: FixedFields,
-    lengths: [usize; LIST_COUNT],
-    pieces: Vec<(PieceRange, Root)>,
-    registry_root: Root,
+    head: StateHead,
+    lists: Vec<ItemRange>,
+    pieces: Vec<(ItemRange, Root)>,
 }
 
 /// A piece that hashes to its root in a manifest.
@@ -154,34 +171,56 @@ impl StateManifest {
         if bytes.len() > MAX_MANIFEST_BYTES {
             return Err(EncodingError::Malformed("manifest: exceeds MAX_MANIFEST_BYTES").into());
         }
-        let mut reader = MANIFEST_FORMAT.read_header(bytes)?;
-        let fields: FixedFields = reader.read_ssz("state fields")?;
-        let mut lengths = [0; LIST_COUNT];
-        let mut list_roots = [Root::ZERO; LIST_COUNT];
-        let mut piece_roots = Vec::new();
-        for (list, (list_length, list_root)) in lengths.iter_mut().zip(&mut list_roots).enumerate()
-        {
-            let entry: ListEntry = reader.read_ssz("list entry")?;
-            let (layout, length) = (get_layout(list), entry.length as usize);
+        let (version, mut reader) = MANIFEST_FORMAT.read_header(bytes)?;
+        let has_ledger = version == LEDGER_FORMAT_VERSION;
+        let head = StateHead {
+            fields: reader.read_ssz("state fields")?,
+            ledger: has_ledger.then(|| reader.read_ssz("ledger fields")).transpose()?,
+        };
+        let (mut lists, mut pieces) = (Vec::new(), Vec::new());
+        let mut roots =
+            Lists { columns: Vec::new(), summaries: Root::ZERO, account_keys: Root::ZERO };
+        let (mut validators_root, mut builders_root) = (Root::ZERO, Root::ZERO);
+        for (list, layout) in list_layouts(has_ledger) {
+            let ListEntry { length, piece_roots } = reader.read_ssz("list entry")?;
+            let length = length as usize;
             let piece_count = length.div_ceil(layout.get_piece_items());
-            if !layout.is_valid_length(length) || entry.piece_roots.len() != piece_count {
+            if !layout.is_valid_length(length) || piece_roots.len() != piece_count {
                 return Err(EncodingError::Malformed("list length").into());
             }
-            *list_length = length;
-            *list_root = layout.compute_root(length, &entry.piece_roots, layout.get_piece_height());
-            piece_roots.extend(entry.piece_roots);
+            let root = layout.compute_root(length, &piece_roots, layout.get_piece_height());
+            match list {
+                ListId::Column(_) => roots.columns.push(root),
+                ListId::Summaries => roots.summaries = root,
+                ListId::Keys(Role::Validator) => validators_root = root,
+                ListId::Keys(Role::Builder) => builders_root = root,
+                ListId::AccountKeys => roots.account_keys = root,
+            }
+            let range = ItemRange { list, layout, items: 0..length };
+            pieces.extend(range.clone().into_pieces().zip(piece_roots));
+            lists.push(range);
         }
         reader.finish()?;
 
-        let [column_roots @ .., summaries_root, validators_root, builders_root] = list_roots;
-        let registry_root = hash_pair(validators_root, builders_root);
-        let actual =
-            merkleize_fields(&fields.get_field_roots(column_roots, summaries_root, registry_root));
+        let actual = head.compute_state_root(roots, hash_pair(validators_root, builders_root));
         if actual != state_root {
             return Err(PieceError::StateRoot { actual, expected: state_root });
         }
-        let pieces = iter_piece_ranges(lengths).zip(piece_roots).collect();
-        Ok(Self { fields, lengths, pieces, registry_root })
+        Ok(Self { head, lists, pieces })
+    }
+
+    fn get_length(&self, list: ListId) -> usize {
+        self.lists.iter().find(|range| range.list == list).map_or(0, |range| range.items.len())
+    }
+
+    /// Returns how many of the first keys of `role` lie in pieces that equal those of `registry`.
+    fn count_known_keys(&self, role: Role, registry: &Registry) -> usize {
+        let keys = registry.get_keys(role).copy_prefix(self.get_length(ListId::Keys(role)));
+        let mut pieces = self.pieces.iter().filter(|it| it.0.list == ListId::Keys(role)).peekable();
+        let known_roots = pieces.peek().map(|(range, _)| keys.compute_piece_roots(range.layout));
+        let equal_pieces = pieces.zip(known_roots.unwrap_or_default());
+        (equal_pieces.take_while(|((_, root), known_root)| root == known_root).last())
+            .map_or(0, |((range, _), _)| range.items.end)
     }
 
     pub fn get_piece_count(&self) -> usize {
@@ -191,7 +230,7 @@ impl StateManifest {
     pub fn verify_piece(&self, index: usize, bytes: &[u8]) -> Result<VerifiedPiece, PieceError> {
         let (range, root) = self.pieces.get(index).ok_or(PieceError::UnknownPiece(index))?;
         if bytes.len() != range.get_byte_count()
-            || get_layout(range.list).compute_piece_root(bytes) != Some(*root)
+            || range.layout.compute_piece_root(bytes) != Some(*root)
         {
             return Err(PieceError::InvalidPiece(index));
         }
@@ -203,23 +242,32 @@ impl StateManifest {
 #[derive(Debug)]
 pub struct StateAssembler {
     manifest: StateManifest,
+    /// The keys of the pieces that are not downloaded.
     registry: Option<Arc<Registry>>,
     /// `None` for a missing piece.
     pieces: Vec<Option<Vec<u8>>>,
 }
 
 impl StateAssembler {
-    /// With the network's `registry` (from the genesis file), no piece of keys is missing. Nor is
+    /// No piece is missing whose keys `registry` has, which may be older or newer than the state. Nor is
     /// a piece whose root shows that it is all zero.
     pub fn new(manifest: StateManifest, registry: Option<&Arc<Registry>>) -> Self {
-        let registry = registry.filter(|registry| registry.get_root() == manifest.registry_root);
-        let is_known = |(range, root): &(PieceRange, Root)| match range.list {
-            SUMMARIES_LIST => false,
-            VALIDATOR_KEYS_LIST | BUILDER_KEYS_LIST => registry.is_some(),
-            list => get_layout(list).compute_piece_root(&[]) == Some(*root),
+        let registry = registry.map(|registry| {
+            let [validators, builders] =
+                [Role::Validator, Role::Builder].map(|it| manifest.count_known_keys(it, registry));
+            Registry::complete(Some(registry), KeyCounts { validators, builders }, [], [])
+        });
+        // The caches of another network must not be shared.
+        let registry = registry.filter(|registry| !registry.get_validator_keys().is_empty());
+        let is_known = |(range, root): &(ItemRange, Root)| match range.list {
+            ListId::Summaries | ListId::AccountKeys => false,
+            ListId::Keys(role) => {
+                registry.as_ref().is_some_and(|it| range.items.end <= it.get_keys(role).len())
+            }
+            ListId::Column(_) => range.layout.compute_piece_root(&[]) == Some(*root),
         };
         let pieces = manifest.pieces.iter().map(|piece| is_known(piece).then(Vec::new)).collect();
-        Self { manifest, registry: registry.cloned(), pieces }
+        Self { manifest, registry, pieces }
     }
 
     pub fn get_manifest(&self) -> &StateManifest {
@@ -244,30 +292,37 @@ impl StateAssembler {
         self.pieces.iter().all(Option::is_some)
     }
 
-    #[expect(
-        clippy::indexing_slicing,
-        reason = "`list` enumerates the state's lists, and is not decoded"
-    )]
+    #[expect(clippy::indexing_slicing, reason = "`list_layouts` numbers the columns")]
     pub fn finish(self) -> Result<BeaconState, PieceError> {
-        let StateManifest { fields, lengths, pieces: ranges, .. } = self.manifest;
-        let mut trees = std::array::from_fn(|list| ChunkTree::new(get_layout(list), lengths[list]));
-        let (mut summaries, mut validator_keys, mut builder_keys) =
-            (vec![], KeyList::default(), KeyList::default());
-        for (index, ((range, _), bytes)) in ranges.into_iter().zip(self.pieces).enumerate() {
+        let counts = KeyCounts {
+            validators: self.manifest.get_length(ListId::Keys(Role::Validator)),
+            builders: self.manifest.get_length(ListId::Keys(Role::Builder)),
+        };
+        let StateManifest { head, lists: ranges, pieces } = self.manifest;
+        let columns = ranges.iter().filter(|range| matches!(range.list, ListId::Column(_)));
+        let columns =
+            columns.map(|range| ChunkTree::new(range.layout, range.items.len())).collect();
+        let mut lists = Lists { columns, summaries: Vec::new(), account_keys: KeyList::default() };
+        let mut key_pieces = [Vec::new(), Vec::new()];
+        for (index, ((range, _), bytes)) in pieces.into_iter().zip(self.pieces).enumerate() {
             let bytes = bytes.ok_or(PieceError::MissingPiece(index))?;
             match range.list {
-                SUMMARIES_LIST => summaries.extend(
+                ListId::Column(it) => {
+                    lists.columns[it].fill_chunks(range.get_first_chunk(), &bytes)
+                }
+                ListId::Summaries => lists.summaries.extend(
                     Vec::<PeriodSummary>::from_ssz_bytes(&bytes)
                         .map_err(|_| PieceError::InvalidPiece(index))?,
                 ),
-                VALIDATOR_KEYS_LIST => validator_keys.extend(decode_keys(&bytes)),
-                BUILDER_KEYS_LIST => builder_keys.extend(decode_keys(&bytes)),
-                list => trees[list].fill_chunks(range.get_first_chunk(), &bytes),
+                ListId::Keys(role) => key_pieces[role as usize].push(bytes),
+                ListId::AccountKeys => lists.account_keys.extend(decode_keys(&bytes)),
             }
         }
-        let registry = self.registry.unwrap_or_else(|| {
-            Arc::new(Registry::new(validator_keys, builder_keys, Arc::default()))
-        });
-        Ok(assemble_state(fields, Columns::from_trees(trees), summaries, registry)?)
+        // Each piece is freed once its keys are copied.
+        let [validator_keys, builder_keys] = key_pieces
+            .map(|pieces| pieces.into_iter().flat_map(|bytes| Vec::from_iter(decode_keys(&bytes))));
+        let registry =
+            Registry::complete(self.registry.as_ref(), counts, validator_keys, builder_keys);
+        Ok(head.assemble_state(lists, registry)?)
     }
 }

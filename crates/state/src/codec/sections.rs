@@ -7,6 +7,7 @@ use crate::EncodingError;
 
 pub struct Format {
     pub magic: [u8; 8],
+    /// The newest. Readers accept every version from 1 on.
     pub version: u32,
 }
 
@@ -16,15 +17,19 @@ impl Format {
         output.extend(self.version.to_le_bytes());
     }
 
-    pub fn read_header<'a>(&self, bytes: &'a [u8]) -> Result<SectionReader<'a>, EncodingError> {
+    /// Returns the version and the sections.
+    pub fn read_header<'a>(
+        &self,
+        bytes: &'a [u8],
+    ) -> Result<(u32, SectionReader<'a>), EncodingError> {
         let (version, rest) = (bytes.strip_prefix(&self.magic))
             .and_then(|rest| rest.split_first_chunk())
             .ok_or(EncodingError::Malformed("format header"))?;
         let actual = u32::from_le_bytes(*version);
-        if actual != self.version {
+        if !(1..=self.version).contains(&actual) {
             return Err(EncodingError::UnsupportedVersion { actual, expected: self.version });
         }
-        Ok(SectionReader(rest))
+        Ok((actual, SectionReader(rest)))
     }
 }
 
@@ -56,6 +61,11 @@ impl<'a> SectionReader<'a> {
 
     pub fn read_ssz<T: Decode>(&mut self, name: &'static str) -> Result<T, EncodingError> {
         T::from_ssz_bytes(self.read_bytes(name)?).map_err(|_| EncodingError::Malformed(name))
+    }
+
+    /// Returns whether the remaining bytes suffice for `count` empty sections.
+    pub fn may_hold_sections(&self, count: usize) -> bool {
+        count.saturating_mul(size_of::<u32>()) <= self.0.len()
     }
 
     pub fn finish(self) -> Result<(), EncodingError> {

@@ -158,6 +158,9 @@ impl BeaconState {
                 weighed_words = new_words;
             }
             self.get_flag_weights_mut(data.target.epoch)[flag] += weight;
+            if flag == TARGET_FLAG {
+                self.add_payment_votes(data, weight);
+            }
             weighted_shares += weight * FLAG_SHARES[flag];
         }
         self.reward_vote_inclusion(weighted_shares);

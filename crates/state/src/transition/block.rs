@@ -42,7 +42,7 @@ pub fn apply_block(
         verify_signatures.then(|| apply_deferring_signatures(state, header, block, config));
     let (post_state, applied) = match batched {
         Some(Ok((post_state, applied, signatures)))
-            if signatures.verify(&state.registry, config.signature_scheme) =>
+            if signatures.verify(&post_state.registry, config.signature_scheme) =>
         {
             (post_state, applied)
         }
@@ -115,6 +115,8 @@ fn process_block(
     let in_field = |field| move |cause| BlockError::Operation { field, cause };
     let bid = &body.signed_execution_payload_bid;
     let parent_status = check_bid(&state, bid, config, check).map_err(in_field("bid"))?;
+    state.reserve_bid_value(&bid.message);
+    state.process_operations(&body.operations, verifier)?;
     for slashing in &body.proposer_slashings {
         state
             .process_proposer_slashing(slashing, verifier)
@@ -124,6 +126,9 @@ fn process_block(
         state
             .process_attester_slashing(slashing, verifier)
             .map_err(in_field("attester slashing"))?;
+    }
+    if parent_status == PayloadStatus::Full {
+        state.confirm_parent_payment();
     }
     for attestation in &body.attestations {
         state

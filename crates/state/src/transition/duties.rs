@@ -8,26 +8,32 @@ use cassowary_types::{
 };
 
 use crate::BeaconState;
-use crate::fields::{Columns, EpochSeed};
+use crate::fields::EpochSeed;
 use crate::hashed::Hashed;
 use crate::selection::Purpose;
 
-/// Drops the oldest of the three `epoch_seeds` and appends that of `epoch`. The exit queue of
-/// `columns` may be that of a later state.
+/// Drops the oldest of the three `epoch_seeds` and appends that of `epoch`. `state` may be a
+/// later one, whose queues have grown.
 pub(super) fn push_epoch_seed(
     epoch_seeds: &mut [EpochSeed],
     epoch: Epoch,
     randao_mix: Root,
-    columns: &Columns,
+    state: &BeaconState,
 ) {
+    let columns = &state.columns;
     let seed = hash_parts(&[randao_mix.as_slice(), &epoch.to_le_bytes()]);
     let previous = epoch_seeds[2];
     let exited_count = columns.count_exits_until(epoch);
-    let exits_digest = (previous.exited_count as usize..exited_count)
+    let mut exits_digest = (previous.exited_count as usize..exited_count)
         .map(|position| columns.exit_indices.get(position))
         .fold(previous.exits_digest, |digest, index| {
             hash_parts(&[digest.as_slice(), &index.to_le_bytes()])
         });
+    let activated_count = state.count_activations_until(epoch);
+    if activated_count != state.count_activations_until(epoch.saturating_sub(1)) {
+        exits_digest =
+            hash_parts(&[exits_digest.as_slice(), &(activated_count as u64).to_le_bytes()]);
+    }
     epoch_seeds.rotate_left(1);
     epoch_seeds[2] = EpochSeed { seed, exits_digest, exited_count: exited_count as u64 };
 }
@@ -40,9 +46,10 @@ pub(super) fn mix_randao(randao_mix: Root, reveal: &Signature) -> Root {
 impl BeaconState {
     /// Drops the oldest seed and epoch of proposers, and appends those of `epoch`.
     pub(crate) fn push_epoch_duties(&mut self, epoch: Epoch) {
-        let epoch_seeds = self.fields.epoch_seeds.make_mut();
-        push_epoch_seed(epoch_seeds, epoch, self.fields.randao_mix, &self.columns);
+        let mut epoch_seeds = self.fields.epoch_seeds.clone();
+        push_epoch_seed(epoch_seeds.make_mut(), epoch, self.fields.randao_mix, self);
         let seed = epoch_seeds[2].seed;
+        self.fields.epoch_seeds = epoch_seeds;
 
         let slot_count = SLOTS_PER_EPOCH as usize;
         let proposers = self.select_validators(seed, Purpose::Proposer, 0, slot_count);

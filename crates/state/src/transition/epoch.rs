@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use cassowary_types::constants::SLOTS_PER_PERIOD;
-use cassowary_types::{FixedVector, Gwei, PeriodSummary, SignatureScheme};
+use cassowary_types::{FixedVector, Gwei, NetworkConfig, PeriodSummary, SignatureScheme};
 
 use super::exits::EJECTION_INCREMENTS;
 use crate::column::Column;
@@ -12,7 +12,7 @@ use crate::participation::{FLAG_COUNT, Participation};
 use crate::{BeaconState, StateError};
 
 pub(super) const DOWNWARD_THRESHOLD: Gwei = GWEI_PER_INCREMENT / 4;
-const UPWARD_THRESHOLD: Gwei = GWEI_PER_INCREMENT * 5 / 4;
+pub(super) const UPWARD_THRESHOLD: Gwei = GWEI_PER_INCREMENT * 5 / 4;
 
 /// Returns a negative value if the effective balance `weight` must follow `balance`. It has no
 /// comparison, so a loop over it vectorizes with SSE2.
@@ -27,17 +27,25 @@ fn get_hysteresis_margin(balance: Gwei, weight: u16) -> i64 {
 
 impl BeaconState {
     /// Runs at the last slot of an epoch, after its block root is recorded.
-    pub(super) fn process_epoch(&mut self, scheme: SignatureScheme) -> Result<(), StateError> {
+    pub(super) fn process_epoch(&mut self, config: &NetworkConfig) -> Result<(), StateError> {
         self.process_finality();
         self.process_vote_rewards()?;
         self.settle_pending_rewards();
-        let has_weight_change = self.update_effective_balances() | self.process_exits();
+        let has_weight_change = match self.ledger {
+            Some(_) => self.process_ledger(config),
+            None => self.update_effective_balances() | self.process_exits(),
+        };
         if has_weight_change {
             self.stake_index = Arc::default();
+            let total_weight = self.compute_total_weight();
+            self.ledger.iter_mut().for_each(|it| it.fields.active_increments = total_weight);
             self.recount_current_flag_weights()?;
         }
 
-        let empty_participation = Participation::new(self.get_validator_count());
+        let empty_participation = Participation::new(match self.ledger {
+            Some(_) => self.get_shuffling(self.get_epoch() + 1)?.get_active_count(),
+            None => self.get_validator_count(),
+        });
         self.columns.previous_participation =
             std::mem::replace(&mut self.columns.current_participation, empty_participation);
         let flag_weights = self.fields.flag_weights.make_mut();
@@ -45,12 +53,21 @@ impl BeaconState {
 
         self.push_epoch_duties(self.get_epoch() + 2);
         if (self.fields.slot + 1).is_multiple_of(SLOTS_PER_PERIOD) {
-            self.process_period(scheme);
+            self.process_period(config.signature_scheme);
         }
         Ok(())
     }
 
-    /// Applies hysteresis and ejection. Returns whether an effective balance changed.
+    /// Runs the steps of version 2. Returns whether an effective balance changed.
+    fn process_ledger(&mut self, config: &NetworkConfig) -> bool {
+        self.settle_escrow();
+        let has_weight_change = self.process_churn();
+        self.process_deposits(config);
+        self.process_withdrawals();
+        has_weight_change
+    }
+
+    /// Applies the hysteresis and ejection of version 1. Returns whether an effective balance changed.
     fn update_effective_balances(&mut self) -> bool {
         let mut changes = Vec::new();
         for (chunk_index, balances) in self.columns.balances.iter_chunks().enumerate() {
@@ -85,19 +102,19 @@ impl BeaconState {
     }
 
     /// Deactivates the validators that exit at the next epoch. Returns whether there are any.
-    fn process_exits(&mut self) -> bool {
+    pub(super) fn process_exits(&mut self) -> bool {
         let epoch_seeds = &self.fields.epoch_seeds;
         let positions = epoch_seeds[1].exited_count as usize..epoch_seeds[2].exited_count as usize;
         for position in positions.clone() {
-            let columns = &mut self.columns;
-            let index = columns.exit_indices.get(position) as usize;
-            columns.validator_flags.set(index, columns.validator_flags.get(index) | EXITED);
-            columns.effective_balances.set(index, 0);
+            let index = self.columns.exit_indices.get(position) as usize;
+            self.add_validator_flags(index, EXITED);
+            self.columns.effective_balances.set(index, 0);
         }
         !positions.is_empty()
     }
 
-    /// The next epoch weighs this epoch's votes with the new effective balances.
+    /// The next epoch weighs this epoch's votes with the new effective balances. The masks end before the
+    /// validators that it activates.
     fn recount_current_flag_weights(&mut self) -> Result<(), StateError> {
         let masks = self.expand_unslashed_flags(self.get_epoch())?;
         let mask_chunks = masks.chunks(Column::<u16>::CHUNK_ITEMS);

@@ -8,27 +8,30 @@ use crate::fields::EXIT_INITIATED;
 
 /// A validator whose effective balance falls to this value is ejected.
 pub(super) const EJECTION_INCREMENTS: u16 = 16;
-/// Exceeds the two epochs of lookahead, so an exit never changes a known shuffling.
-const EXIT_DELAY_EPOCHS: u64 = 5;
+/// Exceeds the two epochs of lookahead, so an exit or an activation never changes a known shuffling.
+pub(super) const EXIT_DELAY_EPOCHS: u64 = 5;
 const MIN_EXITS_PER_EPOCH: usize = 4;
 const CHURN_LIMIT_QUOTIENT: usize = 65_536;
 
 impl BeaconState {
-    /// Appends validator `index` to the exit queue unless it is already there.
+    /// Appends validator `index` to the exit queue unless it is already there. In version 2, an epoch
+    /// transition schedules the exit later.
     pub(super) fn initiate_exit(&mut self, index: usize) {
+        if self.columns.validator_flags.get(index) & EXIT_INITIATED != 0 {
+            return;
+        }
+        self.add_validator_flags(index, EXIT_INITIATED);
+        self.columns.exit_indices.push(index as ValidatorIndex);
+        if self.ledger.is_some() {
+            return;
+        }
         let churn_limit =
             MIN_EXITS_PER_EPOCH.max(self.get_validator_count() / CHURN_LIMIT_QUOTIENT);
         let mut exit_epoch = (self.get_epoch() + EXIT_DELAY_EPOCHS) as u32;
         let columns = &mut self.columns;
-        let flags = columns.validator_flags.get(index);
-        if flags & EXIT_INITIATED != 0 {
-            return;
-        }
         if let Some(position) = columns.exit_epochs.len().checked_sub(churn_limit) {
             exit_epoch = exit_epoch.max(columns.exit_epochs.get(position) + 1);
         }
-        columns.validator_flags.set(index, flags | EXIT_INITIATED);
-        columns.exit_indices.push(index as ValidatorIndex);
         columns.exit_epochs.push(exit_epoch);
     }
 

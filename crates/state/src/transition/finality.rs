@@ -39,12 +39,14 @@ impl BeaconState {
         }
 
         bits = (bits << 1) & 0b1111;
-        let is_supermajority = |weight: u64| weight * 3 >= self.get_total_weight() * 2;
-        if is_supermajority(fields.flag_weights.previous_epoch[TARGET_FLAG]) {
+        let is_justified = |epoch: Epoch, weight: u64| {
+            weight * 3 >= self.get_total_weight() * 2 && self.has_majority(epoch, weight)
+        };
+        if is_justified(epoch - 1, fields.flag_weights.previous_epoch[TARGET_FLAG]) {
             justified = self.get_epoch_checkpoint(epoch - 1);
             bits |= 0b10;
         }
-        if is_supermajority(fields.flag_weights.current_epoch[TARGET_FLAG] + added_weight) {
+        if is_justified(epoch, fields.flag_weights.current_epoch[TARGET_FLAG] + added_weight) {
             justified = self.get_epoch_checkpoint(epoch);
             bits |= 0b1;
         }
@@ -71,6 +73,9 @@ impl BeaconState {
 
     pub(super) fn process_finality(&mut self) {
         let finality = self.compute_finality();
+        if self.ledger.is_some() {
+            self.record_checkpoint_weights(&finality);
+        }
         let fields = &mut self.fields;
         fields.previous_justified_checkpoint = fields.current_justified_checkpoint;
         fields.current_justified_checkpoint = finality.justified;

@@ -2,25 +2,36 @@
 
 mod attestation;
 mod block;
+mod churn;
+mod deposits;
 mod duties;
 mod epoch;
 mod exits;
 mod finality;
+mod ledger_operations;
+mod majority;
 mod operations;
 mod parallel;
+mod payments;
+mod proofs;
 mod rewards;
 mod slashing;
 mod stalled;
 mod sync;
+mod upgrade;
 mod verifier;
+mod withdrawals;
 
 use cassowary_types::constants::{MAX_PERIOD_COUNT, SLOTS_PER_EPOCH, SLOTS_PER_PERIOD};
 use cassowary_types::{NetworkConfig, Slot, TreeHash};
 
 pub use attestation::{check_attestation, find_new_participants};
 pub use block::{AppliedBlock, apply_block, complete_block};
+pub use ledger_operations::{admit_operation, check_operation, select_operations};
 pub use operations::{check_bid, check_payload_attestation};
 pub use parallel::{VerifiedBlock, verify_blocks};
+pub use payments::check_bid_funds;
+pub(crate) use proofs::SignatureCache;
 pub use slashing::{check_attester_slashing, check_proposer_slashing};
 pub use stalled::{StalledBlock, derive_stalled_blocks};
 pub use verifier::SignatureCheck;
@@ -51,10 +62,14 @@ pub fn process_slots(
     while state.fields.slot < slot {
         let root_index = (state.fields.slot % SLOTS_PER_PERIOD) as usize;
         state.columns.block_roots.set(root_index, block_root.0);
-        if (state.fields.slot + 1).is_multiple_of(SLOTS_PER_EPOCH) {
-            state.process_epoch(config.signature_scheme)?;
+        let is_epoch_end = (state.fields.slot + 1).is_multiple_of(SLOTS_PER_EPOCH);
+        if is_epoch_end {
+            state.process_epoch(config)?;
         }
         state.fields.slot += 1;
+        if is_epoch_end && let Some(upgrade) = config.schedule.get_upgrade_at(state.get_epoch()) {
+            state.upgrade_state(upgrade, &config.schedule);
+        }
     }
     Ok(())
 }

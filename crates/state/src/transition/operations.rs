@@ -36,6 +36,7 @@ pub fn check_bid<'a>(
     let key = (state.registry)
         .get_bid_signer(bid.builder_index, state.get_current_proposer().into())
         .ok_or(OperationError::UnknownIndex(bid.builder_index))?;
+    super::check_bid_funds(state, bid)?;
     let verifier = Verifier { config, check: signature_check.into() };
     verifier.verify([key], Domain::Builder, || bid.tree_hash_root(), &signed_bid.signature)?;
     Ok(status)

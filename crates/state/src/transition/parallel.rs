@@ -7,6 +7,7 @@ use rayon::prelude::*;
 
 use super::block::apply_deferring_signatures;
 use super::process_slots;
+use super::proofs::{PossessionClaim, verify_possession_claims};
 use crate::{BeaconState, StateError};
 
 /// A block that passes `apply_block` with signatures, on the post-state of its parent.
@@ -27,7 +28,7 @@ pub fn verify_blocks(
 ) -> Vec<VerifiedBlock> {
     let headers: Vec<_> = blocks.par_iter().map(|block| block.message.compute_header()).collect();
     let (mut verified, mut are_signed) = (Vec::new(), vec![false; blocks.len()]);
-    let (registry, mut state) = (state.get_registry(), state.clone());
+    let mut state = state.clone();
     rayon::in_place_scope(|scope| {
         for ((block, header), is_signed) in blocks.iter().zip(headers).zip(&mut are_signed) {
             if get_epoch(header.slot) > state.get_epoch()
@@ -40,9 +41,15 @@ pub fn verify_blocks(
             else {
                 break;
             };
+            let registry = post_state.registry.clone();
             scope.spawn(move |_| {
                 signatures.add_proposer_signature(&header, block.signature, config);
-                *is_signed = signatures.verify(registry, config.signature_scheme);
+                *is_signed = signatures.verify(&registry, config.signature_scheme);
+                // The epoch transition that registers these deposits then finds their results cached.
+                for operation in &block.message.body.operations {
+                    let claims = PossessionClaim::from_operation(&operation.message, config);
+                    verify_possession_claims(&claims, &registry, config.signature_scheme);
+                }
             });
             state = post_state.clone();
             verified.push(VerifiedBlock { block: block.clone(), header, post_state });

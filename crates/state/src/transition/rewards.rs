@@ -5,7 +5,7 @@ use cassowary_types::{Epoch, Gwei};
 
 use super::epoch::DOWNWARD_THRESHOLD;
 use super::exits::EJECTION_INCREMENTS;
-use crate::column::Column;
+use crate::column::{Column, is_all_zero};
 use crate::fields::{EXIT_INITIATED, GWEI_PER_INCREMENT};
 use crate::participation::{FLAG_COUNT, HEAD_FLAG, TARGET_FLAG};
 use crate::{BeaconState, StateError};
@@ -54,48 +54,81 @@ impl BeaconState {
         self.add_proposer_reward(reward);
     }
 
+    /// Applies a reward or a penalty.
     pub(super) fn change_balance(&mut self, index: usize, delta: i64) {
-        let balances = &mut self.columns.balances;
-        balances.set(index, balances.get(index).saturating_add_signed(delta));
+        let old_balance = self.columns.balances.get(index);
+        let balance = old_balance.saturating_add_signed(delta);
+        self.columns.balances.set(index, balance);
+        self.record_issuance(
+            balance.saturating_sub(old_balance),
+            old_balance.saturating_sub(balance),
+        );
     }
 
-    /// Returns the flag mask of each validator in the previous or current epoch, 0 if slashed.
+    /// Returns the flag mask of each validator that was activated by `epoch`, 0 if it is slashed. `epoch` is
+    /// the previous or the current one.
     pub(super) fn expand_unslashed_flags(&self, epoch: u64) -> Result<Vec<u8>, StateError> {
-        let shuffling = self.get_shuffling(epoch)?;
-        let mut masks =
-            self.get_participation(epoch).expand_flags(&shuffling, self.get_validator_count());
-        self.iter_slashed_indices().for_each(|index| masks[index] = 0);
+        let mut masks = self.get_participation(epoch).expand_flags(&self.get_shuffling(epoch)?);
+        let activated_count = masks.len();
+        let slashed_indices = self.iter_slashed_indices().take_while(|it| *it < activated_count);
+        slashed_indices.for_each(|index| masks[index] = 0);
         Ok(masks)
     }
 
     /// Pays for the votes of the previous epoch.
     pub(super) fn process_vote_rewards(&mut self) -> Result<(), StateError> {
         let Some(previous_epoch) = self.get_epoch().checked_sub(1) else { return Ok(()) };
-        // A halted network loses no more than it takes to deplete its stake.
-        if self.fields.flag_weights.previous_epoch[TARGET_FLAG] == 0 && self.is_stake_depleted() {
+        let finality_delay = previous_epoch.saturating_sub(self.fields.finalized_checkpoint.epoch);
+        let is_leaking = finality_delay > MIN_EPOCHS_TO_INACTIVITY_PENALTY;
+        let target_weight = self.fields.flag_weights.previous_epoch[TARGET_FLAG];
+        let is_suspended = match self.ledger {
+            // The ordinary penalties stop too, or they would eject an absent majority in the end.
+            Some(_) => is_leaking && !self.has_majority(previous_epoch, target_weight),
+            // A halted network loses no more than it takes to deplete its stake.
+            None => target_weight == 0 && self.is_stake_depleted(),
+        };
+        if is_suspended {
             return Ok(());
         }
         let masks = self.expand_unslashed_flags(previous_epoch)?;
-        let finality_delay = previous_epoch.saturating_sub(self.fields.finalized_checkpoint.epoch);
-        let is_leaking = finality_delay > MIN_EPOCHS_TO_INACTIVITY_PENALTY;
-
         let deltas = self.compute_deltas_per_increment(is_leaking);
-        let chunk_items = Column::<Gwei>::CHUNK_ITEMS;
-        for (chunk_index, masks) in masks.chunks(chunk_items).enumerate() {
-            let columns = &mut self.columns;
-            let weights =
-                columns.effective_balances.get_run(chunk_index * chunk_items, masks.len());
-            let balances = columns.balances.get_chunk_mut(chunk_index);
-            for ((balance, weight), mask) in balances.iter_mut().zip(weights).zip(masks) {
-                let delta = deltas[usize::from(*mask) % deltas.len()] * i64::from(*weight);
-                *balance = balance.saturating_add_signed(delta);
-            }
+        match self.ledger {
+            Some(_) => self.apply_deltas::<true>(&masks, deltas),
+            None => self.apply_deltas::<false>(&masks, deltas),
         }
         // Outside a leak, recovery exceeds the bias, so zero scores stay zero.
         if is_leaking || !self.columns.inactivity_scores.is_zero() {
             self.process_inactivity(&masks, is_leaking);
         }
         Ok(())
+    }
+
+    /// `deltas` has the balance change per effective increment for each of `masks`.
+    fn apply_deltas<const COUNTS_SUPPLY: bool>(
+        &mut self,
+        masks: &[u8],
+        deltas: [i64; 1 << FLAG_COUNT],
+    ) {
+        let chunk_items = Column::<Gwei>::CHUNK_ITEMS;
+        let (columns, mut rewards, mut penalties) = (&mut self.columns, 0, 0);
+        for (chunk_index, masks) in masks.chunks(chunk_items).enumerate() {
+            let weights =
+                columns.effective_balances.get_run(chunk_index * chunk_items, masks.len());
+            // A chunk of exited validators stays shared, and keeps its root.
+            if is_all_zero(bytemuck::cast_slice(weights)) {
+                continue;
+            }
+            let balances = columns.balances.get_chunk_mut(chunk_index);
+            for ((balance, weight), mask) in balances.iter_mut().zip(weights).zip(masks) {
+                let delta = deltas[usize::from(*mask) % deltas.len()] * i64::from(*weight);
+                let old_balance = std::mem::replace(balance, balance.saturating_add_signed(delta));
+                if COUNTS_SUPPLY {
+                    rewards += balance.saturating_sub(old_balance);
+                    penalties += old_balance.saturating_sub(*balance);
+                }
+            }
+        }
+        self.record_issuance(rewards, penalties);
     }
 
     /// Returns the balance change per effective increment for each flag mask.
@@ -143,9 +176,13 @@ impl BeaconState {
             columns.inactivity_scores.set_chunk(chunk_index, &new_scores);
         }
 
+        let mut penalties = 0;
         for (chunk_index, masks) in masks.chunks(BALANCE_ITEMS).enumerate() {
             let start = chunk_index * BALANCE_ITEMS;
             let scores = columns.inactivity_scores.get_run(start, masks.len());
+            if is_all_zero(bytemuck::cast_slice(scores)) {
+                continue;
+            }
             let weights = columns.effective_balances.get_run(start, masks.len());
             let balances = columns.balances.get_chunk_mut(chunk_index);
             for (((balance, score), weight), mask) in
@@ -155,9 +192,12 @@ impl BeaconState {
                 let effective_balance = u64::from(*weight) * GWEI_PER_INCREMENT;
                 let penalty = u128::from(effective_balance) * u128::from(score)
                     / (u128::from(INACTIVITY_SCORE_BIAS) * INACTIVITY_PENALTY_QUOTIENT);
-                *balance = balance.saturating_sub(penalty as u64);
+                let penalty = (*balance).min(penalty as u64);
+                *balance -= penalty;
+                penalties += penalty;
             }
         }
+        self.record_issuance(0, penalties);
     }
 
     /// Returns a lower bound of the vote weight of validator `index` in `epoch`, on a descendant chain that

@@ -4,7 +4,7 @@ use cassowary_types::*;
 
 use super::operations::require;
 use super::verifier::{SignatureCheck, Verifier};
-use crate::fields::{GWEI_PER_INCREMENT, SLASHED};
+use crate::fields::{GWEI_PER_INCREMENT, RELEASED, SLASHED};
 use crate::participation::FLAG_COUNT;
 use crate::{BeaconState, OperationError};
 
@@ -25,16 +25,12 @@ pub fn check_proposer_slashing<'a>(
         first.slot == second.slot && index == second.proposer_index && first != second;
     require(is_conflict, OperationError::NoConflict)?;
     let key = state.registry.get_validator_key(index).ok_or(OperationError::UnknownIndex(index))?;
-    require(!state.is_slashed(index as usize), OperationError::NoSlashableValidator)?;
+    require(state.is_slashable(index), OperationError::NoSlashableValidator)?;
     let verifier = Verifier { config, check: signature_check.into() };
+    let (epoch, verifier) = state.select_evidence_epoch(get_epoch(first.slot), verifier);
     signed_headers.into_iter().try_for_each(|header| {
         let compute_root = || header.message.tree_hash_root();
-        verifier.verify(
-            [key],
-            Domain::Proposer(get_epoch(first.slot).min(state.get_epoch())),
-            compute_root,
-            &header.signature,
-        )
+        verifier.verify([key], Domain::Proposer(epoch), compute_root, &header.signature)
     })
 }
 
@@ -53,7 +49,7 @@ pub fn check_attester_slashing<'a>(
     state.check_indexed_attestation(second, verifier)?;
     let slashable_indices: Vec<_> = (first.attesting_indices.iter())
         .filter(|index| second.attesting_indices.binary_search(index).is_ok())
-        .filter(|index| !state.is_slashed(**index as usize))
+        .filter(|index| state.is_slashable(**index))
         .map(|index| *index as ValidatorIndex)
         .collect();
     require(!slashable_indices.is_empty(), OperationError::NoSlashableValidator)?;
@@ -61,6 +57,28 @@ pub fn check_attester_slashing<'a>(
 }
 
 impl BeaconState {
+    /// Returns whether validator `index` has been activated, is not slashed, and still has its stake.
+    pub fn is_slashable(&self, index: u64) -> bool {
+        index < self.get_activated_count() as u64
+            && self.columns.validator_flags.get(index as usize) & (SLASHED | RELEASED) == 0
+    }
+
+    /// Returns the epoch whose domain applies to evidence that names `epoch`. It is never a later one than
+    /// the state's, so that a block's validity depends on no future upgrade. A caller that skips signatures
+    /// may have verified them in the domain of `epoch`, so they are checked if that differs.
+    fn select_evidence_epoch<'a>(
+        &self,
+        epoch: Epoch,
+        verifier: Verifier<'a>,
+    ) -> (Epoch, Verifier<'a>) {
+        let next_upgrade = verifier.config.schedule.get_next_upgrade(self.get_epoch());
+        let check = match next_upgrade.is_some_and(|upgrade| upgrade.epoch <= epoch) {
+            true => SignatureCheck::Immediate,
+            false => verifier.check,
+        };
+        (epoch.min(self.get_epoch()), Verifier { check, ..verifier })
+    }
+
     fn check_indexed_attestation(
         &self,
         attestation: &IndexedAttestation,
@@ -74,12 +92,8 @@ impl BeaconState {
         require(is_registered, OperationError::UnknownIndex(last_index))?;
         let keys = indices.iter().map(|index| &validator_keys[*index as usize]);
         let compute_root = || attestation.data.tree_hash_root();
-        verifier.verify(
-            keys,
-            Domain::Attester(attestation.data.target.epoch.min(self.get_epoch())),
-            compute_root,
-            &attestation.signature,
-        )
+        let (epoch, verifier) = self.select_evidence_epoch(attestation.data.target.epoch, verifier);
+        verifier.verify(keys, Domain::Attester(epoch), compute_root, &attestation.signature)
     }
 
     pub(super) fn process_proposer_slashing(
@@ -103,7 +117,7 @@ impl BeaconState {
 
     fn slash_validator(&mut self, validator_index: ValidatorIndex) -> Result<(), OperationError> {
         let index = validator_index as usize;
-        let weight = u64::from(self.columns.effective_balances.get(index));
+        let weight = self.get_increments(index);
         for epoch in self.get_epoch().saturating_sub(1)..=self.get_epoch() {
             let assignment = self.get_shuffling(epoch)?.find_assignment(validator_index);
             let Some((slot, position)) = assignment else { continue };
@@ -114,11 +128,12 @@ impl BeaconState {
             }
         }
         self.initiate_exit(index);
-        let flags = &mut self.columns.validator_flags;
-        flags.set(index, flags.get(index) | SLASHED);
-        let effective_balance = weight * GWEI_PER_INCREMENT;
-        self.change_balance(index, -((effective_balance / SLASHING_PENALTY_QUOTIENT) as i64));
-        self.add_proposer_reward(effective_balance / WHISTLEBLOWER_REWARD_QUOTIENT);
+        self.add_validator_flags(index, SLASHED);
+        let increments = self.get_slashable_increments(index);
+        self.record_slashing(index, increments);
+        let stake = increments * GWEI_PER_INCREMENT;
+        self.change_balance(index, -((stake / SLASHING_PENALTY_QUOTIENT) as i64));
+        self.add_proposer_reward(stake / WHISTLEBLOWER_REWARD_QUOTIENT);
         Ok(())
     }
 }

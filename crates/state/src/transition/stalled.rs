@@ -54,11 +54,9 @@ pub fn derive_stalled_blocks(
         }
         let parent_epoch = std::mem::replace(&mut epoch, get_epoch(header.slot));
         for ended_epoch in parent_epoch..epoch {
-            push_epoch_seed(&mut epoch_seeds, ended_epoch + 2, randao_mix, &end.columns);
+            push_epoch_seed(&mut epoch_seeds, ended_epoch + 2, randao_mix, end);
         }
-        let create_shuffling = |(epoch, seed)| {
-            Shuffling::new(epoch, seed, end.columns.exit_indices.clone(), end.registry.clone())
-        };
+        let create_shuffling = |(epoch, seed)| Shuffling::new(epoch, seed, end);
         let shufflings = (epoch > parent_epoch)
             .then(|| (epoch - 1..).zip(&epoch_seeds).map(create_shuffling).collect());
         randao_mix = mix_randao(randao_mix, &block.message.body.randao_reveal);
