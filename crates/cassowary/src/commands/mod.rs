@@ -10,6 +10,7 @@ mod light_client;
 mod node;
 #[cfg(feature = "testing")]
 mod testing;
+mod wallet;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -24,6 +25,9 @@ pub enum Command {
     Builder(builder::Arguments),
     /// Follows the chain from a trusted root, or verifies the record of one old slot.
     LightClient(light_client::Arguments),
+    /// Creates an account key, and moves its funds and stake.
+    #[command(subcommand)]
+    Wallet(wallet::Command),
     /// Exports a node's finalized checkpoint.
     #[command(subcommand)]
     Checkpoint(checkpoint::Command),
@@ -59,6 +63,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         Command::Keys(command) => keys::run(command),
         Command::Builder(arguments) => builder::run(arguments),
         Command::LightClient(arguments) => light_client::run(arguments),
+        Command::Wallet(command) => wallet::run(command),
         Command::Checkpoint(command) => checkpoint::run(command),
         Command::ForkChoice(command) => fork_choice::run(command),
         Command::History(command) => history::run(command),
