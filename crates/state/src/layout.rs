@@ -12,7 +12,8 @@ const SUMMARY_BYTES: usize = 265;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum ItemKind {
-    /// Integers or byte vectors of this many bytes, packed into leaves.
+    /// Items of this many bytes, packed into leaves. A list of larger items than a leaf hashes as the
+    /// list of their leaves.
     Packed(usize),
     PublicKey,
     PeriodSummary,
@@ -171,6 +172,10 @@ impl ListLayout {
     /// Returns the hash tree root of `length` items, given their subtree roots at `height`.
     pub fn compute_root(&self, length: usize, nodes: &[Root], height: usize) -> Root {
         let root = merkleize_from_height(nodes, height, self.get_height(self.limit));
-        if self.is_vector { root } else { mix_in_length(root, length) }
+        match self.kind {
+            _ if self.is_vector => root,
+            ItemKind::Packed(item_bytes) => mix_in_length(root, length * item_bytes.div_ceil(32)),
+            _ => mix_in_length(root, length),
+        }
     }
 }

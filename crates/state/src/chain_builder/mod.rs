@@ -44,6 +44,8 @@ pub struct BlockOptions {
     pub graffiti: Root,
     pub proposer_slashings: Vec<ProposerSlashing>,
     pub attester_slashings: Vec<AttesterSlashing>,
+    /// Included besides the votes that `participation` draws.
+    pub attestations: Vec<Attestation>,
     pub operations: Vec<SignedOperation>,
 }
 
@@ -57,6 +59,7 @@ impl Default for BlockOptions {
             sync_participation: 1.0,
             builder_index: SELF_BUILD_INDEX,
             bid_value: None,
+            attestations: Vec::new(),
             operations: Vec::new(),
             payload_bytes: 64,
             graffiti: Root::ZERO,

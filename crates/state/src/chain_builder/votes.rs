@@ -80,7 +80,7 @@ impl ChainBuilder {
         random: &mut impl Rng,
     ) -> Result<(Vec<Attestation>, Vec<Attestation>), StateError> {
         let oldest_slot = get_start_slot(state.get_epoch().saturating_sub(1));
-        let mut included_votes = self.late_votes.clone();
+        let mut included_votes = [&self.late_votes[..], &options.attestations].concat();
         included_votes.retain(|vote| vote.data.slot >= oldest_slot);
         let mut late_votes = Vec::new();
         for slot in self.state.get_slot().max(oldest_slot)..state.get_slot() {

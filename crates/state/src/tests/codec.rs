@@ -14,7 +14,7 @@ fn build_anchor(validator_count: usize) -> (Anchor, ChainBuilder) {
     (build_block_at(&mut builder, SLOTS_PER_PERIOD + 5).to_anchor(), builder)
 }
 
-fn assemble_state(source: &BeaconState, mut assembler: StateAssembler) -> BeaconState {
+pub(super) fn assemble_state(source: &BeaconState, mut assembler: StateAssembler) -> BeaconState {
     for index in assembler.get_missing_pieces().into_iter().rev() {
         assert!(!assembler.is_complete());
         let bytes = source.encode_piece(index).unwrap();
@@ -47,7 +47,7 @@ fn pieces_assemble_in_any_order_into_a_state_that_follows_the_chain() {
 
 /// Yields copies of `bytes` with one byte changed, removed or added. It changes every byte near
 /// the ends, where the framing is, and every `stride`th byte between them.
-fn iter_corruptions(bytes: &[u8], stride: usize) -> impl Iterator<Item = Vec<u8>> {
+pub(super) fn iter_corruptions(bytes: &[u8], stride: usize) -> impl Iterator<Item = Vec<u8>> {
     let is_selected = move |index: &usize| {
         index.is_multiple_of(stride) || (*index).min(bytes.len() - index) < 600
     };

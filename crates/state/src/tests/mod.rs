@@ -1,6 +1,7 @@
 //! Tests that build chains and compare the optimized state with naive recomputations.
 
 mod codec;
+mod ledger;
 mod naive;
 mod rejection;
 mod summaries;

@@ -5,40 +5,61 @@ use cassowary_types::*;
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use tree_hash_derive::TreeHash;
-use typenum::{U3, U64, U4096, U8192, U65536, U1048576};
+use typenum::{U3, U4, U64, U4096, U8192, U65536, U1048576, U2147483648, U17179869184, Unsigned};
 
 use super::*;
 use crate::fields::{EpochSeed, FlagWeights, PendingRewards, SeatIndices};
+use crate::ledger::{Counters, Escrow};
 use crate::participation::FLAG_COUNT;
 use crate::selection::{Purpose, Sampler};
 use crate::{BeaconState, process_slots};
 
-type ValidatorList<T> = VariableList<T, U1048576>;
-
 #[derive(TreeHash)]
-struct PlainRegistry {
-    validator_keys: ValidatorList<PublicKey>,
-    builder_keys: VariableList<PublicKey, U4096>,
+struct PlainRegistry<ValidatorLimit: Unsigned, BuilderLimit: Unsigned> {
+    validator_keys: VariableList<PublicKey, ValidatorLimit>,
+    builder_keys: VariableList<PublicKey, BuilderLimit>,
+}
+
+type LedgerList<T> = VariableList<T, U2147483648>;
+
+/// Field 1 of version 2 as `docs/chain.md` defines it.
+#[derive(TreeHash)]
+struct PlainLedger {
+    account_keys: LedgerList<PublicKey>,
+    accounts: LedgerList<FixedVector<u64, U4>>,
+    stakes: LedgerList<u16>,
+    validator_owners: LedgerList<u32>,
+    activation_epochs: LedgerList<u32>,
+    slashings: LedgerList<FixedVector<u64, U4>>,
+    deposits: VariableList<Root, U17179869184>,
+    builder_balances: LedgerList<u64>,
+    builder_owners: LedgerList<u32>,
+    builder_exit_epochs: LedgerList<u32>,
+    registry: PlainRegistry<U2147483648, U2147483648>,
+    rules: Rules,
+    active_increments: u64,
+    counters: Counters,
+    escrow: Escrow,
 }
 
 /// The state as `docs/chain.md` defines it.
 #[derive(TreeHash)]
-struct PlainState {
+struct PlainState<Limit: Unsigned> {
     genesis_block_root: Root,
-    registry: PlainRegistry,
+    registry_or_ledger: Root,
     slot: Slot,
     latest_block_header: BeaconBlockHeader,
     block_roots: FixedVector<Root, U8192>,
     historical_summaries: VariableList<PeriodSummary, U65536>,
     best_sync_data: SyncData,
     period_first_block_slot: Slot,
-    latest_block_has_period_finality: bool,
+    period_finality_and_rules: Root,
     latest_bid: ExecutionPayloadBid,
     latest_ptc: SeatIndices,
-    balances: ValidatorList<u64>,
-    effective_balances: ValidatorList<u16>,
-    validator_flags: ValidatorList<u8>,
-    inactivity_scores: ValidatorList<u32>,
+    balances: VariableList<u64, Limit>,
+    effective_balances: VariableList<u16, Limit>,
+    validator_flags: VariableList<u8, Limit>,
+    inactivity_scores: VariableList<u32, Limit>,
     previous_participation: VariableList<u64, U65536>,
     current_participation: VariableList<u64, U65536>,
     justification_bits: u8,
@@ -54,29 +75,70 @@ struct PlainState {
     epoch_seeds: FixedVector<EpochSeed, U3>,
     proposer_lookahead: FixedVector<u32, U64>,
     pending_rewards: PendingRewards,
-    exit_indices: ValidatorList<u32>,
-    exit_epochs: ValidatorList<u32>,
+    exit_indices: VariableList<u32, Limit>,
+    exit_epochs: VariableList<u32, Limit>,
 }
 
-fn collect_list<T, N: typenum::Unsigned>(items: impl Iterator<Item = T>) -> VariableList<T, N> {
+fn collect_list<T, N: Unsigned>(items: impl Iterator<Item = T>) -> VariableList<T, N> {
     VariableList::new(items.collect()).unwrap()
 }
 
-fn compute_plain_root(state: &BeaconState) -> Root {
+fn collect_registry<V: Unsigned, B: Unsigned>(state: &BeaconState) -> PlainRegistry<V, B> {
+    PlainRegistry {
+        validator_keys: collect_list(state.registry.get_validator_keys().iter().copied()),
+        builder_keys: collect_list(state.registry.get_builder_keys().iter().copied()),
+    }
+}
+
+pub(super) fn compute_plain_root(state: &BeaconState) -> Root {
+    let Some(ledger) = &state.ledger else {
+        let registry_root = collect_registry::<U1048576, U4096>(state).tree_hash_root();
+        return compute_plain_root_with::<U1048576>(state, registry_root);
+    };
+    let (fields, columns) = (&ledger.fields, &ledger.columns);
+    let create_vector = |items: [u64; 4]| FixedVector::new(items.to_vec()).unwrap();
+    let plain_ledger = PlainLedger {
+        account_keys: collect_list(state.iter_accounts().map(|(key, _)| key)),
+        accounts: collect_list(
+            state.iter_accounts().map(|(_, it)| create_vector([it.balance, it.nonce, 0, 0])),
+        ),
+        stakes: collect_list(columns.stakes.iter()),
+        validator_owners: collect_list(columns.validator_owners.iter()),
+        activation_epochs: collect_list(columns.activation_epochs.iter()),
+        slashings: collect_list(
+            columns.slashings.iter().map(|row| create_vector(bytemuck::cast(row))),
+        ),
+        deposits: collect_list(
+            columns.deposits.iter().flat_map(bytemuck::cast::<_, [[u8; 32]; 8]>).map(Root::new),
+        ),
+        builder_balances: collect_list(columns.builder_balances.iter()),
+        builder_owners: collect_list(columns.builder_owners.iter()),
+        builder_exit_epochs: collect_list(columns.builder_exit_epochs.iter()),
+        registry: collect_registry(state),
+        rules: *fields.rules,
+        active_increments: fields.active_increments,
+        counters: (*fields.counters).clone(),
+        escrow: (*fields.escrow).clone(),
+    };
+    compute_plain_root_with::<U2147483648>(state, plain_ledger.tree_hash_root())
+}
+
+fn compute_plain_root_with<Limit: Unsigned>(state: &BeaconState, registry_or_ledger: Root) -> Root {
     let (fields, columns) = (&state.fields, &state.columns);
-    let plain_state = PlainState {
+    let plain_state = PlainState::<Limit> {
         genesis_block_root: fields.genesis_block_root,
-        registry: PlainRegistry {
-            validator_keys: collect_list(state.registry.get_validator_keys().iter().copied()),
-            builder_keys: collect_list(state.registry.get_builder_keys().iter().copied()),
-        },
+        registry_or_ledger,
         slot: fields.slot,
         latest_block_header: fields.latest_block_header,
         block_roots: FixedVector::new(state.get_block_roots()).unwrap(),
         historical_summaries: collect_list(state.summaries.iter().cloned()),
         best_sync_data: (*fields.best_sync_data).clone(),
         period_first_block_slot: fields.period_first_block_slot,
-        latest_block_has_period_finality: fields.latest_block_has_period_finality,
+        period_finality_and_rules: RulesSummary::new(
+            state.get_rules(),
+            state.compute_total_weight(),
+        )
+        .pack(fields.latest_block_has_period_finality),
         latest_bid: *fields.latest_bid,
         latest_ptc: (*fields.latest_ptc).clone(),
         balances: collect_list(columns.balances.iter()),
@@ -122,7 +184,7 @@ fn read_flag_masks(state: &BeaconState, epoch: Epoch) -> Vec<[bool; FLAG_COUNT]>
     masks
 }
 
-fn recount_flag_weights(state: &BeaconState, epoch: Epoch) -> [u64; FLAG_COUNT] {
+pub(super) fn recount_flag_weights(state: &BeaconState, epoch: Epoch) -> [u64; FLAG_COUNT] {
     let masks = read_flag_masks(state, epoch);
     std::array::from_fn(|flag| {
         let weights = state.columns.effective_balances.iter().zip(&masks);

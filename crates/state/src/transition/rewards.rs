@@ -55,7 +55,7 @@ impl BeaconState {
     }
 
     /// Applies a reward or a penalty.
-    pub(super) fn change_balance(&mut self, index: usize, delta: i64) {
+    pub(crate) fn change_balance(&mut self, index: usize, delta: i64) {
         let old_balance = self.columns.balances.get(index);
         let balance = old_balance.saturating_add_signed(delta);
         self.columns.balances.set(index, balance);
