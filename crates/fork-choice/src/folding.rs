@@ -215,6 +215,7 @@ impl ForkChoice {
             roots.extend(group.iter_including_blocks().map(|index| self.tree.get_root(index)));
             roots.insert(key.root);
         });
+        roots.extend(self.votes.iter_sparse_roots());
         for (block, _) in self.tree.iter_blocks() {
             roots.extend(self.unconnected.has_children(block.root).then_some(block.root));
             if block.slot >= horizon_slot {

@@ -57,7 +57,7 @@ impl ForkChoice {
     ) -> Result<Head, E> {
         let evaluation = self.prepare_evaluation(slot, load_balances)?;
         let is_later = evaluation.slot > self.get_view_slot();
-        let undo_log = is_later.then(|| self.votes.apply_view_slot_votes());
+        let undo_log = is_later.then(|| self.votes.apply_view_slot_votes(&self.tree));
         let head = self.select_head(evaluation);
         undo_log.into_iter().for_each(|undo_log| self.votes.latest.revert(undo_log));
         self.spill.check_reads()?;

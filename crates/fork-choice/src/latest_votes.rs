@@ -10,7 +10,7 @@ use crate::block_tree::BlockIndex;
 use crate::limits::{MAX_DEFERRED_INCLUSIONS, MAX_DEFERRED_VOTE_GROUPS};
 use crate::path_tree::NodeIndex;
 use crate::positions::{PositionSet, PositionSlice};
-use crate::targets::{NO_TARGET, TargetIndex, Targets};
+use crate::targets::{NO_TARGET, Target, TargetIndex, Targets};
 use crate::voters::{BATCH_SIZE, visit_voters};
 
 /// Words of positions in one tile, over all its groups. The latest votes and balances of 32,768
@@ -18,6 +18,8 @@ use crate::voters::{BATCH_SIZE, visit_voters};
 const TILE_WORD_COUNT: usize = 512;
 /// Pruning renumbers the validators' votes once it has forgotten one target per this many validators.
 const VALIDATORS_PER_FORGOTTEN_TARGET: usize = 64;
+/// Sparse votes drop the unused targets once one per this many validators has been added.
+const VALIDATORS_PER_NEW_TARGET: usize = 8;
 
 /// Replaced votes, in the order of replacement.
 pub(crate) type UndoLog = Vec<(ValidatorIndex, TargetIndex)>;
@@ -41,6 +43,8 @@ pub(crate) struct LatestVotes {
     deferred_votes: Vec<(Root, Aggregate)>,
     balances: Arc<Balances>,
     pub targets: Targets,
+    /// The number of targets after the last compaction.
+    kept_target_count: usize,
 }
 
 /// Each validator's latest vote in a live block.
@@ -191,20 +195,27 @@ impl LatestVotes {
     }
 
     /// Stops counting the votes before `window_start` that no live block includes, for the
-    /// `members` at `positions`.
+    /// members of `committee` at `positions`.
     pub fn expire_before(
         &mut self,
         window_start: Slot,
-        members: &[ValidatorIndex],
-        positions: PositionSlice<'_>,
+        committee: &dyn Committee,
+        positions: &PositionSet,
     ) {
-        self.reserve_members(members);
-        visit_voters(members, positions, |indices| {
-            for &index in indices {
-                if self.targets.get(self.counted[index as usize]).is_before(window_start) {
-                    self.replace_vote(index, self.included[index as usize]);
+        if positions.is_empty() {
+            return;
+        }
+        self.apply_deferred_votes();
+        self.merge_deferred_inclusions();
+        committee.visit_members(&mut |members| {
+            self.reserve_members(members);
+            visit_voters(members, positions.as_slice(), |indices| {
+                for &index in indices {
+                    if self.targets.get(self.counted[index as usize]).is_before(window_start) {
+                        self.replace_vote(index, self.included[index as usize]);
+                    }
                 }
-            }
+            });
         });
     }
 
@@ -220,6 +231,7 @@ impl LatestVotes {
 
     fn compact_targets(&mut self) {
         let new_targets = self.targets.compact();
+        self.kept_target_count = self.targets.entries.len();
         let deferred = self.deferred_inclusions.iter_mut().map(|entry| &mut entry.target);
         let targets = self.counted.iter_mut().chain(&mut self.included).chain(deferred);
         targets.for_each(|target| *target = new_targets[*target as usize]);
@@ -228,13 +240,26 @@ impl LatestVotes {
     /// Drops the targets that are no validator's latest vote, and yields the nodes of the others. The
     /// tree's weights are stale until the next [`Self::prune`].
     pub fn retain_used_targets(&mut self) -> impl Iterator<Item = NodeIndex> {
+        self.drop_unused_targets(|_| false);
+        self.targets.iter_nodes()
+    }
+
+    /// Bounds the targets by a multiple of the validators, in amortized constant time.
+    pub fn drop_unused_targets_if_due(&mut self) {
+        let allowed_count = self.kept_target_count + self.counted.len() / VALIDATORS_PER_NEW_TARGET;
+        if self.targets.entries.len() > allowed_count {
+            self.drop_unused_targets(Target::has_flushed_weight);
+        }
+    }
+
+    /// Drops the targets that are no validator's latest vote, unless `is_kept` holds.
+    fn drop_unused_targets(&mut self, is_kept: impl Fn(&Target) -> bool) {
         self.apply_deferred_votes();
         self.merge_deferred_inclusions();
-        let mut are_used = vec![false; self.targets.entries.len()];
+        let mut are_used = Vec::from_iter(self.targets.entries.iter().map(is_kept));
         self.counted.iter().chain(&self.included).for_each(|it| are_used[*it as usize] = true);
         self.targets.forget_unused(&are_used);
         self.compact_targets();
-        self.targets.iter_nodes()
     }
 
     pub fn export_included_votes(&mut self) -> IncludedVotes {

@@ -13,8 +13,10 @@ pub const MAX_BLOCKS_PER_PROPOSER_SLOT: usize = 8;
 pub const MAX_UNKNOWN_PAYLOAD_ROOTS: usize = 4096;
 /// Justified balance lists in memory: one for the reported head and one for a duty's epoch.
 pub const MAX_CACHED_BALANCES: usize = 2;
-/// Vote groups of one slot that no block includes and that are kept after the vote window, in case
-/// pruning lowers the view slot. Those with the most voters stay.
+/// Votes for one branch in one slot and committee that stay sparse. More of them form a group.
+pub const MAX_SPARSE_VOTER_COUNT: usize = 255;
+/// With spill options: the vote groups of one slot that no block includes and that are kept after the
+/// vote window. Those with the most voters stay. See `ForkChoice::has_reopened_expired_votes`.
 pub const MAX_EXPIRED_GROUPS_PER_SLOT: usize = 16;
 /// Epochs before the vote window whose votes stay in memory, and likewise epochs of PTC seats. The
 /// others are spilled. A chain that finalizes has fewer.

@@ -6,8 +6,10 @@ use std::collections::BTreeSet;
 use cassowary_types::hash::hash_parts;
 use cassowary_types::{Checkpoint, Epoch, PayloadStatus, Root, Slot};
 
+use crate::positions::PositionSet;
 use crate::seats::Seats;
-use crate::{Block, ForkChoice};
+use crate::vote_store::OwnedVote;
+use crate::{Block, ForkChoice, ForkChoiceError, Vote};
 
 /// The state of a held block. A connected block that is not live is pruned at once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -72,6 +74,34 @@ impl ForkChoice {
             &blocks_digest.to_bytes(),
             &self.votes.compute_view_digest().to_bytes(),
         ])
+    }
+
+    /// Returns the part of the last view digest that is due to the counted votes of `slot`.
+    pub fn get_slot_vote_digest(&self, slot: Slot) -> Root {
+        self.votes.get_slot_digest(slot)
+    }
+
+    /// Returns the positions of `vote` that have no gossip for its branch yet, and gossip for fewer than
+    /// [`crate::SATURATING_BRANCH_COUNT`] of the branches that `is_counted` selects by root and
+    /// `payload_present`.
+    pub fn find_unsaturated_positions(
+        &self,
+        vote: &Vote<'_>,
+        is_counted: impl Fn(Root, bool) -> bool,
+    ) -> Result<PositionSet, ForkChoiceError> {
+        Ok(self.votes.find_unsaturated_positions(OwnedVote::new(vote)?, is_counted))
+    }
+
+    /// Returns whether pruning has moved the vote window back. Some of the gossip that had expired may have
+    /// been dropped, here or by the caller, depending on the order of the messages. A caller that limits
+    /// expired votes must then start a new fork choice with the votes that it can still pass on.
+    pub fn has_reopened_expired_votes(&self) -> bool {
+        self.votes.has_reopened_expired_votes
+    }
+
+    /// Returns the number of votes that [`Self::add_sparse_vote`] keeps outside of groups.
+    pub fn count_sparse_votes(&self) -> usize {
+        self.votes.count_sparse_votes()
     }
 
     /// Returns the held block `root`, live or unconnected.

@@ -5,7 +5,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use cassowary_types::{Decode, Encode, Root, Slot};
 
-use crate::limits::{FOLD_INTERVAL_EPOCHS, FOLD_INTERVAL_FANOUT, MAX_RESIDENT_EPOCHS};
+use crate::limits::{
+    FOLD_INTERVAL_EPOCHS, FOLD_INTERVAL_FANOUT, MAX_EXPIRED_GROUPS_PER_SLOT, MAX_RESIDENT_EPOCHS,
+};
 use crate::positions::PositionSet;
 use crate::{Committee, FoldInterval, ForkChoiceError};
 
@@ -66,6 +68,10 @@ impl Spill {
 
     pub fn get_resident_epoch_count(&self) -> usize {
         self.options.as_ref().map_or(usize::MAX, |options| options.resident_epoch_count)
+    }
+
+    pub fn get_expired_group_limit(&self) -> usize {
+        if self.options.is_some() { MAX_EXPIRED_GROUPS_PER_SLOT } else { usize::MAX }
     }
 
     pub fn get_interval_epochs(&self) -> u64 {

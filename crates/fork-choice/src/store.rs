@@ -163,9 +163,23 @@ impl ForkChoice {
 
     /// Adds votes that arrived outside a block. Returns whether any of them is newly held.
     pub fn add_vote(&mut self, vote: &Vote<'_>) -> Result<bool, ForkChoiceError> {
+        self.add_gossip(vote, |votes, vote, tree, slot| votes.insert(vote, None, tree, slot))
+    }
+
+    /// Has the effect of [`Self::add_vote`] on every head and digest. It takes 8 bytes for each voter
+    /// instead of a bitmap for each branch, and more time. Its block does not become awaited.
+    pub fn add_sparse_vote(&mut self, vote: &Vote<'_>) -> Result<bool, ForkChoiceError> {
+        self.add_gossip(vote, VoteStore::insert_sparse)
+    }
+
+    fn add_gossip(
+        &mut self,
+        vote: &Vote<'_>,
+        insert: impl FnOnce(&mut VoteStore, OwnedVote, &BlockTree, Slot) -> bool,
+    ) -> Result<bool, ForkChoiceError> {
         self.folds.record_named_root(vote.root);
-        let vote = OwnedVote::new(vote)?;
-        let is_new = self.votes.insert(vote, None, &self.tree, self.get_finalized_slot());
+        let (vote, finalized_slot) = (OwnedVote::new(vote)?, self.get_finalized_slot());
+        let is_new = insert(&mut self.votes, vote, &self.tree, finalized_slot);
         self.votes.spill_excess_epochs();
         self.revision += u64::from(is_new);
         Ok(is_new)

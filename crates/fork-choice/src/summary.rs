@@ -47,7 +47,7 @@ impl ForkChoice {
             Summary::from_ssz_bytes(bytes).map_err(|_| ForkChoiceError::SpillUnreadable)?;
         self.tree.digest = SetDigest::from_bytes(summary.tree_digest);
         self.tree.replace_blocks(decode_blocks(summary.blocks));
-        self.votes.raise_view_slot(self.tree.get_highest_slot());
+        self.votes.raise_view_slot(self.tree.get_highest_slot(), &self.tree);
         self.votes.latest = summary.included_votes.into();
         self.folds.fold_count = summary.fold_count;
         self.folds.horizon_slot = summary.horizon_slot;

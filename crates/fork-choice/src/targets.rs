@@ -33,6 +33,10 @@ impl Target {
     const NONE: Self =
         Self { end_slot: 0, node: NO_NODE, weight: 0, flushed_weight: 0, is_changed: false };
 
+    pub fn has_flushed_weight(&self) -> bool {
+        self.flushed_weight != 0
+    }
+
     pub fn is_before(&self, slot: Slot) -> bool {
         Slot::from(self.end_slot) <= slot
     }

@@ -213,13 +213,10 @@ impl Group {
 
     /// Stops counting the votes that arrived only by gossip. The group is before `window_start`.
     pub fn expire_gossip(&self, window_start: Slot, latest: &mut LatestVotes) {
-        let positions = self.get_gossip().compute_difference(&self.collect_included_positions());
-        if self.node.is_some() && !positions.is_empty() {
-            latest.apply_deferred_votes();
-            latest.merge_deferred_inclusions();
-            self.committee.visit_members(&mut |members| {
-                latest.expire_before(window_start, members, positions.as_slice())
-            });
+        if self.node.is_some() {
+            let positions =
+                self.get_gossip().compute_difference(&self.collect_included_positions());
+            latest.expire_before(window_start, &*self.committee, &positions);
         }
     }
 

@@ -1,6 +1,8 @@
 //! Every held vote, as bitfields per (slot, root, payload_present, committee), and the view slot.
 
 mod saturation;
+mod sparse_counting;
+mod sparse_votes;
 mod spilling;
 
 use std::cmp::Reverse;
@@ -11,10 +13,11 @@ use std::sync::Arc;
 
 use cassowary_types::{Epoch, Root, Slot};
 
+use self::sparse_votes::SparseVotes;
 use crate::block_tree::{BlockIndex, BlockTree, NodeKind, get_node, renumber_node};
 use crate::digest::SetDigest;
 use crate::latest_votes::{LatestVotes, UndoLog};
-use crate::limits::{MAX_COMMITTEE_SIZE, MAX_EXPIRED_GROUPS_PER_SLOT};
+use crate::limits::MAX_COMMITTEE_SIZE;
 use crate::messages::check_slot;
 use crate::path_tree::NodeIndex;
 use crate::positions::PositionSet;
@@ -73,6 +76,12 @@ enum Eligibility {
     Never,
 }
 
+impl Eligibility {
+    fn get_node(self) -> Option<NodeIndex> {
+        if let Self::Eligible(node) = self { Some(node) } else { None }
+    }
+}
+
 fn check_eligibility(key: &GroupKey, tree: &BlockTree) -> Eligibility {
     let Some(index) = tree.get_index(key.root) else { return Eligibility::Waiting };
     let live = tree.get(index);
@@ -100,7 +109,10 @@ pub(crate) struct VoteStore {
     groups: BTreeMap<GroupKey, Box<Group>>,
     /// The groups that are not eligible yet, by voted root.
     waiting: BTreeMap<Root, Vec<GroupKey>>,
+    sparse: SparseVotes,
     view_slot: Slot,
+    /// See [`crate::ForkChoice::has_reopened_expired_votes`].
+    pub has_reopened_expired_votes: bool,
     /// With its deferred votes, reflects exactly the counted votes from before the view slot.
     pub latest: LatestVotes,
     digest: SetDigest,
@@ -122,7 +134,9 @@ impl VoteStore {
             parameters,
             groups: BTreeMap::new(),
             waiting: BTreeMap::new(),
+            sparse: SparseVotes::default(),
             view_slot: 0,
+            has_reopened_expired_votes: false,
             latest: LatestVotes::default(),
             digest: SetDigest::default(),
             stale_keys: Vec::new(),
@@ -140,6 +154,14 @@ impl VoteStore {
 
     pub fn get_group_count(&self) -> usize {
         self.groups.len()
+    }
+
+    pub fn count_sparse_votes(&self) -> usize {
+        self.sparse.count_votes()
+    }
+
+    pub fn iter_sparse_roots(&self) -> impl Iterator<Item = Root> {
+        self.sparse.iter_roots()
     }
 
     pub fn is_waiting_for(&self, root: Root) -> bool {
@@ -168,7 +190,7 @@ impl VoteStore {
 
     /// Takes account of `block`, which has just become live in `tree`.
     pub fn register_block(&mut self, block: &Block, tree: &BlockTree) {
-        self.raise_view_slot(block.slot);
+        self.raise_view_slot(block.slot, tree);
         self.resolve_waiting(block.root, tree);
     }
 
@@ -190,12 +212,13 @@ impl VoteStore {
             Eligibility::Waiting | Eligibility::Never => return false,
         };
         if node.is_some() {
-            self.raise_view_slot(key.slot);
+            self.raise_view_slot(key.slot, tree);
         }
         let is_expired = key.slot < self.get_window_start();
         if is_expired {
             self.load_epoch(self.parameters.get_epoch(key.slot));
         }
+        self.convert_to_group(key, tree);
         let group = self.groups.entry(key).or_insert_with(|| {
             if node.is_none() {
                 self.waiting.entry(key.root).or_default().push(key);
@@ -232,12 +255,13 @@ impl VoteStore {
 
     /// Counts the votes for `root` that its block or payload has made eligible.
     pub fn resolve_waiting(&mut self, root: Root, tree: &BlockTree) {
+        self.resolve_sparse_votes(root, tree);
         for key in self.waiting.remove(&root).unwrap_or_default() {
             match check_eligibility(&key, tree) {
                 Eligibility::Waiting => self.waiting.entry(root).or_default().push(key),
                 Eligibility::Never => drop(self.groups.remove(&key)),
                 Eligibility::Eligible(node) => {
-                    self.raise_view_slot(key.slot);
+                    self.raise_view_slot(key.slot, tree);
                     let window_start = self.get_window_start();
                     if key.slot < window_start {
                         self.load_epoch(self.parameters.get_epoch(key.slot));
@@ -255,7 +279,7 @@ impl VoteStore {
 
     /// Counts the votes of the view slot itself, for a duty at a later slot, until the returned log
     /// is passed to [`LatestVotes::revert`].
-    pub fn apply_view_slot_votes(&mut self) -> UndoLog {
+    pub fn apply_view_slot_votes(&mut self, tree: &BlockTree) -> UndoLog {
         let mut undo_log = UndoLog::new();
         for (key, group) in self.groups.range(get_key_range(self.view_slot..self.view_slot + 1)) {
             let Some(node) = group.node else { continue };
@@ -265,6 +289,7 @@ impl VoteStore {
                 self.latest.apply(target, members, positions.as_slice(), Some(&mut undo_log));
             });
         }
+        self.apply_sparse_votes(self.view_slot..self.view_slot + 1, tree, Some(&mut undo_log));
         undo_log
     }
 
@@ -278,7 +303,9 @@ impl VoteStore {
         finalized_slot: Slot,
         mut recount_end_slot: Slot,
     ) {
-        let mut view_slot = tree.get_highest_slot();
+        let (sparse_end_slot, sparse_slot) = self.prune_sparse_votes(tree, finalized_slot);
+        recount_end_slot = recount_end_slot.max(sparse_end_slot);
+        let mut view_slot = tree.get_highest_slot().max(sparse_slot);
         self.waiting.clear();
         self.stale_slots.extend(self.corrections.keys());
         let mut prune_groups = |store: &mut Self| {
@@ -297,11 +324,12 @@ impl VoteStore {
             while let Some((&epoch, _)) = self.spilled_epochs.range(window_epoch..).next() {
                 self.load_epoch(epoch);
             }
+            self.has_reopened_expired_votes |= self.get_window_start() < old_window_start;
             self.refresh_groups(self.get_window_start()..old_window_start);
         }
         self.latest.prune(recount_end_slot, new_indices);
         self.apply_spilled_groups(recount_end_slot.min(self.view_slot));
-        self.apply_groups(0..recount_end_slot.min(self.view_slot));
+        self.apply_groups(0..recount_end_slot.min(self.view_slot), tree);
     }
 
     /// Prunes `groups`. Returns the slot after the last removed vote, and the highest slot of an
@@ -343,7 +371,7 @@ impl VoteStore {
         self.parameters.get_start_slot(self.parameters.get_epoch(self.view_slot).saturating_sub(1))
     }
 
-    pub fn raise_view_slot(&mut self, slot: Slot) {
+    pub fn raise_view_slot(&mut self, slot: Slot, tree: &BlockTree) {
         if slot <= self.view_slot {
             return;
         }
@@ -354,6 +382,7 @@ impl VoteStore {
             for (_, group) in sort_by_committee(&self.groups, old_window_start..window_start) {
                 group.expire_gossip(window_start, &mut self.latest);
             }
+            self.expire_sparse_votes(old_window_start..window_start, tree);
             self.drop_excess_groups(old_window_start..window_start);
             self.refresh_groups(old_window_start..window_start);
             let keys = self.groups.range(get_key_range(old_window_start..window_start));
@@ -362,14 +391,15 @@ impl VoteStore {
             epochs.dedup();
             epochs.into_iter().for_each(|epoch| self.load_epoch(epoch));
         }
-        self.apply_groups(old_view_slot..slot);
+        self.apply_groups(old_view_slot..slot, tree);
     }
 
-    fn apply_groups(&mut self, slots: Range<Slot>) {
+    fn apply_groups(&mut self, slots: Range<Slot>, tree: &BlockTree) {
         let window_start = self.get_window_start();
-        for (key, group) in sort_by_committee(&self.groups, slots) {
+        for (key, group) in sort_by_committee(&self.groups, slots.clone()) {
             group.apply_counted(key, window_start, &mut self.latest);
         }
+        self.apply_sparse_votes(slots, tree, None);
     }
 
     /// Applies `MAX_EXPIRED_GROUPS_PER_SLOT` to `slots`, whose gossip has expired.
@@ -383,9 +413,8 @@ impl VoteStore {
             .collect();
         ranks.sort_unstable();
         let slot_ranks = ranks.chunk_by(|left, right| left.0 == right.0);
-        for (_, _, key) in
-            slot_ranks.flat_map(|ranks| ranks.iter().skip(MAX_EXPIRED_GROUPS_PER_SLOT))
-        {
+        let kept_count = self.spill.get_expired_group_limit();
+        for (_, _, key) in slot_ranks.flat_map(|ranks| ranks.iter().skip(kept_count)) {
             self.drop_group(key);
         }
     }
@@ -395,6 +424,7 @@ impl VoteStore {
         let groups = self.groups.range(get_key_range(slot..slot.saturating_add(1)));
         let groups = groups.filter(|(_, group)| group.node.is_none() && !group.has_inclusions());
         Vec::from_iter(groups.map(|(key, _)| *key)).iter().for_each(|key| self.drop_group(key));
+        self.sparse.retain_groups(slot..slot.saturating_add(1), |_, is_eligible| is_eligible);
     }
 
     /// The group of `key` must not count.

@@ -2,6 +2,8 @@
 //! supports no node, and the caller may drop its further votes in any order. The digest therefore
 //! covers that it is saturated, and not its votes.
 
+use std::collections::BTreeMap;
+
 use cassowary_types::hash::hash_parts;
 use cassowary_types::{Root, Slot};
 
@@ -10,10 +12,17 @@ use crate::digest::SetDigest;
 use crate::limits::SATURATING_BRANCH_COUNT;
 use crate::positions::PositionSet;
 
-/// Returns the positions that are in at least `SATURATING_BRANCH_COUNT` of `sets`.
-fn find_saturated_positions<'a>(sets: impl Iterator<Item = &'a PositionSet>) -> PositionSet {
-    // `levels[i]` has the positions that are in more than `i` sets.
-    let mut levels: [PositionSet; SATURATING_BRANCH_COUNT] = Default::default();
+/// Returns the positions that have at least `SATURATING_BRANCH_COUNT` votes: one for each of `sets` that
+/// contains it, and its entry of `other_counts`.
+fn find_saturated_positions<'a>(
+    sets: impl Iterator<Item = &'a PositionSet>,
+    other_counts: &[u8],
+) -> PositionSet {
+    // `levels[i]` has the positions with more than `i` votes.
+    let mut levels: [PositionSet; SATURATING_BRANCH_COUNT] = std::array::from_fn(|level| {
+        let positions = 0..other_counts.len();
+        PositionSet::from_positions(positions.filter(|it| usize::from(other_counts[*it]) > level))
+    });
     for set in sets {
         for index in (1..SATURATING_BRANCH_COUNT).rev() {
             let repeated = set.filter_words(|word_index| levels[index - 1].get_word(word_index));
@@ -39,29 +48,45 @@ impl VoteStore {
         digest
     }
 
-    /// Returns the summand that replaces the votes of the saturated validators of `slot` with their set.
-    fn compute_correction(&self, slot: Slot) -> Root {
+    /// Returns the part of the last `compute_view_digest` that is due to the votes of `slot`.
+    pub fn get_slot_digest(&self, slot: Slot) -> Root {
+        let mut digest = SetDigest::default();
+        let groups = self.groups.range(get_key_range(slot..slot.saturating_add(1)));
+        groups.for_each(|(_, group)| digest.insert(group.hash));
+        digest.insert(self.corrections.get(&slot).copied().unwrap_or_default());
+        digest.to_element()
+    }
+
+    /// Returns the summand that adds the sparse votes of `slot`, and replaces the votes of its saturated
+    /// validators with their set.
+    fn compute_correction(&mut self, slot: Slot) -> Root {
         let groups =
             self.groups.range(get_key_range(slot..slot + 1)).filter(|it| it.1.node.is_some());
-        if groups.clone().count() < SATURATING_BRANCH_COUNT {
+        let list_keys = self.sparse.iter_list_keys(slot..slot + 1);
+        let mut committees = BTreeMap::from_iter(list_keys.map(|(_, id)| (id, Vec::new())));
+        if committees.is_empty() && groups.clone().count() < SATURATING_BRANCH_COUNT {
             return Root::ZERO;
         }
-        let mut groups = Vec::from_iter(
-            groups
-                .map(|(key, group)| (key, group.hash, group.collect_counted_positions(key, slot))),
-        );
-        groups.sort_by_key(|(key, ..)| key.committee_id);
+        for (key, group) in groups {
+            let positions = group.collect_counted_positions(key, slot);
+            committees.entry(key.committee_id).or_default().push((key, group.hash, positions));
+        }
         let mut correction = SetDigest::default();
-        for groups in groups.chunk_by(|left, right| left.0.committee_id == right.0.committee_id) {
-            let saturated = find_saturated_positions(groups.iter().map(|it| &it.2));
+        for (committee_id, groups) in committees {
+            let sparse_counts = self.sparse.count_eligible_votes((slot, committee_id));
+            let saturated = find_saturated_positions(groups.iter().map(|it| &it.2), &sparse_counts);
+            correction.insert(self.sparse.update_digest((slot, committee_id), &saturated));
             for (key, hash, positions) in groups.iter().filter(|it| !it.2.is_disjoint(&saturated)) {
                 correction.remove(*hash);
                 correction.insert(key.hash_positions(&positions.compute_difference(&saturated)));
             }
             if !saturated.is_empty() {
-                let committee_id = groups[0].0.committee_id.as_slice();
-                let parts =
-                    [b"saturated", &slot.to_le_bytes()[..], committee_id, &saturated.encode()];
+                let parts = [
+                    b"saturated",
+                    &slot.to_le_bytes()[..],
+                    committee_id.as_slice(),
+                    &saturated.encode(),
+                ];
                 correction.insert(hash_parts(&parts));
             }
         }

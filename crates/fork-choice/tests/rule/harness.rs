@@ -53,6 +53,10 @@ impl Aggregate {
         pack_bits(self.positions.iter().map(|position| position - first_position))
     }
 
+    pub fn deliver_as_sparse(&self, fork_choice: &mut ForkChoice) {
+        fork_choice.add_sparse_vote(&self.to_vote(&self.pack_positions())).unwrap();
+    }
+
     fn to_vote<'a>(&self, bits: &'a [u8]) -> Vote<'a> {
         let &Self { slot, root, payload_present, .. } = self;
         let (committee, first_position) = (self.committee.clone(), self.get_first_position());

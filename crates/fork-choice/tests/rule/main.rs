@@ -9,4 +9,5 @@ mod old_forks;
 mod oracle;
 mod properties;
 mod scenarios;
+mod sparse_votes;
 mod spilling;

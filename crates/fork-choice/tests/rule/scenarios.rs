@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use cassowary_fork_choice::{
     Block, BlockOutcome, BlockStatus, Committee, ForkChoice, ForkChoiceError, ListCommittee,
-    MAX_DEFERRED_VOTE_GROUPS, MAX_UNKNOWN_PAYLOAD_ROOTS, Parameters, Vote,
+    MAX_DEFERRED_VOTE_GROUPS, MAX_SPARSE_VOTER_COUNT, MAX_UNKNOWN_PAYLOAD_ROOTS, Parameters, Vote,
 };
 use cassowary_types::PayloadStatus::{self, Empty, Full};
 use cassowary_types::{Checkpoint, Root, Slot, ValidatorIndex};
@@ -16,6 +16,7 @@ use rand::seq::SliceRandom;
 use rand_xoshiro::Xoshiro256PlusPlus;
 
 use crate::harness::{Aggregate, Message, Network, make_genesis_anchor, make_root};
+use crate::spilling::start_spilling;
 
 /// With equal balances, the boost equals 4 votes.
 const VALIDATOR_COUNT: usize = 320;
@@ -391,6 +392,7 @@ fn a_block_with_a_malformed_vote_changes_nothing() {
 #[test]
 fn expired_votes_for_many_old_blocks_are_bounded_per_slot() {
     let (mut flooded, mut unflooded) = (Scenario::new(), Scenario::new());
+    flooded.fork_choice = start_spilling(&flooded.network, &Arc::default(), 8);
     let blocks = (1..=40).map(|slot| make_block(slot, slot, slot - 1, Empty));
     flooded.deliver(blocks.clone());
     flooded.deliver((1..=40).map(|number| make_vote(41, number, Empty, 0..number as usize)));
@@ -400,6 +402,36 @@ fn expired_votes_for_many_old_blocks_are_bounded_per_slot() {
     assert_eq!(flooded.fork_choice.get_statistics().vote_group_count, 16);
     unflooded.deliver(blocks.chain([make_block(200, 200, 40, Empty)]));
     assert_eq!(flooded.fork_choice.get_view_digest(), unflooded.fork_choice.get_view_digest());
+}
+
+#[test]
+fn sparse_votes_take_no_group_until_their_branch_has_many_voters() {
+    let [mut sparse, mut expected] = [(); 2].map(|()| Scenario::new());
+    let mut add_votes = |number, voters: Range<usize>| {
+        for scenario in [&mut sparse, &mut expected] {
+            scenario
+                .deliver([make_block(number, number, 0, Empty), make_block(999, 302, 0, Empty)]);
+        }
+        make_aggregate(301, number, Empty, voters.clone())
+            .deliver_as_sparse(&mut sparse.fork_choice);
+        expected.deliver([make_vote(301, number, Empty, voters)]);
+        let [sparse, expected] = [&mut sparse, &mut expected].map(|it| {
+            let weights =
+                it.fork_choice.dump_tree(|checkpoint| it.network.load_balances(checkpoint));
+            let group_count = it.fork_choice.get_statistics().vote_group_count;
+            (
+                (weights, it.fork_choice.get_view_digest()),
+                (group_count, it.fork_choice.count_sparse_votes()),
+            )
+        });
+        assert_eq!(sparse.0, expected.0);
+        sparse.1
+    };
+    for number in 1..=300 {
+        assert_eq!(add_votes(number, number as usize..number as usize + 1), (0, number as usize));
+    }
+    assert_eq!(add_votes(1, 0..MAX_SPARSE_VOTER_COUNT), (0, 299 + MAX_SPARSE_VOTER_COUNT));
+    assert_eq!(add_votes(1, 310..311), (1, 299));
 }
 
 #[test]

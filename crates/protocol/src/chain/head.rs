@@ -41,6 +41,11 @@ impl Chain {
         while let Some(checkpoint) = self.fork_choice.get_restart_checkpoint() {
             self.restart_fork_choice(checkpoint)?;
         }
+        // Which expired votes are left depends on the order of messages. Only those of the pools can be
+        // passed on to peers, so only they count again.
+        if self.fork_choice.has_reopened_expired_votes() {
+            self.restart_fork_choice(self.fork_choice.get_finalized())?;
+        }
         if std::mem::take(&mut self.has_lost_votes) {
             restore_votes(self)?;
         }

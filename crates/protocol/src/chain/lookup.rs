@@ -147,7 +147,7 @@ impl Chain {
     }
 
     /// Returns whether the head's chain has `shuffling`, and so the same proposers in its epoch.
-    pub(super) fn is_head_shuffling(&self, shuffling: &Shuffling) -> bool {
+    pub(crate) fn is_head_shuffling(&self, shuffling: &Shuffling) -> bool {
         let (head_root, epoch) = (self.get_head().root, shuffling.get_epoch());
         let block = self.tree.get_ancestor(head_root, get_start_slot(epoch + 1));
         let own = block.and_then(|block| block.get_shuffling(epoch));

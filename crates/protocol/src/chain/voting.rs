@@ -3,12 +3,14 @@
 use std::sync::Arc;
 
 use cassowary_fork_choice::{
-    self as fork_choice, AnchorBlock, BlockWeights, ForkChoice, SpillOptions, Vote,
+    self as fork_choice, AnchorBlock, BlockWeights, ForkChoice, ForkChoiceError, SpillOptions,
+    SpillStore, Vote,
 };
 use cassowary_state::Shuffling;
 use cassowary_storage::StorageError;
 use cassowary_types::{
-    Attestation, Checkpoint, Gwei, Head, PayloadAttestation, Root, Slot, ValidatorIndex, get_epoch,
+    Attestation, Checkpoint, Gwei, Head, PayloadAttestation, PositionSet, Root, Slot,
+    ValidatorIndex, get_epoch,
 };
 
 use super::limits::MAX_OVERDUE_BLOCKS;
@@ -75,6 +77,38 @@ impl Chain {
         let root = attestation.data.beacon_block_root;
         let shuffling = self.get_shuffling(root, get_epoch(attestation.data.slot))?;
         self.insert_vote(attestation, &shuffling)
+    }
+
+    /// Returns the signers of a verified vote for a held block that could change a head or a digest. A
+    /// signer has one limit for its eligible votes and one for the others.
+    pub(crate) fn find_unsaturated_signers(
+        &self,
+        attestation: &Attestation,
+        shuffling: &Shuffling,
+    ) -> Result<PositionSet, LookupError> {
+        let data = &attestation.data;
+        let is_eligible = self.is_vote_eligible(data.beacon_block_root, data.payload_present);
+        let has_same_limit = |root, is_full| self.is_vote_eligible(root, is_full) == is_eligible;
+        let vote = convert_vote(attestation, shuffling);
+        Ok(self.fork_choice.find_unsaturated_positions(&vote, has_same_limit)?)
+    }
+
+    pub(crate) fn is_vote_eligible(&self, root: Root, payload_present: bool) -> bool {
+        self.is_connected(root) && (!payload_present || self.has_payload(root))
+    }
+
+    /// Like `insert_vote`, through `ForkChoice::add_sparse_vote`. Returns whether the vote is new.
+    pub(crate) fn insert_sparse_vote(
+        &mut self,
+        attestation: &Attestation,
+        shuffling: &Shuffling,
+    ) -> Result<bool, LookupError> {
+        self.insert_gossip(attestation, shuffling, ForkChoice::add_sparse_vote)
+    }
+
+    /// Returns a store for data that is lost when the chain is opened again.
+    pub(crate) fn get_spill_store(&self) -> &dyn SpillStore {
+        &*self.tree.spill
     }
 
     /// See `ForkChoice::drop_waiting_votes`.
@@ -149,12 +183,21 @@ impl Chain {
         attestation: &Attestation,
         shuffling: &Shuffling,
     ) -> Result<(), LookupError> {
-        if self.has_block(attestation.data.beacon_block_root)
-            && self.fork_choice.add_vote(&convert_vote(attestation, shuffling))?
-        {
+        self.insert_gossip(attestation, shuffling, ForkChoice::add_vote).map(drop)
+    }
+
+    fn insert_gossip(
+        &mut self,
+        attestation: &Attestation,
+        shuffling: &Shuffling,
+        add_vote: fn(&mut ForkChoice, &Vote) -> Result<bool, ForkChoiceError>,
+    ) -> Result<bool, LookupError> {
+        let is_new = self.has_block(attestation.data.beacon_block_root)
+            && add_vote(&mut self.fork_choice, &convert_vote(attestation, shuffling))?;
+        if is_new {
             self.unfold_named_blocks();
             self.fold_if_due(MAX_OVERDUE_BLOCKS);
         }
-        Ok(())
+        Ok(is_new)
     }
 }

@@ -16,6 +16,7 @@ use super::scheduler::Offer;
 use super::start_search::{Probe, StartSearch};
 use crate::chain::{Chain, MissingPayload};
 use crate::import::Importer;
+use crate::votes::RepairCursors;
 
 /// One in this many votes of the current slot may be late or in transit when a status is sent.
 const IN_TRANSIT_VOTE_DIVISOR: u32 = 16;
@@ -67,6 +68,7 @@ pub struct Claims {
     last_damaged_block: Option<(Slot, Root)>,
     /// For `Status::add_leaf_page` in the answers to the peer.
     pub leaf_cursor: Option<(Slot, Root)>,
+    pub vote_cursors: RepairCursors,
 }
 
 impl Claims {

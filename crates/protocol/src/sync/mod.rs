@@ -347,7 +347,10 @@ impl Sync {
                 return self.server.begin_read(request, read);
             }
             ChainRequest::Votes(slots) => {
-                Ok(server::serve_votes(&importer.chain, &importer.pools, slots))
+                let mut new_cursors = Default::default();
+                let claims = self.claims.get_mut(&request.peer);
+                let cursors = claims.map_or(&mut new_cursors, |claims| &mut claims.vote_cursors);
+                Ok(server::serve_votes(&importer.chain, &importer.pools, slots, cursors))
             }
         };
         self.server.send_response(&request, result, context);

@@ -14,7 +14,7 @@ use super::limits::*;
 use super::messages::{BlocksRequest, Body, ChainRequest, SlotVotes};
 use crate::chain::{Chain, SyncMode};
 use crate::import::Context;
-use crate::votes::Pools;
+use crate::votes::{Pools, RepairCursors};
 
 /// Charged for each response beside its bytes, since an empty one takes time too.
 const RESPONSE_OVERHEAD_BYTES: usize = 16 * 1024;
@@ -199,10 +199,15 @@ pub fn prepare_payload_read(chain: &Chain, roots: &[Root]) -> impl Fn() -> Respo
     move || Ok(encode_bodies(take_prefix(roots.iter().filter_map(&read_payload))))
 }
 
-pub fn serve_votes(chain: &Chain, pools: &Pools, slots: &[Slot]) -> Bytes {
+pub fn serve_votes(
+    chain: &Chain,
+    pools: &Pools,
+    slots: &[Slot],
+    cursors: &mut RepairCursors,
+) -> Bytes {
     let prefix = take_prefix(slots.iter().map(|slot| {
         let mut votes = SlotVotes::default();
-        for (topic, body) in pools.get_repair_messages(chain, *slot) {
+        for (topic, body) in pools.get_repair_messages(chain, *slot, cursors) {
             _ = match topic {
                 Topic::PtcVote => votes.ptc_votes.push(body.into()),
                 _ => votes.aggregates.push(body.into()),

@@ -6,14 +6,15 @@ use std::ops::{RangeBounds, RangeInclusive};
 
 use cassowary_fork_choice::{MAX_VOTES_PER_VALIDATOR_SLOT, SATURATING_BRANCH_COUNT};
 use cassowary_state::Shuffling;
-use cassowary_types::{Attestation, AttestationData, PositionSet, Root, SignatureScheme, Slot};
+use cassowary_storage::StorageError;
+use cassowary_types::{AttestationData, PositionSet, Root, SignatureScheme, Slot};
 
 use super::aggregate::{Aggregate, AggregateSet};
 use super::limits::{
     MAX_BYTES_PER_SIGNER, MAX_EVIDENCE_GROUPS_PER_SLOT, MAX_FORWARDED_VOTES, MAX_SLOT_VOTE_BYTES,
     MAX_UNCOMPACTED_BYTES, MAX_VOTE_SLOTS,
 };
-use super::outcome::{Validation, check_limit, count_limit_drop};
+use super::outcome::{Validation, check_limit, count_limit_drop, to_outcome};
 use super::overflow::OverflowVotes;
 use super::verify::VoteContext;
 use crate::chain::Chain;
@@ -36,14 +37,12 @@ struct SlotVotes {
     overflow: OverflowVotes,
 }
 
-/// What an aggregate added to the pool.
+/// What an aggregate adds to the pool.
 #[derive(Debug)]
 pub struct Insertion {
     pub new_signers: PositionSet,
     /// False if both sides of each new signer's conflict have been forwarded before.
     pub is_forwarded: bool,
-    /// Whether the votes belong to `OverflowVotes`.
-    pub is_overflow: bool,
 }
 
 #[derive(Debug, Default)]
@@ -67,13 +66,12 @@ pub fn evict_excess_slot<Votes>(
     Some(slot)
 }
 
-pub fn get_branch(data: &AttestationData) -> (Root, bool) {
+fn get_branch(data: &AttestationData) -> (Root, bool) {
     (data.beacon_block_root, data.payload_present)
 }
 
-pub fn is_eligible(chain: &Chain, data: &AttestationData) -> bool {
-    let root = data.beacon_block_root;
-    chain.is_connected(root) && (!data.payload_present || chain.has_payload(root))
+fn is_eligible(chain: &Chain, data: &AttestationData) -> bool {
+    chain.is_vote_eligible(data.beacon_block_root, data.payload_present)
 }
 
 impl AttestationPool {
@@ -92,48 +90,51 @@ impl AttestationPool {
         self.slots.range(slots).flat_map(|(_, votes)| &votes.groups)
     }
 
-    /// Yields every vote that fork choice has received. Overflow votes have no signature.
-    pub fn iter_counted_votes(&self) -> impl Iterator<Item = (Attestation, &Shuffling)> {
-        let pooled_votes = self.iter_groups(..).flat_map(|(data, group)| {
-            let parts = group.aggregates.get_parts().iter();
-            parts.filter_map(|part| Some((part.to_attestation(*data)?, &group.shuffling)))
-        });
-        pooled_votes.chain(self.slots.values().flat_map(|votes| votes.overflow.iter_votes()))
+    pub fn get_overflow(&self, slot: Slot) -> Option<&OverflowVotes> {
+        self.slots.get(&slot).map(|votes| &votes.overflow).filter(|it| it.count_signers() > 0)
+    }
+
+    /// Gives every held vote to a `chain` whose fork choice has restarted.
+    pub fn restore_votes(&self, chain: &mut Chain) -> Result<(), StorageError> {
+        for votes in self.slots.values() {
+            for (data, group) in &votes.groups {
+                let parts = group.aggregates.get_parts().iter();
+                for vote in parts.filter_map(|part| part.to_attestation(*data)) {
+                    to_outcome(chain.insert_vote(&vote, &group.shuffling).map_err(Into::into))?;
+                }
+            }
+            votes.overflow.restore_votes(chain)?;
+        }
+        Ok(())
     }
 
     pub fn get_size_bytes(&self) -> usize {
         self.slots.values().map(|votes| votes.size_bytes).sum()
     }
 
-    /// Returns what `aggregate` would add, or ignores it because of a limit.
+    /// Returns what `aggregate` would add, or ignores it because of a signer's limit. Returns `None` if
+    /// it can only be an overflow vote.
     pub fn validate(
         &self,
         chain: &Chain,
         context: &VoteContext,
         aggregate: &Aggregate,
-    ) -> Validation<Insertion> {
+    ) -> Validation<Option<Insertion>> {
         let Some(votes) = self.slots.get(&context.data.slot) else {
-            return Ok(Insertion {
+            return Ok(Some(Insertion {
                 new_signers: aggregate.signers.clone(),
                 is_forwarded: true,
-                is_overflow: false,
-            });
+            }));
         };
-        let (new_signers, group_bytes) = match votes.groups.get(&context.data) {
-            Some(group) => {
-                let positions = aggregate.signers.iter_difference(group.aggregates.get_signers());
-                (PositionSet::from_positions(positions), 0)
-            }
-            None => (aggregate.signers.clone(), GROUP_OVERHEAD_BYTES),
-        };
-        let allowed_bytes = new_signers.count_members() * MAX_BYTES_PER_SIGNER;
-        let is_dense = aggregate.get_size_bytes() + group_bytes <= allowed_bytes;
-        if votes.size_bytes >= MAX_SLOT_VOTE_BYTES && !is_dense {
-            votes.overflow.validate(chain, context, &new_signers)?;
-            return Ok(Insertion { new_signers, is_forwarded: true, is_overflow: true });
+        if !votes.has_capacity(chain, context, aggregate) {
+            return Ok(None);
         }
+        let new_signers = match votes.groups.get(&context.data) {
+            Some(group) => aggregate.signers.compute_difference(group.aggregates.get_signers()),
+            None => aggregate.signers.clone(),
+        };
         let is_forwarded = votes.check_equivocations(chain, context, &new_signers)?;
-        Ok(Insertion { new_signers, is_forwarded, is_overflow: false })
+        Ok(Some(Insertion { new_signers, is_forwarded }))
     }
 
     /// Adds an aggregate that passed `validate`.
@@ -151,9 +152,8 @@ impl AttestationPool {
         }
     }
 
-    /// Adds the new signers of an `Insertion` with `is_overflow`.
-    pub fn insert_overflow(&mut self, context: &VoteContext, signers: &PositionSet) {
-        self.slots.entry(context.data.slot).or_default().overflow.insert(context, signers);
+    pub fn get_or_insert_overflow(&mut self, slot: Slot) -> &mut OverflowVotes {
+        &mut self.slots.entry(slot).or_default().overflow
     }
 
     /// See `evict_excess_slot`.
@@ -192,6 +192,30 @@ impl AttestationPool {
 }
 
 impl SlotVotes {
+    /// A full slot still takes an aggregate that a block on the head could gain much from. Only a
+    /// signer's first vote counts for that, so the excess is at most `MAX_BYTES_PER_SIGNER` a member.
+    fn has_capacity(&self, chain: &Chain, context: &VoteContext, aggregate: &Aggregate) -> bool {
+        if self.size_bytes < MAX_SLOT_VOTE_BYTES {
+            return true;
+        }
+        let group_bytes =
+            usize::from(!self.groups.contains_key(&context.data)) * GROUP_OVERHEAD_BYTES;
+        let min_signer_count =
+            (aggregate.get_size_bytes() + group_bytes).div_ceil(MAX_BYTES_PER_SIGNER);
+        if aggregate.signers.count_members() < min_signer_count
+            || !chain.is_head_shuffling(&context.shuffling)
+        {
+            return false;
+        }
+        let mut known_signers = PositionSet::default();
+        for group in
+            self.groups.values().filter(|it| it.shuffling.get_id() == context.shuffling.get_id())
+        {
+            known_signers.insert_all(group.aggregates.get_signers());
+        }
+        aggregate.signers.count_difference(&known_signers) >= min_signer_count
+    }
+
     fn compact_groups(&mut self, scheme: SignatureScheme) {
         self.size_bytes = 0;
         for group in self.groups.values_mut() {

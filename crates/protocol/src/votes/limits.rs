@@ -16,8 +16,10 @@ pub const MAX_SLOT_VOTE_BYTES: usize = 256 * 1024;
 pub const MAX_UNCOMPACTED_BYTES: usize = 96 * 1024;
 /// Bytes that an aggregate may cost per new signer once `MAX_SLOT_VOTE_BYTES` is reached.
 pub const MAX_BYTES_PER_SIGNER: usize = 16;
-/// Branches with overflow votes in one slot, at up to one bit per committee member each.
-pub const MAX_OVERFLOW_BRANCHES: usize = 32;
+/// Overflow votes of one slot that are written to disk together.
+pub const OVERFLOW_PAGE_BYTES: usize = 16 * 1024;
+/// Pages of one slot's overflow votes in one response to a peer.
+pub const MAX_REPAIR_PAGE_COUNT: usize = 128;
 /// The two sides of a conflict.
 pub const MAX_FORWARDED_VOTES: usize = 2;
 /// Age, from the view slot, at which a slot's aggregates are merged.

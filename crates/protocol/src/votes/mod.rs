@@ -43,7 +43,7 @@ use cassowary_types::{
 };
 
 pub(crate) use self::aggregate::Aggregate;
-use self::attestations::AttestationPool;
+use self::attestations::{AttestationPool, Insertion};
 use self::batch::VoteVerifier;
 pub(crate) use self::batch::is_batched;
 pub use self::bids::BidParent;
@@ -59,7 +59,7 @@ pub use self::outcome::GossipOutcome;
 use self::outcome::{Validation, ignore_unless, reject_unless, to_outcome};
 use self::presence::PresencePool;
 pub use self::presence::{PresenceData, PresenceMessage, is_presence};
-pub use self::repair::SlotDigest;
+pub use self::repair::{RepairCursors, SlotDigest};
 pub(crate) use self::samples::SlotSigners;
 use self::seats::{PtcPool, SyncPool};
 use self::slasher::{Slasher, find_evidence};
@@ -230,28 +230,37 @@ impl Pools {
         verified_shuffling_id: Option<Root>,
     ) -> Validation {
         let data = &attestation.data;
-        let aggregate = read_aggregate(attestation)?;
+        let (aggregate, first_counted_slot) =
+            (read_aggregate(attestation)?, self.get_first_counted_slot());
         ignore_unless(!self.attestations.has_signers(data, &aggregate.signers))?;
         let context = self.contexts.validate_data(chain, data)?;
         let committee = chain.get_committee_within_budget(&context.shuffling, data.slot)?;
         reject_unless(attestation.fits_committee(committee.len()), "a position is too large")?;
         // Anyone can replay a valid vote that a limit drops, so the limits precede the signature.
         let insertion = self.attestations.validate(chain, context, &aggregate)?;
+        let new_signers = match &insertion {
+            Some(insertion) => insertion.new_signers.clone(),
+            None => {
+                ignore_unless(data.slot >= first_counted_slot)?;
+                chain.find_unsaturated_signers(attestation, &context.shuffling)?
+            }
+        };
+        ignore_unless(!new_signers.is_empty())?;
         let is_signed = verified_shuffling_id == Some(context.shuffling.get_id())
             || self.verifier.check_signature(chain, &committee, context.signing_root, &aggregate);
         reject_unless(is_signed, "the aggregate's signature is invalid")?;
-        chain.add_vote(attestation)?;
 
-        let validators: Vec<_> = insertion.new_signers.iter().map(|it| committee[it]).collect();
+        let validators: Vec<_> = new_signers.iter().map(|it| committee[it]).collect();
         self.local_signatures.add_signers(
             data.slot,
             DutyMessage::Vote(*data),
             validators.iter().copied(),
         );
-        if insertion.is_overflow {
-            self.attestations.insert_overflow(context, &insertion.new_signers);
-            return Ok(());
-        }
+        let Some(Insertion { is_forwarded, .. }) = insertion else {
+            let overflow = self.attestations.get_or_insert_overflow(data.slot);
+            return overflow.insert(chain, attestation, &context.shuffling, new_signers);
+        };
+        chain.add_vote(attestation)?;
         let has_offenders = self.slasher.record_votes(data, &validators);
         let scheme = chain.get_config().signature_scheme;
         self.attestations.insert(context, aggregate, scheme);
@@ -263,7 +272,7 @@ impl Pools {
         if has_offenders {
             self.collect_evidence(chain);
         }
-        ignore_unless(insertion.is_forwarded)
+        ignore_unless(is_forwarded)
     }
 
     /// Searches the pool for the votes of a few detected offenders. The others wait for a later call.

@@ -1,14 +1,20 @@
 //! The limits on votes leave nodes that received the same votes with the same view.
 
-use cassowary_state::BlockOptions;
-use cassowary_types::AttestationData;
+use cassowary_state::{BlockOptions, BuiltBlock};
+use cassowary_types::{AttestationData, PayloadStatus};
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{RngExt, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus;
 
+use super::limits::MAX_SLOT_VOTE_BYTES;
 use super::tests::{Fixture, sign_vote};
 use super::*;
 
+/// Repairs `slot` in both directions with one response each.
 fn exchange_votes(nodes: &mut [Fixture; 2], slot: Slot) {
     for (source, destination) in [(0, 1), (1, 0)] {
-        for (topic, bytes) in nodes[source].pools.get_repair_messages(&nodes[source].chain, slot) {
+        let Fixture { pools, chain, .. } = &nodes[source];
+        for (topic, bytes) in pools.get_repair_messages(chain, slot, &mut RepairCursors::new()) {
             nodes[destination].submit_bytes(topic, &bytes);
         }
     }
@@ -21,7 +27,7 @@ fn deliver_in_both_orders(
 ) -> [Fixture; 2] {
     let mut nodes = [false, true].map(|is_reversed| {
         let mut fixture = Fixture::new(256, 0);
-        let parent_status = cassowary_types::PayloadStatus::Empty;
+        let parent_status = PayloadStatus::Empty;
         let options = BlockOptions { participation: 0.0, parent_status, ..Default::default() };
         let blocks =
             Vec::from_iter((0..13).map(|_| fixture.builder.build_block(&options).unwrap()));
@@ -153,7 +159,6 @@ fn aggregated_votes_for_one_branch_do_not_hide_a_conflicting_vote() {
 }
 
 #[test]
-#[should_panic(expected = "the heads differ")]
 fn vote_counts_in_a_full_slot_with_votes_for_over_32_other_branches() {
     let (mut nodes, [_, losing_data]) = create_nodes_with_tie();
     let mut flood = build_overlapping_flood(&nodes[0]);
@@ -164,4 +169,216 @@ fn vote_counts_in_a_full_slot_with_votes_for_over_32_other_branches() {
     }
     let vote = sign_positions(&nodes[0], losing_data, &[2000]);
     check_both_orders(&mut nodes, &vote, &flood);
+}
+
+fn assert_equal_views(nodes: &mut [Fixture; 2], context: &str) {
+    let [first, second] = nodes.each_mut().map(|node| {
+        let blocks = node.chain.dump_fork_choice().unwrap().into_iter();
+        let weights = Vec::from_iter(blocks.map(|it| (it.weight, it.empty_weight, it.full_weight)));
+        (node.chain.get_head(), node.get_view_digest(), weights)
+    });
+    assert_eq!((first.0, first.1), (second.0, second.1), "{context}");
+    assert!(first.2 == second.2, "the weights differ: {context}");
+}
+
+#[test]
+fn overflow_vote_that_gossip_has_lost_is_repaired() {
+    let (mut nodes, [_, losing_data]) = create_nodes_with_tie();
+    let flood = build_overlapping_flood(&nodes[0]);
+    for node in &mut nodes {
+        flood.iter().for_each(|vote| _ = node.submit(Topic::Aggregate, vote));
+    }
+    let get_digests =
+        |nodes: &mut [Fixture; 2]| nodes.each_mut().map(|it| it.pools.get_digests(&it.chain));
+    assert_eq!(nodes[0].submit_vote(losing_data, 2000..2001), GossipOutcome::Accept);
+    let [first, second] = get_digests(&mut nodes);
+    assert_ne!(first, second);
+    exchange_votes(&mut nodes, 42);
+    assert_equal_views(&mut nodes, "after the repair");
+    assert_eq!(nodes[1].chain.get_head().root, losing_data.beacon_block_root);
+    let [first, second] = get_digests(&mut nodes);
+    assert_eq!(first, second);
+}
+
+/// Returns two nodes with 40 blocks whose payloads they lack, those blocks, and the data of a vote in
+/// slot 42 for each of their 80 branches.
+fn create_nodes_without_payloads() -> ([Fixture; 2], Vec<BuiltBlock>, Vec<AttestationData>) {
+    let mut nodes = [(); 2].map(|()| Fixture::new(65_536, 0));
+    let options = BlockOptions {
+        participation: 0.0,
+        parent_status: PayloadStatus::Empty,
+        ..Default::default()
+    };
+    let blocks = Vec::from_iter((0..40).map(|_| nodes[0].builder.build_block(&options).unwrap()));
+    nodes[1].builder = nodes[0].builder.clone();
+    for node in &mut nodes {
+        blocks
+            .iter()
+            .for_each(|it| _ = node.chain.import_block(it.block.clone(), 40, true).unwrap());
+        // Votes count from the next view slot on.
+        node.submit_vote(AttestationData { slot: 43, ..node.build_data() }, 0..1);
+    }
+    let branches = blocks.iter().flat_map(|built| [(built.root, false), (built.root, true)]);
+    let data = Vec::from_iter(branches.map(|(beacon_block_root, payload_present)| {
+        let target = nodes[0].chain.get_checkpoint(beacon_block_root, 1).unwrap();
+        AttestationData {
+            slot: 42,
+            beacon_block_root,
+            payload_present,
+            target,
+            ..nodes[0].build_data()
+        }
+    }));
+    (nodes, blocks, data)
+}
+
+/// Returns votes that exceed the bytes of their slot, and the limits of some of their signers.
+fn build_random_flood(
+    node: &Fixture,
+    data: &[AttestationData],
+    rng: &mut Xoshiro256PlusPlus,
+) -> Vec<Attestation> {
+    Vec::from_iter((0..2500).map(|_| {
+        let mut data = *data.choose(rng).unwrap();
+        if rng.random_bool(0.2) {
+            data.source.root = Root::repeat_byte(rng.random());
+        }
+        let positions = match rng.random_range(0..100) {
+            0 => Vec::from_iter(rng.random_range(0..100)..rng.random_range(100..400)),
+            1..20 => vec![rng.random_range(0..20)],
+            20..50 => vec![rng.random_range(0..20), rng.random_range(20..2048)],
+            _ => vec![rng.random_range(20..2048)],
+        };
+        sign_positions(node, data, &positions)
+    }))
+}
+
+#[test]
+fn order_of_votes_beyond_every_limit_changes_no_head_weight_or_digest() {
+    for seed in 0..6 {
+        let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
+        let (mut nodes, blocks, data) = create_nodes_without_payloads();
+        let mut votes = build_random_flood(&nodes[0], &data, &mut rng);
+        let (early_blocks, late_blocks) = blocks.split_at(rng.random_range(10..30));
+        let loss_probability = if seed % 2 == 0 { 0.0 } else { 0.1 };
+        for (index, node) in nodes.iter_mut().enumerate() {
+            early_blocks.iter().for_each(|it| _ = node.chain.import_payload(&it.envelope).unwrap());
+            votes.shuffle(&mut rng);
+            for vote in votes.iter().filter(|_| index == 0 || !rng.random_bool(loss_probability)) {
+                node.submit(Topic::Aggregate, vote);
+            }
+            assert!(node.pools.attestations.get_overflow(42).unwrap().count_signers() > 500);
+        }
+        if loss_probability > 0.0 {
+            exchange_votes(&mut nodes, 42);
+        }
+        assert_equal_views(&mut nodes, &format!("seed {seed}"));
+
+        // A payload can make a vote count that one node has dropped as its signer's fifth.
+        for node in &mut nodes {
+            late_blocks[..5]
+                .iter()
+                .for_each(|it| _ = node.chain.import_payload(&it.envelope).unwrap());
+            node.chain.update_head().unwrap();
+        }
+        (0..2).for_each(|_| exchange_votes(&mut nodes, 42));
+        assert_equal_views(&mut nodes, &format!("seed {seed}, with later payloads"));
+        let [first, second] = nodes.each_mut().map(|node| {
+            Vec::from_iter(node.pools.get_digests(&node.chain).iter().map(|it| it.digest))
+        });
+        assert_eq!(first, second, "seed {seed}");
+
+        let node = &mut nodes[0];
+        node.chain.adopt_finality(node.chain.get_finalized()).unwrap();
+        node.chain.update_head_with(|chain| node.pools.restore_votes(chain)).unwrap();
+        assert_equal_views(&mut nodes, &format!("seed {seed}, after a restart of fork choice"));
+    }
+}
+
+#[test]
+fn flood_of_a_whole_committee_stays_out_of_memory_and_is_repaired_in_pages() {
+    let (mut nodes, _, data) = create_nodes_without_payloads();
+    // Every member votes for 5 branches of each kind, each time beside a saturated, distant member.
+    for (position, number) in (1..2047).flat_map(|it| (0..10).map(move |number| (it, number))) {
+        let positions = if position < 1024 { [position, 2047] } else { [0, position] };
+        let vote = sign_positions(&nodes[0], data[(position + number) % 80], &positions);
+        nodes[0].submit(Topic::Aggregate, &vote);
+    }
+    let fork_choice = nodes[0].chain.get_fork_choice();
+    let vote_bytes = nodes[0].pools.get_vote_bytes();
+    assert!(vote_bytes < MAX_SLOT_VOTE_BYTES + 8192, "{vote_bytes} bytes");
+    assert!(fork_choice.count_sparse_votes() <= 8 * 2048);
+
+    let (mut cursors, mut response_count) = (RepairCursors::new(), 0);
+    while nodes[0].get_view_digest() != nodes[1].get_view_digest() {
+        let messages = nodes[0].pools.get_repair_messages(&nodes[0].chain, 42, &mut cursors);
+        assert!(messages.iter().map(|it| it.1.len()).sum::<usize>() < 3 * 1024 * 1024);
+        messages.iter().for_each(|(topic, bytes)| _ = nodes[1].submit_bytes(*topic, bytes));
+        response_count += 1;
+        assert!(response_count <= 5, "the repair does not end");
+    }
+    assert!(response_count > 1);
+    assert_equal_views(&mut nodes, "after the repair");
+}
+
+#[test]
+fn saturated_signers_make_no_aggregate_dense() {
+    let (mut nodes, _, data) = create_nodes_without_payloads();
+    for number in 0..1500 {
+        let source =
+            Checkpoint { epoch: 0, root: Root::left_padding_from(&u64::to_be_bytes(number)) };
+        let positions = Vec::from_iter((0..200).chain([500 + number as usize]));
+        let vote = sign_positions(&nodes[0], AttestationData { source, ..data[78] }, &positions);
+        assert_eq!(nodes[0].submit(Topic::Aggregate, &vote), GossipOutcome::Accept);
+    }
+    let vote_bytes = nodes[0].pools.get_vote_bytes();
+    assert!(vote_bytes < MAX_SLOT_VOTE_BYTES + 8192, "{vote_bytes} bytes");
+}
+
+/// One node gets a block of a far later slot, which expires the votes, and then finality that prunes it.
+#[test]
+fn expired_votes_count_equally_after_pruning_lowers_the_view_slot() {
+    for fork_slot in [250, 420] {
+        let mut nodes = [(); 2].map(|()| Fixture::new(2048, 0));
+        let fork_options =
+            BlockOptions { slot: Some(fork_slot), participation: 0.0, ..Default::default() };
+        let fork_block = nodes[0].builder.clone().build_block(&fork_options).unwrap();
+        let mut builder = nodes[0].builder.clone();
+        let mut blocks = Vec::new();
+        while builder.get_state().get_finalized_checkpoint().epoch == 0 {
+            nodes[0].builder = builder.clone();
+            let options = BlockOptions { participation: 0.75, ..Default::default() };
+            blocks.push(builder.build_block(&options).unwrap());
+        }
+        let (finalizing_block, slot) = (blocks.pop().unwrap(), blocks.len() as Slot);
+        // No block includes the votes of this slot.
+        let votes =
+            Vec::from_iter(blocks.iter().rev().take(25).zip(0..).map(|(built, position)| {
+                let data =
+                    AttestationData { beacon_block_root: built.root, ..nodes[0].build_data() };
+                sign_positions(&nodes[0], data, &[63 - position])
+            }));
+        for (index, node) in nodes.iter_mut().enumerate() {
+            blocks.iter().for_each(|built| node.import_block(built));
+            votes.iter().for_each(|vote| _ = node.submit(Topic::Aggregate, vote));
+            if index == 0 {
+                node.chain.import_block(fork_block.block.clone(), fork_slot, true).unwrap();
+                node.chain.update_head().unwrap();
+                node.pools.get_digests(&node.chain);
+            }
+            node.chain.import_block(finalizing_block.block.clone(), fork_slot, true).unwrap();
+            node.chain.update_head_with(|chain| node.pools.restore_votes(chain)).unwrap();
+        }
+        // What a node counts, a peer with the same blocks and no gossip can fetch.
+        let [pruning_node, other_node] = nodes;
+        let mut nodes = [pruning_node, Fixture::new(2048, 0)];
+        blocks.iter().for_each(|built| nodes[1].import_block(built));
+        nodes[1].chain.import_block(finalizing_block.block.clone(), fork_slot, true).unwrap();
+        nodes[1].chain.update_head().unwrap();
+        exchange_votes(&mut nodes, slot);
+        assert_equal_views(&mut nodes, &format!("fork in slot {fork_slot}, beside a new peer"));
+        nodes[1] = other_node;
+        exchange_votes(&mut nodes, slot);
+        assert_equal_views(&mut nodes, &format!("fork in slot {fork_slot}"));
+    }
 }

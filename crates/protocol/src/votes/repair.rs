@@ -1,5 +1,7 @@
 //! Digests of the pooled votes that can still count, and the messages that make two pools equal.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use cassowary_storage::StorageError;
 use cassowary_types::hash::hash_parts;
@@ -8,7 +10,6 @@ use cassowary_types::{AttestationData, Encode, PayloadAttestationData, Root, Slo
 
 use super::Pools;
 use super::aggregate::AggregateSet;
-use super::outcome::to_outcome;
 use crate::chain::Chain;
 
 /// Summarizes a slot's votes and PTC votes, however they were aggregated.
@@ -18,6 +19,14 @@ pub struct SlotDigest {
     pub digest: Root,
     /// The number of distinct pairs of signed data and signer.
     pub signer_count: u64,
+}
+
+/// By slot, the page of overflow votes that one peer gets next.
+pub type RepairCursors = BTreeMap<Slot, usize>;
+
+fn is_vote_live(chain: &Chain, data: &AttestationData) -> bool {
+    data.target.epoch >= chain.get_fork_choice().get_finalized().epoch
+        && chain.has_retained_block(data.beacon_block_root)
 }
 
 impl Pools {
@@ -33,7 +42,9 @@ impl Pools {
         }
         let mut digests = Vec::new();
         for slot in self.get_first_counted_slot()..=self.view_slot {
-            let cached = self.digests.get(&slot).copied();
+            // With overflow votes, blocks and payloads change the digest too.
+            let is_cached = self.attestations.get_overflow(slot).is_none();
+            let cached = self.digests.get(&slot).copied().filter(|_| is_cached);
             let digest = cached.unwrap_or_else(|| self.compute_digest(chain, slot));
             if cached.is_none() {
                 self.digests.insert(slot, digest);
@@ -43,14 +54,25 @@ impl Pools {
         digests
     }
 
-    /// Returns merged messages that carry everything in the digest of `slot`. A peer passes them to
-    /// `handle_gossip`.
-    pub fn get_repair_messages(&self, chain: &Chain, slot: Slot) -> Vec<(Topic, Bytes)> {
+    /// Returns merged messages that carry everything in the digest of `slot`, for a peer's
+    /// `handle_gossip`. Many overflow votes take several calls with the same `cursors`.
+    pub fn get_repair_messages(
+        &self,
+        chain: &Chain,
+        slot: Slot,
+        cursors: &mut RepairCursors,
+    ) -> Vec<(Topic, Bytes)> {
         let scheme = chain.get_config().signature_scheme;
         let mut messages = Vec::new();
         for (data, aggregates) in self.iter_live_votes(chain, slot) {
             let merged = aggregates.merge_parts(scheme);
             let votes = merged.iter().filter_map(|aggregate| aggregate.to_attestation(*data));
+            messages.extend(votes.map(|vote| (Topic::Aggregate, vote.as_ssz_bytes().into())));
+        }
+        cursors.retain(|slot, _| self.attestations.get_overflow(*slot).is_some());
+        if let Some(overflow) = self.attestations.get_overflow(slot) {
+            let votes = overflow.read_next_votes(cursors.entry(slot).or_default());
+            let votes = votes.filter(|vote| is_vote_live(chain, &vote.data));
             messages.extend(votes.map(|vote| (Topic::Aggregate, vote.as_ssz_bytes().into())));
         }
         for (data, aggregates) in self.iter_live_ptc_votes(chain, slot) {
@@ -64,9 +86,7 @@ impl Pools {
     /// Gives the pooled votes to a `chain` whose fork choice has restarted. The restart can move the view
     /// slot in either direction, so they are not limited to the vote window.
     pub(crate) fn restore_votes(&self, chain: &mut Chain) -> Result<(), StorageError> {
-        for (vote, shuffling) in self.attestations.iter_counted_votes() {
-            to_outcome(chain.insert_vote(&vote, shuffling).map_err(Into::into))?;
-        }
+        self.attestations.restore_votes(chain)?;
         for (data, aggregates) in self.ptc_votes.iter_groups(0..=Slot::MAX) {
             for part in aggregates.get_parts() {
                 chain.add_ptc_vote(&part.to_payload_attestation(*data));
@@ -75,17 +95,28 @@ impl Pools {
         Ok(())
     }
 
+    /// Which votes of a full slot stay in memory depends on their order. Its digest therefore covers
+    /// the votes that fork choice counts, in place of the pool's.
     fn compute_digest(&self, chain: &Chain, slot: Slot) -> SlotDigest {
-        let votes = self.iter_live_votes(chain, slot).map(|(data, set)| (data.as_ssz_bytes(), set));
-        let ptc_votes =
-            self.iter_live_ptc_votes(chain, slot).map(|(data, set)| (data.as_ssz_bytes(), set));
         let (mut encoding, mut signer_count) = (Vec::new(), 0);
-        for (data, aggregates) in votes.chain(ptc_votes) {
-            encoding.push(data.len() as u8);
-            encoding.extend(data);
-            encoding.extend(aggregates.get_signers().encode());
-            signer_count += aggregates.get_signers().count_members() as u64;
+        let mut encode_group =
+            |encoding: &mut Vec<u8>, data: Vec<u8>, aggregates: &AggregateSet| {
+                encoding.push(data.len() as u8);
+                encoding.extend(data);
+                encoding.extend(aggregates.get_signers().encode());
+                signer_count += aggregates.get_signers().count_members() as u64;
+            };
+        for (data, aggregates) in self.iter_live_votes(chain, slot) {
+            encode_group(&mut encoding, data.as_ssz_bytes(), aggregates);
         }
+        let overflow = self.attestations.get_overflow(slot);
+        if overflow.is_some() {
+            encoding = chain.get_fork_choice().get_slot_vote_digest(slot).to_vec();
+        }
+        for (data, aggregates) in self.iter_live_ptc_votes(chain, slot) {
+            encode_group(&mut encoding, data.as_ssz_bytes(), aggregates);
+        }
+        signer_count += overflow.map_or(0, |overflow| overflow.count_signers() as u64);
         SlotDigest { slot, digest: hash_parts(&[&encoding]), signer_count }
     }
 
@@ -94,11 +125,8 @@ impl Pools {
         chain: &Chain,
         slot: Slot,
     ) -> impl Iterator<Item = (&AttestationData, &AggregateSet)> {
-        let finalized_epoch = chain.get_fork_choice().get_finalized().epoch;
         let groups = self.attestations.iter_groups(slot..=slot);
-        groups.map(|(data, group)| (data, &group.aggregates)).filter(move |(data, _)| {
-            data.target.epoch >= finalized_epoch && chain.has_retained_block(data.beacon_block_root)
-        })
+        groups.map(|(data, group)| (data, &group.aggregates)).filter(|it| is_vote_live(chain, it.0))
     }
 
     fn iter_live_ptc_votes(

@@ -379,7 +379,11 @@ fn repair_makes_digests_equal_however_the_votes_were_aggregated() {
     assert_ne!(left.pools.get_digests(&left.chain), right.pools.get_digests(&right.chain));
     let repair = |source: &mut Fixture, target: &mut Fixture| {
         for digest in source.pools.get_digests(&source.chain) {
-            for (topic, bytes) in source.pools.get_repair_messages(&source.chain, digest.slot) {
+            for (topic, bytes) in source.pools.get_repair_messages(
+                &source.chain,
+                digest.slot,
+                &mut Default::default(),
+            ) {
                 assert!(matches!(target.submit_bytes(topic, &bytes), Accept | Ignore));
             }
         }

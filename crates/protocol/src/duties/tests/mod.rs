@@ -214,7 +214,11 @@ fn views_are_equal_after_a_partition_and_one_round_of_repair() {
     let mut messages = Vec::new();
     for node in &mut cluster.nodes {
         for digest in node.pools.get_digests(&node.chain) {
-            messages.extend(node.pools.get_repair_messages(&node.chain, digest.slot));
+            messages.extend(node.pools.get_repair_messages(
+                &node.chain,
+                digest.slot,
+                &mut Default::default(),
+            ));
         }
     }
     for node in &mut cluster.nodes {
