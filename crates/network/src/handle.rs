@@ -168,6 +168,7 @@ fn create_driver(
         LocalIdentity { peer, listen_address, advertised_address: advertised_address.clone() };
     let config = CoreConfig {
         advertised_address,
+        schedule: options.schedule.clone(),
         signature_scheme: options.signature_scheme,
         boot_nodes: options.boot_nodes.clone(),
         stored_peers: crate::peer_io::load_peers(options.peer_file.as_ref()),

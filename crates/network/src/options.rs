@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cassowary_types::{Root, SignatureScheme};
+use cassowary_types::{Root, Schedule, SignatureScheme};
 
 use crate::PeerAddress;
 use crate::limits::{DEFAULT_TARGET_PEER_COUNT, MAX_PEER_COUNT_FACTOR};
@@ -13,6 +13,8 @@ pub struct NetworkOptions {
     pub identity_seed: [u8; 32],
     /// Part of every handshake, so that peers of other networks are refused.
     pub genesis_root: Root,
+    /// Compared with that of each peer. See `NetworkCommand::SetEpoch`.
+    pub schedule: Schedule,
     /// Heartbeat, redial and liveness intervals derive from it.
     pub slot_duration: Duration,
     /// The scheme of the votes that the relay aggregates.
@@ -45,6 +47,7 @@ impl NetworkOptions {
         Self {
             identity_seed,
             genesis_root,
+            schedule: Schedule::default(),
             slot_duration,
             signature_scheme: SignatureScheme::StandIn,
             listen_address: None,

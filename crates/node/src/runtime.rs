@@ -78,6 +78,7 @@ fn build_network_options(
         max_peer_count: MAX_PEER_COUNT_FACTOR * options.target_peer_count,
         upload_mbit_s: options.upload_mbit_s,
         download_mbit_s: options.download_mbit_s,
+        schedule: config.schedule.clone(),
         signature_scheme: config.signature_scheme,
         ..NetworkOptions::new(
             keys.get_node_key(),

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::Slot;
 use crate::constants::{MAX_BLOCK_BYTES, MAX_PAYLOAD_BYTES};
 pub use crate::peer_id::{ParsePeerIdError, PeerId};
 pub use crate::transfer_account::TransferAccount;
+use crate::{Epoch, Slot};
 
 /// A gossip topic. Each message is the SSZ encoding of one container.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
@@ -228,6 +228,10 @@ pub enum NetworkCommand {
         peer: PeerId,
         is_protected: bool,
     },
+    /// Precedes every message of that epoch. Peers whose schedule differs by then are disconnected.
+    SetEpoch(Epoch),
+    /// Sets the encoded `SignedRules` that handshakes offer.
+    SetSignedRules(Bytes),
 }
 
 /// The state of this node's own link, by which the history service paces its transfers.
@@ -282,4 +286,6 @@ pub enum NetworkEvent {
     },
     /// The history channel gets ten a second while it has large transfers, and one after the last.
     LinkLoad(LinkLoad),
+    /// The live channel gets the unverified `SignedRules` of each node that is refused for its schedule.
+    SignedRules(Bytes),
 }

@@ -9,7 +9,7 @@ use tree_hash::TreeHash;
 
 use crate::constants::{RULES_SUMMARY_FIELD, STATE_FIELD_COUNT};
 use crate::merkle::{compute_branch, fold_branch};
-use crate::{EPOCHS_PER_PERIOD, Epoch, FieldRoots, Root, Rules};
+use crate::{BeaconBlockHeader, EPOCHS_PER_PERIOD, Epoch, FieldRoots, Root, Rules, SyncAggregate};
 
 const FIELD_DEPTH: usize = STATE_FIELD_COUNT.ilog2() as usize;
 
@@ -90,6 +90,15 @@ impl RulesProof {
             && fold_branch(self.field_root, &self.branch, RULES_SUMMARY_FIELD as u64) == state_root;
         is_valid.then(|| RulesSummary::unpack(self.field_root))
     }
+}
+
+/// Proves which rules a sync committee follows.
+#[derive(Clone, Debug, PartialEq, Eq, ssz_derive::Encode, ssz_derive::Decode)]
+pub struct SignedRules {
+    pub header: BeaconBlockHeader,
+    /// Signs `header`, by the committee of its period.
+    pub sync_aggregate: SyncAggregate,
+    pub proof: RulesProof,
 }
 
 #[cfg(test)]

@@ -68,7 +68,7 @@ impl NetworkCore {
             }
             Verdict::Reject => {
                 let reason = format!("invalid gossip message on topic {topic:?}");
-                self.manager.report_peer(peer, Offense::InvalidData, &reason, self.now);
+                self.report_peer(peer, Offense::InvalidData, &reason);
             }
             Verdict::Ignore => {}
         }

@@ -8,6 +8,7 @@ mod duplicates;
 mod gossip;
 mod peering;
 mod requests;
+mod schedules;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::{IpAddr, SocketAddr};
@@ -15,13 +16,14 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use cassowary_types::p2p::{NetworkCommand, NetworkEvent, PeerId};
-use cassowary_types::{Root, SignatureScheme, Timestamp};
+use cassowary_types::{Root, Schedule, SignatureScheme, Timestamp};
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
 use self::duplicates::{LocalProcess, ProcessToken};
 use self::peering::Phase;
 use self::requests::Requests;
+use self::schedules::Schedules;
 use crate::channel::{Backlog, ChannelId, get_message_id};
 use crate::limits::*;
 use crate::peers::{PeerManager, PeerManagerConfig, StoredPeer};
@@ -44,6 +46,9 @@ pub struct CoreConfig {
     pub identity_seed: [u8; 32],
     /// Handshakes fail with peers of other networks.
     pub genesis_root: Root,
+    pub schedule: Schedule,
+    /// The newest wire version that handshakes offer. Tests lower it.
+    pub wire_version: u32,
     pub slot_duration: Duration,
     /// The address that others dial. `None` accepts no inbound connection.
     pub advertised_address: Option<PeerAddress>,
@@ -79,6 +84,8 @@ impl CoreConfig {
         Self {
             identity_seed,
             genesis_root,
+            schedule: Schedule::default(),
+            wire_version: quic::WIRE_VERSION,
             slot_duration,
             advertised_address: None,
             boot_nodes: Vec::new(),
@@ -119,6 +126,7 @@ pub struct NetworkCore {
     manager: PeerManager,
     relay: Relay,
     requests: Requests,
+    schedules: Schedules,
     phases: BTreeMap<ConnectionId, Phase>,
     peers: BTreeMap<PeerId, Peer>,
     /// Indexed by `ChannelId`.
@@ -143,6 +151,7 @@ impl NetworkCore {
         let transport_config = quic::Config {
             identity_seed,
             genesis_root,
+            wire_version: config.wire_version,
             crypto: config.crypto,
             is_listening: config.advertised_address.is_some(),
             timeout: (slot_duration * 2).clamp(HANDSHAKE_TIMEOUT, MAX_HANDSHAKE_TIMEOUT),
@@ -172,6 +181,7 @@ impl NetworkCore {
             manager,
             relay: Relay::new(relay_config, now),
             requests: Requests::default(),
+            schedules: Schedules::new(config.schedule, slot_duration),
             phases: BTreeMap::new(),
             peers: BTreeMap::new(),
             backlogs: Default::default(),
@@ -224,7 +234,7 @@ impl NetworkCore {
             NetworkCommand::CancelRequest(id) => self.cancel_request(channel, id),
             NetworkCommand::Respond { id, result } => self.send_response(channel, id, result),
             NetworkCommand::ReportPeer { peer, offense, reason } => {
-                self.manager.report_peer(peer, offense, &reason, now);
+                self.report_peer(peer, offense, &reason);
             }
             NetworkCommand::FindHistoryPeers => self.manager.find_history_peers(now),
             NetworkCommand::AdvertiseHistory(coverage) => self.manager.advertise_history(coverage),
@@ -232,6 +242,8 @@ impl NetworkCore {
             NetworkCommand::ProtectPeer { peer, is_protected } => {
                 self.manager.protect_peer(peer, is_protected);
             }
+            NetworkCommand::SetEpoch(epoch) => self.set_epoch(epoch),
+            NetworkCommand::SetSignedRules(bytes) => self.schedules.set_signed_rules(bytes),
         }
     }
 
@@ -314,6 +326,7 @@ impl NetworkCore {
         self.next_tick_at = self.now + interval;
         self.update_identity();
         self.update_peers(interval);
+        self.report_schedule_differences();
         self.measure_uplink();
         self.manager.handle_tick(self.now);
         let is_channel_drained = self.backlogs[ChannelId::Live as usize].count_events() == 0;

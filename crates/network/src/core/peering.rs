@@ -8,6 +8,7 @@ use cassowary_types::{Decode, Encode};
 use metrics::counter;
 
 use super::duplicates::Role;
+use super::schedules::ScheduleClaim;
 use super::{HELLO_FRAME, HELLO_REPLY_FRAME, NetworkCore, Peer};
 use crate::Direction;
 use crate::channel::ChannelId;
@@ -111,20 +112,44 @@ impl NetworkCore {
         self.transport.send_frame(connection, Queue::Urgent, Urgency::Urgent, record);
     }
 
+    /// Returns whether `connection` is in its handshake, whose frames carry a `ScheduleClaim` from wire version 2 on.
+    fn has_schedule_claim(&self, connection: ConnectionId, path: &PathState) -> bool {
+        path.wire_version >= 2 && self.get_admitted_peer(connection).is_none()
+    }
+
+    fn send_handshake_frame(
+        &mut self,
+        connection: ConnectionId,
+        path: &PathState,
+        kind: u8,
+        message: impl Encode,
+    ) {
+        match self.has_schedule_claim(connection, path) {
+            true => {
+                self.send_peer_frame(connection, kind, &(message, self.schedules.create_claim()))
+            }
+            false => self.send_peer_frame(connection, kind, &message),
+        }
+    }
+
     /// Closes the connection if `body` is malformed.
     #[deny(clippy::arithmetic_side_effects, clippy::indexing_slicing)]
     fn decode_peer_frame<Message: Decode>(
         &mut self,
         connection: ConnectionId,
         body: &[u8],
-    ) -> Option<(Message, PathState)> {
+    ) -> Option<(Message, ScheduleClaim, PathState)> {
         let path = self.transport.get_path_state(connection)?;
-        let message = (body.len() <= MAX_HELLO_BYTES).then(|| Message::from_ssz_bytes(body).ok());
-        let Some(message) = message.flatten() else {
+        let frame = match self.has_schedule_claim(connection, &path) {
+            _ if body.len() > MAX_HELLO_BYTES => None,
+            true => <(Message, ScheduleClaim)>::from_ssz_bytes(body).ok(),
+            false => Message::from_ssz_bytes(body).ok().zip(Some(ScheduleClaim::default())),
+        };
+        let Some((message, claim)) = frame.filter(|(_, claim)| claim.is_within_limits()) else {
             self.transport.close_connection(connection, CloseCause::ProtocolError);
             return None;
         };
-        Some((message, path))
+        Some((message, claim, path))
     }
 
     /// Closes a connection that the manager knows to be unneeded.
@@ -149,7 +174,7 @@ impl NetworkCore {
         match self.manager.create_dial_hello(target, create_handshake(peer, &path), self.now) {
             Some(hello) => {
                 self.phases.insert(connection, Phase::AwaitingReply { target, peer });
-                self.send_peer_frame(connection, HELLO_FRAME, &hello);
+                self.send_handshake_frame(connection, &path, HELLO_FRAME, hello);
             }
             None if peer == self.process.peer => {
                 let is_pinned = self.manager.is_pinned(target);
@@ -170,7 +195,8 @@ impl NetworkCore {
     }
 
     pub(super) fn handle_hello(&mut self, connection: ConnectionId, body: &[u8]) {
-        let Some((hello, path)) = self.decode_peer_frame::<Hello>(connection, body) else {
+        let Some((mut hello, claim, path)) = self.decode_peer_frame::<Hello>(connection, body)
+        else {
             return;
         };
         match self.phases.get(&connection).copied() {
@@ -183,12 +209,13 @@ impl NetworkCore {
             }
             Some(Phase::AwaitingHello(peer)) if self.can_queue_peer_events() => {
                 self.phases.remove(&connection);
+                hello.is_query |= !self.compare_schedules(peer, claim);
                 let reply = self.manager.handle_inbound_hello(
                     create_handshake(peer, &path),
                     &hello,
                     self.now,
                 );
-                self.send_peer_frame(connection, HELLO_REPLY_FRAME, &reply);
+                self.send_handshake_frame(connection, &path, HELLO_REPLY_FRAME, &reply);
                 if reply.is_accepted {
                     self.add_peer(peer, connection, Direction::Inbound);
                 }
@@ -198,7 +225,8 @@ impl NetworkCore {
     }
 
     pub(super) fn handle_hello_reply(&mut self, connection: ConnectionId, body: &[u8]) {
-        let Some((reply, path)) = self.decode_peer_frame::<HelloReply>(connection, body) else {
+        let Some((mut reply, claim, path)) = self.decode_peer_frame::<HelloReply>(connection, body)
+        else {
             return;
         };
         match self.phases.get(&connection).copied() {
@@ -210,6 +238,7 @@ impl NetworkCore {
                 _ => self.charge_messages(peer, EXCHANGE_MESSAGE_COST),
             },
             Some(Phase::AwaitingReply { target, peer }) if self.can_queue_peer_events() => {
+                reply.is_accepted &= self.compare_schedules(peer, claim);
                 match self.manager.handle_dial_reply(
                     target,
                     create_handshake(peer, &path),

@@ -246,6 +246,11 @@ impl PeerManager {
         });
     }
 
+    /// Disconnects `peer`, which may return as soon as its schedule or this node's has changed.
+    pub fn disconnect_other_schedule(&mut self, peer: PeerId, now: Timestamp) {
+        self.disconnect_peer(peer, "other_schedule", Duration::ZERO, now);
+    }
+
     /// Disconnects `peer` on purpose, and refuses it for `duration`.
     fn disconnect_peer(
         &mut self,

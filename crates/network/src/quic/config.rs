@@ -20,8 +20,9 @@ use super::hints::HINT_BYTES;
 use super::tls;
 use crate::limits::*;
 
-/// The version of the wire protocol. A change that older nodes cannot ignore needs a new one.
-pub const PROTOCOL_VERSION: u32 = 1;
+/// The newest version of the wire protocol. A change that older nodes cannot ignore needs a new one. A connection
+/// uses the newest that both ends have. Release 0.5.3 has version 1, whose handshake lacks the schedule.
+pub const WIRE_VERSION: u32 = 2;
 pub const CONNECTION_ID_BYTES: usize = HINT_BYTES + 6;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -37,6 +38,7 @@ pub enum Crypto {
 pub struct Config {
     pub identity_seed: [u8; 32],
     pub genesis_root: Root,
+    pub wire_version: u32,
     pub crypto: Crypto,
     pub is_listening: bool,
     /// The time for a handshake, and for a peer to acknowledge any packet.
@@ -83,13 +85,14 @@ impl Config {
     }
 
     pub fn create_endpoint(&self, clock: Arc<TokenClock>) -> (Endpoint, ClientConfig) {
-        let protocol_name = format!("cassowary/{PROTOCOL_VERSION}/{}", self.genesis_root).into();
+        let get_name = |version| tls::format_protocol_name(version, self.genesis_root);
+        let protocol_names = (1..=self.wire_version).rev().map(get_name).collect();
         let (client_crypto, server_crypto) = match self.crypto {
-            Crypto::Tls => tls::create_configs(self.identity_seed, protocol_name),
+            Crypto::Tls => tls::create_configs(self.identity_seed, protocol_names),
             #[cfg(feature = "testing")]
             Crypto::Null => {
                 let peer = crate::derive_peer_id(self.identity_seed);
-                super::null_crypto::create_configs(peer, protocol_name)
+                super::null_crypto::create_configs(peer, get_name(WIRE_VERSION))
             }
         };
         let transport = Arc::new(self.create_transport_config());

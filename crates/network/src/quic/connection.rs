@@ -26,6 +26,7 @@ pub struct Connection {
     pub quic: quinn_proto::Connection,
     /// Set once the handshake has proven it.
     pub peer: Option<PeerId>,
+    pub wire_version: Option<u32>,
     /// The destination of the peer's packets.
     pub local_ip: Option<IpAddr>,
     pub created_at: Instant,
@@ -114,6 +115,7 @@ impl Connection {
             id,
             handle,
             peer: None,
+            wire_version: None,
             local_ip: quic.local_ip(),
             created_at: now,
             reply_deadline: None,
@@ -302,6 +304,7 @@ impl Connection {
                 Event::Connected => {
                     let peer = tls::get_peer_id(self.quic.crypto_session());
                     let peer = *self.peer.insert(peer.ok_or(CloseCause::ProtocolError)?);
+                    self.wire_version = tls::get_wire_version(self.quic.crypto_session());
                     self.sender.renew_spare_stream(&mut self.quic);
                     events.push_back((self.id, TransportEvent::Authenticated(peer)));
                 }

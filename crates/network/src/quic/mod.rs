@@ -37,7 +37,7 @@ use quinn_proto::{
 };
 
 use self::config::TokenClock;
-pub use self::config::{Config, Crypto};
+pub use self::config::{Config, Crypto, WIRE_VERSION};
 use self::connection::Connection;
 use self::events::Events;
 pub use self::events::{CloseCause, ConnectionId, Transmit, TransportEvent};
@@ -53,6 +53,7 @@ use crate::limits::*;
 const MAX_DELAY_SAMPLE_AGE: Duration = Duration::from_secs(24);
 
 pub struct PathState {
+    pub wire_version: u32,
     pub remote_address: SocketAddr,
     pub min_round_trip: Duration,
     /// A decaying maximum of the round trip above its minimum. It is zero without a recent sample.
@@ -466,6 +467,7 @@ impl Transport {
             false => Duration::ZERO,
         };
         Some(PathState {
+            wire_version: connection.wire_version.unwrap_or(WIRE_VERSION),
             remote_address: connection.quic.remote_address(),
             min_round_trip,
             excess_delay,

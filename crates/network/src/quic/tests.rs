@@ -38,6 +38,7 @@ impl Star {
         let config = Config {
             identity_seed: [1; 32],
             genesis_root: Root::ZERO,
+            wire_version: WIRE_VERSION,
             crypto: Crypto::Null,
             is_listening: true,
             timeout: TIMEOUT,

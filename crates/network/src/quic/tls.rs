@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use cassowary_types::Root;
 use cassowary_types::p2p::PeerId;
-use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
+use quinn_proto::crypto::rustls::{HandshakeData, QuicClientConfig, QuicServerConfig};
 use quinn_proto::crypto::{self, Session};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
@@ -26,8 +26,18 @@ const PRIVATE_KEY_PREFIX: [u8; 16] =
 
 pub type CryptoConfigs = (Arc<dyn crypto::ClientConfig>, Arc<dyn crypto::ServerConfig>);
 
-/// A handshake fails unless both sides have the same `protocol_name`.
-pub fn create_configs(identity_seed: [u8; 32], protocol_name: Vec<u8>) -> CryptoConfigs {
+pub fn format_protocol_name(wire_version: u32, genesis_root: Root) -> Vec<u8> {
+    format!("cassowary/{wire_version}/{genesis_root}").into()
+}
+
+/// Returns the wire version that a completed handshake has selected, or `None` without TLS.
+pub fn get_wire_version(session: &dyn Session) -> Option<u32> {
+    let name = session.handshake_data()?.downcast::<HandshakeData>().ok()?.protocol?;
+    str::from_utf8(&name).ok()?.split('/').nth(1)?.parse().ok()
+}
+
+/// A handshake selects the listener's first of `protocol_names` that the dialer has too, or fails.
+pub fn create_configs(identity_seed: [u8; 32], protocol_names: Vec<Vec<u8>>) -> CryptoConfigs {
     let create = || -> Result<CryptoConfigs, Box<dyn std::error::Error>> {
         let secret_key = [&PRIVATE_KEY_PREFIX[..], &identity_seed].concat();
         let public_key = encode_public_key(crate::derive_peer_id(identity_seed));
@@ -50,7 +60,7 @@ pub fn create_configs(identity_seed: [u8; 32], protocol_name: Vec<u8>) -> Crypto
             .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(
                 key.clone(),
             )));
-        client.alpn_protocols = vec![protocol_name.clone()];
+        client.alpn_protocols = protocol_names.clone();
         client.resumption = Resumption::disabled();
         client.enable_sni = false;
 
@@ -58,7 +68,7 @@ pub fn create_configs(identity_seed: [u8; 32], protocol_name: Vec<u8>) -> Crypto
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_client_cert_verifier(Arc::new(NodeKeyVerifier))
             .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(key)));
-        server.alpn_protocols = vec![protocol_name];
+        server.alpn_protocols = protocol_names;
         server.session_storage = Arc::new(NoServerSessionStorage {});
         server.send_tls13_tickets = 0;
 

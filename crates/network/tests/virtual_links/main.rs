@@ -8,4 +8,5 @@ mod gossip;
 mod harness;
 mod payloads;
 mod requests;
+mod schedules;
 mod uplink;

@@ -200,7 +200,9 @@ impl HistoryService {
                 self.backfill.scheduler.handle_link_load(load, now);
                 self.download.iter_mut().for_each(|it| it.scheduler.handle_link_load(load, now));
             }
-            NetworkEvent::Gossip { .. } | NetworkEvent::ResponseProgress { .. } => {}
+            NetworkEvent::Gossip { .. }
+            | NetworkEvent::ResponseProgress { .. }
+            | NetworkEvent::SignedRules(_) => {}
         }
     }
 

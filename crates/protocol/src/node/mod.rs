@@ -241,7 +241,7 @@ impl Node {
             NetworkEvent::ResponseProgress { id, received_bytes } => {
                 self.sync.handle_response_progress(id, received_bytes, now);
             }
-            NetworkEvent::LinkLoad(_) => {}
+            NetworkEvent::LinkLoad(_) | NetworkEvent::SignedRules(_) => {}
             NetworkEvent::ResponseFinished { id, .. } => self.sync.handle_response_finished(id),
         }
         Ok(())

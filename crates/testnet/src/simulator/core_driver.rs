@@ -89,6 +89,7 @@ impl CoreDriver {
             }
             NetworkEvent::ResponseFinished { .. }
             | NetworkEvent::ResponseProgress { .. }
+            | NetworkEvent::SignedRules(_)
             | NetworkEvent::LinkLoad(_) => {}
         }
         Some(event)

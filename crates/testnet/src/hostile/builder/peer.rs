@@ -31,7 +31,8 @@ pub async fn run_builder_peer(
     let socket = UdpSocket::bind((local_host, 0)).await?;
     let (genesis_root, slot_duration) = (config.genesis_block_root, config.get_slot_duration());
     let core_config = CoreConfig::new(rand::random(), genesis_root, slot_duration, rand::random());
-    let mut core = NetworkCore::new(CoreConfig { boot_nodes, ..core_config }, read_system_time());
+    let core_config = CoreConfig { boot_nodes, schedule: config.schedule.clone(), ..core_config };
+    let mut core = NetworkCore::new(core_config, read_system_time());
     let subscription = NetworkCommand::Subscribe(Topic::Payload);
     core.handle_command(ChannelId::Live, subscription, read_system_time());
     let (mut pending, mut output) = (Vec::<(Timestamp, _, _)>::new(), Vec::new());

@@ -49,7 +49,11 @@ impl HostilePeerOptions {
     fn build_network_options(&self, config: &NetworkConfig) -> NetworkOptions {
         let slot_duration = config.get_slot_duration();
         let options = NetworkOptions::new(rand::random(), config.genesis_block_root, slot_duration);
-        NetworkOptions { boot_nodes: self.peers.clone(), ..options }
+        NetworkOptions {
+            boot_nodes: self.peers.clone(),
+            schedule: config.schedule.clone(),
+            ..options
+        }
     }
 }
 

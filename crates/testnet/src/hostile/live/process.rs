@@ -82,6 +82,7 @@ pub async fn run_flood_peer(
             listen_address: options.listen_address.clone(),
             boot_nodes: options.peers.clone(),
             download_mbit_s: Some(TRICKLE_MBIT_S),
+            schedule: config.schedule.clone(),
             ..NetworkOptions::new(
                 rand::random(),
                 config.genesis_block_root,

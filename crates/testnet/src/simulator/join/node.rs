@@ -195,7 +195,9 @@ impl SwarmNode {
                 self.upload_queue.handle_link_load(load);
                 self.scheduler.handle_link_load(load, now);
             }
-            NetworkEvent::Gossip { .. } | NetworkEvent::ResponseProgress { .. } => {}
+            NetworkEvent::Gossip { .. }
+            | NetworkEvent::ResponseProgress { .. }
+            | NetworkEvent::SignedRules(_) => {}
         }
         Ok(())
     }
