@@ -125,7 +125,11 @@ fn hash_slashings(body: &BeaconBlockBody) -> Root {
 pub(super) fn hash_operations(batch: &RowBatch) -> Vec<Root> {
     static NO_SLASHINGS_ROOT: std::sync::LazyLock<Root> =
         std::sync::LazyLock::new(|| hash_slashings(&BeaconBlockBody::default()));
-    let votes = hash_pairs(&hash_attestations(batch), &hash_payload_attestations(batch));
+    let mut last_leaves = hash_payload_attestations(batch);
+    for (leaf, block) in last_leaves.iter_mut().zip(&batch.blocks) {
+        *leaf = cassowary_types::combine_last_leaf(*leaf, &block.message.body.operations);
+    }
+    let votes = hash_pairs(&hash_attestations(batch), &last_leaves);
     merkleize_containers(batch.blocks.iter().zip(votes).map(|(block, votes_root)| {
         let body = &block.message.body;
         let is_empty = body.proposer_slashings.is_empty() && body.attester_slashings.is_empty();
@@ -135,8 +139,7 @@ pub(super) fn hash_operations(batch: &RowBatch) -> Vec<Root> {
 
 /// Returns the same root for one decoded `body`.
 pub(super) fn hash_body_operations(body: &BeaconBlockBody) -> Root {
-    let votes_root =
-        hash_pair(body.attestations.tree_hash_root(), body.payload_attestations.tree_hash_root());
+    let votes_root = hash_pair(body.attestations.tree_hash_root(), body.compute_last_leaf());
     hash_pair(hash_slashings(body), votes_root)
 }
 

@@ -2,8 +2,9 @@
 
 use cassowary_types::constants::MAX_PAYLOAD_BYTES;
 
-/// Upper bound of a chunk of valid blocks. A typical chunk has about 350 KB.
-pub const MAX_CHUNK_BYTES: usize = 36 * 1024 * 1024;
+/// Upper bound of a chunk of valid blocks. A typical chunk has about 350 KB. Beyond 2^21 validator keys, each
+/// doubling adds 2 MiB to a chunk whose blocks all have a slashing of the maximum size.
+pub const MAX_CHUNK_BYTES: usize = 42 * 1024 * 1024;
 pub const MAX_PERIOD_RECORD_BYTES: usize = 52 * 1024;
 /// Upper bound of a payload response.
 pub const MAX_PAYLOAD_RESPONSE_BYTES: usize = MAX_PAYLOAD_BYTES + 1024;

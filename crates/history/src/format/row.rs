@@ -2,12 +2,15 @@
 //!
 //! A row omits what the chunk's layout implies, refers to the roots of earlier blocks by distance,
 //! and Rice-codes bitfields. It starts with its payload hash, which the next row may imply.
+//!
+//! One format serves all chain versions. What version 2 adds is announced by values of two counts that version 1
+//! does not use, so a row without it has the same bytes in both.
 #![cfg_attr(not(test), deny(clippy::arithmetic_side_effects, clippy::indexing_slicing))]
 
 use std::ops::Range;
 
 use cassowary_types::constants::{
-    MAX_VALIDATOR_COUNT, MaxAttestations, MaxAttesterSlashings, MaxCommitteeSize,
+    MAX_BLOCK_BYTES, MAX_LIST_LENGTH, MAX_VALIDATOR_COUNT, MaxAttestations, MaxAttesterSlashings, MaxCommitteeSize,
     MaxPayloadAttestations, MaxProposerSlashings,
 };
 use cassowary_types::{
@@ -20,6 +23,20 @@ use typenum::Unsigned;
 use super::bitfield::{Word, write_bitfield, write_positions, write_relative_bitfield};
 use super::codec::{Input, write_varint};
 use super::{VerifyError, get_checked, require};
+
+/// Added to the count of attester slashings in a row with ledger operations.
+const OPERATIONS_FLAG: usize = MaxAttesterSlashings::USIZE + 1;
+/// Added to the count of a slashing's indices for each further `MAX_VALIDATOR_COUNT` that they span.
+const SPAN_FACTOR: usize = MaxCommitteeSize::USIZE + 1;
+
+/// Returns by how many times `MAX_VALIDATOR_COUNT` the increasing `indices` exceed it.
+fn count_further_spans(indices: &[u64]) -> usize {
+    indices.last().map_or(0, |index| *index as usize / MAX_VALIDATOR_COUNT)
+}
+
+fn get_span_length(further_span_count: usize) -> usize {
+    further_span_count.saturating_add(1).saturating_mul(MAX_VALIDATOR_COUNT)
+}
 
 /// What a row's encoding depends on.
 #[derive(Clone, Copy)]
@@ -158,7 +175,12 @@ impl RowContext<'_> {
 
         write_varint(output, body.proposer_slashings.len() as u64);
         body.proposer_slashings.ssz_append(output);
-        write_varint(output, body.attester_slashings.len() as u64);
+        let flag = if body.operations.is_empty() { 0 } else { OPERATIONS_FLAG };
+        write_varint(output, body.attester_slashings.len().saturating_add(flag) as u64);
+        if flag != 0 {
+            write_varint(output, body.operations.ssz_bytes_len() as u64);
+            body.operations.ssz_append(output);
+        }
         for slashing in &body.attester_slashings {
             self.write_indexed_attestation(output, &slashing.attestation_1)?;
             self.write_indexed_attestation(output, &slashing.attestation_2)?;
@@ -227,7 +249,13 @@ impl RowContext<'_> {
         let slashings =
             (0..input.read_count(MaxProposerSlashings::USIZE)?).map(|_| input.read_ssz());
         body.proposer_slashings = build_list(slashings.collect::<Result<_, _>>()?)?;
-        let slashings = (0..input.read_count(MaxAttesterSlashings::USIZE)?).map(|_| {
+        let flagged_count = input.read_count(const { 2 * OPERATIONS_FLAG - 1 })?;
+        if flagged_count >= OPERATIONS_FLAG {
+            let length = input.read_count(MAX_BLOCK_BYTES)?;
+            body.operations = Decode::from_ssz_bytes(input.read_bytes(length)?)?;
+            require(!body.operations.is_empty(), "a row announces operations and has none")?;
+        }
+        let slashings = (0..flagged_count % OPERATIONS_FLAG).map(|_| {
             Ok(AttesterSlashing {
                 attestation_1: self.read_indexed_attestation(input)?,
                 attestation_2: self.read_indexed_attestation(input)?,
@@ -322,12 +350,13 @@ impl RowContext<'_> {
         let indices = &attestation.attesting_indices;
         require(
             indices.is_sorted_by(|left, right| left < right)
-                && indices.iter().all(|index| *index < MAX_VALIDATOR_COUNT as u64),
+                && indices.iter().all(|index| *index < MAX_LIST_LENGTH as u64),
             "attesting_indices are not increasing validator indices",
         )?;
-        write_varint(output, indices.len() as u64);
+        let span_count = count_further_spans(indices);
+        write_varint(output, span_count.saturating_mul(SPAN_FACTOR).saturating_add(indices.len()) as u64);
         let positions = indices.iter().map(|index| *index as usize);
-        write_positions(output, positions, indices.len(), MAX_VALIDATOR_COUNT);
+        write_positions(output, positions, indices.len(), get_span_length(span_count));
         self.write_attestation_data(output, &attestation.data);
         attestation.signature.ssz_append(output);
         Ok(())
@@ -337,9 +366,12 @@ impl RowContext<'_> {
         &self,
         input: &mut Input,
     ) -> Result<IndexedAttestation, VerifyError> {
-        let count = input.read_count(MaxCommitteeSize::USIZE)?;
+        const MAX_CODE: usize = MAX_LIST_LENGTH / MAX_VALIDATOR_COUNT * SPAN_FACTOR - 1;
+        let code = input.read_count(MAX_CODE)?;
+        let (span_count, count) = (code / SPAN_FACTOR, code % SPAN_FACTOR);
         let mut indices = Vec::with_capacity(count);
-        input.read_positions(count, MAX_VALIDATOR_COUNT, |index| indices.push(index as u64))?;
+        input.read_positions(count, get_span_length(span_count), |index| indices.push(index as u64))?;
+        require(count_further_spans(&indices) == span_count, "the span of indices is not minimal")?;
         Ok(IndexedAttestation {
             attesting_indices: build_list(indices)?,
             data: self.read_attestation_data(input)?,

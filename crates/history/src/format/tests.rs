@@ -41,6 +41,21 @@ fn build_attestation(seed: u64, bit_count: usize) -> Attestation {
     }
 }
 
+/// Returns the longest operations of a valid block.
+fn build_operations() -> OperationList {
+    let deposit = Deposit { key: PublicKey::default(), amount: 1, proof: Signature::default() };
+    let validator_indices = VariableList::new((0..1024).collect()).unwrap();
+    let actions = [
+        Action::Deposit(Deposits { deposits: VariableList::new(vec![deposit; 64]).unwrap() }),
+        Action::Exit(Subjects { validator_indices, ..Subjects::default() }),
+    ];
+    let transfer = Action::Transfer(Transfer { recipient: deposit.key, amount: 1 });
+    let operations = actions.into_iter().chain(std::iter::repeat_n(transfer, 30)).map(|action| {
+        SignedOperation { message: Operation::from_subjects(action, 1), signature: deposit.proof }
+    });
+    VariableList::new(operations.collect()).unwrap()
+}
+
 /// Returns a chunk whose block `slot` has `get_bit_count(slot, index)` bits in attestation `index`,
 /// and every other list full and incompressible.
 fn build_contents(block_count: u64, get_bit_count: impl Fn(u64, u64) -> usize) -> ChunkContents {
@@ -94,6 +109,9 @@ fn build_contents(block_count: u64, get_bit_count: impl Fn(u64, u64) -> usize) -
                 attestation_2: attestation,
             })
             .unwrap();
+        if slot % 16 != 9 {
+            body.operations = build_operations();
+        }
         parent_root = block.tree_hash_root();
         contents
             .blocks
@@ -140,4 +158,16 @@ fn bitfields_of_any_length_round_trip_across_groups() {
     check_round_trip(&build_contents(34, |slot, index| {
         (index * 64 + slot / 3 % 3).saturating_sub(1) as usize
     }));
+}
+
+#[test]
+fn slashings_of_validators_beyond_the_limit_of_version_1_round_trip() {
+    let last_index = constants::MAX_LIST_LENGTH as u64 - 1;
+    let wide_indices = (0..32_768).map(|index| index * 65_535 + index % 7).collect();
+    for indices in [vec![1 << 20], vec![last_index], vec![3, 1 << 29, last_index], wide_indices] {
+        let mut contents = build_contents(1, |_, _| 0);
+        let body = &mut Arc::make_mut(&mut contents.blocks[0]).message.body;
+        body.attester_slashings[0].attestation_1.attesting_indices = indices.try_into().unwrap();
+        check_round_trip(&contents);
+    }
 }

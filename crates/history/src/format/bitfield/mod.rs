@@ -87,11 +87,11 @@ pub(super) fn write_positions(
     let width = get_remainder_width(count, length);
     let mut remainder_index = output.len() * 8;
     let mut quotient_index = remainder_index + (count * width).next_multiple_of(8);
-    output.resize((quotient_index + count + (length >> width)) / 8 + 4, 0);
+    output.resize((quotient_index + count + (length >> width)) / 8 + 8, 0);
     let mut next_position = 0;
     for position in positions {
         let gap = position - next_position;
-        let remainder = ((gap & ((1 << width) - 1)) as u32) << (remainder_index % 8);
+        let remainder = ((gap & ((1 << width) - 1)) as u64) << (remainder_index % 8);
         for (byte, bits) in output[remainder_index / 8..].iter_mut().zip(remainder.to_le_bytes()) {
             *byte |= bits;
         }
