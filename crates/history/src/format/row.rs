@@ -10,8 +10,8 @@
 use std::ops::Range;
 
 use cassowary_types::constants::{
-    MAX_BLOCK_BYTES, MAX_LIST_LENGTH, MAX_VALIDATOR_COUNT, MaxAttestations, MaxAttesterSlashings, MaxCommitteeSize,
-    MaxPayloadAttestations, MaxProposerSlashings,
+    MAX_BLOCK_BYTES, MAX_LIST_LENGTH, MAX_VALIDATOR_COUNT, MaxAttestations, MaxAttesterSlashings,
+    MaxCommitteeSize, MaxPayloadAttestations, MaxProposerSlashings,
 };
 use cassowary_types::{
     Attestation, AttestationData, AttesterSlashing, BitList, Checkpoint, Decode, Encode,
@@ -354,7 +354,10 @@ impl RowContext<'_> {
             "attesting_indices are not increasing validator indices",
         )?;
         let span_count = count_further_spans(indices);
-        write_varint(output, span_count.saturating_mul(SPAN_FACTOR).saturating_add(indices.len()) as u64);
+        write_varint(
+            output,
+            span_count.saturating_mul(SPAN_FACTOR).saturating_add(indices.len()) as u64,
+        );
         let positions = indices.iter().map(|index| *index as usize);
         write_positions(output, positions, indices.len(), get_span_length(span_count));
         self.write_attestation_data(output, &attestation.data);
@@ -370,7 +373,9 @@ impl RowContext<'_> {
         let code = input.read_count(MAX_CODE)?;
         let (span_count, count) = (code / SPAN_FACTOR, code % SPAN_FACTOR);
         let mut indices = Vec::with_capacity(count);
-        input.read_positions(count, get_span_length(span_count), |index| indices.push(index as u64))?;
+        input.read_positions(count, get_span_length(span_count), |index| {
+            indices.push(index as u64)
+        })?;
         require(count_further_spans(&indices) == span_count, "the span of indices is not minimal")?;
         Ok(IndexedAttestation {
             attesting_indices: build_list(indices)?,

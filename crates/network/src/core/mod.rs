@@ -37,6 +37,8 @@ const HELLO_REPLY_FRAME: u8 = 1;
 const RELAY_FRAME: u8 = 2;
 const OWN_TOKEN_FRAME: u8 = 3;
 const REPLACED_TOKEN_FRAME: u8 = 4;
+/// From wire version 2 on, marks a hello or its reply that is followed by a `ScheduleClaim`.
+const CLAIM_FLAG: u8 = 0x80;
 /// Datagrams with shorter gaps are handled together.
 const ARRIVAL_RESOLUTION: Duration = Duration::from_millis(2);
 
@@ -297,22 +299,22 @@ impl NetworkCore {
         has_events
     }
 
-    fn handle_frame(&mut self, connection: ConnectionId, Record { kind, body }: Record) {
-        match (kind, self.get_admitted_peer(connection)) {
+    fn handle_frame(&mut self, connection: ConnectionId, frame: Record) {
+        match (frame.kind & !CLAIM_FLAG, self.get_admitted_peer(connection)) {
             // The peer manager has dropped the peer, whose streams may hold megabytes of further frames.
             (_, Some(peer)) if !self.manager.is_connected(peer) => self.remove_peer(peer),
-            (HELLO_FRAME, _) => self.handle_hello(connection, &body),
-            (HELLO_REPLY_FRAME, _) => self.handle_hello_reply(connection, &body),
-            (RELAY_FRAME, Some(peer)) => self.handle_relay_frame(peer, body),
-            (OWN_TOKEN_FRAME, Some(peer)) => self.store_token(peer, &body),
+            (HELLO_FRAME, _) => self.handle_hello(connection, &frame),
+            (HELLO_REPLY_FRAME, _) => self.handle_hello_reply(connection, &frame),
+            (RELAY_FRAME, Some(peer)) => self.handle_relay_frame(peer, frame.body),
+            (OWN_TOKEN_FRAME, Some(peer)) => self.store_token(peer, &frame.body),
             (REPLACED_TOKEN_FRAME, Some(peer)) => {
                 self.charge_messages(peer, EXCHANGE_MESSAGE_COST);
-                self.handle_replaced_token(connection, &body);
+                self.handle_replaced_token(connection, &frame.body);
             }
             (OWN_TOKEN_FRAME, None)
                 if let Some(&Phase::OwnIdentity(role)) = self.phases.get(&connection) =>
             {
-                self.handle_direct_token(connection, role, &body)
+                self.handle_direct_token(connection, role, &frame.body)
             }
             (_, Some(peer)) => self.charge_messages(peer, 1),
             (_, None) => {

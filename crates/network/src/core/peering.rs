@@ -9,7 +9,7 @@ use metrics::counter;
 
 use super::duplicates::Role;
 use super::schedules::ScheduleClaim;
-use super::{HELLO_FRAME, HELLO_REPLY_FRAME, NetworkCore, Peer};
+use super::{CLAIM_FLAG, HELLO_FRAME, HELLO_REPLY_FRAME, NetworkCore, Peer};
 use crate::Direction;
 use crate::channel::ChannelId;
 use crate::limits::*;
@@ -112,11 +112,7 @@ impl NetworkCore {
         self.transport.send_frame(connection, Queue::Urgent, Urgency::Urgent, record);
     }
 
-    /// Returns whether `connection` is in its handshake, whose frames carry a `ScheduleClaim` from wire version 2 on.
-    fn has_schedule_claim(&self, connection: ConnectionId, path: &PathState) -> bool {
-        path.wire_version >= 2 && self.get_admitted_peer(connection).is_none()
-    }
-
+    /// Sends a hello or its reply, with this node's `ScheduleClaim` unless that is the default.
     fn send_handshake_frame(
         &mut self,
         connection: ConnectionId,
@@ -124,23 +120,22 @@ impl NetworkCore {
         kind: u8,
         message: impl Encode,
     ) {
-        match self.has_schedule_claim(connection, path) {
-            true => {
-                self.send_peer_frame(connection, kind, &(message, self.schedules.create_claim()))
-            }
+        let claim = self.schedules.create_claim();
+        match path.wire_version >= 2 && claim != ScheduleClaim::default() {
+            true => self.send_peer_frame(connection, kind | CLAIM_FLAG, &(message, claim)),
             false => self.send_peer_frame(connection, kind, &message),
         }
     }
 
-    /// Closes the connection if `body` is malformed.
+    /// Closes the connection if the frame is malformed.
     #[deny(clippy::arithmetic_side_effects, clippy::indexing_slicing)]
     fn decode_peer_frame<Message: Decode>(
         &mut self,
         connection: ConnectionId,
-        body: &[u8],
+        Record { kind, body }: &Record,
     ) -> Option<(Message, ScheduleClaim, PathState)> {
         let path = self.transport.get_path_state(connection)?;
-        let frame = match self.has_schedule_claim(connection, &path) {
+        let frame = match kind & CLAIM_FLAG != 0 {
             _ if body.len() > MAX_HELLO_BYTES => None,
             true => <(Message, ScheduleClaim)>::from_ssz_bytes(body).ok(),
             false => Message::from_ssz_bytes(body).ok().zip(Some(ScheduleClaim::default())),
@@ -194,8 +189,8 @@ impl NetworkCore {
         self.backlogs.iter().all(|backlog| backlog.count_events() < MAX_BACKLOG_EVENTS)
     }
 
-    pub(super) fn handle_hello(&mut self, connection: ConnectionId, body: &[u8]) {
-        let Some((mut hello, claim, path)) = self.decode_peer_frame::<Hello>(connection, body)
+    pub(super) fn handle_hello(&mut self, connection: ConnectionId, frame: &Record) {
+        let Some((mut hello, claim, path)) = self.decode_peer_frame::<Hello>(connection, frame)
         else {
             return;
         };
@@ -224,8 +219,9 @@ impl NetworkCore {
         }
     }
 
-    pub(super) fn handle_hello_reply(&mut self, connection: ConnectionId, body: &[u8]) {
-        let Some((mut reply, claim, path)) = self.decode_peer_frame::<HelloReply>(connection, body)
+    pub(super) fn handle_hello_reply(&mut self, connection: ConnectionId, frame: &Record) {
+        let Some((mut reply, claim, path)) =
+            self.decode_peer_frame::<HelloReply>(connection, frame)
         else {
             return;
         };

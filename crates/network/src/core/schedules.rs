@@ -22,8 +22,8 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(600);
 const RETENTION_SLOTS: u32 = 64;
 const MAX_RETAINED_DIFFERENCES: usize = 4096;
 
-/// Follows the hello and its reply from wire version 2 on. Release 0.5.3 has the default.
-#[derive(Clone, Debug, Default, Encode, Decode)]
+/// A handshake without one, as that of release 0.5.3, claims the default.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub(super) struct ScheduleClaim {
     upgrades: Vec<UpgradeId>,
     /// An encoded `SignedRules`, or nothing.
