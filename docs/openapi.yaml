@@ -121,6 +121,41 @@ paths:
                         parent_payload_hash: { $ref: "#/components/schemas/Root" }
         "400": { $ref: "#/components/responses/BadRequest" }
         "503": { $ref: "#/components/responses/Unavailable" }
+  /cassowary/v1/builder/terms/{slot}:
+    get:
+      operationId: getBuilderTerms
+      summary: What a builder's bid for a slot must satisfy, by the node's head
+      parameters:
+        - name: slot
+          in: path
+          required: true
+          schema: { $ref: "#/components/schemas/Uint64" }
+        - name: public_key
+          in: query
+          required: true
+          schema: { type: string, pattern: "^0x[0-9a-fA-F]{96}$" }
+      responses:
+        "200":
+          description: The builder is null unless the key is that of a builder that may bid.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [data]
+                properties:
+                  data:
+                    type: object
+                    required: [builder, max_payload_bytes]
+                    properties:
+                      max_payload_bytes: { $ref: "#/components/schemas/Uint64" }
+                      builder:
+                        type: [object, "null"]
+                        required: [index, max_bid_value]
+                        properties:
+                          index: { $ref: "#/components/schemas/Uint64" }
+                          max_bid_value: { $ref: "#/components/schemas/Uint64" }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "503": { $ref: "#/components/responses/Unavailable" }
   /cassowary/v1/builder/sealed_payloads:
     post:
       operationId: submitSealedPayload

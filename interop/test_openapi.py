@@ -49,6 +49,9 @@ def test_successful_responses_conform(network: Network, path: str) -> None:
     cases: dict[str, list[dict[str, Any]]] = {
         HISTORY_SLOT: [{"path_parameters": {"slot": str(slot)}} for slot in slots],
         BID_PARENTS: [{"path_parameters": {"slot": str(head_slot + 2)}}],
+        "/cassowary/v1/builder/terms/{slot}": [
+            {"path_parameters": {"slot": str(head_slot)}, "query": {"public_key": "0x" + "00" * 48}}
+        ],
         "/cassowary/v1/history": [{"query": {"start_slot": "128", "count": 256}}],
     }
     for arguments in cases.get(path, [{}]):

@@ -170,6 +170,24 @@ pub struct BidParent {
     pub parent_payload_hash: Root,
 }
 
+/// What a builder's bid for one slot must satisfy, by the node's head.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BuilderTerms {
+    /// `None` unless the key is that of a builder that may bid.
+    pub builder: Option<BuilderFunds>,
+    #[serde(with = "quoted_u64")]
+    pub max_payload_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BuilderFunds {
+    #[serde(with = "quoted_u64")]
+    pub index: u64,
+    /// The balance, or `u64::MAX` while bids are free.
+    #[serde(with = "quoted_u64")]
+    pub max_bid_value: u64,
+}
+
 /// In this and the other events, `unix_time_us` is the node's clock in microseconds at the event.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HeadEvent {

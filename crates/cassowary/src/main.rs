@@ -1,8 +1,6 @@
 //! The `cassowary` command line.
 
 mod account_key;
-mod bid_lock;
-mod bid_nonce;
 mod commands;
 mod config_file;
 mod directory_owner;

@@ -2,7 +2,11 @@
 
 use std::io::{self, BufRead, ErrorKind, Read};
 
+use bytes::Bytes;
 use cassowary_types::constants::MAX_PAYLOAD_BYTES;
+
+/// A packed payload ends between two pieces, so it is full to within this, and cuts no shorter message.
+const PIECE_BYTES: usize = 4096;
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 pub enum Framing {
@@ -14,6 +18,58 @@ pub enum Framing {
     LengthPrefixed,
 }
 
+#[derive(Clone, Copy)]
+pub struct InputFormat {
+    pub framing: Framing,
+    pub is_packed: bool,
+    /// Whether a later run can find more input. An incomplete last content is then left to it.
+    pub may_grow: bool,
+}
+
+/// A payload, or a piece of a packed stream. An error has the number of its message.
+type Item = Result<Bytes, (u64, io::Error)>;
+
+impl InputFormat {
+    /// The caller stops at the first error. The pieces of a packed stream keep their framing.
+    pub fn split_items<'a>(self, input: impl BufRead + 'a) -> Box<dyn Iterator<Item = Item> + 'a> {
+        let Self { framing, is_packed, may_grow } = self;
+        let contents: Box<dyn Iterator<Item = _>> = match framing {
+            Framing::Whole if is_packed => Box::new(split_blocks(input, may_grow)),
+            _ => Box::new(framing.split_input(input, may_grow)),
+        };
+        let contents = (1..).zip(contents).map(|(number, it)| it.map_err(|error| (number, error)));
+        if !is_packed {
+            return Box::new(contents.map(|content| content.map(Bytes::from)));
+        }
+        let pieces = contents.flat_map(move |content| match content {
+            Ok(content) => {
+                let message = framing.encode_message(content);
+                Vec::from_iter(message.chunks(PIECE_BYTES).map(|it| Ok(Bytes::copy_from_slice(it))))
+            }
+            Err(error) => vec![Err(error)],
+        });
+        Box::new(pieces.chain((!may_grow).then(|| Ok(Bytes::new()))))
+    }
+}
+
+/// Every block but the last is full, so each run finds the same blocks.
+fn split_blocks(
+    mut input: impl BufRead,
+    may_grow: bool,
+) -> impl Iterator<Item = io::Result<Vec<u8>>> {
+    std::iter::from_fn(move || {
+        let mut block = Vec::with_capacity(PIECE_BYTES);
+        match input.by_ref().take(PIECE_BYTES as u64).read_to_end(&mut block) {
+            Ok(0) => None,
+            Ok(length @ ..PIECE_BYTES) if may_grow => {
+                tracing::warn!(length, "the last bytes fill no block, and are left to a later run");
+                None
+            }
+            result => Some(result.map(|_| block)),
+        }
+    })
+}
+
 fn check_length(length: usize) -> io::Result<usize> {
     let describe =
         || io::Error::other(format!("it exceeds the limit of {MAX_PAYLOAD_BYTES} bytes"));
@@ -21,9 +77,18 @@ fn check_length(length: usize) -> io::Result<usize> {
 }
 
 impl Framing {
+    fn encode_message(self, mut content: Vec<u8>) -> Vec<u8> {
+        match self {
+            Self::Whole => {}
+            Self::Lines => content.push(b'\n'),
+            Self::LengthPrefixed => drop(content.splice(..0, (content.len() as u32).to_le_bytes())),
+        }
+        content
+    }
+
     /// Returns the contents of `input`. The caller stops at the first error. If `input` `may_grow`,
     /// an incomplete last content is left out, and a line is complete only with its ending.
-    pub fn split_input(
+    fn split_input(
         self,
         mut input: impl BufRead,
         may_grow: bool,
@@ -87,6 +152,22 @@ mod tests {
         assert!(read_all(Lines, b"").unwrap().is_empty());
         assert_eq!(read_all(Lines, b"a\r\n\nb").unwrap(), [&b"a"[..], b"", b"b"]);
         assert_eq!(read_all(LengthPrefixed, b"\x01\0\0\0\n\0\0\0\0").unwrap(), [&b"\n"[..], b""]);
+    }
+
+    #[test]
+    fn packed_input_keeps_its_framing_and_ends_with_an_empty_piece_unless_it_may_grow() {
+        let split = |framing, may_grow, input: &[u8]| {
+            let items = InputFormat { framing, is_packed: true, may_grow }.split_items(input);
+            Vec::from_iter(items.map(Result::unwrap))
+        };
+        assert_eq!(split(Lines, false, b"a\r\n\nb"), ["a\n", "\n", "b\n", ""]);
+        assert_eq!(split(Lines, true, b"a\nb"), ["a\n"]);
+        assert_eq!(split(LengthPrefixed, false, b"\0\0\0\0"), ["\0\0\0\0", ""]);
+        let input = vec![1; MAX_PAYLOAD_BYTES + 1];
+        assert!(split(Whole, false, &input).concat() == input);
+        assert_eq!(split(Whole, true, &input).concat().len(), MAX_PAYLOAD_BYTES);
+        let lengths = split(Lines, false, &input[..5000]).into_iter().map(|piece| piece.len());
+        assert_eq!(Vec::from_iter(lengths), [4096, 905, 0]);
     }
 
     #[test]

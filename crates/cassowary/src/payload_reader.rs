@@ -11,10 +11,11 @@ use bytes::Bytes;
 use tokio::signal::unix::Signal;
 use tokio::sync::{mpsc, oneshot};
 
-use crate::payload_input::Framing;
+use crate::payload_input::InputFormat;
 
 /// A signal for a whole pipeline can reach the writer this long before the builder.
 const SIGNAL_DELAY: Duration = Duration::from_millis(500);
+const MAX_QUEUED_PIECES: usize = 4096;
 
 /// Follows the bytes of a pipe, and yields its end unless a signal can have caused that.
 struct PipeEnd(Option<oneshot::Sender<oneshot::Sender<()>>>);
@@ -49,8 +50,7 @@ impl Read for PipeEnd {
 /// Returns once the input has ended, or the receiver is gone.
 fn read_contents(
     path: &Path,
-    framing: Framing,
-    may_grow: bool,
+    format: InputFormat,
     pipe_end: PipeEnd,
     sender: &mpsc::Sender<io::Result<Bytes>>,
 ) -> anyhow::Result<()> {
@@ -60,12 +60,12 @@ fn read_contents(
     };
     let file = file.with_context(|| format!("cannot open {}", path.display()))?;
     let end = if file.metadata()?.is_file() { PipeEnd(None) } else { pipe_end };
-    for (number, content) in
-        (1_u64..).zip(framing.split_input(BufReader::new(file.chain(end)), may_grow))
-    {
-        let content = content
-            .with_context(|| format!("cannot read payload {number} of {}", path.display()))?;
-        if sender.blocking_send(Ok(content.into())).is_err() {
+    for content in format.split_items(BufReader::new(file.chain(end))) {
+        let content = content.map_err(|(number, error)| {
+            anyhow::Error::new(error)
+                .context(format!("cannot read payload {number} of {}", path.display()))
+        })?;
+        if sender.blocking_send(Ok(content)).is_err() {
             break;
         }
     }
@@ -76,13 +76,13 @@ fn read_contents(
 /// and a pipe may never end. The end of a pipe is an error after a signal of `hangup`.
 pub fn spawn_reader(
     path: PathBuf,
-    framing: Framing,
-    may_grow: bool,
+    format: InputFormat,
     hangup: Option<Signal>,
 ) -> mpsc::Receiver<io::Result<Bytes>> {
-    let ((sender, receiver), pipe_end) = (mpsc::channel(1), PipeEnd::new(hangup));
+    let (sender, receiver) = mpsc::channel(if format.is_packed { MAX_QUEUED_PIECES } else { 1 });
+    let pipe_end = PipeEnd::new(hangup);
     std::thread::spawn(move || {
-        if let Err(error) = read_contents(&path, framing, may_grow, pipe_end, &sender)
+        if let Err(error) = read_contents(&path, format, pipe_end, &sender)
             && !sender.is_closed()
         {
             tracing::error!("{error:#}; exiting once the earlier ones are finalized");

@@ -22,7 +22,7 @@ pub use input::Input;
 
 pub type Target = fn(&mut Input);
 
-pub const TARGETS: [(&str, Target); 17] = [
+pub const TARGETS: [(&str, Target); 18] = [
     ("anchor-file", state_pieces::check_anchor_file),
     ("api", api::check_requests),
     ("chunk", history_items::check_chunk),
@@ -30,6 +30,7 @@ pub const TARGETS: [(&str, Target); 17] = [
     ("history-service", history_service::check_backfill),
     ("light-client", light_client::check_updates),
     ("node", node::check_messages),
+    ("packed-payload", light_client::check_packed_payload),
     ("payloads", history_items::check_payloads),
     ("peers", peers::check_exchange),
     ("period", history_items::check_period),

@@ -1,10 +1,21 @@
 //! A light client accepts only what the chain contains.
 
-use cassowary_light_client::{Follower, HistoryRecord};
+use cassowary_light_client::{Follower, HistoryRecord, PackedHeader};
 use cassowary_types::{BeaconBlockHeader, Decode, Encode, LightClientBootstrap, LightClientUpdate};
 
 use crate::Input;
 use crate::fixture::FIXTURE;
+
+pub fn check_packed_payload(input: &mut Input) {
+    let (stream_id, offset, is_last) = (input.draw(), input.draw_extreme(), input.draw());
+    let header = PackedHeader { stream_id, offset, is_last }.encode();
+    let valid_payload = [&header[..], input.draw_bytes(64)].concat();
+    let payload = input.edit_rarely(&valid_payload);
+    if let Some((header, bytes)) = PackedHeader::split_payload(&payload) {
+        assert_eq!([&header.encode()[..], bytes].concat(), payload);
+        header.offset.checked_add(bytes.len() as u64).unwrap();
+    }
+}
 
 pub fn check_history_record(input: &mut Input) {
     let trusted_root = FIXTURE.get_anchor().checkpoint.root;

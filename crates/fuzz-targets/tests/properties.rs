@@ -39,6 +39,7 @@ fn edited_state_is_rejected_or_identical() {
 fn light_client_accepts_only_the_real_chain() {
     check_target("history-record", 1000, 128);
     check_target("light-client", 300, 256);
+    check_target("packed-payload", 1000, 128);
 }
 
 #[test]

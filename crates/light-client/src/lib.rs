@@ -31,7 +31,9 @@
 
 mod follower;
 mod history_record;
+mod packing;
 
 pub use cassowary_types::{self as types, Root, Slot};
 pub use follower::{BootstrapError, Follower, UpdateError, verify_bootstrap};
 pub use history_record::{BlockProof, ChildProof, HistoryRecord, HistoryRecordError, SlotPosition};
+pub use packing::{PACKED_HEADER_BYTES, PackedHeader};

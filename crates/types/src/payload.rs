@@ -4,7 +4,8 @@
 use ssz_types::VariableList;
 
 use crate::constants::{MAX_PAYLOAD_BYTES, MaxPayloadBytes};
-use crate::merkle::{merkleize, merkleize_bytes, mix_in_length, pack_u64};
+use crate::hash::hash_pair;
+use crate::merkle::{get_zero_root, merkleize, merkleize_bytes, mix_in_length, pack_u64};
 use crate::{Gwei, PayloadStatus, Root, Signature, Slot};
 
 pub(crate) const TRANSACTIONS_DEPTH: usize =
@@ -76,6 +77,41 @@ impl ExecutionPayload {
     pub(crate) fn combine_hash(&self, contents_root: Root, length: usize) -> Root {
         let transactions_root = mix_in_length(contents_root, length);
         merkleize(&[self.parent_hash, pack_u64(self.slot), transactions_root], 2)
+    }
+}
+
+/// Computes the payload hashes of growing prefixes of one content, and hashes each byte only once.
+pub struct PayloadHasher {
+    /// It has no transactions.
+    payload: ExecutionPayload,
+    chunk_count: usize,
+    /// By height, the root of the newest complete subtree that is a left child.
+    left_roots: [Root; TRANSACTIONS_DEPTH],
+}
+
+impl PayloadHasher {
+    pub fn new(parent_hash: Root, slot: Slot) -> Self {
+        let payload = ExecutionPayload { parent_hash, slot, transactions: VariableList::empty() };
+        Self { payload, chunk_count: 0, left_roots: Default::default() }
+    }
+
+    /// `content` starts with that of the last call, and has at most `MAX_PAYLOAD_BYTES`.
+    pub fn compute_hash(&mut self, content: &[u8]) -> Root {
+        let (chunks, remainder) = content.as_chunks::<32>();
+        for (index, chunk) in chunks.iter().enumerate().skip(self.chunk_count) {
+            let mut roots = self.left_roots.iter_mut();
+            let complete_roots = roots.by_ref().take(index.trailing_ones() as usize);
+            let root = complete_roots.fold(Root::new(*chunk), |root, left| hash_pair(*left, root));
+            roots.take(1).for_each(|left| *left = root);
+        }
+        self.chunk_count = chunks.len();
+        let hash_level = |root, (height, left): (usize, &Root)| match chunks.len() >> height & 1 {
+            0 => hash_pair(root, get_zero_root(height)),
+            _ => hash_pair(*left, root),
+        };
+        let last_chunk = Root::right_padding_from(remainder);
+        let contents_root = self.left_roots.iter().enumerate().fold(last_chunk, hash_level);
+        self.payload.combine_hash(contents_root, content.len())
     }
 }
 
@@ -183,6 +219,7 @@ mod tests {
 
     #[test]
     fn batched_hashing_matches_ssz() {
+        let mut hasher = PayloadHasher::new(Root::repeat_byte(1), 9);
         for length in [0, 1, 31, 32, 33, 64, 1000, 70_001] {
             let bytes: Vec<u8> = (0..length).map(|index| (index % 251) as u8).collect();
             let payload = ExecutionPayload {
@@ -192,6 +229,7 @@ mod tests {
             };
             let payload_hash = payload.compute_hash();
             assert_eq!(payload_hash, payload.tree_hash_root(), "length {length}");
+            assert_eq!(hasher.compute_hash(&payload.transactions), payload_hash);
             let beacon_block_root = Root::repeat_byte(2);
             let envelope =
                 ExecutionPayloadEnvelope { payload, builder_index: 3, beacon_block_root };

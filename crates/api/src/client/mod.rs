@@ -240,6 +240,15 @@ impl ApiClient {
         self.get_data(&format!("/cassowary/v1/builder/parents/{slot}")).await
     }
 
+    pub async fn get_builder_terms(
+        &self,
+        public_key: &cassowary_types::PublicKey,
+        slot: Slot,
+    ) -> Result<crate::schema::BuilderTerms, ClientError> {
+        let path = format!("/cassowary/v1/builder/terms/{slot}?public_key={}", public_key.0);
+        self.get_data(&path).await
+    }
+
     pub async fn submit_bid(&self, bid: &SignedExecutionPayloadBid) -> Result<(), ClientError> {
         self.post_ssz("/eth/v1/beacon/execution_payload_bids", bid.as_ssz_bytes().into()).await
     }

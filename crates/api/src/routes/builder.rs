@@ -5,10 +5,12 @@ use std::sync::Arc;
 use axum::Extension;
 use axum::extract::{Request, State};
 use bytes::Bytes;
+use cassowary_state::BeaconState;
 use cassowary_types::p2p::Topic;
 use cassowary_types::{
-    Domain, EnvelopeError, ExecutionPayloadBid, PayloadHeader, PublicKey, Root,
-    SignedExecutionPayloadBid, SignedExecutionPayloadEnvelope, Slot, TreeHash, read_system_time,
+    Domain, EnvelopeError, ExecutionPayloadBid, NetworkConfig, PayloadHeader, PublicKey, Root,
+    SignedExecutionPayloadBid, SignedExecutionPayloadEnvelope, Slot, TreeHash, get_epoch,
+    read_system_time,
 };
 use tokio::sync::oneshot;
 
@@ -21,6 +23,7 @@ use crate::memory::Account;
 use crate::negotiation::{Format, parse_content_type};
 use crate::parameters::{PathText, QueryString, parse_choice, parse_parameter};
 use crate::query::send_query;
+use crate::schema::{BuilderFunds, BuilderTerms};
 use crate::server::Server;
 use crate::tasks::run_blocking;
 use crate::upload::{Upload, decode_body, read_upload};
@@ -44,6 +47,27 @@ pub async fn get_parents(
     let build_query = |reply| Query::BidParents { slot, reply };
     let query = &server.bid_parents_queries[slot as usize % server.bid_parents_queries.len()];
     Ok(encode_data(query.fetch_answer(&server.queries, slot, build_query).await?))
+}
+
+pub async fn get_terms(
+    State(server): SharedServer,
+    PathText(slot): PathText,
+    query: QueryString,
+) -> ApiResult<Encoded> {
+    let slot = parse_parameter("slot", &slot)?;
+    let public_key = PublicKey(query.parse_required("public_key")?);
+    let state = &server.require_snapshot()?.head_state;
+    Ok(encode_data(BuilderTerms::new(state, &server.config, &public_key, slot)))
+}
+
+impl BuilderTerms {
+    pub fn new(state: &BeaconState, config: &NetworkConfig, key: &PublicKey, slot: Slot) -> Self {
+        let rules = config.schedule.advance_rules(*state.get_rules(), get_epoch(slot));
+        let builder = state.find_builder_index(key).and_then(|index| {
+            Some(BuilderFunds { index, max_bid_value: state.get_max_bid_value(index)? })
+        });
+        Self { builder, max_payload_bytes: rules.parameters.max_payload_bytes }
+    }
 }
 
 pub async fn submit_bid(
@@ -82,7 +106,7 @@ pub async fn submit_envelope(
 }
 
 /// Whether a valid message needs the head thread.
-enum Novelty {
+pub(super) enum Novelty {
     /// Holds the message in SSZ.
     New(Bytes),
     Known,
@@ -159,7 +183,7 @@ fn check_sole_proposal(server: &Server, root: Root) -> ApiResult<()> {
     Ok(())
 }
 
-async fn submit_message<
+pub(super) async fn submit_message<
     Check: FnOnce(&Server, Bytes, Format) -> ApiResult<Novelty> + Send + 'static,
 >(
     server: Arc<Server>,

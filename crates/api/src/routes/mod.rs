@@ -86,6 +86,7 @@ pub(crate) fn build_router(server: Arc<Server>) -> Router {
         .route("/cassowary/v1/history/{slot}", get(history::get_record))
         .route("/cassowary/v1/checkpoint", get(checkpoint::get_checkpoint))
         .route("/cassowary/v1/builder/parents/{slot}", get(builder::get_parents))
+        .route("/cassowary/v1/builder/terms/{slot}", get(builder::get_terms))
         .route("/eth/v1/node/health", get(node::get_health))
         .route("/eth/v2/beacon/blocks/{block_id}", get(blocks::get_block))
         .route("/eth/v1/beacon/execution_payload_envelopes/{block_id}", get(blocks::get_envelope))

@@ -6,16 +6,14 @@ use std::time::Duration;
 use anyhow::{bail, ensure};
 use cassowary_api::client::ApiClient;
 use cassowary_node::builder::{
-    BuilderKey, BuilderPolicy, LogNormalPolicy, PayloadPlan, Publication, PublishError,
-    PublishOptions, RevealMode, publish_payloads, run_builder,
+    BuilderKey, BuilderPolicy, LogNormalPolicy, MIN_PUBLISHER_BID_VALUE, PayloadPlan, Publication,
+    PublishError, PublishOptions, RevealMode, publish_packed, publish_payloads, run_builder,
 };
 use cassowary_types::constants::MAX_PAYLOAD_BYTES;
 use cassowary_types::{Gwei, NetworkConfig, Root, Slot};
 
 use super::light_client::parse_root;
-use crate::bid_lock::BidLock;
-use crate::bid_nonce::BidNonce;
-use crate::payload_input::Framing;
+use crate::payload_input::{Framing, InputFormat};
 use crate::payload_reader::spawn_reader;
 use crate::shutdown::{subscribe_to_hangup, wait_for_shutdown_signal};
 
@@ -40,7 +38,12 @@ pub struct Arguments {
     /// How --payloads separates its payloads.
     #[arg(long, default_value = "whole", requires = "payloads")]
     framing: Framing,
-    /// Keeps the progress of --payloads, from which a restart with the same input continues
+    /// Fills each payload with as much of --payloads as fits: many messages, or a part of a file of
+    /// any size. `light-client --unpack-dir` restores the input.
+    #[arg(long, requires = "payloads")]
+    pack: bool,
+    /// Keeps the progress of --payloads, from which a restart with the same input continues, and the
+    /// unfinalized payloads
     /// [default: the key file's path with .state added].
     #[arg(long, value_name = "DIR", requires = "payloads")]
     state_dir: Option<PathBuf>,
@@ -49,12 +52,18 @@ pub struct Arguments {
     #[arg(long, requires = "payloads")]
     keep_progress: bool,
     /// The block root of a finalized checkpoint, from which the finality of --payloads is proven. A
-    /// node without the whole history needs a recent one [default: the genesis block].
+    /// node without the whole history needs a recent one [default: the newest root that
+    /// --state-dir has, or the genesis block].
     #[arg(long, value_name = "ROOT", value_parser = parse_root, requires = "payloads")]
     trusted_root: Option<Root>,
-    /// The value of each bid. The highest wins, and nothing is paid [default: random, below 10^9].
+    /// The most that one bid pays. The highest bid wins. With --payloads it is at least 10^6, and
+    /// each bid is up to 10^6 lower [default: below 2 x 10^6].
     #[arg(long, value_name = "GWEI")]
     bid_value: Option<Gwei>,
+    /// The most that all winning bids pay together. With --payloads it covers all runs of one input
+    /// [default: the balance].
+    #[arg(long, value_name = "GWEI")]
+    max_spend: Option<Gwei>,
     /// The median of the log-normal payload sizes.
     #[arg(long, default_value_t = 130_000)]
     payload_median_bytes: usize,
@@ -62,7 +71,7 @@ pub struct Arguments {
     #[arg(long)]
     payload_p99_bytes: Option<usize>,
     /// Seeds sizes and bid values. Keep it and the sizes across a restart, or the payload of a
-    /// bid from before it cannot be revealed [default: the builder index, or random with --payloads].
+    /// bid from before it cannot be revealed [default: the builder index].
     #[arg(long)]
     seed: Option<u64>,
     /// Send nothing before the reveal. By default the encrypted payload spreads earlier, which is
@@ -74,20 +83,17 @@ pub struct Arguments {
 struct Policy {
     base: LogNormalPolicy,
     bid_value: Option<Gwei>,
-    /// Applies to the values of `base`. A `bid_value` stays exact, since it ranks builders.
-    nonce: Option<BidNonce>,
-    first_bid_delay: Duration,
+    max_spend: Option<Gwei>,
 }
 
 impl BuilderPolicy for Policy {
     fn plan_payload(&self, slot: Slot) -> PayloadPlan {
         let plan = self.base.plan_payload(slot);
-        let value = self.nonce.map_or(plan.bid_value, |it| it.embed_in_value(plan.bid_value));
-        PayloadPlan { bid_value: self.bid_value.unwrap_or(value), ..plan }
+        PayloadPlan { bid_value: self.bid_value.unwrap_or(plan.bid_value), ..plan }
     }
 
-    fn get_first_bid_delay(&self) -> Duration {
-        self.first_bid_delay
+    fn get_max_spend(&self) -> Option<Gwei> {
+        self.max_spend
     }
 }
 
@@ -114,25 +120,19 @@ async fn build_payloads(arguments: Arguments) -> anyhow::Result<Option<Publicati
     );
     let config = NetworkConfig::load(&arguments.network)?;
     let key = BuilderKey::load(&arguments.key, &config)?;
-    // Two publishers that sign the same bid would both count it. A nonce keeps their bids
-    // apart, and a lock excludes a second one with fixed values.
-    let is_publisher = arguments.payloads.is_some();
-    let acquire_lock = |value| BidLock::acquire(&arguments.key, &key, value, &config);
-    let lock = arguments.bid_value.filter(|_| is_publisher).map(acquire_lock).transpose()?;
-    // The last holder of the lock can have bid for the next slot, and counts that bid when it resumes.
-    let first_bid_delay = if lock.is_some() { config.get_slot_duration() } else { Duration::ZERO };
-    let default_seed = if is_publisher { rand::random() } else { key.builder_index };
     let base = LogNormalPolicy {
-        seed: arguments.seed.unwrap_or(default_seed),
+        seed: arguments.seed.unwrap_or(key.builder_index),
         median_bytes,
         p99_bytes,
         reveal_offset: config.get_slot_duration() * 3 / 12,
         reveal_mode: if arguments.unsealed { RevealMode::Unsealed } else { RevealMode::Sealed },
     };
     let hangup = subscribe_to_hangup()?;
-    tracing::info!(builder_index = key.builder_index, "started the builder");
-    let nonce = is_publisher.then(BidNonce::generate);
-    let policy = Policy { base, bid_value: arguments.bid_value, nonce, first_bid_delay };
+    tracing::info!(builder_index = key.get_index(), "started the builder");
+    // A publisher's nonce varies its bids over the same range as the generated values.
+    let default_value = arguments.payloads.is_some().then_some(2 * MIN_PUBLISHER_BID_VALUE - 1);
+    let bid_value = arguments.bid_value.or(default_value);
+    let policy = Policy { base, bid_value, max_spend: arguments.max_spend };
     let Some(path) = arguments.payloads else {
         tokio::select! {
             result = wait_for_shutdown_signal() => return Ok(result.map(|()| None)?),
@@ -143,16 +143,27 @@ async fn build_payloads(arguments: Arguments) -> anyhow::Result<Option<Publicati
         state_directory: arguments.state_dir.unwrap_or(arguments.key.with_added_extension("state")),
         trusted_root: arguments.trusted_root,
     };
-    let contents = spawn_reader(path, arguments.framing, arguments.keep_progress, hangup);
+    let (framing, is_packed, may_grow) =
+        (arguments.framing, arguments.pack, arguments.keep_progress);
+    let contents = spawn_reader(path, InputFormat { framing, is_packed, may_grow }, hangup);
+    let publish_input = async {
+        match is_packed {
+            true => publish_packed(config, key, arguments.nodes, policy, contents, options).await,
+            false => {
+                publish_payloads(config, key, arguments.nodes, policy, contents, options).await
+            }
+        }
+    };
     let publication = tokio::select! {
         biased;
         result = wait_for_shutdown_signal() => {
             result?;
             bail!("stopped by a signal before the whole input was finalized; run the same command with the same input to continue")
         }
-        result = publish_payloads(config, key, arguments.nodes, policy, contents, options) => {
+        result = publish_input => {
             match result {
                 Err(error @ PublishError::StateDirectory(_)) => bail!("{error}; see --state-dir"),
+                Err(error @ PublishError::BidValue(_)) => bail!("{error}; raise --bid-value"),
                 result => result?,
             }
         }

@@ -1,6 +1,5 @@
 //! `cassowary builder --payloads`, against a chain that the test extends with the builder's bids.
 
-use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::process::Stdio;
 use std::sync::Arc;
@@ -13,14 +12,14 @@ use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use cassowary_api::BlockId;
 use cassowary_api::client::ApiClient;
-use cassowary_node::builder::{
-    BuilderKey, BuilderPolicy, PayloadPlan, PublishOptions, RevealMode, publish_payloads,
-};
+use cassowary_node::builder::BuilderKey;
 use cassowary_state::{
     BlockOptions, ChainBuilder, GenesisOptions, complete_block, derive_builder_secret_key,
 };
+use cassowary_types::hash::hash_parts;
 use cassowary_types::{
-    Decode, Encode, Gwei, PayloadStatus, Root, SignedExecutionPayloadBid, Slot, read_system_time,
+    Decode, Encode, Gwei, PayloadStatus, Root, SignedExecutionPayloadBid, Slot, TreeHash,
+    read_system_time,
 };
 use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
@@ -31,7 +30,7 @@ use tokio::process::{Child, Command};
 use tokio::time::Instant;
 
 use crate::fixture::{SEED, TestNode};
-use crate::light_client::start_server;
+use crate::light_client::{create_client_command, start_server};
 
 const BUILDER_INDEX: u64 = 1;
 const SLOT_MS: u64 = 100;
@@ -119,16 +118,6 @@ impl TestNetwork {
         let paths = entries.map(|entry| entry.unwrap().path());
         let paths = paths.filter(|path| path.extension().is_some_and(|it| it == "json"));
         paths.filter_map(|path| std::fs::read_to_string(path).ok()).collect()
-    }
-
-    /// Returns the slots of the saved bids in `state_directory`, or `None` if it has none.
-    fn read_bid_slots(&self, state_directory: &str) -> Option<BTreeSet<Slot>> {
-        let entries = std::fs::read_dir(self.get_path(state_directory)).ok()?;
-        let mut paths = entries.map(|entry| entry.unwrap().path());
-        let path = paths.find(|path| path.extension().is_some_and(|it| it == "json"))?;
-        let progress: Value = serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap();
-        let slots = progress["bids"].as_object().unwrap().keys().map(|it| it.parse().unwrap());
-        Some(BTreeSet::from_iter(slots)).filter(|slots| !slots.is_empty())
     }
 
     fn read_slot(&self) -> Slot {
@@ -220,7 +209,7 @@ impl TestNetwork {
         match self.serve_until(read_payload).await {
             Some(envelope) => {
                 let payload = envelope.message.payload;
-                let content = String::from_utf8(payload.transactions.to_vec()).unwrap();
+                let content = String::from_utf8_lossy(&payload.transactions).into();
                 self.included.push((payload.slot, content));
             }
             None => self.add_own_block(self.read_slot(), PayloadStatus::Empty),
@@ -260,11 +249,6 @@ impl TestNetwork {
         assert_eq!(builder.wait().await.unwrap().code(), Some(0), "{}", self.read_log());
         assert!(self.included.iter().all(|(slot, _)| *slot < self.get_finalized_slot()));
     }
-}
-
-/// Tests share a key, and one process on a machine can publish with a key and a `--bid-value`.
-fn generate_bid_value() -> Gwei {
-    rand::random()
 }
 
 fn send_signal(process: &Child, signal: Signal) {
@@ -321,8 +305,9 @@ async fn finality_of_an_earlier_launch_is_ignored() {
     network.expect_success(builder, &lines).await;
 }
 
+/// The second publisher has a copy of the key, as on another machine.
 #[tokio::test]
-async fn copies_of_a_key_with_one_seed_count_no_payload_twice() {
+async fn copies_of_a_key_with_one_bid_value_count_no_payload_twice() {
     let mut network = TestNetwork::start(SLOT_MS).await;
     let copy = tempfile::tempdir().unwrap();
     for name in ["network.toml", "key.json"] {
@@ -330,154 +315,130 @@ async fn copies_of_a_key_with_one_seed_count_no_payload_twice() {
     }
     let mut commands = [(); 2].map(|()| network.create_command(&[network.get_url()], &["a"; 8]));
     commands[1].current_dir(copy.path());
-    let [mut first, second] = commands.map(|mut command| command.arg("--seed=5").spawn().unwrap());
+    let [mut first, second] = commands.map(|mut it| it.arg("--bid-value=5000000").spawn().unwrap());
     network.run_until(|_| first.try_wait().unwrap().is_some()).await;
     network.expect_success(second, &["a"; 16]).await;
     assert_eq!(first.wait().await.unwrap().code(), Some(0));
+    assert!(network.node.bids.iter().all(|it| (4_000_001..=5_000_000).contains(&it.message.value)));
 }
 
 #[tokio::test]
-async fn publishers_with_one_key_never_sign_the_same_bid() {
-    let mut network = TestNetwork::start(SLOT_MS).await;
-    let spawn_builders = |network: &TestNetwork, options: &[&str]| {
-        ["first", "second"].map(|name| {
-            let mut command = network.create_command(&[network.get_url()], &[]);
-            std::fs::write(network.get_path("line"), "a").unwrap();
-            command.stdin(std::fs::File::open(network.get_path("line")).unwrap());
-            command.args(options).arg(format!("--state-dir={name}{}", options.len()));
-            command.spawn().unwrap()
-        })
-    };
-    let builders = spawn_builders(&network, &[]);
-    let find_pair = |network: &TestNetwork| {
-        let bids = &network.node.bids;
-        let (last, earlier) = bids.split_last()?;
-        let other = earlier.iter().find(|bid| bid.message.slot == last.message.slot)?;
-        (other != last).then_some(())
-    };
-    network.serve_until_found(find_pair).await;
-    drop(builders);
-
-    let [mut first, mut second] =
-        spawn_builders(&network, &[&format!("--bid-value={}", generate_bid_value())]);
-    let exit = async {
-        tokio::select! { it = first.wait() => it, it = second.wait() => it }
-    };
-    assert_eq!(tokio::time::timeout(RUN_TIMEOUT, exit).await.unwrap().unwrap().code(), Some(1));
-    assert!([first, second].iter_mut().any(|it| it.try_wait().unwrap().is_none()));
+async fn bid_value_without_room_for_a_nonce_is_refused() {
+    let network = TestNetwork::start(SLOT_MS).await;
+    let mut command = network.create_command(&[network.get_url()], &["a"]);
+    assert_eq!(command.arg("--bid-value=999999").status().await.unwrap().code(), Some(1));
+    assert!(network.read_log().contains("expected at least 1000000"), "{}", network.read_log());
 }
 
 #[tokio::test]
-async fn successive_publishers_with_one_bid_value_bid_for_different_slots() {
-    let mut network = TestNetwork::start(3000).await;
-    let value_option = format!("--bid-value={}", generate_bid_value());
-    for name in ["first", "second", "first"] {
-        let earlier_slots = network.read_bid_slots(name);
-        let mut command = network.create_command(&[network.get_url()], &["a"]);
-        let mut builder = command.args([&value_option, "--state-dir", name]).spawn().unwrap();
-        let find_new_bid =
-            |it: &TestNetwork| (it.read_bid_slots(name) != earlier_slots).then_some(());
-        network.propose_until_found(find_new_bid).await;
-        builder.kill().await.unwrap();
+async fn publisher_stops_at_its_maximum_spend_and_continues_with_a_higher_one() {
+    let (mut network, lines) = (TestNetwork::start(SLOT_MS).await, ["a", "b", "c", "d"]);
+    let spawn_builder = |network: &TestNetwork, max_spend: Gwei| {
+        let mut command = network.create_command(&[network.get_url()], &lines);
+        command.args(["--bid-value=100000000", &format!("--max-spend={max_spend}")]);
+        command.spawn().unwrap()
+    };
+    // The second run has nothing left.
+    for _ in 0..2 {
+        let mut builder = spawn_builder(&network, 198_000_000);
+        network.run_until(|_| builder.try_wait().unwrap().is_some()).await;
+        assert_eq!(builder.wait().await.unwrap().code(), Some(1));
+        assert!(network.read_log().contains("a higher --max-spend"), "{}", network.read_log());
+        assert!(network.included.len() <= 2);
     }
-    let [first, second] = ["first", "second"].map(|name| network.read_bid_slots(name).unwrap());
-    assert!(first.is_disjoint(&second), "bids for the slots {first:?} and {second:?}");
+    let builder = spawn_builder(&network, Gwei::MAX);
+    network.expect_success(builder, &lines).await;
 }
 
-/// After the clock has stepped back, the slot of the last holder's bid can come again.
 #[tokio::test]
-async fn publisher_with_a_bid_value_bids_on_no_parent_from_before_its_start() {
+async fn packed_input_survives_a_restart_and_the_light_client_restores_it() {
     let mut network = TestNetwork::start(SLOT_MS).await;
-    let (url, has_request) = (network.get_url(), Arc::new(AtomicBool::new(false)));
-    let shared = (url, has_request.clone());
-    let answer_request = async move |request: Request| {
-        let (url, has_request) = shared;
-        has_request.store(true, Ordering::SeqCst);
-        forward_request(&url, request).await
+    let lines = Vec::from_iter((0..120_000).map(|number| format!("{number:0100}")));
+    let lines = Vec::from_iter(lines.iter().map(String::as_str));
+    let spawn_builder = |network: &TestNetwork| {
+        network.create_command(&[network.get_url()], &lines).arg("--pack").spawn().unwrap()
+    };
+    let mut builder = spawn_builder(&network);
+    network.run_until(|network| !network.included.is_empty()).await;
+    builder.kill().await.unwrap();
+    let mut builder = spawn_builder(&network);
+    network.run_until(|_| builder.try_wait().unwrap().is_some()).await;
+    assert_eq!(builder.wait().await.unwrap().code(), Some(0), "{}", network.read_log());
+
+    let [directory, position_file] = ["streams", "position"].map(|name| network.get_path(name));
+    let [(first_slot, _), .., (last_slot, _)] = network.included[..] else { panic!("one payload") };
+    let mut line_count = 0;
+    for to_slot in [first_slot, last_slot] {
+        let root = network.node.chain.get_finalized().root;
+        let mut command = create_client_command(&network.get_url(), root, &["--from-slot=0"]);
+        command.args([format!("--builder={BUILDER_INDEX}"), format!("--to-slot={to_slot}")]);
+        command.arg("--unpack-dir").arg(&directory).arg("--position-file").arg(&position_file);
+        let output = command.output().await.unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        line_count += output.stdout.iter().filter(|byte| **byte == b'\n').count();
+    }
+    assert_eq!(line_count, network.included.len());
+    let paths = Vec::from_iter(directory.read_dir().unwrap().map(|entry| entry.unwrap().path()));
+    assert!(paths.len() == 1 && paths[0].extension().is_none(), "{paths:?}");
+    assert!(std::fs::read(&paths[0]).unwrap() == std::fs::read(network.get_path("input")).unwrap());
+}
+
+#[tokio::test]
+async fn outbid_publisher_warns() {
+    let mut network = TestNetwork::start(SLOT_MS).await;
+    network.losing_bid_count = usize::MAX;
+    let _builder = network.spawn_builder(&[network.get_url()], &["a"]);
+    network.run_until(|network| network.read_log().contains("no recent bid has won")).await;
+}
+
+#[tokio::test]
+async fn key_without_an_index_gets_it_from_the_node() {
+    let mut network = TestNetwork::start(SLOT_MS).await;
+    let secret_key = derive_builder_secret_key(SEED, BUILDER_INDEX);
+    let key = BuilderKey { builder_index: BuilderKey::NO_INDEX, secret_key };
+    std::fs::remove_file(network.get_path("key.json")).unwrap();
+    key.save(&network.get_path("key.json"), &network.node.config).unwrap();
+    assert!(!std::fs::read_to_string(network.get_path("key.json")).unwrap().contains("index"));
+    let builder = network.spawn_builder(&[network.get_url()], &["a", "b"]);
+    network.expect_success(builder, &["a", "b"]).await;
+}
+
+/// The files are as release 0.5.3 writes them, after a bid for `b` that has won.
+#[tokio::test]
+async fn state_directory_of_format_version_1_is_continued() {
+    let mut network = TestNetwork::start(SLOT_MS).await;
+    let mut builder = network.spawn_builder(&[network.get_url()], &["b"]);
+    network.run_until(|network| network.included.len() == 1).await;
+    builder.kill().await.unwrap();
+    let head = network.node.client.get_block(BlockId::Head).await.unwrap().message;
+    let config = &network.node.config;
+    let seed = hash_parts(&[config.genesis_block_root.as_slice(), &BUILDER_INDEX.to_le_bytes()]);
+    let first_digest = hash_parts(&[seed.as_slice(), b"a"]);
+    let progress = json!({
+        "format_version": 1, "genesis_time": config.genesis_time, "finalized_count": 1,
+        "offered_count": 2, "offered_digest": hash_parts(&[first_digest.as_slice(), b"b"]),
+        "bids": { head.slot.to_string(): { head.get_bid().tree_hash_root().to_string(): 1 } },
+    });
+    let path = network.get_path(&format!("key.json.state/{first_digest:x}.json"));
+    std::fs::write(&path, progress.to_string()).unwrap();
+    let builder = network.spawn_builder(&[network.get_url()], &["a", "b", "c"]);
+    network.expect_success(builder, &["b", "c"]).await;
+    assert!(!path.exists());
+}
+
+#[tokio::test]
+async fn later_run_starts_from_the_newest_proven_root() {
+    let mut network = TestNetwork::start(SLOT_MS).await;
+    let builder = network.spawn_builder(&[network.get_url()], &["a"]);
+    network.expect_success(builder, &["a"]).await;
+    let shared = (network.get_url(), network.node.config.genesis_block_root.to_string());
+    let answer_request = async move |request: Request| match shared {
+        (_, root) if request.uri().path().ends_with(&root) => StatusCode::NOT_FOUND.into_response(),
+        (url, _) => forward_request(&url, request).await,
     };
     let url = start_server(Router::new().fallback(answer_request)).await;
-    let mut command = network.create_command(&[url], &["a"]);
-    let _builder = command.arg(format!("--bid-value={}", generate_bid_value())).spawn().unwrap();
-    network.serve_until_found(|_| has_request.load(Ordering::SeqCst).then_some(())).await;
-    let (old_root, end_slot) = (network.chain.get_head_root(), network.read_slot() + 20);
-    network.serve_until_found(|it| (it.read_slot() > end_slot).then_some(())).await;
-    let bid = network.propose_until_found(|it| it.node.bids.first().copied()).await;
-    assert_ne!(bid.message.parent_block_root, old_root);
-}
-
-#[tokio::test]
-async fn copy_of_a_key_on_one_machine_publishes_only_with_another_bid_value() {
-    let (mut network, bid_value) = (TestNetwork::start(SLOT_MS).await, generate_bid_value());
-    let copy = network.get_path("copy");
-    std::fs::create_dir(&copy).unwrap();
-    for name in ["network.toml", "key.json"] {
-        std::fs::copy(network.get_path(name), copy.join(name)).unwrap();
-    }
-    let create_command = |network: &TestNetwork, bid_value: Gwei| {
-        let mut command = network.create_command(&[network.get_url()], &["a"]);
-        command.arg(format!("--bid-value={bid_value}"));
-        command
-    };
-    let _first = create_command(&network, bid_value).spawn().unwrap();
-    network.propose_until_found(|it| it.read_bid_slots("key.json.state")).await;
-
-    let exit = create_command(&network, bid_value).current_dir(&copy).status();
-    assert_eq!(tokio::time::timeout(RUN_TIMEOUT, exit).await.unwrap().unwrap().code(), Some(1));
-    assert!(network.read_log().contains("a copy of the key"), "{}", network.read_log());
-
-    let _second = create_command(&network, bid_value ^ 1).current_dir(&copy).spawn().unwrap();
-    network.propose_until_found(|it| it.read_bid_slots("copy/key.json.state")).await;
-}
-
-struct FixedValuePolicy(Gwei);
-
-impl BuilderPolicy for FixedValuePolicy {
-    fn plan_payload(&self, _: Slot) -> PayloadPlan {
-        PayloadPlan {
-            byte_count: 0,
-            is_compressible: false,
-            bid_value: self.0,
-            reveal_offset: Some(Duration::ZERO),
-            reveal_mode: RevealMode::Sealed,
-        }
-    }
-}
-
-#[tokio::test]
-#[should_panic(expected = "both publishers have signed the same bid")]
-async fn copies_of_a_key_with_a_fixed_bid_value_never_sign_the_same_bid() {
-    let (mut network, bid_value) = (TestNetwork::start(SLOT_MS).await, generate_bid_value());
-    let mut command = network.create_command(&[network.get_url()], &["a"]);
-    let _builder = command.arg(format!("--bid-value={bid_value}")).spawn().unwrap();
-
-    // The library shares no lock with the command, and so acts as the command on another machine.
-    let (config, nodes) = (network.node.config.clone(), vec![network.node.client.clone()]);
-    let key = BuilderKey::load(&network.get_path("key.json"), &config).unwrap();
-    let (sender, contents) = tokio::sync::mpsc::channel(1);
-    sender.send(Ok("a".into())).await.unwrap();
-    let options = PublishOptions { state_directory: network.get_path("other"), trusted_root: None };
-    tokio::spawn(publish_payloads(
-        config,
-        key,
-        nodes,
-        FixedValuePolicy(bid_value),
-        contents,
-        options,
-    ));
-
-    let find_common_bid = |network: &TestNetwork| {
-        let slots =
-            &network.read_bid_slots("key.json.state")? & &network.read_bid_slots("other")?;
-        let is_common = |slot| slot < network.read_slot() && slots.contains(&slot);
-        network.node.bids.iter().copied().find(|bid| is_common(bid.message.slot))
-    };
-    let bid = network.propose_until_found(find_common_bid).await;
-    let get_branch =
-        |it: &SignedExecutionPayloadBid| (it.message.slot, it.message.parent_block_root);
-    assert!(
-        network.node.bids.iter().any(|it| get_branch(it) == get_branch(&bid) && *it != bid),
-        "both publishers have signed the same bid"
-    );
+    let builder = network.spawn_builder(&[url], &["b"]);
+    network.expect_success(builder, &["a", "b"]).await;
 }
 
 /// Starts a server that claims that each bid that it receives is included and finalized, that no
@@ -525,64 +486,6 @@ async fn lying_server_causes_no_loss_and_no_duplicate() {
 }
 
 #[tokio::test]
-async fn slow_uploads_go_to_one_node_until_a_payload_is_not_included() {
-    let mut network = TestNetwork::start(4000).await;
-    let upload_count = Arc::new(AtomicU64::new(0));
-    let shared = (network.get_url(), upload_count.clone());
-    let answer_request = async move |request: Request| {
-        let (url, upload_count) = shared;
-        if request.uri().path().ends_with("sealed_payloads") {
-            // The three uploads of the first reveal never end.
-            if upload_count.fetch_add(1, Ordering::SeqCst) < 3 {
-                std::future::pending::<()>().await;
-            }
-        }
-        forward_request(&url, request).await
-    };
-    let url = start_server(Router::new().fallback(answer_request)).await;
-    let _builder = network.spawn_builder(&vec![url; 3], &["a".repeat(300_000).as_str(); 3]);
-    // The third reveal succeeds, but the next block excludes its payload.
-    for (is_excluded, expected_counts) in
-        [(false, (3, 0)), (false, (4, 1)), (true, (5, 2)), (false, (8, 3))]
-    {
-        let bid = network.serve_until_found(TestNetwork::find_bid).await;
-        network.add_block_with_bid(bid);
-        network.await_reveal().await;
-        assert_eq!((upload_count.load(Ordering::SeqCst), network.included.len()), expected_counts);
-        if is_excluded {
-            network.add_own_block(network.read_slot(), PayloadStatus::Empty);
-        }
-    }
-}
-
-#[tokio::test]
-async fn slow_uploads_beside_a_fast_one_go_to_one_node_after_a_miss() {
-    let mut network = TestNetwork::start(4000).await;
-    let upload_count = Arc::new(AtomicU64::new(0));
-    let shared = (network.get_url(), upload_count.clone());
-    let answer_request = async move |request: Request| {
-        let (url, upload_count) = shared;
-        if request.uri().path().ends_with("sealed_payloads")
-            && (1..3).contains(&upload_count.fetch_add(1, Ordering::SeqCst))
-        {
-            std::future::pending::<()>().await;
-        }
-        forward_request(&url, request).await
-    };
-    let url = start_server(Router::new().fallback(answer_request)).await;
-    let _builder = network.spawn_builder(&vec![url; 3], &[&"a".repeat(300_000)]);
-    for expected_count in [3, 4] {
-        let bid = network.serve_until_found(TestNetwork::find_bid).await;
-        network.add_block_with_bid(bid);
-        network.await_reveal().await;
-        let reveal_slot = network.read_slot();
-        network.serve_until_found(|it| (it.read_slot() > reveal_slot).then_some(())).await;
-        assert_eq!(upload_count.load(Ordering::SeqCst), expected_count);
-        network.add_own_block(network.read_slot(), PayloadStatus::Empty);
-    }
-}
-
-#[tokio::test]
 async fn hanging_dns_lookup_does_not_delay_the_exit() {
     let mut network = TestNetwork::start(SLOT_MS).await;
     // glibc opens `HOSTALIASES` before it sends a query, and this pipe has no writer.
@@ -592,9 +495,7 @@ async fn hanging_dns_lookup_does_not_delay_the_exit() {
     network.expect_success(command.env("HOSTALIASES", path).spawn().unwrap(), &["a"]).await;
 }
 
-/// Expected failure: `journal/bugs/F312-slow-builder-clock.md`.
 #[tokio::test]
-#[should_panic(expected = "the bid is late")]
 async fn publisher_with_a_slow_clock_bids_in_time() {
     let mut network = TestNetwork::start(500).await;
     let mut config = network.node.config.clone();
@@ -651,30 +552,27 @@ async fn large_payload_is_revealed_after_an_outage_of_one_slot() {
 }
 
 #[tokio::test]
-async fn outage_that_holds_up_all_requests_is_not_taken_for_a_slow_uplink() {
-    const OUTAGE: Duration = Duration::from_secs(4);
-    let mut network = TestNetwork::start(OUTAGE.as_millis() as u64).await;
+async fn hanging_upload_is_hedged_through_another_node() {
+    let mut network = TestNetwork::start(4000).await;
     let upload_count = Arc::new(AtomicU64::new(0));
-    let shared = (network.get_url(), Arc::new(std::sync::OnceLock::new()), upload_count.clone());
+    let shared = (network.get_url(), upload_count.clone());
     let answer_request = async move |request: Request| {
-        let (url, outage_end, upload_count) = shared;
-        if request.uri().path().ends_with("sealed_payloads") {
-            upload_count.fetch_add(1, Ordering::SeqCst);
-            outage_end.get_or_init(|| Instant::now() + OUTAGE);
-        }
-        if let Some(end_time) = outage_end.get() {
-            tokio::time::sleep_until(*end_time).await;
+        let (url, upload_count) = shared;
+        if request.uri().path().ends_with("sealed_payloads")
+            && upload_count.fetch_add(1, Ordering::SeqCst) == 0
+        {
+            std::future::pending::<()>().await;
         }
         forward_request(&url, request).await
     };
     let url = start_server(Router::new().fallback(answer_request)).await;
-    let _builder = network.spawn_builder(&vec![url; 3], &["a".repeat(300_000).as_str(); 2]);
-    for expected_counts in [(3, 1), (6, 2)] {
-        let bid = network.serve_until_found(TestNetwork::find_bid).await;
-        network.add_block_with_bid(bid);
-        network.await_reveal().await;
-        assert_eq!((upload_count.load(Ordering::SeqCst), network.included.len()), expected_counts);
-    }
+    let line = String::from_iter((0..600_000).map(|_| rand::random_range('!'..='~')));
+    let _builder = network.spawn_builder(&vec![url; 3], &[&line]);
+    let bid = network.serve_until_found(TestNetwork::find_bid).await;
+    network.add_block_with_bid(bid);
+    network.await_reveal().await;
+    assert!(upload_count.load(Ordering::SeqCst) >= 2 && network.included.len() == 1);
+    assert!(network.read_slot() <= bid.message.slot, "the reveal is late");
 }
 
 #[tokio::test]

@@ -1,21 +1,21 @@
-//! Proves which of the queue's bids the finalized chain includes. It believes no node.
+//! Follows the chain as a light client, and gives the machine each header that it proves final.
 
 use std::time::Duration;
 
 use cassowary_api::client::{ApiClient, ClientError, FollowClock, FollowError};
-use cassowary_light_client::{BootstrapError, Follower, HistoryRecordError};
+use cassowary_light_client::{BootstrapError, Follower};
 use cassowary_types::constants::SLOTS_PER_EPOCH;
-use cassowary_types::{BeaconBlockHeader, NetworkConfig, Root, TreeHash, read_system_time};
+use cassowary_types::{NetworkConfig, TreeHash, read_system_time};
 use parking_lot::Mutex;
+use tokio::sync::mpsc;
 use tokio::time::Instant;
 
-use super::queue::{BranchCache, PayloadQueue};
+use super::PublishError;
+use super::driver::run_blocking;
+use super::machine::{Event, TOLERATED_FAILURE_COUNT};
+use super::trusted_root::TrustedRoots;
 
-const RECORDS_PER_REQUEST: u64 = 64;
-const PROGRESS_TIMEOUT: Duration = Duration::from_secs(10);
-/// A node archives a checkpoint shortly after it has finalized it, so a failure is reported only
-/// after this many rounds in succession, and then once an epoch.
-const TOLERATED_FAILURE_COUNT: u64 = 3;
+pub(super) const PROGRESS_TIMEOUT: Duration = Duration::from_secs(10);
 /// Finality is usually 2 to 3 epochs old.
 const MAX_FINALIZED_AGE_SLOTS: u64 = 5 * SLOTS_PER_EPOCH;
 
@@ -38,41 +38,39 @@ enum ProofError {
     Follow(#[from] FollowError),
     #[error(transparent)]
     Request(#[from] ClientError),
-    #[error(transparent)]
-    Record(#[from] HistoryRecordError),
 }
 
-pub(super) struct FinalityTracker<'a> {
+pub(super) struct FinalityProver<'a> {
     config: &'a NetworkConfig,
-    queue: &'a PayloadQueue,
-    trusted_root: Root,
+    trusted_roots: &'a TrustedRoots,
+    nodes: &'a [ApiClient],
     /// The follower with the newest finality that any node has proven.
     follower: Mutex<Option<Follower>>,
     /// What each node has last reported, by its index.
     genesis_times: Mutex<Vec<Option<u64>>>,
 }
 
-impl<'a> FinalityTracker<'a> {
+impl<'a> FinalityProver<'a> {
     pub fn new(
         config: &'a NetworkConfig,
-        queue: &'a PayloadQueue,
-        trusted_root: Root,
-        node_count: usize,
+        trusted_roots: &'a TrustedRoots,
+        nodes: &'a [ApiClient],
     ) -> Self {
-        let genesis_times = vec![None; node_count].into();
-        Self { config, queue, trusted_root, follower: Mutex::default(), genesis_times }
+        let genesis_times = vec![None; nodes.len()].into();
+        Self { config, trusted_roots, nodes, follower: Mutex::default(), genesis_times }
     }
 
-    /// Asks `node` once a slot, until the future is dropped.
-    pub async fn track_node(&self, node_index: usize, node: &ApiClient, cache: &BranchCache) {
-        let node = &node.clone().with_progress_timeout(PROGRESS_TIMEOUT);
+    /// Asks one node once a slot, until the builder has to stop.
+    pub async fn follow_node(
+        &self,
+        node_index: usize,
+        sender: mpsc::Sender<Event>,
+    ) -> PublishError {
+        let node = &self.nodes[node_index].clone().with_progress_timeout(PROGRESS_TIMEOUT);
         let mut failure_count = 0;
         loop {
             let next_round_time = Instant::now() + self.config.get_slot_duration();
-            self.queue.wait_until(|state| !state.is_empty()).await;
-            let follow_result = self.follow_chain(node_index, node).await;
-            let result = self.settle_bids(node, cache).await;
-            match follow_result.and(result) {
+            match self.follow_chain(node_index, node, &sender).await {
                 Ok(()) => failure_count = 0,
                 Err(error) => {
                     if failure_count % SLOTS_PER_EPOCH == TOLERATED_FAILURE_COUNT {
@@ -94,24 +92,40 @@ impl<'a> FinalityTracker<'a> {
         is_usable.then_some(()).ok_or(ProofError::GenesisTime { actual, expected })
     }
 
-    async fn follow_chain(&self, node_index: usize, node: &ApiClient) -> Result<(), ProofError> {
+    /// Starts from the newest trusted root of which `node` has the bootstrap.
+    async fn create_follower(&self, node: &ApiClient) -> Result<Follower, ProofError> {
+        let mut roots = self.trusted_roots.candidates.iter().copied().peekable();
+        loop {
+            let root = roots.next().unwrap_or(self.config.genesis_block_root);
+            match node.get_bootstrap(root).await {
+                Ok(bootstrap) => {
+                    let follower = Follower::new(self.config.clone(), root, bootstrap)?;
+                    return Ok(follower.with_majority_finality());
+                }
+                Err(error) if roots.peek().is_none() => return Err(ProofError::NoBootstrap(error)),
+                Err(_) => {}
+            }
+        }
+    }
+
+    async fn follow_chain(
+        &self,
+        node_index: usize,
+        node: &ApiClient,
+        sender: &mpsc::Sender<Event>,
+    ) -> Result<(), ProofError> {
         self.check_genesis_time(node_index, node.get_genesis().await?.genesis_time)?;
         let shared_follower = self.follower.lock().clone();
         let mut follower = match shared_follower {
             Some(follower) => follower,
-            None => {
-                let bootstrap = node.get_bootstrap(self.trusted_root).await;
-                let bootstrap = bootstrap.map_err(ProofError::NoBootstrap)?;
-                Follower::new(self.config.clone(), self.trusted_root, bootstrap)?
-                    .with_majority_finality()
-            }
+            None => self.create_follower(node).await?,
         };
         loop {
             let current_slot = self.config.get_slot_at(read_system_time());
             let clock =
                 FollowClock { current_slot, max_signature_slot: current_slot + SLOTS_PER_EPOCH };
             let result = node.advance_follower(&mut follower, clock, |_| {}).await;
-            self.share_follower(&follower);
+            self.share_follower(&follower, sender).await;
             if !result? {
                 let age = current_slot.saturating_sub(follower.get_finalized_header().slot);
                 return (age <= MAX_FINALIZED_AGE_SLOTS)
@@ -121,28 +135,23 @@ impl<'a> FinalityTracker<'a> {
         }
     }
 
-    fn share_follower(&self, follower: &Follower) {
-        let mut shared_follower = self.follower.lock();
-        if shared_follower.as_ref().is_none_or(|shared| follower.is_ahead_of(shared)) {
-            *shared_follower = Some(follower.clone());
+    async fn share_follower(&self, follower: &Follower, sender: &mpsc::Sender<Event>) {
+        let header = follower.get_finalized_header();
+        let earlier_header = {
+            let mut shared_follower = self.follower.lock();
+            if shared_follower.as_ref().is_some_and(|shared| !follower.is_ahead_of(shared)) {
+                return;
+            }
+            shared_follower.replace(follower.clone()).map(|it| it.get_finalized_header())
+        };
+        if earlier_header != Some(header) {
+            let roots = self.trusted_roots.clone();
+            if let Err(error) = run_blocking(move || roots.save_root(header.tree_hash_root())).await
+            {
+                tracing::warn!(%error, "cannot store the newest trusted root");
+            }
+            // The receiver outlives this future.
+            _ = sender.send(Event::Finalized(header)).await;
         }
-    }
-
-    /// Settles the bids before the finalized block. Unless `cache` has that block's count, this takes
-    /// the history record of each bid's slot, which a node that has just joined can lack.
-    async fn settle_bids(&self, node: &ApiClient, cache: &BranchCache) -> Result<(), ProofError> {
-        let header = self.follower.lock().as_ref().map(Follower::get_finalized_header);
-        let Some(header @ BeaconBlockHeader { slot: end_slot, .. }) = header else { return Ok(()) };
-        let root = header.tree_hash_root();
-        if let Some(count) = cache.find_count_before(root) {
-            self.queue.settle_slots(end_slot, count);
-        }
-        while let Some(slots) = self.queue.get_bid_slots(end_slot, RECORDS_PER_REQUEST) {
-            let count = slots.end() - slots.start() + 1;
-            let records = node.get_history_records(*slots.start(), count, Some(root)).await?;
-            slots.zip(&records).try_for_each(|(slot, record)| record.verify(slot, root))?;
-            self.queue.apply_records(&records);
-        }
-        Ok(())
     }
 }

@@ -19,12 +19,28 @@ struct KeyFile {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BuilderKey {
-    /// The index of the public key in the genesis state's builders.
+    /// The index of the public key among the state's builders, or `NO_INDEX`.
+    #[serde(default = "get_no_index", skip_serializing_if = "is_no_index")]
     pub builder_index: u64,
     pub secret_key: SecretKey,
 }
 
+fn get_no_index() -> u64 {
+    BuilderKey::NO_INDEX
+}
+
+fn is_no_index(index: &u64) -> bool {
+    *index == BuilderKey::NO_INDEX
+}
+
 impl BuilderKey {
+    /// The `builder_index` of a key whose file has none. The builder then asks its nodes.
+    pub const NO_INDEX: u64 = u64::MAX;
+
+    pub fn get_index(&self) -> Option<u64> {
+        Some(self.builder_index).filter(|index| !is_no_index(index))
+    }
+
     pub fn load(path: &Path, config: &NetworkConfig) -> Result<Self, KeysError> {
         check_permissions(path)?;
         let file: KeyFile = read_key_file(path)?;

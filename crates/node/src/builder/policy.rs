@@ -12,7 +12,7 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 
 /// The 99th percentile of the standard normal distribution.
 const NORMAL_P99: f64 = 2.326_347_874;
-const BID_VALUE_RANGE: std::ops::Range<Gwei> = 1..1_000_000_000;
+const BID_VALUE_RANGE: std::ops::Range<Gwei> = 1_000_000..2_000_000;
 /// A block reaches every node within this fraction of a slot.
 const BLOCK_PROPAGATIONS_PER_SLOT: u32 = 48;
 /// A ciphertext is expected to spread at no less than 10 Mbit/s.
@@ -49,6 +49,7 @@ pub struct PayloadPlan {
     pub byte_count: usize,
     /// Whether generated transactions compress to half.
     pub is_compressible: bool,
+    /// The highest value to bid. A bid is lower if the balance is, and by a publisher's nonce.
     pub bid_value: Gwei,
     /// The time of the reveal after the start of the slot, or `None` to withhold the payload.
     /// The reveal also waits for the block.
@@ -84,10 +85,10 @@ pub trait BuilderPolicy: Send + Sync + 'static {
     /// because the builder stores no payload and generates it again for the reveal.
     fn plan_payload(&self, slot: Slot) -> PayloadPlan;
 
-    /// Returns how long after its start the builder signs no bid. It reveals earlier bids meanwhile.
-    /// Unless this is zero, it also awaits a new block.
-    fn get_first_bid_delay(&self) -> Duration {
-        Duration::ZERO
+    /// Returns the limit for the sum of the winning bids on any branch. It covers all processes of one
+    /// published input, and otherwise this process.
+    fn get_max_spend(&self) -> Option<Gwei> {
+        None
     }
 
     /// Called once per block with this builder's bid, and again after a restart.

@@ -1,10 +1,8 @@
 //! Publishes one input, and continues it after a restart.
 //!
-//! An unfinished input has a progress file, which its first payload names. The caller removes it
+//! An unfinished input has a progress file, which its first item names. The caller removes it
 //! once the whole input is finalized, so that the same input can be published again.
 
-use std::collections::{HashSet, VecDeque};
-use std::convert::Infallible;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -14,21 +12,28 @@ use cassowary_api::client::ApiClient;
 use cassowary_storage::{OsDisk, sync_parent_directory};
 use cassowary_types::constants::MAX_PAYLOAD_BYTES;
 use cassowary_types::hash::hash_parts;
-use cassowary_types::{NetworkConfig, Root};
-use futures::future::join_all;
+use cassowary_types::{Gwei, NetworkConfig, Root};
 use tokio::sync::{mpsc, watch};
 
-use super::finality::FinalityTracker;
-use super::queue::{PayloadQueue, Progress, QueueState, QueuedPayload};
-use super::{Builder, BuilderKey, BuilderPolicy, PayloadSigner};
+use super::driver::{Driver, InputLink, run_blocking};
+use super::machine::{InputStatus, PublishedInput, StopReason};
+use super::spool::compute_next_digest;
+use super::trusted_root::TrustedRoots;
+use super::{
+    BuilderKey, BuilderPolicy, Layout, MIN_PUBLISHER_BID_VALUE, PayloadSigner, Progress, Spool,
+};
 use crate::state_file::{read_state_file, write_state_file};
 
-const PROGRESS_FORMAT_VERSION: u32 = 1;
+const PROGRESS_FORMAT_VERSION: u32 = 2;
+/// The items that one worker thread adds to the spool at a time stop at this size.
+const MAX_BATCH_BYTES: usize = 1024 * 1024;
 
 pub struct PublishOptions {
-    /// Keeps the progress of unfinished inputs. It is locked, and belongs to one builder key.
+    /// Keeps the progress of unfinished inputs, and their unfinalized payloads. It is locked, and
+    /// belongs to one builder key.
     pub state_directory: PathBuf,
-    /// The finalized checkpoint from which finality is proven. `None` is the genesis block.
+    /// The finalized checkpoint from which finality is proven. `None` is the newest one that the
+    /// directory has, or else the genesis block.
     pub trusted_root: Option<Root>,
 }
 
@@ -36,10 +41,17 @@ pub struct PublishOptions {
 pub enum PublishError {
     #[error("a payload has {0} bytes, expected at most {MAX_PAYLOAD_BYTES}")]
     OversizedPayload(usize),
+    #[error(
+        "the bid value is {0}, expected at least {MIN_PUBLISHER_BID_VALUE}, since the last six \
+         digits of a publisher's bid are a nonce"
+    )]
+    BidValue(Gwei),
     #[error(transparent)]
     Input(io::Error),
     #[error("cannot use the state directory {0}")]
     StateDirectory(io::Error),
+    #[error("cannot keep unfinalized payloads in the state directory: {0}")]
+    Spool(io::Error),
     #[error("cannot use the progress file {path}: {cause}")]
     ProgressFile { path: PathBuf, cause: io::Error },
     #[error(
@@ -47,35 +59,50 @@ pub enum PublishError {
          {offered_count}; give the input of that run, or remove {path} to publish this one from \
          its start"
     )]
-    ChangedInput { path: PathBuf, offered_count: usize },
+    ChangedInput { path: PathBuf, offered_count: u64 },
+    #[error(transparent)]
+    Stopped(#[from] StopReason),
 }
 
 struct Input {
     contents: mpsc::Receiver<io::Result<Bytes>>,
-    prefix_digest: Root,
+    /// It has been received, and not yet returned.
+    next_item: Option<io::Result<Bytes>>,
 }
 
 impl Input {
-    async fn read_payload(&mut self) -> Result<Option<QueuedPayload>, PublishError> {
-        let content = self.contents.recv().await.transpose().map_err(PublishError::Input)?;
-        let Some(content) = content else { return Ok(None) };
-        if content.len() > MAX_PAYLOAD_BYTES {
-            return Err(PublishError::OversizedPayload(content.len()));
+    /// Waits for one item, and returns it with the following ones that are ready, up to `max_count`.
+    /// The batch is empty at the end of the input.
+    async fn read_batch(&mut self, max_count: u64) -> Result<Vec<Bytes>, PublishError> {
+        if self.next_item.is_none() {
+            self.next_item = self.contents.recv().await;
         }
-        let previous_digest = self.prefix_digest;
-        let payload = run_blocking(move || {
-            let prefix_digest = hash_parts(&[previous_digest.as_slice(), &content]);
-            QueuedPayload { content, prefix_digest }
-        });
-        let payload = payload.await;
-        self.prefix_digest = payload.prefix_digest;
-        Ok(Some(payload))
+        let (mut batch, mut byte_count) = (Vec::new(), 0);
+        let is_valid =
+            |it: &io::Result<Bytes>| it.as_ref().is_ok_and(|it| it.len() <= MAX_PAYLOAD_BYTES);
+        while let Some(item) = self.next_item.take_if(|it| batch.is_empty() || is_valid(it)) {
+            let item = item.map_err(PublishError::Input)?;
+            if item.len() > MAX_PAYLOAD_BYTES {
+                return Err(PublishError::OversizedPayload(item.len()));
+            }
+            byte_count += size_of::<Bytes>() + item.len();
+            batch.push(item);
+            if (batch.len() as u64) < max_count && byte_count < MAX_BATCH_BYTES {
+                self.next_item = self.contents.try_recv().ok();
+            }
+        }
+        Ok(batch)
     }
 }
 
-async fn run_blocking<T: Send + 'static>(task: impl FnOnce() -> T + Send + 'static) -> T {
-    let result = tokio::task::spawn_blocking(task).await;
-    result.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+async fn push_items(
+    spool: &Arc<Spool>,
+    items: Vec<Bytes>,
+    finalized_count: u64,
+) -> Result<(), PublishError> {
+    let spool = spool.clone();
+    let push_items = move || items.iter().try_for_each(|it| spool.push_item(it, finalized_count));
+    run_blocking(push_items).await.map_err(PublishError::Spool)
 }
 
 #[derive(Clone)]
@@ -86,37 +113,27 @@ struct ProgressFile {
 }
 
 impl ProgressFile {
-    async fn access<T: Send + 'static>(
-        &self,
-        operation: impl FnOnce(&Path) -> io::Result<T> + Send + 'static,
-    ) -> Result<T, PublishError> {
-        let file = self.clone();
-        let result = run_blocking(move || {
-            let file = file;
-            operation(&file.path)
-        });
-        result.await.map_err(|cause| PublishError::ProgressFile { path: self.path.clone(), cause })
+    fn describe_error(&self, cause: io::Error) -> PublishError {
+        PublishError::ProgressFile { path: self.path.clone(), cause }
     }
+}
 
-    /// Writes each change of `queue`, and returns after the write that follows `is_finished`.
-    async fn save_changes(
-        &self,
-        queue: &PayloadQueue,
-        mut is_finished: watch::Receiver<bool>,
-    ) -> Result<(), PublishError> {
-        let mut saved_version = 0;
-        loop {
-            tokio::select! {
-                biased;
-                () = queue.wait_until(|state| state.version > saved_version) => {}
-                _ = is_finished.wait_for(|is_finished| *is_finished) => return Ok(()),
-            }
-            let (progress, version) = queue.copy_progress();
-            self.access(move |path| write_state_file(path, PROGRESS_FORMAT_VERSION, &progress))
-                .await?;
-            queue.confirm_save(version);
-            saved_version = version;
+/// Returns the progress in `path`, or a new one.
+fn read_progress(path: &Path, genesis_time: u64) -> io::Result<Progress> {
+    let progress = read_state_file::<Progress>(path, PROGRESS_FORMAT_VERSION)
+        .or_else(|error| read_state_file(path, 1).map_err(|_| error))?;
+    match progress.unwrap_or_else(|| Progress::new(genesis_time, rand::random())) {
+        progress if !progress.is_consistent() => {
+            Err(io::Error::other("finalized_count or a bid's range exceeds offered_count"))
         }
+        Progress { genesis_time: actual, .. } if actual != genesis_time => {
+            Err(io::Error::other(format!(
+                "its genesis_time is {actual}, expected {genesis_time}; remove it if the network \
+                 has been launched again"
+            )))
+        }
+        // The last process may have died before its rename was durable.
+        progress => sync_parent_directory(path).map(|()| progress),
     }
 }
 
@@ -139,76 +156,13 @@ impl Publication {
     }
 }
 
-/// Returns the roots of the bids in the other progress files beside `own_path`.
-fn read_reserved_bids(own_path: &Path) -> io::Result<HashSet<Root>> {
-    let mut roots = HashSet::new();
-    for entry in own_path.with_file_name(".").read_dir()? {
-        let path = entry?.path();
-        if path != own_path && path.extension() == own_path.extension() {
-            match read_state_file(&path, PROGRESS_FORMAT_VERSION) {
-                Ok(progress) => {
-                    roots.extend(progress.into_iter().flat_map(Progress::into_bid_roots))
-                }
-                Err(error) => {
-                    tracing::warn!(path = %path.display(), %error, "cannot read a progress file")
-                }
-            }
-        }
-    }
-    Ok(roots)
-}
-
-/// Reads `input` as far as earlier processes have offered it, and skips what they have finalized.
-async fn restore_queue(
-    file: &ProgressFile,
-    first_payload: QueuedPayload,
-    input: &mut Input,
-    genesis_time: u64,
-) -> Result<PayloadQueue, PublishError> {
-    let read_progress = move |path: &Path| match read_state_file(path, PROGRESS_FORMAT_VERSION)? {
-        Some(progress) if !Progress::is_consistent(&progress) => {
-            Err(io::Error::other("finalized_count or a bid's index exceeds offered_count"))
-        }
-        Some(Progress { genesis_time: actual, .. }) if actual != genesis_time => {
-            Err(io::Error::other(format!(
-                "its genesis_time is {actual}, expected {genesis_time}; remove it if the network \
-                 has been launched again"
-            )))
-        }
-        // The last process may have died before its rename was durable.
-        progress => sync_parent_directory(path).map(|()| progress),
-    };
-    let progress = file.access(read_progress).await?;
-    let reserved_bids = file.access(read_reserved_bids).await?;
-    let mut payloads = VecDeque::from([first_payload]);
-    let Some(progress @ Progress { finalized_count, offered_count, .. }) = progress else {
-        return Ok(PayloadQueue::new(Progress::new(genesis_time), payloads, reserved_bids));
-    };
-    let path = file.path.display();
-    tracing::info!(finalized_count, offered_count, %path, "resuming an unfinished input");
-    let report_change = || PublishError::ChangedInput { path: file.path.clone(), offered_count };
-    for index in 0..offered_count {
-        if index > 0 {
-            payloads.push_back(input.read_payload().await?.ok_or_else(report_change)?);
-        }
-        if index < finalized_count {
-            payloads.clear();
-        }
-    }
-    if input.prefix_digest != progress.offered_digest {
-        return Err(report_change());
-    }
-    Ok(PayloadQueue::new(progress, payloads, reserved_bids))
-}
-
 /// Has the chain include each of `contents` once, in order, and ignores the sizes that `policy`
 /// plans. Returns `Ok` once the channel is closed and all are provably finalized. An error in the
 /// channel or an oversized content ends the input, and is reported once those before it are
 /// finalized.
 ///
 /// Until [`Publication::remove_progress`], a call with the same `options` and the same leading
-/// contents continues where this one stopped. Calls with one `key` and different state directories
-/// need policies with different bid values, or both can count the same bid.
+/// contents continues where this one stopped.
 pub async fn publish_payloads(
     config: NetworkConfig,
     key: BuilderKey,
@@ -217,113 +171,148 @@ pub async fn publish_payloads(
     contents: mpsc::Receiver<io::Result<Bytes>>,
     options: PublishOptions,
 ) -> Result<Publication, PublishError> {
-    let directory = OsDisk::open(&options.state_directory).map_err(PublishError::StateDirectory)?;
-    let prefix_digest =
-        hash_parts(&[config.genesis_block_root.as_slice(), &key.builder_index.to_le_bytes()]);
-    let mut input = Input { contents, prefix_digest };
-    let Some(first_payload) = input.read_payload().await? else { return Ok(Publication(None)) };
-    let path = options.state_directory.join(format!("{:x}.json", first_payload.prefix_digest));
-    let file = ProgressFile { path, _directory: Arc::new(directory) };
-    let queue =
-        Arc::new(restore_queue(&file, first_payload, &mut input, config.genesis_time).await?);
+    publish_input(PayloadSigner { config, key }, nodes, Arc::new(policy), contents, options, false)
+        .await
+}
 
-    let trusted_root = options.trusted_root.unwrap_or(config.genesis_block_root);
-    let builder = Builder::new(PayloadSigner { config, key }, nodes, policy, Some(queue.clone()));
-    let tracker =
-        FinalityTracker::new(builder.get_config(), &queue, trusted_root, builder.nodes.len());
-    let use_nodes = async {
-        let trackers = join_all(
-            builder
-                .nodes
-                .iter()
-                .enumerate()
-                .map(|(index, node)| tracker.track_node(index, &node.client, &node.cache)),
-        );
-        let never: Infallible = tokio::join!(builder.run(), trackers).0;
-        never
+/// Is [`publish_payloads`] for a byte stream, in [packed payloads](cassowary_light_client::PackedHeader).
+/// A payload has as many of `pieces` as fit, and cuts none. An empty piece marks the end of the stream,
+/// and must be the last.
+pub async fn publish_packed(
+    config: NetworkConfig,
+    key: BuilderKey,
+    nodes: Vec<ApiClient>,
+    policy: impl BuilderPolicy,
+    pieces: mpsc::Receiver<io::Result<Bytes>>,
+    options: PublishOptions,
+) -> Result<Publication, PublishError> {
+    publish_input(PayloadSigner { config, key }, nodes, Arc::new(policy), pieces, options, true)
+        .await
+}
+
+/// Returns the path of the progress file, and the start of the hash of the input. They derive from the
+/// public key, which a key has before its index. A file of format version 1 derives them from the index.
+fn locate_progress(
+    signer: &PayloadSigner,
+    directory: &Path,
+    first_item: &[u8],
+    is_packed: bool,
+) -> (PathBuf, Root) {
+    let PayloadSigner { config, key } = signer;
+    let locate = |identity: &[u8]| {
+        let seed = hash_parts(&[config.genesis_block_root.as_slice(), identity]);
+        (directory.join(format!("{:x}.json", compute_next_digest(seed, first_item))), seed)
     };
-    let is_finished = watch::Sender::new(false);
-    let publish_input = async {
-        let input_result = fill_queue(&queue, &mut input).await;
-        queue.wait_until(QueueState::is_empty).await;
-        is_finished.send_replace(true);
-        Ok(input_result)
+    let public_key = config.signature_scheme.derive_public_key(&key.secret_key);
+    Some(locate(&key.builder_index.to_le_bytes()))
+        .filter(|(path, _)| !is_packed && path.exists())
+        .unwrap_or_else(|| locate(&[&public_key.0[..], &[is_packed.into()]].concat()))
+}
+
+async fn publish_input(
+    signer: PayloadSigner,
+    nodes: Vec<ApiClient>,
+    policy: Arc<dyn BuilderPolicy>,
+    contents: mpsc::Receiver<io::Result<Bytes>>,
+    options: PublishOptions,
+    is_packed: bool,
+) -> Result<Publication, PublishError> {
+    let (config, bid_value) = (&signer.config, policy.plan_payload(0).bid_value);
+    if bid_value < MIN_PUBLISHER_BID_VALUE {
+        return Err(PublishError::BidValue(bid_value));
+    }
+    let PublishOptions { state_directory, trusted_root } = options;
+    let disk = Arc::new(OsDisk::open(&state_directory).map_err(PublishError::StateDirectory)?);
+    let mut input = Input { contents, next_item: None };
+    let Some(first_item) = input.read_batch(1).await?.pop() else { return Ok(Publication(None)) };
+    let (path, seed) = locate_progress(&signer, &state_directory, &first_item, is_packed);
+    input.next_item = Some(Ok(first_item));
+    let file = ProgressFile { path, _directory: disk.clone() };
+    let progress =
+        read_progress(&file.path, config.genesis_time).map_err(|it| file.describe_error(it))?;
+    let stream_id = progress.stream_id;
+    let layout = if is_packed { Layout::Packed { stream_id } } else { Layout::Single };
+    let spool = Arc::new(Spool::new(disk, layout, seed).map_err(PublishError::Spool)?);
+    restore_spool(&spool, &mut input, &progress, &file.path).await?;
+    if is_packed {
+        tracing::info!(stream_id = format!("{stream_id:016x}"), "publishing a packed stream");
+    }
+
+    let (status_sender, status) = watch::channel(InputStatus::default());
+    let (offered_sender, offered_count) = watch::channel(progress.offered_count);
+    let (saved_file, saved_spool) = (file.clone(), spool.clone());
+    let save_progress = Arc::new(move |progress: &Progress| {
+        write_state_file(&saved_file.path, PROGRESS_FORMAT_VERSION, progress)
+            .map_err(|cause| saved_file.describe_error(cause))?;
+        saved_spool
+            .remove_finalized_items(progress.finalized_count)
+            .map_err(PublishError::Spool)?;
+        offered_sender.send_replace(progress.offered_count);
+        Ok(())
+    });
+    let trusted_roots = Some(TrustedRoots::load(&state_directory, trusted_root, config));
+    let driver =
+        Driver { signer: signer.into(), policy, source: spool.clone(), nodes, trusted_roots };
+    let published_input = PublishedInput { progress, random_number: rand::random() };
+    let link = InputLink { input: published_input, status, save_progress };
+    let read_input = async {
+        let result = fill_spool(&spool, &mut input, &status_sender, offered_count).await;
+        status_sender.send_modify(|status| status.has_ended = true);
+        Ok(result)
     };
-    let save_changes = file.save_changes(&queue, is_finished.subscribe());
-    let (input_result, ()) = tokio::select! {
-        result = async { tokio::try_join!(publish_input, save_changes) } => result?,
-        never = use_nodes => match never {},
-    };
+    let (input_result, ()) = tokio::try_join!(read_input, driver.run_machine(Some(link)))?;
     input_result.map(|()| Publication(Some(file)))
 }
 
-async fn fill_queue(queue: &PayloadQueue, input: &mut Input) -> Result<(), PublishError> {
-    while let Some(payload) = input.read_payload().await? {
-        queue.push_payload(payload).await;
+/// Reads `input` as far as earlier processes have offered it, and skips what they have finalized.
+async fn restore_spool(
+    spool: &Arc<Spool>,
+    input: &mut Input,
+    progress: &Progress,
+    path: &Path,
+) -> Result<(), PublishError> {
+    let Progress { finalized_count, offered_count, offered_digest, .. } = *progress;
+    if offered_count == 0 {
+        return Ok(());
     }
-    Ok(())
+    tracing::info!(finalized_count, offered_count, path = %path.display(), "resuming an unfinished input");
+    while let count @ 1.. = offered_count - spool.get_status().item_count
+        && let items = input.read_batch(count).await?
+        && !items.is_empty()
+    {
+        push_items(spool, items, finalized_count).await?;
+    }
+    let error = PublishError::ChangedInput { path: path.into(), offered_count };
+    (spool.get_digest() == offered_digest).then_some(()).ok_or(error)
+}
+
+async fn fill_spool(
+    spool: &Arc<Spool>,
+    input: &mut Input,
+    status: &watch::Sender<InputStatus>,
+    mut offered_count: watch::Receiver<u64>,
+) -> Result<(), PublishError> {
+    loop {
+        status.send_replace(spool.get_status());
+        // The sender is dropped only after this future.
+        _ = offered_count.wait_for(|count| spool.has_capacity(*count)).await;
+        match input.read_batch(u64::MAX).await? {
+            items if items.is_empty() => return Ok(()),
+            items => push_items(spool, items, 0).await?,
+        }
+    }
 }
 
 #[cfg(test)]
 mod tests {
-    use cassowary_types::ExecutionPayloadBid;
-
     use super::*;
 
-    /// Returns the queue of an input that has one payload, and the progress file `name`.
-    async fn open_queue(
-        directory: &Path,
-        name: &str,
-        genesis_time: u64,
-    ) -> Result<PayloadQueue, PublishError> {
-        let lock = Arc::new(OsDisk::open(directory).unwrap());
-        let file = ProgressFile { path: directory.join(name), _directory: lock };
-        let mut input = Input { contents: mpsc::channel(1).1, prefix_digest: Root::ZERO };
-        let payload = QueuedPayload { content: Bytes::new(), prefix_digest: Root::ZERO };
-        restore_queue(&file, payload, &mut input, genesis_time).await
-    }
-
-    #[tokio::test]
-    async fn bid_of_another_input_or_of_a_settled_slot_is_refused() {
-        let directory = tempfile::tempdir().unwrap();
-        let [bid, later_bid] =
-            [7, 8].map(|slot| ExecutionPayloadBid { slot, ..Default::default() });
-        let queue = open_queue(directory.path(), "a.json", 1).await.unwrap();
-        assert!(queue.record_bid(&bid, 0));
-        let path = directory.path().join("a.json");
-        write_state_file(&path, PROGRESS_FORMAT_VERSION, &queue.copy_progress().0).unwrap();
-
-        let queue = open_queue(directory.path(), "b.json", 1).await.unwrap();
-        assert!(!queue.record_bid(&bid, 0) && queue.record_bid(&later_bid, 0));
-        let queue = open_queue(directory.path(), "a.json", 1).await.unwrap();
-        assert!(queue.record_bid(&bid, 0));
-        queue.settle_slots(8, 0);
-        assert!(!queue.record_bid(&bid, 0) && queue.record_bid(&later_bid, 0));
-    }
-
-    #[tokio::test]
-    async fn later_bid_for_a_finalized_payload_is_dropped_also_from_an_older_file() {
-        let directory = tempfile::tempdir().unwrap();
-        let queue = open_queue(directory.path(), "a.json", 1).await.unwrap();
-        for slot in [63, 64] {
-            assert!(queue.record_bid(&ExecutionPayloadBid { slot, ..Default::default() }, 0));
-        }
-        queue.settle_slots(64, 0);
-        assert_eq!(queue.get_bid_slots(u64::MAX, 1), Some(64..=64));
-        let mut older_progress = queue.copy_progress().0;
-        older_progress.finalized_count = 1;
-        queue.settle_slots(64, 1);
-        for queue in [queue, PayloadQueue::new(older_progress, VecDeque::new(), HashSet::new())] {
-            assert_eq!(queue.get_bid_slots(u64::MAX, 1), None);
-        }
-    }
-
-    #[tokio::test]
-    async fn progress_of_an_earlier_launch_of_the_network_is_refused() {
+    #[test]
+    fn progress_of_an_earlier_launch_of_the_network_is_refused() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("a.json");
-        write_state_file(&path, PROGRESS_FORMAT_VERSION, &Progress::new(1)).unwrap();
-        let error = open_queue(directory.path(), "a.json", 2).await.err().unwrap();
+        write_state_file(&path, PROGRESS_FORMAT_VERSION, &Progress::new(1, 0)).unwrap();
+        let error = read_progress(&path, 2).unwrap_err();
         assert!(error.to_string().contains("genesis_time is 1, expected 2"), "{error}");
     }
 

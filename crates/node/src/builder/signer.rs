@@ -61,6 +61,7 @@ impl PayloadSigner {
         &self,
         slot: Slot,
         parent: BidParent,
+        builder_index: u64,
         value: Gwei,
         content: Bytes,
     ) -> Option<SignedExecutionPayloadBid> {
@@ -70,11 +71,16 @@ impl PayloadSigner {
             parent_payload_hash: parent.parent_payload_hash,
             payload_hash: payload.compute_hash(),
             slot,
-            builder_index: self.key.builder_index,
+            builder_index,
             value,
         };
         let signature = self.sign_root(Domain::Builder, message.tree_hash_root());
         Some(SignedExecutionPayloadBid { message, signature })
+    }
+
+    /// Signatures are deterministic, and signing is cheaper than verifying.
+    pub fn has_signed(&self, bid: &SignedExecutionPayloadBid) -> bool {
+        self.sign_root(Domain::Builder, bid.message.tree_hash_root()) == bid.signature
     }
 
     /// Returns `None` if `content` does not yield the payload that `bid` commits to.
@@ -88,7 +94,7 @@ impl PayloadSigner {
         if payload.compute_hash() != bid.payload_hash {
             return None;
         }
-        let builder_index = self.key.builder_index;
+        let builder_index = bid.builder_index;
         let message = ExecutionPayloadEnvelope { payload, builder_index, beacon_block_root };
         let signature = self.sign_root(Domain::Builder, message.compute_root(bid.payload_hash));
         Some(SignedExecutionPayloadEnvelope { message, signature })

@@ -22,6 +22,8 @@ use crate::hostile::builder::{Attack, BuilderBehaviour, run_builder_peer};
 /// Proposers would exclude a builder that missed payloads more often.
 const ATTACK_INTERVAL_SLOTS: u64 = 3;
 const MAX_QUEUED_ATTACKS: usize = 16;
+/// Exceeds every generated value, and a builder's default funds cover hundreds of such bids.
+const HOSTILE_BID_VALUE: u64 = 2_000_000;
 
 struct ScenarioPolicy {
     sizes: LogNormalPolicy,
@@ -120,7 +122,7 @@ pub async fn run_scenario_builder(directory: &Path, name: &str) -> anyhow::Resul
 
     let (mut load, mut min_bid_value) = (plan.scenario.payloads.clone(), 0);
     if plan.get_class(process).withholds_all_payloads {
-        (load.withheld_share, min_bid_value) = (1.0, u64::MAX);
+        (load.withheld_share, min_bid_value) = (1.0, HOSTILE_BID_VALUE);
     }
     let behaviours = plan.get_class(process).builder_behaviours.clone();
     let (is_hostile, (attacks, receiver)) =
@@ -136,7 +138,7 @@ pub async fn run_scenario_builder(directory: &Path, name: &str) -> anyhow::Resul
             reveal_mode: RevealMode::Sealed,
         },
         load,
-        min_bid_value: if is_hostile { u64::MAX } else { min_bid_value },
+        min_bid_value: if is_hostile { HOSTILE_BID_VALUE } else { min_bid_value },
         seed: plan.scenario.seed,
         slot_duration: config.get_slot_duration(),
         log: ObservationLog::open(&layout.get_observation_file(process))?,

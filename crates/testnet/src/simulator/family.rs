@@ -64,6 +64,8 @@ pub enum Family {
     RecentBackup,
     /// The restores of the families above, from copies of the files. No loss is excused.
     FileRestore,
+    /// Two publishers with one key crash, have wrong clocks and a lying node, among partitions.
+    Publishing,
 }
 
 impl Family {
@@ -94,7 +96,8 @@ impl Family {
     ];
 
     pub(super) fn has_uneven_hosts(self) -> bool {
-        (Self::SiteRestore..=Self::LongAbsence).contains(&self) || self >= Self::RecentBackup
+        (Self::SiteRestore..=Self::LongAbsence).contains(&self)
+            || (self >= Self::RecentBackup && self != Self::Publishing)
     }
 
     pub fn from_seed(seed: u64) -> Self {

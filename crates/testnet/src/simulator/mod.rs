@@ -17,6 +17,7 @@ mod ledger;
 mod network;
 mod process;
 mod propagation;
+mod publisher;
 mod report;
 mod scenario;
 mod simulation;

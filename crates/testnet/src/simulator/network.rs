@@ -12,6 +12,7 @@ use cassowary_types::p2p::{PeerId, Topic};
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
+use super::publisher::PublisherInput;
 use super::report::Counters;
 use super::scenario::{Fault, HostIndex, HostSet, LinkQuality, Role};
 
@@ -53,6 +54,11 @@ pub enum Event {
         host: HostIndex,
         process_id: Option<u64>,
         input: Input,
+    },
+    Publisher {
+        index: usize,
+        process_id: u64,
+        input: Box<PublisherInput>,
     },
     Fault(Fault),
     /// Each 24th of a slot, for the builder, the adversary and the checker.

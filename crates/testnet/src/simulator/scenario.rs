@@ -6,6 +6,7 @@ use cassowary_types::{Slot, Timestamp, ValidatorIndex};
 
 use super::SLOT_DURATION;
 use super::fixture::{Fixture, FixtureKind};
+use super::publisher::PublisherFault;
 use crate::hostile::history::Behaviour;
 
 pub type HostIndex = usize;
@@ -195,6 +196,7 @@ pub enum Fault {
     Start(HostIndex),
     Attack(Option<Attack>),
     Reveal(RevealPolicy),
+    Publisher(usize, PublisherFault),
 }
 
 #[derive(Clone, Debug)]

@@ -14,6 +14,7 @@ use super::fixture::Fixture;
 use super::generator::HOUR_MS;
 use super::host::{Host, World};
 use super::network::{Event, Input, Network};
+use super::publisher::{Publisher, PublisherFault};
 use super::report::RunReport;
 use super::scenario::{Attack, Fault, HostSet, LinkQuality, Role, Scenario};
 
@@ -51,6 +52,7 @@ pub struct Simulation<'a> {
     world: World<'a>,
     hosts: Vec<Host>,
     builder: Option<Builder>,
+    publishers: Vec<Publisher>,
     adversary: Option<Adversary>,
     /// The first slot without a fault.
     recovery_slot: Slot,
@@ -84,7 +86,7 @@ impl<'a> Simulation<'a> {
             scenario.has_builder.then(Builder::new),
             fixture.first_slot + scenario.fault_slot_count,
         );
-        Ok(Self { world, hosts, builder, adversary, recovery_slot })
+        Ok(Self { world, hosts, builder, publishers: Vec::new(), adversary, recovery_slot })
     }
 
     #[cfg(test)]
@@ -137,6 +139,8 @@ impl<'a> Simulation<'a> {
                         host.handle_input(input, &mut self.world)?;
                     }
                 }
+                Event::Publisher { index, process_id, input } => self.publishers[index]
+                    .handle_input(process_id, *input, &mut self.hosts, &mut self.world)?,
                 Event::Fault(fault) => self.apply_fault(fault)?,
                 Event::SlotTick => {
                     if self.handle_tick()? {
@@ -210,6 +214,12 @@ impl<'a> Simulation<'a> {
                     None | Some(Attack::Withholding | Attack::LateVotes | Attack::FalseStatus)
                 );
             }
+            Fault::Publisher(index, fault) => {
+                if let PublisherFault::Create(options) = fault {
+                    self.publishers.push(Publisher::new(index, options, world));
+                }
+                self.publishers[index].apply_fault(fault, world)?;
+            }
             Fault::Reveal(policy) => {
                 self.builder.iter_mut().for_each(|builder| builder.policy = policy)
             }
@@ -253,6 +263,12 @@ impl<'a> Simulation<'a> {
         }
         if let Some(builder) = &mut self.builder {
             builder.handle_tick(slot, tick, &mut self.hosts, &mut self.world)?;
+        }
+        for publisher in &mut self.publishers {
+            publisher.handle_tick(&mut self.hosts, &mut self.world)?;
+            if tick == 0 {
+                publisher.check_publication(false, &self.world)?;
+            }
         }
         if let Some(adversary) = &mut self.adversary {
             adversary.handle_tick(slot, tick, &mut self.hosts, &mut self.world)?;
@@ -330,7 +346,7 @@ impl<'a> Simulation<'a> {
                 "the history of host {index} is incomplete"
             );
         }
-        Ok(())
+        self.publishers.iter().try_for_each(Publisher::check_recovery)
     }
 
     fn check_final_chain(&mut self) -> Result<()> {

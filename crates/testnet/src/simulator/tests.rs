@@ -130,6 +130,13 @@ fn promises_hold_under_delay_loss_reordering_and_duplication() {
 }
 
 #[test]
+fn publishers_get_each_item_included_once_and_in_order() {
+    let names = "finished_publishers exhausted_publishers publisher_crashes recovered_bids \
+                 lies_to_publishers slow_publisher_clocks reorgs";
+    check_seeds(Family::Publishing, 0..4, names);
+}
+
+#[test]
 fn promises_hold_under_partitions() {
     check_seeds(
         Family::Partition,

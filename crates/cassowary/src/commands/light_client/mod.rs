@@ -2,11 +2,13 @@
 
 mod following;
 mod output;
+mod position_file;
 mod progress;
 mod records;
 mod server_config;
 mod servers;
 mod state_file;
+mod unpacking;
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -17,7 +19,7 @@ use cassowary_storage::create_directory_durably;
 use cassowary_types::{NetworkConfig, Root, SignatureScheme, Slot};
 
 use self::following::{LightClient, fetch_bootstrap};
-use self::records::{fetch_earlier_record, output_record};
+use self::records::{fetch_earlier_record, output_records};
 use self::servers::Servers;
 use self::state_file::SavedState;
 
@@ -51,6 +53,16 @@ pub struct Arguments {
     /// Writes each included payload to SLOT.payload in this directory, before it prints the record.
     #[arg(long, value_name = "DIR", requires = "from_slot", conflicts_with = "finalized_count")]
     payload_dir: Option<PathBuf>,
+    /// Restores each stream of `builder --pack` as BUILDER-STREAM in this directory. The name ends
+    /// with .partial until the stream is complete.
+    #[arg(long, value_name = "DIR", requires = "from_slot", conflicts_with_all = ["slot", "finalized_count"])]
+    unpack_dir: Option<PathBuf>,
+    /// Outputs only the slots that include a payload of the builder with this index.
+    #[arg(long, value_name = "INDEX", requires = "from_slot", conflicts_with_all = ["slot", "finalized_count"])]
+    builder: Option<u64>,
+    /// Keeps the next slot in this file. The same command then continues there.
+    #[arg(long, value_name = "FILE", requires = "from_slot", conflicts_with_all = ["slot", "finalized_count"])]
+    position_file: Option<PathBuf>,
     /// Exits after printing this many new finalized headers.
     #[arg(long, value_name = "COUNT")]
     finalized_count: Option<u64>,
@@ -88,7 +100,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             "--to-slot is {last_slot}, expected at least {first_slot}"
         );
     }
-    if let Some(directory) = &arguments.payload_dir {
+    for directory in [&arguments.payload_dir, &arguments.unpack_dir].into_iter().flatten() {
         create_directory_durably(directory)
             .with_context(|| format!("cannot create {}", directory.display()))?;
     }
@@ -103,7 +115,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             fetch_bootstrap(&mut servers, state.finalized_root, scheme).await?;
         }
         arguments.state.iter().try_for_each(|path| state.save(path))?;
-        return output_record(&arguments, &mut servers, &record).await;
+        return output_records(&arguments, &mut servers, &[record]).await;
     }
     let mut client = LightClient::start(&arguments, servers, state, file_config).await?;
     if arguments.timeout.is_none()

@@ -1,5 +1,6 @@
 //! Proves finalized slots and their payloads.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::Write;
 use std::path::Path;
@@ -9,14 +10,22 @@ use cassowary_api::BlockId;
 use cassowary_api::client::ApiClient;
 use cassowary_light_client::HistoryRecord;
 use cassowary_storage::sync_parent_directory;
-use cassowary_types::{Root, Slot, TreeHash};
+use cassowary_types::constants::SELF_BUILD_INDEX;
+use cassowary_types::{ExecutionPayload, Root, Slot, TreeHash};
+use futures::future::join_all;
 
 use super::Arguments;
 use super::following::LightClient;
 use super::output::print_record;
+use super::position_file::Position;
 use super::servers::{Failure, Server, Servers};
+use super::unpacking::unpack_payload;
 
 const RECORDS_PER_REQUEST: u64 = 64;
+/// Payloads are requested together until they are expected to have this size, within these counts.
+const WINDOW_BYTES: usize = 16 * 1024 * 1024;
+const MIN_WINDOW_LENGTH: usize = 2;
+const MAX_WINDOW_LENGTH: usize = 16;
 
 /// Returns the record of `slot` with one request, if it precedes the block `root`. Returns `None` if
 /// a server has that block's bootstrap but no such record.
@@ -35,14 +44,59 @@ pub async fn fetch_earlier_record(
     servers.fetch("the record", get_record).await
 }
 
-/// Writes the payload of the verified `record` as `arguments` ask, and then prints the record.
-pub async fn output_record(
+/// Returns the index of the builder whose payload `record` includes.
+fn find_payload_builder(record: &HistoryRecord) -> Option<u64> {
+    let block = record.block.as_ref().filter(|_| record.payload_included == Some(true))?;
+    Some(block.bid.builder_index)
+}
+
+/// Writes the payloads of the verified `records` as `arguments` ask, each before it prints its record.
+pub async fn output_records(
     arguments: &Arguments,
     servers: &mut Servers,
-    record: &HistoryRecord,
+    records: &[HistoryRecord],
 ) -> anyhow::Result<()> {
-    write_payload(arguments, servers, record).await?;
-    Ok(print_record(record, arguments.json)?)
+    let Arguments { builder, payload_dir, payload_output, unpack_dir, .. } = arguments;
+    let is_selected =
+        |it: &&HistoryRecord| builder.is_none() || find_payload_builder(it) == *builder;
+    // A proposer's own payload is not packed.
+    let needs_payload = |record: &&HistoryRecord| {
+        find_payload_builder(record).is_some_and(|index| {
+            payload_dir.is_some()
+                || payload_output.is_some()
+                || (unpack_dir.is_some() && index != SELF_BUILD_INDEX)
+        })
+    };
+    let records = Vec::from_iter(records.iter().filter(is_selected));
+    let (mut payloads, mut window_length) = (BTreeMap::new(), MIN_WINDOW_LENGTH);
+    for (index, record) in records.iter().enumerate() {
+        let slot = record.slot;
+        if needs_payload(record) && !payloads.contains_key(&slot) {
+            let window = records[index..].iter().copied().filter(needs_payload).take(window_length);
+            let window = Vec::from_iter(window.filter(|it| !payloads.contains_key(&it.slot)));
+            let fetch_window = async |node: &ApiClient, _: &Server| {
+                let results = join_all(window.iter().map(|it| fetch_payload(node, it))).await;
+                let mut results = results.into_iter();
+                // A later payload that fails is requested again when it is the first.
+                let first_payload = results.next().transpose()?;
+                Ok(Vec::from_iter(first_payload.into_iter().chain(results.flatten())))
+            };
+            let name = format!("the payload of slot {slot}");
+            let fetched = servers.fetch(&name, fetch_window).await?;
+            let max_bytes = fetched.iter().map(|it| it.transactions.len()).fold(1, usize::max);
+            window_length = (WINDOW_BYTES / max_bytes).clamp(MIN_WINDOW_LENGTH, MAX_WINDOW_LENGTH);
+            payloads.extend(fetched.into_iter().map(|payload| (payload.slot, payload)));
+        }
+        match payloads.remove(&slot).zip(find_payload_builder(record)) {
+            Some((payload, builder_index)) => write_payload(arguments, builder_index, &payload)?,
+            None => ensure!(
+                payload_output.is_none(),
+                "the chain provably includes no payload at slot {slot}"
+            ),
+        }
+        print_record(record, arguments.json)?;
+    }
+    Ok(())
 }
 
 fn verify_record(record: &HistoryRecord, slot: Slot, root: Root) -> Result<(), Failure> {
@@ -51,7 +105,10 @@ fn verify_record(record: &HistoryRecord, slot: Slot, root: Root) -> Result<(), F
 
 impl LightClient<'_> {
     /// Prints the records of these slots in order. It follows the chain as far as they need.
-    pub async fn print_records(&mut self, mut slot: Slot, last_slot: Slot) -> anyhow::Result<()> {
+    pub async fn print_records(&mut self, first_slot: Slot, last_slot: Slot) -> anyhow::Result<()> {
+        let position_path = self.arguments.position_file.as_deref();
+        let mut position = Position::load(position_path, first_slot, self.arguments.builder)?;
+        let mut slot = position.next_slot;
         if slot >= self.progress.get_mut().follower.get_finalized_header().slot {
             tracing::info!("following the chain until slot {slot} is finalized");
         }
@@ -65,60 +122,62 @@ impl LightClient<'_> {
                 (slot..).zip(&records).try_for_each(|(slot, it)| verify_record(it, slot, root))?;
                 Ok(records)
             };
-            for record in self.servers.fetch("the record", get_records).await? {
-                output_record(self.arguments, &mut self.servers, &record).await?;
-            }
+            let records = self.servers.fetch("the record", get_records).await?;
+            output_records(self.arguments, &mut self.servers, &records).await?;
             slot += count;
+            position.next_slot = slot;
+            position_path.iter().try_for_each(|path| position.save(path))?;
         }
         Ok(())
     }
 }
 
-async fn write_payload(
-    arguments: &Arguments,
-    servers: &mut Servers,
+async fn fetch_payload(
+    node: &ApiClient,
     record: &HistoryRecord,
-) -> anyhow::Result<()> {
-    let slot = record.slot;
-    if record.payload_included != Some(true) {
-        ensure!(
-            arguments.payload_output.is_none(),
-            "the chain provably includes no payload at slot {slot}"
-        );
-        return Ok(());
-    }
-    let path = arguments.payload_dir.as_ref().map(|it| it.join(format!("{slot}.payload")));
-    let Some(path) = path.or_else(|| arguments.payload_output.clone()) else { return Ok(()) };
+) -> Result<ExecutionPayload, Failure> {
     // A root finds only recent blocks, and a server on another fork has another block in the slot.
-    let get_payload = async |node: &ApiClient, _: &Server| {
-        let (mut envelope, is_framed) = node.get_envelope_with_framing(BlockId::Slot(slot)).await?;
-        // A broken connection can have cut such a response short, so only its repetition is a forgery.
-        if !is_framed && record.verify_payload(&envelope.message.payload).is_err() {
-            let repeated = node.get_envelope(BlockId::Slot(slot)).await?;
-            let [length, repeated_length] =
-                [&envelope, &repeated].map(|it| it.message.payload.transactions.len());
-            if length != repeated_length
-                && record.verify_payload(&repeated.message.payload).is_err()
-            {
-                return Err(Failure::Mismatch(format!(
-                    "responses without a Content-Length ended after {length} and {repeated_length} bytes of it"
-                )));
-            }
-            envelope = repeated;
+    let slot = record.slot;
+    let (mut envelope, is_framed) = node.get_envelope_with_framing(BlockId::Slot(slot)).await?;
+    // A broken connection can have cut such a response short, so only its repetition is a forgery.
+    if !is_framed && record.verify_payload(&envelope.message.payload).is_err() {
+        let repeated = node.get_envelope(BlockId::Slot(slot)).await?;
+        let [length, repeated_length] =
+            [&envelope, &repeated].map(|it| it.message.payload.transactions.len());
+        if length != repeated_length && record.verify_payload(&repeated.message.payload).is_err() {
+            return Err(Failure::Mismatch(format!(
+                "responses without a Content-Length ended after {length} and {repeated_length} bytes of it"
+            )));
         }
-        let envelope = envelope.message;
-        let (actual, expected) = (envelope.beacon_block_root, record.header.tree_hash_root());
-        match record.verify_payload(&envelope.payload) {
-            Ok(()) => Ok(envelope.payload),
-            Err(_) if actual != expected => {
-                Err(Failure::Mismatch(format!("its block is {actual}, expected {expected}")))
-            }
-            Err(error) => Err(Failure::Forgery("payload", error.to_string())),
+        envelope = repeated;
+    }
+    let envelope = envelope.message;
+    let (actual, expected) = (envelope.beacon_block_root, record.header.tree_hash_root());
+    match record.verify_payload(&envelope.payload) {
+        Ok(()) => Ok(envelope.payload),
+        Err(_) if actual != expected => {
+            Err(Failure::Mismatch(format!("its block is {actual}, expected {expected}")))
         }
-    };
-    let payload = servers.fetch(&format!("the payload of slot {slot}"), get_payload).await?;
-    write_synced_file(&path, &payload.transactions[..])
-        .with_context(|| format!("cannot write {}", path.display()))
+        Err(error) => Err(Failure::Forgery("payload", error.to_string())),
+    }
+}
+
+fn write_payload(
+    arguments: &Arguments,
+    builder_index: u64,
+    payload: &ExecutionPayload,
+) -> anyhow::Result<()> {
+    let bytes = &payload.transactions[..];
+    let path =
+        arguments.payload_dir.as_ref().map(|it| it.join(format!("{}.payload", payload.slot)));
+    if let Some(path) = path.or_else(|| arguments.payload_output.clone()) {
+        write_synced_file(&path, bytes)
+            .with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    arguments.unpack_dir.iter().try_for_each(|directory| {
+        unpack_payload(directory, builder_index, bytes)
+            .with_context(|| format!("cannot write to {}", directory.display()))
+    })
 }
 
 /// Writes in place, so that `--payload-dir` never has another file. A pipe or a device is not synced.

@@ -51,7 +51,13 @@ impl Builder<'_> {
             sleep_until(config.get_slot_start(slot) + 3 * step).await;
             let bid_slot = config.get_slot_at(read_system_time()) + 1;
             for parent in self.client.get_bid_parents(bid_slot).await? {
-                let bid = self.signer.sign_bid(bid_slot, parent, plan.bid_value, content.clone());
+                let bid = self.signer.sign_bid(
+                    bid_slot,
+                    parent,
+                    self.signer.key.builder_index,
+                    plan.bid_value,
+                    content.clone(),
+                );
                 let bid = bid.context("the payload exceeds MAX_PAYLOAD_BYTES")?;
                 if self.timed_route == BID_ROUTE {
                     self.messages.send_replace(bid.as_ssz_bytes().into());

@@ -1,5 +1,6 @@
 //! Draws a scenario from a seed.
 
+mod publishing;
 mod recovery;
 
 use std::time::Duration;
@@ -84,6 +85,7 @@ impl Generator {
         roles.extend((byzantine_count > 0).then(|| Role::Byzantine(byzantine.to_vec())));
         let fault_epoch_count = match family {
             Family::LongPartition => random.random_range(3..=5),
+            Family::Publishing => 2,
             Family::Rollback | Family::Byzantine | Family::Mixed => random.random_range(2..=3),
             Family::Baseline | Family::Balancing | Family::ExAnte | Family::Flapping => 8,
             Family::Join if fixture == FixtureKind::Long && random.random_ratio(1, 4) => {
@@ -160,6 +162,7 @@ impl Generator {
             }
             Family::Mixed => self.add_mixed_faults(),
             Family::Baseline => {}
+            Family::Publishing => self.add_publishers(),
             Family::HostileSeals => self.add_interval(
                 whole_run,
                 Fault::Reveal(RevealPolicy::HostileSeals),

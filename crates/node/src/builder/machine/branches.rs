@@ -1,0 +1,112 @@
+//! Finds the position of a branch in the input.
+//!
+//! A block's root commits to its ancestors' bids, so the position depends neither on the node that
+//! supplies the blocks nor on the clock. A reorganization needs no handling.
+
+use std::collections::VecDeque;
+
+use cassowary_api::schema::BidParent;
+use cassowary_types::{ExecutionPayloadBid, Root, Slot};
+
+use super::BlockSummary;
+use crate::builder::Progress;
+use crate::builder::progress::Position;
+
+const MAX_CACHED_BRANCH_COUNT: usize = 64;
+/// A newly finalized block is at most four epochs old.
+const MAX_CACHED_BLOCK_COUNT: usize = 512;
+
+pub(super) fn get_bid_parent(bid: &ExecutionPayloadBid) -> BidParent {
+    BidParent {
+        parent_block_root: bid.parent_block_root,
+        parent_payload_hash: bid.parent_payload_hash,
+    }
+}
+
+/// The newest positions that the blocks of one node have proven. No node can evict those of another.
+#[derive(Default)]
+pub(super) struct BranchCache {
+    branches: VecDeque<(BidParent, Position)>,
+    /// The position of the branch that each block extends, by the block's root.
+    blocks: VecDeque<(Root, Position)>,
+}
+
+fn find_position<Key: PartialEq>(
+    entries: &VecDeque<(Key, Position)>,
+    key: Key,
+) -> Option<Position> {
+    entries.iter().find(|(cached, _)| *cached == key).map(|(_, position)| *position)
+}
+
+impl BranchCache {
+    pub fn find_position_before(&self, block_root: Root) -> Option<Position> {
+        find_position(&self.blocks, block_root)
+    }
+
+    fn insert_block(&mut self, root: Root, position: Position) {
+        self.blocks.push_front((root, position));
+        self.blocks.truncate(MAX_CACHED_BLOCK_COUNT);
+    }
+}
+
+/// Follows a branch back to the newest block with a recorded bid.
+pub(super) struct BranchWalk {
+    branch: BidParent,
+    /// The part of the branch that is left, and a slot that its block precedes.
+    cursor: (BidParent, Slot),
+    passed_roots: Vec<Root>,
+    position: Option<Position>,
+}
+
+impl BranchWalk {
+    /// The block of `branch` precedes `slot`.
+    pub fn new(branch: BidParent, slot: Slot) -> Self {
+        Self { branch, cursor: (branch, slot), passed_roots: Vec::new(), position: None }
+    }
+
+    /// Returns the position, or the root of the block to pass to `apply_block` first. For a branch
+    /// that conflicts with finality the position is arbitrary, since no bid on it can matter.
+    pub fn resolve_position(
+        &mut self,
+        progress: &Progress,
+        cache: &mut BranchCache,
+    ) -> Result<Position, Root> {
+        let (parent, slot) = self.cursor;
+        let has_earlier_bid = progress.bids.range(..slot).next().is_some();
+        let position = (self.position.or_else(|| find_position(&cache.branches, parent)))
+            .or((!has_earlier_bid).then(Position::default))
+            .ok_or(parent.parent_block_root)?;
+        // The walk does not see finalized bids, which are no longer recorded.
+        let position = position.merge(progress.get_finalized_position());
+        // Only a fetched block proves that `branch` precedes the slot at which the walk ended.
+        if parent != self.branch || self.position.is_some() {
+            cache.branches.push_front((self.branch, position));
+            cache.branches.truncate(MAX_CACHED_BRANCH_COUNT);
+        }
+        self.passed_roots.drain(..).rev().for_each(|root| cache.insert_block(root, position));
+        Ok(position)
+    }
+
+    pub fn apply_block(
+        &mut self,
+        block: &BlockSummary,
+        progress: &Progress,
+        cache: &mut BranchCache,
+    ) -> Result<(), String> {
+        let ((parent, slot), bid) = (self.cursor, &block.signed_bid.message);
+        let root = parent.parent_block_root;
+        if block.root != root || block.slot >= slot {
+            return Err(format!("expected a block before slot {slot} with the root {root}"));
+        }
+        if let Some(record) = progress.find_record(bid) {
+            let spent = record.spent.saturating_sub(bid.value);
+            cache.insert_block(root, Position { item_count: record.start, spent });
+            self.position =
+                Some(record.get_position(bid.payload_hash == parent.parent_payload_hash));
+        } else {
+            self.passed_roots.push(root);
+            self.cursor = (get_bid_parent(bid), block.slot);
+        }
+        Ok(())
+    }
+}
