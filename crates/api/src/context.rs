@@ -8,10 +8,13 @@ use cassowary_fork_choice::BlockWeights;
 use cassowary_network::Network;
 use cassowary_protocol::duties::{NotSigningReason, SigningStatus};
 use cassowary_protocol::history::{HistoryProgress, RootRequest};
+use cassowary_protocol::operations::OperationRefusal;
 use cassowary_protocol::{Chain, ChainEvent, ChainSnapshot, Readiness};
 use cassowary_storage::{ChainStore, HistoryReader, StorageError};
 use cassowary_types::p2p::Topic;
-use cassowary_types::{Checkpoint, Epoch, NetworkConfig, Slot, Timestamp, read_system_time};
+use cassowary_types::{
+    Checkpoint, Epoch, NetworkConfig, Root, SignedOperation, Slot, Timestamp, read_system_time,
+};
 use metrics_exporter_prometheus::PrometheusHandle;
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -91,6 +94,18 @@ pub enum Query {
         topic: Topic,
         body: Bytes,
         reply: oneshot::Sender<Result<(), String>>,
+    },
+    /// Pools and publishes an operation that is valid under the upgrade with `schedule_digest`.
+    SubmitOperation {
+        operation: Arc<SignedOperation>,
+        schedule_digest: Root,
+        reply: oneshot::Sender<Result<(), OperationRefusal>>,
+    },
+    /// Pools and publishes the SSZ of a valid slashing. The reply is false if the pool is full.
+    SubmitSlashing {
+        topic: Topic,
+        body: Bytes,
+        reply: oneshot::Sender<bool>,
     },
 }
 

@@ -160,6 +160,12 @@ impl HeadLoop {
             Query::SubmitBid { body, reply } => {
                 _ = reply.send(describe_refusal(self.node.submit(Topic::Bid, body, now)?));
             }
+            Query::SubmitOperation { operation, schedule_digest, reply } => {
+                _ = reply.send(self.node.submit_operation(operation, schedule_digest, now));
+            }
+            Query::SubmitSlashing { topic, body, reply } => {
+                _ = reply.send(self.node.submit_slashing(topic, body, now)?);
+            }
             Query::SubmitPayload { topic, body, reply } => {
                 let admission = self.node.submit(topic, body, now)?;
                 self.node.flush_outputs(&mut self.channels)?;

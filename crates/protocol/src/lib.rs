@@ -6,6 +6,7 @@ mod error;
 pub mod history;
 mod import;
 mod node;
+pub mod operations;
 pub mod readiness;
 pub mod start;
 pub mod sync;

@@ -56,7 +56,9 @@ impl Topic {
             Self::Seal | Self::SealKey => {
                 const { crate::SIGNED_SEAL_BYTES + size_of::<crate::Root>() }
             }
-            Self::SubnetVote(_) | Self::Aggregate | Self::Operation => 4608,
+            Self::SubnetVote(_) | Self::Aggregate => 4608,
+            // 64 deposits, which are longer than 1,024 subjects.
+            Self::Operation => 10 * 1024,
             Self::Bid | Self::PtcVote | Self::SyncVote | Self::ProposerSlashing => 512,
         }
     }

@@ -2,6 +2,7 @@
 
 mod events;
 mod following;
+mod ledger;
 
 use std::collections::BTreeMap;
 use std::time::Duration;

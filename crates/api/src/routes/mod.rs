@@ -6,6 +6,7 @@ mod checkpoint;
 mod debug;
 mod duties;
 mod history;
+mod ledger;
 mod light_client;
 mod metrics;
 mod network;
@@ -87,6 +88,12 @@ pub(crate) fn build_router(server: Arc<Server>) -> Router {
         .route("/cassowary/v1/checkpoint", get(checkpoint::get_checkpoint))
         .route("/cassowary/v1/builder/parents/{slot}", get(builder::get_parents))
         .route("/cassowary/v1/builder/terms/{slot}", get(builder::get_terms))
+        .route("/cassowary/v1/accounts/{public_key}", get(ledger::get_account))
+        .route("/cassowary/v1/accounts/{public_key}/proof", get(ledger::get_account_proof))
+        .route("/cassowary/v1/supply", get(ledger::get_supply))
+        .route("/cassowary/v1/operations", post(ledger::submit_operation))
+        .route("/eth/v1/beacon/pool/proposer_slashings", post(ledger::submit_proposer_slashing))
+        .route("/eth/v2/beacon/pool/attester_slashings", post(ledger::submit_attester_slashing))
         .route("/eth/v1/node/health", get(node::get_health))
         .route("/eth/v2/beacon/blocks/{block_id}", get(blocks::get_block))
         .route("/eth/v1/beacon/execution_payload_envelopes/{block_id}", get(blocks::get_envelope))

@@ -8,7 +8,8 @@ use std::sync::Arc;
 
 use axum::Extension;
 use axum::extract::{Request, State};
-use cassowary_state::BeaconState;
+use cassowary_state::{BeaconState, Validator};
+use cassowary_types::hash::hash_parts;
 use cassowary_types::{Epoch, Gwei, PublicKey, Root};
 use serde::{Deserialize, Serialize};
 use serde_utils::quoted_u64;
@@ -86,6 +87,8 @@ struct ValidatorEntry {
 struct ValidatorFields {
     pubkey: PublicKey,
     withdrawal_credentials: Root,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    owner: Option<PublicKey>,
     #[serde(with = "quoted_u64")]
     effective_balance: Gwei,
     slashed: bool,
@@ -99,31 +102,29 @@ struct ValidatorFields {
     withdrawable_epoch: Epoch,
 }
 
-/// Every validator is active from genesis.
-fn describe_validator(state: &BeaconState, index: u64) -> Option<ValidatorEntry> {
-    let validator = state.get_validator(index)?;
-    let exit_epoch = validator.exit_epoch.unwrap_or(Epoch::MAX);
-    let status = match (exit_epoch <= state.get_epoch(), validator.is_slashed) {
-        (true, true) => "exited_slashed",
-        (true, false) => "exited_unslashed",
-        (false, true) => "active_slashed",
-        (false, false) if validator.exit_epoch.is_some() => "active_exiting",
-        (false, false) => "active_ongoing",
-    };
-    Some(ValidatorEntry {
+/// An epoch that is not scheduled yet is `Epoch::MAX`, as in the Beacon API.
+fn describe_validator((index, validator): (u64, Validator)) -> ValidatorEntry {
+    // Ethereum's form for a BLS withdrawal key: a zero byte, and the rest of the key's hash.
+    let withdrawal_credentials = validator.owner.map_or(Root::ZERO, |owner| {
+        let mut credentials = hash_parts(&[owner.0.as_slice()]);
+        credentials[0] = 0;
+        credentials
+    });
+    ValidatorEntry {
         balance: BalanceEntry { index, balance: validator.balance },
-        status,
+        status: validator.status.as_str(),
         validator: ValidatorFields {
             pubkey: validator.key,
-            withdrawal_credentials: Root::ZERO,
+            withdrawal_credentials,
+            owner: validator.owner,
             effective_balance: validator.effective_balance,
             slashed: validator.is_slashed,
             activation_eligibility_epoch: 0,
-            activation_epoch: 0,
-            exit_epoch,
-            withdrawable_epoch: Epoch::MAX,
+            activation_epoch: validator.activation_epoch.unwrap_or(Epoch::MAX),
+            exit_epoch: validator.exit_epoch.unwrap_or(Epoch::MAX),
+            withdrawable_epoch: validator.withdrawable_epoch.unwrap_or(Epoch::MAX),
         },
-    })
+    }
 }
 
 pub async fn get_validator(
@@ -133,9 +134,8 @@ pub async fn get_validator(
     let id = parse_parameter("id", &id)?;
     let SelectedState { state, is_finalized } = require_state(&server, &state_id)?;
     let encode = move |_: &Server| {
-        let index = resolve_indices(&state, vec![id]).pop_first();
-        let data = index
-            .and_then(|index| describe_validator(&state, index))
+        let data = (state.iter_validators_at(resolve_indices(&state, vec![id])).next())
+            .map(describe_validator)
             .ok_or_else(|| ApiError::NotFound("no such validator".into()))?;
         Ok(encode_json(&Annotated::new(data).with_finality(is_finalized)))
     };
@@ -240,7 +240,7 @@ async fn list_validators(
     let select_entries = move || {
         let mut indices = resolve_indices(&state, ids);
         indices.extend(page);
-        let entries = indices.into_iter().filter_map(|index| describe_validator(&state, index));
+        let entries = state.iter_validators_at(indices).map(describe_validator);
         Vec::from_iter(entries.filter(|entry| {
             statuses.is_empty() || statuses.iter().any(|prefix| entry.status.starts_with(prefix))
         }))

@@ -15,6 +15,7 @@ use cassowary_network::{Network, NetworkChannels, NetworkOptions};
 use cassowary_protocol::Chain;
 use cassowary_protocol::chain::ImportOutcome;
 use cassowary_protocol::history::RootRequest;
+use cassowary_protocol::operations::{Context, Operations};
 use cassowary_state::{Anchor, BlockOptions, BuiltBlock, ChainBuilder, GenesisOptions};
 use cassowary_storage::{ChainStore, HistoryOptions, HistoryStore, MemoryDisk};
 use cassowary_types::{
@@ -53,6 +54,7 @@ pub struct TestNode {
     pub requested_slots: mpsc::Receiver<Slot>,
     pub requested_roots: mpsc::Receiver<RootRequest>,
     pub bids: Vec<SignedExecutionPayloadBid>,
+    pub operations: Operations,
     /// The start-up gate. It applies at the next `publish_head`.
     pub is_synced: bool,
     history: HistoryStore,
@@ -86,6 +88,7 @@ impl TestNode {
             requested_slots: mpsc::channel(1).1,
             requested_roots: mpsc::channel(1).1,
             bids: Vec::new(),
+            operations: Operations::default(),
             is_synced,
             history: HistoryStore::open(disk, genesis_root, HistoryOptions::default()).unwrap(),
             status: Arc::default(),
@@ -239,6 +242,12 @@ impl TestNode {
                 self.bids.push(SignedExecutionPayloadBid::from_ssz_bytes(&body).unwrap());
                 let _ = reply.send(Ok(()));
             }
+            Query::SubmitOperation { operation, schedule_digest, reply } => {
+                let context = &mut Context { now: read_system_time(), commands: &mut Vec::new() };
+                let operation = (operation, schedule_digest);
+                _ = reply.send(self.operations.submit_operation(&self.chain, operation, context));
+            }
+            Query::SubmitSlashing { reply, .. } => _ = reply.send(true),
             // It decrypts nothing, so a builder has to fall back to the plain envelope.
             Query::SubmitPayload { topic, reply, .. }
                 if topic != cassowary_types::p2p::Topic::Payload =>

@@ -9,6 +9,7 @@ mod downloads;
 mod duties;
 mod events;
 mod fixture;
+mod ledger;
 mod light_client;
 mod light_client_faults;
 mod load;

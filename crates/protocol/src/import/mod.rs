@@ -14,7 +14,7 @@ use cassowary_storage::StorageError;
 use cassowary_types::p2p::{NetworkCommand, Offense, PeerId, Topic};
 use cassowary_types::{
     Decode, DecodeError, PayloadHeader, Root, SignedBeaconBlock, SignedExecutionPayloadEnvelope,
-    Slot, Timestamp,
+    SignedOperation, Slot, Timestamp,
 };
 
 use self::forwarding::Forwarding;
@@ -208,6 +208,13 @@ impl Importer {
                 Ok(block) => self.import_block(block.into(), source, false, context)?.admission,
                 Err(error) => error.into(),
             },
+            Topic::Operation => match SignedOperation::from_ssz_bytes(&body) {
+                Ok(operation) => {
+                    self.pools.operations.queue_operation(source.get_peer(), operation);
+                    Admission::Ignored
+                }
+                Err(error) => error.into(),
+            },
             _ => {
                 self.chain.set_read_deferral(source != Source::Local);
                 let result = self.import_dependent(topic, &body, context.now);
@@ -358,6 +365,7 @@ impl Importer {
     /// Returns whether `import_ready` has work without a further event or slot.
     pub fn has_ready_messages(&self) -> bool {
         self.pending.iter_ready().next().is_some()
+            || self.pools.operations.has_ready_operations()
             || self.chain.get_store().is_dropped_scan_due(self.current_slot)
     }
 
@@ -406,6 +414,7 @@ impl Importer {
                 _ => {}
             }
         }
+        self.pools.operations.poll(&self.chain, context)?;
         self.pool_block_votes()
     }
 }

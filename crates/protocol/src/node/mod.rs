@@ -3,6 +3,7 @@
 mod batch;
 mod repair;
 mod step;
+mod submissions;
 mod subscriptions;
 
 use std::collections::BTreeMap;
@@ -411,6 +412,7 @@ impl Node {
             self.readiness.measure_participation(&mut self.importer, keys, &self.sync);
             let Importer { chain, pools, .. } = &mut self.importer;
             pools.compact_old_slots(self.config.signature_scheme);
+            pools.operations.refresh(chain, now)?;
             self.subscriptions.update_topics(
                 chain,
                 pools.get_local_validators(),

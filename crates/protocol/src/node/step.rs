@@ -22,7 +22,7 @@ pub trait Driver {
     ) -> Result<(), Self::Error>;
 
     /// Runs `job` without blocking the caller or another job, and then causes a `Node::run_step`. A
-    /// node has at most one unfinished job in each of its ten queues.
+    /// node has at most one unfinished job in each of its queues.
     fn start_disk_job(&mut self, job: DiskJob);
 
     /// Publishes `Node::get_snapshot`. `events` may reach clients only if there is a snapshot.
@@ -61,7 +61,13 @@ impl Node {
         let key_jobs = self.duties.take_jobs(&self.importer.chain, self.last_call_time);
         let store_jobs = self.get_chain().get_store().take_jobs();
         let prefetch_job = self.importer.chain.take_prefetch_job();
-        for job in key_jobs.chain(store_jobs).chain(self.sync.take_job()).chain(prefetch_job) {
+        let operation_jobs = self.importer.pools.operations.take_jobs();
+        for job in key_jobs
+            .chain(store_jobs)
+            .chain(self.sync.take_job())
+            .chain(prefetch_job)
+            .chain(operation_jobs)
+        {
             driver.start_disk_job(job);
         }
     }

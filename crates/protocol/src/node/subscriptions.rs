@@ -48,6 +48,8 @@ impl Subscriptions {
         let subnets = (0..MAX_SUBNET_COUNT as u8).filter(|subnet| mask >> subnet & 1 == 1);
         let mut topics = BTreeSet::from(GLOBAL_TOPICS);
         topics.extend(subnets.map(Topic::SubnetVote));
+        // Peers of release 0.5.3 do not know the topic, and leave at the upgrade.
+        topics.extend(chain.get_head_state().get_rules().has_ledger().then_some(Topic::Operation));
         commands.extend(topics.difference(&self.topics).copied().map(NetworkCommand::Subscribe));
         commands.extend(self.topics.difference(&topics).copied().map(NetworkCommand::Unsubscribe));
         self.topics = topics;

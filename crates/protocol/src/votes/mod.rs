@@ -67,6 +67,7 @@ use self::slashings::SlashingPool;
 use self::subnet::{SubnetPool, SubnetVote};
 use self::verify::{VoteContexts, check_due, read_aggregate};
 use crate::chain::Chain;
+use crate::operations::Operations;
 
 #[derive(Debug, Default)]
 pub struct Pools {
@@ -81,6 +82,7 @@ pub struct Pools {
     sync_votes: SyncPool,
     pub(crate) presence: PresencePool,
     bids: BidPool,
+    pub(crate) operations: Operations,
     slasher: Slasher,
     local_signatures: LocalSignatures,
     proposer_slashings: SlashingPool<ProposerSlashing>,
@@ -120,6 +122,7 @@ impl Pools {
     ) -> Result<(), StorageError> {
         self.update_window(chain);
         self.collect_evidence(chain);
+        self.operations.handle_block(block);
         let (slot, message) = (block.message.slot, DutyMessage::Block(block.message.state_root));
         let proposer = block.message.proposer_index as ValidatorIndex;
         self.local_signatures.add_signers(slot, message, [proposer]);

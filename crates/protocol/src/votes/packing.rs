@@ -47,7 +47,7 @@ impl Pools {
         check_bid(state, &bid, chain.get_config(), false).ok().map(|_| bid)
     }
 
-    /// Fills in the votes and slashings of `body`.
+    /// Fills in the votes, slashings and operations of `body`.
     pub fn pack_operations(&self, chain: &Chain, state: &BeaconState, body: &mut BeaconBlockBody) {
         body.attestations = collect_list(self.select_attestations(chain, state));
         body.payload_attestations = collect_list(self.select_ptc_votes(chain, state));
@@ -55,6 +55,7 @@ impl Pools {
         let attester_slashing =
             self.select_attester_slashing(chain, state, &body.proposer_slashings);
         body.attester_slashings = collect_list(attester_slashing);
+        body.operations = self.operations.select_operations(state, chain.get_config());
         if let Some(sync_aggregate) = self.select_sync_aggregate(chain, state) {
             body.sync_aggregate = sync_aggregate;
         }

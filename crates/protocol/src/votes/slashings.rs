@@ -3,16 +3,18 @@
 use std::collections::BTreeSet;
 
 use cassowary_state::BeaconState;
+use cassowary_types::p2p::Topic;
 use cassowary_types::{
-    AttesterSlashing, Encode, IndexedAttestation, ProposerSlashing, Root, SignedBeaconBlockHeader,
-    TreeHash,
+    AttesterSlashing, Decode, Encode, IndexedAttestation, ProposerSlashing, Root,
+    SignedBeaconBlockHeader, TreeHash,
 };
 
+use super::Pools;
 use super::limits::{MAX_PENDING_SLASHING_BYTES, MAX_PENDING_SLASHINGS};
 use super::outcome::{Validation, check_limit, ignore_unless, reject_unless};
 use crate::chain::Chain;
 
-pub trait Slashing: Encode {
+pub trait Slashing: Decode + Encode {
     /// Returns the validators that the evidence proves slashable, in increasing order.
     fn get_offenders(&self) -> Vec<u64>;
     /// Returns the highest validator index whose key the evidence needs.
@@ -95,8 +97,14 @@ impl<T> Default for SlashingPool<T> {
     }
 }
 
-fn is_unslashed(state: &BeaconState, index: u64) -> bool {
-    state.get_validator(index).is_some_and(|validator| !validator.is_slashed)
+impl Pools {
+    /// Returns whether the slashing `body` of `topic` names an offender that has no pooled evidence.
+    pub(crate) fn needs_slashing(&self, chain: &Chain, topic: Topic, body: &[u8]) -> bool {
+        match topic {
+            Topic::ProposerSlashing => self.proposer_slashings.needs_encoded_slashing(chain, body),
+            _ => self.attester_slashings.needs_encoded_slashing(chain, body),
+        }
+    }
 }
 
 impl<T: Slashing> SlashingPool<T> {
@@ -106,7 +114,12 @@ impl<T: Slashing> SlashingPool<T> {
 
     /// Returns whether evidence against validator `index` would be new.
     pub fn needs_evidence(&self, chain: &Chain, index: u64) -> bool {
-        !self.offenders.contains(&index) && is_unslashed(chain.get_head_state(), index)
+        !self.offenders.contains(&index) && chain.get_head_state().is_slashable(index)
+    }
+
+    fn needs_encoded_slashing(&self, chain: &Chain, body: &[u8]) -> bool {
+        let offenders = T::from_ssz_bytes(body).map(|slashing| slashing.get_offenders());
+        offenders.unwrap_or_default().iter().any(|index| self.needs_evidence(chain, *index))
     }
 
     /// A full pool first drops what the head has included, once for each head.
@@ -139,10 +152,13 @@ impl<T: Slashing> SlashingPool<T> {
         })
     }
 
-    /// Removes the slashings whose offenders are all slashed in `state`.
+    /// Removes the slashings whose offenders are all slashed or withdrawn in `state`.
     pub fn prune(&mut self, state: &BeaconState) {
-        self.pending
-            .retain(|pending| pending.offenders.iter().any(|index| is_unslashed(state, *index)));
+        // An older state lacks the validators that have been activated since.
+        let is_open = |index: &u64| {
+            *index >= state.get_activated_count() as u64 || state.is_slashable(*index)
+        };
+        self.pending.retain(|pending| pending.offenders.iter().any(is_open));
         self.offenders =
             self.pending.iter().flat_map(|pending| &pending.offenders).copied().collect();
     }

@@ -44,7 +44,11 @@ pub(super) fn write_state_file(
     keys.save_keys(directory, Some(state.get_registry()))?;
     let key = RecordKey::new(RecordKind::State, state.get_slot(), root);
     let file = directory.create_file(&get_state_file_name(root))?;
-    file.write(PREAMBLE_BYTES, key, &state.encode_without_keys())?;
+    file.write(
+        PREAMBLE_BYTES,
+        key,
+        &state.encode_omitting_keys(state.get_registry().get_counts()),
+    )?;
     file.sync()
 }
 

@@ -1,0 +1,191 @@
+//! Accounts, the supply, and the submission of operations and slashing evidence. Submissions are verified
+//! here, so invalid ones never reach the head thread.
+
+use std::sync::Arc;
+
+use axum::Extension;
+use axum::extract::{Request, State};
+use bytes::Bytes;
+use cassowary_protocol::operations::OperationRefusal;
+use cassowary_state::{
+    BeaconState, LedgerError, OperationError, Supply, admit_operation, check_attester_slashing,
+    check_proposer_slashing,
+};
+use cassowary_types::p2p::Topic;
+use cassowary_types::{Decode, Encode, Gwei, NetworkConfig, PublicKey, SignedOperation, Slot};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use serde_utils::quoted_u64;
+
+use super::states::{SelectedState, require_state};
+use super::{RequestAccount, SharedServer};
+use crate::Query;
+use crate::encoding::{Annotated, Encoded, encode_json};
+use crate::error::{ApiError, ApiResult};
+use crate::memory::Account;
+use crate::negotiation::parse_content_type;
+use crate::parameters::{PathText, QueryString, parse_parameter};
+use crate::query::send_query;
+use crate::server::Server;
+use crate::tasks::run_blocking;
+use crate::upload::{Upload, decode_body, read_upload};
+
+/// The JSON of a message, with indentation, is at most this many times as long as its SSZ.
+const JSON_EXPANSION_FACTOR: usize = 4;
+
+/// Returns the state that the parameter `state_id` selects, by default the head's.
+fn select_state(server: &Server, query: &QueryString) -> ApiResult<SelectedState> {
+    let state_id = query.parse_optional::<String>("state_id")?;
+    let selected = require_state(server, state_id.as_deref().unwrap_or("head"))?;
+    match selected.state.get_parameters() {
+        Some(_) => Ok(selected),
+        None => {
+            Err(ApiError::NotFound("the state has chain version 1, which has no ledger".into()))
+        }
+    }
+}
+
+/// Answers with what `read` finds for the account `key`.
+async fn answer_for_account<T: Serialize + 'static>(
+    server: Arc<Server>,
+    key: &str,
+    query: &QueryString,
+    read: fn(&BeaconState, &PublicKey) -> Option<T>,
+) -> ApiResult<Encoded> {
+    let key = PublicKey(parse_parameter("public_key", key)?);
+    let SelectedState { state, is_finalized } = select_state(&server, query)?;
+    let encode = move |_: &Server| {
+        let data = read(&state, &key)
+            .ok_or_else(|| ApiError::NotFound(format!("{} has no account", key.0)))?;
+        Ok(encode_json(&Annotated::new(data).with_finality(is_finalized)))
+    };
+    server.run_read_task(encode).await
+}
+
+pub async fn get_account(
+    State(server): SharedServer,
+    PathText(key): PathText,
+    query: QueryString,
+) -> ApiResult<Encoded> {
+    answer_for_account(server, &key, &query, BeaconState::get_account).await
+}
+
+pub async fn get_account_proof(
+    State(server): SharedServer,
+    PathText(key): PathText,
+    query: QueryString,
+) -> ApiResult<Encoded> {
+    answer_for_account(server, &key, &query, BeaconState::prove_account).await
+}
+
+#[derive(Serialize)]
+struct SupplyEntry {
+    #[serde(with = "quoted_u64")]
+    slot: Slot,
+    #[serde(with = "quoted_u64")]
+    total: Gwei,
+    #[serde(flatten)]
+    terms: Supply,
+}
+
+pub async fn get_supply(State(server): SharedServer, query: QueryString) -> ApiResult<Encoded> {
+    let SelectedState { state, is_finalized } = select_state(&server, &query)?;
+    let encode = move |_: &Server| {
+        let terms = state.compute_supply().unwrap_or_default();
+        let data = SupplyEntry { slot: state.get_slot(), total: terms.get_total(), terms };
+        Ok(encode_json(&Annotated::new(data).with_finality(is_finalized)))
+    };
+    server.run_long_read_task(encode).await
+}
+
+/// Reads a message of `topic`, and passes it with its SSZ and the head's state to `verify` on a blocking
+/// thread. The guard in the result keeps the request's memory charged.
+async fn verify_submission<Message, T, Verify>(
+    server: &Arc<Server>,
+    account: &Arc<Account>,
+    (topic, request): (Topic, Request),
+    verify: Verify,
+) -> ApiResult<(T, impl Sized + use<Message, T, Verify>)>
+where
+    Message: Decode + Encode + DeserializeOwned,
+    T: Send + 'static,
+    Verify: FnOnce(Message, Bytes, &BeaconState, &NetworkConfig) -> ApiResult<T> + Send + 'static,
+{
+    let format = parse_content_type(request.headers())?;
+    let max_bytes = JSON_EXPANSION_FACTOR * topic.get_max_message_bytes();
+    let Upload { body, charges } = read_upload(request.into_body(), max_bytes, account).await?;
+    let task_permit = server.submission_tasks.reserve_task::<Verify>().await?;
+    let working_charge = account.charge_input(2 * body.len()).await?;
+    let server = Arc::clone(server);
+    let task = move || {
+        let (message, body) = decode_body(body, format)?;
+        verify(message, body, &server.require_snapshot()?.head_state, &server.config)
+    };
+    let (result, guards) = run_blocking((task_permit, charges, working_charge), task).await?;
+    Ok((result?, guards))
+}
+
+pub async fn submit_operation(
+    State(server): SharedServer,
+    Extension(account): RequestAccount,
+    request: Request,
+) -> ApiResult<()> {
+    let verify = |operation: SignedOperation, _, state: &BeaconState, config: &NetworkConfig| {
+        admit_operation(state, &operation, config)
+            .map_err(|error: LedgerError| ApiError::BadRequest(error.to_string()))?;
+        Ok((Arc::new(operation), config.schedule.get_digest(state.get_epoch())))
+    };
+    let ((operation, schedule_digest), _guards) =
+        verify_submission(&server, &account, (Topic::Operation, request), verify).await?;
+    let build_query = |reply| Query::SubmitOperation { operation, schedule_digest, reply };
+    send_query(&server.queries, build_query).await?.map_err(|refusal| match refusal {
+        OperationRefusal::AccountLimit => ApiError::Busy("pooled operations of one account"),
+        OperationRefusal::PoolFull => ApiError::Busy("pooled operations of this fee or above"),
+        OperationRefusal::HeadBeforeUpgrade => ApiError::Syncing,
+        refusal => ApiError::BadRequest(refusal.to_string()),
+    })
+}
+
+async fn submit_slashing<Slashing: Decode + Encode + DeserializeOwned + 'static>(
+    server: Arc<Server>,
+    account: &Arc<Account>,
+    (topic, request): (Topic, Request),
+    check: fn(&BeaconState, &Slashing, &NetworkConfig) -> Result<(), OperationError>,
+) -> ApiResult<()> {
+    let verify = move |slashing, body, state: &BeaconState, config: &NetworkConfig| {
+        check(state, &slashing, config).map_err(|error| ApiError::BadRequest(error.to_string()))?;
+        Ok(body)
+    };
+    let (body, _guards) = verify_submission(&server, account, (topic, request), verify).await?;
+    let build_query = |reply| Query::SubmitSlashing { topic, body, reply };
+    let is_pooled = send_query(&server.queries, build_query).await?;
+    is_pooled.then_some(()).ok_or(ApiError::Busy("pending slashings"))
+}
+
+pub async fn submit_proposer_slashing(
+    State(server): SharedServer,
+    Extension(account): RequestAccount,
+    request: Request,
+) -> ApiResult<()> {
+    submit_slashing(
+        server,
+        &account,
+        (Topic::ProposerSlashing, request),
+        |state, slashing, config| check_proposer_slashing(state, slashing, config, true),
+    )
+    .await
+}
+
+pub async fn submit_attester_slashing(
+    State(server): SharedServer,
+    Extension(account): RequestAccount,
+    request: Request,
+) -> ApiResult<()> {
+    submit_slashing(
+        server,
+        &account,
+        (Topic::AttesterSlashing, request),
+        |state, slashing, config| check_attester_slashing(state, slashing, config, true).map(drop),
+    )
+    .await
+}

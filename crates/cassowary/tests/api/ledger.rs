@@ -1,0 +1,119 @@
+//! Accounts, the supply, validator statuses, and the submission of operations and slashings.
+
+use cassowary_state::{BlockOptions, ChainBuilder, GenesisOptions};
+use cassowary_types::{
+    Action, Operation, Parameters, Role, SignedOperation, Subjects, Transfer, read_system_time,
+};
+use serde_json::{Value, json};
+
+use crate::fixture::{SEED, TestNode, create_chain_builder};
+
+const OPERATIONS_PATH: &str = "/cassowary/v1/operations";
+
+fn create_ledger_builder() -> ChainBuilder {
+    ChainBuilder::with_options(&GenesisOptions {
+        seed: SEED,
+        genesis_time: read_system_time().as_secs(),
+        parameters: Some(Parameters { withdrawal_delay_epochs: 8, ..Parameters::DEFAULT }),
+        account_count: 1,
+        ..GenesisOptions::default()
+    })
+}
+
+/// Returns the status code and the error message.
+async fn post_json(url: String, body: Value) -> (u16, String) {
+    let response = reqwest::Client::new().post(url).json(&body).send().await.unwrap();
+    let (code, body) = (response.status().as_u16(), response.json::<Value>().await);
+    (code, body.unwrap_or_default()["message"].as_str().unwrap_or_default().into())
+}
+
+#[tokio::test]
+async fn invalid_operation_gets_400_with_its_cause_and_never_reaches_the_pool() {
+    let builder = create_ledger_builder();
+    let mut node = TestNode::start(builder.get_config(), builder.get_anchor(), true).await;
+    let url = format!("{}{OPERATIONS_PATH}", node.client.get_url());
+    let recipient = builder.derive_account_key(1);
+    let transfer =
+        |amount| builder.create_operation(0, Action::Transfer(Transfer { recipient, amount }));
+    let sign = |operation| builder.sign_as_account(0, operation);
+    let valid = sign(transfer(5_000_000_000));
+    for (operation, expected_cause) in [
+        (json!(sign(transfer(u64::MAX / 2))), "insufficient balance"),
+        (json!(sign(transfer(5))), "min_account_balance"),
+        (json!(sign(Operation { fee: 1, ..valid.message.clone() })), "fee is 1 Gwei"),
+        (json!(builder.sign_as_account(1, valid.message.clone())), "signature is invalid"),
+        (json!(builder.sign_operation(1, valid.message.action.clone())), "has no account"),
+        (json!({ "message": valid.message }), "missing field `signature`"),
+    ] {
+        let (code, message) = post_json(url.clone(), operation).await;
+        assert!(code == 400 && message.contains(expected_cause), "{code} {message}");
+    }
+    let mut submit = async |operation: &SignedOperation| {
+        tokio::join!(post_json(url.clone(), json!(operation)), node.answer_query()).0
+    };
+    let (code, message) = submit(&sign(Operation { nonce: 1, ..valid.message.clone() })).await;
+    assert!(code == 400 && message.contains("nonce is 1, expected at most 0"), "{message}");
+    assert_eq!(submit(&valid).await.0, 200);
+    let pooled = node.operations.select_operations(builder.get_state(), builder.get_config());
+    assert_eq!(pooled.to_vec(), [valid]);
+}
+
+#[tokio::test]
+async fn accounts_supply_and_statuses_follow_a_deposit_and_an_exit() {
+    let mut builder = create_ledger_builder();
+    let mut node = TestNode::start(builder.get_config(), builder.get_anchor(), true).await;
+    let owner = builder.derive_account_key(0);
+    let exit = Action::Exit(Subjects::new(Role::Validator, [3]).unwrap());
+    let operations = vec![
+        builder.sign_operation(0, builder.build_deposits(0, 1, 40)),
+        builder.sign_as_subjects(exit),
+    ];
+    node.add_block(&mut builder, &BlockOptions { operations, ..BlockOptions::default() });
+    assert_eq!(node.client.get_account(&owner).await.unwrap().unwrap().nonce, 1);
+    assert_eq!(node.client.get_account(&builder.derive_account_key(1)).await.unwrap(), None);
+    let proof = node.client.get_finalized_account_proof(&owner).await.unwrap().unwrap();
+    let account = proof.verify(&owner, builder.get_anchor().block.message.state_root);
+    assert_eq!(account.unwrap().nonce, 0);
+    assert_eq!(node.get_json("/cassowary/v1/supply").await["data"]["deposits"], "40000000000");
+
+    let mut statuses = [Vec::new(), Vec::new()];
+    for epoch in 0..20 {
+        node.extend_chain(&mut builder, 32 * epoch + 2..32 * epoch + 34);
+        let list = node.get_json("/eth/v1/beacon/states/head/validators?id=3,64").await;
+        for (entry, statuses) in list["data"].as_array().unwrap().iter().zip(&mut statuses) {
+            assert_eq!(entry["validator"]["owner"], json!(owner));
+            statuses.push(entry["status"].clone());
+            statuses.dedup();
+        }
+    }
+    assert_eq!(statuses[0], ["active_exiting", "exited_unslashed", "withdrawal_done"]);
+    assert_eq!(statuses[1], ["pending_queued", "active_ongoing"]);
+}
+
+#[tokio::test]
+async fn version_1_has_no_ledger_but_takes_valid_slashings() {
+    let mut builder = create_chain_builder(10);
+    let mut node = TestNode::start(builder.get_config(), builder.get_anchor(), true).await;
+    node.extend_chain(&mut builder, 1..3);
+    let (code, message) = node.get_error("/cassowary/v1/supply").await;
+    assert!(code == 404 && message.contains("chain version 1"), "{message}");
+    for (path, slashing, parts) in [
+        (
+            "v1/beacon/pool/proposer_slashings",
+            json!(builder.build_proposer_slashing(5)),
+            "signed_header",
+        ),
+        (
+            "v2/beacon/pool/attester_slashings",
+            json!(builder.build_attester_slashing(&[6])),
+            "attestation",
+        ),
+    ] {
+        let (url, mut forged) = (format!("{}/eth/{path}", node.client.get_url()), slashing.clone());
+        forged[format!("{parts}_1")]["signature"] =
+            slashing[format!("{parts}_2")]["signature"].clone();
+        let (code, message) = post_json(url.clone(), forged).await;
+        assert!(code == 400 && message.contains("signature"), "{message}");
+        assert_eq!(tokio::join!(post_json(url, slashing), node.answer_query()).0.0, 200);
+    }
+}

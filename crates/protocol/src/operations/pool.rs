@@ -1,0 +1,308 @@
+//! Verified operations that wait for a block.
+//!
+//! Invariant: an account's operations have consecutive nonces from the head state's on, and its balance
+//! covers them together. Every pooled operation can therefore pay its fee, and a flood costs its sender.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use cassowary_state::{BeaconState, LedgerError, check_operation};
+use cassowary_types::constants::MaxOperations;
+use cassowary_types::{
+    Action, Encode, Gwei, Operation, Parameters, Role, Root, SignedOperation, Slot, TreeHash,
+};
+use typenum::Unsigned;
+
+use super::limits::*;
+
+/// Why a node does not take an operation.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum OperationRefusal {
+    #[error(transparent)]
+    Ledger(#[from] LedgerError),
+    #[error(
+        "nonce is {nonce}, expected at most {next_nonce}: the earlier operations are not pooled"
+    )]
+    NonceGap { nonce: u64, next_nonce: u64 },
+    #[error(
+        "another operation with nonce {nonce} is pooled, and replacing it needs a fee of {min_fee}"
+    )]
+    ReplacementFee { nonce: u64, min_fee: Gwei },
+    #[error(
+        "the sender's pooled operations and this one cost {cost}, but it can spend {available}"
+    )]
+    PooledCost { cost: Gwei, available: Gwei },
+    #[error("pooled operations already do the same for every subject")]
+    NoNewSubject,
+    #[error("the sender has {MAX_OPERATIONS_PER_ACCOUNT} pooled operations")]
+    AccountLimit,
+    #[error("the pool is full of operations that rank higher")]
+    PoolFull,
+    #[error("the node's head precedes the upgrade that is in force")]
+    HeadBeforeUpgrade,
+}
+
+/// An operation that its subjects sign is alone in its queue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum QueueKey {
+    Account([u8; 48]),
+    Subjects(Root),
+}
+
+impl QueueKey {
+    fn new(operation: &Operation) -> Self {
+        match operation.is_signed_by_subjects() {
+            true => Self::Subjects(operation.tree_hash_root()),
+            false => Self::Account(operation.sender.0.0),
+        }
+    }
+}
+
+/// Higher is better: the fee for each signature, then a low index in the sender's queue, so that senders
+/// with equal fees take turns, then an early arrival.
+type Rank = (Gwei, Reverse<usize>, Reverse<u64>);
+
+#[derive(Debug)]
+struct Entry {
+    operation: Arc<SignedOperation>,
+    byte_count: usize,
+    arrival_number: u64,
+    publication_slot: Slot,
+}
+
+fn is_free(operation: &Operation) -> bool {
+    operation.action.get_subjects().is_some()
+}
+
+/// Yields for each subject whether the action is an exit, whether the subject is a builder, and its index.
+fn iter_claims(action: &Action) -> impl Iterator<Item = (bool, bool, u64)> {
+    let is_exit = matches!(action, Action::Exit(_));
+    let subjects = action.get_subjects().into_iter().flat_map(|subjects| subjects.iter());
+    subjects.map(move |(role, index)| (is_exit, role == Role::Builder, index))
+}
+
+fn compute_rank(operation: &Operation, queue_index: usize, arrival_number: u64) -> Rank {
+    let signature_count = 1 + operation.action.get_deposits().1.len() as u64;
+    let fee = if is_free(operation) { Gwei::MAX } else { operation.fee / signature_count };
+    (fee, Reverse(queue_index), Reverse(arrival_number))
+}
+
+/// Yields the rank of each entry. None outranks its predecessors, without which it cannot be included.
+fn iter_ranks(queue: &[Entry]) -> impl Iterator<Item = Rank> {
+    queue.iter().enumerate().scan(Gwei::MAX, |min_fee, (index, entry)| {
+        let rank = compute_rank(&entry.operation.message, index, entry.arrival_number);
+        *min_fee = rank.0.min(*min_fee);
+        Some((*min_fee, rank.1, rank.2))
+    })
+}
+
+/// Returns the nonce and the spendable balance of the sender of `operation`.
+fn read_sender(state: &BeaconState, operation: &Operation, parameters: &Parameters) -> (u64, Gwei) {
+    state.get_account(&operation.sender).map_or((0, 0), |account| {
+        (account.nonce, account.balance.saturating_sub(parameters.min_account_balance))
+    })
+}
+
+fn add_cost(cost: Gwei, operation: &Operation, parameters: &Parameters) -> Gwei {
+    cost.saturating_add(operation.compute_cost(parameters).unwrap_or(Gwei::MAX))
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Usage {
+    count: usize,
+    byte_count: usize,
+}
+
+impl Usage {
+    fn has_capacity(self, byte_count: usize, divisor: usize) -> bool {
+        self.count < MAX_POOLED_OPERATIONS / divisor
+            && self.byte_count + byte_count <= MAX_POOLED_BYTES / divisor
+    }
+}
+
+#[derive(Debug, Default)]
+pub(super) struct OperationPool {
+    queues: BTreeMap<QueueKey, Vec<Entry>>,
+    usage: Usage,
+    free_usage: Usage,
+    /// Subjects for which a pooled operation does the same. Removing one of two overlapping operations
+    /// also removes the shared subjects, which only admits one more.
+    claims: BTreeSet<(bool, bool, u64)>,
+    arrival_count: u64,
+}
+
+impl OperationPool {
+    pub fn count_operations(&self) -> usize {
+        self.usage.count
+    }
+
+    pub fn get_byte_count(&self) -> usize {
+        self.usage.byte_count
+    }
+
+    /// Returns the slot in which `operation` was last published, if it is pooled.
+    pub fn get_publication_slot_mut(&mut self, operation: &SignedOperation) -> Option<&mut Slot> {
+        let queue = self.queues.get_mut(&QueueKey::new(&operation.message))?;
+        let entry = queue.iter_mut().find(|entry| *entry.operation == *operation)?;
+        Some(&mut entry.publication_slot)
+    }
+
+    /// Checks everything but signatures. Returns the index that `operation` would have in its queue,
+    /// once the entries that `state` includes are removed.
+    pub fn check_insertion(
+        &self,
+        state: &BeaconState,
+        signed: &SignedOperation,
+    ) -> Result<usize, OperationRefusal> {
+        let (operation, key) = (&signed.message, QueueKey::new(&signed.message));
+        check_operation(state, operation)?;
+        let parameters = &state.get_rules().parameters;
+        let (first_nonce, available) = read_sender(state, operation, parameters);
+        let queue = self.queues.get(&key).map_or(&[][..], Vec::as_slice);
+        // After a reorganization, the queue starts too late until `prune` has emptied it.
+        let queue = (queue.iter().position(|it| it.operation.message.nonce == first_nonce))
+            .map_or(&[][..], |start| &queue[start..]);
+        let (nonce, next_nonce) = (operation.nonce, first_nonce + queue.len() as u64);
+        if nonce > next_nonce {
+            return Err(OperationRefusal::NonceGap { nonce, next_nonce });
+        }
+        let index = nonce.saturating_sub(first_nonce) as usize;
+        if let Some(old_fee) = queue.get(index).map(|entry| entry.operation.message.fee) {
+            let increase =
+                (old_fee / FEE_INCREASE_DIVISOR).max(parameters.min_operation_fee).max(1);
+            let min_fee = old_fee.saturating_add(increase);
+            if operation.fee < min_fee {
+                return Err(OperationRefusal::ReplacementFee { nonce, min_fee });
+            }
+        } else if index >= MAX_OPERATIONS_PER_ACCOUNT {
+            return Err(OperationRefusal::AccountLimit);
+        } else if is_free(operation)
+            && iter_claims(&operation.action).all(|claim| self.claims.contains(&claim))
+        {
+            return Err(OperationRefusal::NoNewSubject);
+        }
+        let earlier_operations = queue[..index].iter().map(|entry| &entry.operation.message);
+        let cost = (earlier_operations.chain([operation]))
+            .fold(0, |cost, operation| add_cost(cost, operation, parameters));
+        if cost > available {
+            return Err(OperationRefusal::PooledCost { cost, available });
+        }
+        let byte_count = signed.ssz_bytes_len();
+        let max_fee = iter_ranks(&queue[..index]).last().map_or(Gwei::MAX, |rank| rank.0);
+        let (fee, queue_index, arrival) = compute_rank(operation, index, self.arrival_count);
+        let has_capacity = (!is_free(operation)
+            || self.free_usage.has_capacity(byte_count, FREE_SHARE_DIVISOR))
+            && (index < queue.len()
+                || self.usage.has_capacity(byte_count, 1)
+                || self
+                    .find_lowest()
+                    .is_some_and(|it| it.0 < (fee.min(max_fee), queue_index, arrival)));
+        has_capacity.then_some(index).ok_or(OperationRefusal::PoolFull)
+    }
+
+    /// Adds `operation`, whose signatures are valid. A replacement drops the sender's later operations,
+    /// whose cost it may no longer cover.
+    pub fn insert(
+        &mut self,
+        state: &BeaconState,
+        operation: Arc<SignedOperation>,
+        publication_slot: Slot,
+    ) -> Result<(), OperationRefusal> {
+        let index = self.check_insertion(state, &operation)? as u64;
+        let (key, nonce) = (QueueKey::new(&operation.message), operation.message.nonce);
+        let is_kept =
+            |entry: &Entry| (nonce - index..nonce).contains(&entry.operation.message.nonce);
+        let (mut queue, removed_entries): (Vec<_>, Vec<_>) =
+            self.queues.remove(&key).unwrap_or_default().into_iter().partition(is_kept);
+        removed_entries.iter().for_each(|entry| self.remove_usage(entry));
+        let (byte_count, arrival_number) = (operation.ssz_bytes_len(), self.arrival_count);
+        let entry = Entry { operation, byte_count, arrival_number, publication_slot };
+        self.arrival_count += 1;
+        self.add_usage(&entry);
+        queue.push(entry);
+        self.queues.insert(key, queue);
+        while (self.usage.count > MAX_POOLED_OPERATIONS || self.usage.byte_count > MAX_POOLED_BYTES)
+            && let Some((_, key)) = self.find_lowest()
+        {
+            let queue = self.queues.entry(key).or_default();
+            let entry = queue.pop();
+            if queue.is_empty() {
+                self.queues.remove(&key);
+            }
+            entry.iter().for_each(|entry| self.remove_usage(entry));
+            metrics::counter!("cassowary_pool_limit_drops_total", "limit" => "operations")
+                .increment(1);
+        }
+        Ok(())
+    }
+
+    /// Returns the lowest rank, which is that of the last entry of a queue.
+    fn find_lowest(&self) -> Option<(Rank, QueueKey)> {
+        self.queues.iter().filter_map(|(key, queue)| Some((iter_ranks(queue).last()?, *key))).min()
+    }
+
+    fn iter_usages(&mut self, entry: &Entry) -> impl Iterator<Item = &mut Usage> {
+        let free_usage = is_free(&entry.operation.message).then_some(&mut self.free_usage);
+        [&mut self.usage].into_iter().chain(free_usage)
+    }
+
+    fn add_usage(&mut self, entry: &Entry) {
+        for usage in self.iter_usages(entry) {
+            *usage =
+                Usage { count: usage.count + 1, byte_count: usage.byte_count + entry.byte_count };
+        }
+        self.claims.extend(iter_claims(&entry.operation.message.action));
+    }
+
+    fn remove_usage(&mut self, entry: &Entry) {
+        for usage in self.iter_usages(entry) {
+            *usage =
+                Usage { count: usage.count - 1, byte_count: usage.byte_count - entry.byte_count };
+        }
+        iter_claims(&entry.operation.message.action).for_each(|it| _ = self.claims.remove(&it));
+    }
+
+    /// Restores the invariant for the head `state`. Returns the operations that it removes for a missing
+    /// predecessor, which a reorganization can return.
+    pub fn prune(&mut self, state: &BeaconState) -> Vec<Arc<SignedOperation>> {
+        let (parameters, mut orphans) = (&state.get_rules().parameters, Vec::new());
+        for (key, queue) in std::mem::take(&mut self.queues) {
+            let Some(first) = queue.first() else { continue };
+            let (mut nonce, available) = read_sender(state, &first.operation.message, parameters);
+            let (mut cost, mut kept_entries) = (0, Vec::with_capacity(queue.len()));
+            for entry in queue {
+                let operation = &entry.operation.message;
+                let new_cost = add_cost(cost, operation, parameters);
+                if operation.nonce == nonce
+                    && new_cost <= available
+                    && check_operation(state, operation).is_ok()
+                {
+                    (nonce, cost) = (nonce + 1, new_cost);
+                    kept_entries.push(entry);
+                    continue;
+                }
+                self.remove_usage(&entry);
+                orphans.extend((operation.nonce > nonce).then(|| entry.operation.clone()));
+            }
+            if !kept_entries.is_empty() {
+                self.queues.insert(key, kept_entries);
+            }
+        }
+        orphans
+    }
+
+    /// Returns the operations in the order in which a block should try them.
+    pub fn list_candidates(&self) -> Vec<&SignedOperation> {
+        let mut candidates = Vec::with_capacity(self.usage.count);
+        for queue in self.queues.values() {
+            candidates.extend(iter_ranks(queue).zip(queue.iter().map(|entry| &*entry.operation)));
+        }
+        candidates.sort_unstable_by_key(|(rank, _)| Reverse(*rank));
+        // Each free operation beyond its share of the block follows the paid ones.
+        let free_count = candidates.partition_point(|(rank, _)| rank.0 == Gwei::MAX);
+        let share = free_count.min(MaxOperations::USIZE / FREE_SHARE_DIVISOR);
+        candidates[share..].rotate_left(free_count - share);
+        candidates.into_iter().map(|(_, operation)| operation).collect()
+    }
+}
