@@ -188,8 +188,100 @@ paths:
         "413": { description: The body exceeds its limit. }
         "400": { $ref: "#/components/responses/BadRequest" }
         "503": { $ref: "#/components/responses/Unavailable" }
+  /cassowary/v1/accounts/{public_key}:
+    get:
+      operationId: getAccount
+      summary: An account's balance and next nonce
+      parameters:
+        - { $ref: "#/components/parameters/AccountKey" }
+        - { $ref: "#/components/parameters/StateId" }
+      responses:
+        "200":
+          description: It is from the selected state.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [execution_optimistic, finalized, data]
+                properties:
+                  execution_optimistic: { type: boolean }
+                  finalized: { type: boolean }
+                  data: { $ref: "#/components/schemas/Account" }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "404": { $ref: "#/components/responses/NotInLedger" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+  /cassowary/v1/accounts/{public_key}/proof:
+    get:
+      operationId: getAccountProof
+      summary: An account with its branches to the state root
+      parameters:
+        - { $ref: "#/components/parameters/AccountKey" }
+        - { $ref: "#/components/parameters/StateId" }
+      responses:
+        "200":
+          description: It is from the selected state.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [execution_optimistic, finalized, data]
+                properties:
+                  execution_optimistic: { type: boolean }
+                  finalized: { type: boolean }
+                  data: { $ref: "#/components/schemas/AccountProof" }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "404": { $ref: "#/components/responses/NotInLedger" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+  /cassowary/v1/supply:
+    get:
+      operationId: getSupply
+      summary: Where all money is, and where it came from
+      parameters:
+        - { $ref: "#/components/parameters/StateId" }
+      responses:
+        "200":
+          description: It is from the selected state.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [execution_optimistic, finalized, data]
+                properties:
+                  execution_optimistic: { type: boolean }
+                  finalized: { type: boolean }
+                  data: { $ref: "#/components/schemas/Supply" }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "404": { $ref: "#/components/responses/NotInLedger" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+  /cassowary/v1/operations:
+    post:
+      operationId: submitOperation
+      summary: Pools and publishes a transfer, deposit, registration, top-up, exit or owner change
+      requestBody:
+        required: true
+        description: A SignedOperation in SSZ or JSON. docs/staking.md has an example.
+        content:
+          application/octet-stream: {}
+          application/json: {}
+      responses:
+        "200":
+          description: The operation is in the node's pool. That does not promise its inclusion.
+        "415": { description: The body is neither SSZ nor JSON. }
+        "413": { description: The body exceeds its limit. }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "503": { $ref: "#/components/responses/Unavailable" }
 components:
   parameters:
+    AccountKey:
+      name: public_key
+      in: path
+      required: true
+      schema: { type: string, pattern: "^(0[xX])?[0-9a-fA-F]{96}$" }
+    StateId:
+      name: state_id
+      in: query
+      description: head, which is the default, or finalized; or the slot or the state root of either.
+      schema: { type: string }
     TrustedRoot:
       name: trusted_root
       in: query
@@ -202,6 +294,9 @@ components:
     NotFound:
       description: The trusted root is provably no checkpoint.
       content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
+    NotInLedger:
+      description: The state has chain version 1, or has no such account.
+      content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
     Unavailable:
       description: The node has not verified the data or does not retain it, or is busy.
       headers: { Retry-After: { required: true, schema: { type: integer } } }
@@ -213,6 +308,41 @@ components:
       description: Sibling nodes from the leaf up. The client computes the position.
       type: array
       items: { $ref: "#/components/schemas/Root" }
+    Account:
+      type: object
+      required: [balance, nonce]
+      properties:
+        balance: { $ref: "#/components/schemas/Uint64" }
+        nonce: { $ref: "#/components/schemas/Uint64" }
+    AccountProof:
+      type: object
+      required: [index, account, key_branch, account_branch, state_branch]
+      properties:
+        index: { $ref: "#/components/schemas/Uint64" }
+        account: { $ref: "#/components/schemas/Account" }
+        key_branch: { $ref: "#/components/schemas/Branch" }
+        account_branch: { $ref: "#/components/schemas/Branch" }
+        state_branch: { $ref: "#/components/schemas/Branch" }
+    Supply:
+      description: >-
+        In Gwei. total is accounts + validators + builders + deposits + escrow, and equals
+        genesis + allocations + rewards - penalties.
+      type: object
+      required:
+        [slot, total, accounts, validators, builders, deposits, escrow,
+         genesis, allocations, rewards, penalties]
+      properties:
+        slot: { $ref: "#/components/schemas/Uint64" }
+        total: { $ref: "#/components/schemas/Uint64" }
+        accounts: { $ref: "#/components/schemas/Uint64" }
+        validators: { $ref: "#/components/schemas/Uint64" }
+        builders: { $ref: "#/components/schemas/Uint64" }
+        deposits: { $ref: "#/components/schemas/Uint64" }
+        escrow: { $ref: "#/components/schemas/Uint64" }
+        genesis: { $ref: "#/components/schemas/Uint64" }
+        allocations: { $ref: "#/components/schemas/Uint64" }
+        rewards: { $ref: "#/components/schemas/Uint64" }
+        penalties: { $ref: "#/components/schemas/Uint64" }
     Error:
       type: object
       required: [code, message]

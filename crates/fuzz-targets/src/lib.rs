@@ -11,6 +11,7 @@ mod history_service;
 mod input;
 mod light_client;
 mod node;
+mod operations;
 mod peers;
 mod relay;
 mod shards;
@@ -22,7 +23,7 @@ pub use input::Input;
 
 pub type Target = fn(&mut Input);
 
-pub const TARGETS: [(&str, Target); 18] = [
+pub const TARGETS: [(&str, Target); 19] = [
     ("anchor-file", state_pieces::check_anchor_file),
     ("api", api::check_requests),
     ("chunk", history_items::check_chunk),
@@ -31,6 +32,7 @@ pub const TARGETS: [(&str, Target); 18] = [
     ("light-client", light_client::check_updates),
     ("node", node::check_messages),
     ("packed-payload", light_client::check_packed_payload),
+    ("operations", operations::check_pool),
     ("payloads", history_items::check_payloads),
     ("peers", peers::check_exchange),
     ("period", history_items::check_period),

@@ -80,6 +80,11 @@ fn no_signed_message_stops_a_node() {
 }
 
 #[test]
+fn pooled_operations_always_yield_a_valid_block() {
+    check_target("operations", 300, 512);
+}
+
+#[test]
 fn no_request_causes_an_internal_error() {
     check_target("api", 2000, 128);
 }
