@@ -2,23 +2,12 @@
 //!
 //! `cargo run --release -p cassowary-state --example transition_cost [VALIDATOR_COUNT]`
 
-use std::collections::BTreeMap;
+mod timings;
+
 use std::error::Error;
-use std::time::{Duration, Instant};
 
 use cassowary_state::*;
-
-#[derive(Default)]
-struct Timings(BTreeMap<&'static str, Vec<Duration>>);
-
-impl Timings {
-    fn measure<T>(&mut self, name: &'static str, operation: impl FnOnce() -> T) -> T {
-        let start = Instant::now();
-        let output = operation();
-        self.0.entry(name).or_default().push(start.elapsed());
-        output
-    }
-}
+use timings::Timings;
 
 fn main() -> Result<(), Box<dyn Error>> {
     let validator_count = std::env::args().nth(1).map_or(Ok(300_000), |text| text.parse())?;
@@ -52,10 +41,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let (slot, piece_count) = (state.get_slot() + 8192, state.get_piece_count());
     timings.measure("skip a period", || process_slots(&mut state, slot, &config))?;
 
-    for (name, mut durations) in timings.0 {
-        durations.sort_unstable();
-        println!("{name:<26}{:>10.1?}", durations[durations.len() / 2]);
-    }
+    timings.print_medians();
     println!("unshared bytes: {block_bytes} per block, {epoch_bytes} per epoch");
     println!("{} bytes without keys, {piece_count} pieces", bytes.len());
     Ok(())

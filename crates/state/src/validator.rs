@@ -101,6 +101,11 @@ impl BeaconState {
         self.get_activated_count() - self.fields.epoch_seeds[1].exited_count as usize
     }
 
+    /// Returns the number of validators that have exited, or wait for that.
+    pub fn get_exit_request_count(&self) -> usize {
+        self.columns.exit_indices.len()
+    }
+
     /// `index` must be registered.
     pub fn get_validator_status(&self, index: usize) -> ValidatorStatus {
         let flags = self.columns.validator_flags.get(index);

@@ -110,6 +110,7 @@ pub fn obtain_history(
         payload_retention: Some(scenario.payload_retention),
         payload_median_bytes: scenario.history_payload_bytes,
         gap_slot_count: scenario.history_gap_slots,
+        ledger: Default::default(),
     };
     generate_history(cache_directory, &options, track_generation(scenario.history_slots))
 }

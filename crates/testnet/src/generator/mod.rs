@@ -4,6 +4,7 @@
 //! next epoch, and a third verifies, compresses and stores what the first has finalized.
 
 mod ground_truth;
+mod ledger;
 mod producer;
 #[cfg(test)]
 mod tests;
@@ -25,6 +26,7 @@ use cassowary_types::{
 };
 
 pub use self::ground_truth::{GroundTruth, SlotTruth};
+pub use self::ledger::LedgerOptions;
 
 /// Part of the cache key. Increase it when the same options yield a different chain.
 const GENERATOR_VERSION: u32 = 1;
@@ -51,6 +53,7 @@ pub struct GeneratorOptions {
     pub payload_median_bytes: Option<usize>,
     /// Slots without blocks in the middle of each period. They make a long BLS history cheap.
     pub gap_slot_count: u64,
+    pub ledger: LedgerOptions,
 }
 
 impl Default for GeneratorOptions {
@@ -65,11 +68,13 @@ impl Default for GeneratorOptions {
             payload_retention: Some(8192),
             payload_median_bytes: None,
             gap_slot_count: 0,
+            ledger: LedgerOptions::default(),
         }
     }
 }
 
 impl GeneratorOptions {
+    /// Returns the options of the keys and the balances, at chain version 1.
     pub fn get_genesis_options(&self) -> GenesisOptions {
         GenesisOptions {
             seed: self.seed,
@@ -89,9 +94,10 @@ impl GeneratorOptions {
             count => format!("-gap{count}"),
         };
         let size = self.payload_median_bytes.map_or(String::new(), |bytes| format!("x{bytes}"));
+        let ledger = self.ledger.format_cache_key();
         let retention = payload_retention.map_or("all".into(), |slots| slots.to_string());
         format!(
-            "history-{validator_count}x{slot_count}-{signature_scheme}-seed{seed}{gap}\
+            "history-{validator_count}x{slot_count}-{signature_scheme}-seed{seed}{gap}{ledger}\
              -payloads{retention}{size}-v{GENERATOR_VERSION}.{CHAIN_FORMAT_VERSION}\
              .{HISTORY_FORMAT_VERSION}.{SNAPSHOT_FORMAT_VERSION}"
         )
@@ -128,6 +134,8 @@ pub fn generate_history(
         "the history's median payload has {median} bytes, at most {MAX_PAYLOAD_BYTES}"
     );
     cassowary_state::GenesisParameters::check_counts(options.validator_count, BUILDER_COUNT)?;
+    let mut genesis = options.get_genesis_options();
+    options.ledger.configure_genesis(&mut genesis)?;
 
     let key = options.get_cache_key();
     let directory = cache_directory.join(&key);
@@ -146,7 +154,7 @@ pub fn generate_history(
             fs::remove_dir_all(&partial_directory)?;
         }
         fs::create_dir(&partial_directory)?;
-        write_history(&partial_directory, options, report_progress)?;
+        write_history(&partial_directory, options, &genesis, report_progress)?;
         for entry in fs::read_dir(&partial_directory)? {
             File::open(entry?.path())?.sync_all()?;
         }
@@ -161,9 +169,10 @@ pub fn generate_history(
 fn write_history(
     directory: &Path,
     options: &GeneratorOptions,
+    genesis: &GenesisOptions,
     report_progress: impl FnMut(Slot),
 ) -> anyhow::Result<()> {
-    let builder = ChainBuilder::with_options(&options.get_genesis_options());
+    let builder = ChainBuilder::with_options(genesis);
     builder.get_config().save(&directory.join(NETWORK_FILE))?;
     builder.get_anchor().save(&directory.join(GENESIS_FILE))?;
     let writer = writer::Writer::create(directory, options, &builder)?;
@@ -282,10 +291,10 @@ impl GeneratedHistory {
         let output_directory = cache_directory.join(key);
         ensure!(!output_directory.exists(), "{} already exists", output_directory.display());
         self.copy_chain_directory(&output_directory.join(DATA_DIRECTORY))?;
-        for name in [GENESIS_FILE, CHECKPOINTS_FILE, NETWORK_FILE] {
+        for name in [GENESIS_FILE, CHECKPOINTS_FILE] {
             fs::copy(self.directory.join(name), output_directory.join(name))?;
         }
-        Ok(())
+        Ok(self.config.save(&output_directory.join(NETWORK_FILE))?)
     }
 
     fn copy_store(&self, name: &str, output_directory: &Path) -> std::io::Result<()> {

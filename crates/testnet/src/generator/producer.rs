@@ -10,6 +10,7 @@ use cassowary_types::constants::SLOTS_PER_EPOCH;
 use cassowary_types::{Checkpoint, Epoch, Slot, get_epoch};
 
 use super::GeneratorOptions;
+use super::ledger::LedgerWorkload;
 use super::workload::Workload;
 use super::writer::{Event, GeneratedBlock};
 
@@ -55,20 +56,22 @@ pub fn produce_chain(
     let mut candidates =
         Candidates { anchors: BTreeMap::new(), head: genesis.clone(), finalized: genesis };
     let mut workload = Workload::new(options);
+    let mut ledger_workload = LedgerWorkload::new(options);
     let mut sent_epoch = 0;
     let mut blocks = Vec::new();
 
     std::thread::scope(|scope| {
-        let (shuffling_sender, shufflings) = sync_channel::<Shuffling>(1);
-        let builder_clone = builder.clone();
+        // Each clone of the builder has the keys of the validators that were registered by then.
+        let (shuffling_sender, shufflings) = sync_channel::<(ChainBuilder, Shuffling)>(1);
         scope.spawn(move || {
-            shufflings.iter().for_each(|shuffling| builder_clone.prepare_epoch(&shuffling));
+            shufflings.iter().for_each(|(builder, shuffling)| builder.prepare_epoch(&shuffling));
         });
         for slot in 1..=options.slot_count {
             if slot % SLOTS_PER_EPOCH == 0 {
                 report_progress(slot);
             }
-            let Some(block_options) = workload.draw_block(slot, &builder) else { continue };
+            let Some(mut block_options) = workload.draw_block(slot, &builder) else { continue };
+            ledger_workload.complete_block(slot, &builder, &mut block_options);
             let parent_epoch = builder.get_state().get_epoch();
             let built = match builder.build_block(&block_options) {
                 Err(BlockError::SlashedProposer(_)) => continue,
@@ -76,7 +79,8 @@ pub fn produce_chain(
             };
             if get_epoch(slot) > parent_epoch {
                 // If the queue is full, the builder prepares that epoch itself.
-                let _ = shuffling_sender.try_send(built.state.get_shuffling(get_epoch(slot) + 1)?);
+                let shuffling = built.state.get_shuffling(get_epoch(slot) + 1)?;
+                let _ = shuffling_sender.try_send((builder.clone(), shuffling));
             }
             candidates.add_block(&built)?;
             blocks.push(GeneratedBlock::new(&built));

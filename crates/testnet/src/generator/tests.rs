@@ -1,7 +1,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cassowary_state::apply_block;
+use cassowary_state::{Validator, ValidatorStatus, apply_block};
 use cassowary_storage::{
     ChainStore, HistoryError, HistoryOptions, HistoryStore, OsDisk, PayloadRetention,
     SERVED_CHECKPOINT_EPOCHS, SnapshotStore,
@@ -143,4 +143,27 @@ fn cache_reuses_a_complete_history_and_discards_a_partial_one() {
     fs::rename(history.get_directory(), partial_directory).unwrap();
     let (regenerated, last_slot) = generate_with_progress();
     assert_eq!((regenerated.get_checkpoints(), last_slot), (history.get_checkpoints(), Some(200)));
+}
+
+#[test]
+fn history_crosses_upgrades_with_churn_transfers_and_paid_bids() {
+    let cache = tempfile::tempdir().unwrap();
+    let parameters = vec!["withdrawal_delay_epochs=16".parse().unwrap()];
+    let ledger = LedgerOptions { upgrade_epochs: vec![256, 512, 768], parameters, has_churn: true };
+    let options = GeneratorOptions { ledger, gap_slot_count: 4096, ..create_options(17_000) };
+    let history = generate_history(cache.path(), &options, |_| {}).unwrap();
+    let (config, anchor) = (history.get_config(), history.load_anchor().unwrap());
+    anchor.verify(history.get_finalized_checkpoint(), config).unwrap();
+    let state = &anchor.state;
+    assert_eq!((state.get_rules().upgrade_epoch, config.schedule.get_upgrades().len()), (512, 3));
+    let supply = state.compute_supply().unwrap();
+    assert!(supply.is_conserved() && supply.escrow > 0 && state.iter_accounts().count() > 50);
+    let is_withdrawn = |it: &Validator| it.status == ValidatorStatus::WithdrawalDone;
+    let withdrawn_count = state.iter_validators().filter(is_withdrawn).count();
+    assert!(
+        withdrawn_count > 30 && (512..540).contains(&state.get_active_count()),
+        "{withdrawn_count}"
+    );
+    let chain = open_chain_store(&history, &history.get_data_directory());
+    assert_eq!(chain.load_anchor().unwrap().unwrap().state.compute_root(), state.compute_root());
 }

@@ -3,8 +3,8 @@
 use std::path::PathBuf;
 
 use cassowary_testnet::devnet::track_generation;
-use cassowary_testnet::generator::{GeneratorOptions, generate_history};
-use cassowary_types::SignatureScheme;
+use cassowary_testnet::generator::{GeneratorOptions, LedgerOptions, generate_history};
+use cassowary_types::{Epoch, ParameterChange, SignatureScheme};
 
 use crate::slot_count::SlotCount;
 
@@ -32,6 +32,15 @@ pub struct Arguments {
     /// Slots without blocks in the middle of each period of 8,192.
     #[arg(long, value_name = "SLOTS", default_value_t = 0)]
     history_gap_slots: u64,
+    /// Upgrades the chain at this multiple of 256. 0 starts at chain version 2. Can be repeated.
+    #[arg(long, value_name = "EPOCH")]
+    upgrade_epoch: Vec<Epoch>,
+    /// Changes a parameter from the first upgrade epoch on. Can be repeated.
+    #[arg(long, value_name = "NAME=VALUE", requires = "upgrade_epoch")]
+    parameter: Vec<ParameterChange>,
+    /// Replaces validators at the churn limit.
+    #[arg(long, requires = "upgrade_epoch")]
+    churn: bool,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
@@ -43,6 +52,11 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         payload_retention: arguments.payload_retention.0,
         payload_median_bytes: arguments.history_payload_bytes,
         gap_slot_count: arguments.history_gap_slots,
+        ledger: LedgerOptions {
+            upgrade_epochs: arguments.upgrade_epoch,
+            parameters: arguments.parameter,
+            has_churn: arguments.churn,
+        },
     };
     let report_progress = track_generation(arguments.history_slots);
     let history = generate_history(&arguments.cache_dir, &options, report_progress)?;
