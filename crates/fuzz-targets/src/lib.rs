@@ -9,6 +9,7 @@ mod fixture;
 mod history_items;
 mod history_service;
 mod input;
+mod ledger;
 mod light_client;
 mod node;
 mod operations;
@@ -23,7 +24,7 @@ pub use input::Input;
 
 pub type Target = fn(&mut Input);
 
-pub const TARGETS: [(&str, Target); 19] = [
+pub const TARGETS: [(&str, Target); 20] = [
     ("anchor-file", state_pieces::check_anchor_file),
     ("api", api::check_requests),
     ("chunk", history_items::check_chunk),
@@ -33,6 +34,7 @@ pub const TARGETS: [(&str, Target); 19] = [
     ("node", node::check_messages),
     ("packed-payload", light_client::check_packed_payload),
     ("operations", operations::check_pool),
+    ("operations", ledger::check_operations),
     ("payloads", history_items::check_payloads),
     ("peers", peers::check_exchange),
     ("period", history_items::check_period),

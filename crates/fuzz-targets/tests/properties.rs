@@ -36,6 +36,11 @@ fn edited_state_is_rejected_or_identical() {
 }
 
 #[test]
+fn edited_operations_conserve_the_supply() {
+    check_target("operations", 300, 1024);
+}
+
+#[test]
 fn light_client_accepts_only_the_real_chain() {
     check_target("history-record", 1000, 128);
     check_target("light-client", 300, 256);

@@ -82,7 +82,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             operations,
             ..Default::default()
         })?;
-        if slot % 8192 == 0 {
+        if slot.is_multiple_of(8192) {
             eprintln!("{} exits", builder.get_state().get_exit_request_count());
         }
     }
