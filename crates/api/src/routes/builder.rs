@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::Extension;
 use axum::extract::{Request, State};
 use bytes::Bytes;
-use cassowary_state::BeaconState;
+use cassowary_state::{BeaconState, check_bid_funds};
 use cassowary_types::p2p::Topic;
 use cassowary_types::{
     Domain, EnvelopeError, ExecutionPayloadBid, NetworkConfig, PayloadHeader, PublicKey, Root,
@@ -122,6 +122,12 @@ fn check_bid(server: &Server, body: Bytes, format: Format) -> ApiResult<Novelty>
     let message = server.config.get_signing_root(Domain::Builder, bid.message.tree_hash_root());
     if !server.config.signature_scheme.verify(key, message, &bid.signature) {
         return Err(ApiError::BadRequest("bid signature is invalid".into()));
+    }
+    // The head thread checks a bid on any other parent, and drops an insolvent one silently.
+    let state = &snapshot.head_state;
+    if bid.message.parent_block_root == state.get_latest_block_root() {
+        let result = check_bid_funds(state, &bid.message);
+        result.map_err(|error| ApiError::BadRequest(format!("the bid is not covered: {error}")))?;
     }
     Ok(Novelty::New(body))
 }

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use cassowary_state::{
-    BeaconState, check_attestation, check_attester_slashing, check_bid, check_payload_attestation,
+    BeaconState, check_attestation, check_attester_slashing, check_payload_attestation,
     check_proposer_slashing, find_new_participants,
 };
 use cassowary_types::{
@@ -43,8 +43,7 @@ impl Pools {
         state: &BeaconState,
         parent: BidParent,
     ) -> Option<SignedExecutionPayloadBid> {
-        let bid = self.bids.get_best_bid(state.get_slot(), parent)?;
-        check_bid(state, &bid, chain.get_config(), false).ok().map(|_| bid)
+        self.bids.select_bid(state, parent, chain.get_config())
     }
 
     /// Fills in the votes, slashings and operations of `body`.

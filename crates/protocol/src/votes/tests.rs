@@ -62,7 +62,7 @@ pub(super) struct Fixture {
     pub builder: ChainBuilder,
     pub chain: Chain,
     pub pools: Pools,
-    now: Timestamp,
+    pub now: Timestamp,
 }
 
 impl Fixture {
@@ -71,7 +71,7 @@ impl Fixture {
         Self::with_builder(ChainBuilder::new(SEED, validator_count), block_count)
     }
 
-    fn with_builder(builder: ChainBuilder, block_count: usize) -> Self {
+    pub fn with_builder(builder: ChainBuilder, block_count: usize) -> Self {
         let now = builder.get_config().get_slot_start(block_count as Slot + 300);
         let mut fixture = Self { chain: open_chain(&builder), builder, pools: Pools::new(), now };
         (0..block_count).for_each(|_| drop(fixture.extend_chain(0.0)));
@@ -475,7 +475,9 @@ fn only_a_higher_bid_is_kept_and_forwarded() {
     }
     assert_eq!(fixture.submit(Topic::Bid, &fixture.build_bid(9)), Ignore, "MAX_BIDS_PER_BUILDER");
     let parent = crate::get_bid_parents(&mut fixture.chain, 3).unwrap()[0];
-    assert_eq!(fixture.pools.bids.get_best_bid(3, parent), Some(fixture.build_bid(8)));
+    let state = fixture.chain.get_state(parent.parent_block_root, 3).unwrap();
+    let bid = fixture.pools.select_bid(&fixture.chain, &state, parent);
+    assert_eq!(bid, Some(fixture.build_bid(8)));
 }
 
 #[test]
