@@ -1,10 +1,10 @@
 //! Reads the builder's input, and tells its end from the end of a pipe whose writer a signal stopped.
 
 use std::fs::File;
-use std::io::{self, BufReader, Read};
+use std::io::{self, BufReader, Read, Seek};
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use bytes::Bytes;
@@ -15,6 +15,7 @@ use crate::payload_input::InputFormat;
 
 /// A signal for a whole pipeline can reach the writer this long before the builder.
 const SIGNAL_DELAY: Duration = Duration::from_millis(500);
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(30);
 const MAX_QUEUED_PIECES: usize = 4096;
 
 /// Follows the bytes of a pipe, and yields its end unless a signal can have caused that.
@@ -59,8 +60,16 @@ fn read_contents(
         false => File::open(path),
     };
     let file = file.with_context(|| format!("cannot open {}", path.display()))?;
-    let end = if file.metadata()?.is_file() { PipeEnd(None) } else { pipe_end };
-    for content in format.split_items(BufReader::new(file.chain(end))) {
+    let file_bytes = Some(file.metadata()?).filter(|it| it.is_file()).map(|it| it.len());
+    let end = if file_bytes.is_some() { PipeEnd(None) } else { pipe_end };
+    let mut log_time = Instant::now();
+    for content in format.split_items(BufReader::new((&file).chain(end))) {
+        // The input is read only a few payloads ahead of the bids.
+        if let Some(file_bytes) = file_bytes.filter(|_| log_time.elapsed() > PROGRESS_INTERVAL) {
+            let remaining_bytes = file_bytes.saturating_sub((&file).stream_position()?);
+            tracing::info!(file_bytes, remaining_bytes, "reading the input");
+            log_time = Instant::now();
+        }
         let content = content.map_err(|(number, error)| {
             anyhow::Error::new(error)
                 .context(format!("cannot read payload {number} of {}", path.display()))

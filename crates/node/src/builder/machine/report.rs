@@ -8,7 +8,7 @@ use cassowary_types::constants::SLOTS_PER_EPOCH;
 use cassowary_types::{Epoch, ExecutionPayloadBid, Gwei, Slot, get_epoch};
 
 use super::reveals::RevealStage;
-use super::{BuilderMachine, SlotState};
+use super::{BuilderMachine, REVEAL_WINDOW_SLOTS, SlotState};
 
 /// Slots in succession whose bids have lost, at which the builder warns. Four equal builders reach it
 /// by chance in one of a hundred runs of losses.
@@ -101,7 +101,9 @@ impl BuilderMachine {
             }
         }
         report.revealed_bytes.push_back((slot, revealed_bytes));
-        report.revealed_bytes.retain(|(it, _)| *it <= slot && it + SLOTS_PER_EPOCH > slot);
+        if report.revealed_bytes.len() > SLOTS_PER_EPOCH as usize {
+            report.revealed_bytes.pop_front();
+        }
         if has_won {
             (report.won_count, report.loss_streak) = (report.won_count + 1, 0);
         } else if state.has_accepted_bid {
@@ -122,17 +124,17 @@ impl BuilderMachine {
         let Some(input) = self.input.filter(|it| it.item_count > progress.finalized_count) else {
             return;
         };
-        let (Some((first_slot, _)), Some((last_slot, _))) =
-            (report.revealed_bytes.front(), report.revealed_bytes.back())
-        else {
-            return;
-        };
         if slot.abs_diff(report.last_status_slot) < STATUS_INTERVAL_SLOTS {
             return;
         }
         report.last_status_slot = slot;
+        // The rate covers the last epoch of closed slots, from its first bid on.
+        let end_slot = slot.saturating_sub(REVEAL_WINDOW_SLOTS.into());
+        report.revealed_bytes.retain(|(it, _)| *it <= slot && it + SLOTS_PER_EPOCH >= end_slot);
         let byte_count: usize = report.revealed_bytes.iter().map(|(_, count)| count).sum();
-        let seconds = slot_duration.as_secs_f64() * (last_slot - first_slot + 1) as f64;
+        let first_slot = report.revealed_bytes.front().map_or(0, |(slot, _)| *slot);
+        let seconds =
+            slot_duration.as_secs_f64() * end_slot.saturating_sub(first_slot).max(1) as f64;
         let balances = self.nodes.iter().filter_map(|it| Some(it.terms?.builder?.max_bid_value));
         tracing::info!(
             read_bytes = input.byte_count,
