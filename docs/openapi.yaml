@@ -82,6 +82,71 @@ paths:
                       peers: { type: array, items: { $ref: "#/components/schemas/Peer" } }
                       bans: { type: array, items: { $ref: "#/components/schemas/Ban" } }
         "503": { $ref: "#/components/responses/Unavailable" }
+  /cassowary/v1/rules:
+    get:
+      operationId: getRules
+      summary: The head's chain version and parameters, and the node's schedule of upgrades
+      responses:
+        "200":
+          description: See upgrading.md.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [data]
+                properties:
+                  data:
+                    type: object
+                    required:
+                      - version
+                      - upgrade_epoch
+                      - ledger_epoch
+                      - schedule_digest
+                      - parameters
+                      - trust_period_epochs
+                      - upgrades
+                    properties:
+                      version: { $ref: "#/components/schemas/Uint64" }
+                      upgrade_epoch: { $ref: "#/components/schemas/Uint64" }
+                      ledger_epoch: { $ref: "#/components/schemas/Uint64" }
+                      schedule_digest: { $ref: "#/components/schemas/Root" }
+                      parameters:
+                        type: object
+                        additionalProperties: { $ref: "#/components/schemas/Uint64" }
+                      trust_period_epochs: { $ref: "#/components/schemas/Uint64" }
+                      upgrades:
+                        type: array
+                        items:
+                          type: object
+                          required: [epoch, digest]
+                          properties:
+                            epoch: { $ref: "#/components/schemas/Uint64" }
+                            digest: { $ref: "#/components/schemas/Root" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+  /cassowary/v1/light_client/rules/{block_root}:
+    get:
+      operationId: getRulesProof
+      summary: Proves the clock and the trust period of a finalized checkpoint
+      parameters:
+        - { name: block_root, in: path, required: true, schema: { $ref: "#/components/schemas/Root" } }
+      responses:
+        "200":
+          description: The root of state field 8, and its branch to the block's state root.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [data]
+                properties:
+                  data:
+                    type: object
+                    required: [field_root, branch]
+                    properties:
+                      field_root: { $ref: "#/components/schemas/Root" }
+                      branch: { type: array, items: { $ref: "#/components/schemas/Root" } }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        "503": { $ref: "#/components/responses/Unavailable" }
   /cassowary/v1/checkpoint:
     get:
       operationId: getCheckpoint

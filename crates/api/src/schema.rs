@@ -328,3 +328,16 @@ mod quoted_ranges {
         Ok(ranges.into_iter().map(|[first, last]| (first.value, last.value)).collect())
     }
 }
+
+/// The answer of `GET /cassowary/v1/rules`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChainRules {
+    /// Of the head's state.
+    #[serde(flatten)]
+    pub rules: cassowary_types::Rules,
+    /// 0 in chain version 1, which has no limit.
+    #[serde(with = "serde_utils::quoted_u64")]
+    pub trust_period_epochs: u64,
+    /// The node's whole schedule.
+    pub upgrades: Vec<cassowary_types::UpgradeId>,
+}

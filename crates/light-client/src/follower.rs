@@ -13,9 +13,12 @@ use cassowary_types::hash::hash_pair;
 use cassowary_types::merkle::fold_branch;
 use cassowary_types::{
     BeaconBlockHeader, Domain, LightClientBootstrap, LightClientFinalityUpdate,
-    LightClientOptimisticUpdate, LightClientUpdate, NetworkConfig, Period, Root, SignatureScheme,
-    Slot, SyncCommittee, TreeHash, get_period, iter_set_bits,
+    LightClientOptimisticUpdate, LightClientUpdate, NetworkConfig, Period, Root, RulesProof,
+    RulesSummary, SignatureScheme, Slot, SyncCommittee, Timestamp, TreeHash, get_period,
+    iter_set_bits,
 };
+
+use crate::trust::{Trust, TrustError};
 
 /// The position of `finalized_checkpoint.root` at depth 6 of the state's tree.
 const FINALIZED_ROOT_INDEX: usize = FINALIZED_CHECKPOINT_FIELD * 2 + 1;
@@ -167,6 +170,7 @@ pub struct Follower {
     committee_pair_roots: [Option<Root>; 2],
     is_domain_proven: bool,
     min_finality_signer_count: usize,
+    trust: Trust,
 }
 
 impl Follower {
@@ -188,6 +192,7 @@ impl Follower {
             config,
             committee_pair_roots: [hash_committee_pair(&bootstrap), None],
             is_domain_proven: true,
+            trust: Trust::new(&bootstrap.header.beacon),
             second_committee_root: sibling.map(|root| (second_period, *root)),
             finalized_header: bootstrap.header.beacon,
             optimistic_header: bootstrap.header.beacon,
@@ -213,6 +218,41 @@ impl Follower {
         Self { is_domain_proven: false, ..self }
     }
 
+    /// Returns the block whose `RulesProof` `prove_rules` needs: the trusted one, and then one in each period, since
+    /// an upgrade can start it.
+    pub fn find_unproven_rules(&self) -> Option<Root> {
+        let period = get_period(self.finalized_header.slot);
+        let is_proven = self.trust.rules.is_some_and(|(slot, _)| get_period(slot) == period);
+        (!is_proven).then(|| self.finalized_header.tree_hash_root())
+    }
+
+    /// Takes the trust period and the clock from the `proof` of the finalized header.
+    pub fn prove_rules(&mut self, proof: &RulesProof) -> Result<(), TrustError> {
+        self.trust.prove_rules(&self.finalized_header, proof)?;
+        self.config = self.apply_proven_clock(self.config.clone());
+        Ok(())
+    }
+
+    pub fn get_rules_summary(&self) -> Option<RulesSummary> {
+        self.trust.rules.map(|(_, summary)| summary)
+    }
+
+    /// Returns `config` with the proven genesis time and slot duration, if the chain commits to them.
+    pub fn apply_proven_clock(&self, config: NetworkConfig) -> NetworkConfig {
+        self.trust.apply_clock(config)
+    }
+
+    /// Fails if the newest header as of the last successful call is older than the trust period. What the follower
+    /// has verified since then can be a forgery by validators that have withdrawn.
+    pub fn renew_trust(&mut self, now: Timestamp) -> Result<(), TrustError> {
+        self.trust.renew(self.optimistic_header.slot, &self.config, now)
+    }
+
+    /// Counts the trust period from `now`. Call it after `prove_rules`, or with a clock that is known to be right.
+    pub fn accept_old_checkpoint(&mut self, now: Timestamp) {
+        self.trust.epoch = self.trust.epoch.max(Trust::read_epoch(&self.config, now));
+    }
+
     /// Replaces the signing domain, unless it is proven.
     pub fn offer_genesis_validators_root(&mut self, root: Root) {
         if !self.is_domain_proven {
@@ -231,7 +271,8 @@ impl Follower {
         let measure_progress = |it: &Self| {
             let (finalized_slot, has_committee) =
                 (it.finalized_header.slot, it.next_committee.is_some());
-            (it.is_domain_proven, finalized_slot, has_committee, it.optimistic_header.slot)
+            let trust = (it.trust.rules.map(|(slot, _)| slot), it.trust.epoch);
+            (it.is_domain_proven, finalized_slot, has_committee, it.optimistic_header.slot, trust)
         };
         self.is_domain_proven && measure_progress(self) > measure_progress(other)
     }

@@ -6,7 +6,8 @@
 //! - [`HistoryRecord::verify`] proves any earlier slot against that root: its block or that it was
 //!   skipped, the bid, and whether the payload was included. It uses Merkle proofs only, so it is
 //!   sound under either signature scheme.
-//! - [`Follower`] moves the trusted root forward with Altair's light-client updates.
+//! - [`Follower`] moves the trusted root forward with Altair's light-client updates. Call
+//!   [`Follower::prove_rules`] first, and [`Follower::renew_trust`] before and after each round of updates.
 //!
 //! A record is the `data` field of `GET /cassowary/v1/history/{slot}?trusted_root={root}`. Its
 //! fields mean nothing until `verify` succeeds.
@@ -32,8 +33,10 @@
 mod follower;
 mod history_record;
 mod packing;
+mod trust;
 
 pub use cassowary_types::{self as types, Root, Slot};
 pub use follower::{BootstrapError, Follower, UpdateError, verify_bootstrap};
 pub use history_record::{BlockProof, ChildProof, HistoryRecord, HistoryRecordError, SlotPosition};
 pub use packing::{PACKED_HEADER_BYTES, PackedHeader};
+pub use trust::TrustError;

@@ -23,6 +23,13 @@ pub enum NodeError {
         "the keys directory {0} is inside the data directory; it must survive that directory's loss"
     )]
     KeysInDataDirectory(PathBuf),
+    #[error(transparent)]
+    Config(#[from] cassowary_types::ConfigError),
+    #[error(
+        "upgrades.toml changes the rules of epoch {epoch}, but this node has finalized epoch {finalized_epoch} under \
+         the schedule in {path}, or under none if that file is absent; restore the previous upgrades.toml"
+    )]
+    ScheduleChange { epoch: u64, finalized_epoch: u64, path: PathBuf },
     #[error("invalid entry in boot_nodes: {0}")]
     BootNode(#[from] AddressError),
     #[error(transparent)]

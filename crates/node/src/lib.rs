@@ -12,6 +12,7 @@ mod key_cache;
 mod memory;
 mod options;
 mod priority;
+mod rules;
 mod runtime;
 pub mod state_file;
 mod status_line;

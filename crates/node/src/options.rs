@@ -26,6 +26,9 @@ pub struct NodeOptions {
     pub genesis_file: PathBuf,
     /// See `StartOptions::is_evidence_waived`.
     pub is_evidence_waived: bool,
+    /// Lets this start extend a checkpoint beyond the trust period, which restarts a network after a long outage. It is
+    /// off because withdrawn validators can then forge the chain. See `journal/trust-period.md`.
+    pub accepts_old_checkpoint: bool,
     /// Dialled in addition to the network's boot nodes.
     pub peers: Vec<PeerAddress>,
     pub target_peer_count: usize,

@@ -18,7 +18,7 @@ use cassowary_storage::{
     KeyStore, KeysError, PayloadRetention, SnapshotStore,
 };
 use cassowary_types::p2p::{NetworkCommand, NetworkEvent, PeerId, Refusal};
-use cassowary_types::{NetworkConfig, SignatureScheme};
+use cassowary_types::{NetworkConfig, SignatureScheme, get_epoch};
 use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
 use tokio::sync::mpsc;
 
@@ -28,6 +28,7 @@ use crate::join::Join;
 use crate::key_cache::start_caching_keys;
 use crate::memory::start_memory_budget;
 use crate::priority::{API_NICENESS, create_priority_hook, prioritize_head_threads};
+use crate::rules::{adopt_schedule, read_trusted_epoch, record_trust};
 use crate::status_line::log_status_lines;
 use crate::vote_metrics::VoteMetrics;
 use crate::{Environment, NodeError, NodeOptions};
@@ -219,6 +220,7 @@ pub async fn run_node(options: NodeOptions, environment: Environment) -> Result<
     let mut stores = open_stores(&options, &environment)?;
     let keys_disk = environment.open_disk(&options.keys_directory).map_err(KeysError::from)?;
     let keys = KeyStore::open_locked_directory(keys_disk, &options.keys_directory, &config)?;
+    adopt_schedule(&options, &stores.chain, keys.get_finality_floor())?;
     stores.chain = stores.chain.recover_floor(keys.get_finality_floor())?;
     stores.chain = stores.chain.recover_archived_finality(&stores.history.get_reader())?;
     let (chain_store, history_reader) = (stores.chain.clone(), stores.history.get_reader());
@@ -260,6 +262,9 @@ pub async fn run_node(options: NodeOptions, environment: Environment) -> Result<
     start_api(listener, context, &keys)?;
     let ApiChannels { chain_status, event_sender, query_receiver } = api;
 
+    let read_epoch = || get_epoch(config.get_slot_at((environment.clock)()));
+    _ = channel.commands.send(NetworkCommand::SetEpoch(read_epoch())).await;
+    let trust_recorder = record_trust(&options, chain_status.clone(), environment.clock.clone());
     let follow_chain = async {
         let join = Join {
             options: &options,
@@ -269,10 +274,11 @@ pub async fn run_node(options: NodeOptions, environment: Environment) -> Result<
             finality_floor: keys.get_finality_floor(),
         };
         let peers = wait_for_anchor(join, &mut channel).await?;
-        let clock = environment.clock;
+        let clock = environment.clock.clone();
         let start_options = StartOptions {
             uptime: start_time.elapsed(),
             is_evidence_waived: options.is_evidence_waived,
+            trusted_epoch: read_trusted_epoch(&options, read_epoch()),
         };
         let mut node =
             Node::open(config.clone(), chain_store.clone(), keys, start_options, clock())?;
@@ -294,6 +300,7 @@ pub async fn run_node(options: NodeOptions, environment: Environment) -> Result<
     };
     tokio::select! {
         result = follow_chain => result,
+        never = trust_recorder => match never {},
         error = history.wait_for_failure() => Err(NodeError::History(error)),
     }
 }

@@ -1,7 +1,7 @@
 //! The errors that stop a node.
 
 use cassowary_storage::{InitializeError, KeysError, StorageError};
-use cassowary_types::Checkpoint;
+use cassowary_types::{Checkpoint, TrustExpired};
 
 use crate::chain::OpenError;
 
@@ -20,4 +20,9 @@ pub enum ProtocolError {
          the keys directory must belong to one chain"
     )]
     ConflictingCheckpoints(Checkpoint, Checkpoint),
+    #[error(
+        "{0}; if the clock is right, start with a recent --checkpoint ROOT:EPOCH on the same directories, or once \
+         with --accept-old-checkpoint if the whole network has stopped that long"
+    )]
+    TrustExpired(#[from] TrustExpired),
 }

@@ -61,6 +61,7 @@ impl Anchor {
         if actual != expected {
             return Err(EncodingError::WrongNetwork { actual, expected }.into());
         }
+        self.state.check_config(config)?;
         let is_valid = registry.is_block_signature_valid(&self.block, checkpoint.root, config);
         is_valid.then_some(()).ok_or(AnchorError::InvalidSignature)
     }

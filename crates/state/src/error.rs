@@ -179,6 +179,8 @@ pub enum AnchorError {
     StateRoot { actual: Root, expected: Root },
     #[error("anchor genesis block root is {actual}, expected {expected}")]
     WrongNetwork { actual: Root, expected: Root },
+    #[error(transparent)]
+    Config(#[from] cassowary_types::ConfigError),
     #[error("anchor block signature is invalid")]
     InvalidSignature,
 }

@@ -37,8 +37,10 @@ pub struct GenesisLedger {
     /// The total that is divided equally among the builders' balances.
     pub builder_funds: Gwei,
     pub allocations: Vec<Allocation>,
-    /// The account that owns all validators and builders. Without one, each names its own later.
+    /// The account that owns the validators and builders. Without one, each names its own later.
     pub owner: Option<PublicKey>,
+    /// Limits `owner` to this many of the first keys.
+    pub owned_counts: Option<crate::KeyCounts>,
 }
 
 impl BeaconState {
@@ -50,7 +52,7 @@ impl BeaconState {
             return Err(GenesisError::Supply);
         }
         self.create_ledger(Rules::create_genesis(genesis.parameters));
-        let counts = self.registry.get_counts();
+        let counts = genesis.owned_counts.unwrap_or(self.registry.get_counts());
         let ledger = self.get_ledger_mut();
         let allocated_amount = ledger.allocate(genesis.builder_funds, &genesis.allocations);
         if let Some(owner) = &genesis.owner {

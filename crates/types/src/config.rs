@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Checkpoint, Parameters, Root, Rules, SCHEDULE_FILE, Schedule, SignatureScheme, Slot};
+use crate::{
+    Checkpoint, Epoch, Parameters, Root, Rules, SCHEDULE_FILE, Schedule, SignatureScheme, Slot,
+};
 
 pub const NETWORK_FORMAT_VERSION: u32 = 1;
 /// The name under which a new network's file is written.
@@ -58,20 +60,30 @@ pub enum ConfigError {
     ParseSchedule { path: PathBuf, cause: Box<toml::de::Error> },
     #[error("{name} is {actual} in the network file, but the chain commits to {expected}")]
     Clock { name: &'static str, actual: u64, expected: u64 },
+    #[error(
+        "{SCHEDULE_FILE} is not the schedule of the finalized chain: up to epoch {epoch}, the chain's digest is \
+         {expected} and the file's is {actual}, where zero means no upgrade; put the network's {SCHEDULE_FILE} beside \
+         the network file"
+    )]
+    OtherSchedule { epoch: Epoch, actual: Root, expected: Root },
 }
 
-/// Reads the schedule at `path`, which is empty if there is no such file.
-fn load_schedule(path: PathBuf) -> Result<Schedule, ConfigError> {
-    match std::fs::read_to_string(&path) {
-        Ok(text) => toml::from_str(&text)
-            .map_err(|cause| ConfigError::ParseSchedule { path, cause: cause.into() }),
-        Err(cause) if cause.kind() == std::io::ErrorKind::NotFound => Ok(Schedule::default()),
-        Err(cause) => Err(ConfigError::ReadSchedule { path, cause }),
+impl Schedule {
+    /// Reads the schedule at `path`, which is empty if there is no such file.
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        match std::fs::read_to_string(path) {
+            Ok(text) => toml::from_str(&text).map_err(|cause| ConfigError::ParseSchedule {
+                path: path.into(),
+                cause: cause.into(),
+            }),
+            Err(cause) if cause.kind() == std::io::ErrorKind::NotFound => Ok(Self::default()),
+            Err(cause) => Err(ConfigError::ReadSchedule { path: path.into(), cause }),
+        }
     }
 }
 
-fn write_toml(path: &Path, value: &impl Serialize) -> std::io::Result<()> {
-    std::fs::write(path, toml::to_string(value).map_err(std::io::Error::other)?)?;
+fn write_synced_file(path: &Path, text: &str) -> std::io::Result<()> {
+    std::fs::write(path, text)?;
     std::fs::File::open(path)?.sync_all()
 }
 
@@ -82,7 +94,7 @@ impl NetworkConfig {
             .map_err(|cause| ConfigError::Read { path: path.into(), cause })?;
         let mut config: Self = toml::from_str(&text)
             .map_err(|cause| ConfigError::Parse { path: path.into(), cause: cause.into() })?;
-        config.schedule = load_schedule(path.with_file_name(SCHEDULE_FILE))?;
+        config.schedule = Schedule::load(&path.with_file_name(SCHEDULE_FILE))?;
         config.validate()?;
         Ok(config)
     }
@@ -103,8 +115,17 @@ impl NetworkConfig {
         })
     }
 
+    /// Fails unless a state of `epoch` on this network has `rules`.
+    pub fn check_rules(&self, rules: &Rules, epoch: Epoch) -> Result<(), ConfigError> {
+        let (actual, expected) = (self.schedule.get_digest(epoch), rules.schedule_digest);
+        if actual != expected {
+            return Err(ConfigError::OtherSchedule { epoch, actual, expected });
+        }
+        self.check_clock(&rules.parameters)
+    }
+
     /// Fails if `parameters` commit to another genesis time or slot duration.
-    pub fn check_clock(&self, parameters: &Parameters) -> Result<(), ConfigError> {
+    fn check_clock(&self, parameters: &Parameters) -> Result<(), ConfigError> {
         for (name, actual, expected) in [
             ("genesis_time", self.genesis_time, parameters.genesis_time),
             ("slot_duration_ms", self.slot_duration_ms, parameters.slot_duration_ms),
@@ -119,9 +140,9 @@ impl NetworkConfig {
     /// Writes and syncs a network file, and the schedule beside it unless that is empty.
     pub fn save(&self, path: &Path) -> std::io::Result<()> {
         if !self.schedule.get_upgrades().is_empty() {
-            write_toml(&path.with_file_name(SCHEDULE_FILE), &self.schedule)?;
+            write_synced_file(&path.with_file_name(SCHEDULE_FILE), &self.schedule.to_string())?;
         }
-        write_toml(path, self)
+        write_synced_file(path, &toml::to_string(self).map_err(std::io::Error::other)?)
     }
 
     pub fn get_genesis_checkpoint(&self) -> Checkpoint {

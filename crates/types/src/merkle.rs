@@ -157,7 +157,7 @@ impl MerkleTree {
         Self { levels }
     }
 
-    fn get_node(&self, height: usize, index: usize) -> Root {
+    pub(crate) fn get_node(&self, height: usize, index: usize) -> Root {
         let node = self.levels[height].as_chunks().0.get(index);
         node.map_or_else(|| get_zero_root(height), |node| Root::new(*node))
     }

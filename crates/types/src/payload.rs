@@ -148,6 +148,8 @@ pub enum EnvelopeError {
     FieldMismatch(&'static str),
     #[error("envelope signature is invalid")]
     InvalidSignature,
+    #[error("the payload exceeds max_payload_bytes, which is {0} in its slot")]
+    TooLarge(u64),
 }
 
 impl SignedExecutionPayloadEnvelope {

@@ -9,12 +9,25 @@ use crate::{Epoch, Parameters, Root};
 pub const LATEST_CHAIN_VERSION: u64 = 2;
 
 /// The chain version and parameters in force.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, ssz_derive::Encode, ssz_derive::Decode)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    ssz_derive::Encode,
+    ssz_derive::Decode,
+    serde::Serialize,
+    serde::Deserialize,
+)]
 pub struct Rules {
+    #[serde(with = "serde_utils::quoted_u64")]
     pub version: u64,
     /// The epoch of the latest upgrade, or 0.
+    #[serde(with = "serde_utils::quoted_u64")]
     pub upgrade_epoch: Epoch,
     /// The first epoch of version 2, from which stake can leave.
+    #[serde(with = "serde_utils::quoted_u64")]
     pub ledger_epoch: Epoch,
     /// `Schedule::get_digest` of `upgrade_epoch`.
     pub schedule_digest: Root,

@@ -8,8 +8,10 @@ use ssz::{Decode, Encode};
 use tree_hash::TreeHash;
 
 use crate::constants::{RULES_SUMMARY_FIELD, STATE_FIELD_COUNT};
-use crate::merkle::{compute_branch, fold_branch};
-use crate::{BeaconBlockHeader, EPOCHS_PER_PERIOD, Epoch, FieldRoots, Root, Rules, SyncAggregate};
+use crate::merkle::{MerkleTree, fold_branch};
+use crate::{
+    BeaconBlockHeader, EPOCHS_PER_PERIOD, Epoch, FieldRoots, Root, Rules, Schedule, SyncAggregate,
+};
 
 const FIELD_DEPTH: usize = STATE_FIELD_COUNT.ilog2() as usize;
 
@@ -53,12 +55,63 @@ impl RulesSummary {
         Self::from_ssz_bytes(&field_root[1..]).expect("any 31 bytes are a summary")
     }
 
-    /// Returns the last epoch in which trust can be extended from a state with this summary that was current in
-    /// `epoch`, or `None` in version 1.
-    pub fn get_expiry_epoch(&self, epoch: Epoch) -> Option<Epoch> {
-        let first_epoch = epoch.max(u64::from(self.ledger_period) * EPOCHS_PER_PERIOD);
-        (self.version != 0).then(|| first_epoch.saturating_add(self.trust_period_epochs.into()))
+    /// Returns whether this is the summary of `rules`, at any stake.
+    pub fn matches(&self, rules: &Rules) -> bool {
+        self.rules_id == Self::new(rules, 0).rules_id
     }
+}
+
+/// A finalized state from which trust is extended.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct TrustedState {
+    pub epoch: Epoch,
+    pub summary: RulesSummary,
+    /// With `active_increments`, it yields the churn term after a later upgrade. The defaults omit that term.
+    pub rules: Rules,
+    pub active_increments: u64,
+}
+
+impl TrustedState {
+    /// Fails if the state, last known to be the newest finalized one in `trusted_epoch`, has expired by `epoch`.
+    pub fn check_trust(
+        &self,
+        trusted_epoch: Epoch,
+        epoch: Epoch,
+        schedule: &Schedule,
+    ) -> Result<(), TrustExpired> {
+        let RulesSummary { version, ledger_period, trust_period_epochs, .. } = self.summary;
+        let mut ledger_epoch = (version != 0).then(|| u64::from(ledger_period) * EPOCHS_PER_PERIOD);
+        let add_period = |ledger_epoch: Epoch, period: Epoch| {
+            trusted_epoch.max(ledger_epoch).saturating_add(period)
+        };
+        let mut expiry_epoch =
+            ledger_epoch.map_or(Epoch::MAX, |it| add_period(it, trust_period_epochs.into()));
+        // A later upgrade can let stake leave, or shorten the delay of stake that has left.
+        for upgrade in schedule.get_upgrades().iter().filter(|it| it.epoch > self.epoch) {
+            if ledger_epoch.is_none() || upgrade.parameters.contains_key("withdrawal_delay_epochs")
+            {
+                let parameters = schedule.advance_rules(self.rules, upgrade.epoch).parameters;
+                let period = parameters.get_trust_period_epochs(self.active_increments);
+                let end_epoch = add_period(*ledger_epoch.get_or_insert(upgrade.epoch), period);
+                expiry_epoch = expiry_epoch.min(end_epoch.max(upgrade.epoch));
+            }
+        }
+        match epoch <= expiry_epoch {
+            true => Ok(()),
+            false => Err(TrustExpired { trusted_epoch, expiry_epoch, epoch }),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "the trusted checkpoint is too old: it was current in epoch {trusted_epoch}, its trust period ended with epoch \
+     {expiry_epoch}, and the clock is in epoch {epoch}, so validators that have withdrawn could forge its continuation"
+)]
+pub struct TrustExpired {
+    pub trusted_epoch: Epoch,
+    pub expiry_epoch: Epoch,
+    pub epoch: Epoch,
 }
 
 /// Proves the `RulesSummary` of a state of any version.
@@ -80,8 +133,12 @@ pub struct RulesProof {
 
 impl RulesProof {
     pub fn new(field_roots: &FieldRoots) -> Self {
-        let branch = compute_branch(field_roots, RULES_SUMMARY_FIELD, FIELD_DEPTH);
-        Self { field_root: field_roots[RULES_SUMMARY_FIELD], branch }
+        Self::from_field_tree(&MerkleTree::new(field_roots, FIELD_DEPTH))
+    }
+
+    pub fn from_field_tree(tree: &MerkleTree) -> Self {
+        let branch = tree.iter_branch(RULES_SUMMARY_FIELD).collect();
+        Self { field_root: tree.get_node(0, RULES_SUMMARY_FIELD), branch }
     }
 
     /// Returns `None` unless the branch leads to `state_root`.
@@ -104,14 +161,37 @@ pub struct SignedRules {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Parameters;
     use crate::merkle::{merkleize, pack_u64};
+    use crate::{Parameters, Upgrade};
 
     #[test]
     fn version_1_keeps_its_field_root_and_never_expires() {
         let summary = RulesSummary::new(&Rules::VERSION_1, 2048);
         assert_eq!([summary.pack(false), summary.pack(true)], [pack_u64(0), pack_u64(1)]);
-        assert_eq!(summary.get_expiry_epoch(5), None);
+        assert_eq!(
+            TrustedState::default().check_trust(5, Epoch::MAX, &Schedule::default()),
+            Ok(())
+        );
+    }
+
+    fn find_expiry(summary: RulesSummary, epoch: Epoch, schedule: &Schedule) -> Epoch {
+        let state = TrustedState { epoch, summary, active_increments: 2048, ..Default::default() };
+        let expiry = state.check_trust(epoch, Epoch::MAX, schedule).unwrap_err().expiry_epoch;
+        assert_eq!(state.check_trust(epoch, expiry, schedule), Ok(()));
+        expiry
+    }
+
+    #[test]
+    fn later_upgrades_start_and_shorten_the_trust_period() {
+        let mut upgrades = [256, 512, 1024].map(Upgrade::new);
+        let schedule = Schedule::new(upgrades.to_vec()).unwrap();
+        assert_eq!(find_expiry(RulesSummary::default(), 3, &schedule), 256 + 2051);
+        upgrades[2].parameters.insert("withdrawal_delay_epochs".into(), 100);
+        let schedule = Schedule::new(upgrades.to_vec()).unwrap();
+        for (epoch, expected) in [(3, 1024), (600, 1024), (1000, 1103), (1024, 1127)] {
+            let summary = RulesSummary::new(&schedule.advance_rules(Rules::VERSION_1, epoch), 2048);
+            assert_eq!(find_expiry(summary, epoch, &schedule), expected, "epoch {epoch}");
+        }
     }
 
     #[test]
@@ -125,7 +205,7 @@ mod tests {
         let state_root = merkleize(&field_roots, FIELD_DEPTH);
         let summary = proof.verify(state_root).unwrap();
         assert_eq!((summary.genesis_time, summary.slot_duration_ms), (1 << 33, 250));
-        assert_eq!([9, 600].map(|it| summary.get_expiry_epoch(it)), [Some(2563), Some(2651)]);
+        assert_eq!([9, 600].map(|it| find_expiry(summary, it, &Schedule::default())), [2563, 2651]);
         proof.field_root[9] ^= 1;
         assert_eq!(proof.verify(state_root), None);
     }

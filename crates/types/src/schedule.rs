@@ -78,7 +78,7 @@ impl Upgrade {
         }
     }
 
-    fn change_parameters(&self, parameters: &mut Parameters) -> Result<(), ParameterError> {
+    pub fn change_parameters(&self, parameters: &mut Parameters) -> Result<(), ParameterError> {
         self.parameters.iter().try_for_each(|(name, value)| parameters.set(name, *value))
     }
 
@@ -121,8 +121,19 @@ impl Upgrade {
 }
 
 /// An upgrade's epoch, with the hash of all entries up to it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, ssz_derive::Encode, ssz_derive::Decode)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    ssz_derive::Encode,
+    ssz_derive::Decode,
+    Serialize,
+    Deserialize,
+)]
 pub struct UpgradeId {
+    #[serde(with = "serde_utils::quoted_u64")]
     pub epoch: Epoch,
     pub digest: Root,
 }
@@ -209,9 +220,11 @@ impl Schedule {
     }
 }
 
-impl Serialize for Schedule {
-    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        ScheduleFile { upgrades: self.upgrades.to_vec() }.serialize(serializer)
+/// Writes the text of `SCHEDULE_FILE`.
+impl std::fmt::Display for Schedule {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let file = ScheduleFile { upgrades: self.upgrades.to_vec() };
+        formatter.write_str(&toml::to_string(&file).or(Err(std::fmt::Error))?)
     }
 }
 
@@ -254,7 +267,7 @@ mod tests {
     #[test]
     fn digest_depends_on_all_earlier_entries_and_not_on_formatting() {
         let schedule = parse_schedule(TEXT);
-        assert_eq!(parse_schedule(&toml::to_string(&schedule).unwrap()), schedule);
+        assert_eq!(parse_schedule(&schedule.to_string()), schedule);
         assert_eq!(parse_schedule(&format!("\u{feff}{}", TEXT.replace('\n', "\r\n"))), schedule);
         let other = parse_schedule(&TEXT.replace("funds = 7", "funds = 8"));
         assert_ne!(other.get_digest(768), schedule.get_digest(768));

@@ -1,9 +1,12 @@
 //! Feeds a [`Follower`] with the light-client updates of one node.
 
-use cassowary_light_client::{Follower, UpdateError};
-use cassowary_types::{LightClientFinalityUpdate, Period, Slot, get_period};
+use cassowary_light_client::{Follower, TrustError, UpdateError};
+use cassowary_types::{
+    LightClientFinalityUpdate, Period, Root, RulesProof, Slot, get_period, read_system_time,
+};
 
 use super::{ApiClient, ClientError};
+use crate::schema::ChainRules;
 
 /// Each has about 55 KB.
 const UPDATES_PER_REQUEST: u64 = 8;
@@ -15,6 +18,9 @@ pub enum FollowError {
     /// No honest node sends the update.
     #[error("forged update: {0}")]
     Forgery(UpdateError),
+    /// No other node or later attempt helps. Discard what the follower has verified in the failed call.
+    #[error(transparent)]
+    Expired(TrustError),
 }
 
 /// The caller's clock.
@@ -27,10 +33,45 @@ pub struct FollowClock {
 }
 
 impl ApiClient {
+    /// Returns the unproven rules of the node's head.
+    pub async fn get_rules(&self) -> Result<ChainRules, ClientError> {
+        self.get_data("/cassowary/v1/rules").await
+    }
+
+    pub async fn get_rules_proof(&self, root: Root) -> Result<RulesProof, ClientError> {
+        self.get_data(&format!("/cassowary/v1/light_client/rules/{root}")).await
+    }
+
+    /// Proves the rules of the follower's finalized header, unless those of its period are known.
+    pub async fn prove_rules(&self, follower: &mut Follower) -> Result<(), ClientError> {
+        let Some(root) = follower.find_unproven_rules() else { return Ok(()) };
+        let proof = self.get_rules_proof(root).await?;
+        follower.prove_rules(&proof).map_err(|error| ClientError::Malformed(error.to_string()))
+    }
+
     /// Applies one batch of period updates to `follower`, and the latest updates unless that batch
     /// supplied a committee. Returns whether it did, so that the next call is due at once.
-    /// `observe_step` sees the follower after each period update.
+    /// `observe_step` sees the follower after each period update. Fails beyond the trust period.
     pub async fn advance_follower(
+        &self,
+        follower: &mut Follower,
+        clock: FollowClock,
+        observe_step: impl FnMut(&Follower),
+    ) -> Result<bool, FollowError> {
+        if follower.get_rules_summary().is_none() {
+            self.prove_rules(follower).await?;
+        }
+        follower.renew_trust(read_system_time()).map_err(FollowError::Expired)?;
+        let result = self.apply_updates(follower, clock, observe_step).await;
+        // A node can lack that checkpoint. Withholding it gains a forger nothing, whose chain need have no upgrade.
+        if result.is_ok() {
+            _ = self.prove_rules(follower).await;
+        }
+        follower.renew_trust(read_system_time()).map_err(FollowError::Expired)?;
+        result
+    }
+
+    async fn apply_updates(
         &self,
         follower: &mut Follower,
         clock: FollowClock,

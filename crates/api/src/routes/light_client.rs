@@ -29,6 +29,22 @@ use crate::subscribers::ClientAddress;
 /// An update and its JSON.
 const UPDATE_WORKING_BYTES: usize = 80 * 1024;
 
+/// Converts the `result` of a read at the checkpoint `root`, and asks backfill for an unverified one.
+pub(super) fn convert_checkpoint_read<T>(
+    server: &Server,
+    root: Root,
+    address: ClientAddress,
+    result: Result<T, HistoryError>,
+) -> ApiResult<T> {
+    if matches!(result, Err(HistoryError::NotYetVerified)) {
+        match server.history.find_block_slot(root) {
+            Ok(slot) => server.request_slot(slot),
+            Err(_) => server.request_root(root, address),
+        }
+    }
+    result.map_err(|error| BlockReader::new(server).convert_checkpoint_error(error, root))
+}
+
 pub async fn get_bootstrap(
     State(server): SharedServer,
     Extension(address): Extension<ClientAddress>,
@@ -37,15 +53,8 @@ pub async fn get_bootstrap(
 ) -> ApiResult<Encoded> {
     let root = parse_parameter("block_root", &root)?;
     let encode = move |server: &Server| {
-        let bootstrap = server.history.get_bootstrap(root);
-        if matches!(bootstrap, Err(HistoryError::NotYetVerified)) {
-            match server.history.find_block_slot(root) {
-                Ok(slot) => server.request_slot(slot),
-                Err(_) => server.request_root(root, address),
-            }
-        }
-        let bootstrap = bootstrap
-            .map_err(|error| BlockReader::new(server).convert_checkpoint_error(error, root))?;
+        let bootstrap =
+            convert_checkpoint_read(server, root, address, server.history.get_bootstrap(root))?;
         let body = Annotated::new(&bootstrap).with_version(LIGHT_CLIENT_VERSION);
         Ok(body.encode(accept.get_preferred_format()))
     };

@@ -11,6 +11,7 @@ mod light_client;
 mod metrics;
 mod network;
 mod node;
+mod rules;
 mod seals;
 mod states;
 mod status_page;
@@ -52,7 +53,7 @@ pub(crate) fn build_router(server: Arc<Server>) -> Router {
         .route("/eth/v1/node/peers", get(network::get_peers))
         .route("/eth/v1/node/peer_count", get(network::get_peer_count))
         .route("/eth/v1/config/spec", get(node::get_spec))
-        .route("/eth/v1/config/fork_schedule", get(node::get_fork_schedule))
+        .route("/eth/v1/config/fork_schedule", get(rules::get_fork_schedule))
         .route("/eth/v1/beacon/genesis", get(node::get_genesis))
         .route("/eth/v1/beacon/headers", get(blocks::get_headers))
         .route("/eth/v1/beacon/headers/{block_id}", get(blocks::get_header))
@@ -96,6 +97,8 @@ pub(crate) fn build_router(server: Arc<Server>) -> Router {
         .route("/cassowary/v1/builder/seal_keys", post(seals::submit_key))
         .route("/eth/v1/beacon/execution_payload_bids", post(builder::submit_bid))
         .route("/eth/v1/beacon/light_client/bootstrap/{root}", get(light_client::get_bootstrap))
+        .route("/cassowary/v1/rules", get(rules::get_rules))
+        .route("/cassowary/v1/light_client/rules/{root}", get(rules::get_rules_proof))
         .route("/eth/v1/beacon/light_client/updates", get(light_client::get_updates))
         .route("/eth/v1/beacon/light_client/finality_update", get(light_client::get_finality))
         .route("/eth/v1/beacon/light_client/optimistic_update", get(light_client::get_optimistic))

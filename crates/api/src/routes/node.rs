@@ -5,12 +5,13 @@ use std::collections::BTreeMap;
 use axum::extract::State;
 use axum::http::StatusCode;
 use cassowary_types::constants::{
-    MAX_PAYLOAD_BYTES, PTC_SIZE, SLOTS_PER_EPOCH, SLOTS_PER_PERIOD, SYNC_COMMITTEE_SIZE,
+    PTC_SIZE, SLOTS_PER_EPOCH, SLOTS_PER_PERIOD, SYNC_COMMITTEE_SIZE,
 };
 use cassowary_types::{Epoch, FORK_VERSION};
 use serde_json::json;
 
 use super::SharedServer;
+use super::rules::{GENESIS_FORK_VERSION, find_rules};
 use crate::encoding::{Encoded, encode_data};
 use crate::error::{ApiError, ApiResult};
 use crate::parameters::QueryString;
@@ -18,8 +19,6 @@ use crate::schema::{Genesis, NodeState};
 
 /// Ethereum's forks after Altair. The spec route schedules each for never.
 const LATER_FORK_NAMES: [&str; 6] = ["BELLATRIX", "CAPELLA", "DENEB", "ELECTRA", "FULU", "GLOAS"];
-/// Altair's clients expect a version before Altair's, although nothing is signed under it.
-const GENESIS_FORK_VERSION: [u8; 4] = [0; 4];
 
 pub async fn get_status(State(server): SharedServer) -> Encoded {
     encode_data(server.status.read_status())
@@ -68,21 +67,10 @@ pub async fn get_genesis(State(server): SharedServer) -> Encoded {
     })
 }
 
-/// Returns the Beacon API's `Fork` of `version`. Both versions start at genesis.
-pub fn describe_fork(version: [u8; 4]) -> serde_json::Value {
-    json!({
-        "previous_version": serde_utils::hex::encode(GENESIS_FORK_VERSION),
-        "current_version": serde_utils::hex::encode(version),
-        "epoch": "0",
-    })
-}
-
-pub async fn get_fork_schedule() -> Encoded {
-    encode_data([GENESIS_FORK_VERSION, FORK_VERSION].map(describe_fork))
-}
-
 pub async fn get_spec(State(server): SharedServer) -> Encoded {
     let config = &server.config;
+    // A node that has not caught up names the upper bound of the payload limit.
+    let rules = find_rules(&server).unwrap_or_default();
     let format_version = |version: [u8; 4]| serde_utils::hex::encode(version);
     let entries = [
         ("CONFIG_NAME", "cassowary".into()),
@@ -96,7 +84,7 @@ pub async fn get_spec(State(server): SharedServer) -> Encoded {
         ("SYNC_COMMITTEE_SIZE", SYNC_COMMITTEE_SIZE.to_string()),
         ("MIN_SYNC_COMMITTEE_PARTICIPANTS", "1".into()),
         ("PTC_SIZE", PTC_SIZE.to_string()),
-        ("MAX_PAYLOAD_SIZE", MAX_PAYLOAD_BYTES.to_string()),
+        ("MAX_PAYLOAD_SIZE", rules.parameters.max_payload_bytes.to_string()),
         ("GENESIS_FORK_VERSION", format_version(GENESIS_FORK_VERSION)),
         ("ALTAIR_FORK_VERSION", format_version(FORK_VERSION)),
         ("ALTAIR_FORK_EPOCH", "0".into()),

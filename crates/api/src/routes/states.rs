@@ -9,12 +9,12 @@ use axum::extract::State;
 use cassowary_protocol::ChainSnapshot;
 use cassowary_state::{BeaconState, Committee};
 use cassowary_types::constants::SLOTS_PER_EPOCH;
-use cassowary_types::{Checkpoint, Epoch, FORK_VERSION, Root, Slot, get_epoch, get_start_slot};
+use cassowary_types::{Checkpoint, Epoch, Root, Slot, get_epoch, get_start_slot};
 use serde::{Serialize, Serializer};
 use serde_json::json;
 use serde_utils::quoted_u64::Quoted;
 
-use super::node::describe_fork;
+use super::rules::describe_fork;
 use super::{RequestAccount, SharedServer};
 use crate::BlockId;
 use crate::block_reader::BlockReader;
@@ -122,8 +122,9 @@ pub async fn get_root(State(server): SharedServer, PathText(id): PathText) -> Ap
 }
 
 pub async fn get_fork(State(server): SharedServer, PathText(id): PathText) -> ApiResult<Encoded> {
-    let is_finalized = require_state(&server, &id)?.is_finalized;
-    Ok(encode_json(&Annotated::new(describe_fork(FORK_VERSION)).with_finality(is_finalized)))
+    let SelectedState { state, is_finalized } = require_state(&server, &id)?;
+    let fork = describe_fork(&server.config.schedule, state.get_rules().upgrade_epoch);
+    Ok(encode_json(&Annotated::new(fork).with_finality(is_finalized)))
 }
 
 /// Serializes without an allocation for each member.

@@ -7,12 +7,15 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use cassowary_network::PeerAddress;
 use cassowary_node::builder::BuilderKey;
-use cassowary_state::{Anchor, GenesisParameters, create_genesis};
+use cassowary_state::{Anchor, GenesisLedger, GenesisParameters, KeyCounts, create_genesis};
 use cassowary_storage::{KeyStore, ValidatorKey, create_directory_durably, sync_parent_directory};
 use cassowary_types::{
-    GENESIS_FILE, Gwei, NETWORK_FILE, NetworkConfig, SignatureScheme, read_system_time,
+    Allocation, GENESIS_FILE, Gwei, MAX_ALLOCATION_COUNT, NETWORK_FILE, NetworkConfig, Parameters,
+    SignatureScheme, read_system_time,
 };
 
+use super::upgrade::RuleArguments;
+use crate::account_key::AccountKey;
 use crate::key_files::{
     PUBLIC_KEYS_FILE, PublicKeys, SecretKeys, check_output_directory, generate_secret_keys,
     verify_key_files,
@@ -22,8 +25,8 @@ const VALIDATOR_BALANCE: Gwei = 32_000_000_000;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// Receives network.toml, genesis.ssz, public_keys.json, keys/node-N/ and
-    /// keys/builder-N.json. It must be empty or absent.
+    /// Receives network.toml, genesis.ssz, public_keys.json, keys/node-N/,
+    /// keys/builder-N.json and keys/account-N.json. It must be empty or absent.
     #[arg(long, value_name = "DIR")]
     output_dir: PathBuf,
     /// Anyone can forge a stand-in signature, so use it only for tests.
@@ -38,6 +41,15 @@ pub struct Arguments {
     /// The number of builder keys to generate.
     #[arg(long, default_value_t = 1)]
     builders: usize,
+    /// The number of account keys to generate [default: 1, or 0 with --public-keys]. Each account gets a quarter of
+    /// the stake, and account 0 owns the generated validators and builders.
+    #[arg(long, value_name = "COUNT")]
+    accounts: Option<usize>,
+    #[command(flatten)]
+    rules: RuleArguments,
+    /// Version 1 has no accounts and no parameters, and runs on release 0.5.3 too.
+    #[arg(long, value_name = "1|2", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=2))]
+    chain_version: u8,
     /// Adds another party's keys, from `cassowary keys generate`, after the generated ones. Repeat
     /// the option for several.
     #[arg(long = "public-keys", value_name = "FILE")]
@@ -58,6 +70,44 @@ pub struct Arguments {
 /// Returns `text` unchanged if a node can parse it.
 fn check_address(text: &str) -> Result<String, <PeerAddress as FromStr>::Err> {
     PeerAddress::from_str(text).map(|_| text.to_owned())
+}
+
+impl Arguments {
+    fn generate_accounts(&self) -> anyhow::Result<Vec<AccountKey>> {
+        let has_ledger = self.chain_version >= 2;
+        let count =
+            self.accounts.unwrap_or((has_ledger && self.public_key_files.is_empty()).into());
+        ensure!(
+            count <= MAX_ALLOCATION_COUNT,
+            "--accounts is {count}, expected at most {MAX_ALLOCATION_COUNT}"
+        );
+        ensure!(
+            has_ledger || (count == 0 && self.rules.is_empty()),
+            "--chain-version 1 has no accounts, funds or parameters"
+        );
+        let keys = generate_secret_keys(count)?.into_iter();
+        Ok(keys.map(|key| AccountKey::new(self.signatures, key)).collect())
+    }
+
+    fn create_ledger(
+        &self,
+        stake: Gwei,
+        accounts: &[AccountKey],
+        genesis_time: u64,
+    ) -> anyhow::Result<GenesisLedger> {
+        let changes = self.rules.create_upgrade(0, Some(stake), (genesis_time, self.slot_ms))?;
+        let mut parameters = Parameters::default();
+        changes.change_parameters(&mut parameters)?;
+        let fund_account =
+            |key: &AccountKey| Allocation { public_key: key.public_key, amount: stake / 4 };
+        Ok(GenesisLedger {
+            parameters,
+            builder_funds: changes.builder_funds,
+            allocations: accounts.iter().map(fund_account).chain(changes.allocations).collect(),
+            owner: accounts.first().map(|key| key.public_key),
+            owned_counts: Some(KeyCounts { validators: self.validators, builders: self.builders }),
+        })
+    }
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
@@ -84,10 +134,19 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         "--nodes is {nodes}, expected 1 to {validators}; a node without validators needs no keys"
     );
     check_output_directory(output_dir)?;
+    let accounts = arguments.generate_accounts()?;
 
     let secret_keys = SecretKeys::generate(*scheme, *validators, *builders)?;
     key_files.insert(0, ("the generated keys".into(), secret_keys.derive_public_keys()));
     let public_keys = verify_key_files(*scheme, key_files)?;
+    // After the keys, which take a while under BLS.
+    let genesis_time = arguments.genesis_time.unwrap_or_else(|| {
+        (read_system_time() + Duration::from_secs(arguments.genesis_delay.into())).as_secs()
+    });
+    let stake = VALIDATOR_BALANCE * validator_count as u64;
+    let ledger = (arguments.chain_version >= 2)
+        .then(|| arguments.create_ledger(stake, &accounts, genesis_time))
+        .transpose()?;
     let (mut config, anchor) = create_genesis(GenesisParameters {
         signature_scheme: *scheme,
         validator_keys: public_keys.validators.iter().map(|key| key.public_key).collect(),
@@ -95,21 +154,27 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         balances: vec![VALIDATOR_BALANCE; validator_count],
         entropy: generate_secret_keys(1)?[0].0,
         slot_duration_ms: arguments.slot_ms,
-        ledger: None,
-        // After the keys, which take a while under BLS.
-        genesis_time: arguments.genesis_time.unwrap_or_else(|| {
-            (read_system_time() + Duration::from_secs(arguments.genesis_delay.into())).as_secs()
-        }),
+        ledger: ledger.clone(),
+        genesis_time,
     })?;
     config.boot_nodes.clone_from(&arguments.boot_nodes);
     config.validate()?;
 
-    write_network(output_dir, &config, &anchor, &public_keys, secret_keys, *nodes)
+    write_network(output_dir, &config, &anchor, &public_keys, secret_keys, &accounts, *nodes)
         .with_context(|| format!("cannot write {}", output_dir.display()))?;
     println!("network file: {}", output_dir.join(NETWORK_FILE).display());
     println!("signature scheme: {scheme}");
     println!("genesis time: {}", config.genesis_time);
     println!("genesis checkpoint: {}", anchor.checkpoint);
+    println!("chain version: {}", arguments.chain_version);
+    if let Some(GenesisLedger { builder_funds, allocations, .. }) = ledger {
+        let builder_funds = if builder_count == 0 { 0 } else { builder_funds };
+        println!("stake: {stake} Gwei");
+        println!("builder funds: {builder_funds} Gwei in total");
+        for Allocation { public_key, amount } in allocations {
+            println!("account {}: {amount} Gwei", public_key.0);
+        }
+    }
     Ok(())
 }
 
@@ -120,6 +185,7 @@ fn write_network(
     anchor: &Anchor,
     public_keys: &PublicKeys,
     secret_keys: SecretKeys,
+    accounts: &[AccountKey],
     node_count: usize,
 ) -> anyhow::Result<()> {
     let keys_directory = output_directory.join("keys");
@@ -137,6 +203,9 @@ fn write_network(
     for (builder_index, secret_key) in (0..).zip(secret_keys.builders) {
         let path = keys_directory.join(format!("builder-{builder_index}.json"));
         BuilderKey { builder_index, secret_key }.save(&path, config)?;
+    }
+    for (index, key) in accounts.iter().enumerate() {
+        key.save(&keys_directory.join(format!("account-{index}.json")))?;
     }
     public_keys.save(&output_directory.join(PUBLIC_KEYS_FILE))?;
     anchor.save(&output_directory.join(GENESIS_FILE))?;

@@ -10,6 +10,7 @@ mod light_client;
 mod node;
 #[cfg(feature = "testing")]
 mod testing;
+mod upgrade;
 mod wallet;
 
 #[derive(clap::Subcommand)]
@@ -18,6 +19,9 @@ pub enum Command {
     Node(Box<node::Arguments>),
     /// Creates a new network's configuration, genesis state and keys.
     Genesis(genesis::Arguments),
+    /// Schedules a change of the chain's version or parameters.
+    #[command(subcommand)]
+    Upgrade(upgrade::Command),
     /// Creates one party's keys before genesis, and installs them afterwards.
     #[command(subcommand)]
     Keys(keys::Command),
@@ -60,6 +64,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Node(arguments) => node::run(*arguments),
         Command::Genesis(arguments) => genesis::run(arguments),
+        Command::Upgrade(command) => upgrade::run(command),
         Command::Keys(command) => keys::run(command),
         Command::Builder(arguments) => builder::run(arguments),
         Command::LightClient(arguments) => light_client::run(arguments),

@@ -57,6 +57,11 @@ pub struct Arguments {
     /// has lost that stake for good, and only with directories that were not restored from a backup.
     #[arg(long)]
     waive_evidence: bool,
+    /// Continues from a checkpoint or data directory that is older than the trust period, for this start.
+    ///
+    /// Use it only if the whole network has stopped that long: validators that have withdrawn can forge the chain.
+    #[arg(long)]
+    accept_old_checkpoint: bool,
     /// A peer to discover the network from, as HOST:PORT or a multiaddr. May be repeated.
     #[arg(long = "peer", value_name = "ADDRESS")]
     peers: Vec<PeerAddress>,
@@ -116,6 +121,7 @@ impl Arguments {
             checkpoint_source: (self.checkpoint_file.map(CheckpointSource::File))
                 .or(self.checkpoint_url.map(CheckpointSource::Api)),
             is_evidence_waived: self.waive_evidence,
+            accepts_old_checkpoint: self.accept_old_checkpoint,
             peers: self.peers,
             target_peer_count: self.target_peers.into(),
             listen_address: (!self.no_listen).then_some(self.listen),

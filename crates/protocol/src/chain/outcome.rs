@@ -82,6 +82,8 @@ pub enum OpenError {
     #[error("the chain store has no anchor")]
     Uninitialized,
     #[error(transparent)]
+    Config(#[from] cassowary_types::ConfigError),
+    #[error(transparent)]
     Storage(#[from] StorageError),
 }
 

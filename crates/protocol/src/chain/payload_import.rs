@@ -1,10 +1,13 @@
 //! Import of payloads: verify, store durably, and only then count.
 
+use std::borrow::Cow;
+
 use bytes::Bytes;
 use cassowary_storage::StorageError;
+use cassowary_types::constants::MAX_PAYLOAD_BYTES;
 use cassowary_types::{
-    EnvelopeError, ExecutionPayloadBid, PayloadHeader, PublicKey, Root,
-    SignedExecutionPayloadEnvelope, SignedPayloadSeal, Slot, get_start_slot,
+    EnvelopeError, ExecutionPayloadBid, MAX_CIPHERTEXT_BYTES, PayloadHeader, PublicKey, Root,
+    SignedExecutionPayloadEnvelope, SignedPayloadSeal, Slot, get_epoch, get_start_slot,
 };
 
 use super::{Chain, IgnoreReason, ImportOutcome, InvalidReason, SyncMode};
@@ -58,8 +61,8 @@ impl Chain {
     pub fn verify_payload(&self, encoding: Bytes) -> Result<VerifiedPayload, ImportOutcome> {
         let envelope = SignedExecutionPayloadEnvelope::decode_prefix(&encoding)
             .map_err(|_| ImportOutcome::Invalid(InvalidReason::EnvelopeEncoding))?;
-        let compute_hash = || PayloadHeader::from_envelope_bytes(&encoding)?.compute_payload_hash();
-        let bid = self.check_envelope(&envelope, compute_hash)?;
+        let compute_header = || PayloadHeader::from_envelope_bytes(&encoding).map(Cow::Owned);
+        let bid = self.check_envelope(&envelope, compute_header)?;
         Ok(VerifiedPayload { block_root: envelope.message.beacon_block_root, bid, encoding })
     }
 
@@ -70,7 +73,7 @@ impl Chain {
 
     /// Returns what `import_payload` would return for the payload whose pieces match `header`.
     pub fn verify_payload_header(&self, header: &PayloadHeader) -> ImportOutcome {
-        let result = self.check_envelope(&header.envelope, || header.compute_payload_hash());
+        let result = self.check_envelope(&header.envelope, || Some(Cow::Borrowed(header)));
         result.err().unwrap_or(ImportOutcome::Imported)
     }
 
@@ -83,18 +86,28 @@ impl Chain {
         Ok(())
     }
 
+    /// Returns the limit of the payload of a held block at `slot`. It is the same on every branch.
+    fn get_max_payload_bytes(&self, slot: Slot) -> u64 {
+        let rules = *self.get_finalized_anchor().state.get_rules();
+        self.config.schedule.advance_rules(rules, get_epoch(slot)).parameters.max_payload_bytes
+    }
+
     /// Returns the bid that `envelope` fulfils.
-    fn check_envelope(
+    fn check_envelope<'a>(
         &self,
         envelope: &SignedExecutionPayloadEnvelope,
-        compute_hash: impl FnOnce() -> Option<Root>,
+        compute_header: impl FnOnce() -> Option<Cow<'a, PayloadHeader>>,
     ) -> Result<ExecutionPayloadBid, ImportOutcome> {
         let root = envelope.message.beacon_block_root;
         let (bid, signer) = self.find_bid_and_signer(root, envelope.message.payload.slot)?;
         if self.store.has_payload(root) || self.is_payload_unsynced(root) {
             return Err(ImportOutcome::Known);
         }
-        compute_hash()
+        let (header, limit) = (compute_header(), self.get_max_payload_bytes(bid.slot));
+        if header.as_ref().is_some_and(|header| header.transaction_bytes > limit) {
+            return Err(ImportOutcome::Invalid(EnvelopeError::TooLarge(limit).into()));
+        }
+        (header.and_then(|header| header.compute_payload_hash()))
             .ok_or(EnvelopeError::FieldMismatch("transactions"))
             .and_then(|hash| envelope.verify_with_hash(hash, root, &bid, signer, &self.config))
             .map_err(|error| ImportOutcome::Invalid(error.into()))?;
@@ -105,6 +118,11 @@ impl Chain {
     pub fn verify_seal(&self, seal: &SignedPayloadSeal) -> ImportOutcome {
         let found = self.find_bid_and_signer(seal.message.beacon_block_root, seal.message.slot);
         let result = found.and_then(|(bid, signer)| {
+            let limit = self.get_max_payload_bytes(bid.slot);
+            let overhead = (MAX_CIPHERTEXT_BYTES - MAX_PAYLOAD_BYTES) as u64;
+            if seal.message.ciphertext_bytes > limit + overhead {
+                return Err(ImportOutcome::Invalid(EnvelopeError::TooLarge(limit).into()));
+            }
             seal.verify(&bid, signer, &self.config)
                 .map_err(|error| ImportOutcome::Invalid(error.into()))
         });

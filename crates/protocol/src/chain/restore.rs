@@ -34,6 +34,7 @@ impl Chain {
         store: ChainStore,
     ) -> Result<(Self, usize), OpenError> {
         let anchor = store.load_anchor()?.ok_or(OpenError::Uninitialized)?;
+        anchor.state.check_config(&config)?;
         'attempts: loop {
             let summary = match store.take_summary() {
                 None => store.reload_summary()?,

@@ -2,6 +2,7 @@
 
 mod batch;
 mod repair;
+mod rules;
 mod step;
 mod submissions;
 mod subscriptions;
@@ -17,6 +18,7 @@ use cassowary_types::p2p::{
 };
 use cassowary_types::{Encode, Epoch, NetworkConfig, Slot, Timestamp};
 
+use self::rules::{RulesMonitor, discard_blocks_of_other_rules};
 pub use self::step::Driver;
 use self::subscriptions::Subscriptions;
 #[cfg(test)]
@@ -60,6 +62,7 @@ pub struct Node {
     /// The accepted gossip messages of each connected peer.
     accepted_counts: BTreeMap<PeerId, usize>,
     readiness: ReadinessMachine,
+    rules: RulesMonitor,
     /// Whether a `Driver` runs the disk jobs. Otherwise each call waits for its own fsyncs.
     has_driver: bool,
     precomputed_slot: Slot,
@@ -80,13 +83,17 @@ impl Node {
         options: StartOptions,
         now: Timestamp,
     ) -> Result<Self, ProtocolError> {
+        discard_blocks_of_other_rules(&config, &store);
         let mut chain = Chain::open(config.clone(), store)?;
+        let floor_epoch = keys.get_finality_floor().map_or(0, |floor| floor.epoch);
+        let rules = RulesMonitor::new(options.trusted_epoch.max(floor_epoch));
         let mut pools = Pools::new();
         let mut duties = Duties::new(&chain, &mut pools, keys, now)?;
         let (mut subscriptions, mut commands) = (Subscriptions::default(), Vec::new());
         subscriptions.update_topics(&mut chain, pools.get_local_validators(), &mut commands);
         Ok(Self {
             readiness: ReadinessMachine::new(&chain, duties.get_key_store_mut(), options, now),
+            rules,
             sync: Sync::new(config.clone(), now),
             config,
             importer: Importer::new(chain, pools),
@@ -119,12 +126,13 @@ impl Node {
 
     /// Returns what the node may report, as of the last `update_head`: nothing while it waits.
     pub fn get_snapshot(&self) -> Option<Arc<ChainSnapshot>> {
-        self.readiness.may_report().then(|| self.importer.chain.get_snapshot())
+        let has_own_rules = self.rules.find_other_rules_slot(self.get_chain()).is_none();
+        (has_own_rules && self.readiness.may_report()).then(|| self.importer.chain.get_snapshot())
     }
 
     /// Returns whether the node is current, or why it waits, as of the last `update_head`.
     pub fn get_readiness(&self) -> Readiness {
-        self.readiness.get_readiness()
+        self.rules.find_readiness(self.get_chain()).unwrap_or(self.readiness.get_readiness())
     }
 
     /// Returns how many of the node's validators are not signing, and why.
@@ -199,6 +207,7 @@ impl Node {
         now: Timestamp,
     ) -> Result<(), ProtocolError> {
         self.detect_time_jump(now);
+        self.rules.advance_epoch(&self.importer.chain, now, &mut self.commands)?;
         self.importer.import_staged(&mut self.commands)?;
         let context = &mut Context { now, commands: &mut self.commands };
         match event {
@@ -242,7 +251,10 @@ impl Node {
             NetworkEvent::ResponseProgress { id, received_bytes } => {
                 self.sync.handle_response_progress(id, received_bytes, now);
             }
-            NetworkEvent::LinkLoad(_) | NetworkEvent::SignedRules(_) => {}
+            NetworkEvent::LinkLoad(_) => {}
+            NetworkEvent::SignedRules(bytes) => {
+                self.rules.handle_signed_rules(&self.importer.chain, &bytes, now);
+            }
             NetworkEvent::ResponseFinished { id, .. } => self.sync.handle_response_finished(id),
         }
         Ok(())
@@ -328,6 +340,7 @@ impl Node {
         let floor = keys.get_finality_floor();
         check_descent(chain.get_finalized_anchor(), &[floor], |_| None)?;
         let permit = self.readiness.update_phase(&mut self.importer, keys, &mut self.sync);
+        let permit = permit.filter(|_| self.rules.record_current(&self.importer.chain));
         self.sync.set_current(permit.is_some());
         let is_searching = matches!(
             self.readiness.get_readiness(),
@@ -370,6 +383,7 @@ impl Node {
     /// Runs the timers, fetches and duties that are due at `now`.
     pub fn poll(&mut self, now: Timestamp) -> Result<(), ProtocolError> {
         self.detect_time_jump(now);
+        self.rules.advance_epoch(&self.importer.chain, now, &mut self.commands)?;
         self.last_poll_time = now;
         self.is_poll_unfinished = false;
         self.importer.import_staged(&mut self.commands)?;
@@ -403,6 +417,7 @@ impl Node {
         self.sync.poll(&mut self.importer, context)?;
         self.readiness.exchange_presence(&mut self.importer, &self.duties, context);
         self.record_current(now)?;
+        self.rules.offer_signed_rules(&self.importer.chain, &mut self.commands);
 
         let next_slot = self.config.get_slot_at(now) + 1;
         if self.precomputed_slot != next_slot && now >= self.get_precompute_time(now) {

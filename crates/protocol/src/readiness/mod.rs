@@ -53,6 +53,8 @@ pub struct StartOptions {
     /// its stake for good. It is off because that stake may still run elsewhere, and two chains then
     /// finalize. It has no effect while the signing record is a copy or lost. See `journal/readiness.md`.
     pub is_evidence_waived: bool,
+    /// The trust period counts from this epoch, unless the finalized checkpoint or the floor is newer.
+    pub trusted_epoch: cassowary_types::Epoch,
 }
 
 #[derive(Debug)]

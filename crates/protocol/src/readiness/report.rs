@@ -30,6 +30,8 @@ impl fmt::Display for StakeShare {
 pub enum WaitReason {
     /// The node has no chain yet, or is restoring it.
     Chain,
+    /// A majority of the node's sync committee has signed a block of `slot` with other rules.
+    OtherRules { slot: Slot },
     /// The node's own records, or a chain with majority votes, reach `slot`.
     ClockBehind { slot: Slot },
     /// The clock differs from every peer's. `offset_slots` is its lead on the nearest one.
@@ -71,6 +73,7 @@ impl WaitReason {
     pub fn get_name(self) -> &'static str {
         match self {
             Self::Chain => "chain",
+            Self::OtherRules { .. } => "other_rules",
             Self::ClockBehind { .. } | Self::EarlyBlocks => "clock_behind",
             Self::Evidence => "evidence",
             Self::ClockMismatch { .. } => "clock_mismatch",
@@ -91,6 +94,11 @@ impl fmt::Display for WaitReason {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         match self {
             Self::Chain => write!(formatter, "waiting for the chain to load"),
+            Self::OtherRules { slot } => write!(
+                formatter,
+                "a majority has signed a block of slot {slot} under another schedule; restart with the \
+                 network's upgrades.toml beside the network file"
+            ),
             Self::ClockBehind { slot } => {
                 write!(
                     formatter,

@@ -89,6 +89,7 @@ impl GenesisOptions {
             parameters: self.parameters.unwrap_or_default(),
             builder_funds: stake / 100,
             owner: allocations.first().map(|allocation| allocation.public_key),
+            owned_counts: None,
             allocations,
         }
     }

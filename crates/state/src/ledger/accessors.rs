@@ -46,6 +46,20 @@ impl BeaconState {
         self.ledger.as_ref().map(|ledger| ledger.fields.get_rules_summary()).unwrap_or_default()
     }
 
+    pub fn get_trusted_state(&self) -> TrustedState {
+        TrustedState {
+            epoch: self.get_epoch(),
+            summary: self.get_rules_summary(),
+            rules: *self.get_rules(),
+            active_increments: self.get_total_weight(),
+        }
+    }
+
+    /// Fails if the schedule or the clock of `config` contradicts this state.
+    pub fn check_config(&self, config: &NetworkConfig) -> Result<(), ConfigError> {
+        config.check_rules(self.get_rules(), self.get_epoch())
+    }
+
     pub fn get_version(&self) -> u64 {
         self.get_rules().version
     }

@@ -12,7 +12,8 @@ use cassowary_types::constants::{CURRENT_SYNC_COMMITTEE_FIELD, SLOTS_PER_CHUNK};
 use cassowary_types::p2p::MAX_FINALIZED_BLOCKS_RESPONSE_BYTES;
 use cassowary_types::{
     Encode, FixedVector, LightClientBootstrap, LightClientHeader, LightClientUpdate, Period, Root,
-    SignedBeaconBlock, SignedBeaconBlockHeader, SignedExecutionPayloadEnvelope, Slot, get_period,
+    RulesProof, SignedBeaconBlock, SignedBeaconBlockHeader, SignedExecutionPayloadEnvelope, Slot,
+    get_period,
 };
 use ssz::BYTES_PER_LENGTH_OFFSET;
 
@@ -166,6 +167,11 @@ impl HistoryReader {
             return Err(HistoryError::NotFound("the slot has no included payload"));
         }
         snapshot.open_payload_file(slot)
+    }
+
+    pub fn get_rules_proof(&self, checkpoint_root: Root) -> Result<RulesProof, HistoryError> {
+        let state = self.0.get_snapshot().get_trusted_state(checkpoint_root)?;
+        Ok(RulesProof::from_field_tree(&state.field_tree))
     }
 
     pub fn get_bootstrap(

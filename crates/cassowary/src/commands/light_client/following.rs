@@ -66,6 +66,7 @@ async fn classify_error(node: &ApiClient, config: &NetworkConfig, error: FollowE
     let error = match error {
         FollowError::Request(error) => return error.into(),
         FollowError::Forgery(error) => error,
+        FollowError::Expired(error) => return Failure::Mismatch(error.to_string()),
     };
     let expected = Some(config.genesis_validators_root);
     if matches!(error, UpdateError::Signature | UpdateError::CommitteeConflict)
@@ -99,8 +100,9 @@ fn find_staleness(
     let clocks = clocks.filter(|(config, _)| {
         check_domain(config.genesis_validators_root, follower.get_proven_domain()).is_ok()
     });
-    let (current_slot, source) =
-        clocks.map(|(config, source)| (read_slot(&config), source)).max()?;
+    let (current_slot, source) = clocks
+        .map(|(config, source)| (read_slot(&follower.apply_proven_clock(config)), source))
+        .max()?;
     let limits = [
         ("optimistic", follower.get_optimistic_header().slot, MAX_OPTIMISTIC_AGE_SLOTS),
         ("finalized", follower.get_finalized_header().slot, MAX_FINALIZED_AGE_SLOTS),
@@ -139,6 +141,15 @@ impl<'a> LightClient<'a> {
         let mut follower = Follower::new(config, root, bootstrap)?;
         if file_config.is_none() {
             follower = follower.with_unproven_domain();
+        }
+        let prove_rules = async |node: &ApiClient, _: &Server| {
+            let (mut follower, proof) = (follower.clone(), node.get_rules_proof(root).await?);
+            let result = follower.prove_rules(&proof).map(|()| follower);
+            result.map_err(|error| Failure::Forgery("proof of the rules", error.to_string()))
+        };
+        let mut follower = servers.fetch("the rules", prove_rules).await?;
+        if arguments.accept_old_checkpoint {
+            follower.accept_old_checkpoint(read_system_time());
         }
         if proven_scheme == SignatureScheme::StandIn
             && arguments
@@ -187,6 +198,7 @@ impl<'a> LightClient<'a> {
                 Some(config) => config,
                 None => fetch_config(node, server, self.signature_scheme).await?,
             };
+            let config = follower.apply_proven_clock(config);
             check_domain(config.genesis_validators_root, domain)?;
             follower.offer_genesis_validators_root(config.genesis_validators_root);
             // The signers' clocks outweigh the local one, so no signed header is of the future.
@@ -197,6 +209,7 @@ impl<'a> LightClient<'a> {
             let has_new_committee =
                 match node.advance_follower(&mut follower, clock, record_step).await {
                     Ok(has_new_committee) => has_new_committee,
+                    Err(FollowError::Expired(error)) => return Ok(Err(error.into())),
                     Err(error) => return Err(classify_error(node, &config, error).await),
                 };
             let mut progress = progress.borrow_mut();

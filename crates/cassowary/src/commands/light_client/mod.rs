@@ -69,9 +69,12 @@ pub struct Arguments {
     /// Prints one JSON object on each line.
     #[arg(long)]
     json: bool,
-    /// The network file. Without it, the servers supply the clock and the signing domain.
+    /// The network file. Without it, the servers supply the signing domain, and in chain version 1 the clock.
     #[arg(long, value_name = "FILE")]
     network: Option<PathBuf>,
+    /// Follows from a root that is older than the trust period, although withdrawn validators can forge the chain.
+    #[arg(long)]
+    accept_old_checkpoint: bool,
     /// The expected scheme, stand-in or bls [default: the one that the trusted root proves].
     #[arg(long, value_name = "SCHEME", conflicts_with = "network")]
     signatures: Option<SignatureScheme>,

@@ -1,0 +1,87 @@
+//! The two files by which a start checks its schedule and its trust period. See `docs/upgrading.md`.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use arc_swap::ArcSwap;
+use cassowary_api::ChainStatus;
+use cassowary_storage::ChainStore;
+use cassowary_types::constants::SLOTS_PER_EPOCH;
+use cassowary_types::{Checkpoint, Epoch, SCHEDULE_FILE, Schedule, get_epoch, read_system_time};
+use serde::{Deserialize, Serialize};
+
+use crate::state_file::{read_state_file, write_state_file};
+use crate::{Clock, NodeError, NodeOptions, write_file_atomically};
+
+const TRUST_FILE: &str = "trust.json";
+const TRUST_FORMAT_VERSION: u32 = 1;
+/// With younger finality, the finalized checkpoint itself shows when the node was current.
+const MAX_UNRECORDED_EPOCHS: Epoch = 4;
+
+/// Refuses a schedule that changes anything at or before the node's finality or `floor`, and otherwise records it.
+/// The record is in the keys directory, because the floor outlives the data directory.
+pub(crate) fn adopt_schedule(
+    options: &NodeOptions,
+    store: &ChainStore,
+    floor: Option<Checkpoint>,
+) -> Result<(), NodeError> {
+    let (schedule, path) = (&options.config.schedule, options.keys_directory.join(SCHEDULE_FILE));
+    let Some(epoch) = schedule.find_first_difference(Schedule::load(&path)?.get_ids()) else {
+        return Ok(());
+    };
+    let finalized_epoch = store.get_finalized().max(floor).map_or(0, |it| it.epoch);
+    if epoch <= finalized_epoch {
+        // A stored state shows which rules the node has followed, whatever the record says.
+        match store.load_anchor().ok().flatten().filter(|it| it.state.get_epoch() >= epoch) {
+            Some(anchor) => anchor.state.check_config(&options.config)?,
+            None => return Err(NodeError::ScheduleChange { epoch, finalized_epoch, path }),
+        }
+    }
+    tracing::info!(first_changed_epoch = epoch, "adopting a changed upgrades.toml");
+    Ok(write_file_atomically(&path, schedule.to_string().as_bytes())?)
+}
+
+#[derive(Serialize, Deserialize)]
+struct TrustRecord {
+    last_current_epoch: Epoch,
+}
+
+/// Returns `StartOptions::trusted_epoch` for a start in `epoch`.
+pub(crate) fn read_trusted_epoch(options: &NodeOptions, epoch: Epoch) -> Epoch {
+    if options.accepts_old_checkpoint {
+        tracing::warn!("--accept-old-checkpoint: this start trusts its checkpoint at any age");
+        return epoch;
+    }
+    let path = options.data_directory.join(TRUST_FILE);
+    let record = read_state_file::<TrustRecord>(&path, TRUST_FORMAT_VERSION)
+        .inspect_err(|error| tracing::warn!(%error, "ignoring {}", path.display()));
+    record.ok().flatten().map_or(0, |record| record.last_current_epoch)
+}
+
+/// Records each epoch in which the node is current although finality stalls. Runs until it is dropped.
+pub(crate) async fn record_trust(
+    options: &NodeOptions,
+    chain_status: Arc<ArcSwap<ChainStatus>>,
+    clock: Clock,
+) -> std::convert::Infallible {
+    let NodeOptions { config, data_directory, .. } = options;
+    loop {
+        tokio::time::sleep(config.get_slot_duration() * SLOTS_PER_EPOCH as u32).await;
+        let (status, epoch) = (chain_status.load_full(), get_epoch(config.get_slot_at(clock())));
+        let snapshot = status.snapshot.as_ref().filter(|_| read_system_time() < status.expiry_time);
+        if snapshot.is_some_and(|it| {
+            it.head_state.get_rules().has_ledger()
+                && it.finalized.checkpoint.epoch + MAX_UNRECORDED_EPOCHS < epoch
+        }) {
+            let path = data_directory.join(TRUST_FILE);
+            _ = tokio::task::spawn_blocking(move || write_trust_record(path, epoch)).await;
+        }
+    }
+}
+
+fn write_trust_record(path: PathBuf, last_current_epoch: Epoch) {
+    let record = TrustRecord { last_current_epoch };
+    if let Err(error) = write_state_file(&path, TRUST_FORMAT_VERSION, &record) {
+        tracing::warn!(%error, "cannot write {}", path.display());
+    }
+}

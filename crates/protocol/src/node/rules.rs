@@ -1,0 +1,165 @@
+//! What a node does about upgrades, and when it stops trusting its own chain. See `docs/upgrading.md`.
+
+use cassowary_storage::ChainStore;
+use cassowary_types::constants::{SLOTS_PER_PERIOD, SYNC_COMMITTEE_SIZE};
+use cassowary_types::p2p::NetworkCommand;
+use cassowary_types::{
+    Decode, Domain, EPOCHS_PER_PERIOD, Encode, Epoch, NetworkConfig, Period, RulesProof,
+    SignedRules, Slot, SyncAggregate, Timestamp, TreeHash, get_epoch, get_period, get_start_slot,
+    iter_set_bits,
+};
+
+use crate::{Chain, ProtocolError, Readiness, WaitReason};
+
+/// Each costs about 2 ms under BLS, and any node can send one.
+const MAX_SIGNATURE_CHECKS_PER_SLOT: usize = 4;
+
+#[derive(Debug, Default)]
+pub(super) struct RulesMonitor {
+    /// The last result of `advance_epoch`.
+    epoch: Option<Epoch>,
+    /// The last epoch in which the node was current, or which it trusts for another reason.
+    trusted_epoch: Epoch,
+    /// The period of the `SignedRules` that this node offers.
+    signed_period: Period,
+    /// The slot of a header with other rules that a majority of this node's sync committee has signed.
+    other_rules_slot: Option<Slot>,
+    signature_checks: (Slot, usize),
+}
+
+fn has_majority(aggregate: &SyncAggregate) -> bool {
+    2 * aggregate.sync_committee_bits.num_set_bits() > SYNC_COMMITTEE_SIZE
+}
+
+impl RulesMonitor {
+    pub fn new(trusted_epoch: Epoch) -> Self {
+        Self { trusted_epoch, ..Self::default() }
+    }
+
+    /// Call it before anything is imported or published at `now`. Fails if the node has not been current for the
+    /// trust period.
+    pub fn advance_epoch(
+        &mut self,
+        chain: &Chain,
+        now: Timestamp,
+        commands: &mut Vec<NetworkCommand>,
+    ) -> Result<(), ProtocolError> {
+        let config = chain.get_config();
+        let epoch = get_epoch(config.get_slot_at(now + config.get_clock_tolerance()));
+        if self.epoch == Some(epoch) {
+            return Ok(());
+        }
+        let anchor = chain.get_finalized_anchor();
+        let trusted_epoch = self.trusted_epoch.max(anchor.checkpoint.epoch);
+        anchor.state.get_trusted_state().check_trust(trusted_epoch, epoch, &config.schedule)?;
+        // No schedule can differ before period 1.
+        if self.epoch.replace(epoch).max(Some(epoch)) >= Some(EPOCHS_PER_PERIOD - 1) {
+            commands.push(NetworkCommand::SetEpoch(epoch));
+        }
+        Ok(())
+    }
+
+    /// Renews the trust of a node that has caught up. Returns false instead if the majority has other rules.
+    pub fn record_current(&mut self, chain: &Chain) -> bool {
+        let has_own_rules = self.find_other_rules_slot(chain).is_none();
+        let epoch = self.epoch.filter(|_| has_own_rules).unwrap_or(0);
+        self.trusted_epoch = self.trusted_epoch.max(epoch);
+        has_own_rules
+    }
+
+    pub fn find_readiness(&self, chain: &Chain) -> Option<Readiness> {
+        let reason = WaitReason::OtherRules { slot: self.find_other_rules_slot(chain)? };
+        Some(Readiness::Waiting { reason, stake: Default::default() })
+    }
+
+    /// The node neither reports nor signs while this is set. Its own later finality refutes it.
+    pub fn find_other_rules_slot(&self, chain: &Chain) -> Option<Slot> {
+        self.other_rules_slot.filter(|slot| *slot > get_start_slot(chain.get_finalized().epoch))
+    }
+
+    /// Offers the first header of each period that a majority has signed, for nodes with another schedule.
+    pub fn offer_signed_rules(&mut self, chain: &Chain, commands: &mut Vec<NetworkCommand>) {
+        if get_period(chain.get_head().slot) <= self.signed_period {
+            return;
+        }
+        let Some(update) = chain.get_snapshot().optimistic_update.clone() else { return };
+        let header = update.attested_header.beacon;
+        if get_period(header.slot) == get_period(update.signature_slot)
+            && get_period(header.slot) > self.signed_period
+            && has_majority(&update.sync_aggregate)
+            && let Ok(record) = chain.get_store().read_required_record(header.tree_hash_root())
+        {
+            self.signed_period = get_period(header.slot);
+            let (sync_aggregate, proof) =
+                (update.sync_aggregate.clone(), RulesProof::new(&record.field_roots));
+            let bytes = SignedRules { header, sync_aggregate, proof }.as_ssz_bytes();
+            commands.push(NetworkCommand::SetSignedRules(bytes.into()));
+        }
+    }
+
+    /// Takes the unverified `SignedRules` of a node with another schedule.
+    pub fn handle_signed_rules(&mut self, chain: &Chain, bytes: &[u8], now: Timestamp) {
+        let Ok(SignedRules { header, sync_aggregate, proof }) = Decode::from_ssz_bytes(bytes)
+        else {
+            return;
+        };
+        let (config, anchor) = (chain.get_config(), chain.get_finalized_anchor());
+        let rules =
+            config.schedule.advance_rules(*anchor.state.get_rules(), get_epoch(header.slot));
+        let Ok(members) = chain.get_head_state().get_sync_committee_indices(header.slot) else {
+            return;
+        };
+        if self.find_other_rules_slot(chain).is_some()
+            || header.slot <= get_start_slot(anchor.checkpoint.epoch)
+            || !has_majority(&sync_aggregate)
+            || proof.verify(header.state_root).is_none_or(|summary| summary.matches(&rules))
+            || !self.charge_signature_check(config.get_slot_at(now))
+        {
+            return;
+        }
+        let seats = iter_set_bits(sync_aggregate.sync_committee_bits.as_slice());
+        if config.signature_scheme.fast_aggregate_verify(
+            chain.get_registry().iter_validator_keys(seats.map(|seat| members[seat])),
+            config.get_signing_root(Domain::SyncCommittee, header.tree_hash_root()),
+            &sync_aggregate.sync_committee_signature,
+        ) {
+            self.other_rules_slot = Some(header.slot);
+            tracing::error!("{}", WaitReason::OtherRules { slot: header.slot });
+        }
+    }
+
+    fn charge_signature_check(&mut self, slot: Slot) -> bool {
+        let (last_slot, count) = self.signature_checks;
+        self.signature_checks = (slot, if last_slot == slot { count + 1 } else { 1 });
+        self.signature_checks.1 <= MAX_SIGNATURE_CHECKS_PER_SLOT
+    }
+}
+
+/// Removes the unfinalized blocks that the node imported under another schedule.
+///
+/// A block's domain hashes the whole schedule up to its epoch, and each start removes such blocks. If there is any,
+/// the newest stored block therefore is one, and the usual start checks one signature at most.
+pub(super) fn discard_blocks_of_other_rules(config: &NetworkConfig, store: &ChainStore) {
+    let finalized_slot = store.get_finalized().map_or(0, |it| get_start_slot(it.epoch));
+    let slots = (finalized_slot + 1).max(SLOTS_PER_PERIOD)..Slot::MAX;
+    let Some((_, newest_root)) = store.iter_unfinalized(slots.clone()).next_back() else {
+        return;
+    };
+    let Ok(registry) = store.load_registry() else { return };
+    let has_other_rules = |root| {
+        let block = store.read_block(root).ok().flatten();
+        block.is_some_and(|block| !registry.is_block_signature_valid(&block, root, config))
+    };
+    if !has_other_rules(newest_root) {
+        return;
+    }
+    store.invalidate_summary();
+    for (slot, root) in Vec::from_iter(store.iter_unfinalized(slots)) {
+        let parent = store.get_slot_and_parent(root).and_then(|it| store.get_slot_and_parent(it.1));
+        let is_first_of_period = parent.is_none_or(|it| get_period(it.0) < get_period(slot));
+        if is_first_of_period && store.has_block(root) && has_other_rules(root) {
+            tracing::warn!(slot, %root, "dropping a branch that does not follow upgrades.toml");
+            store.withdraw_block(root);
+        }
+    }
+}
