@@ -175,7 +175,7 @@ impl Server {
     }
 
     pub fn is_verified(&self, slot: Slot) -> bool {
-        self.history.get_coverage().is_served(slot)
+        self.history.get_coverage().is_verified(slot)
     }
 
     /// Asks backfill to fetch `slot` early. A dropped request comes again with the client's retry.

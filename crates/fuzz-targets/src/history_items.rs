@@ -57,7 +57,7 @@ pub fn check_payloads(input: &mut Input) {
     assert!(anchor.verify_payloads(&commitments, valid_response.clone()).is_ok());
     if let Ok(payloads) = anchor.verify_payloads(&commitments, input.edit(&valid_response).into()) {
         assert!(!payloads.get_envelopes().is_empty());
-        for (slot, envelope) in payloads.get_envelopes() {
+        for (slot, _, envelope) in payloads.get_envelopes() {
             assert_eq!(*envelope, reader.get_payload(*slot).unwrap().encode());
         }
     }

@@ -166,7 +166,7 @@ impl Join<'_> {
             retry_until_source_ends(download, &is_refusal_final).await
         };
         tokio::select! {
-            result = read_source => result,
+            result = read_source => Ok(self.history.download_link(result?).await?),
             result = download_after_failure => result,
         }
     }

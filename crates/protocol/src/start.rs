@@ -128,7 +128,7 @@ impl MissingAnchor {
         {
             return Err(ProtocolError::ConflictingCheckpoints(stored, anchor.checkpoint));
         }
-        history.keep_payloads(anchor)?;
+        history.prepare_jump(anchor)?;
         Ok(store.initialize(anchor)?)
     }
 }

@@ -12,9 +12,7 @@ use cassowary_history::{ChunkContents, HistoryAnchor};
 use cassowary_state::{BlockOptions, ChainBuilder};
 use cassowary_storage::{BlockSource, HistoryOptions, HistoryStore, OsDisk, StorageError};
 use cassowary_types::hash::hash_blocks;
-use cassowary_types::{
-    BlockRecord, Decode, Encode, SignedBeaconBlock, SignedExecutionPayloadEnvelope, Slot, TreeHash,
-};
+use cassowary_types::{BlockRecord, Decode, Encode, SignedBeaconBlock, Slot, TreeHash};
 use rand::{RngExt, SeedableRng};
 
 type Fallible<T> = Result<T, Box<dyn Error>>;
@@ -28,13 +26,6 @@ impl BlockSource for Records {
 
     fn get_record_at(&self, slot: Slot) -> Result<Option<BlockRecord>, StorageError> {
         Ok(self.0.range(..=slot).next_back().map(|(_, record)| record.clone()))
-    }
-
-    fn get_payload(
-        &self,
-        _: &BlockRecord,
-    ) -> Result<Option<Arc<SignedExecutionPayloadEnvelope>>, StorageError> {
-        Ok(None)
     }
 }
 

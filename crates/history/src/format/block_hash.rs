@@ -6,20 +6,30 @@ use cassowary_types::constants::{MaxAttestations, MaxCommitteeSize, MaxPayloadAt
 use cassowary_types::hash::hash_pair;
 use cassowary_types::merkle::{get_zero_root, merkleize_batch, merkleize_containers, pack_u64};
 use cassowary_types::{
-    BeaconBlockBody, BeaconBlockHeader, Root, SeatBits, Signature, SignedBeaconBlock, TreeHash,
+    BeaconBlockBody, BeaconBlockHeader, ExecutionPayloadBid, Root, SeatBits, Signature,
+    SignedBeaconBlock, SyncAggregate, TreeHash,
 };
 use typenum::Unsigned;
 
 use super::row::{AttestationRow, RowBatch};
 
+/// A block without its signatures and operations, with the nodes that prove its other fields.
+#[derive(Clone, Debug)]
+pub struct BlockOutline {
+    pub header: BeaconBlockHeader,
+    pub bid: ExecutionPayloadBid,
+    pub sync_aggregate: SyncAggregate,
+    pub nodes: BodyNodes,
+}
+
 /// The nodes of a body's Merkle tree that prove its bid and its sync aggregate.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct BodyNodes {
-    bid_signature_root: Root,
-    signed_bid_root: Root,
-    sync_aggregate_root: Root,
-    randao_and_graffiti_root: Root,
-    operations_root: Root,
+    pub(super) bid_signature_root: Root,
+    pub(super) signed_bid_root: Root,
+    pub(super) sync_aggregate_root: Root,
+    pub(super) randao_and_graffiti_root: Root,
+    pub(super) operations_root: Root,
 }
 
 impl BodyNodes {
@@ -137,20 +147,41 @@ pub(super) fn hash_operations(batch: &RowBatch) -> Vec<Root> {
     }))
 }
 
-/// Returns the same root for one decoded `body`.
-pub(super) fn hash_body_operations(body: &BeaconBlockBody) -> Root {
-    let votes_root = hash_pair(body.attestations.tree_hash_root(), body.compute_last_leaf());
-    hash_pair(hash_slashings(body), votes_root)
-}
-
-/// Returns the header and body nodes of each of `blocks`, whose operations have `operations_roots`.
-pub(super) fn hash_bodies(
+/// Returns the outline of each of `blocks`, whose operations have `operations_roots`.
+pub(super) fn build_outlines(
     blocks: &[SignedBeaconBlock],
     operations_roots: &[Root],
-) -> Vec<(BeaconBlockHeader, BodyNodes)> {
+) -> Vec<BlockOutline> {
     let bodies = || blocks.iter().map(|block| &block.message.body);
-    let bids = merkleize_containers(blocks.iter().map(|block| {
-        let bid = block.message.get_bid();
+    let bid_signatures =
+        hash_signatures(bodies().map(|body| &body.signed_execution_payload_bid.signature));
+    let randao_reveals = hash_signatures(bodies().map(|body| &body.randao_reveal));
+    let randao_and_graffiti = merkleize_containers(
+        bodies().zip(randao_reveals).map(|(body, root)| [root, body.graffiti]),
+    );
+    let build_outline = |(index, block): (usize, &SignedBeaconBlock)| BlockOutline {
+        header: BeaconBlockHeader {
+            slot: block.message.slot,
+            proposer_index: block.message.proposer_index,
+            parent_root: block.message.parent_root,
+            state_root: block.message.state_root,
+            body_root: Root::ZERO,
+        },
+        bid: *block.message.get_bid(),
+        sync_aggregate: block.message.body.sync_aggregate.clone(),
+        nodes: BodyNodes {
+            bid_signature_root: bid_signatures[index],
+            randao_and_graffiti_root: randao_and_graffiti[index],
+            operations_root: operations_roots[index],
+            ..BodyNodes::default()
+        },
+    };
+    hash_outlines(blocks.iter().enumerate().map(build_outline).collect())
+}
+
+/// Computes the `signed_bid_root`, `sync_aggregate_root` and `body_root` of each of `outlines`.
+pub(super) fn hash_outlines(mut outlines: Vec<BlockOutline>) -> Vec<BlockOutline> {
+    let bids = merkleize_containers(outlines.iter().map(|BlockOutline { bid, .. }| {
         [
             bid.parent_block_root,
             bid.parent_payload_hash,
@@ -160,39 +191,27 @@ pub(super) fn hash_bodies(
             pack_u64(bid.value),
         ]
     }));
-    let bid_signatures =
-        hash_signatures(bodies().map(|body| &body.signed_execution_payload_bid.signature));
-    let signed_bids = hash_pairs(&bids, &bid_signatures);
-    let sync_aggregates = hash_pairs(
-        &hash_seat_bits(bodies().map(|body| &body.sync_aggregate.sync_committee_bits)),
-        &hash_signatures(bodies().map(|body| &body.sync_aggregate.sync_committee_signature)),
-    );
-    let randao_reveals = hash_signatures(bodies().map(|body| &body.randao_reveal));
-    let randao_and_graffiti = merkleize_containers(
-        bodies().zip(randao_reveals).map(|(body, root)| [root, body.graffiti]),
-    );
-    let fixed_halves =
-        hash_pairs(&hash_pairs(&signed_bids, &sync_aggregates), &randao_and_graffiti);
-    let body_roots = hash_pairs(&fixed_halves, operations_roots);
-    let build_result = |(index, body_root): (usize, Root)| {
-        let block = &blocks[index].message;
-        let header = BeaconBlockHeader {
-            slot: block.slot,
-            proposer_index: block.proposer_index,
-            parent_root: block.parent_root,
-            state_root: block.state_root,
-            body_root,
-        };
-        let nodes = BodyNodes {
-            bid_signature_root: bid_signatures[index],
-            signed_bid_root: signed_bids[index],
-            sync_aggregate_root: sync_aggregates[index],
-            randao_and_graffiti_root: randao_and_graffiti[index],
-            operations_root: operations_roots[index],
-        };
-        (header, nodes)
+    let hash_with_node = |left: &[Root], get_node: fn(&BodyNodes) -> Root| {
+        merkleize_containers(
+            left.iter().zip(&outlines).map(|(root, it)| [*root, get_node(&it.nodes)]),
+        )
     };
-    body_roots.into_iter().enumerate().map(build_result).collect()
+    let signed_bids = hash_with_node(&bids, |nodes| nodes.bid_signature_root);
+    let aggregates = || outlines.iter().map(|outline| &outline.sync_aggregate);
+    let sync_aggregates = hash_pairs(
+        &hash_seat_bits(aggregates().map(|aggregate| &aggregate.sync_committee_bits)),
+        &hash_signatures(aggregates().map(|aggregate| &aggregate.sync_committee_signature)),
+    );
+    let fixed_halves = hash_with_node(&hash_pairs(&signed_bids, &sync_aggregates), |nodes| {
+        nodes.randao_and_graffiti_root
+    });
+    let body_roots = hash_with_node(&fixed_halves, |nodes| nodes.operations_root);
+    for (index, outline) in outlines.iter_mut().enumerate() {
+        outline.header.body_root = body_roots[index];
+        outline.nodes.signed_bid_root = signed_bids[index];
+        outline.nodes.sync_aggregate_root = sync_aggregates[index];
+    }
+    outlines
 }
 
 pub(super) fn hash_headers<'a>(headers: impl Iterator<Item = &'a BeaconBlockHeader>) -> Vec<Root> {

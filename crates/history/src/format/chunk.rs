@@ -8,8 +8,7 @@ use cassowary_types::constants::{
     MAX_PERIOD_COUNT, SLOTS_PER_CHUNK, SLOTS_PER_EPOCH, SLOTS_PER_PERIOD,
 };
 use cassowary_types::{
-    BeaconBlockHeader, BlockRecord, Encode, FieldRoots, Period, Root, SignedBeaconBlock, Slot,
-    TreeHash,
+    BeaconBlockHeader, Encode, FieldRoots, Period, Root, SignedBeaconBlock, Slot, TreeHash,
 };
 
 use super::codec::Input;
@@ -17,6 +16,9 @@ use super::row::{RowBatch, RowContext};
 use super::{SlotSet, VerifyError, get_checked, require};
 
 pub const CHUNK_FORMAT_VERSION: u8 = 2;
+/// Set in the version byte of a chunk that starts at a block, as that of a node's join does. The block's
+/// parent root replaces the preceding header. Such a chunk is stored, and never sent.
+const STARTS_AT_BLOCK_FLAG: u8 = 0x80;
 pub const CHUNKS_PER_PERIOD: u64 = SLOTS_PER_PERIOD / SLOTS_PER_CHUNK;
 /// Depth of the tree of a chunk's block roots.
 pub const CHUNK_DEPTH: usize = SLOTS_PER_CHUNK.ilog2() as usize;
@@ -102,7 +104,7 @@ pub fn write_roots(output: &mut Vec<u8>, roots: &[Root]) {
 #[derive(Clone, Debug)]
 pub struct ChunkLayout {
     pub request: ChunkRequest,
-    /// The last block before the chunk. Chunk 0 has none.
+    /// The last block before the chunk. Chunk 0 has none, nor has one that starts at a block.
     pub preceding_header: Option<BeaconBlockHeader>,
     /// By row.
     pub slots: Vec<Slot>,
@@ -118,33 +120,64 @@ impl ChunkLayout {
 
     pub(super) fn read(request: ChunkRequest, input: &mut Input) -> Result<Self, VerifyError> {
         require(request.is_well_formed(), "the request is malformed")?;
-        require(input.read_array()? == [CHUNK_FORMAT_VERSION], "the format version is unknown")?;
+        let [version] = input.read_array()?;
+        require(
+            version & !STARTS_AT_BLOCK_FLAG == CHUNK_FORMAT_VERSION,
+            "the format version is unknown",
+        )?;
+        let starts_at_block = version & STARTS_AT_BLOCK_FLAG != 0;
         let slots: Vec<Slot> = input.read_ssz::<SlotSet>()?.iter_slots(request.index).collect();
         require(
             slots.iter().all(|slot| request.get_slots().contains(slot)),
             "a block is outside the requested slots",
         )?;
         let preceding_header: Option<BeaconBlockHeader> =
-            (request.index > 0).then(|| input.read_ssz()).transpose()?;
-        match preceding_header {
-            // Without this check, omitting the first block would give the same 256 roots.
-            Some(header) => require(
-                header.slot < request.get_slots().start,
-                "the preceding header is not before the chunk",
-            )?,
-            None => require(slots.first() == Some(&0), "the genesis block is missing")?,
-        }
-        let mut roots = vec![preceding_header.map_or(Root::ZERO, |header| header.tree_hash_root())];
+            (request.index > 0 && !starts_at_block).then(|| input.read_ssz()).transpose()?;
+        let parent_root = match preceding_header {
+            Some(header) => {
+                // Without this check, omitting the first block would give the same 256 roots.
+                let is_before = header.slot < request.get_slots().start;
+                require(is_before, "the preceding header is not before the chunk")?;
+                header.tree_hash_root()
+            }
+            None if starts_at_block => {
+                let root = input.read_root()?;
+                require(!root.is_zero() && !slots.is_empty(), "the first block has no parent")?;
+                root
+            }
+            None => {
+                require(slots.first() == Some(&0), "the genesis block is missing")?;
+                Root::ZERO
+            }
+        };
+        let mut roots = vec![parent_root];
         let root_bytes = input.read_bytes(slots.len().saturating_mul(size_of::<Root>()))?;
         roots.extend(root_bytes.as_chunks().0.iter().map(Root::from));
         Ok(Self { request, preceding_header, slots, roots })
     }
 
     pub(super) fn write(&self, output: &mut Vec<u8>) {
-        output.push(CHUNK_FORMAT_VERSION);
+        output.push(CHUNK_FORMAT_VERSION | if self.has_start() { 0 } else { STARTS_AT_BLOCK_FLAG });
         self.slots.iter().copied().collect::<SlotSet>().ssz_append(output);
         self.preceding_header.iter().for_each(|header| header.ssz_append(output));
-        write_roots(output, self.roots.get(1..).unwrap_or_default());
+        write_roots(output, self.roots.get(self.has_start().into()..).unwrap_or_default());
+    }
+
+    /// Returns false if the chunk starts at a block other than genesis, and lacks what precedes it.
+    pub fn has_start(&self) -> bool {
+        self.preceding_header.is_some() || self.roots.first().is_none_or(|root| root.is_zero())
+    }
+
+    /// Returns the slots whose blocks the chunk has.
+    pub fn get_covered_slots(&self) -> Range<Slot> {
+        let slots = self.request.get_slots();
+        let first_block_slot = self.slots.first().filter(|_| !self.has_start());
+        first_block_slot.copied().unwrap_or(slots.start)..slots.end
+    }
+
+    /// Returns the root of the last block at or before `slot`, which is covered or directly precedes that.
+    pub fn get_root_at(&self, slot: Slot) -> Root {
+        self.roots.get(self.get_position(slot)).copied().unwrap_or_default()
     }
 
     /// Returns the position of the last block at or before `slot`.
@@ -157,14 +190,14 @@ impl ChunkLayout {
         self.slots.binary_search(&slot).ok()
     }
 
-    /// Returns one root a slot, as in a state's `block_roots`.
+    /// Returns one root for each covered slot, as in a state's `block_roots`.
     pub fn get_slot_roots(&self) -> Vec<Root> {
         let mut position = 0_usize;
         let get_root = |slot| {
             position = position.saturating_add((self.slots.get(position) == Some(&slot)).into());
             self.roots.get(position).copied().unwrap_or_default()
         };
-        self.request.get_slots().map(get_root).collect()
+        self.get_covered_slots().map(get_root).collect()
     }
 
     /// Returns the position of each distinct checkpoint block, in the order of the field roots.
@@ -172,6 +205,7 @@ impl ChunkLayout {
         let mut positions: Vec<_> =
             self.request.iter_epoch_slots().map(|slot| self.get_position(slot)).collect();
         positions.dedup();
+        positions.retain(|position| *position > 0 || self.has_start());
         positions
     }
 
@@ -225,7 +259,7 @@ impl ChunkLayout {
 /// The unverified contents of a chunk response.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ChunkContents {
-    /// The last block before the chunk. Chunk 0 has none.
+    /// The last block before the chunk. Chunk 0 has none, nor has one that starts at a block.
     pub preceding_header: Option<BeaconBlockHeader>,
     pub blocks: Vec<Arc<SignedBeaconBlock>>,
     /// One entry for each distinct checkpoint block, in slot order.
@@ -256,34 +290,57 @@ impl ChunkContents {
         })
     }
 
-    /// Extends a prefix of a chunk, or the default value, to the slots of `request`. `records`
-    /// starts with the last block of the prefix, the last block before the chunk, or genesis.
-    pub fn extend(&mut self, request: ChunkRequest, records: &[BlockRecord]) {
-        let slots = request.get_slots();
-        for (index, record) in records.iter().enumerate() {
-            let block = &record.block.message;
-            if block.slot < slots.start {
-                self.preceding_header = Some(block.compute_header());
-            } else if self.blocks.last().is_none_or(|last| last.message.slot < block.slot) {
-                self.blocks.push(record.block.clone());
+    /// Returns the chunk of `request` with the consecutive `records`. It starts at the first of them, unless
+    /// that is genesis or precedes the chunk.
+    pub fn from_records<'a>(
+        request: ChunkRequest,
+        records: impl Iterator<Item = (&'a Arc<SignedBeaconBlock>, &'a FieldRoots)>,
+    ) -> Self {
+        let (slots, mut contents, mut records) =
+            (request.get_slots(), Self::default(), records.peekable());
+        while let Some((block, field_roots)) = records.next() {
+            let slot = block.message.slot;
+            if slot < slots.start {
+                contents.preceding_header = Some(block.message.compute_header());
+            } else {
+                contents.blocks.push(block.clone());
             }
-            let child_slot = records
-                .get(index.saturating_add(1))
-                .map_or(slots.end, |child| child.block.message.slot);
-            let is_checkpoint =
-                request.iter_epoch_slots().any(|slot| (block.slot..child_slot).contains(&slot));
-            if is_checkpoint && self.checkpoint_field_roots.last() != Some(&record.field_roots) {
-                self.checkpoint_field_roots.push(record.field_roots);
+            let child_slot = records.peek().map_or(slots.end, |(child, _)| child.message.slot);
+            if request.iter_epoch_slots().any(|it| (slot..child_slot).contains(&it)) {
+                contents.checkpoint_field_roots.push(*field_roots);
             }
         }
+        contents
+    }
+
+    /// Returns the union of two `parts` of one chunk, or `None` if slots lie between them or they are
+    /// of different chains.
+    pub fn join(parts: [(ChunkRequest, Self); 2]) -> Option<(ChunkRequest, Self)> {
+        let mut parts =
+            parts.map(|(request, contents)| (contents.compute_layout(request), contents));
+        parts.sort_by_key(|(layout, _)| (layout.get_covered_slots().start, !layout.has_start()));
+        let [(layout, mut contents), (later_layout, later)] = parts;
+        let (slots, later_slots) = (layout.get_covered_slots(), later_layout.get_covered_slots());
+        let common_slot = slots.end.min(later_slots.end).checked_sub(1)?;
+        if later_slots.start > slots.end
+            || layout.get_root_at(common_slot) != later_layout.get_root_at(common_slot)
+        {
+            return None;
+        }
+        contents.blocks.extend(later.blocks.into_iter().filter(|it| it.message.slot >= slots.end));
+        for field_roots in later.checkpoint_field_roots {
+            if !contents.checkpoint_field_roots.contains(&field_roots) {
+                contents.checkpoint_field_roots.push(field_roots);
+            }
+        }
+        Some((layout.request.max(later_layout.request), contents))
     }
 
     /// Returns the layout for `request`. Only the last block is hashed; children name the others.
     pub fn compute_layout(&self, request: ChunkRequest) -> ChunkLayout {
         let blocks = self.blocks.iter().map(|block| &block.message);
-        let mut roots =
-            vec![self.preceding_header.map_or(Root::ZERO, |header| header.tree_hash_root())];
-        roots.extend(blocks.clone().skip(1).map(|block| block.parent_root));
+        let mut roots = Vec::from_iter(self.preceding_header.map(|header| header.tree_hash_root()));
+        roots.extend(blocks.clone().skip(roots.len()).map(|block| block.parent_root));
         roots.extend(blocks.clone().next_back().map(TreeHash::tree_hash_root));
         let slots = blocks.map(|block| block.slot).collect();
         ChunkLayout { request, preceding_header: self.preceding_header, slots, roots }

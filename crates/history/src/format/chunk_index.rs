@@ -5,16 +5,16 @@ use std::ops::Range;
 use cassowary_types::constants::SLOTS_PER_CHUNK;
 use cassowary_types::merkle::{MerkleTree, merkleize_batch};
 use cassowary_types::{
-    BeaconBlockHeader, Decode, ExecutionPayloadBid, FieldRoots, Root, SignedBeaconBlock,
-    SignedBeaconBlockHeader, Slot, SyncAggregate,
+    BeaconBlockHeader, Decode, FieldRoots, Root, SignedBeaconBlock, SignedBeaconBlockHeader, Slot,
 };
+use ssz::BYTES_PER_LENGTH_OFFSET;
 
-use super::block_hash::{hash_bodies, hash_body_operations};
+use super::block_hash::{build_outlines, hash_outlines};
 use super::chunk::{FIELD_ROOTS_BYTES, read_roots};
 use super::codec::Input;
 use super::row::{RowBatch, RowContext};
 use super::{
-    BodyNodes, CHUNK_DEPTH, ChunkLayout, ChunkRequest, ROWS_PER_GROUP, VerifyError, require,
+    BlockOutline, CHUNK_DEPTH, ChunkLayout, ChunkRequest, ROWS_PER_GROUP, VerifyError, require,
 };
 
 /// What the verifier learns about each row, stored beside the chunk.
@@ -25,33 +25,11 @@ pub struct RowTable {
     pub(super) operations_roots: Vec<Root>,
 }
 
-/// A block without its operations, with the nodes that prove its other fields.
-#[derive(Clone, Debug)]
-pub struct BlockOutline {
-    pub header: SignedBeaconBlockHeader,
-    pub bid: ExecutionPayloadBid,
-    pub sync_aggregate: SyncAggregate,
-    pub nodes: BodyNodes,
-}
-
-impl BlockOutline {
-    pub fn from_blocks(blocks: Vec<SignedBeaconBlock>) -> Vec<Self> {
-        let roots =
-            Vec::from_iter(blocks.iter().map(|block| hash_body_operations(&block.message.body)));
-        build_outlines(blocks, &roots)
+impl RowTable {
+    /// Returns the length of the SSZ encoding of a table with `row_count` rows.
+    pub fn get_encoded_length(row_count: usize) -> usize {
+        2 * BYTES_PER_LENGTH_OFFSET + (row_count + 1) * size_of::<u32>() + row_count * ROOT_BYTES
     }
-}
-
-fn build_outlines(blocks: Vec<SignedBeaconBlock>, operations_roots: &[Root]) -> Vec<BlockOutline> {
-    let hashed_bodies = hash_bodies(&blocks, operations_roots);
-    let build_outline =
-        |(block, (header, nodes)): (SignedBeaconBlock, (BeaconBlockHeader, _))| BlockOutline {
-            header: SignedBeaconBlockHeader { message: header, signature: block.signature },
-            bid: *block.message.get_bid(),
-            sync_aggregate: block.message.body.sync_aggregate,
-            nodes,
-        };
-    blocks.into_iter().zip(hashed_bodies).map(build_outline).collect()
 }
 
 /// Depth of the subtrees of a chunk's block roots that are hashed again for each proof.
@@ -59,8 +37,8 @@ const SUBTREE_DEPTH: usize = 4;
 const SLOTS_PER_SUBTREE: u64 = 1 << SUBTREE_DEPTH;
 const ROOT_BYTES: usize = size_of::<Root>();
 
-/// Maps rows and checkpoints to byte ranges of a stored chunk, which is its body followed by its
-/// row table, and decodes those ranges. It holds no root of a row, so it takes under 3 KB.
+/// Maps rows and checkpoints to byte ranges of a chunk's stored blocks or records, which are a body
+/// followed by its row table, and decodes those ranges. It holds no root of a row, so it takes under 3 KB.
 #[derive(Debug)]
 pub struct ChunkIndex {
     request: ChunkRequest,
@@ -94,7 +72,7 @@ impl ChunkIndex {
             offsets.len() == row_count + 1 && operations_roots.len() == row_count,
             "the row table belongs to another chunk",
         )?;
-        let upper_tree = request.is_whole().then(|| {
+        let upper_tree = (request.is_whole() && layout.has_start()).then(|| {
             let leaves: Vec<_> = layout.get_slot_roots().iter().map(|root| root.0).collect();
             let subtrees = leaves.chunks(SLOTS_PER_SUBTREE as usize).map(<[_]>::as_flattened);
             MerkleTree::new(&merkleize_batch(subtrees, SUBTREE_DEPTH), CHUNK_DEPTH - SUBTREE_DEPTH)
@@ -116,8 +94,8 @@ impl ChunkIndex {
         self.slot_offsets.len()
     }
 
-    pub fn get_preceding_header(&self) -> BeaconBlockHeader {
-        self.preceding_header.unwrap_or_default()
+    pub fn get_preceding_header(&self) -> Option<BeaconBlockHeader> {
+        self.preceding_header
     }
 
     fn get_slot(&self, slot_offset: u8) -> Slot {
@@ -204,18 +182,19 @@ impl ChunkIndex {
         Ok((get_input(row), payload_hash.unwrap_or_default()))
     }
 
-    /// `bytes` is `get_byte_range(&rows)`, `operations_roots` is `get_operations_roots_range(&rows)`,
-    /// and `parent_roots` has the root of each row's parent.
-    pub fn decode_outlines(
+    /// Returns `read_row` of each of `rows`. `bytes` is `get_byte_range(&rows)`, `operations_roots` is
+    /// `get_operations_roots_range(&rows)`, and `parent_roots` has the root of each row's parent.
+    fn read_rows<T>(
         &self,
         rows: Range<usize>,
-        bytes: &[u8],
-        operations_roots: &[u8],
+        [bytes, operations_roots]: [&[u8]; 2],
         parent_roots: &[Root],
-    ) -> Result<Vec<BlockOutline>, VerifyError> {
+        read_row: impl Fn(RowContext, &mut Input, Root) -> Result<T, VerifyError>,
+    ) -> Result<Vec<T>, VerifyError> {
         let start_offset = self.get_byte_range(&rows).start;
-        let mut blocks = Vec::with_capacity(rows.len());
-        for (row, parent_root) in rows.zip(parent_roots) {
+        let mut values = Vec::with_capacity(rows.len());
+        for ((row, parent_root), root) in rows.zip(parent_roots).zip(decode_roots(operations_roots))
+        {
             let (mut input, previous_payload_hash) = self.seek_row(row, bytes, start_offset)?;
             // The fixed fields refer to no earlier root but the parent's.
             let context = RowContext {
@@ -223,9 +202,36 @@ impl ChunkIndex {
                 earlier_roots: std::slice::from_ref(parent_root),
                 previous_payload_hash,
             };
-            blocks.push(context.read_fixed_fields(&mut input)?);
+            values.push(read_row(context, &mut input, root)?);
         }
-        Ok(build_outlines(blocks, &Vec::from_iter(decode_roots(operations_roots))))
+        Ok(values)
+    }
+
+    /// Decodes `rows` of a chunk's records. The arguments are those of `read_rows`.
+    pub fn decode_outlines(
+        &self,
+        rows: Range<usize>,
+        ranges: [&[u8]; 2],
+        parent_roots: &[Root],
+    ) -> Result<Vec<BlockOutline>, VerifyError> {
+        self.read_rows(rows, ranges, parent_roots, |context, input, root| {
+            context.read_record_row(input, root)
+        })
+        .map(hash_outlines)
+    }
+
+    /// Decodes the headers of `rows` of a chunk's blocks. The arguments are those of `read_rows`.
+    pub fn decode_signed_headers(
+        &self,
+        rows: Range<usize>,
+        ranges: [&[u8]; 2],
+        parent_roots: &[Root],
+    ) -> Result<Vec<SignedBeaconBlockHeader>, VerifyError> {
+        self.read_rows(rows, ranges, parent_roots, |context, input, root| {
+            let block = context.read_fixed_fields(input)?;
+            let message = build_outlines(std::slice::from_ref(&block), &[root])[0].header;
+            Ok(SignedBeaconBlockHeader { message, signature: block.signature })
+        })
     }
 
     /// Returns the rows that are needed to decode the blocks of `rows`, which lie in one group.

@@ -13,6 +13,7 @@ mod codec;
 mod limits;
 mod payload;
 mod period;
+mod records;
 mod row;
 mod slot_set;
 #[cfg(test)]
@@ -21,10 +22,10 @@ mod tests;
 use std::slice::SliceIndex;
 
 pub use anchor::{AnchorData, HistoryAnchor};
-pub use block_hash::BodyNodes;
+pub use block_hash::{BlockOutline, BodyNodes};
 pub use cassowary_types::get_root_prefix;
 pub use chunk::*;
-pub use chunk_index::{BlockOutline, ChunkIndex, RowTable};
+pub use chunk_index::{ChunkIndex, RowTable};
 pub use chunk_verifier::{ChunkSummary, VerifiedChunk};
 pub use limits::*;
 pub use payload::*;

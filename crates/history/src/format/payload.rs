@@ -56,20 +56,24 @@ impl PayloadCommitments {
     pub fn new<'a>(blocks: impl Iterator<Item = (Root, &'a BlockOutline)>) -> Self {
         let build_commitment = |(block_root, outline): (Root, &BlockOutline)| Commitment {
             block_root,
-            proposer_index: outline.header.message.proposer_index,
+            proposer_index: outline.header.proposer_index,
             bid: outline.bid,
         };
         Self(blocks.map(build_commitment).collect())
+    }
+
+    pub fn append(&mut self, later: Self) {
+        self.0.extend(later.0);
     }
 }
 
 /// Payloads that passed every check. Only `HistoryAnchor::verify_payloads` constructs them.
 #[derive(Clone, Debug)]
-pub struct VerifiedPayloads(Vec<(Slot, Bytes)>);
+pub struct VerifiedPayloads(Vec<(Slot, Root, Bytes)>);
 
 impl VerifiedPayloads {
-    /// Returns the slot and SSZ encoding of each envelope, in slot order and all of one chunk.
-    pub fn get_envelopes(&self) -> &[(Slot, Bytes)] {
+    /// Returns the slot, block root and SSZ encoding of each envelope, in slot order and all of one chunk.
+    pub fn get_envelopes(&self) -> &[(Slot, Root, Bytes)] {
         &self.0
     }
 }
@@ -99,7 +103,7 @@ impl HistoryAnchor {
                     }),
                     "an envelope does not match its block's bid and builder",
                 )?;
-                Ok((bid.slot, remaining_bytes.split_to(envelope.ssz_bytes_len())))
+                Ok((bid.slot, *block_root, remaining_bytes.split_to(envelope.ssz_bytes_len())))
             };
         envelopes
             .iter()

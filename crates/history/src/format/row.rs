@@ -112,18 +112,18 @@ fn build_list<T, Limit: Unsigned>(items: Vec<T>) -> Result<VariableList<T, Limit
     VariableList::new(items).map_err(|_| VerifyError::Invalid("a list exceeds its limit"))
 }
 
-fn write_seat_bits(output: &mut Vec<u8>, bits: &SeatBits) {
+pub(super) fn write_seat_bits(output: &mut Vec<u8>, bits: &SeatBits) {
     write_bitfield(output, bits.as_slice(), bits.len());
 }
 
-fn read_seat_bits(input: &mut Input) -> Result<SeatBits, VerifyError> {
+pub(super) fn read_seat_bits(input: &mut Input) -> Result<SeatBits, VerifyError> {
     let mut words = [Word::default(); 8];
     input.read_bitfield(&mut words, SeatBits::capacity())?;
     Ok(SeatBits::from_ssz_bytes(words.as_flattened())?)
 }
 
 /// Writes `root` as its distance from the end of `known_roots`, or as zero and a literal.
-fn write_root(output: &mut Vec<u8>, root: Root, known_roots: &[Root]) {
+pub(super) fn write_root(output: &mut Vec<u8>, root: Root, known_roots: &[Root]) {
     let distance = known_roots.iter().rev().position(|known_root| *known_root == root);
     write_varint(output, distance.map_or(0, |distance| (distance as u64).saturating_add(1)));
     if distance.is_none() {
@@ -131,7 +131,7 @@ fn write_root(output: &mut Vec<u8>, root: Root, known_roots: &[Root]) {
     }
 }
 
-fn read_root(input: &mut Input, known_roots: &[Root]) -> Result<Root, VerifyError> {
+pub(super) fn read_root(input: &mut Input, known_roots: &[Root]) -> Result<Root, VerifyError> {
     let distance = input.read_count(known_roots.len())?;
     if let Some(root) = known_roots.get(known_roots.len().wrapping_sub(distance)) {
         return Ok(*root);
@@ -142,7 +142,7 @@ fn read_root(input: &mut Input, known_roots: &[Root]) -> Result<Root, VerifyErro
 }
 
 impl RowContext<'_> {
-    fn get_parent_root(&self) -> Root {
+    pub fn get_parent_root(&self) -> Root {
         self.earlier_roots.last().copied().unwrap_or_default()
     }
 

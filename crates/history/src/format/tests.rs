@@ -7,7 +7,7 @@ use cassowary_types::constants::{MAX_VALIDATOR_COUNT, SLOTS_PER_CHUNK};
 use cassowary_types::hash::hash_parts;
 use cassowary_types::*;
 
-use super::block_hash::{hash_bodies, hash_operations};
+use super::block_hash::{build_outlines, hash_operations};
 use super::codec::Input;
 use super::row::RowBatch;
 use super::*;
@@ -134,10 +134,10 @@ fn check_round_trip(contents: &ChunkContents) -> usize {
     layout.read_field_roots(&mut input).unwrap();
     let rows = layout.iter_groups().next().unwrap();
     layout.read_group(rows, &mut input, &mut Root::default(), &mut batch, drop).unwrap();
-    for ((header, _), block) in
-        hash_bodies(&batch.blocks, &hash_operations(&batch)).iter().zip(&contents.blocks)
+    for (outline, block) in
+        build_outlines(&batch.blocks, &hash_operations(&batch)).iter().zip(&contents.blocks)
     {
-        assert_eq!(*header, block.message.compute_header());
+        assert_eq!(outline.header, block.message.compute_header());
     }
     response.len()
 }

@@ -13,7 +13,7 @@ use cassowary_types::Slot;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 
-use super::{CheckpointRequest, HistoryDriverOptions};
+use super::{CheckpointRequest, Download, HistoryDriverOptions};
 use crate::priority::{BACKGROUND_NICENESS, create_priority_hook};
 
 const WORKER_IDLE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -115,7 +115,12 @@ async fn run_service(
             Some(request) = channels.checkpoint_requests.recv() => {
                 checkpoint_reply = Some(request.reply);
                 let now = start_time.elapsed();
-                service.download_checkpoint(request.checkpoint, request.registry, now);
+                match request.download {
+                    Download::Checkpoint(checkpoint, registry) => {
+                        service.download_checkpoint(checkpoint, registry, now)
+                    }
+                    Download::Link(anchor) => service.download_link(anchor, now),
+                }
             }
             () = tokio::time::sleep_until(deadline.unwrap_or(start_time).into()),
                 if deadline.is_some() => {}

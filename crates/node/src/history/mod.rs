@@ -41,9 +41,13 @@ impl Default for HistoryDriverOptions {
     }
 }
 
+enum Download {
+    Checkpoint(Checkpoint, Option<Arc<Registry>>),
+    Link(Anchor),
+}
+
 struct CheckpointRequest {
-    checkpoint: Checkpoint,
-    registry: Option<Arc<Registry>>,
+    download: Download,
     reply: oneshot::Sender<Result<Anchor, CheckpointError>>,
 }
 
@@ -105,9 +109,19 @@ impl HistoryHandle {
         checkpoint: Checkpoint,
         registry: Option<Arc<Registry>>,
     ) -> Result<Anchor, CheckpointError> {
+        self.run_download(Download::Checkpoint(checkpoint, registry)).await
+    }
+
+    /// Returns `anchor`, which has not come from peers, once they have delivered its link to the stored
+    /// history or have failed to.
+    pub async fn download_link(&self, anchor: Anchor) -> Result<Anchor, CheckpointError> {
+        self.run_download(Download::Link(anchor)).await
+    }
+
+    async fn run_download(&self, download: Download) -> Result<Anchor, CheckpointError> {
         let (reply, receiver) = oneshot::channel();
         // A failed send drops `reply`, which `receiver` reports.
-        _ = self.checkpoint_requests.send(CheckpointRequest { checkpoint, registry, reply }).await;
+        _ = self.checkpoint_requests.send(CheckpointRequest { download, reply }).await;
         receiver.await.unwrap_or(Err(CheckpointError::Cancelled))
     }
 

@@ -23,6 +23,7 @@ use cassowary_types::{Decode, DecodeError, Slot, Timestamp};
 
 use super::coverage::{MissingPayloads, build_availability, list_claims, list_missing};
 use super::jobs::{ItemRequest, Task, VerifiedItem, Written};
+use super::link::LinkDownload;
 use super::outbox::{Outbox, POLL_TIMEOUT, Purpose};
 use super::progress::{DownloadMeter, HistoryProgress};
 
@@ -37,6 +38,8 @@ pub(super) struct Backfill {
     /// The anchor of the store, from the first write job on.
     anchor: Option<Arc<HistoryAnchor>>,
     unarchived: Option<Anchor>,
+    /// While it is set, `anchor` is that of its checkpoint, and its chunk is the only missing item.
+    link: Option<LinkDownload>,
     unwritten: Vec<(Ticket, VerifiedItem)>,
     is_writing: bool,
     missing_payloads: MissingPayloads,
@@ -60,6 +63,7 @@ impl Backfill {
             reader,
             anchor: None,
             unarchived: None,
+            link: None,
             unwritten: Vec::new(),
             is_writing: false,
             missing_payloads: MissingPayloads::new(),
@@ -85,6 +89,20 @@ impl Backfill {
     pub fn set_finalized(&mut self, anchor: Anchor) {
         self.unarchived = Some(anchor);
         self.progress.is_complete = false;
+    }
+
+    pub fn start_link(&mut self, link: LinkDownload, anchor: HistoryAnchor, now: Timestamp) {
+        (self.link, self.anchor) = (Some(link), Some(Arc::new(anchor)));
+        (self.coverage_version, self.next_refresh_time) = (None, now);
+    }
+
+    /// Returns the download of the link once it has succeeded or timed out.
+    pub fn take_finished_link(&mut self, now: Timestamp) -> Option<LinkDownload> {
+        let has_source = self.scheduler.has_source();
+        let link = self.link.take_if(|link| link.poll_finished(has_source, now))?;
+        self.scheduler.set_missing(Default::default());
+        (self.anchor, self.coverage_version) = (None, None);
+        Some(link)
     }
 
     pub fn prioritize_slot(&mut self, slot: Slot) {
@@ -158,10 +176,20 @@ impl Backfill {
         self.scheduler.handle_failure(request.ticket, failure, now);
     }
 
-    pub fn queue_write(&mut self, ticket: Ticket, item: VerifiedItem) {
+    pub fn queue_write(&mut self, ticket: Ticket, item: VerifiedItem, now: Timestamp) {
         let (kind, element_count) = item.count_elements();
         self.meter.record_elements(kind, element_count);
-        self.unwritten.push((ticket, item));
+        match (&mut self.link, item) {
+            (Some(link), VerifiedItem::Chunk(chunk)) => {
+                link.chunk = Some(chunk);
+                self.scheduler.handle_stored(ticket, now);
+            }
+            // The response to a link's request has arrived after its timeout.
+            _ if self.anchor.is_none() => {
+                self.scheduler.handle_failure(ticket, Failure::Obsolete, now)
+            }
+            (_, item) => self.unwritten.push((ticket, item)),
+        }
     }
 
     pub fn handle_written(&mut self, written: Written, now: Timestamp) {
@@ -190,6 +218,7 @@ impl Backfill {
             .into_iter()
             .chain(self.scheduler.get_deadline())
             .chain(self.meter.get_deadline())
+            .chain(self.link.as_ref().map(LinkDownload::get_deadline))
             .min()
     }
 
@@ -299,7 +328,11 @@ impl Backfill {
         };
         metrics::gauge!("cassowary_history_missing_items").set(missing_count as f64);
         self.missing_payloads = missing_payloads;
-        self.scheduler.set_missing(if is_anchor_current { missing } else { Default::default() });
+        self.scheduler.set_missing(match &self.link {
+            Some(link) => link.list_missing(),
+            None if is_anchor_current => missing,
+            None => Default::default(),
+        });
         self.meter.unverified_payload_slot_count = coverage.count_unverified_payload_slots();
         if let Some(&index) = self.missing_payloads.keys().next_back()
             && self.meter.needs_payload_samples()

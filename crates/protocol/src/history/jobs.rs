@@ -38,6 +38,8 @@ pub struct JobContext {
     pub(crate) reader: HistoryReader,
     pub(super) snapshots: SnapshotStore,
     chain: ChainStore,
+    /// The root of a distant checkpoint, and the chunk that links the stored history to it.
+    pub(super) link: Mutex<Option<(Root, Box<VerifiedChunk>)>>,
 }
 
 pub struct Job(pub(super) Box<Task>);
@@ -53,27 +55,21 @@ pub(super) struct ItemRequest {
     pub anchor: Arc<HistoryAnchor>,
 }
 
-pub(super) struct VerifiedItem {
-    item: Item,
-    contents: VerifiedContents,
+pub(super) enum VerifiedItem {
+    Chunk(Box<VerifiedChunk>),
+    Period(VerifiedPeriod),
+    Payloads(VerifiedPayloads),
 }
 
 impl VerifiedItem {
     /// Returns the kind, and the number of chunks, period records or single payloads.
     pub fn count_elements(&self) -> (ItemKind, usize) {
-        match &self.contents {
-            VerifiedContents::Payloads(payloads) => {
-                (self.item.kind, payloads.get_envelopes().len())
-            }
-            _ => (self.item.kind, 1),
+        match self {
+            Self::Chunk(_) => (ItemKind::Chunk, 1),
+            Self::Period(_) => (ItemKind::Period, 1),
+            Self::Payloads(payloads) => (ItemKind::Payloads, payloads.get_envelopes().len()),
         }
     }
-}
-
-enum VerifiedContents {
-    Chunk(Box<VerifiedChunk>),
-    Period(VerifiedPeriod),
-    Payloads(VerifiedPayloads),
 }
 
 pub(super) enum Read {
@@ -171,12 +167,31 @@ fn convert_to_refusal(error: HistoryError) -> Refusal {
 impl JobContext {
     pub fn new(config: NetworkConfig, stores: HistoryStores) -> Self {
         let HistoryStores { history, snapshots, chain } = stores;
-        Self { config, reader: history.get_reader(), store: history.into(), snapshots, chain }
+        let (reader, link) = (history.get_reader(), Mutex::default());
+        Self { config, reader, store: history.into(), snapshots, chain, link }
     }
 
-    /// Copies to the history the payloads that the chain store would drop in a jump to `anchor`.
-    pub(crate) fn keep_payloads(&self, anchor: &Anchor) -> Result<(), StorageError> {
-        self.store.lock().keep_payloads(&HistoryAnchor::new(anchor, &self.config), &self.chain)
+    fn get_finalized_slot(&self) -> Slot {
+        self.chain.get_finalized_root_at(Slot::MAX).map_or(0, |(slot, _)| slot)
+    }
+
+    /// Returns the chunk that links the stored history to the distant `anchor`, if that needs one.
+    pub(super) fn find_link_chunk(&self, anchor: &HistoryAnchor) -> Option<u64> {
+        self.reader.find_link_chunk(anchor.get_data(), self.get_finalized_slot())
+    }
+
+    /// Stores in the history what the chain store would drop in a jump to `anchor`, and the link to
+    /// `anchor` if one has arrived. Nothing is written if the link shows `anchor` to be on another chain.
+    pub(crate) fn prepare_jump(&self, anchor: &Anchor) -> Result<(), StorageError> {
+        let (mut store, anchor) = (self.store.lock(), HistoryAnchor::new(anchor, &self.config));
+        let data = anchor.get_data();
+        if let Some((_, link)) = self.link.lock().take().filter(|(root, _)| *root == data.root) {
+            store.put_link(data, &link)?;
+        }
+        if !self.chain.has_block(data.root) && !self.chain.has_block(data.header.parent_root) {
+            store.prepare_jump(&anchor, &self.chain, self.get_finalized_slot())?;
+        }
+        store.commit()
     }
 
     fn verify(&self, request: ItemRequest, response: Bytes) -> Outcome {
@@ -191,19 +206,19 @@ impl JobContext {
         };
         let result = match query {
             HistoryQuery::Chunk(request) => {
-                anchor.verify_chunk(request, response).map(Box::new).map(VerifiedContents::Chunk)
+                anchor.verify_chunk(request, response).map(Box::new).map(VerifiedItem::Chunk)
             }
             HistoryQuery::Period(request) => {
-                anchor.verify_period(request, response).map(VerifiedContents::Period)
+                anchor.verify_period(request, response).map(VerifiedItem::Period)
             }
             HistoryQuery::Payloads(request) => (self.reader.get_payload_commitments(&request))
                 .map_err(|_| VerifyError::StaleRequest)
                 .and_then(|commitments| anchor.verify_payloads(&commitments, response))
-                .map(VerifiedContents::Payloads),
+                .map(VerifiedItem::Payloads),
             _ => Err(VerifyError::StaleRequest),
         };
         match result {
-            Ok(contents) => Outcome::Verified { ticket, item: VerifiedItem { item, contents } },
+            Ok(item) => Outcome::Verified { ticket, item },
             Err(VerifyError::StaleRequest) => Outcome::Obsolete { ticket },
             Err(error) => describe_forgery(&error),
         }
@@ -215,36 +230,21 @@ impl JobContext {
         finalized: Option<Anchor>,
     ) -> Result<Written, StorageError> {
         let mut store = self.store.lock();
-        let first_local_slot = self.chain.get_first_finalized_slot().unwrap_or(Slot::MAX);
-        let mut is_continued_locally = false;
         let mut tickets = Vec::with_capacity(items.len());
-        for (ticket, VerifiedItem { item, contents }) in items {
-            match &contents {
-                VerifiedContents::Chunk(chunk) => {
-                    is_continued_locally |= item.get_slots().end >= first_local_slot;
-                    store.put_chunk(chunk)?;
-                }
-                VerifiedContents::Period(period) => store.put_period(period)?,
-                VerifiedContents::Payloads(payloads) => store.put_payloads(payloads)?,
+        for (ticket, item) in items {
+            match &item {
+                VerifiedItem::Chunk(chunk) => store.put_chunk(chunk)?,
+                VerifiedItem::Period(period) => store.put_period(period)?,
+                VerifiedItem::Payloads(payloads) => store.put_payloads(payloads)?,
             }
             tickets.push(ticket);
         }
         if !tickets.is_empty() {
             store.commit()?;
         }
-
-        let anchor_to_archive = match &finalized {
-            Some(anchor) => Some(Arc::new(HistoryAnchor::new(anchor, &self.config))),
-            // A chain store that is older than the history lacks the blocks up to the stored anchor.
-            None => store.get_anchor().cloned().filter(|anchor| {
-                let finalized_slot = self.chain.get_finalized().map(|it| get_start_slot(it.epoch));
-                is_continued_locally && finalized_slot >= Some(anchor.get_slot())
-            }),
-        };
-        if let Some(anchor) = anchor_to_archive {
-            self.chain.prune_archived(store.archive(anchor, &self.chain)?);
-        }
         if let Some(anchor) = &finalized {
+            let history_anchor = Arc::new(HistoryAnchor::new(anchor, &self.config));
+            self.chain.prune_archived(store.archive(history_anchor, &self.chain)?);
             let epoch = anchor.checkpoint.epoch;
             let base_epoch = self.snapshots.find_base_epoch(epoch);
             if !base_epoch.is_some_and(|base_epoch| self.has_replay_blocks(base_epoch, epoch)) {

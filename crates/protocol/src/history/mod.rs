@@ -9,6 +9,7 @@ mod coverage;
 mod deadlines;
 mod header_lookup;
 mod jobs;
+mod link;
 mod older_states;
 mod outbox;
 mod progress;
@@ -22,6 +23,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use cassowary_history::HistoryAnchor;
 use cassowary_history::backfill::limits::DEFAULT_RESPONSE_BYTES;
 use cassowary_history::backfill::{Action, Failure, Item};
 pub use cassowary_history::backfill::{DownloadOrder, SchedulerOptions};
@@ -43,6 +45,7 @@ use self::deadlines::RequestDeadlines;
 use self::header_lookup::HeaderLookups;
 pub use self::jobs::{HistoryStores, Job, JobContext, JobResult};
 use self::jobs::{Outcome, Task};
+use self::link::LinkDownload;
 use self::older_states::find_missing_snapshot;
 pub use self::outbox::Output;
 use self::outbox::{Outbox, POLL_TIMEOUT, Purpose};
@@ -107,6 +110,35 @@ impl HistoryService {
         self.peers.iter().for_each(|peer| download.scheduler.add_peer(*peer, now));
         self.outbox.forget_checkpoint_requests();
         (self.download, self.is_snapshot_download) = (Some(download), false);
+    }
+
+    /// Fetches what links the stored history to the trusted `anchor`, before the node adopts that.
+    /// `Output::Checkpoint` ends it, at once if nothing is needed. A download of a checkpoint includes it.
+    pub fn download_link(&mut self, anchor: Anchor, now: Timestamp) {
+        self.outbox.forget_checkpoint_requests();
+        self.download = None;
+        let history_anchor = HistoryAnchor::new(&anchor, &self.context.config);
+        match self.context.find_link_chunk(&history_anchor) {
+            Some(index) => {
+                tracing::info!(
+                    index,
+                    "fetching the chunk that links the stored history to the checkpoint"
+                );
+                self.backfill.start_link(LinkDownload::new(anchor, index, now), history_anchor, now)
+            }
+            None => self.outbox.push(Output::Checkpoint(Ok(anchor))),
+        }
+    }
+
+    fn poll_link_download(&mut self, now: Timestamp) {
+        let Some(link) = self.backfill.take_finished_link(now) else { return };
+        if link.chunk.is_none() {
+            tracing::warn!(
+                "no peer has delivered the link; the stored slots of its period are not served until one does"
+            );
+        }
+        *self.context.link.lock() = link.chunk.map(|chunk| (link.anchor.checkpoint.root, chunk));
+        self.outbox.push(Output::Checkpoint(Ok(link.anchor)));
     }
 
     /// Reports the anchor that the chain store has durably finalized.
@@ -258,7 +290,7 @@ impl HistoryService {
         now: Timestamp,
     ) -> Result<(), StorageError> {
         match result.0 {
-            Outcome::Verified { ticket, item } => self.backfill.queue_write(ticket, item),
+            Outcome::Verified { ticket, item } => self.backfill.queue_write(ticket, item, now),
             Outcome::Forged { ticket, peer, reason } => {
                 self.backfill.scheduler.handle_invalid(ticket);
                 self.ban_peer(peer, reason);
@@ -287,6 +319,7 @@ impl HistoryService {
         }
         self.add_older_snapshot(now);
         self.poll_checkpoint_download(now);
+        self.poll_link_download(now);
         self.backfill.poll(&mut self.outbox, now);
         self.scrubber.poll(&self.context.reader, &mut self.outbox);
         self.server.poll(self.backfill.get_availability(), &mut self.outbox, now);
@@ -328,14 +361,17 @@ impl HistoryService {
             }
             self.outbox.forget_checkpoint_requests();
             self.download = None;
-            if !self.is_snapshot_download {
-                if let Ok(anchor) = &result {
+            match result {
+                Ok(anchor) if self.is_snapshot_download => {
+                    self.write_snapshot(anchor.checkpoint, ReplayBase::Cached(anchor))
+                }
+                Ok(anchor) => {
                     tracing::info!(checkpoint = %anchor.checkpoint, "downloaded the checkpoint");
                     self.server.states.set_finalized(anchor.clone());
+                    self.download_link(anchor, now);
                 }
-                self.outbox.push(Output::Checkpoint(result));
-            } else if let Ok(anchor) = result {
-                self.write_snapshot(anchor.checkpoint, ReplayBase::Cached(anchor));
+                Err(_) if self.is_snapshot_download => {}
+                Err(error) => self.outbox.push(Output::Checkpoint(Err(error))),
             }
             return;
         }

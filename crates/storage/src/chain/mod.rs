@@ -52,7 +52,7 @@ use self::record_file::{RecordDirectory, RecordKey, RecordKind};
 use self::summary::SUMMARY_PREFIX;
 pub use self::summary::{ChainSummary, SUMMARY_FORMAT_VERSION};
 pub use self::table::{BlockKey, Column, Table};
-use crate::{BlockSource, PayloadReader, StorageError};
+use crate::{BlockSource, PayloadBatch, PayloadReader, StorageError};
 
 /// The body of a block's record.
 #[derive(ssz_derive::Encode, ssz_derive::Decode)]
@@ -425,18 +425,28 @@ impl BlockSource for ChainStore {
         self.get_finalized_root_at(slot).map_or(Ok(None), |(_, root)| self.read_record(root))
     }
 
-    fn get_payload(
+    fn put_payloads(
         &self,
-        record: &BlockRecord,
-    ) -> Result<Option<Arc<SignedExecutionPayloadEnvelope>>, StorageError> {
-        Ok(self.read_payload(record.root)?.map(Arc::new))
-    }
-
-    fn get_payload_at(
-        &self,
-        slot: Slot,
-    ) -> Result<Option<Arc<SignedExecutionPayloadEnvelope>>, StorageError> {
-        let Some((_, root)) = self.get_finalized_root_at(slot) else { return Ok(None) };
-        Ok(self.read_payload(root)?.map(Arc::new))
+        slots: Range<Slot>,
+        batch: &mut PayloadBatch,
+    ) -> Result<(), StorageError> {
+        for (slot, root) in BTreeSet::from_iter(self.iter_payload_keys(slots.clone())) {
+            if let Some(envelope) = ignore_damage(self.read_payload_bytes(root))?.flatten() {
+                batch.put(slot, root, &envelope)?;
+            }
+        }
+        // Only a jump passes the finalized block, and drops the records that wait for their scan.
+        if self.get_finalized_root_at(Slot::MAX).is_some_and(|(slot, _)| slot + 1 < slots.end)
+            && let Some(registry) = ignore_damage(self.load_registry())?
+        {
+            let mut dropped =
+                self.find_dropped_payloads(&registry, |slot, _| slots.contains(&slot))?;
+            for (slot, root) in dropped.list_newest_chain().into_iter().chain(dropped.list_keys()) {
+                if let Some(envelope) = dropped.read_payload(slot, root)? {
+                    batch.put(slot, root, &envelope)?;
+                }
+            }
+        }
+        Ok(())
     }
 }

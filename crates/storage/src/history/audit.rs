@@ -4,20 +4,18 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use cassowary_history::{
-    CHUNKS_PER_PERIOD, ChunkRequest, HistoryAnchor, PayloadCommitments, PeriodRequest, VerifyError,
-    encode_payload_response, write_roots,
+    HistoryAnchor, PayloadCommitments, PeriodRequest, VerifyError, encode_payload_response,
 };
-use cassowary_types::{Encode, Period, Slot};
+use cassowary_types::{Encode, Period, Slot, TreeHash};
 use rayon::prelude::*;
 
-use super::manifest::{ChunkEntry, Item, PeriodEntry};
+use super::keys::{KEYS_FILE, restore_anchor};
+use super::manifest::{Item, Location, Part};
 use super::metadata::Metadata;
+use super::retention::RETENTION_FILE;
 use super::snapshot::Snapshot;
-use super::{
-    HistoryCoverage, HistoryError, HistoryOptions, HistoryStore, PayloadRetention,
-    accept_unavailable,
-};
-use crate::{Disk, StorageError};
+use super::{HistoryCoverage, HistoryError, HistoryOptions, HistoryStore, accept_unavailable};
+use crate::{Disk, PayloadStore, StorageError};
 
 #[derive(Debug)]
 pub struct AuditReport {
@@ -36,7 +34,7 @@ pub struct AuditReport {
 /// Passes every stored item through its verifier, and withdraws those that fail.
 pub fn audit_history(disk: Arc<dyn Disk>) -> Result<AuditReport, StorageError> {
     let mut byte_count = 0;
-    for name in disk.list_files()? {
+    for name in disk.list_files()?.into_iter().filter(|name| name != RETENTION_FILE) {
         byte_count += disk.open_file(&name)?.get_length()?;
     }
     if byte_count == 0 {
@@ -45,24 +43,32 @@ pub fn audit_history(disk: Arc<dyn Disk>) -> Result<AuditReport, StorageError> {
     }
     let create_error =
         || StorageError::Damaged("the directory has no intact history anchor and keys".into());
-    let metadata = Metadata::detect(&*disk)?.ok_or_else(create_error)?;
-    let options = HistoryOptions { history_slots: None, payload_retention: PayloadRetention::All };
-    let mut store = HistoryStore::open(disk.clone(), metadata.genesis_block_root, options)?;
+    let metadata = Metadata::detect(&*disk, KEYS_FILE)?.ok_or_else(create_error)?;
+    let mut store =
+        HistoryStore::open(disk.clone(), metadata.genesis_block_root, HistoryOptions::default())?;
     let reader = store.get_reader();
     let snapshot = reader.0.get_snapshot();
     let coverage = &snapshot.coverage;
     let anchor =
-        metadata.restore_anchor(&*disk, coverage.anchor.clone().ok_or_else(create_error)?)?;
+        restore_anchor(&*disk, metadata, coverage.anchor.clone().ok_or_else(create_error)?)?;
     let auditor = Auditor { anchor, snapshot: &snapshot };
-    let manifests = || (0..).zip(&coverage.manifests);
-    let periods = manifests().filter_map(|(period, manifest)| Some((period, manifest.record?)));
-    let payload_slots = (0..coverage.manifests.len() as u64 * CHUNKS_PER_PERIOD)
-        .flat_map(|index| Vec::from_iter(coverage.get_payloads(index).slots.iter_slots(index)));
+    let periods = (0..).zip(&coverage.manifests).filter_map(|(period, manifest)| {
+        Some((
+            PeriodRequest { period, signature_slot: manifest.signature_slot },
+            manifest.record.get_location()?,
+        ))
+    });
+    let entries = || {
+        coverage.get_chunk_indices().filter_map(|index| Some((index, coverage.get_entry(index)?)))
+    };
+    let parts = entries().flat_map(|(_, entry)| &entry.parts).filter(|part| part.is_intact());
+    let payload_slots = entries().flat_map(|(index, entry)| entry.payload_slots.iter_slots(index));
     let counts = [
-        check_items(periods, |(period, entry)| auditor.check_period(period, entry))?,
-        check_items(coverage.iter_stored_chunks(), |entry| auditor.check_chunk(entry))?,
+        check_items(periods, |(request, location)| auditor.check_period(request, location))?,
+        check_items(parts, |part| auditor.check_part(part))?,
         check_items(payload_slots, |slot| auditor.check_payload(slot))?,
     ];
+    entries().try_for_each(|(index, _)| snapshot.read_chunk_roots(index).map(drop))?;
     store.commit()?;
     let [period_count, chunk_count, payload_count] = counts.map(|(checked_count, _)| checked_count);
     Ok(AuditReport {
@@ -106,49 +112,69 @@ impl Auditor<'_> {
         }
     }
 
-    fn check_chunk(&self, entry: &ChunkEntry) -> Result<bool, HistoryError> {
-        let row_table_range = entry.body_length as usize..entry.location.extent.length as usize;
-        let row_table = self.snapshot.read_chunk_bytes(entry, row_table_range)?;
-        let mut response = self.snapshot.read_chunk_body(entry)?;
-        let branch = self.snapshot.coverage.get_branch(entry.index);
-        let branch = branch.filter(|_| entry.get_request().is_whole());
-        branch.iter().for_each(|branch| write_roots(&mut response, branch));
-        let request = ChunkRequest { has_branch: branch.is_some(), ..entry.get_request() };
-        let result = self.anchor.verify_chunk(request, response.into()).and_then(|chunk| {
-            let is_equal = *chunk.get_summary() == entry.summary
-                && chunk.get_row_table().as_ssz_bytes() == row_table;
-            is_equal
-                .then_some(())
-                .ok_or(VerifyError::Invalid("the stored index is not the chunk's"))
+    fn require_valid(
+        &self,
+        period: Period,
+        location: Location,
+        is_valid: bool,
+    ) -> Result<(), HistoryError> {
+        is_valid
+            .then_some(())
+            .ok_or_else(|| self.snapshot.shared.withdraw(Item::Data { period, location }))
+    }
+
+    fn check_part(&self, part: &Part) -> Result<bool, HistoryError> {
+        let (snapshot, request) = (self.snapshot, part.summary.get_request());
+        let (period, records) = (request.get_period(), snapshot.open_records(part)?);
+        let records_location = part.records.get_location().ok_or(HistoryError::NotYetVerified)?;
+        let record_bytes = snapshot.read_item(period, records_location)?;
+        let Some(location) = part.blocks.get_location() else {
+            let outlines = records.read_outlines(0..records.index.get_row_count())?;
+            let roots = outlines.iter().map(|outline| outline.header.tree_hash_root());
+            let is_valid = roots.eq(records.read_layout()?.roots.into_iter().skip(1));
+            return self.require_valid(period, records_location, is_valid).map(|()| part.is_linked);
+        };
+        let mut body = snapshot.read_item(period, location)?;
+        let row_table = body.split_off(part.get_body_length(location));
+        let chunk = self.anchor.verify_local_chunk(request, body.into()).ok();
+        let chunk = chunk.filter(|chunk| {
+            *chunk.get_summary() == part.summary
+                && chunk.get_row_table().as_ssz_bytes() == row_table
         });
-        self.apply_result(entry.get_item(), result)
+        let is_of_another_chain = !part.is_linked
+            && part.summary.is_whole()
+            && snapshot.coverage.get_branch(request.index).is_some();
+        self.require_valid(period, location, chunk.is_some() && !is_of_another_chain)?;
+        let is_valid = chunk.is_some_and(|chunk| chunk.get_records() == record_bytes);
+        self.require_valid(period, records_location, is_valid).map(|()| part.is_linked)
     }
 
-    fn check_period(&self, period: Period, entry: PeriodEntry) -> Result<bool, HistoryError> {
-        if self.anchor.get_period_request(period).is_none() {
-            return Ok(false);
+    fn check_period(
+        &self,
+        request: PeriodRequest,
+        location: Location,
+    ) -> Result<bool, HistoryError> {
+        let (period, bytes) = (request.period, self.snapshot.read_item(request.period, location)?);
+        match self.anchor.verify_period(request, bytes.into()) {
+            // The start has checked the committee, which is all that such a record has.
+            Err(VerifyError::StaleRequest) if request.signature_slot == 0 => Ok(true),
+            result => self.apply_result(Item::Data { period, location }, result),
         }
-        let bytes = self.snapshot.read_period_bytes(period)?;
-        let request = PeriodRequest { period, signature_slot: entry.signature_slot };
-        self.apply_result(
-            Item::Period(period, entry.location),
-            self.anchor.verify_period(request, bytes.into()),
-        )
     }
 
-    /// Also checks a payload that a rejoin has kept and the chain does not include.
     fn check_payload(&self, slot: Slot) -> Result<bool, HistoryError> {
-        let Some(root) = accept_unavailable(self.snapshot.read_slot_root(slot))? else {
+        let Some(chunk) = accept_unavailable(self.snapshot.open_records_at(slot))? else {
             return Ok(false);
         };
-        let envelope =
-            self.snapshot.read_payload_bytes(&self.snapshot.open_payload_file(slot)?, slot)?;
-        let Some(outline) = accept_unavailable(self.snapshot.read_outline(slot))? else {
-            return Ok(false);
-        };
+        let outline = chunk.read_outline(chunk.get_block_row(slot)?)?;
+        let envelope = self.snapshot.read_payload(slot, PayloadStore::read)?;
+        let root = outline.header.tree_hash_root();
         let commitments = PayloadCommitments::new([(root, &outline)].into_iter());
         let result =
             self.anchor.verify_payloads(&commitments, encode_payload_response(&[envelope]));
+        if result.is_err() {
+            self.snapshot.shared.payloads.retain(slot..slot + 1, |_, other| other != root)?;
+        }
         self.apply_result(Item::Payload(slot), result)
     }
 }

@@ -1,4 +1,4 @@
-//! The unused ranges of the main file, which withdrawn items leave behind.
+//! The unused ranges of a shared data file, which withdrawn and removed items leave behind.
 
 use std::io;
 use std::ops::Range;
@@ -55,5 +55,11 @@ impl FreeSpace {
 
     pub fn get_end_offset(&self) -> u64 {
         self.end_offset
+    }
+
+    /// Returns the unused ranges of `file` to the file system.
+    pub fn release(&self, file: &dyn DiskFile) -> io::Result<()> {
+        let ranges = self.gaps.iter().cloned().chain(Some(self.end_offset..file.get_length()?));
+        ranges.filter(|range| !range.is_empty()).try_for_each(|range| file.punch_hole(range))
     }
 }

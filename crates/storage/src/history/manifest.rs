@@ -1,71 +1,132 @@
-//! The durable record of what is verified: one manifest for each period.
+//! What the store holds and where: one manifest for each period.
 
-use cassowary_history::{CHUNKS_PER_PERIOD, ChunkBranch, ChunkRequest, ChunkSummary, SlotSet};
+use cassowary_history::{CHUNKS_PER_PERIOD, ChunkBranch, ChunkSummary, RowTable, SlotSet};
 use cassowary_types::hash::hash_pair;
-use cassowary_types::{Period, Root, Slot};
+use cassowary_types::{Decode, DecodeError, Encode, Period, Root, Slot};
 
 use super::extent::Extent;
 
-/// The file of everything final. Each other data file holds one item that a newer
-/// anchor replaces: a partial chunk, or the unfinished period's record.
-pub const MAIN_FILE_ID: u64 = 0;
-const CHUNK_COUNT: usize = CHUNKS_PER_PERIOD as usize;
+/// The file of the blocks of whole chunks.
+pub const BLOCKS_FILE_ID: u64 = 0;
+/// The file of the records of whole chunks and of finished periods. Each other data file has what one
+/// commit wrote and a later one replaces: parts of chunks, their roots, and the unfinished period's record.
+pub const RECORDS_FILE_ID: u64 = u64::MAX;
+pub const CHUNK_COUNT: usize = CHUNKS_PER_PERIOD as usize;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ssz_derive::Encode, ssz_derive::Decode)]
 pub struct Location {
     pub file_id: u64,
     pub extent: Extent,
+    /// Names the contents. The checksum of each page covers it.
+    pub tag: u64,
 }
 
-/// Something stored, which can be damaged and withdrawn.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum ItemState {
+    #[default]
+    Absent,
+    Stored(Location),
+    /// It was stored, so it is restored at any age.
+    Damaged,
+}
+
+impl ItemState {
+    pub fn get_location(self) -> Option<Location> {
+        match self {
+            Self::Stored(location) => Some(location),
+            Self::Absent | Self::Damaged => None,
+        }
+    }
+}
+
+/// The encoding is empty, a location, or one zero byte.
+impl Encode for ItemState {
+    fn is_ssz_fixed_len() -> bool {
+        false
+    }
+
+    fn ssz_bytes_len(&self) -> usize {
+        self.get_location().map_or(usize::from(*self == Self::Damaged), |it| it.ssz_bytes_len())
+    }
+
+    fn ssz_append(&self, output: &mut Vec<u8>) {
+        match self {
+            Self::Absent => {}
+            Self::Stored(location) => location.ssz_append(output),
+            Self::Damaged => output.push(0),
+        }
+    }
+}
+
+impl Decode for ItemState {
+    fn is_ssz_fixed_len() -> bool {
+        false
+    }
+
+    fn from_ssz_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
+        match bytes {
+            [] => Ok(Self::Absent),
+            [0] => Ok(Self::Damaged),
+            _ => Location::from_ssz_bytes(bytes).map(Self::Stored),
+        }
+    }
+}
+
+/// Something that a read can find damaged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Item {
-    Chunk(u64, Location),
-    Period(Period, Location),
+    /// The roots, records or blocks of a chunk, or the record of a period.
+    Data {
+        period: Period,
+        location: Location,
+    },
     Payload(Slot),
 }
 
-impl Item {
-    pub fn get_chunk_tag(index: u64) -> u64 {
-        index * 2
-    }
-
-    pub fn get_period_tag(period: Period) -> u64 {
-        period * 2 + 1
-    }
-}
-
-/// The extent of a chunk holds its body, then its row table.
+/// Consecutive slots of one chunk, usually all of them.
 #[derive(Clone, Debug, ssz_derive::Encode, ssz_derive::Decode)]
-pub struct ChunkEntry {
-    pub index: u64,
-    pub location: Location,
-    pub body_length: u32,
+pub struct Part {
     pub summary: ChunkSummary,
+    pub records: ItemState,
+    /// `Absent` once they are removed.
+    pub blocks: ItemState,
+    /// Whether the current anchor proves the part. It is computed at each start.
+    #[ssz(skip_serializing, skip_deserializing)]
+    pub is_linked: bool,
 }
 
-impl ChunkEntry {
-    pub fn get_request(&self) -> ChunkRequest {
-        ChunkRequest { index: self.index, slot_count: self.summary.slot_count, has_branch: false }
+impl Part {
+    pub fn is_intact(&self) -> bool {
+        self.records != ItemState::Damaged && self.blocks != ItemState::Damaged
     }
 
-    pub fn get_item(&self) -> Item {
-        Item::Chunk(self.index, self.location)
+    /// Returns whether answers may come from this part.
+    pub fn is_served(&self) -> bool {
+        self.is_linked && self.is_intact()
+    }
+
+    pub fn has_blocks(&self) -> bool {
+        self.blocks.get_location().is_some()
+    }
+
+    /// Returns the length of the body at `location`, which a row table follows.
+    pub fn get_body_length(&self, location: Location) -> usize {
+        let row_count = self.summary.block_slots.iter_slots(0).count();
+        (location.extent.length as usize).saturating_sub(RowTable::get_encoded_length(row_count))
     }
 }
 
-#[derive(Clone, Copy, Debug, ssz_derive::Encode, ssz_derive::Decode)]
-pub struct PeriodEntry {
-    pub location: Location,
-    pub signature_slot: Slot,
-}
-
-/// The stored payloads of one chunk.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, ssz_derive::Encode, ssz_derive::Decode)]
-pub struct PayloadEntry {
-    pub slots: SlotSet,
-    /// The length that their file needs.
-    pub end_offset: u64,
+#[derive(Clone, Debug, Default, ssz_derive::Encode, ssz_derive::Decode)]
+pub struct ChunkEntry {
+    /// Ordered by first slot. Parts of one chain that touch are joined.
+    pub parts: Vec<Part>,
+    /// The block roots that anchors have shown, with zero for the others, until a part has all 256.
+    pub roots: ItemState,
+    /// Whether this node had blocks of the chunk that no part accounts for.
+    pub has_lost_blocks: bool,
+    /// The blocks whose payloads are stored, and not known to be excluded.
+    pub payload_slots: SlotSet,
+    pub damaged_payload_slots: SlotSet,
 }
 
 /// The known nodes of the tree above a period's chunks, by generalized index; zero is unknown.
@@ -109,23 +170,6 @@ impl PeriodTree {
         Some(self.0[Self::get_leaf_index(chunk_index)]).filter(|root| !root.is_zero())
     }
 
-    /// Inserts `compute_root(index)` for the unknown chunks that the branch of `chunk_index` needs.
-    pub fn complete_branch<E>(
-        &mut self,
-        chunk_index: u64,
-        mut compute_root: impl FnMut(u64) -> Result<Option<Root>, E>,
-    ) -> Result<(), E> {
-        for distance in 1..CHUNKS_PER_PERIOD {
-            let index = chunk_index ^ distance;
-            let leaf_index = Self::get_leaf_index(index);
-            if (0..=distance.ilog2()).all(|height| self.0[leaf_index >> height].is_zero()) {
-                let Some(root) = compute_root(index)? else { break };
-                self.insert(index, root, &[]);
-            }
-        }
-        Ok(())
-    }
-
     pub fn get_branch(&self, chunk_index: u64) -> Option<ChunkBranch> {
         let leaf_index = Self::get_leaf_index(chunk_index);
         let branch: ChunkBranch = std::array::from_fn(|height| self.0[(leaf_index >> height) ^ 1]);
@@ -136,28 +180,41 @@ impl PeriodTree {
 #[derive(Clone, Debug, ssz_derive::Encode, ssz_derive::Decode)]
 pub struct PeriodManifest {
     pub tree: PeriodTree,
-    pub record: Option<PeriodEntry>,
-    /// By `chunk_index % CHUNKS_PER_PERIOD`, like `payloads`.
-    pub chunks: Vec<Option<ChunkEntry>>,
-    pub payloads: Vec<PayloadEntry>,
+    pub record: ItemState,
+    /// Of the update in `record`.
+    pub signature_slot: Slot,
+    /// By `chunk_index % CHUNKS_PER_PERIOD`.
+    pub chunks: Vec<ChunkEntry>,
 }
 
 impl Default for PeriodManifest {
     fn default() -> Self {
         Self {
             tree: PeriodTree::default(),
-            record: None,
-            chunks: vec![None; CHUNK_COUNT],
-            payloads: vec![PayloadEntry::default(); CHUNK_COUNT],
+            record: ItemState::Absent,
+            signature_slot: 0,
+            chunks: vec![ChunkEntry::default(); CHUNK_COUNT],
         }
     }
 }
 
 impl PeriodManifest {
-    /// Yields the stored chunks and the period record, with their locations.
-    pub fn iter_items(&self, period: Period) -> impl Iterator<Item = (Item, Location)> + '_ {
-        let chunks = self.chunks.iter().flatten().map(|entry| (entry.get_item(), entry.location));
-        chunks
-            .chain(self.record.map(|entry| (Item::Period(period, entry.location), entry.location)))
+    pub fn iter_locations(&self) -> impl Iterator<Item = Location> + '_ {
+        let chunk_states = self.chunks.iter().flat_map(|entry| {
+            entry.parts.iter().flat_map(|part| [part.records, part.blocks]).chain([entry.roots])
+        });
+        chunk_states.chain([self.record]).filter_map(ItemState::get_location)
+    }
+
+    pub fn mark_damaged(&mut self, location: Location) {
+        let chunk_states = self.chunks.iter_mut().flat_map(|entry| {
+            let parts = entry.parts.iter_mut();
+            parts.flat_map(|part| [&mut part.records, &mut part.blocks]).chain([&mut entry.roots])
+        });
+        for state in chunk_states.chain([&mut self.record]) {
+            if *state == ItemState::Stored(location) {
+                *state = ItemState::Damaged;
+            }
+        }
     }
 }

@@ -1,75 +1,43 @@
-//! Self-describing records, which hold the manifests, the anchor and the keys.
-//!
-//! A value that changes has two copies, written one after the other, so a torn write leaves one.
-//! A file is truncated before it is rewritten, which frees any unreadable block.
+//! Self-describing records, which hold the manifest, the anchor, the keys and the retention.
 
 use std::sync::Arc;
 
-use cassowary_history::{AnchorData, HistoryAnchor};
-use cassowary_state::Registry;
-use cassowary_types::{Decode, Encode, NetworkConfig, PublicKey, Root};
+use cassowary_history::AnchorData;
+use cassowary_types::{Decode, Encode, Root};
 
+use crate::frame::{FrameHeader, encode_frame};
 use crate::{Disk, DiskFile, StorageError};
 
-pub const HISTORY_FORMAT_VERSION: u32 = 2;
+pub const HISTORY_FORMAT_VERSION: u32 = 3;
+/// The version that `store::migration` converts. Its records have the same header.
+const PREVIOUS_FORMAT_VERSION: u32 = 2;
 pub const COPY_COUNT: usize = 2;
 const STORE_NAME: &str = "the history store";
 const ANCHOR_FILES: [&str; COPY_COUNT] = ["anchor-0", "anchor-1"];
-const KEYS_FILE: &str = "keys";
-/// A `RecordHeader` and its CRC-32.
-const HEADER_BYTES: usize = 56;
 
-#[derive(ssz_derive::Encode, ssz_derive::Decode)]
-struct RecordHeader {
-    format_version: u32,
-    genesis_block_root: Root,
-    sequence: u64,
-    body_length: u32,
-    body_checksum: u32,
-}
+/// Its key is the format version, the genesis block root and a sequence number.
+type Header = FrameHeader<(u32, Root, u64)>;
 
-/// What `history verify` needs besides the anchor.
-#[derive(ssz_derive::Decode)]
-struct StoredKeys {
-    config_json: Vec<u8>,
-    validator_keys: Vec<PublicKey>,
-    builder_keys: Vec<PublicKey>,
-}
-
-/// The newest intact copy of a value.
-pub struct StoredValue<T> {
+pub struct Record {
+    version: u32,
     pub sequence: u64,
-    pub value: T,
-    /// Whether both copies are intact and equal.
+    pub body: Vec<u8>,
+}
+
+impl Record {
+    pub fn get_length(&self) -> u64 {
+        (Header::get_length() + self.body.len()) as u64
+    }
+}
+
+/// The newest intact copy of the anchor.
+pub struct StoredAnchor {
+    pub data: Arc<AnchorData>,
+    pub sequence: u64,
+    /// The last commit to the manifest before it, or `None` in the previous format.
+    pub manifest_sequence: Option<u64>,
     pub is_mirrored: bool,
-    /// Whether the other copy has been written and is not intact.
     pub has_damaged_copy: bool,
-}
-
-/// Returns the header at `offset` if it is intact.
-fn read_header(file: &dyn DiskFile, offset: u64) -> Result<Option<RecordHeader>, StorageError> {
-    let mut bytes = [0; HEADER_BYTES];
-    let is_present = file.try_read_at(offset, &mut bytes)?;
-    let (fields, checksum) = bytes.split_at(HEADER_BYTES - 4);
-    let is_intact = is_present && checksum == crc32fast::hash(fields).to_le_bytes();
-    Ok(RecordHeader::from_ssz_bytes(fields).ok().filter(|_| is_intact))
-}
-
-/// Returns whether `offset` holds a record, intact or not, rather than a hole or the end of `file`.
-pub fn is_record_written(file: &dyn DiskFile, offset: u64) -> Result<bool, StorageError> {
-    let mut header = [0; HEADER_BYTES];
-    let is_blank = file.get_length()? <= offset
-        || file.try_read_at(offset, &mut header)? && header == [0; HEADER_BYTES];
-    Ok(!is_blank)
-}
-
-/// Opens the file `name` only if it exists, so that a refused directory stays unchanged.
-pub fn open_existing(
-    disk: &dyn Disk,
-    name: &str,
-) -> Result<Option<Arc<dyn DiskFile>>, StorageError> {
-    let is_present = disk.list_files()?.iter().any(|listed_name| listed_name == name);
-    Ok(is_present.then(|| disk.open_file(name)).transpose()?)
 }
 
 /// Reads and writes the records of one network.
@@ -79,109 +47,48 @@ pub struct Metadata {
 }
 
 impl Metadata {
-    /// Returns the network that `disk` names, or `None` if it has no intact keys record.
-    pub fn detect(disk: &dyn Disk) -> Result<Option<Self>, StorageError> {
-        let Some(file) = open_existing(disk, KEYS_FILE)? else { return Ok(None) };
-        Ok(read_header(&*file, 0)?
-            .map(|header| Self { genesis_block_root: header.genesis_block_root }))
+    /// Returns the network that the file `name` belongs to, or `None` if it has no intact header.
+    pub fn detect(disk: &dyn Disk, name: &str) -> Result<Option<Self>, StorageError> {
+        let Some(file) = disk.open_existing_file(name)? else { return Ok(None) };
+        Ok(Header::read(&*file, 0)?.map(|header| Self { genesis_block_root: header.key.1 }))
     }
 
     pub fn encode_record(self, sequence: u64, value: &impl Encode) -> Vec<u8> {
-        let mut bytes = Vec::with_capacity(HEADER_BYTES + value.ssz_bytes_len());
-        bytes.resize(HEADER_BYTES, 0);
-        value.ssz_append(&mut bytes);
-        let body = &bytes[HEADER_BYTES..];
-        let header = self.encode_header(sequence, body.len(), crc32fast::hash(body));
-        bytes[..HEADER_BYTES].copy_from_slice(&header);
-        bytes
+        let key = (HISTORY_FORMAT_VERSION, self.genesis_block_root, sequence);
+        encode_frame(key, &value.as_ssz_bytes())
     }
 
-    fn encode_header(self, sequence: u64, body_length: usize, body_checksum: u32) -> Vec<u8> {
-        let mut header = RecordHeader {
-            format_version: HISTORY_FORMAT_VERSION,
-            genesis_block_root: self.genesis_block_root,
-            sequence,
-            body_length: body_length as u32,
-            body_checksum,
-        }
-        .as_ssz_bytes();
-        header.extend(crc32fast::hash(&header).to_le_bytes());
-        header
-    }
-
-    /// Returns the sequence number and body of the record at `offset` if it is intact.
-    fn read_body(
+    /// Returns the record at `offset` if it is intact.
+    pub fn read_record(
         self,
         file: &dyn DiskFile,
         offset: u64,
-    ) -> Result<Option<(u64, Vec<u8>)>, StorageError> {
-        let Some(header) = read_header(file, offset)? else { return Ok(None) };
-        if header.format_version != HISTORY_FORMAT_VERSION {
-            let (found, supported) = (header.format_version, HISTORY_FORMAT_VERSION);
+    ) -> Result<Option<Record>, StorageError> {
+        let Some(header) = Header::read(file, offset)? else { return Ok(None) };
+        let (version, genesis_block_root, sequence) = header.key;
+        if !(PREVIOUS_FORMAT_VERSION..=HISTORY_FORMAT_VERSION).contains(&version) {
+            let (found, supported) = (version, HISTORY_FORMAT_VERSION);
             return Err(StorageError::UnsupportedVersion { name: STORE_NAME, found, supported });
         }
-        if header.genesis_block_root != self.genesis_block_root {
-            let (found, expected) = (header.genesis_block_root, self.genesis_block_root);
+        if genesis_block_root != self.genesis_block_root {
+            let (found, expected) = (genesis_block_root, self.genesis_block_root);
             return Err(StorageError::WrongNetwork { name: STORE_NAME, found, expected });
         }
-        let mut body = vec![0; header.body_length as usize];
-        let is_intact = file.try_read_at(offset + HEADER_BYTES as u64, &mut body)?
-            && crc32fast::hash(&body) == header.body_checksum;
-        Ok(is_intact.then_some((header.sequence, body)))
+        let body = header.read_body(file, offset + Header::get_length() as u64)?;
+        Ok(body.map(|body| Record { version, sequence, body }))
     }
 
-    /// Returns the intact record with the highest sequence number among `copies`.
-    pub fn read_newest<'a, T: Decode>(
-        self,
-        copies: impl IntoIterator<Item = (&'a dyn DiskFile, u64)>,
-    ) -> Result<Option<StoredValue<T>>, StorageError> {
-        let (mut records, mut written_count) = (Vec::new(), 0);
-        for (file, offset) in copies {
-            records.extend(self.read_body(file, offset)?);
-            written_count += usize::from(is_record_written(file, offset)?);
-        }
-        records.sort_by_key(|(sequence, _)| *sequence);
-        let Some((sequence, body)) = records.pop() else { return Ok(None) };
-        Ok(T::from_ssz_bytes(&body).ok().map(|value| StoredValue {
-            sequence,
-            value,
-            is_mirrored: records.iter().any(|(_, other_body)| *other_body == body),
-            has_damaged_copy: records.is_empty() && (sequence > 1 || written_count > 1),
-        }))
-    }
-
-    pub fn read_anchor(
+    /// Returns the value in the file `name`, or `None` if it is absent or damaged.
+    pub fn read_file<T: Decode>(
         self,
         disk: &dyn Disk,
-    ) -> Result<Option<StoredValue<AnchorData>>, StorageError> {
-        self.read_anchor_files(disk, &ANCHOR_FILES)
+        name: &str,
+    ) -> Result<Option<T>, StorageError> {
+        let Some(file) = disk.open_existing_file(name)? else { return Ok(None) };
+        Ok(self.read_record(&*file, 0)?.and_then(|record| T::from_ssz_bytes(&record.body).ok()))
     }
 
-    /// Returns the newest intact anchor in the files `names`.
-    pub fn read_anchor_files(
-        self,
-        disk: &dyn Disk,
-        names: &[&str],
-    ) -> Result<Option<StoredValue<AnchorData>>, StorageError> {
-        let mut files = Vec::new();
-        for name in names {
-            files.extend(open_existing(disk, name)?);
-        }
-        let anchor = self.read_newest(files.iter().map(|file| (&**file, 0)))?;
-        // A killed process may have written the record without syncing it.
-        files.iter().try_for_each(|file| file.sync())?;
-        Ok(anchor)
-    }
-
-    pub fn write_anchor(
-        self,
-        disk: &dyn Disk,
-        sequence: u64,
-        anchor: &AnchorData,
-    ) -> Result<(), StorageError> {
-        self.write_file(disk, ANCHOR_FILES[sequence as usize % 2], sequence, anchor)
-    }
-
+    /// Truncates the file first, which frees any unreadable block.
     pub fn write_file(
         self,
         disk: &dyn Disk,
@@ -195,55 +102,40 @@ impl Metadata {
         Ok(file.sync()?)
     }
 
-    /// Writes the keys of `anchor`, which never change, unless they are stored and intact.
-    pub fn ensure_keys(self, disk: &dyn Disk, anchor: &HistoryAnchor) -> Result<(), StorageError> {
-        let file = disk.open_file(KEYS_FILE)?;
-        if self.read_body(&*file, 0)?.is_none() {
-            self.write_keys(&*file, anchor)?;
+    pub fn read_anchor(self, disk: &dyn Disk) -> Result<Option<StoredAnchor>, StorageError> {
+        let (mut records, mut written_count) = (Vec::new(), 0);
+        for name in ANCHOR_FILES {
+            if let Some(file) = disk.open_existing_file(name)? {
+                records.extend(self.read_record(&*file, 0)?);
+                written_count += usize::from(file.get_length()? > 0);
+                // A killed process may have written the record without syncing it.
+                file.sync()?;
+            }
         }
-        Ok(file.sync()?)
+        records.sort_by_key(|record| record.sequence);
+        let Some(Record { version, sequence, body }) = records.pop() else { return Ok(None) };
+        let value = match version {
+            PREVIOUS_FORMAT_VERSION => AnchorData::from_ssz_bytes(&body).map(|data| (None, data)),
+            _ => Decode::from_ssz_bytes(&body).map(|(sequence, data)| (Some(sequence), data)),
+        };
+        Ok(value.ok().map(|(manifest_sequence, data)| StoredAnchor {
+            data: Arc::new(data),
+            sequence,
+            manifest_sequence,
+            is_mirrored: records.iter().any(|other| other.body == body),
+            has_damaged_copy: records.is_empty() && (sequence > 1 || written_count > 1),
+        }))
     }
 
-    /// Writes the SSZ encoding of a `StoredKeys` in batches, without a copy of all keys.
-    fn write_keys(self, file: &dyn DiskFile, anchor: &HistoryAnchor) -> Result<(), StorageError> {
-        const KEYS_PER_WRITE: usize = 8192;
-        file.set_length(0)?;
-        let config_json = serde_json::to_vec(anchor.get_config()).map_err(std::io::Error::other)?;
-        let registry = anchor.get_registry();
-        let (validator_keys, builder_keys) =
-            (registry.get_validator_keys(), registry.get_builder_keys());
-        let config_start = 3 * size_of::<u32>();
-        let keys_start = config_start + config_json.len();
-        let offsets = [config_start, keys_start, keys_start + validator_keys.len() * 48];
-        let offset_bytes = offsets.map(|offset| (offset as u32).to_le_bytes()).concat();
-        let batches = validator_keys.iter_batches(KEYS_PER_WRITE).chain([builder_keys.to_vec()]);
-        let key_bytes = batches.map(|batch| batch.as_ssz_bytes());
-        let (mut length, mut hasher) = (0, crc32fast::Hasher::new());
-        for bytes in [[offset_bytes, config_json].concat()].into_iter().chain(key_bytes) {
-            file.write_at((HEADER_BYTES + length) as u64, &bytes)?;
-            hasher.update(&bytes);
-            length += bytes.len();
-        }
-        Ok(file.write_at(0, &self.encode_header(0, length, hasher.finalize()))?)
-    }
-
-    /// Returns the anchor with `data` and the stored keys.
-    pub fn restore_anchor(
+    /// Writes the copy that `sequence` selects, so that the one after the newest replaces the other.
+    pub fn write_anchor(
         self,
         disk: &dyn Disk,
-        data: Arc<AnchorData>,
-    ) -> Result<HistoryAnchor, StorageError> {
-        let restore = |StoredValue { value: keys, .. }: StoredValue<StoredKeys>| {
-            let config: NetworkConfig = serde_json::from_slice(&keys.config_json).ok()?;
-            let registry = Registry::from_keys(keys.validator_keys, keys.builder_keys).ok()?;
-            let is_proven = registry.get_root() == config.genesis_validators_root;
-            is_proven.then(|| HistoryAnchor::from_parts(data, Arc::new(registry), config))
-        };
-        let keys = self.read_newest([(&*disk.open_file(KEYS_FILE)?, 0)])?;
-        keys.and_then(restore).ok_or_else(|| {
-            StorageError::Damaged(format!(
-                "the history file {KEYS_FILE} is invalid; the node rewrites it at its next start"
-            ))
-        })
+        sequence: u64,
+        manifest_sequence: u64,
+        anchor: &AnchorData,
+    ) -> Result<(), StorageError> {
+        let name = ANCHOR_FILES[sequence as usize % COPY_COUNT];
+        self.write_file(disk, name, sequence, &(manifest_sequence, anchor))
     }
 }

@@ -3,37 +3,35 @@
 //! One `HistoryStore` writes, and publishes an immutable `HistoryCoverage` after each commit. Any
 //! number of `HistoryReader`s answer from that snapshot and never wait for a write.
 
-mod archive;
 mod audit;
 mod cache;
 mod coverage;
 mod extent;
 mod free_space;
+mod keys;
 mod limits;
-mod lost_items;
 mod manifest;
+mod manifest_log;
 mod metadata;
 mod open_chunk;
-mod payload_file;
+mod policy;
 mod proof;
 mod reader;
-mod retained;
 mod retention;
+mod roots;
 mod scrub;
 mod snapshot;
 mod store;
-mod suffix;
 #[cfg(test)]
 mod tests;
 
-pub use archive::BlockSource;
 pub use audit::{AuditReport, audit_history};
 pub use coverage::HistoryCoverage;
 pub use limits::MAX_RECORD_RANGE_SLOTS;
 pub use metadata::HISTORY_FORMAT_VERSION;
 pub use reader::HistoryReader;
 pub use retention::PayloadRetention;
-pub use store::HistoryStore;
+pub use store::{BlockSource, HistoryStore};
 
 use crate::StorageError;
 

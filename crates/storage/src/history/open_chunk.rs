@@ -1,37 +1,75 @@
-//! Checked reads of the parts of one stored chunk.
+//! Checked reads within the records or the blocks of one stored part.
 
 use std::cell::Cell;
 use std::ops::Range;
 use std::sync::Arc;
 
-use cassowary_history::{BlockOutline, ChunkIndex, ChunkLayout};
+use cassowary_history::{
+    BlockOutline, ChunkIndex, ChunkLayout, MAX_CHUNK_LAYOUT_BYTES, VerifyError,
+};
 use cassowary_types::merkle::MerkleTree;
-use cassowary_types::{BeaconBlockHeader, Root, SignedBeaconBlock, Slot};
+use cassowary_types::{
+    BeaconBlockHeader, FieldRoots, Root, SignedBeaconBlock, SignedBeaconBlockHeader, Slot,
+};
 
 use super::HistoryError;
-use super::manifest::ChunkEntry;
+use super::manifest::{Item, Location, Part};
 use super::snapshot::Snapshot;
 
-/// A stored chunk with its index.
+/// The records or the blocks of a part, with their index.
 pub struct OpenChunk<'a> {
     snapshot: &'a Snapshot<'a>,
-    pub entry: &'a ChunkEntry,
+    pub part: &'a Part,
+    location: Location,
     pub index: Arc<ChunkIndex>,
     /// The subtree of the previous branch, with its slots. The next branch is usually in it too.
     subtree: Cell<Option<(Range<Slot>, MerkleTree)>>,
 }
 
-impl<'a> OpenChunk<'a> {
-    pub fn new(snapshot: &'a Snapshot<'a>, entry: &'a ChunkEntry, index: Arc<ChunkIndex>) -> Self {
-        Self { snapshot, entry, index, subtree: Cell::default() }
+type DecodeRows<T> =
+    fn(&ChunkIndex, Range<usize>, [&[u8]; 2], &[Root]) -> Result<Vec<T>, VerifyError>;
+
+impl Snapshot<'_> {
+    pub fn open_records<'a>(&'a self, part: &'a Part) -> Result<OpenChunk<'a>, HistoryError> {
+        self.open_part(part, part.records.get_location().ok_or(HistoryError::NotYetVerified)?)
     }
 
+    pub fn open_blocks<'a>(&'a self, part: &'a Part) -> Result<OpenChunk<'a>, HistoryError> {
+        self.open_part(part, part.blocks.get_location().ok_or(HistoryError::Pruned)?)
+    }
+
+    fn open_part<'a>(
+        &'a self,
+        part: &'a Part,
+        location: Location,
+    ) -> Result<OpenChunk<'a>, HistoryError> {
+        let (summary, request) = (&part.summary, part.summary.get_request());
+        let cache = match part.records.get_location() == Some(location) {
+            true => &self.shared.record_indices,
+            false => &self.shared.block_indices,
+        };
+        let key = (summary.get_slots(), summary.has_start, summary.last_root);
+        let index = cache.get_or_load(request.index, key, || {
+            let (period, body_length) = (request.get_period(), part.get_body_length(location));
+            let body_start =
+                self.read_range(period, location, 0..body_length.min(MAX_CHUNK_LAYOUT_BYTES))?;
+            let row_table =
+                self.read_range(period, location, body_length..location.extent.length as usize)?;
+            ChunkIndex::decode(request, &body_start, &row_table)
+                .map_err(|_| self.shared.withdraw(Item::Data { period, location }))
+        })?;
+        Ok(OpenChunk { snapshot: self, part, location, index, subtree: Cell::default() })
+    }
+}
+
+impl OpenChunk<'_> {
     pub fn withdraw(&self) -> HistoryError {
-        self.snapshot.shared.withdraw(self.entry.get_item())
+        let period = self.part.summary.get_request().get_period();
+        self.snapshot.shared.withdraw(Item::Data { period, location: self.location })
     }
 
     fn read_bytes(&self, range: Range<usize>) -> Result<Vec<u8>, HistoryError> {
-        self.snapshot.read_chunk_bytes(self.entry, range)
+        self.snapshot.read_range(self.part.summary.get_request().get_period(), self.location, range)
     }
 
     pub fn read_layout(&self) -> Result<ChunkLayout, HistoryError> {
@@ -65,7 +103,11 @@ impl<'a> OpenChunk<'a> {
         Ok(())
     }
 
-    pub fn read_outlines(&self, rows: Range<usize>) -> Result<Vec<BlockOutline>, HistoryError> {
+    fn read_rows<T>(
+        &self,
+        rows: Range<usize>,
+        decode: DecodeRows<T>,
+    ) -> Result<Vec<T>, HistoryError> {
         if rows.is_empty() {
             return Ok(Vec::new());
         }
@@ -73,23 +115,44 @@ impl<'a> OpenChunk<'a> {
         let operations_roots = self.read_bytes(self.index.get_operations_roots_range(&rows))?;
         // The position of a row's parent equals the row.
         let parent_roots = self.read_block_roots(rows.clone())?;
-        let outlines = self.index.decode_outlines(rows, &bytes, &operations_roots, &parent_roots);
-        outlines.map_err(|_| self.withdraw())
+        decode(&self.index, rows, [&bytes, &operations_roots], &parent_roots)
+            .map_err(|_| self.withdraw())
+    }
+
+    /// Reads from records.
+    pub fn read_outlines(&self, rows: Range<usize>) -> Result<Vec<BlockOutline>, HistoryError> {
+        self.read_rows(rows, ChunkIndex::decode_outlines)
     }
 
     pub fn read_outline(&self, row: usize) -> Result<BlockOutline, HistoryError> {
         Ok(self.read_outlines(row..row + 1)?.swap_remove(0))
     }
 
-    /// Returns the header at a position of the chunk's layout.
+    /// Returns the header at a position of the layout, from records.
     pub fn read_header(&self, position: usize) -> Result<BeaconBlockHeader, HistoryError> {
         match position.checked_sub(1) {
-            Some(row) => Ok(self.read_outline(row)?.header.message),
-            None => Ok(self.index.get_preceding_header()),
+            Some(row) => Ok(self.read_outline(row)?.header),
+            None => self.index.get_preceding_header().ok_or(HistoryError::NotYetVerified),
         }
     }
 
-    /// `rows` lie in one group of `layout`.
+    /// Returns the header and post-state field roots of the checkpoint block `root`, from records.
+    pub fn read_checkpoint(
+        &self,
+        root: Root,
+    ) -> Result<Option<(BeaconBlockHeader, FieldRoots)>, HistoryError> {
+        let checkpoint = self.index.find_checkpoint(&self.read_layout()?, root);
+        let Some((position, range)) = checkpoint else { return Ok(None) };
+        let field_roots = ChunkIndex::decode_field_roots(&self.read_bytes(range)?);
+        Ok(Some((self.read_header(position)?, field_roots.map_err(|_| self.withdraw())?)))
+    }
+
+    /// Reads from blocks.
+    pub fn read_signed_header(&self, row: usize) -> Result<SignedBeaconBlockHeader, HistoryError> {
+        Ok(self.read_rows(row..row + 1, ChunkIndex::decode_signed_headers)?.swap_remove(0))
+    }
+
+    /// Reads from blocks. `rows` lie in one group of `layout`.
     pub fn read_blocks(
         &self,
         layout: &ChunkLayout,

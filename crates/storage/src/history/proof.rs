@@ -6,14 +6,14 @@ use std::sync::{Arc, OnceLock};
 use cassowary_history::{BlockOutline, CHUNK_DEPTH, CHUNKS_PER_PERIOD, get_root_prefix};
 use cassowary_light_client::{BlockProof, ChildProof, HistoryRecord, SlotPosition};
 use cassowary_types::constants::{
-    BLOCK_ROOTS_FIELD, CURRENT_SYNC_COMMITTEE_FIELD, HISTORICAL_SUMMARIES_FIELD, SLOTS_PER_CHUNK,
-    SLOTS_PER_PERIOD, STATE_FIELD_COUNT,
+    BLOCK_ROOTS_FIELD, HISTORICAL_SUMMARIES_FIELD, SLOTS_PER_CHUNK, SLOTS_PER_PERIOD,
+    STATE_FIELD_COUNT,
 };
 use cassowary_types::merkle::{MerkleTree, get_zero_root, pack_u64};
-use cassowary_types::{BeaconBlockHeader, PayloadStatus, Root, Slot, TreeHash, get_period};
+use cassowary_types::{BeaconBlockHeader, PayloadStatus, Root, Slot, get_period};
 
 use super::HistoryError::{self, NotYetVerified};
-use super::accept_unavailable;
+use super::coverage::get_chunk_slots;
 use super::open_chunk::OpenChunk;
 use super::snapshot::Snapshot;
 
@@ -21,7 +21,6 @@ use super::snapshot::Snapshot;
 pub struct TrustedState {
     pub header: BeaconBlockHeader,
     pub field_tree: MerkleTree,
-    pub sync_committee_root: Root,
     summaries_tree: MerkleTree,
     block_roots_root: Root,
     /// Built on first use, because it can need chunks that other proofs do not.
@@ -44,7 +43,6 @@ impl Snapshot<'_> {
             Ok(TrustedState {
                 header,
                 field_tree: MerkleTree::new(&field_roots, STATE_FIELD_COUNT.ilog2() as usize),
-                sync_committee_root: field_roots[CURRENT_SYNC_COMMITTEE_FIELD],
                 summaries_tree: self.get_anchor()?.compute_summaries_tree(header.slot),
                 block_roots_root: field_roots[BLOCK_ROOTS_FIELD],
                 block_roots: OnceLock::new(),
@@ -62,25 +60,14 @@ impl Snapshot<'_> {
     /// Returns the block root of each of `slots`, which lie in one chunk.
     fn get_slot_roots(&self, slots: Range<Slot>) -> Result<Vec<Root>, HistoryError> {
         let anchor = self.get_anchor()?;
-        let (start_slot, entry) = (slots.start, self.get_chunk_at(slots.start).ok());
-        let stored_roots = match entry.filter(|_| anchor.get_recent_root(start_slot).is_none()) {
-            Some(entry) => {
-                let end_slot = slots.end.min(entry.get_request().get_slots().end);
-                self.open_chunk(entry)?.read_slot_roots(start_slot..end_slot)?
-            }
-            None => Vec::new(),
-        };
-        let suffix = match anchor.get_recent_root(start_slot) {
-            None if !slots.is_empty() => {
-                accept_unavailable(self.open_suffix(slots.end - 1))?.flatten()
-            }
-            _ => None,
+        let stored_roots = match anchor.get_recent_root(slots.start) {
+            None => self.read_chunk_roots(slots.start / SLOTS_PER_CHUNK)?.0,
+            Some(_) => Vec::new(),
         };
         let get_root = |slot: Slot| {
             (anchor.get_recent_root(slot))
-                .or_else(|| stored_roots.get((slot - start_slot) as usize).copied())
-                .or_else(|| suffix.as_ref()?.get_slot_root(slot))
-                .or_else(|| self.coverage.get_retained_root(slot))
+                .or_else(|| stored_roots.get((slot % SLOTS_PER_CHUNK) as usize).copied())
+                .filter(|root| !root.is_zero())
                 .ok_or_else(|| self.explain_missing_root(slot))
         };
         slots.map(get_root).collect()
@@ -103,24 +90,23 @@ impl Snapshot<'_> {
         let mut chunk_roots = [get_zero_root(CHUNK_DEPTH); CHUNKS_PER_PERIOD as usize];
         chunk_roots[(newest_index % CHUNKS_PER_PERIOD) as usize] = mixed_chunk.get_root();
         for index in newest_index.saturating_sub(CHUNKS_PER_PERIOD - 1)..newest_index {
-            let manifest = self.coverage.get_manifest(index / CHUNKS_PER_PERIOD);
-            let root = manifest.and_then(|manifest| manifest.tree.get_chunk_root(index));
+            let root = self.coverage.get_chunk_root(index);
             chunk_roots[(index % CHUNKS_PER_PERIOD) as usize] =
                 root.ok_or_else(|| self.explain_missing_root(index * SLOTS_PER_CHUNK))?;
         }
         let chunk_roots = MerkleTree::new(&chunk_roots, CHUNKS_PER_PERIOD.ilog2() as usize);
-        // The manifests and the retained anchors can hold roots of another chain.
+        // The stored roots can be of another chain.
         if chunk_roots.get_root() != state.block_roots_root {
             return Err(NotYetVerified);
         }
         Ok(state.block_roots.get_or_init(|| BlockRootsTrees { chunk_roots, mixed_chunk }))
     }
 
-    /// Returns the first `length` nodes of the branch of `slot`, which lies in `chunk` or a suffix.
+    /// Returns the first `length` nodes of the branch of `slot`, which lies in `chunk`.
     fn compute_branch(
         &self,
         state: &TrustedState,
-        chunk: Option<&OpenChunk>,
+        chunk: &OpenChunk,
         slot: Slot,
         position: SlotPosition,
         length: usize,
@@ -133,12 +119,15 @@ impl Snapshot<'_> {
             && ring_index == state.header.slot / SLOTS_PER_CHUNK % CHUNKS_PER_PERIOD
         {
             branch.extend(self.get_block_roots_trees(state)?.mixed_chunk.iter_branch(leaf_index));
-        } else if let Some(chunk) = chunk.filter(|chunk| chunk.entry.get_request().is_whole()) {
+        } else if chunk.part.summary.is_whole() {
             chunk.append_branch(slot, &mut branch)?;
         } else {
-            let roots =
-                self.get_slot_roots(index * SLOTS_PER_CHUNK..(index + 1) * SLOTS_PER_CHUNK)?;
-            branch.extend(MerkleTree::new(&roots, CHUNK_DEPTH).iter_branch(leaf_index));
+            let tree = MerkleTree::new(&self.get_slot_roots(get_chunk_slots(index))?, CHUNK_DEPTH);
+            // The stored roots can be of another chain.
+            if self.coverage.get_chunk_root(index) != Some(tree.get_root()) {
+                return Err(NotYetVerified);
+            }
+            branch.extend(tree.iter_branch(leaf_index));
         }
         if length > CHUNK_DEPTH && position.is_in_block_roots() {
             branch.extend(
@@ -156,15 +145,15 @@ impl Snapshot<'_> {
         Ok(branch)
     }
 
-    /// Proves `child`, which lies in `chunk` or a suffix, up to its parent's branch at `parent_position`.
+    /// Proves `child`, which lies in `chunk`, up to its parent's branch at `parent_position`.
     fn prove_child(
         &self,
         state: &TrustedState,
-        chunk: Option<&OpenChunk>,
+        chunk: &OpenChunk,
         child: &BlockOutline,
         parent_position: SlotPosition,
     ) -> Result<ChildProof, HistoryError> {
-        let header = child.header.message;
+        let header = child.header;
         let branch = match SlotPosition::new(header.slot, state.header.slot) {
             Some(position) => self.compute_branch(
                 state,
@@ -187,7 +176,7 @@ impl Snapshot<'_> {
         let anchor = self.get_anchor()?;
         let root = trusted_root.unwrap_or(anchor.root);
         let state = self.get_trusted_state(root).map_err(|error| match error {
-            NotYetVerified if slots.clone().all(|slot| self.coverage.is_served(slot)) => {
+            NotYetVerified if slots.clone().all(|slot| self.coverage.is_verified(slot)) => {
                 anchor.find_recent_slot(root).map_or(error, HistoryError::UnverifiedProofSlot)
             }
             error => error,
@@ -199,46 +188,41 @@ impl Snapshot<'_> {
                 state.header.slot
             )));
         }
-        if let Some(slot) = slots.clone().find(|slot| !self.coverage.is_served(*slot)) {
+        if let Some(slot) = slots.clone().find(|slot| !self.coverage.is_verified(*slot)) {
             return Err(self.explain_absence(slot));
         }
         let mut records = Vec::with_capacity((slots.end - slots.start) as usize);
         let mut slot = slots.start;
         while slot < slots.end {
-            let next_slot = (slot + 1).next_multiple_of(SLOTS_PER_CHUNK).min(slots.end);
-            self.append_records(&state, slot..next_slot, &mut records)?;
+            let chunk = self.open_records_at(slot)?;
+            let next_slot = chunk.part.summary.end_slot.min(slots.end);
+            self.append_records(&state, &chunk, slot..next_slot, &mut records)?;
             slot = next_slot;
         }
         Ok(records)
     }
 
-    /// Appends the record of each of `slots`, which are not empty and lie in one chunk.
+    /// Appends the record of each of `slots`, which are not empty and lie in `chunk`.
     fn append_records(
         &self,
         state: &TrustedState,
+        chunk: &OpenChunk,
         slots: Range<Slot>,
         records: &mut Vec<HistoryRecord>,
     ) -> Result<(), HistoryError> {
-        let suffix = self.open_suffix(slots.start)?;
-        let chunk = suffix.is_none().then(|| self.open_chunk_at(slots.end - 1)).transpose()?;
-        let chunk = chunk.as_ref();
         // From the last block at or before the first slot, to the child of the last slot's block.
-        let chunk_outlines = chunk.map_or(Ok(Vec::new()), |chunk| {
-            let first_row = chunk.index.get_position(slots.start).saturating_sub(1);
-            let end_row =
-                chunk.index.get_row_count().min(chunk.index.get_position(slots.end - 1) + 1);
-            chunk.read_outlines(first_row..end_row)
-        })?;
-        let outlines = suffix.as_ref().map_or(&chunk_outlines, |suffix| &suffix.outlines);
+        let first_row = chunk.index.get_position(slots.start).saturating_sub(1);
+        let end_row = chunk.index.get_row_count().min(chunk.index.get_position(slots.end - 1) + 1);
+        let outlines = chunk.read_outlines(first_row..end_row)?;
         for slot in slots {
             let position = SlotPosition::new(slot, state.header.slot).ok_or(NotYetVerified)?;
             let outline_index =
-                outlines.partition_point(|it| it.header.message.slot <= slot).checked_sub(1);
-            let header = outline_index.map(|index| outlines[index].header.message);
+                outlines.partition_point(|it| it.header.slot <= slot).checked_sub(1);
+            let header = outline_index.map(|index| outlines[index].header);
             let mut record = HistoryRecord {
                 slot,
                 header: header
-                    .or_else(|| Some(chunk?.index.get_preceding_header()))
+                    .or_else(|| chunk.index.get_preceding_header())
                     .ok_or(NotYetVerified)?,
                 branch: self.compute_branch(state, chunk, slot, position, position.get_depth())?,
                 trusted_header: state.header,
@@ -249,14 +233,12 @@ impl Snapshot<'_> {
                 let child = match outlines.get(index + 1) {
                     Some(child) => self.prove_child(state, chunk, child, position)?,
                     None => {
-                        let entry = self
-                            .coverage
-                            .find_child_chunk(slot / SLOTS_PER_CHUNK, slot)
-                            .ok_or(NotYetVerified)?;
-                        let child_chunk = self.open_chunk(entry)?;
+                        let part =
+                            self.coverage.find_child_part(chunk.part).ok_or(NotYetVerified)?;
+                        let child_chunk = self.open_records(part)?;
                         self.prove_child(
                             state,
-                            Some(&child_chunk),
+                            &child_chunk,
                             &child_chunk.read_outline(0)?,
                             position,
                         )?
@@ -272,10 +254,6 @@ impl Snapshot<'_> {
                     sync_aggregate_branch: outline.nodes.get_sync_aggregate_branch(),
                     child,
                 });
-            }
-            // The earlier roots of a suffix's chunk can come from a retained anchor of another chain.
-            if suffix.is_some() {
-                record.verify(slot, state.header.tree_hash_root()).map_err(|_| NotYetVerified)?;
             }
             records.push(record);
         }

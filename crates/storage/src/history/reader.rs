@@ -1,5 +1,6 @@
 //! The queries that history answers, for clients and for peers.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -8,7 +9,7 @@ use cassowary_history::{
     TARGET_PAYLOAD_RESPONSE_BYTES, encode_payload_response, write_roots,
 };
 use cassowary_light_client::HistoryRecord;
-use cassowary_types::constants::{CURRENT_SYNC_COMMITTEE_FIELD, SLOTS_PER_CHUNK};
+use cassowary_types::constants::{CURRENT_SYNC_COMMITTEE_FIELD, SLOTS_PER_CHUNK, SLOTS_PER_PERIOD};
 use cassowary_types::p2p::MAX_FINALIZED_BLOCKS_RESPONSE_BYTES;
 use cassowary_types::{
     Encode, FixedVector, LightClientBootstrap, LightClientHeader, LightClientUpdate, Period, Root,
@@ -17,10 +18,9 @@ use cassowary_types::{
 };
 use ssz::BYTES_PER_LENGTH_OFFSET;
 
-use super::payload_file::PayloadFile;
-use super::snapshot::{Shared, Snapshot, decode_checked, get_payload_chunk_index};
+use super::snapshot::{Shared, Snapshot, check_payload_request, decode_checked};
 use super::{HistoryCoverage, HistoryError, MAX_RECORD_RANGE_SLOTS};
-use crate::{PayloadReader, StorageError};
+use crate::{PayloadReader, PayloadStore, StorageError};
 
 /// Thread-safe reads of committed history. A read that finds damaged data withdraws it from the
 /// coverage and returns `NotYetVerified`.
@@ -32,11 +32,23 @@ impl HistoryReader {
         self.0.get_snapshot().coverage
     }
 
-    /// Fails if the store would refuse `anchor` as that of another chain.
-    pub fn check_anchor(&self, anchor: &AnchorData) -> Result<(), StorageError> {
+    /// Returns what is stored, also while nothing is served.
+    fn get_stored_snapshot(&self) -> Snapshot<'_> {
         let unproven_coverage = self.0.published.read().unproven_coverage.clone();
         let coverage = unproven_coverage.unwrap_or_else(|| self.get_coverage());
-        Snapshot { shared: &self.0, coverage }.check_anchor(anchor).map(drop)
+        Snapshot { shared: &self.0, coverage }
+    }
+
+    /// Fails if the store would refuse `anchor` as that of another chain.
+    pub fn check_anchor(&self, anchor: &AnchorData) -> Result<(), StorageError> {
+        self.get_stored_snapshot().check_anchor(anchor).map(drop)
+    }
+
+    /// Returns the chunk whose branch links the stored history to `anchor`, if its `block_roots` cannot.
+    /// `finalized_slot` is that of the node's last finalized block, which may not be archived yet.
+    pub fn find_link_chunk(&self, anchor: &AnchorData, finalized_slot: Slot) -> Option<u64> {
+        let slot = self.get_stored_snapshot().coverage.get_anchor_slot().max(finalized_slot);
+        (slot > 0 && slot + SLOTS_PER_PERIOD < anchor.header.slot).then_some(slot / SLOTS_PER_CHUNK)
     }
 
     /// Proves `slot` against the finalized checkpoint `trusted_root`, by default the anchor.
@@ -77,53 +89,38 @@ impl HistoryReader {
 
     /// `NotFound` for a skipped slot.
     pub fn get_header(&self, slot: Slot) -> Result<SignedBeaconBlockHeader, HistoryError> {
-        Ok(self.0.get_snapshot().read_outline(slot)?.header)
+        let snapshot = self.0.get_snapshot();
+        let chunk = snapshot.open_blocks(snapshot.get_part_at(slot)?)?;
+        chunk.read_signed_header(chunk.get_block_row(slot)?)
     }
 
     /// `NotFound` for a skipped slot.
     pub fn get_block(&self, slot: Slot) -> Result<SignedBeaconBlock, HistoryError> {
         let snapshot = self.0.get_snapshot();
-        if let Some(suffix) = snapshot.open_suffix(slot)? {
-            let (row, first_slot) =
-                (suffix.get_block_row(slot)?, suffix.outlines[0].header.message.slot);
-            return Ok(snapshot.read_suffix(first_slot)?.swap_remove(row).block);
-        }
-        let chunk = snapshot.open_chunk_at(slot)?;
+        let chunk = snapshot.open_blocks(snapshot.get_part_at(slot)?)?;
         let row = chunk.get_block_row(slot)?;
         Ok(chunk.read_blocks(&chunk.read_layout()?, row..row + 1)?.swap_remove(0))
     }
 
-    /// Returns consecutive blocks from `start_slot` on: those of the first chunk or suffix that has any, as
-    /// far as their SSZ list fits `MAX_FINALIZED_BLOCKS_RESPONSE_BYTES`.
+    /// Returns consecutive blocks from `start_slot` on: those of the first part that has any, as far as
+    /// their SSZ list fits `MAX_FINALIZED_BLOCKS_RESPONSE_BYTES`.
     pub fn get_blocks(&self, start_slot: Slot) -> Result<Vec<SignedBeaconBlock>, HistoryError> {
         let snapshot = self.0.get_snapshot();
-        let mut byte_count = 0;
-        let mut has_room = |block: &SignedBeaconBlock| {
-            byte_count += BYTES_PER_LENGTH_OFFSET + block.ssz_bytes_len();
-            byte_count <= MAX_FINALIZED_BLOCKS_RESPONSE_BYTES
-        };
-        if let Some(first_slot) = snapshot.coverage.find_suffix(start_slot) {
-            let blocks = snapshot.read_suffix(first_slot)?.into_iter().map(|record| record.block);
-            let blocks = blocks.filter(|block| block.message.slot >= start_slot);
-            return match Vec::from_iter(blocks.take_while(has_room)) {
-                blocks if blocks.is_empty() => {
-                    self.get_blocks((start_slot + 1).next_multiple_of(SLOTS_PER_CHUNK))
-                }
-                blocks => Ok(blocks),
-            };
+        let mut part = snapshot.get_part_from(start_slot)?;
+        while part.summary.get_last_block_slot() < Some(start_slot) {
+            part = snapshot.get_part_from(part.summary.end_slot)?;
         }
-        let mut entry = snapshot.get_chunk_from(start_slot)?;
-        while entry.summary.block_slots.get_last_slot(entry.index) < Some(start_slot) {
-            entry = snapshot.get_chunk_from(entry.get_request().get_slots().end)?;
-        }
-        let chunk = snapshot.open_chunk(entry)?;
+        let chunk = snapshot.open_blocks(part)?;
         let layout = chunk.read_layout()?;
         let first_row = layout.slots.partition_point(|slot| *slot < start_slot);
         let anchor_slot = snapshot.coverage.get_anchor_slot();
-        let mut blocks = Vec::new();
+        let (mut blocks, mut byte_count) = (Vec::new(), 0);
         for rows in layout.iter_groups().filter(|rows| rows.end > first_row) {
             for block in chunk.read_blocks(&layout, rows.start.max(first_row)..rows.end)? {
-                if !has_room(&block) || block.message.slot > anchor_slot {
+                byte_count += BYTES_PER_LENGTH_OFFSET + block.ssz_bytes_len();
+                if byte_count > MAX_FINALIZED_BLOCKS_RESPONSE_BYTES
+                    || block.message.slot > anchor_slot
+                {
                     return Ok(blocks);
                 }
                 blocks.push(block);
@@ -132,41 +129,46 @@ impl HistoryReader {
         Ok(blocks)
     }
 
+    /// Returns whether every block in `slots` is served.
+    pub fn has_blocks(&self, slots: Range<Slot>) -> bool {
+        let (snapshot, mut slot) = (self.0.get_snapshot(), slots.start);
+        while slot < slots.end
+            && let Some(part) = snapshot.get_part_at(slot).ok().filter(|part| part.has_blocks())
+        {
+            slot = part.summary.end_slot;
+        }
+        slot >= slots.end
+    }
+
     /// `NotFound` for a skipped slot, and for a payload that was not included.
     pub fn get_payload(&self, slot: Slot) -> Result<SignedExecutionPayloadEnvelope, HistoryError> {
-        let snapshot = self.0.get_snapshot();
-        let file = Self::open_included_payload(&snapshot, slot)?;
-        decode_checked(&snapshot.read_payload_bytes(&file, slot)?)
+        decode_checked(&self.read_included_payload(slot, PayloadStore::read)?)
     }
 
     /// Like `get_payload`, for a caller that needs one piece at a time.
     pub fn open_payload(&self, slot: Slot) -> Result<PayloadReader, HistoryError> {
-        let snapshot = self.0.get_snapshot();
-        snapshot.open_payload(&Self::open_included_payload(&snapshot, slot)?, slot)
+        self.read_included_payload(slot, PayloadStore::open)
     }
 
     /// Returns the number of bytes that `get_payload` would read.
     pub fn get_payload_length(&self, slot: Slot) -> Result<usize, HistoryError> {
-        let file = Self::open_included_payload(&self.0.get_snapshot(), slot)?;
-        let extent = file.read_extent(slot, u64::MAX).map_err(StorageError::from)?;
-        Ok(extent.map_or(0, |extent| extent.length as usize))
+        self.read_included_payload(slot, PayloadStore::get_length)
     }
 
-    fn open_included_payload(snapshot: &Snapshot, slot: Slot) -> Result<PayloadFile, HistoryError> {
-        let is_included = match snapshot.open_suffix(slot)? {
-            Some(suffix) => snapshot.is_payload_included(&suffix, slot)?,
-            None => {
-                let entry = snapshot.get_chunk_at(slot)?;
-                if !snapshot.coverage.is_verified(slot) {
-                    return Err(HistoryError::NotYetVerified);
-                }
-                snapshot.coverage.get_included_slots(entry).contains(slot)
-            }
-        };
-        if !is_included {
+    fn read_included_payload<T>(
+        &self,
+        slot: Slot,
+        read: impl FnOnce(&PayloadStore, Slot, Root) -> Result<Option<T>, StorageError>,
+    ) -> Result<T, HistoryError> {
+        let snapshot = self.0.get_snapshot();
+        let part = snapshot.get_part_at(slot)?;
+        if !snapshot.coverage.is_verified(slot) {
+            return Err(HistoryError::NotYetVerified);
+        }
+        if !snapshot.coverage.get_included_slots(part).contains(slot) {
             return Err(HistoryError::NotFound("the slot has no included payload"));
         }
-        snapshot.open_payload_file(slot)
+        snapshot.read_payload(slot, read)
     }
 
     pub fn get_rules_proof(&self, checkpoint_root: Root) -> Result<RulesProof, HistoryError> {
@@ -185,14 +187,7 @@ impl HistoryReader {
         let current_sync_committee = if period == get_period(anchor.header.slot) {
             anchor.sync_committees.current.clone()
         } else {
-            match snapshot.read_period(period) {
-                Ok(record) => record.sync_committee.ok_or(HistoryError::NotYetVerified)?,
-                Err(error) => snapshot
-                    .coverage
-                    .find_retained_committee(period, state.sync_committee_root)
-                    .ok_or(error)?
-                    .clone(),
-            }
+            snapshot.read_period(period)?.sync_committee.ok_or(HistoryError::NotYetVerified)?
         };
         let branch = state.field_tree.iter_branch(CURRENT_SYNC_COMMITTEE_FIELD).collect();
         Ok(LightClientBootstrap {
@@ -230,13 +225,16 @@ impl HistoryReader {
             return Err(HistoryError::BadRequest(format!("{request:?} is malformed")));
         }
         let snapshot = self.0.get_snapshot();
-        let entry = snapshot.get_chunk_at(request.get_slots().end - 1)?;
+        let part = snapshot.get_part_at(request.get_slots().end - 1)?;
+        if !part.summary.has_start {
+            return Err(snapshot.explain_absence(request.get_slots().start));
+        }
         let branch = snapshot.coverage.get_branch(request.index);
         let branch =
             request.has_branch.then(|| branch.ok_or(HistoryError::NotYetVerified)).transpose()?;
-        let mut response = snapshot.read_chunk_body(entry)?;
-        if request.slot_count < entry.summary.slot_count {
-            let chunk = snapshot.open_chunk(entry)?;
+        let mut response = snapshot.read_body(part)?;
+        if request.get_slots().end < part.summary.end_slot {
+            let chunk = snapshot.open_blocks(part)?;
             let body = chunk.index.truncate_body(&response, request.slot_count);
             response = body.map_err(|_| chunk.withdraw())?;
         }
@@ -257,12 +255,14 @@ impl HistoryReader {
     }
 
     pub fn read_payload_response(&self, request: &PayloadRequest) -> Result<Bytes, HistoryError> {
-        get_payload_chunk_index(request)?;
+        check_payload_request(request)?;
         let snapshot = self.0.get_snapshot();
-        let file = snapshot.open_payload_file(request.slots[0])?;
         let (mut envelopes, mut byte_count) = (Vec::new(), 0);
-        for slot in request.slots.iter().take_while(|slot| snapshot.coverage.has_payload(**slot)) {
-            let envelope = snapshot.read_payload_bytes(&file, *slot)?;
+        for slot in &request.slots {
+            let envelope = match snapshot.read_payload(*slot, PayloadStore::read) {
+                Err(_) if !envelopes.is_empty() => break,
+                result => result?,
+            };
             byte_count += BYTES_PER_LENGTH_OFFSET + envelope.len();
             if byte_count > TARGET_PAYLOAD_RESPONSE_BYTES && !envelopes.is_empty() {
                 break;

@@ -6,12 +6,11 @@ use std::str::FromStr;
 
 use cassowary_types::{Root, Slot};
 
-use super::limits::{AUTO_PAYLOAD_BACKFILL_SLOTS, SLOTS_PER_PAYLOAD_FILE};
-use super::metadata::{Metadata, open_existing};
-use super::payload_file::parse_payload_file_name;
-use crate::{Disk, StorageError};
+use super::limits::AUTO_PAYLOAD_BACKFILL_SLOTS;
+use super::metadata::Metadata;
+use crate::{Disk, SLOTS_PER_PAYLOAD_SEGMENT, StorageError};
 
-const RETENTION_FILE: &str = "retention";
+pub(super) const RETENTION_FILE: &str = "retention";
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum PayloadRetention {
@@ -22,6 +21,12 @@ pub enum PayloadRetention {
     All,
     /// Backfills and keeps the payloads of this many slots before the anchor.
     Slots(u64),
+}
+
+/// Returns the first slot of a file of the payload store, or of one that awaits its migration.
+fn parse_payload_file_name(name: &str) -> Option<Slot> {
+    let suffix = name.strip_prefix("payloads-").or(name.strip_prefix("payload-table-"))?;
+    suffix.split('.').next()?.parse().ok()
 }
 
 impl FromStr for PayloadRetention {
@@ -77,13 +82,14 @@ impl PayloadRetention {
         requested: Option<Self>,
     ) -> Result<Self, StorageError> {
         let metadata = Metadata { genesis_block_root };
-        let anchor_slot = metadata.read_anchor(disk)?.map_or(0, |it| it.value.header.slot);
+        let anchor_slot = metadata.read_anchor(disk)?.map_or(0, |it| it.data.header.slot);
         let stored = Self::read(disk, metadata)?;
         let retention = requested.unwrap_or(stored);
         let first_kept_slot = retention.get_first_kept_slot(anchor_slot);
         let is_expired = |name: &String| {
-            parse_payload_file_name(name)
-                .is_some_and(|slot| slot + SLOTS_PER_PAYLOAD_FILE <= first_kept_slot)
+            parse_payload_file_name(name).is_some_and(|slot| {
+                slot.saturating_add(SLOTS_PER_PAYLOAD_SEGMENT) <= first_kept_slot
+            })
         };
         let mut deleted_bytes = 0;
         for name in disk.list_files()?.into_iter().filter(is_expired) {
@@ -108,9 +114,11 @@ impl PayloadRetention {
 
     /// A missing or damaged file gives `Auto`, which deletes nothing.
     fn read(disk: &dyn Disk, metadata: Metadata) -> Result<Self, StorageError> {
-        let Some(file) = open_existing(disk, RETENTION_FILE)? else { return Ok(Self::Auto) };
-        let text = metadata.read_newest::<Vec<u8>>([(&*file, 0)])?;
-        let retention = text.and_then(|text| str::from_utf8(&text.value).ok()?.parse().ok());
+        if disk.open_existing_file(RETENTION_FILE)?.is_none() {
+            return Ok(Self::Auto);
+        }
+        let text = metadata.read_file::<Vec<u8>>(disk, RETENTION_FILE)?;
+        let retention = text.and_then(|text| str::from_utf8(&text).ok()?.parse().ok());
         if retention.is_none() {
             tracing::warn!(
                 "the stored payload retention is damaged; set --payload-retention again"

@@ -1,11 +1,11 @@
 //! Reads stored history that nobody has requested, so that damage is withdrawn and fetched again.
 
-use cassowary_types::constants::{SLOTS_PER_CHUNK, SLOTS_PER_PERIOD};
+use cassowary_types::constants::SLOTS_PER_PERIOD;
 use cassowary_types::{Slot, get_period};
 
 use super::snapshot::Snapshot;
 use super::{HistoryError, HistoryReader, accept_unavailable};
-use crate::StorageError;
+use crate::{PayloadStore, StorageError};
 
 impl HistoryReader {
     /// Checks the items from `start_slot` on until it has read `max_bytes`, and withdraws damaged
@@ -23,24 +23,20 @@ impl HistoryReader {
 }
 
 impl Snapshot<'_> {
-    /// Reads the period record and the chunk that start at `slot`, and its payload. Returns their bytes.
+    /// Reads the items of the period that starts at `slot`, and its payload. Returns their bytes.
     fn scrub_slot(&self, slot: Slot) -> Result<usize, StorageError> {
         let count_bytes = |result: Result<Vec<u8>, HistoryError>| {
             accept_unavailable(result).map(|bytes| bytes.map_or(0, |bytes| bytes.len()))
         };
-        let mut byte_count = 0;
-        if slot.is_multiple_of(SLOTS_PER_PERIOD) {
-            byte_count += count_bytes(self.read_period_bytes(get_period(slot)))?;
+        let (period, mut byte_count) = (get_period(slot), 0);
+        let manifest = self.coverage.get_manifest(period);
+        if let Some(manifest) = manifest.filter(|_| slot.is_multiple_of(SLOTS_PER_PERIOD)) {
+            for location in manifest.iter_locations() {
+                byte_count += count_bytes(self.read_item(period, location))?;
+            }
         }
-        if slot.is_multiple_of(SLOTS_PER_CHUNK)
-            && let Some(entry) = self.coverage.get_chunk(slot / SLOTS_PER_CHUNK)
-        {
-            let range = entry.location.extent.get_full_range();
-            byte_count += count_bytes(self.read_chunk_bytes(entry, range))?;
-        }
-        if self.coverage.has_payload(slot) && slot >= self.coverage.get_payload_start_slot() {
-            let file = self.open_payload_file(slot);
-            byte_count += count_bytes(file.and_then(|file| self.read_payload_bytes(&file, slot)))?;
+        if self.coverage.has_payload(slot) {
+            byte_count += count_bytes(self.read_payload(slot, PayloadStore::read))?;
         }
         Ok(byte_count)
     }

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use cassowary_state::{Anchor, Registry};
+use cassowary_state::{Anchor, AnchorError, EncodingError, Registry};
 use cassowary_types::{Checkpoint, Decode, Encode, Epoch, Root};
 use parking_lot::Mutex;
 
@@ -93,7 +93,8 @@ impl SnapshotStore {
         self.epochs.lock().range(..=epoch).next_back().copied()
     }
 
-    /// Reads the snapshot of `epoch`. Returns `None` if there is none, or if it was unusable.
+    /// Reads the snapshot of `epoch`. Returns `None` if there is none, or if it was damaged. One that a
+    /// later release wrote is an error, and stays.
     pub fn load(
         &self,
         epoch: Epoch,
@@ -106,12 +107,29 @@ impl SnapshotStore {
         let mut bytes = vec![0; file.get_length()? as usize];
         let is_readable = file.try_read_at(0, &mut bytes)?;
         let parts = bytes.split_at_checked(HEADER_BYTES).filter(|_| is_readable);
-        let anchor = parts.and_then(|(header, body)| {
-            let expected =
-                (SNAPSHOT_FORMAT_VERSION, self.genesis_block_root, crc32fast::hash(body));
-            (Header::from_ssz_bytes(header) == Ok(expected)).then_some(())?;
-            Anchor::decode(body, Some(registry)).ok()
+        let intact_parts = parts.and_then(|(header, body)| {
+            let (version, genesis_block_root, checksum) = Header::from_ssz_bytes(header).ok()?;
+            (genesis_block_root == self.genesis_block_root && checksum == crc32fast::hash(body))
+                .then_some((version, body))
         });
+        // The checksum does not cover the file's own version, so only that of the state can be trusted.
+        let anchor = match intact_parts
+            .map(|(version, body)| (version, Anchor::decode(body, Some(registry))))
+        {
+            Some((
+                _,
+                Err(AnchorError::Encoding(EncodingError::UnsupportedVersion { actual, expected })),
+            )) => {
+                let name = "a state snapshot";
+                return Err(StorageError::UnsupportedVersion {
+                    name,
+                    found: actual,
+                    supported: expected,
+                });
+            }
+            Some((SNAPSHOT_FORMAT_VERSION, result)) => result.ok(),
+            _ => None,
+        };
         if anchor.is_none() {
             tracing::warn!(epoch, "removing a state snapshot that fails its checks");
             metrics::counter!("cassowary_snapshots_damaged_total").increment(1);
@@ -123,5 +141,35 @@ impl SnapshotStore {
     pub fn remove(&self, epoch: Epoch) -> Result<(), StorageError> {
         self.epochs.lock().remove(&epoch);
         Ok(self.disk.remove_file(&get_file_name(epoch))?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cassowary_state::ChainBuilder;
+
+    use super::*;
+    use crate::MemoryDisk;
+
+    #[test]
+    fn state_of_an_unknown_version_is_refused_and_kept() {
+        let (builder, disk) = (ChainBuilder::new(1, 64), Arc::<MemoryDisk>::default());
+        let (anchor, root) = (builder.get_anchor(), builder.get_config().genesis_block_root);
+        let store = SnapshotStore::open(disk.clone(), root).unwrap();
+        store.write_snapshot(anchor).unwrap();
+        // The state's version follows its 8 magic bytes.
+        let (mut body, state) = (anchor.encode_without_keys(), anchor.state.encode_without_keys());
+        let state_offset = body.windows(12).position(|bytes| bytes == &state[..12]).unwrap();
+        body[state_offset + 8] = 99;
+        let header: Header = (SNAPSHOT_FORMAT_VERSION, root, crc32fast::hash(&body));
+        let file = disk.open_file("snapshot-0").unwrap();
+        file.write_at(0, &[header.as_ssz_bytes(), body].concat()).unwrap();
+        let result = store.load(0, anchor.state.get_registry());
+        assert!(matches!(result, Err(StorageError::UnsupportedVersion { found: 99, .. })));
+        assert_eq!(disk.list_files().unwrap(), ["snapshot-0"]);
+
+        file.write_at(100, b"damaged").unwrap();
+        assert!(store.load(0, anchor.state.get_registry()).unwrap().is_none());
+        assert!(disk.list_files().unwrap().is_empty());
     }
 }

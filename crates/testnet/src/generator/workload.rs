@@ -24,6 +24,12 @@ const OUTAGE_PARTICIPATION: Range<f64> = 0.5..0.6;
 const PAYLOAD_BYTES: Range<usize> = 256..1792;
 /// The finalized checkpoint, from which the retention counts, is at most this far before the tip.
 const MAX_UNFINALIZED_SLOT_COUNT: u64 = 128;
+
+/// Returns a slot before which the finished history retains no payload.
+pub fn get_first_retained_slot(options: &GeneratorOptions) -> Slot {
+    (options.slot_count.saturating_sub(MAX_UNFINALIZED_SLOT_COUNT))
+        .saturating_sub(options.payload_retention.unwrap_or(u64::MAX))
+}
 const SLASHING_PROBABILITY: f64 = 1.0 / 50_000.0;
 /// Smaller networks get no slashing, so that a long history does not use up their validators.
 const MIN_SLASHING_VALIDATOR_COUNT: usize = 4096;
@@ -74,8 +80,7 @@ impl Workload {
             p99_bytes: median_bytes * 60 / 13,
             reveal_offset: Duration::ZERO,
         });
-        let first_retained_slot = (options.slot_count.saturating_sub(MAX_UNFINALIZED_SLOT_COUNT))
-            .saturating_sub(options.payload_retention.unwrap_or(u64::MAX));
+        let first_retained_slot = get_first_retained_slot(options);
         Self {
             random,
             slot_count: options.slot_count,

@@ -17,6 +17,7 @@ use cassowary_types::constants::SLOTS_PER_PERIOD;
 use cassowary_types::*;
 
 use super::ground_truth::GroundTruthWriter;
+use super::workload::get_first_retained_slot;
 use super::{ANCHOR_FILE, CHECKPOINTS_FILE, DATA_DIRECTORY, GROUND_TRUTH_FILE, GeneratorOptions};
 
 /// Lets the producer continue while the writer archives a period. An event takes about 11 MB.
@@ -59,19 +60,13 @@ impl BlockSource for PendingBlocks {
     fn get_record_at(&self, slot: Slot) -> Result<Option<BlockRecord>, StorageError> {
         Ok(self.0.range(..=slot).next_back().map(|(_, block)| block.record.clone()))
     }
-
-    fn get_payload(
-        &self,
-        record: &BlockRecord,
-    ) -> Result<Option<Arc<SignedExecutionPayloadEnvelope>>, StorageError> {
-        Ok(self.0.get(&record.block.message.slot).and_then(|block| block.envelope.clone()))
-    }
 }
 
 pub struct Writer {
     directory: PathBuf,
     config: NetworkConfig,
     last_slot: Slot,
+    first_payload_slot: Slot,
     history: HistoryStore,
     snapshots: SnapshotStore,
     ground_truth: GroundTruthWriter,
@@ -108,6 +103,7 @@ impl Writer {
             directory: directory.into(),
             config,
             last_slot: options.slot_count,
+            first_payload_slot: get_first_retained_slot(options),
             history: HistoryStore::open(disk.clone(), root, history_options)?,
             snapshots: SnapshotStore::open(disk, root)?,
             ground_truth: GroundTruthWriter::create(&directory.join(GROUND_TRUTH_FILE), root)?,
@@ -175,8 +171,17 @@ impl Writer {
 
     fn archive_blocks(&mut self, anchor: &Anchor) -> anyhow::Result<()> {
         let history_anchor = Arc::new(HistoryAnchor::new(anchor, &self.config));
+        let mut batch = self.history.get_payload_store().begin_batch();
+        for (slot, block) in self.blocks.0.range(..=history_anchor.get_slot()) {
+            if let Some(envelope) =
+                block.envelope.as_ref().filter(|_| *slot >= self.first_payload_slot)
+            {
+                batch.put(*slot, block.record.root, &envelope.encode())?;
+            }
+        }
+        batch.commit()?;
         let needed_slot = self.history.archive(history_anchor, &self.blocks)?;
-        let is_complete = self.history.get_reader().get_coverage().is_complete();
+        let is_complete = self.history.get_reader().get_coverage().are_blocks_complete();
         ensure!(is_complete, "the history verifiers rejected data before {}", anchor.checkpoint);
         if let Some((first_slot, _)) = self.blocks.0.range(..needed_slot).next_back() {
             self.blocks.0 = self.blocks.0.split_off(&{ *first_slot });
@@ -189,6 +194,10 @@ impl Writer {
         self.close_head(self.last_slot + 1, None)?;
         self.record_snapshots(anchor)?;
         self.archive_blocks(anchor)?;
+        ensure!(
+            self.history.get_reader().get_coverage().is_complete(),
+            "the history lacks payloads"
+        );
         self.write_chain_store(anchor)?;
         anchor.save(&self.directory.join(ANCHOR_FILE))?;
         let lines: String = (0..=anchor.checkpoint.epoch)

@@ -171,7 +171,7 @@ impl Node {
     }
 
     /// Runs the jobs of a node without a network.
-    fn run_jobs(&mut self) {
+    pub fn run_jobs(&mut self) {
         for output in self.service.poll_outputs(Timestamp::ZERO) {
             if let Output::Job(job) = output {
                 self.service.handle_job_result(job.run(&self.context), Timestamp::ZERO).unwrap();

@@ -5,7 +5,7 @@ use std::time::Duration;
 use cassowary_storage::{Disk, HistoryError, HistoryOptions, PayloadRetention};
 use cassowary_types::get_start_slot;
 
-use crate::fixture::{HOLDER, LAST_EPOCH, Node, get_anchor};
+use crate::fixture::{FIXTURE, HOLDER, LAST_EPOCH, Node, get_anchor};
 use crate::network::Network;
 
 fn count_verified_slots(node: &Node) -> usize {
@@ -88,9 +88,12 @@ fn damaged_chunk_is_not_served_and_is_fetched_again() {
 fn payload_that_no_peer_has_does_not_hide_the_later_ones_of_its_group() {
     let mut network = Network::new(4);
     let holder = network.add_holder();
-    // The first page after the table belongs to the payload of slot 4096.
-    let file = network.nodes[&holder].history_disk.open_file("payloads-0000004096").unwrap();
-    file.write_at(16 * 1024 + 10, b"damage").unwrap();
+    let envelope = FIXTURE.blocks[&4096].envelope.encode();
+    let file = network.nodes[&holder].history_disk.open_file("payloads-0000004096.data").unwrap();
+    let mut bytes = vec![0; file.get_length().unwrap() as usize];
+    file.read_at(0, &mut bytes).unwrap();
+    let offset = bytes.windows(envelope.len()).position(|window| window == envelope).unwrap();
+    file.write_at(offset as u64, b"damage").unwrap();
     let joiner = network.add_joiner(LAST_EPOCH);
     network.run_for(Duration::from_secs(60));
     let (node, progress) = (&network.nodes[&joiner], network.nodes[&joiner].service.get_progress());
@@ -108,7 +111,7 @@ fn damage_that_nobody_reads_is_withdrawn_after_a_start_and_after_new_finality() 
             network.get_node(damaged).service.set_finalized(get_anchor(LAST_EPOCH).clone());
         }
         // These bytes are in the last page of a chunk, and in a payload.
-        for (name, distance) in [("data-0", 10), ("payloads-0000004096", 100)] {
+        for (name, distance) in [("data-0", 10), ("payloads-0000004096.data", 100)] {
             let file = network.nodes[&damaged].history_disk.open_file(name).unwrap();
             file.write_at(file.get_length().unwrap() - distance, b"damage").unwrap();
         }
@@ -224,7 +227,7 @@ fn retention_beyond_that_of_all_peers_completes_the_blocks_and_reports_no_source
 }
 
 #[test]
-fn backfill_archives_nothing_from_a_chain_store_that_is_older_than_the_history() {
+fn backfill_completes_beside_a_chain_store_that_is_older_than_the_history() {
     let mut network = Network::new(9);
     let options = HistoryOptions {
         payload_retention: PayloadRetention::Slots(0),
@@ -239,12 +242,7 @@ fn backfill_archives_nothing_from_a_chain_store_that_is_older_than_the_history()
     node.service.set_finalized(get_anchor(3).clone());
     network.add_holder();
     let node = network.add_node(node);
-    network.run_until(|network| {
-        let names = network.nodes[&node].history_disk.list_files().unwrap();
-        // Its blocks would end at slot 96, and not with their chunk.
-        assert!(!names.iter().any(|name| name.starts_with("chunk-suffix-")), "{names:?}");
-        network.nodes[&node].service.get_progress().is_complete
-    });
+    network.run_until_complete(node);
     network.nodes[&node].assert_history_is_real();
 }
 

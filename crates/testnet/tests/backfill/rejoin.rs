@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use cassowary_protocol::start::MissingAnchor;
 use cassowary_state::{BlockOptions, BuiltBlock, ChainBuilder};
-use cassowary_storage::{Disk, HistoryOptions, PayloadRetention, audit_history};
+use cassowary_storage::{HistoryOptions, PayloadRetention, audit_history};
+use cassowary_testnet::hostile::history::Behaviour;
 
 use crate::fixture::{FIXTURE, KEY_SEED, LAST_EPOCH, Node, get_anchor};
 use crate::network::Network;
@@ -79,48 +80,56 @@ fn audit_after_a_rejoin_checks_every_item() {
     assert!(report.unchecked_count == 0, "excluded payloads count as unchecked");
 }
 
-const PAYLOAD_FILE: &str = "payloads-0000000000";
-const PAYLOAD_TABLE_BYTES: u64 = 16_384;
-
-fn create_stalled_node() -> Node {
-    let node = Node::open(Default::default(), Default::default(), HistoryOptions::default(), 0);
-    node.chain.initialize(get_anchor(0)).unwrap();
-    for (_, built) in FIXTURE.blocks.range(..320) {
-        node.chain.add_block(&built.block, &built.state).unwrap();
-        node.chain.add_payload(&built.envelope).unwrap();
+/// Returns a node that has finalized epoch 10 and then obtained the distant last checkpoint in `network`,
+/// restarted before any backfill.
+fn adopt_distant_checkpoint(network: &mut Network, is_from_file: bool) -> Node {
+    let (anchor, now) = (get_anchor(LAST_EPOCH), network.now);
+    let mut node = Node::open(Default::default(), Default::default(), HistoryOptions::default(), 0);
+    node.initialize(get_anchor(0));
+    node.finalize(10);
+    node.run_jobs();
+    let options = HistoryOptions::default();
+    let mut node = Node::open(node.history_disk, node.chain_disk, options, 0);
+    let missing = MissingAnchor::find(
+        &FIXTURE.config,
+        &node.chain,
+        &node.reader,
+        None,
+        Some(anchor.checkpoint),
+    );
+    match is_from_file {
+        true => node.service.download_link(anchor.clone(), now),
+        false => node.service.download_checkpoint(anchor.checkpoint, None, now),
     }
+    let peer = network.add_node(node);
+    network.run_until(|network| network.checkpoints.contains_key(&peer));
+    let node = network.remove_node(peer);
+    missing.unwrap().unwrap().store_anchor(&node.chain, &node.context, anchor).unwrap();
+    let mut node = node.restart(0);
+    node.run_jobs();
+    assert_eq!(
+        node.reader.get_coverage().get_anchor_header().unwrap().slot,
+        anchor.block.message.slot
+    );
     node
 }
 
-/// Returns the length of `PAYLOAD_FILE` after a rejoin that fails and loses no payload.
-fn fail_rejoin(node: &Node) -> u64 {
-    let (anchor, config) = (get_anchor(20), &FIXTURE.config);
-    let missing =
-        MissingAnchor::find(config, &node.chain, &node.reader, None, Some(anchor.checkpoint));
-    missing.unwrap().unwrap().store_anchor(&node.chain, &node.context, anchor).unwrap_err();
-    assert!(FIXTURE.blocks.range(..320).all(|(_, built)| node.chain.has_payload(built.root)));
-    node.history_disk.open_file(PAYLOAD_FILE).unwrap().get_length().unwrap()
+#[test]
+fn verified_slots_stay_verified_when_a_distant_checkpoint_is_adopted() {
+    for is_from_file in [false, true] {
+        let mut network = Network::new(12);
+        network.add_holder();
+        network.add_hostile(Behaviour::FakeHistory, 0);
+        let node = adopt_distant_checkpoint(&mut network, is_from_file);
+        assert!((0..320).all(|slot| node.reader.get_record(slot, None).is_ok()));
+        node.assert_history_is_real();
+    }
 }
 
 #[test]
-fn rejoin_that_cannot_copy_its_payloads_keeps_them_and_frees_the_copy() {
-    let node = create_stalled_node();
-    node.history_disk.open_file(PAYLOAD_FILE).unwrap();
-    // The write that reaches this offset fails, as on a full disk.
-    node.history_disk.make_unreadable(PAYLOAD_FILE, 80_000);
-    assert_eq!(fail_rejoin(&node), PAYLOAD_TABLE_BYTES);
-}
-
-#[test]
-fn retention_of_zero_frees_a_copy_that_left_no_space_for_the_state() {
-    let node = create_stalled_node();
-    node.chain_disk.fail_after(0);
-    assert!(fail_rejoin(&node) > PAYLOAD_TABLE_BYTES);
-    let options = HistoryOptions {
-        payload_retention: PayloadRetention::Slots(0),
-        ..HistoryOptions::default()
-    };
-    let node = Node::open(node.history_disk, Arc::new(node.chain_disk.copy_written()), options, 0);
-    node.chain_disk.fail_after(0);
-    assert!(fail_rejoin(&node) <= PAYLOAD_TABLE_BYTES, "the committed copy stays");
+fn distant_checkpoint_is_adopted_without_its_link_if_no_peer_has_that() {
+    let mut network = Network::new(12);
+    let node = adopt_distant_checkpoint(&mut network, true);
+    assert!(network.now < Duration::from_secs(11));
+    assert!(!node.reader.get_coverage().is_verified(5));
 }

@@ -1,178 +1,172 @@
 //! Proves that stored items are on the chain of the current anchor.
 //!
 //! An item was verified against the anchor of its time. A later anchor from `--checkpoint` can be on
-//! another chain, and too far ahead to tell. So no link is stored or inherited: each is computed from
-//! the item's bytes and the current anchor, at each start and whenever the anchor moves.
+//! another chain, and too far ahead to tell. So no link is stored: each is computed from the item's roots
+//! and the current anchor, at each start and whenever the anchor moves.
 
-use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
 
 use cassowary_history::{
-    AnchorData, CHUNKS_PER_PERIOD, ChunkBranch, ChunkLayout, MAX_CHUNK_LAYOUT_BYTES, PeriodRecord,
-    PeriodRequest, VerifyError,
+    AnchorData, CHUNKS_PER_PERIOD, ChunkLayout, PeriodRequest, VerifiedChunk, VerifyError,
+    write_roots,
 };
-use cassowary_types::constants::SLOTS_PER_CHUNK;
-use cassowary_types::merkle::fold_branch;
-use cassowary_types::{Decode, Period, Root, Slot};
+use cassowary_types::constants::{SLOTS_PER_CHUNK, SLOTS_PER_PERIOD};
+use cassowary_types::{Period, Root, get_period};
 
-use super::HistoryStore;
+use super::{HistoryStore, ItemKind};
 use crate::StorageError;
-use crate::history::manifest::{ChunkEntry, Item};
-use crate::history::payload_file::{PayloadFile, is_envelope_of_block};
-use crate::history::snapshot::read_location;
-use crate::history::suffix::get_suffix_file_name;
-use crate::history::{HistoryCoverage, accept_unavailable};
+use crate::history::accept_unavailable;
+use crate::history::manifest::{CHUNK_COUNT, Item, Part};
 
-impl HistoryCoverage {
-    /// Returns the known branch of chunk `index`, if it leads from `root` to the anchor's summary.
-    fn find_branch(&self, index: u64, root: Root) -> Option<ChunkBranch> {
-        let period = index / CHUNKS_PER_PERIOD;
-        let summary_root = self.anchor.as_ref()?.get_summary(period)?.block_summary_root;
-        let branch = self.get_manifest(period)?.tree.get_branch(index)?;
-        (fold_branch(root, &branch, index % CHUNKS_PER_PERIOD) == summary_root).then_some(branch)
-    }
-
-    /// Returns the branch of chunk `index` in the anchor's chain.
-    pub(in crate::history) fn get_branch(&self, index: u64) -> Option<ChunkBranch> {
-        let tree = &self.get_manifest(index / CHUNKS_PER_PERIOD)?.tree;
-        self.find_branch(index, tree.get_chunk_root(index)?)
-    }
-
-    /// Returns whether `anchor` proves chunk `index`, whose slots have the block roots `slot_roots`.
-    /// After a crash a chunk can end later than the anchor, and is then proven up to its slot.
-    fn link_chunk(&mut self, anchor: &AnchorData, index: u64, slot_roots: &[Root]) -> bool {
-        let start_slot = index * SLOTS_PER_CHUNK;
-        let agrees = |(slot, root): (Slot, &Root)| {
-            anchor.get_recent_root(slot).is_none_or(|recent_root| recent_root == *root)
-        };
-        if !(start_slot..).zip(slot_roots).all(agrees) {
-            return false;
-        }
-        if anchor.get_recent_root(start_slot).is_some() {
-            return true;
-        }
-        let get_stored_root = |slot: Slot| slot_roots.get((slot - start_slot) as usize).copied();
-        let root = anchor.compute_chunk_root(index, |slot| {
-            get_stored_root(slot).or_else(|| self.get_retained_root(slot))
-        });
-        let Some(root) = root.filter(|root| self.find_branch(index, *root).is_some()) else {
-            return false;
-        };
-        self.record_chunk_root(index, root);
-        true
-    }
-
-    pub(super) fn record_chunk_root(&mut self, index: u64, root: Root) {
-        let period = index / CHUNKS_PER_PERIOD;
-        if self.get_manifest(period).and_then(|it| it.tree.get_chunk_root(index)) != Some(root) {
-            self.edit_manifest(period).tree.insert(index, root, &[]);
-        }
-    }
+/// Returns the chunks that the `block_roots` of `anchor` reach.
+fn get_recent_chunks(anchor: &AnchorData) -> Range<u64> {
+    let slot = anchor.header.slot;
+    slot.saturating_sub(SLOTS_PER_PERIOD) / SLOTS_PER_CHUNK..slot / SLOTS_PER_CHUNK + 1
 }
 
 impl HistoryStore {
-    /// Returns the block root of each slot of `entry`, or withdraws it if it is damaged.
-    fn read_slot_roots(&mut self, entry: &ChunkEntry) -> Result<Option<Vec<Root>>, StorageError> {
-        let range = 0..MAX_CHUNK_LAYOUT_BYTES.min(entry.body_length as usize);
-        let tag = Item::get_chunk_tag(entry.index);
-        let bytes = read_location(&self.staged, entry.location, tag, range)?;
-        let layout = bytes.and_then(|bytes| ChunkLayout::decode(entry.get_request(), &bytes).ok());
-        if layout.is_none() {
-            self.withdraw_damaged_items(vec![entry.get_item()]);
-        }
-        Ok(layout.map(|layout| layout.get_slot_roots()))
+    /// Stages the newer `anchor`, and links to it what only the previous one had proven. A branch
+    /// stays valid, because the summaries of `anchor` start with the previous ones.
+    pub(super) fn move_anchor(&mut self, anchor: Arc<AnchorData>) -> Result<(), StorageError> {
+        let previous_slot = self.staged.get_anchor_slot();
+        let first_index =
+            self.staged.anchor.replace(anchor.clone()).map_or(0, |it| get_recent_chunks(&it).start);
+        self.staged.extend_manifests(get_period(anchor.header.slot));
+        self.store_roots(&anchor)?;
+        self.link_parts(first_index..self.staged.get_chunk_indices().end, true)?;
+        self.schedule_payload_check(previous_slot..previous_slot + SLOTS_PER_CHUNK);
+        self.check_periods(get_period(previous_slot))
     }
 
-    /// Links those of the unlinked chunks in `indices` that the anchor proves.
-    pub(super) fn link_chunks(
-        &mut self,
-        indices: impl std::ops::RangeBounds<u64>,
-    ) -> Result<(), StorageError> {
-        let Some(anchor) = self.staged.anchor.clone() else { return Ok(()) };
-        for index in Vec::from_iter(self.staged.unlinked_indices.range(indices).copied()) {
-            if let Some(entry) = self.staged.get_stored_chunk(index).cloned()
-                && let Some(slot_roots) = self.read_slot_roots(&entry)?
-                && self.staged.link_chunk(&anchor, index, &slot_roots)
-            {
-                self.staged.unlinked_indices.remove(&index);
+    /// Stores the roots of the `block_roots` of `anchor`, which later anchors overwrite.
+    pub(super) fn store_roots(&mut self, anchor: &AnchorData) -> Result<(), StorageError> {
+        for index in get_recent_chunks(anchor) {
+            let has_roots = |part: &Part| {
+                part.summary.is_whole()
+                    && anchor.get_recent_root(part.summary.end_slot - 1)
+                        == Some(part.summary.last_root)
+            };
+            let whole_part = self.staged.iter_parts_of(index).find(|part| has_roots(part));
+            if let Some(root) = whole_part.map(|part| part.summary.root) {
+                self.staged.set_chunk_root(index, root);
+                continue;
+            }
+            let stored_roots = self.get_staged_snapshot().read_chunk_roots(index)?;
+            let mut roots = stored_roots.clone();
+            roots.insert_anchor(index, anchor);
+            if roots != stored_roots {
+                let mut bytes = Vec::new();
+                write_roots(&mut bytes, &roots.0);
+                self.staged.edit_entry(index).roots =
+                    self.write_item(ItemKind::Roots, index, false, &bytes)?;
+                self.has_replaced_items = true;
+            }
+            if let Some(root) = roots.compute_root() {
+                self.staged.set_chunk_root(index, root);
             }
         }
         Ok(())
+    }
+
+    /// Returns the root of the chunk of `part` on its chain, if all block roots are known.
+    pub(super) fn compute_chunk_root(&mut self, part: &Part) -> Result<Option<Root>, StorageError> {
+        if part.summary.is_whole() {
+            return Ok(Some(part.summary.root));
+        }
+        let (snapshot, index) = (self.get_staged_snapshot(), part.summary.get_index());
+        let mut roots = snapshot.read_chunk_roots(index)?;
+        Ok(snapshot.insert_part_roots(&mut roots, part)?.then(|| roots.compute_root()).flatten())
+    }
+
+    /// Returns whether the anchor proves `part`. One that ends after the anchor is proven up to its slot.
+    pub(super) fn is_part_linked(&mut self, part: &Part) -> Result<bool, StorageError> {
+        let (summary, index) = (&part.summary, part.summary.get_index());
+        let anchor = self.staged.anchor.clone();
+        let Some(anchor) = anchor.filter(|it| summary.first_slot <= it.header.slot) else {
+            return Ok(false);
+        };
+        if anchor.get_recent_root(index * SLOTS_PER_CHUNK).is_none() {
+            let root = self.compute_chunk_root(part)?;
+            let root = root.filter(|root| self.staged.find_branch(index, *root).is_some());
+            return Ok(root.inspect(|root| self.staged.set_chunk_root(index, *root)).is_some());
+        }
+        // A block root commits to all earlier ones.
+        if let Some(root) = anchor.get_recent_root(summary.end_slot - 1) {
+            return Ok(root == summary.last_root);
+        }
+        let snapshot = self.get_staged_snapshot();
+        let layout =
+            accept_unavailable(snapshot.open_records(part).and_then(|it| it.read_layout()))?;
+        Ok(layout.is_some_and(|layout| layout.get_root_at(anchor.header.slot) == anchor.root))
+    }
+
+    /// Computes the links of the parts of the chunks `indices`, or only of the unlinked ones.
+    pub(super) fn link_parts(
+        &mut self,
+        indices: Range<u64>,
+        includes_linked: bool,
+    ) -> Result<(), StorageError> {
+        for index in indices {
+            for position in 0..self.staged.get_stored_parts(index).len() {
+                let part = &self.staged.get_stored_parts(index)[position];
+                if part.is_linked && !includes_linked {
+                    continue;
+                }
+                let part = part.clone();
+                let is_linked = self.is_part_linked(&part)?;
+                if is_linked != part.is_linked {
+                    // Links are not stored, so the manifest does not count as changed.
+                    let manifest = &mut self.staged.manifests[(index / CHUNKS_PER_PERIOD) as usize];
+                    let entry = &mut Arc::make_mut(manifest).chunks[index as usize % CHUNK_COUNT];
+                    entry.parts[position].is_linked = is_linked;
+                    if is_linked && part.is_intact() {
+                        self.handle_linked_part(&part.summary);
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Stores `chunk`, the answer to `HistoryReader::find_link_chunk` under the distant `anchor`, so that no
+    /// slot loses its link in the move to `anchor`. Fails if it shows that to be of another chain.
+    pub fn put_link(
+        &mut self,
+        anchor: &AnchorData,
+        chunk: &VerifiedChunk,
+    ) -> Result<(), StorageError> {
+        let request = chunk.get_summary().get_request();
+        let layout = ChunkLayout::decode(request, chunk.get_body());
+        if let (Some(stored), Ok(layout)) = (&self.staged.anchor, layout)
+            && request.get_slots().contains(&stored.header.slot)
+            && layout.get_root_at(stored.header.slot) != stored.root
+        {
+            return Err(StorageError::ConflictingHistory {
+                stored: stored.root,
+                given: anchor.root,
+            });
+        }
+        self.put_chunk(chunk)
     }
 
     /// Withdraws the records from `first_period` on that are damaged or of another chain. The anchor
     /// has the committee and the best update of every period up to its own.
     pub(super) fn check_periods(&mut self, first_period: Period) -> Result<(), StorageError> {
-        let Some(anchor) = self.staged.anchor.clone() else { return Ok(()) };
-        let mut items = Vec::new();
-        for (period, manifest) in (0..).zip(&self.staged.manifests).skip(first_period as usize) {
-            let Some(entry) = manifest.record else { continue };
-            let (tag, range) =
-                (Item::get_period_tag(period), entry.location.extent.get_full_range());
-            let bytes = read_location(&self.staged, entry.location, tag, range)?;
-            let record = bytes.and_then(|bytes| PeriodRecord::from_ssz_bytes(&bytes).ok());
-            let request = PeriodRequest { period, signature_slot: entry.signature_slot };
-            let result = record.map(|record| anchor.verify_period_roots(request, &record));
-            if matches!(result, None | Some(Err(VerifyError::Invalid(_)))) {
-                items.push(Item::Period(period, entry.location));
-            }
-        }
-        self.withdraw_damaged_items(items);
-        Ok(())
-    }
-
-    /// Lists the suffixes that cannot be served, and the payloads that the others lack. A damaged file is
-    /// reported once, and stays as an empty one, so that its chunk is still fetched after a restart.
-    pub(in crate::history) fn check_suffixes(&mut self) -> Result<(), StorageError> {
-        let (snapshot, mut broken_slots) = (self.get_staged_snapshot(), BTreeSet::new());
-        let mut payload_slots = Vec::new();
-        for first_slot in snapshot.coverage.suffix_slots.iter().copied() {
-            if let Some(records) = accept_unavailable(snapshot.read_suffix(first_slot))? {
-                payload_slots.extend(snapshot.list_missing_suffix_payloads(&records)?);
-                continue;
-            }
-            let index = first_slot / SLOTS_PER_CHUNK;
-            broken_slots.insert(first_slot);
-            let file = snapshot.shared.disk.open_file(&get_suffix_file_name(first_slot))?;
-            // A crash can tear the suffix of the anchor's chunk, which the next archive rewrites.
-            if index < snapshot.coverage.get_anchor_slot() / SLOTS_PER_CHUNK
-                && file.get_length()? > 0
-                && snapshot.read_suffix_file(first_slot)?.is_none()
+        let snapshot = self.get_staged_snapshot();
+        for (period, manifest) in
+            (0..).zip(&snapshot.coverage.manifests).skip(first_period as usize)
+        {
+            let request = PeriodRequest { period, signature_slot: manifest.signature_slot };
+            if let (Some(anchor), Some(location)) =
+                (&snapshot.coverage.anchor, manifest.record.get_location())
+                && let Some(record) = accept_unavailable(snapshot.read_period(period))?
+                && let Err(VerifyError::Invalid(_)) = anchor.verify_period_roots(request, &record)
             {
-                snapshot.shared.report_damage(format_args!("Suffix({first_slot})"));
-                file.set_length(0)?;
+                snapshot.shared.withdraw(Item::Data { period, location });
             }
         }
-        self.staged.broken_suffix_slots = broken_slots;
-        self.staged.lost_items.payload_slots.extend(payload_slots);
-        Ok(())
-    }
-
-    /// Withdraws the payloads after the first `checked_slot_count` slots of `entry` that are not those of
-    /// its blocks, as after `keep_payloads` or the replacement of another chain's chunk.
-    pub(super) fn check_payloads(
-        &mut self,
-        entry: &ChunkEntry,
-        checked_slot_count: u16,
-    ) -> Result<(), StorageError> {
-        let slots = entry.get_request().get_slots();
-        let unchecked_slots = slots.clone().skip(checked_slot_count.into());
-        let stored_slots =
-            Vec::from_iter(unchecked_slots.filter(|it| self.staged.has_payload(*it)));
-        if stored_slots.is_empty() {
-            return Ok(());
-        }
-        let Some(slot_roots) = self.read_slot_roots(entry)? else { return Ok(()) };
-        let (file, mut items) = (PayloadFile::open(&*self.shared.disk, slots.start)?, Vec::new());
-        for slot in stored_slots {
-            let root = slot_roots[(slot - slots.start) as usize];
-            match file.read(slot)? {
-                Some(envelope) if is_envelope_of_block(&envelope, root) => continue,
-                Some(_) => {}
-                None => self.shared.report_damage(Item::Payload(slot)),
-            }
-            items.push(Item::Payload(slot));
-        }
-        self.withdraw_items(items);
+        self.apply_withdrawals();
         Ok(())
     }
 }

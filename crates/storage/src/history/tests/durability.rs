@@ -3,7 +3,6 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use super::*;
-use crate::history::payload_file::PayloadFile;
 
 fn iter_verified_slots(coverage: &HistoryCoverage) -> impl Iterator<Item = Slot> + '_ {
     coverage.get_verified_ranges().iter().cloned().flatten()
@@ -95,13 +94,14 @@ fn read_all_history(reader: &HistoryReader, expected: &HistoryReader, anchor_slo
         check_result(reader.read_chunk_response(request), expected.read_chunk_response(request));
     }
     check_result(reader.get_update(0), expected.get_update(0));
+    reader.scrub(0, usize::MAX).unwrap();
 }
 
 #[test]
 fn damage_to_any_file_is_never_served_and_is_fetched_again() {
     const ANCHOR_SLOT: Slot = 270;
     let (holder, intact_disk) = CHAIN.create_holder(ANCHOR_SLOT);
-    let peer = holder.get_reader();
+    let (peer, intact_disk) = (holder.get_reader(), intact_disk.copy_written());
     for name in intact_disk.list_files().unwrap() {
         let length = intact_disk.open_file(&name).unwrap().get_length().unwrap();
         let offsets = [0, 16, length / 3, length * 9 / 10, length - 1];
@@ -119,8 +119,8 @@ fn damage_to_any_file_is_never_served_and_is_fetched_again() {
             let reader = store.get_reader();
             read_all_history(&reader, &peer, ANCHOR_SLOT);
             let context = format!("{name} at {offset}, truncated: {is_truncated}");
-            if name.starts_with("data-") {
-                assert!(!reader.get_coverage().is_complete(), "{context}");
+            if name.starts_with("data-") || name == "records" {
+                assert_ne!(reader.0.withdrawn_count.load(Ordering::Relaxed), 0, "{context}");
             }
             backfill(&mut store, &peer).unwrap();
             read_all_history(&reader, &peer, ANCHOR_SLOT);
@@ -135,7 +135,7 @@ fn damage_to_any_file_is_never_served_and_is_fetched_again() {
 fn unreadable_data_is_withdrawn_and_stored_elsewhere() {
     const ANCHOR_SLOT: Slot = 270;
     let (holder, intact_disk) = CHAIN.create_holder(ANCHOR_SLOT);
-    let peer = holder.get_reader();
+    let (peer, intact_disk) = (holder.get_reader(), intact_disk.copy_written());
     let names = intact_disk.list_files().unwrap();
     for (name, is_at_end) in names.iter().flat_map(|name| [(name, false), (name, true)]) {
         let disk = Arc::new(intact_disk.copy_synced());
@@ -158,40 +158,22 @@ fn unreadable_data_is_withdrawn_and_stored_elsewhere() {
 
 #[test]
 fn damage_to_a_payload_file_loses_only_the_payloads_that_it_covers() {
-    const NAME: &str = "payloads-0000000000";
-    let (holder, intact_disk) = CHAIN.create_holder(600);
-    let coverage = holder.get_reader().get_coverage();
-    let slots: Vec<Slot> = (0..600).filter(|slot| coverage.has_payload(*slot)).collect();
-    let file = PayloadFile::open(&*intact_disk, 0).unwrap();
-    let length = file.data.get_length().unwrap();
-    let find_slots_past = |offset: u64| -> Vec<Slot> {
-        let get_end = |slot| file.read_extent(slot, length).unwrap().unwrap().get_end_offset();
-        slots.iter().copied().filter(|slot| get_end(*slot) > offset).collect()
-    };
-    for (offset, is_truncated, expected_slots) in [
-        (4096, false, Vec::new()),
-        (length - 1, false, find_slots_past((length - 1) / 4096 * 4096)),
-        (length - 1, true, find_slots_past(length - 1)),
-    ] {
+    const NAME: &str = "payloads-0000000000.data";
+    let intact_disk = CHAIN.create_holder(600).1;
+    let length = intact_disk.open_file(NAME).unwrap().get_length().unwrap();
+    for (offset, is_truncated) in [(length / 2, false), (length - 1000, true)] {
         let disk = Arc::new(intact_disk.copy_synced());
         match is_truncated {
             true => disk.open_file(NAME).unwrap().set_length(offset).unwrap(),
             false => disk.make_unreadable(NAME, offset),
         }
-        let mut store = CHAIN.open_store(disk.clone(), KEEP_ALL);
-        CHAIN.archive(&mut store, 600, 610).unwrap();
-        // The repair is durable.
-        let disk = Arc::new(disk.copy_synced());
-        let mut store = CHAIN.open_store(disk.clone(), KEEP_ALL);
-        let coverage = store.get_reader().get_coverage();
-        let lost_slots: Vec<Slot> =
-            slots.iter().copied().filter(|slot| !coverage.has_payload(*slot)).collect();
-        assert_eq!(lost_slots.is_empty(), offset == 4096);
-        assert_eq!(lost_slots, expected_slots, "offset {offset}, truncated: {is_truncated}");
-        assert_eq!(audit_history(disk).unwrap().failed_count, 0);
-        store.set_anchor(CHAIN.get_anchor(610)).unwrap();
+        // One disk block has at most 20 of these payloads.
+        let failed_counts = [(); 2].map(|()| audit_history(disk.clone()).unwrap().failed_count);
+        assert!(matches!(failed_counts, [1..=20, 0]), "{failed_counts:?}");
+        let mut store = CHAIN.open_store(Arc::new(disk.copy_synced()), HistoryOptions::default());
+        store.set_anchor(CHAIN.get_anchor(8500)).unwrap();
         backfill(&mut store, &HOLDER).unwrap();
-        assert!(store.get_reader().get_coverage().is_complete());
+        assert_eq!(store.get_reader().get_coverage().get_payload_ranges(), [0..=8499]);
     }
 }
 
@@ -199,11 +181,12 @@ fn damage_to_a_payload_file_loses_only_the_payloads_that_it_covers() {
 fn audit_counts_every_item_and_withdraws_a_damaged_one() {
     let (_, disk) = CHAIN.create_holder(LAST_SLOT);
     let report = audit_history(disk.clone()).unwrap();
+    // The payload of the anchor's block is stored too.
     let included_count =
         CHAIN.blocks.iter().filter(|block| block.parent_status == PayloadStatus::Full).count();
     assert_eq!(
         (report.chunk_count, report.period_count, report.payload_count),
-        (161, 6, included_count as u64)
+        (161, 6, included_count as u64 + 1)
     );
     assert_eq!((report.failed_count, report.unchecked_count), (0, 0));
 
@@ -243,7 +226,7 @@ fn replacement_reuses_the_space_of_a_withdrawn_chunk() {
 fn another_network_is_refused_and_an_older_anchor_is_ignored() {
     let (mut store, disk) = CHAIN.create_holder(700);
     store.set_anchor(CHAIN.get_anchor(100)).unwrap();
-    assert_eq!(CHAIN.archive(&mut store, 0, 200).unwrap(), 0);
+    assert_eq!(CHAIN.archive(&mut store, 0, 200).unwrap(), 200);
     assert_eq!(store.get_reader().get_coverage().get_verified_ranges(), [0..=699]);
 
     disk.fail_after(0);
@@ -283,10 +266,13 @@ fn flip_bit(disk: &MemoryDisk, name: &str, offset: u64) {
 fn damage_to_one_metadata_copy_loses_nothing_and_fails_one_audit() {
     let (mut store, intact_disk) = CHAIN.create_holder(300);
     CHAIN.archive(&mut store, 300, 700).unwrap();
-    let second_copy_offset = limits::MANIFEST_RECORD_BYTES + 100;
-    for (name, offset) in
-        [("anchor-0", 100), ("anchor-1", 100), ("manifest", 100), ("manifest", second_copy_offset)]
-    {
+    let last_record_offset = read_file(&intact_disk, "manifest-1").len() as u64 - 4096;
+    for (name, offset) in [
+        ("anchor-0", 100),
+        ("anchor-1", 100),
+        ("manifest-0", 100),
+        ("manifest-1", last_record_offset),
+    ] {
         let disk = Arc::new(intact_disk.copy_synced());
         flip_bit(&disk, name, offset);
         for expected_count in [1, 0] {
@@ -300,73 +286,57 @@ fn damage_to_one_metadata_copy_loses_nothing_and_fails_one_audit() {
 #[test]
 fn audit_fails_without_a_manifest() {
     let (_, intact_disk) = CHAIN.create_holder(8300);
-    let faults: [fn(&MemoryDisk); 4] = [
-        |disk| disk.remove_file("manifest").unwrap(),
-        |disk| disk.open_file("manifest").unwrap().set_length(0).unwrap(),
-        |disk| {
-            let first_period_bytes = 2 * limits::MANIFEST_RECORD_BYTES;
-            disk.open_file("manifest").unwrap().set_length(first_period_bytes).unwrap()
-        },
-        |disk| {
-            flip_bit(disk, "manifest", 100);
-            flip_bit(disk, "manifest", limits::MANIFEST_RECORD_BYTES + 100);
-        },
+    let faults: [fn(&MemoryDisk, &str); 4] = [
+        |disk, name| disk.remove_file(name).unwrap(),
+        |disk, name| disk.open_file(name).unwrap().set_length(0).unwrap(),
+        |disk, name| disk.open_file(name).unwrap().set_length(8192).unwrap(),
+        |disk, name| flip_bit(disk, name, 100),
     ];
     for (index, apply_fault) in faults.iter().enumerate() {
         let disk = Arc::new(intact_disk.copy_synced());
-        apply_fault(&disk);
+        ["manifest-0", "manifest-1"].into_iter().for_each(|name| apply_fault(&disk, name));
         assert_ne!(audit_history(disk).unwrap().failed_count, 0, "fault {index}");
     }
 }
 
 #[test]
-fn audit_accepts_the_manifests_that_earlier_releases_never_wrote() {
-    let (intact_disk, older_disk) = (Arc::<MemoryDisk>::default(), Arc::<MemoryDisk>::default());
-    for (disk, slot) in [(&intact_disk, LAST_SLOT), (&older_disk, 41_000)] {
-        CHAIN.open_store(disk.clone(), KEEP_ALL).set_anchor(CHAIN.get_anchor(slot)).unwrap();
-    }
-    // Those releases kept the previous anchor in the second file, and left holes in the manifest.
-    copy_files(&older_disk, &intact_disk, "anchor-1");
-    let hole = vec![0; 8 * limits::MANIFEST_RECORD_BYTES as usize];
-    intact_disk.open_file("manifest").unwrap().write_at(0, &hole).unwrap();
-    intact_disk.list_files().unwrap().iter().for_each(|it| {
-        intact_disk.open_file(it).unwrap().sync().unwrap();
-    });
-    let faults: [fn(&MemoryDisk); 3] = [
-        |_| (),
-        |disk| flip_bit(disk, "manifest", 0),
-        |disk| disk.remove_file("manifest").unwrap(),
-    ];
-    for (apply_fault, expected_count) in faults.into_iter().zip([0, 1, 1]) {
+fn damage_to_both_manifest_copies_in_different_periods_loses_nothing() {
+    let disk = CHAIN.create_holder(8300).1;
+    flip_bit(&disk, "manifest-0", 100);
+    flip_bit(&disk, "manifest-1", read_file(&disk, "manifest-1").len() as u64 - 4096);
+    let intact_disk = disk.copy_written();
+    for write_count in 0.. {
         let disk = Arc::new(intact_disk.copy_synced());
-        apply_fault(&disk);
-        assert_eq!(audit_history(disk).unwrap().failed_count, expected_count);
+        disk.fail_after(write_count);
+        let result = HistoryStore::open(
+            disk.clone(),
+            CHAIN.builder.get_config().genesis_block_root,
+            KEEP_ALL,
+        );
+        for disk in [disk.copy_synced(), disk.copy_written()] {
+            let coverage = CHAIN.open_store(Arc::new(disk), KEEP_ALL).get_reader().get_coverage();
+            assert!(coverage.is_complete(), "write {write_count}");
+        }
+        if result.is_ok() {
+            break;
+        }
     }
 }
 
 #[test]
-fn damage_to_either_payload_table_loses_no_payload() {
-    const NAMES: [&str; 2] = ["payloads-0000000000", "payload-table-0000000000"];
-    let (holder, intact_disk) = CHAIN.create_holder(600);
-    // The first start restores the copy, which a directory of 0.4.0 lacks.
-    intact_disk.remove_file(NAMES[1]).unwrap();
-    CHAIN.open_store(intact_disk.clone(), KEEP_ALL);
-    for (name, other_name) in [(NAMES[0], NAMES[1]), (NAMES[1], NAMES[0])] {
-        let disk = Arc::new(intact_disk.copy_synced());
-        let reader = CHAIN.open_store(disk.clone(), KEEP_ALL).get_reader();
-        disk.make_unreadable(name, 4096);
-        flip_bit(&disk, name, 16);
-        for slot in 0..600 {
-            let expected = holder.get_reader().get_payload(slot).ok();
-            assert_eq!(reader.get_payload(slot).ok(), expected, "slot {slot} of {name}");
-        }
-        // The first audit restores the table, so that the loss of the other one costs nothing.
-        let failed_counts = [(); 2].map(|()| audit_history(disk.clone()).unwrap().failed_count);
-        assert_eq!(failed_counts, [1, 0], "{name}");
-        disk.open_file(other_name).unwrap().write_at(0, &[0; 3 * 4096]).unwrap();
-        let report = audit_history(disk).unwrap();
-        assert_eq!(report.coverage.get_payload_ranges(), [0..=599], "{name}");
+fn manifest_is_compacted_and_a_period_has_no_size_limit() {
+    let disk = Arc::<MemoryDisk>::default();
+    let mut store = CHAIN.open_store(disk.clone(), NO_BACKFILL);
+    // Each of these joins adds a part.
+    let slots =
+        Vec::from_iter((4..640).step_by(6).filter(|it| CHAIN.is_payload_included(*it).is_some()));
+    for slot in &slots {
+        CHAIN.archive(&mut store, *slot, *slot).unwrap();
     }
+    let coverage = CHAIN.open_store(disk.clone(), NO_BACKFILL).get_reader().get_coverage();
+    assert_eq!(coverage.iter_parts(0).count(), slots.len());
+    assert!(cassowary_types::Encode::ssz_bytes_len(&*coverage.manifests[0]) > 32 * 1024);
+    assert!(read_file(&disk, "manifest-0").len() < 1200 * 1024);
 }
 
 #[test]

@@ -5,7 +5,7 @@ use cassowary_types::{Checkpoint, TreeHash};
 use super::*;
 
 /// Shares only genesis with `CHAIN`, and has its blocks in the same slots up to 700.
-static FORK: LazyLock<TestChain> = LazyLock::new(|| {
+pub static FORK: LazyLock<TestChain> = LazyLock::new(|| {
     let slots = CHAIN.blocks.iter().map(|block| block.header.slot).take_while(|slot| *slot <= 700);
     TestChain::build(slots.chain([9000]), Root::repeat_byte(1))
 });
@@ -77,7 +77,7 @@ fn check_fork_is_replaced(mut store: HistoryStore, disk: Arc<MemoryDisk>) {
 }
 
 /// Fetches all chunks, and checks the records after each one near the earlier anchors at `slots`.
-fn check_each_step_of_backfill(mut store: HistoryStore, disk: &MemoryDisk, slots: &[Slot]) {
+fn check_each_step_of_backfill(mut store: HistoryStore, slots: &[Slot]) {
     for request in store.get_reader().get_coverage().get_missing_chunks().into_iter().rev() {
         fetch_chunk(&mut store, &HOLDER, request.index).unwrap();
         if slots.iter().any(|slot| request.index.abs_diff(slot / 256) <= 1) {
@@ -87,7 +87,10 @@ fn check_each_step_of_backfill(mut store: HistoryStore, disk: &MemoryDisk, slots
     }
     store.commit().unwrap();
     CHAIN.check_verified_ranges(&store.get_reader(), 97);
-    assert!(!disk.list_files().unwrap().iter().any(|name| name.starts_with("retained-")));
+    let coverage = store.get_reader().get_coverage();
+    for index in 0..coverage.get_anchor_slot() / 256 {
+        assert_eq!(coverage.get_entry(index).unwrap().roots, manifest::ItemState::Absent);
+    }
 }
 
 #[test]
@@ -141,7 +144,7 @@ fn audit_withdraws_a_chunk_that_a_real_branch_contradicts() {
 }
 
 #[test]
-fn suffix_of_another_chain_is_not_served() {
+fn join_chunk_of_another_chain_is_not_served() {
     let (fork_disk, options) =
         (Arc::<MemoryDisk>::default(), HistoryOptions { history_slots: Some(0), ..KEEP_ALL });
     let mut store = FORK.open_store(fork_disk, options);
@@ -187,12 +190,14 @@ fn nothing_is_served_while_a_distant_checkpoint_is_expected() {
     assert_eq!(reader.get_coverage().get_verified_ranges(), []);
 }
 
+/// The node has the same inputs in both runs, up to the bytes of blocks that it cannot compare with the anchor.
 #[test]
-#[should_panic(expected = "slot 5 is no longer verified")]
-fn real_history_stays_verified_under_a_distant_anchor_without_a_peer() {
-    let (mut store, _) = CHAIN.create_holder(700);
-    store.set_anchor(CHAIN.get_anchor(LAST_SLOT)).unwrap();
-    assert!(store.get_reader().get_coverage().is_verified(5), "slot 5 is no longer verified");
+fn unfinished_period_is_not_served_under_a_distant_anchor_without_a_link() {
+    for chain in [&CHAIN, &FORK] {
+        let (mut store, _) = chain.create_holder(700);
+        store.set_anchor(CHAIN.get_anchor(LAST_SLOT)).unwrap();
+        assert_eq!(store.get_reader().get_coverage().get_verified_ranges(), []);
+    }
 }
 
 #[test]
@@ -201,7 +206,13 @@ fn one_branch_verifies_real_history_again_after_any_anchor_jump() {
     for slots in
         [&[700, 33_000][..], &[255, 16_383], &[700, 8400, 16_310], &[8300, 16_383, LAST_SLOT]]
     {
-        let (holder, disk) = CHAIN.create_holder(slots[0]);
+        // The payload of the anchor's block would need the chunk of its child too.
+        let disk = Arc::<MemoryDisk>::default();
+        let mut holder = CHAIN.open_store(disk.clone(), KEEP_ALL);
+        CHAIN.put_payloads(&holder, 0..=slots[0] - 1).unwrap();
+        holder
+            .archive(CHAIN.get_anchor(slots[0]), &TestSource { chain: &CHAIN, first_slot: 0 })
+            .unwrap();
         let reported = holder.get_reader().get_coverage();
         let options =
             HistoryOptions { history_slots: Some(0), payload_retention: PayloadRetention::All };
@@ -225,7 +236,7 @@ fn one_branch_verifies_real_history_again_after_any_anchor_jump() {
         }
         let mut store = CHAIN.open_store(disk.clone(), KEEP_ALL);
         store.set_anchor(CHAIN.get_anchor(slots[slots.len() - 1])).unwrap();
-        check_each_step_of_backfill(store, &disk, slots);
+        check_each_step_of_backfill(store, slots);
     }
 }
 
@@ -279,7 +290,7 @@ fn verified_slots_stay_readable_after_any_anchor_jump_within_block_roots() {
             );
             check_default_records(&reader);
         }
-        check_each_step_of_backfill(store, &disk, slots);
+        check_each_step_of_backfill(store, slots);
     }
 }
 
@@ -324,8 +335,6 @@ fn cached_checkpoint_is_not_reused_under_another_anchor() {
     let reader = store.get_reader();
     let mut coverage = (*reader.get_coverage()).clone();
     coverage.anchor = older_snapshot_coverage.anchor.clone();
-    let anchor = CHAIN.get_anchor(32_800).get_data().clone();
-    coverage.retained_anchors.insert(anchor.header.slot, anchor);
     let snapshot = snapshot::Snapshot { shared: &reader.0, coverage: Arc::new(coverage) };
     drop(snapshot.get_trusted_state(trusted_root));
     let record = reader.get_record(5, Some(trusted_root)).unwrap();

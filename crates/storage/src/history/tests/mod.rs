@@ -1,26 +1,29 @@
 //! A chain with every irregularity, and the holders and joiners that the tests build from it.
 
-mod dropped_payloads;
+mod damage;
 mod durability;
 mod forgery;
 mod linking;
-mod lost_items;
+mod migration;
+mod records;
 mod rejoin;
 mod retention;
 mod serving;
 
+use std::ops::{Range, RangeInclusive};
 use std::sync::{Arc, LazyLock};
 
 use cassowary_history::{HistoryAnchor, PayloadRequest};
 use cassowary_state::{BlockOptions, BuiltBlock, ChainBuilder};
 use cassowary_types::constants::SELF_BUILD_INDEX;
-use cassowary_types::{BlockRecord, PayloadStatus, Root, SignedExecutionPayloadEnvelope, Slot};
+use cassowary_types::{BlockRecord, PayloadStatus, Root, Slot};
 
 use super::*;
 use crate::{Disk, MemoryDisk};
 
 const KEEP_ALL: HistoryOptions =
     HistoryOptions { history_slots: None, payload_retention: PayloadRetention::All };
+const NO_BACKFILL: HistoryOptions = HistoryOptions { history_slots: Some(0), ..KEEP_ALL };
 const LAST_SLOT: Slot = 41_100;
 
 /// Chunks 3 and 4 and period 2 have no block. Period 3 has one block, and so no update. Period 0
@@ -111,8 +114,26 @@ impl TestChain {
         slot: Slot,
     ) -> Result<Slot, StorageError> {
         let first_slot = self.get_block_at(first_slot).map_or(0, |block| block.header.slot);
-        let source = TestSource { chain: self, first_slot, absent_payload_slots: 0..0 };
-        store.archive(self.get_anchor(slot), &source)
+        let anchor = self.get_anchor(slot);
+        let retention = store.get_reader().get_coverage().options.payload_retention;
+        self.put_payloads(
+            store,
+            first_slot.max(retention.get_first_kept_slot(anchor.get_slot()))..=slot,
+        )?;
+        store.archive(anchor, &TestSource { chain: self, first_slot })
+    }
+
+    /// Stores the payloads of `slots`, included or not, as the chain store does before their finality.
+    fn put_payloads(
+        &self,
+        store: &HistoryStore,
+        slots: RangeInclusive<Slot>,
+    ) -> Result<(), StorageError> {
+        let mut batch = store.get_payload_store().begin_batch();
+        for built in self.blocks.iter().filter(|built| slots.contains(&built.header.slot)) {
+            batch.put(built.header.slot, built.root, &built.envelope.encode())?;
+        }
+        batch.commit()
     }
 
     /// Returns a store that archived everything up to `slot`, with its disk.
@@ -161,7 +182,6 @@ static HOLDER: LazyLock<HistoryReader> =
 struct TestSource<'a> {
     chain: &'a TestChain,
     first_slot: Slot,
-    absent_payload_slots: std::ops::Range<Slot>,
 }
 
 impl BlockSource for TestSource<'_> {
@@ -182,25 +202,32 @@ impl BlockSource for TestSource<'_> {
             self.chain.get_block_at(slot).map_or_else(create_genesis_record, BuiltBlock::to_record);
         Ok((slot >= self.first_slot).then_some(record))
     }
+}
 
-    fn get_payload(
-        &self,
-        record: &BlockRecord,
-    ) -> Result<Option<Arc<SignedExecutionPayloadEnvelope>>, StorageError> {
-        let slot = record.block.message.slot;
-        let block =
-            self.chain.get_block_at(slot).filter(|_| !self.absent_payload_slots.contains(&slot));
-        Ok(block.map(|block| block.envelope.clone()))
-    }
+fn get_part(coverage: &HistoryCoverage, index: u64) -> &manifest::Part {
+    &coverage.get_stored_parts(index)[0]
+}
+
+fn read_file(disk: &MemoryDisk, name: &str) -> Vec<u8> {
+    let file = disk.open_file(name).unwrap();
+    let mut bytes = vec![0; file.get_length().unwrap() as usize];
+    file.read_at(0, &mut bytes).unwrap();
+    bytes
+}
+
+/// Flips a bit of the item in `state`.
+fn damage_item(coverage: &HistoryCoverage, state: manifest::ItemState) {
+    let manifest::Location { file_id, extent, .. } = state.get_location().unwrap();
+    let (file, mut byte) = (&coverage.files[&file_id], [0]);
+    file.read_at(extent.offset, &mut byte).unwrap();
+    file.write_at(extent.offset, &[byte[0] ^ 1]).unwrap();
 }
 
 fn copy_files(source: &MemoryDisk, target: &MemoryDisk, prefix: &str) {
     for name in source.list_files().unwrap().iter().filter(|name| name.starts_with(prefix)) {
-        let [source_file, target_file] = [source, target].map(|disk| disk.open_file(name).unwrap());
-        let mut bytes = vec![0; source_file.get_length().unwrap() as usize];
-        source_file.read_at(0, &mut bytes).unwrap();
-        target_file.set_length(0).unwrap();
-        target_file.write_at(0, &bytes).unwrap();
+        let file = target.open_file(name).unwrap();
+        file.set_length(0).unwrap();
+        file.write_at(0, &read_file(source, name)).unwrap();
     }
 }
 

@@ -1,101 +1,117 @@
-//! What `keep_payloads` copies and prunes before a jump of the anchor.
-
-use std::sync::atomic::Ordering;
+//! What a node keeps in a jump of its anchor, and beside a chain store that is older than its history.
 
 use super::*;
-use crate::ChainStore;
 
-/// Returns a chain store at genesis, with the blocks and payloads up to `last_slot`.
-fn create_chain_store(last_slot: Slot) -> ChainStore {
-    let disk = Arc::<MemoryDisk>::default();
-    let chain = ChainStore::open(disk, CHAIN.builder.get_config()).unwrap();
-    chain.initialize(CHAIN.builder.get_anchor()).unwrap();
-    for built in CHAIN.blocks.iter().take_while(|built| built.header.slot <= last_slot) {
-        chain.add_block(&built.block, &built.state).unwrap();
-        chain.add_payload(&built.envelope).unwrap();
+/// Jumps to `anchor_slot` from a chain that starts at `first_slot`, is finalized up to `finalized_slot`, and
+/// has the payloads up to `last_slot`.
+fn jump(
+    store: &mut HistoryStore,
+    [first_slot, finalized_slot, last_slot]: [Slot; 3],
+    anchor_slot: Slot,
+) {
+    CHAIN.put_payloads(store, first_slot..=last_slot).unwrap();
+    let source = TestSource { chain: &CHAIN, first_slot };
+    store.prepare_jump(&CHAIN.get_anchor(anchor_slot), &source, finalized_slot).unwrap();
+}
+
+fn check_blocks_and_payloads(reader: &HistoryReader, slots: Range<Slot>, anchor_slot: Slot) {
+    for slot in slots {
+        assert!(reader.get_block(slot).ok() == HOLDER.get_block(slot).ok(), "slot {slot}");
+        assert!(reader.get_payload(slot).ok() == HOLDER.get_payload(slot).ok(), "slot {slot}");
+        CHAIN.check_record(reader, slot, anchor_slot);
     }
-    chain
 }
 
 #[test]
 fn backfill_ends_at_the_child_of_the_last_kept_payload() {
-    let options = HistoryOptions { history_slots: Some(0), ..KEEP_ALL };
     // The child of slot 700 follows two chunks without a block.
     for (last_slot, expected_chunk_count) in [(600, 3), (700, 6)] {
-        let mut store = CHAIN.open_store(CHAIN.create_holder(64).1, options);
-        store.keep_payloads(&CHAIN.get_anchor(LAST_SLOT), &create_chain_store(last_slot)).unwrap();
+        let mut store = CHAIN.open_store(CHAIN.create_holder(64).1, NO_BACKFILL);
+        jump(&mut store, [0, 64, last_slot], LAST_SLOT);
         store.set_anchor(CHAIN.get_anchor(LAST_SLOT)).unwrap();
         (0..expected_chunk_count).for_each(|_| backfill(&mut store, &HOLDER).unwrap());
         let reader = store.get_reader();
         assert!(reader.get_coverage().is_complete());
         assert_eq!(reader.get_payload(last_slot).unwrap(), HOLDER.get_payload(last_slot).unwrap());
-        assert_eq!(reader.get_coverage().iter_stored_chunks().count(), expected_chunk_count);
+        assert_eq!(reader.get_coverage().iter_parts(0).count(), expected_chunk_count);
     }
 }
 
 #[test]
-fn pruning_before_a_jump_keeps_every_retained_payload_across_a_crash() {
-    let (intact_disk, chain) = (CHAIN.create_holder(1450).1, create_chain_store(0));
-    // Slot 700 has the last payload of the first file.
-    for start_slot in [700, 701] {
-        let options = HistoryOptions {
-            payload_retention: PayloadRetention::Slots(8500 - start_slot),
-            ..KEEP_ALL
-        };
-        for write_count in 0.. {
-            let disk = Arc::new(intact_disk.copy_synced());
-            let mut store = CHAIN.open_store(disk.clone(), options);
-            disk.fail_after(write_count);
-            let result = store.keep_payloads(&CHAIN.get_anchor(8500), &chain);
-            for disk in [disk.copy_synced(), disk.copy_written()] {
-                let reader = CHAIN.open_store(Arc::new(disk), options).get_reader();
-                assert_eq!(reader.0.withdrawn_count.load(Ordering::Relaxed), 0);
-                for slot in start_slot..1450 {
-                    assert_eq!(reader.get_payload(slot).ok(), HOLDER.get_payload(slot).ok());
-                }
-            }
-            if result.is_ok() {
-                let has_file = disk.list_files().unwrap().contains(&"payloads-0000000000".into());
-                assert_eq!(has_file, start_slot == 700);
-                break;
-            }
+fn rejoin_without_peers_keeps_every_finalized_block_since_the_join() {
+    // The second node has not finalized the end of its join's chunk, and the third has not archived all.
+    for (archived_slot, finalized_slot) in [(576, 576), (224, 224), (128, 576)] {
+        let disk = Arc::<MemoryDisk>::default();
+        let mut store = CHAIN.open_store(disk.clone(), KEEP_ALL);
+        CHAIN.archive(&mut store, 64, archived_slot).unwrap();
+        jump(&mut store, [archived_slot, finalized_slot, finalized_slot], 8400);
+        let mut store = CHAIN.open_store(Arc::new(disk.copy_synced()), KEEP_ALL);
+        store.set_anchor(CHAIN.get_anchor(8400)).unwrap();
+        check_blocks_and_payloads(&store.get_reader(), 64..finalized_slot, 8400);
+    }
+}
+
+#[test]
+fn chunk_keeps_the_parts_of_several_joins_and_joins_them_when_they_touch() {
+    let disk = Arc::<MemoryDisk>::default();
+    let mut store = CHAIN.open_store(disk.clone(), NO_BACKFILL);
+    for (first_slot, slot) in [(32, 64), (128, 160), (224, 320)] {
+        CHAIN.archive(&mut store, first_slot, slot).unwrap();
+    }
+    let reader = CHAIN.open_store(Arc::new(disk.copy_synced()), NO_BACKFILL).get_reader();
+    assert_eq!(reader.get_coverage().get_verified_ranges(), [32..=63, 128..=159, 224..=319]);
+    [32..64, 128..160, 224..320]
+        .into_iter()
+        .for_each(|it| check_blocks_and_payloads(&reader, it, 320));
+
+    // The older source fills both gaps.
+    assert_eq!(CHAIN.archive(&mut store, 60, 230).unwrap(), 230);
+    assert_eq!(store.get_reader().get_coverage().get_stored_parts(0).len(), 1);
+    check_blocks_and_payloads(&store.get_reader(), 32..320, 320);
+}
+
+#[test]
+fn older_source_is_released_only_as_far_as_the_history_has_its_blocks() {
+    // The anchor has the block roots of the source in the first case, and nothing proves it in the second.
+    for (anchor_slot, expected_slot) in [(700, 200), (LAST_SLOT, 0)] {
+        let mut store = CHAIN.create_joiner(anchor_slot);
+        assert_eq!(CHAIN.archive(&mut store, 64, 200).unwrap(), expected_slot);
+        check_blocks_and_payloads(&store.get_reader(), 64..expected_slot, anchor_slot);
+    }
+}
+
+fn fetch_link(store: &HistoryStore, anchor: &HistoryAnchor) -> cassowary_history::VerifiedChunk {
+    let index = store.get_reader().find_link_chunk(anchor.get_data(), 0).unwrap();
+    let request = anchor.get_chunk_request(index).unwrap();
+    anchor.verify_chunk(request, HOLDER.read_chunk_response(request).unwrap()).unwrap()
+}
+
+#[test]
+fn link_keeps_every_verified_slot_at_each_write_of_a_distant_jump() {
+    let (intact_disk, anchor) = (CHAIN.create_holder(700).1, CHAIN.get_anchor(LAST_SLOT));
+    for write_count in 0.. {
+        let disk = Arc::new(intact_disk.copy_synced());
+        let mut store = CHAIN.open_store(disk.clone(), NO_BACKFILL);
+        let link = fetch_link(&store, &anchor);
+        disk.fail_after(write_count);
+        let result = (store.put_link(anchor.get_data(), &link))
+            .and_then(|()| store.commit())
+            .and_then(|()| store.set_anchor(anchor.clone()));
+        let reader = CHAIN.open_store(Arc::new(disk.copy_synced()), NO_BACKFILL).get_reader();
+        assert_eq!(reader.get_coverage().get_verified_ranges()[0], 0..=699, "write {write_count}");
+        CHAIN.check_verified_ranges(&reader, 97);
+        if result.is_ok() {
+            assert_eq!(reader.get_coverage().get_anchor_slot(), LAST_SLOT);
+            break;
         }
     }
 }
 
-/// Returns the history of a node without peers that joined at slot 64, finalized `finalized_slot`,
-/// and jumped to slot 8,400.
-fn rejoin_without_join_chunk(finalized_slot: Slot) -> HistoryReader {
-    let chain = create_chain_store(0);
-    chain.initialize(&CHAIN.get_block_at(64).unwrap().to_anchor()).unwrap();
-    for built in CHAIN.blocks.iter().filter(|it| (65..=finalized_slot).contains(&it.header.slot)) {
-        chain.add_block(&built.block, &built.state).unwrap();
-        chain.add_payload(&built.envelope).unwrap();
-    }
-    chain.finalize(CHAIN.get_block_at(finalized_slot).unwrap().to_anchor().checkpoint).unwrap();
-    let disk = Arc::<MemoryDisk>::default();
-    let mut store = CHAIN.open_store(disk.clone(), KEEP_ALL);
-    assert_eq!(store.archive(CHAIN.get_anchor(finalized_slot), &chain).unwrap(), 0);
-    store.keep_payloads(&CHAIN.get_anchor(8400), &chain).unwrap();
-    let mut store = CHAIN.open_store(Arc::new(disk.copy_synced()), KEEP_ALL);
-    store.set_anchor(CHAIN.get_anchor(8400)).unwrap();
-    store.get_reader()
-}
-
 #[test]
-fn rejoin_keeps_the_blocks_that_wait_for_their_join_chunk() {
-    let reader = rejoin_without_join_chunk(576);
-    for slot in 65..576 {
-        assert!(reader.get_block(slot).ok() == HOLDER.get_block(slot).ok(), "slot {slot}");
-        assert!(reader.get_payload(slot).ok() == HOLDER.get_payload(slot).ok(), "slot {slot}");
-        CHAIN.check_record(&reader, slot, 8400);
-    }
-}
-
-/// Expected failure: `journal/bugs/F341-rejoin-deletes-blocks-of-join-chunk.md`.
-#[test]
-#[should_panic(expected = "F341: the block of slot 220 is not served")]
-fn rejoin_keeps_the_blocks_of_a_join_chunk_whose_end_was_not_finalized() {
-    let reader = rejoin_without_join_chunk(224);
-    reader.get_block(220).expect("F341: the block of slot 220 is not served");
+fn link_that_contradicts_the_stored_anchor_is_refused_before_any_write() {
+    let ((mut store, disk), anchor) =
+        (linking::FORK.create_holder(700), CHAIN.get_anchor(LAST_SLOT));
+    disk.fail_after(0);
+    let result = store.put_link(anchor.get_data(), &fetch_link(&store, &anchor));
+    assert!(matches!(result, Err(StorageError::ConflictingHistory { .. })));
 }

@@ -24,9 +24,13 @@ fn payloads_that_sync_has_skipped_are_fetched_outside_history_slots() {
     for (join_slot, history_slots) in [(0, Some(0)), (64, Some(0)), (0, Some(100))] {
         let disk = Arc::<MemoryDisk>::default();
         let options = HistoryOptions { history_slots, payload_retention: PayloadRetention::All };
-        let source =
-            TestSource { chain: &CHAIN, first_slot: join_slot, absent_payload_slots: 150..220 };
-        CHAIN.open_store(disk.clone(), options).archive(CHAIN.get_anchor(700), &source).unwrap();
+        let mut store = CHAIN.open_store(disk.clone(), options);
+        [join_slot..=149, 220..=700]
+            .into_iter()
+            .for_each(|it| CHAIN.put_payloads(&store, it).unwrap());
+        store
+            .archive(CHAIN.get_anchor(700), &TestSource { chain: &CHAIN, first_slot: join_slot })
+            .unwrap();
         let mut store = CHAIN.open_store(Arc::new(disk.copy_synced()), options);
         let reader = store.get_reader();
         assert!(!reader.get_coverage().is_complete(), "join_slot {join_slot}");
@@ -68,7 +72,7 @@ fn joiner_with_history_slots_proves_against_each_checkpoint_since_its_join() {
 }
 
 #[test]
-fn damaged_retained_anchor_withdraws_no_slot() {
+fn damaged_chunk_roots_withdraw_no_slot() {
     let disk = Arc::<MemoryDisk>::default();
     let options =
         HistoryOptions { history_slots: Some(300), payload_retention: PayloadRetention::Slots(0) };
@@ -76,9 +80,8 @@ fn damaged_retained_anchor_withdraws_no_slot() {
     store.set_anchor(CHAIN.get_anchor(8320)).unwrap();
     backfill(&mut store, &HOLDER).unwrap();
     CHAIN.archive(&mut store, 8320, 8500).unwrap();
-    let names = disk.list_files().unwrap();
-    let name = names.iter().find(|name| name.starts_with("retained-anchor-")).unwrap();
-    disk.open_file(name).unwrap().write_at(100, b"damaged").unwrap();
+    let coverage = store.get_reader().get_coverage();
+    damage_item(&coverage, coverage.get_entry(0).unwrap().roots);
     assert_eq!([(); 2].map(|()| audit_history(disk.clone()).unwrap().failed_count), [1, 0]);
     let mut store = CHAIN.open_store(disk, options);
     let reader = store.get_reader();
@@ -91,7 +94,7 @@ fn damaged_retained_anchor_withdraws_no_slot() {
 }
 
 #[test]
-fn higher_retention_fetches_the_payloads_of_a_suffix() {
+fn higher_retention_fetches_the_payloads_of_a_join_chunk() {
     let disk = Arc::<MemoryDisk>::default();
     let options =
         HistoryOptions { history_slots: Some(0), payload_retention: PayloadRetention::Slots(0) };
@@ -118,9 +121,9 @@ fn join_chunk_that_no_peer_has_releases_the_source_and_loses_nothing() {
         let (disk, options) =
             (Arc::<MemoryDisk>::default(), HistoryOptions { history_slots, payload_retention });
         let mut store = CHAIN.open_store(disk.clone(), options);
-        assert_eq!(CHAIN.archive(&mut store, 8100, 8190).unwrap(), 7936);
+        assert_eq!(CHAIN.archive(&mut store, 8100, 8190).unwrap(), 8190);
         // The last archive finds only the last block of the chunk in its source.
-        for first_slot in [8100, 8191] {
+        for first_slot in [8190, 8191] {
             assert_eq!(CHAIN.archive(&mut store, first_slot, release_slot).unwrap(), release_slot);
         }
         let disk = Arc::new(disk.copy_synced());
@@ -134,7 +137,7 @@ fn join_chunk_that_no_peer_has_releases_the_source_and_loses_nothing() {
         for slot in (8100..8192).filter(|_| payload_retention == PayloadRetention::All) {
             assert_eq!(reader.get_payload(slot).ok(), HOLDER.get_payload(slot).ok(), "slot {slot}");
         }
-        assert!(!disk.list_files().unwrap().iter().any(|name| name.starts_with("chunk-suffix-")));
+        assert_eq!(reader.get_coverage().get_stored_parts(31).len(), 1);
         assert_eq!(audit_history(disk).unwrap().failed_count, 0);
     }
 }
@@ -142,7 +145,7 @@ fn join_chunk_that_no_peer_has_releases_the_source_and_loses_nothing() {
 #[test]
 fn joiner_without_backfill_serves_every_slot_since_its_join() {
     // The second chain has skipped slots after the join chunk, and the first ends its period.
-    for join_slot in [8100, 600] {
+    for join_slot in [8100, 612] {
         let (disk, mut first_slot) = (Arc::<MemoryDisk>::default(), join_slot);
         let options =
             HistoryOptions { history_slots: Some(0), payload_retention: PayloadRetention::All };
@@ -179,7 +182,7 @@ fn joiner_without_backfill_serves_every_slot_since_its_join() {
 }
 
 #[test]
-fn suffix_that_is_damaged_or_ends_at_a_rejoin_is_replaced_by_its_chunk() {
+fn join_chunk_that_is_damaged_or_ends_at_a_rejoin_is_replaced_by_its_chunk() {
     let options =
         HistoryOptions { history_slots: Some(0), payload_retention: PayloadRetention::All };
     for rejoin_slot in [None, Some(224), Some(288)] {
@@ -190,7 +193,8 @@ fn suffix_that_is_damaged_or_ends_at_a_rejoin_is_replaced_by_its_chunk() {
         if rejoin_slot.is_none() {
             assert!(store.get_reader().get_coverage().is_complete());
             assert_eq!(audit_history(disk.clone()).unwrap().unchecked_count, 0);
-            disk.open_file("chunk-suffix-64").unwrap().write_at(1000, b"damaged").unwrap();
+            let coverage = store.get_reader().get_coverage();
+            damage_item(&coverage, get_part(&coverage, 0).blocks);
         }
         let failed_counts = [(); 2].map(|()| audit_history(disk.clone()).unwrap().failed_count);
         assert_eq!(failed_counts, [u64::from(rejoin_slot.is_none()), 0]);
@@ -210,12 +214,9 @@ fn suffix_that_is_damaged_or_ends_at_a_rejoin_is_replaced_by_its_chunk() {
 fn damaged_items_outside_history_slots_are_fetched_again() {
     let (_, disk) = CHAIN.create_holder(8500);
     let coverage = CHAIN.open_store(disk.clone(), KEEP_ALL).get_reader().get_coverage();
-    let locations =
-        [coverage.get_chunk(1).unwrap().location, coverage.manifests[0].record.unwrap().location];
-    for location in locations {
-        disk.open_file("data-0").unwrap().write_at(location.extent.offset, b"damaged").unwrap();
-    }
-    disk.open_file("payloads-0000000000").unwrap().write_at(17_000, b"damaged").unwrap();
+    damage_item(&coverage, get_part(&coverage, 1).blocks);
+    damage_item(&coverage, coverage.manifests[0].record);
+    disk.open_file("payloads-0000000000.data").unwrap().write_at(17_000, b"damaged").unwrap();
     assert_eq!(audit_history(disk.clone()).unwrap().failed_count, 3);
     let options =
         HistoryOptions { history_slots: Some(100), payload_retention: PayloadRetention::All };
@@ -230,13 +231,15 @@ fn damaged_items_outside_history_slots_are_fetched_again() {
 }
 
 #[test]
-fn lost_manifest_or_suffix_payload_is_fetched_again_without_backfill() {
+fn lost_manifest_or_payload_file_is_fetched_again_without_backfill() {
     let options =
         HistoryOptions { history_slots: Some(0), payload_retention: PayloadRetention::All };
-    for file_name in ["manifest", "payloads-0000000000"] {
+    for prefix in ["manifest-", "payloads-"] {
         let disk = Arc::<MemoryDisk>::default();
         CHAIN.archive(&mut CHAIN.open_store(disk.clone(), options), 64, 700).unwrap();
-        disk.open_file(file_name).unwrap().set_length(0).unwrap();
+        for name in disk.list_files().unwrap().iter().filter(|name| name.starts_with(prefix)) {
+            disk.open_file(name).unwrap().set_length(0).unwrap();
+        }
         drop(CHAIN.open_store(disk.clone(), options));
         let mut store = CHAIN.open_store(Arc::new(disk.copy_synced()), options);
         store.set_anchor(CHAIN.get_anchor(700)).unwrap();
@@ -245,33 +248,7 @@ fn lost_manifest_or_suffix_payload_is_fetched_again_without_backfill() {
         assert!(reader.get_coverage().is_complete());
         for slot in 64..700 {
             let expected = HOLDER.get_payload(slot).ok();
-            assert!(reader.get_payload(slot).ok() == expected, "slot {slot} without {file_name}");
-        }
-    }
-}
-
-#[test]
-fn lower_retention_frees_space_before_any_table_copy_is_written() {
-    let (_, old_disk) = CHAIN.create_holder(8500);
-    let list_files = |disk: &MemoryDisk, prefix: &str| {
-        Vec::from_iter(disk.list_files().unwrap().into_iter().filter(|it| it.starts_with(prefix)))
-    };
-    // Release 0.4.0 wrote no copies.
-    list_files(&old_disk, "payload-table-").iter().for_each(|it| old_disk.remove_file(it).unwrap());
-    let options =
-        HistoryOptions { history_slots: None, payload_retention: PayloadRetention::Slots(100) };
-    let genesis_root = CHAIN.builder.get_config().genesis_block_root;
-    for write_count in 0.. {
-        let disk = Arc::new(old_disk.copy_written());
-        disk.fail_after(write_count);
-        let result = HistoryStore::open(disk.clone(), genesis_root, options);
-        let disk = disk.copy_written();
-        let has_copy = (list_files(&disk, "payload-table-").iter())
-            .any(|name| disk.open_file(name).unwrap().get_length().unwrap() > 0);
-        assert!(!has_copy || list_files(&disk, "payloads-").len() == 1, "write {write_count}");
-        if result.is_ok() {
-            assert!(has_copy);
-            break;
+            assert!(reader.get_payload(slot).ok() == expected, "slot {slot} without {prefix}");
         }
     }
 }
@@ -308,7 +285,7 @@ fn period_record_that_a_rejoin_outdates_is_fetched_without_backfill() {
 }
 
 #[test]
-fn suffix_keeps_its_records_after_a_distant_rejoin() {
+fn join_chunk_keeps_its_records_after_a_distant_rejoin() {
     let options =
         HistoryOptions { history_slots: Some(0), payload_retention: PayloadRetention::Slots(0) };
     let mut store = CHAIN.open_store(Arc::default(), options);
@@ -335,9 +312,9 @@ fn joiner_with_history_slots_proves_against_a_checkpoint_before_its_join() {
 }
 
 #[test]
-fn suffix_keeps_its_records_after_one_finalization_of_over_a_period() {
-    // Only the first sequence has no anchor with the block roots of slots 8,161 to 8,191.
-    for (slots, is_fetched) in [([8100, 8160, 24_600], true), ([8100, 8210, 24_600], false)] {
+fn join_chunk_keeps_its_records_after_one_finalization_of_over_a_period() {
+    // In the first sequence, only the source has the block roots of slots 8,161 to 8,191.
+    for slots in [[8100, 8160, 24_600], [8100, 8210, 24_600]] {
         let options = HistoryOptions {
             history_slots: Some(0),
             payload_retention: PayloadRetention::Slots(0),
@@ -346,10 +323,7 @@ fn suffix_keeps_its_records_after_one_finalization_of_over_a_period() {
         for slot in slots {
             CHAIN.archive(&mut store, 8100, slot).unwrap();
         }
-        backfill(&mut store, &HOLDER).unwrap();
-        let reader = store.get_reader();
-        CHAIN.check_record(&reader, 8110, 24_600);
-        assert_eq!(reader.get_coverage().is_verified(8110), is_fetched);
+        CHAIN.check_record(&store.get_reader(), 8110, 24_600);
     }
 }
 
@@ -370,23 +344,21 @@ fn stall_of_over_a_period_after_a_join_loses_no_payload() {
 }
 
 #[test]
-fn failed_commits_leave_no_payloads_on_disk() {
-    let get_length =
-        |disk: &MemoryDisk| disk.open_file("payloads-0000000000").unwrap().get_length().unwrap();
-    let mut disk = CHAIN.create_holder(64).1;
-    for _ in 0..4 {
-        let mut store = CHAIN.open_store(disk.clone(), KEEP_ALL);
-        disk.fail_after(1000);
-        CHAIN.archive(&mut store, 64, 700).unwrap_err();
-        disk = Arc::new(disk.copy_written());
-    }
-    let mut store = CHAIN.open_store(disk.clone(), KEEP_ALL);
-    CHAIN.archive(&mut store, 64, 700).unwrap();
-    let (length, expected_length) = (get_length(&disk), get_length(&CHAIN.create_holder(700).1));
-    assert!(length < expected_length + 4096, "{length} bytes for {expected_length}");
-    for slot in 0..700 {
-        assert_eq!(store.get_reader().get_payload(slot).ok(), HOLDER.get_payload(slot).ok());
-    }
+fn finality_deletes_only_the_payloads_that_it_excludes() {
+    let mut store = CHAIN.open_store(Arc::default(), KEEP_ALL);
+    linking::FORK.put_payloads(&store, 600..=700).unwrap();
+    CHAIN.put_payloads(&store, 0..=700).unwrap();
+    CHAIN.archive(&mut store, 0, 640).unwrap();
+    let get_keys =
+        |chain: &'static TestChain| chain.blocks.iter().map(|it| (it.header.slot, it.root));
+    let mut expected_keys = Vec::from_iter(
+        (get_keys(&CHAIN)
+            .filter(|(slot, _)| *slot >= 640 || CHAIN.is_payload_included(*slot) == Some(true)))
+        .chain(get_keys(&linking::FORK).filter(|(slot, _)| *slot >= 640))
+        .filter(|(slot, _)| *slot <= 700),
+    );
+    expected_keys.sort();
+    assert_eq!(store.get_payload_store().list(0..LAST_SLOT).unwrap(), expected_keys);
 }
 
 #[test]
@@ -456,7 +428,7 @@ fn lower_retention_deletes_payloads_before_its_first_write() {
     let genesis_root = CHAIN.builder.get_config().genesis_block_root;
     PayloadRetention::apply(&*disk, genesis_root, retention).unwrap_err();
     let names = disk.list_files().unwrap().into_iter().filter(|it| it.starts_with("payloads-"));
-    assert!(names.eq(["payloads-0000008192"]));
+    assert!(names.eq(["payloads-0000008192.data", "payloads-0000008192.index"]));
     disk.fail_after(u64::MAX);
     let reader = CHAIN.open_store(disk.clone(), apply_retention(&disk, retention)).get_reader();
     assert!(reader.get_coverage().is_complete());

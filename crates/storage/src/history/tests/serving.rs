@@ -189,13 +189,12 @@ fn response_for_a_replaced_anchor_is_accepted_or_stale_but_never_invalid() {
     let result = CHAIN.get_anchor(LAST_SLOT).verify_chunk(request, response.clone());
     assert_eq!(result.unwrap_err(), VerifyError::StaleRequest);
 
-    // The source is kept until the late prefix arrives, and then completes it.
+    // The late prefix joins the node's own blocks.
     let mut joiner = CHAIN.create_joiner(300);
-    assert_eq!(CHAIN.archive(&mut joiner, 300, 700).unwrap(), 256);
+    assert_eq!(CHAIN.archive(&mut joiner, 300, 700).unwrap(), 700);
     joiner.put_chunk(&CHAIN.get_anchor(700).verify_chunk(request, response).unwrap()).unwrap();
     joiner.commit().unwrap();
     CHAIN.check_verified_ranges(&joiner.get_reader(), 1);
-    assert_eq!(CHAIN.archive(&mut joiner, 300, 700).unwrap(), 700);
     assert_eq!(joiner.get_reader().get_coverage().get_verified_ranges(), [256..=699]);
 
     let request = CHAIN.get_anchor(3).get_period_request(0).unwrap();
@@ -213,8 +212,7 @@ fn retention_limits_backfill_and_frees_payload_files() {
     };
     let mut joiner = CHAIN.open_store(disk.clone(), options);
     let reader = joiner.get_reader();
-    let list_payload_files =
-        || disk.list_files().unwrap().into_iter().filter(|name| name.starts_with("payloads-"));
+    let payloads = joiner.get_payload_store().clone();
     joiner.set_anchor(CHAIN.get_anchor(8300)).unwrap();
     backfill(&mut joiner, &CHAIN.create_holder(8300).0.get_reader()).unwrap();
     assert!(reader.get_coverage().is_complete());
@@ -222,12 +220,12 @@ fn retention_limits_backfill_and_frees_payload_files() {
     assert_eq!(reader.get_coverage().get_payload_ranges(), [8100..=8299]);
     assert!(matches!(reader.get_record(767, None), Err(HistoryError::Pruned)));
     assert!(reader.get_payload(8100).is_ok());
-    assert!(list_payload_files().eq(["payloads-0000007168", "payloads-0000008192"]));
+    assert_eq!(payloads.list_segments().unwrap(), [7168, 8192]);
 
     CHAIN.archive(&mut joiner, 8300, 8500).unwrap();
     assert!(reader.get_coverage().is_complete());
     assert!(matches!(reader.get_payload(8100), Err(HistoryError::Pruned)));
-    assert!(list_payload_files().eq(["payloads-0000008192"]));
+    assert_eq!(payloads.list_segments().unwrap(), [8192]);
 }
 
 #[test]

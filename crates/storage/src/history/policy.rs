@@ -1,0 +1,152 @@
+//! The one rule for what a node has to hold. Backfill fetches what is required and not served.
+
+use std::ops::Range;
+
+use cassowary_history::{CHUNKS_PER_PERIOD, ChunkRequest, PayloadRequest, PeriodRequest};
+use cassowary_types::constants::SLOTS_PER_CHUNK;
+use cassowary_types::{Period, Slot, get_period};
+
+use super::manifest::{ChunkEntry, ItemState};
+use super::{HistoryCoverage, HistoryError};
+
+#[derive(Clone, Copy)]
+pub(super) enum ItemKey {
+    Chunk(u64),
+    Period(Period),
+    /// It applies only to an included payload of a verified slot.
+    Payload(Slot),
+}
+
+impl HistoryCoverage {
+    /// An item is required if the options cover it, or if this node has had it or needs it to serve
+    /// what it has.
+    pub(super) fn is_required(&self, key: ItemKey) -> bool {
+        let (anchor_slot, options) = (self.get_anchor_slot(), self.options);
+        let first_slot = (options.history_slots != Some(0))
+            .then(|| anchor_slot.saturating_sub(options.history_slots.unwrap_or(u64::MAX)));
+        match key {
+            ItemKey::Chunk(index) => {
+                first_slot.is_some_and(|slot| index >= slot / SLOTS_PER_CHUNK)
+                    || self.get_entry(index).is_some_and(|entry| self.has_gap(index, entry))
+                    || self.follows_stored_payload(index)
+            }
+            // A node cannot build the record of its join's period if the best update precedes the join.
+            ItemKey::Period(period) => {
+                first_slot.is_some_and(|slot| period >= get_period(slot))
+                    || self.get_manifest(period).is_some_and(|manifest| {
+                        manifest.record == ItemState::Damaged
+                            || period < get_period(anchor_slot)
+                                && manifest.chunks.iter().any(|entry| !entry.parts.is_empty())
+                    })
+            }
+            ItemKey::Payload(slot) => {
+                let entry = self.get_entry(slot / SLOTS_PER_CHUNK);
+                slot >= self.get_first_backfilled_payload_slot()
+                    || slot >= self.get_first_kept_payload_slot()
+                        && entry.is_some_and(|entry| entry.damaged_payload_slots.contains(slot))
+            }
+        }
+    }
+
+    /// Returns whether chunk `index` is damaged, or is not served from its first stored slot to its end.
+    fn has_gap(&self, index: u64, entry: &ChunkEntry) -> bool {
+        let end_slot = ((index + 1) * SLOTS_PER_CHUNK).min(self.get_anchor_slot() + 1);
+        let is_served_from = |slot| {
+            let mut parts = self.iter_parts_of(index).map(|part| &part.summary);
+            parts.any(|it| it.first_slot <= slot && it.end_slot >= end_slot)
+        };
+        entry.has_lost_blocks
+            || entry.roots == ItemState::Damaged
+            || entry.parts.first().is_some_and(|first| !is_served_from(first.summary.first_slot))
+    }
+
+    /// Returns whether the last block before chunk `index` has a stored payload, which is served only once
+    /// the block's child shows that it is included.
+    fn follows_stored_payload(&self, index: u64) -> bool {
+        let mut earlier_parts =
+            (0..index).rev().map_while(|index| self.iter_parts_of(index).last());
+        let last_part = earlier_parts.find(|part| !part.summary.block_slots.is_empty());
+        last_part.is_some_and(|part| {
+            part.summary.get_last_block_slot().is_some_and(|slot| {
+                slot >= self.get_first_kept_payload_slot() && self.has_payload(slot)
+            }) && self.find_child_part(part).is_none()
+        })
+    }
+
+    pub(super) fn get_first_kept_payload_slot(&self) -> Slot {
+        self.options.payload_retention.get_first_kept_slot(self.get_anchor_slot())
+    }
+
+    pub(super) fn get_first_backfilled_payload_slot(&self) -> Slot {
+        self.options.payload_retention.get_first_backfilled_slot(self.get_anchor_slot())
+    }
+
+    /// Returns the error for an absent item, which is at `slot`.
+    pub(super) fn explain_absence(&self, key: ItemKey, slot: Slot) -> HistoryError {
+        match self.anchor.is_none() || slot > self.get_anchor_slot() || self.is_required(key) {
+            true => HistoryError::NotYetVerified,
+            false => HistoryError::Pruned,
+        }
+    }
+
+    pub(super) fn iter_missing_chunks(&self) -> impl Iterator<Item = ChunkRequest> + '_ {
+        (0..).map_while(|index| self.anchor.as_ref()?.get_chunk_request(index)).filter(|request| {
+            self.get_verified_slot_count(request.index) < request.slot_count
+                && self.is_required(ItemKey::Chunk(request.index))
+        })
+    }
+
+    pub(super) fn iter_missing_periods(&self) -> impl Iterator<Item = PeriodRequest> + '_ {
+        (0..).map_while(|period| self.anchor.as_ref()?.get_period_request(period)).filter(|it| {
+            !self.has_current_period(it.period) && self.is_required(ItemKey::Period(it.period))
+        })
+    }
+
+    pub(super) fn iter_missing_payloads(&self) -> impl Iterator<Item = PayloadRequest> + '_ {
+        let first_index = self.get_first_backfilled_payload_slot() / SLOTS_PER_CHUNK;
+        let has_required_slots = move |index: &u64| {
+            *index >= first_index
+                || self.get_entry(*index).is_some_and(|it| !it.damaged_payload_slots.is_empty())
+        };
+        let list_slots = |index| {
+            let slot_sets = self.iter_parts_of(index).map(|it| self.get_absent_payload_slots(it));
+            let mut slots = Vec::new();
+            slot_sets.for_each(|slot_set| slots.extend(slot_set.iter_slots(index)));
+            slots.retain(|slot| {
+                *slot < self.get_anchor_slot() && self.is_required(ItemKey::Payload(*slot))
+            });
+            (!slots.is_empty()).then_some(PayloadRequest { slots })
+        };
+        self.get_chunk_indices().filter(has_required_slots).filter_map(list_slots)
+    }
+
+    pub(super) fn get_chunk_indices(&self) -> Range<u64> {
+        0..self.manifests.len() as u64 * CHUNKS_PER_PERIOD
+    }
+
+    pub fn get_missing_chunks(&self) -> Vec<ChunkRequest> {
+        self.iter_missing_chunks().collect()
+    }
+
+    pub fn get_missing_periods(&self) -> Vec<PeriodRequest> {
+        self.iter_missing_periods().collect()
+    }
+
+    /// Returns at most one request for each chunk. Only verified slots are listed, whatever
+    /// `history_slots` is, since sync imports finalized blocks without their payloads.
+    pub fn get_missing_payloads(&self) -> Vec<PayloadRequest> {
+        self.iter_missing_payloads().collect()
+    }
+
+    /// Returns the number of slots in missing chunks whose payloads will be backfilled, if included.
+    pub fn count_unverified_payload_slots(&self) -> u64 {
+        let start_slot = self.get_first_backfilled_payload_slot();
+        let count_slots = |request: ChunkRequest| {
+            let slots = request.get_slots();
+            (slots.start.max(start_slot)..slots.end)
+                .filter(|it| self.find_part(*it).is_none())
+                .count()
+        };
+        self.iter_missing_chunks().map(count_slots).sum::<usize>() as u64
+    }
+}
