@@ -26,9 +26,17 @@ groups:
         expr: cassowary_local_validators_not_signing{reason="duplicate_keys"} > 0
         labels: { severity: critical }
         annotations: { summary: "Another node signs with the keys of {{ $labels.instance }}." }
+      # After a power loss of the whole network, a quorum ends this wait within slots.
+      - alert: CassowaryFenced
+        expr: cassowary_local_validators_not_signing{reason="fence"} > 0
+        for: 15m
+        labels: { severity: critical }
+        annotations:
+          summary: "Validators of {{ $labels.instance }} wait for finality after a reboot, a restore or a move."
+          description: "If they are what finality lacks, see \"When a node waits\" for `cassowary keys accept-copy`."
       # Validators without a signing record resume within three epochs.
       - alert: CassowaryValidatorsNotSigning
-        expr: sum without (reason) (cassowary_local_validators_not_signing) > 0
+        expr: sum without (reason) (cassowary_local_validators_not_signing{reason!="pending_deposit"}) > 0
         for: 20m
         labels: { severity: critical }
         annotations: { summary: "{{ $value }} validators of {{ $labels.instance }} are not signing." }

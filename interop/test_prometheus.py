@@ -91,6 +91,7 @@ def test_each_alert_fires_only_for_the_faulty_node(tmp_path: Path) -> None:
         ("cassowary_clock_slot", ""): ("320+0", "320+0"),
         ("cassowary_finalized_epoch", ""): ("7+0", "5+0"),
         ("cassowary_local_validators_not_signing", 'reason="duplicate_keys"'): ("0+0", "3+0"),
+        ("cassowary_local_validators_not_signing", 'reason="fence"'): ("0+0", "3+0"),
         ("cassowary_local_votes_total", 'result="included"'): ("0+99", "0+70"),
         ("cassowary_local_votes_total", 'result="missed"'): ("0+1", "0+30"),
         ("cassowary_history_complete", ""): ("0+0", "0+0"),

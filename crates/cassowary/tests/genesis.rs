@@ -34,7 +34,7 @@ fn keys_match_the_genesis_state_and_are_never_overwritten() {
         let store = KeyStore::open_directory(&path.join(format!("keys/node-{node}")), &config);
         let store = store.unwrap();
         let get_key = |index: u32| registry.get_validator_key(index.into()).copied();
-        store.check_registry(scheme, get_key).unwrap();
+        store.validators.check_registry(get_key).unwrap();
         indices.extend(store.get_keys().iter().map(|key| key.index));
     }
     assert_eq!(indices, (0..10).collect::<Vec<_>>());
@@ -90,7 +90,8 @@ fn another_party_joins_without_revealing_its_secret_keys() {
     let (registry, scheme) = (anchor.state.get_registry(), config.signature_scheme);
     let store = KeyStore::open_directory(&path.join("installed/node"), &config).unwrap();
     store
-        .check_registry(scheme, |index| registry.get_validator_key(index.into()).copied())
+        .validators
+        .check_registry(|index| registry.get_validator_key(index.into()).copied())
         .unwrap();
     assert_eq!(store.get_keys().iter().map(|key| key.index).collect::<Vec<_>>(), [2, 3, 4]);
     let builder_key = BuilderKey::load(&path.join("installed/builder-1.json"), &config).unwrap();
@@ -148,13 +149,15 @@ fn keys_that_are_installed_after_genesis_have_no_signing_record() {
         let config = NetworkConfig::load(&path.join("net/network.toml")).unwrap();
         let open_store =
             || KeyStore::open_directory(&path.join("installed/node"), &config).unwrap();
-        assert_eq!(open_store().has_complete_records(), has_record);
-        assert_eq!(open_store().is_copied(), !has_record);
+        let store = open_store();
+        assert_eq!(store.validators.has_record_of_all_keys(), has_record);
+        assert!(!store.node.take_consent().unwrap());
+        // The command also works beside a running node, and changes no file of the directory.
         let options = "--network net/network.toml --keys-dir installed/node";
         run_command(path, &format!("keys accept-copy {options}")).unwrap();
-        assert!(!open_store().is_copied());
-        assert_eq!(run_command(path, &format!("keys downgrade {options}")).is_ok(), has_record);
-        assert_eq!(open_store().has_complete_records(), has_record);
+        drop(store);
+        assert_eq!([(); 2].map(|()| open_store().node.take_consent().unwrap()), [true, false]);
+        assert_eq!(open_store().validators.has_record_of_all_keys(), has_record);
     }
 }
 
@@ -186,7 +189,7 @@ fn invalid_public_keys_are_named() {
 }
 
 #[test]
-fn accept_copy_creates_files_for_the_owner_of_the_keys_directory() {
+fn accept_copy_writes_the_consent_for_the_owner_of_the_keys_directory() {
     use std::os::unix::fs::{MetadataExt, chown};
     let directory = tempfile::tempdir().unwrap();
     let (path, keys) = (directory.path(), directory.path().join("restored"));
@@ -197,20 +200,26 @@ fn accept_copy_creates_files_for_the_owner_of_the_keys_directory() {
     // Only root can give files to another user.
     let owner = Some(65_534).filter(|_| rustix::process::geteuid().is_root());
     [&keys, &key_file].into_iter().for_each(|path| chown(path, owner, owner).unwrap());
+    let owner = keys.metadata().unwrap().uid();
+    let count_consents = || {
+        let entries =
+            std::fs::read_dir(format!("/dev/shm/cassowary-{owner}")).into_iter().flatten();
+        let consents = entries.filter_map(|it| it.ok()?.path().join("consent").metadata().ok());
+        consents.filter(|metadata| metadata.uid() == owner).count()
+    };
+    let previous_count = count_consents();
     run_command(path, "keys accept-copy --network net/network.toml --keys-dir restored").unwrap();
-    let get_owner = |path: &Path| path.metadata().unwrap().uid();
-    assert_eq!(get_owner(&keys.join("signing_record.0")), get_owner(&keys));
+    assert!(count_consents() > previous_count);
+    assert_eq!(std::fs::read_dir(&keys).unwrap().count(), 1);
 }
 
 #[test]
-fn key_commands_refuse_the_parent_of_a_keys_directory() {
+fn accept_copy_refuses_the_parent_of_a_keys_directory() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path();
     run_command(path, "genesis --signatures stand-in --output-dir net").unwrap();
-    for command in ["accept-copy", "downgrade"] {
-        let arguments = format!("keys {command} --network net/network.toml --keys-dir net/keys");
-        let error = run_command(path, &arguments).unwrap_err();
-        assert!(error.contains("has neither validator_keys.json nor signing_record.0"), "{error}");
-        assert!(!path.join("net/keys/node_key").exists());
-    }
+    let arguments = "keys accept-copy --network net/network.toml --keys-dir net/keys";
+    let error = run_command(path, arguments).unwrap_err();
+    assert!(error.contains("has neither validator_keys.json nor signing_record.0"), "{error}");
+    assert!(!path.join("net/keys/node_key").exists());
 }

@@ -76,12 +76,17 @@ pub fn check_keys_directory(input: &mut Input) {
         target: Checkpoint { epoch: 3, ..floors[0] },
         ..Default::default()
     };
-    assert_eq!(keys.claim_votes(&vote, &[3]), [3]);
-    floors.into_iter().for_each(|floor| keys.raise_finality_floor(floor).unwrap());
+    assert_eq!(keys.validators.claim_votes(&vote, &[3]), [3]);
+    // Both copies then have the vote.
+    for slot in [97, 98] {
+        keys.validators.reserve_slot(slot);
+        keys.validators.commit_record().unwrap();
+    }
+    floors.into_iter().for_each(|floor| keys.node.raise_finality_floor(floor).unwrap());
     let Ok(mut keys) = KeyStore::open(&*damage_files(input, &disk), config, create_keys()) else {
         return;
     };
     assert!(keys.get_finality_floor().is_none_or(|floor| floors.contains(&floor)));
     let double_vote = AttestationData { slot: 97, ..vote };
-    assert_eq!(keys.claim_votes(&double_vote, &[3]), [0; 0]);
+    assert_eq!(keys.validators.claim_votes(&double_vote, &[3]), [0; 0]);
 }

@@ -84,7 +84,8 @@ fn main() -> Result<()> {
     let keys = (0..).zip(&builder.get_secret_keys()[..LOCAL_VALIDATOR_COUNT]);
     let keys = keys.map(|(index, key)| ValidatorKey { index, secret_key: key.clone() }).collect();
     let keys = KeyStore::create(&MemoryDisk::default(), &config, keys, 0)?;
-    let mut duties = Duties::new(&signing_chain, &mut signing_pools, keys, Timestamp::ZERO)?;
+    let mut duties =
+        Duties::new(&signing_chain, &mut signing_pools, keys.validators, Timestamp::ZERO)?;
     duties.enable(Default::default(), &chain)?;
     let mut timings = Timings::default();
     for slot in 1..=u64::from(SLOT_COUNT) {

@@ -204,9 +204,9 @@ fn a_signature_waits_for_its_record_and_not_for_a_payload() {
     let published = std::mem::take(&mut harness.recorder.published);
     assert_eq!(published, [Topic::Block, Topic::Payload, Topic::SyncVote]);
 
-    // The others write `last_current`, the block and the signing record.
-    let payload_job = harness.recorder.jobs.remove(2);
-    assert_eq!(harness.recorder.jobs.len(), 3);
+    // The others write the block and the signing record.
+    let payload_job = harness.recorder.jobs.remove(1);
+    assert_eq!(harness.recorder.jobs.len(), 2);
     harness.run_jobs().unwrap();
     assert!(matches!(harness.recorder.published[0], Topic::SubnetVote(_)));
     assert!(!harness.recorder.published.contains(&Topic::PtcVote));
@@ -244,8 +244,9 @@ fn a_source_is_durable_only_after_the_blocks_that_justify_it() {
             let Harness { config, chain_disk, keys_disk, .. } = &harness;
             let store = ChainStore::open(Arc::new(chain_disk.copy_synced()), config).unwrap();
             let record = KeyStore::open(&keys_disk.copy_written(), config, keys.clone()).unwrap();
-            let sources =
-                keys.iter().map(|key| record.get_vote_bounds(key.index).unwrap().min_source_epoch);
+            let sources = keys
+                .iter()
+                .map(|key| record.validators.get_vote_bounds(key.index).unwrap().min_source_epoch);
             source_epoch = sources.max().unwrap();
             let justified = justified_epochs.iter().rfind(|(root, _)| store.has_block(*root));
             assert!(source_epoch <= justified.map_or(0, |it| it.1), "a power loss would lock keys");

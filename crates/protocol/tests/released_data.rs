@@ -44,14 +44,17 @@ fn keys_directory_of_release_0_3_0_keeps_every_key_and_vote() {
     {
         let mut keys = KeyStore::open_directory(&path.join("keys/node-0"), &config).unwrap();
         let get_public_key = |index: u32| registry.get_validator_key(index.into()).copied();
-        keys.check_registry(config.signature_scheme, get_public_key).unwrap();
+        keys.validators.check_registry(get_public_key).unwrap();
         assert_eq!(keys.get_finality_floor().unwrap().epoch, 3);
-        assert!(!keys.claim_block(178));
-        keys.reserve_slot(179);
+        assert!(!keys.validators.claim_block(178));
+        keys.validators.reserve_slot(179);
         let [source, target] = [source, target].map(|epoch| Checkpoint { epoch, root: Root::ZERO });
         let vote = AttestationData { source, target, ..Default::default() };
-        assert_eq!(keys.claim_votes(&vote, &Vec::from_iter(0..64)).len(), expected_count);
-        keys.commit_record().unwrap();
+        assert_eq!(
+            keys.validators.claim_votes(&vote, &Vec::from_iter(0..64)).len(),
+            expected_count
+        );
+        keys.validators.commit_record().unwrap();
     }
 }
 
@@ -88,14 +91,14 @@ fn directories_of_release_0_1_0_open_whole() {
     let mut keys = KeyStore::open_directory(&path.join("keys"), &config).unwrap();
     assert_eq!((keys.get_keys().len(), &keys.get_node_key()[..]), (16, &node_key[..]));
     let get_public_key = |index: u32| chain.get_registry().get_validator_key(index.into()).copied();
-    keys.check_registry(config.signature_scheme, get_public_key).unwrap();
+    keys.validators.check_registry(get_public_key).unwrap();
     assert_eq!(keys.get_finality_floor(), Some(finalized));
     // The record refuses what the node may have signed, and nothing later.
-    assert!(!keys.claim_block(363) && keys.claim_block(384));
+    assert!(!keys.validators.claim_block(363) && keys.validators.claim_block(384));
     let indices: Vec<_> = keys.get_keys().iter().map(|key| key.index).collect();
     for (epoch, expected_count) in [(10, 0), (12, 16)] {
         let [source, target] = [epoch - 1, epoch].map(|epoch| Checkpoint { epoch, ..finalized });
         let vote = AttestationData { slot: epoch * 32, source, target, ..Default::default() };
-        assert_eq!(keys.claim_votes(&vote, &indices).len(), expected_count);
+        assert_eq!(keys.validators.claim_votes(&vote, &indices).len(), expected_count);
     }
 }

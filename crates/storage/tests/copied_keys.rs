@@ -1,13 +1,13 @@
-//! Which file tools make a keys directory count as a copy.
+//! Which file operations make a signing record suspect.
 
 #![allow(clippy::unwrap_used, reason = "test helpers")]
 
 use std::process::Command;
 use std::sync::Mutex;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
-use cassowary_storage::{KeyStore, LastCurrent};
-use cassowary_types::{Checkpoint, NETWORK_FORMAT_VERSION, NetworkConfig, Root, SignatureScheme};
+use cassowary_storage::{KeyStore, ValidatorKey, create_marker_directory};
+use cassowary_types::{NETWORK_FORMAT_VERSION, NetworkConfig, Root, SecretKey, SignatureScheme};
 
 /// Until its `exec`, a child process holds the directory locks of every other test.
 static CHILD_PROCESS_LOCK: Mutex<()> = Mutex::new(());
@@ -26,8 +26,8 @@ fn create_config() -> NetworkConfig {
 }
 
 /// Runs `script` in a directory in which `backup_script` has earlier made `backup` from `keys`, and returns
-/// whether `keys` then counts as a copy. Without `has_stamps`, both are as release 0.3.0 leaves them.
-fn detect_copy_after(backup_script: &str, script: &str, has_stamps: bool) -> bool {
+/// whether the key in `keys` is then suspect. With `is_rebooted`, the markers are lost before that start.
+fn detect_copy_after(backup_script: &str, script: &str, is_rebooted: bool) -> bool {
     let _guard = CHILD_PROCESS_LOCK.lock().unwrap();
     let config = create_config();
     let directory = tempfile::tempdir().unwrap();
@@ -37,28 +37,29 @@ fn detect_copy_after(backup_script: &str, script: &str, has_stamps: bool) -> boo
         let status = Command::new("sh").args(["-ec", script]).current_dir(&node_path).status();
         assert!(status.unwrap().success(), "{script}");
     };
-    let raise_floor = |epoch| {
-        let mut store = KeyStore::open_directory(&path, &config).unwrap();
-        let (slot, limits) =
-            (config.get_slot_at(UNIX_EPOCH.elapsed().unwrap()), Default::default());
-        let last_current = LastCurrent { slot, head_slot: slot, head_root: Root::ZERO, limits };
-        store.record_current(last_current, Duration::ZERO).unwrap();
-        store.reserve_slot(slot);
-        store.raise_finality_floor(Checkpoint { epoch, root: Root::repeat_byte(3) }).unwrap();
-        if !has_stamps {
-            store.downgrade_record().unwrap();
-        }
+    let sign_block = |slot| {
+        let mut store = KeyStore::open_directory(&path, &config).unwrap().validators;
+        store.commit_fence(None).unwrap();
+        store.end_fences(|_| Some(0));
+        assert!(store.claim_block(slot));
+        store.commit_record().unwrap();
     };
-    KeyStore::create_directory(&path, &config, Vec::new(), 0).unwrap();
-    if !has_stamps {
-        std::thread::sleep(Duration::from_millis(2100));
-    }
-    raise_floor(1);
+    let key = ValidatorKey { index: 0, secret_key: SecretKey(Root::repeat_byte(1)) };
+    KeyStore::create_directory(&path, &config, vec![key], 0).unwrap();
+    let marker_path =
+        create_marker_directory(&path.canonicalize().unwrap(), config.genesis_block_root);
+    let remove_markers = || std::fs::remove_dir_all(marker_path.as_ref().unwrap()).unwrap();
+    sign_block(1);
     run_script(backup_script);
-    (2..4).for_each(raise_floor);
+    (2..4).for_each(sign_block);
     std::thread::sleep(Duration::from_millis(150));
     run_script(script);
-    KeyStore::open_directory(&path, &config).unwrap().is_copied()
+    if is_rebooted {
+        remove_markers();
+    }
+    let store = KeyStore::open_directory(&path, &config).unwrap();
+    remove_markers();
+    store.validators.get_vote_bounds(0).unwrap().is_suspect
 }
 
 #[test]
@@ -72,54 +73,23 @@ fn a_record_counts_as_a_copy_after_a_restore_by_any_file_tool_and_only_then() {
         ("tar cC backup . | tar xC keys", true),
         ("for name in $(ls backup); do cat backup/$name > keys/$name; done", true),
         ("rm keys/signing_record.*", true),
-        // Release 0.3.0 writes no `last_current`.
-        ("rm -r keys backup/last_current; cp -r backup keys; sleep 2.1", true),
-        // A second start finds the empty one that the first has created.
-        ("rm -r keys; cp -r backup keys; sleep 2.1; : > keys/last_current", true),
-        ("rm -r keys; cp -r backup keys; rm keys/[ls]*; sleep 2.1; cp backup/[ls]* keys", true),
+        ("touch -d 2000-01-01 keys/signing_record.*", true),
         ("true", false),
         ("cp -a keys other; tar cf other.tar keys", false),
         ("sed -i s/x/x/ keys/validator_keys.json", false),
         ("cp -a keys other; chmod 700 . keys; touch node.pid", false),
         ("mv keys old; mv old keys", false),
-        ("sleep 2.5", false),
+        ("rm keys/node_key", false),
     ] {
-        for has_stamps in [true, false] {
-            let is_copy = detect_copy_after("cp -a keys backup", script, has_stamps);
-            assert_eq!(is_copy, is_restore, "{script}, {has_stamps}");
+        for is_rebooted in [true, false] {
+            let is_copy = detect_copy_after("cp -a keys backup", script, is_rebooted);
+            assert_eq!(is_copy, is_restore, "{script}, {is_rebooted}");
         }
     }
 }
 
-/// The files are those of a node that has been stopped meanwhile.
 #[test]
-#[should_panic(expected = "the rollback is not detected")]
-fn return_to_the_original_directory_after_the_use_of_a_copy_is_detected() {
-    let is_copy =
-        detect_copy_after("mv keys backup; cp -a backup keys", "rm -r keys; mv backup keys", true);
-    assert!(is_copy, "the rollback is not detected");
-}
-
-#[test]
-fn backup_without_a_stamp_is_a_copy_whichever_files_it_overwrites() {
-    for script in [
-        "sleep 2.5; cp backup/[ls]* keys",
-        "sleep 2.5; cp backup/signing_record.* keys",
-        "sleep 2.5; cp backup/[ls]* keys; rm keys/node_key",
-        "cp backup/* keys; rm keys/node_key",
-    ] {
-        assert!(detect_copy_after("cp -a keys backup; sleep 0.6", script, false), "{script}");
-    }
-}
-
-#[test]
-fn record_without_a_stamp_stays_an_original_after_the_removal_of_the_node_key() {
-    for script in [
-        "rm keys/node_key",
-        "rm keys/node_key keys/last_current",
-        // A second start finds the key that the first has created.
-        "rm keys/node_key; umask 077; head -c 32 /dev/urandom > keys/node_key",
-    ] {
-        assert!(!detect_copy_after("true", script, false), "{script}");
-    }
+fn return_to_the_original_directory_after_the_use_of_a_copy_is_detected_in_the_same_boot() {
+    let scripts = ("mv keys backup; cp -a backup keys", "rm -r keys; mv backup keys");
+    assert!(detect_copy_after(scripts.0, scripts.1, false));
 }

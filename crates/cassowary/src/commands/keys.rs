@@ -1,5 +1,5 @@
 //! `cassowary keys`: for a party that takes part in a genesis without revealing its secret keys, and
-//! for the operator of a stopped node's keys directory.
+//! for the operator of a node's keys directory.
 
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
@@ -8,7 +8,10 @@ use anyhow::{Context, ensure};
 use cassowary_node::builder::BuilderKey;
 use cassowary_state::{Anchor, GenesisParameters, KeyList};
 use cassowary_storage::json_file::check_permissions;
-use cassowary_storage::{KeyStore, ValidatorKey, create_directory_durably};
+use cassowary_storage::{
+    KeyStore, ValidatorKey, check_key_file_network, create_directory_durably,
+    create_marker_directory, write_consent,
+};
 use cassowary_types::{GENESIS_FILE, NetworkConfig, SecretKey, SignatureScheme, read_system_time};
 
 use crate::directory_owner::enter_as_owner;
@@ -24,13 +27,10 @@ pub enum Command {
     /// Verifies every proof of a new network, and writes the keys in the form that nodes and
     /// builders read. After genesis the keys may have signed, so they first wait for two whole epochs.
     Install(InstallArguments),
-    /// Declares that a stopped node's copied or lost signing record lacks nothing. The node then needs
-    /// only the evidence of an intact one, and obeys --waive-evidence. If its chain lacks anything that
-    /// it has signed or reported since the copy was made, finality can revert and its validators can be slashed.
+    /// Lifts the fence of a node that waits after a reboot, a restore or a move of keys: at once if it runs, and
+    /// otherwise at its next start in this boot. If its chain lacks anything that its keys have signed or that it
+    /// has reported, finality can revert and its validators can be slashed.
     AcceptCopy(DirectoryArguments),
-    /// Rewrites a stopped node's signing record and finality floor in the format of release 0.3.0.
-    /// Later releases read that format too.
-    Downgrade(DirectoryArguments),
 }
 
 #[derive(clap::Args)]
@@ -64,7 +64,7 @@ pub struct DirectoryArguments {
     /// The network's network.toml.
     #[arg(long, value_name = "FILE")]
     network: PathBuf,
-    /// The keys directory of a stopped node.
+    /// The keys directory, at the path that the node uses.
     #[arg(long, value_name = "DIR")]
     keys_dir: PathBuf,
 }
@@ -74,44 +74,26 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         Command::Generate(arguments) => generate_keys(arguments),
         Command::Install(arguments) => install_keys(arguments),
         Command::AcceptCopy(arguments) => accept_copy(arguments),
-        Command::Downgrade(arguments) => downgrade_record(arguments),
     }
 }
 
-fn open_keys_directory(arguments: &DirectoryArguments) -> anyhow::Result<KeyStore> {
-    let DirectoryArguments { network, keys_dir } = arguments;
+fn accept_copy(arguments: DirectoryArguments) -> anyhow::Result<()> {
+    let DirectoryArguments { network, keys_dir } = &arguments;
     ensure!(keys_dir.is_dir(), "--keys-dir {} is not a directory", keys_dir.display());
     let config = NetworkConfig::load(network)?;
     let describe_failure = || format!("cannot open --keys-dir {}", keys_dir.display());
+    let path = keys_dir.canonicalize().with_context(describe_failure)?;
     enter_as_owner(keys_dir, "signing_record.0").with_context(describe_failure)?;
     ensure!(
         ["validator_keys.json", "signing_record.0"].iter().any(|name| Path::new(name).exists()),
         "--keys-dir {} has neither validator_keys.json nor signing_record.0",
         keys_dir.display()
     );
-    KeyStore::open_directory(Path::new("."), &config).with_context(describe_failure)
-}
-
-fn accept_copy(arguments: DirectoryArguments) -> anyhow::Result<()> {
-    let mut keys = open_keys_directory(&arguments)?;
-    if !keys.is_copied() {
-        println!("the signing record is not a copy");
-        return Ok(());
-    }
-    keys.commit_accepted_copy()?;
-    println!("accepted the keys directory {}", arguments.keys_dir.display());
-    Ok(())
-}
-
-fn downgrade_record(arguments: DirectoryArguments) -> anyhow::Result<()> {
-    let (keys, path) = (open_keys_directory(&arguments)?, arguments.keys_dir.display());
-    // Release 0.3.0 waits for no evidence, and does not resume keys without a record by itself.
-    ensure!(
-        keys.has_complete_records() && !keys.may_have_lost_record(),
-        "the signing record in {path} is a copy or lacks a key; run the node until all its validators vote"
-    );
-    keys.downgrade_record()?;
-    println!("release 0.3.0 can now open the keys directory {path}");
+    check_key_file_network(Path::new("."), &config).with_context(describe_failure)?;
+    create_marker_directory(&path, config.genesis_block_root)
+        .and_then(|directory| write_consent(&directory))
+        .context("cannot write to the marker directory")?;
+    println!("accepted the keys directory {}; a reboot withdraws that", keys_dir.display());
     Ok(())
 }
 
@@ -167,7 +149,7 @@ fn install_keys(arguments: InstallArguments) -> anyhow::Result<()> {
         KeyStore::create_directory_for_used_keys(&keys_directory, &config, keys.collect())?;
         println!("genesis has passed, so the validators first wait for two whole epochs");
         println!(
-            "if these keys have never signed, run `cassowary keys accept-copy` on the keys directory"
+            "if these keys have never signed and the network does not finalize, run `cassowary keys accept-copy` on the keys directory"
         );
     }
     println!("keys directory: {}", keys_directory.display());

@@ -54,7 +54,7 @@ pub struct Arguments {
     #[arg(long, value_name = "URL", conflicts_with = "checkpoint_file", value_parser = ApiClient::new)]
     checkpoint_url: Option<ApiClient>,
     /// Reports and signs without signatures of more than half of the stake. Only for a network that
-    /// has lost that stake for good, and only with directories that were not restored from a backup.
+    /// has lost that stake for good, and only on a right clock. After a reboot or a restore, the node also needs `keys accept-copy`.
     #[arg(long)]
     waive_evidence: bool,
     /// Continues from a checkpoint or data directory that is older than the trust period, for this start.

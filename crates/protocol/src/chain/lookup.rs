@@ -68,6 +68,11 @@ impl Chain {
         self.fork_choice.get_finalized()
     }
 
+    /// Returns the highest epoch that the votes in the chain of the block `root` justify.
+    pub fn get_justified_epoch(&self, root: Root) -> Option<cassowary_types::Epoch> {
+        Some(self.tree.get(root)?.get_context().unrealized_justified.epoch)
+    }
+
     pub fn has_payload(&self, root: Root) -> bool {
         self.store.has_payload(root)
     }

@@ -1,6 +1,6 @@
 //! Detects another node that signs with this node's keys.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cassowary_types::constants::SLOTS_PER_EPOCH;
 use cassowary_types::hash::hash_parts;
@@ -10,8 +10,6 @@ use crate::votes::DutyMessage;
 
 /// Own messages that are remembered, at most four a slot. Older slots are not examined.
 const MAX_OWN_MESSAGE_COUNT: usize = 512;
-/// A previous process whose clock was slightly ahead can have signed this far past the start slot.
-const CLOCK_ERROR_SLOTS: Slot = 1;
 /// The slots after another process's last signature in which this one signs nothing.
 const QUIET_SLOT_COUNT: Slot = 2;
 /// The first signing slots of a process, in about half of which it delays its sync vote.
@@ -22,8 +20,10 @@ pub struct DuplicateDetector {
     own_messages: BTreeSet<(Slot, DutyMessage)>,
     /// Signatures for earlier slots can be this node's although `own_messages` lacks them.
     first_examined_slot: Slot,
-    /// The newest signature that this process did not make.
-    foreign_signature: Option<(Slot, ValidatorIndex)>,
+    /// By key, the newest signature that this process did not make, until `take_duplicates`.
+    foreign_slots: BTreeMap<ValidatorIndex, Slot>,
+    /// The slot after the last one in which the node signs nothing because of such a signature.
+    pub quiet_end_slot: Slot,
     /// Differs between two processes, even on copies of one keys directory.
     probe_seed: Timestamp,
     first_signing_slot: Option<Slot>,
@@ -48,24 +48,39 @@ impl DuplicateDetector {
         }
     }
 
-    /// Examines a verified `message` that the local validator `signer` has signed.
-    pub fn check_message(&mut self, slot: Slot, message: DutyMessage, signer: ValidatorIndex) {
-        if slot >= self.first_examined_slot && !self.own_messages.contains(&(slot, message)) {
-            self.foreign_signature = self.foreign_signature.max(Some((slot, signer)));
+    /// Examines a verified `message` of the local `signers`. The node's other keys can have signed the same
+    /// message, so `has_own_claim` tells whether the signing record has granted it to a key.
+    pub fn check_message(
+        &mut self,
+        (slot, message): (Slot, DutyMessage),
+        signers: &[ValidatorIndex],
+        has_own_claim: impl Fn(ValidatorIndex) -> bool,
+    ) {
+        if slot < self.first_examined_slot {
+            return;
+        }
+        let is_own = self.own_messages.contains(&(slot, message));
+        for signer in signers.iter().filter(|signer| !(is_own && has_own_claim(**signer))) {
+            let newest_slot = self.foreign_slots.entry(*signer).or_default();
+            *newest_slot = slot.max(*newest_slot);
         }
     }
 
-    /// Returns the slot and signer of a signature that no process before `start_slot` explains.
-    pub fn find_duplicate(&self, start_slot: Option<Slot>) -> Option<(Slot, ValidatorIndex)> {
-        self.foreign_signature
-            .filter(|(slot, _)| start_slot.is_none_or(|start| *slot > start + CLOCK_ERROR_SLOTS))
-    }
-
-    /// Returns whether `slot` follows a signature that this process did not make so closely that its
-    /// signer may still be running. One that is running soon signs a slot that `find_duplicate` returns.
-    pub fn is_suspect_slot(&self, slot: Slot) -> bool {
-        self.foreign_signature
-            .is_some_and(|(signed_slot, _)| slot <= signed_slot + QUIET_SLOT_COUNT)
+    /// Returns the keys with a foreign signature after `last_lost_slot`, which no earlier process explains. An
+    /// earlier signature of a key that `is_active` can be from a process that still runs, and will then soon sign
+    /// a later slot, so the node stays quiet meanwhile.
+    pub fn take_duplicates(
+        &mut self,
+        last_lost_slot: Option<Slot>,
+        is_active: impl Fn(ValidatorIndex) -> bool,
+    ) -> Vec<(ValidatorIndex, Slot)> {
+        let (duplicates, earlier): (Vec<_>, Vec<_>) = std::mem::take(&mut self.foreign_slots)
+            .into_iter()
+            .partition(|(_, slot)| last_lost_slot.is_none_or(|last| *slot > last + 1));
+        for (_, slot) in earlier.into_iter().filter(|(index, _)| is_active(*index)) {
+            self.quiet_end_slot = self.quiet_end_slot.max(slot + QUIET_SLOT_COUNT + 1);
+        }
+        duplicates
     }
 
     /// Returns whether the sync vote of `slot` waits for the vote deadline. Two nodes with one view

@@ -12,14 +12,14 @@ mod voting;
 use std::ops::Range;
 
 use cassowary_state::{BeaconState, BlockError, StateError};
-use cassowary_storage::{DiskJob, KeyStore, KeysError, StorageError};
+use cassowary_storage::{DiskJob, KeysError, SlashingProtection, StorageError};
 use cassowary_types::p2p::NetworkCommand;
-use cassowary_types::{Epoch, Head, NetworkConfig, PayloadStatus, Slot, Timestamp, get_epoch};
+use cassowary_types::{Head, NetworkConfig, PayloadStatus, Slot, Timestamp, get_epoch};
 
 use self::outbox::{Outbox, SignedMessage};
 pub use self::proposal::{Proposal, get_bid_parents};
 use self::signer::Signer;
-pub use self::signer::SigningPermit;
+pub use self::signer::{FenceEvidence, SigningPermit};
 pub use self::status::{NotSigningReason, SigningStatus};
 use self::voting::Voter;
 use crate::chain::{Chain, LookupError, SyncMode};
@@ -81,6 +81,10 @@ pub struct Duties {
     progress: SlotProgress,
     outbox: Outbox,
     pub(crate) paused_slots: Vec<Range<Slot>>,
+    /// The slots of the last downtime, until their votes have been signed.
+    missed_slots: Range<Slot>,
+    /// The numbers of registered keys and of pending local keys after the last `assign_indices`.
+    lookup_counts: (usize, usize),
 }
 
 impl Duties {
@@ -88,21 +92,22 @@ impl Duties {
     pub fn new(
         chain: &Chain,
         pools: &mut Pools,
-        keys: KeyStore,
+        keys: SlashingProtection,
         start_time: Timestamp,
     ) -> Result<Self, KeysError> {
         let config = chain.get_config().clone();
         let registry = chain.get_registry();
-        keys.check_registry(config.signature_scheme, |index| {
-            registry.get_validator_key(index.into()).copied()
-        })?;
-        let duties = Self {
+        keys.check_registry(|index| registry.get_validator_key(index.into()).copied())?;
+        let mut duties = Self {
             config,
             signer: Signer::new(keys, chain, start_time),
             progress: SlotProgress::default(),
             outbox: Outbox::default(),
             paused_slots: Vec::new(),
+            missed_slots: 0..0,
+            lookup_counts: (0, 0),
         };
+        duties.assign_indices(chain);
         duties.register_validators(pools);
         Ok(duties)
     }
@@ -114,20 +119,34 @@ impl Duties {
         );
     }
 
-    /// Allows signing. Call it once the node is current, and before `KeyStore::record_current`.
-    pub fn enable(&mut self, permit: SigningPermit, chain: &Chain) -> Result<(), StorageError> {
-        self.signer.grant_permit(permit, chain)
+    /// Gives the pending keys that the registry lists their indices, and returns whether there were any.
+    fn assign_indices(&mut self, chain: &Chain) -> bool {
+        let (keys, registered_keys) =
+            (&mut self.signer.keys, chain.get_registry().get_validator_keys());
+        if self.lookup_counts == (registered_keys.len(), keys.get_pending_count()) {
+            return false;
+        }
+        let assigned_count = keys.assign_indices(|key| registered_keys.find(key)?.try_into().ok());
+        self.lookup_counts = (registered_keys.len(), keys.get_pending_count());
+        assigned_count > 0
     }
 
-    /// Withholds committee and PTC votes while `epoch` names a source that a lost record can hide.
-    /// In a directory that is no copy, that applies only to the keys without a record.
-    pub fn set_lost_source_epoch(&mut self, epoch: Option<Epoch>) {
-        self.signer.lost_source_epoch = epoch;
+    /// Allows signing as far as the keys' fence does, and records that fence for a new `permit`.
+    pub fn enable(&mut self, permit: SigningPermit, chain: &Chain) -> Result<(), StorageError> {
+        if self.signer.grant_permit(permit, chain)? {
+            self.missed_slots = permit.first_missed_slot.unwrap_or(Slot::MAX)..permit.answer_slot;
+        }
+        Ok(())
+    }
+
+    /// Ends the fences that `evidence` allows. Call it only after `enable`.
+    pub fn end_fences(&mut self, evidence: FenceEvidence) {
+        self.signer.end_fences(evidence);
     }
 
     /// Withholds signatures until `enable`, for a node that must catch up again.
-    pub fn disable(&mut self) {
-        self.signer.revoke_permit();
+    pub fn disable(&mut self, chain: &Chain) {
+        self.signer.revoke_permit(chain);
         self.progress.may_sign = false;
     }
 
@@ -140,25 +159,18 @@ impl Duties {
         self.signer.get_status()
     }
 
-    /// Returns whether another node signs with the keys, so that this one must sign nothing.
-    pub fn is_stopped(&self) -> bool {
-        matches!(self.get_signing_status().reason, Some(NotSigningReason::DuplicateKeys { .. }))
-    }
-
-    pub fn get_key_store(&self) -> &KeyStore {
+    pub fn get_keys(&self) -> &SlashingProtection {
         &self.signer.keys
     }
 
-    /// Returns the new jobs for the keys directory, if `may_write_record`.
-    pub fn take_jobs(
-        &mut self,
-        chain: &Chain,
-        now: Timestamp,
-    ) -> impl Iterator<Item = DiskJob> + use<> {
-        self.may_write_record(chain, now)
-            .then(|| self.signer.keys.take_jobs())
-            .into_iter()
-            .flatten()
+    /// Returns the new job for the signing record, if `may_write_record`.
+    pub fn take_job(&mut self, chain: &Chain, now: Timestamp) -> Option<DiskJob> {
+        self.may_write_record(chain, now).then(|| self.signer.keys.take_job()).flatten()
+    }
+
+    /// Records the end of each job, without waiting for one.
+    pub fn apply_job_results(&mut self) -> Result<(), StorageError> {
+        self.signer.keys.apply_job_results()
     }
 
     /// Returns whether every source that is usable at `now` is durable, and otherwise begins to sync it.
@@ -166,11 +178,6 @@ impl Duties {
         // An early block can put the view into the next slot.
         let epoch = get_epoch(self.config.get_slot_at(now).saturating_add(1));
         self.signer.sync_sources(chain, epoch)
-    }
-
-    /// Gives access to the finality floor.
-    pub fn get_key_store_mut(&mut self) -> &mut KeyStore {
-        &mut self.signer.keys
     }
 
     /// Returns when to call `poll` next if no event comes first, given a `poll` at `now`. The time
@@ -197,8 +204,11 @@ impl Duties {
         commands: &mut Vec<NetworkCommand>,
     ) -> Result<Option<Proposal>, StorageError> {
         let slot = self.config.get_slot_at(now);
+        if self.assign_indices(chain) {
+            self.register_validators(pools);
+        }
         self.signer.observe_network(pools.take_local_signers(), chain, slot);
-        if self.signer.get_active_permit().is_none() {
+        if !self.signer.has_permit() {
             self.discard_signed_messages();
         }
         self.outbox.remove_expired(slot);
@@ -210,7 +220,7 @@ impl Duties {
         if chain.get_sync_mode() == SyncMode::Inline {
             self.signer.commit_record(chain)?;
         }
-        while let Some(message) = self.outbox.take_covered(&self.signer.keys, slot) {
+        while let Some(message) = self.outbox.take_covered(&self.signer.keys) {
             if let Some(proposal) = skip_failed_duty(message.publish(chain, pools, now, commands))?
             {
                 return Ok(Some(proposal));
@@ -245,9 +255,16 @@ impl Duties {
                 return Ok(vec![SignedMessage::Proposal(proposal.into())]);
             }
         }
+        // Before a later block, the votes of many slots could outweigh it for the other branch of its parent.
+        // The signing record refuses those that were cast before the downtime.
+        let has_later_block = chain.get_head().slot >= self.missed_slots.end;
+        let missed_slots =
+            if has_later_block { std::mem::take(&mut self.missed_slots) } else { 0..0 };
+        let first_slot = missed_slots.start.max(slot.saturating_sub(MAX_OVERDUE_SLOT_COUNT));
+        let missed_slots = first_slot..missed_slots.end;
         let mut voter =
             Voter { chain, pools, signer: &mut self.signer, messages: &mut messages, now };
-        for overdue_slot in std::mem::take(&mut self.progress.overdue_slots) {
+        for overdue_slot in missed_slots.chain(std::mem::take(&mut self.progress.overdue_slots)) {
             if self.paused_slots.iter().any(|slots| slots.contains(&overdue_slot)) {
                 continue;
             }
@@ -335,7 +352,7 @@ fn sign_head_votes(
     let payload_present = head.slot < slot && head.payload_status == PayloadStatus::Full;
     voter.sign_votes(state, state.build_attestation_data(slot, payload_present)?)?;
     // Reserving now keeps the fsync out of the latency of the PTC vote and of the next block.
-    if voter.signer.keys.has_complete_record(state.get_proposer_index(slot + 1)?) {
+    if voter.signer.keys.may_sign(state.get_proposer_index(slot + 1)?) {
         voter.signer.keys.reserve_slot(slot + 1);
     } else if head.slot == slot && !voter.find_ptc_seats(head)?.is_empty() {
         voter.signer.keys.reserve_slot(slot);

@@ -3,7 +3,7 @@
 
 use std::collections::VecDeque;
 
-use cassowary_storage::KeyStore;
+use cassowary_storage::SlashingProtection;
 use cassowary_types::p2p::{NetworkCommand, Topic};
 use cassowary_types::{Attestation, Encode, Slot, Timestamp};
 
@@ -65,7 +65,12 @@ impl Outbox {
     }
 
     /// Adds `messages`, whose claims `keys` has granted in the clock's `slot`.
-    pub fn add_messages(&mut self, messages: Vec<SignedMessage>, keys: &KeyStore, slot: Slot) {
+    pub fn add_messages(
+        &mut self,
+        messages: Vec<SignedMessage>,
+        keys: &SlashingProtection,
+        slot: Slot,
+    ) {
         self.0.extend(messages.into_iter().map(|message| {
             let write_number = match message {
                 // Sync votes are not slashable, so they need no record.
@@ -80,19 +85,10 @@ impl Outbox {
         self.0.iter().any(|entry| matches!(entry.message, SignedMessage::Proposal(_)))
     }
 
-    /// Takes the oldest message whose record is durable, and whose source the limit of `slot` allows.
-    pub fn take_covered(&mut self, keys: &KeyStore, slot: Slot) -> Option<SignedMessage> {
-        let (durable_number, limit) =
-            (keys.get_durable_write_number(), keys.get_checkpoint_limit(slot));
-        let is_within_limit = |message: &SignedMessage| match (message, limit) {
-            (SignedMessage::Vote(_, vote), Some(limit)) => {
-                vote.data.source.epoch <= limit.source_epoch
-            }
-            _ => true,
-        };
-        let is_covered =
-            |entry: &Entry| entry.write_number <= durable_number && is_within_limit(&entry.message);
-        let index = self.0.iter().position(is_covered)?;
+    /// Takes the oldest message whose record is durable.
+    pub fn take_covered(&mut self, keys: &SlashingProtection) -> Option<SignedMessage> {
+        let durable_number = keys.get_durable_write_number();
+        let index = self.0.iter().position(|entry| entry.write_number <= durable_number)?;
         self.0.remove(index).map(|entry| entry.message)
     }
 }

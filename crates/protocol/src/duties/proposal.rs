@@ -73,7 +73,7 @@ pub fn propose_block(
     let proposer_index = u64::from(proposer);
     let has_proposed = (chain.iter_blocks(slot).filter_map(|(_, root)| chain.get_block(root)))
         .any(|block| (block.header.slot, block.header.proposer_index) == (slot, proposer_index));
-    if has_proposed || !keys.has_complete_record(proposer) || !keys.claim_block(slot) {
+    if has_proposed || !keys.may_sign(proposer) || !keys.claim_block(slot) {
         return Ok(None);
     }
 

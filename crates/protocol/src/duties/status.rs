@@ -6,12 +6,18 @@ use cassowary_types::{Epoch, Slot, ValidatorIndex};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
 pub enum NotSigningReason {
     #[error(
-        "another node signed for validator {validator_index} in slot {slot}; this node signs \
-         nothing until it is restarted: run each key on one node only"
+        "another node signed for validator {validator_index} in slot {slot}; the affected \
+         keys sign nothing until this node is restarted: run each key on one node only"
     )]
     DuplicateKeys { validator_index: ValidatorIndex, slot: Slot },
     #[error("the node is not current")]
     NodeNotCurrent,
+    #[error(
+        "after a reboot, a restore or a move of keys, a vote could surround a lost one; signing resumes once \
+         the chain has justified epoch {source_epoch}; if it does not, see \"When a node waits\" in \
+         docs/operating.md for `cassowary keys accept-copy`"
+    )]
+    Fence { source_epoch: Epoch },
     #[error("the keys have no signing record; signing resumes in epoch {resume_epoch}")]
     NoSigningRecord { resume_epoch: Epoch },
     #[error(
@@ -28,6 +34,12 @@ pub enum NotSigningReason {
         "an earlier process may have voted in this epoch; votes resume in epoch {resume_epoch}"
     )]
     StartEpoch { resume_epoch: Epoch },
+    #[error(
+        "another process may have signed in the last slots; signing resumes in slot {resume_slot}"
+    )]
+    StartSlots { resume_slot: Slot },
+    #[error("the keys have no validator index yet, since their deposits are not finalized")]
+    PendingDeposit,
     #[error("the validators were slashed or ejected and have exited")]
     Exited,
 }
@@ -42,6 +54,9 @@ impl NotSigningReason {
             Self::FutureTarget { .. } => "future_target",
             Self::SourceTooLow { .. } => "source_too_low",
             Self::StartEpoch { .. } => "start_epoch",
+            Self::Fence { .. } => "fence",
+            Self::StartSlots { .. } => "start_slots",
+            Self::PendingDeposit => "pending_deposit",
             Self::Exited => "exited",
         }
     }
@@ -71,7 +86,7 @@ impl SigningStatus {
             // The node's readiness is logged with its own cause.
             Some(NotSigningReason::NodeNotCurrent) => {}
             Some(reason @ NotSigningReason::DuplicateKeys { .. }) => {
-                tracing::error!(validator_count, "validators are not signing: {reason}");
+                tracing::error!(not_signing_count, "validators are not signing: {reason}");
             }
             Some(reason) => {
                 tracing::warn!(not_signing_count, "validators are not signing: {reason}");

@@ -33,8 +33,8 @@ impl Voter<'_> {
         data: AttestationData,
     ) -> Result<(), DutyError> {
         let committee = state.get_committee(data.slot)?;
-        let candidates = self.find_local_members(&committee).iter().map(|it| it.1).collect();
-        let members: Vec<Member> = (self.signer.claim_votes(&data, candidates).into_iter())
+        let candidates = Vec::from_iter(self.find_local_members(&committee).iter().map(|it| it.1));
+        let members: Vec<Member> = (self.signer.keys.claim_votes(&data, &candidates).into_iter())
             .filter_map(|index| Some((committee.binary_search(&index).ok()?, index)))
             .collect();
         if !members.is_empty() {
@@ -84,9 +84,7 @@ impl Voter<'_> {
 
     pub fn sign_ptc_vote(&mut self, head: Head, payload_present: bool) -> Result<(), DutyError> {
         let members = self.find_ptc_seats(head)?;
-        // A majority of the PTC would make peers ignore the requests for presence that end this wait.
-        let awaits_source = self.signer.lost_source_epoch.is_some() && self.signer.keys.is_copied();
-        if members.is_empty() || awaits_source || !self.signer.keys.claim_ptc_vote(head.slot) {
+        if members.is_empty() || !self.signer.keys.claim_ptc_vote(head.slot) {
             return Ok(());
         }
         let data = PayloadAttestationData {
@@ -108,7 +106,7 @@ impl Voter<'_> {
 
     fn find_local_members(&self, seats: &[ValidatorIndex]) -> Vec<Member> {
         (seats.iter().copied().enumerate())
-            .filter(|(_, index)| self.signer.keys.has_complete_record(*index))
+            .filter(|(_, index)| self.signer.keys.may_sign(*index))
             .collect()
     }
 

@@ -27,14 +27,16 @@ use crate::ProtocolError;
 use crate::chain::{Chain, ChainEvent, ChainSnapshot, SyncMode};
 use crate::duties::{Duties, SigningStatus};
 use crate::import::{Admission, Context, Importer, Source};
-use crate::readiness::limits::{QUICK_RESTART_SLOTS, get_max_call_gap};
-use crate::readiness::{Readiness, ReadinessMachine, StartOptions, build_last_current};
+use crate::readiness::limits::get_max_call_gap;
+use crate::readiness::{Readiness, ReadinessMachine, StartOptions, WaitReason};
 use crate::start::check_descent;
 use crate::sync::Sync;
 use crate::votes::Pools;
 
 /// The next slot's state is prepared after the slot's votes, and before builders bid on it.
 const PRECOMPUTE_TWELFTHS: u32 = 8;
+/// New finality waits for two disks in turn, and the old one stays right meanwhile.
+const FINALITY_WRITE_SLOTS: u32 = 4;
 
 /// The sizes of what peers can make a node hold.
 #[derive(Clone, Copy, Debug)]
@@ -88,11 +90,12 @@ impl Node {
         let floor_epoch = keys.get_finality_floor().map_or(0, |floor| floor.epoch);
         let rules = RulesMonitor::new(options.trusted_epoch.max(floor_epoch));
         let mut pools = Pools::new();
-        let mut duties = Duties::new(&chain, &mut pools, keys, now)?;
+        let (readiness, keys) = ReadinessMachine::new(&chain, keys, options, now);
+        let duties = Duties::new(&chain, &mut pools, keys, now)?;
         let (mut subscriptions, mut commands) = (Subscriptions::default(), Vec::new());
         subscriptions.update_topics(&mut chain, pools.get_local_validators(), &mut commands);
         Ok(Self {
-            readiness: ReadinessMachine::new(&chain, duties.get_key_store_mut(), options, now),
+            readiness,
             rules,
             sync: Sync::new(config.clone(), now),
             config,
@@ -181,9 +184,9 @@ impl Node {
 
     /// Returns for how long after the last call clients may get `get_snapshot`. That is
     /// `get_max_call_gap`, less the time for which a payload has waited for the disk, or finality
-    /// beyond the `QUICK_RESTART_SLOTS` for which a checkpoint limit can delay it.
+    /// beyond `FINALITY_WRITE_SLOTS`.
     pub fn get_snapshot_lifetime(&self) -> Duration {
-        let limit_duration = self.config.get_slot_duration() * QUICK_RESTART_SLOTS as u32;
+        let limit_duration = self.config.get_slot_duration() * FINALITY_WRITE_SLOTS;
         let finality = self.pending_finality.map(|(epoch, time)| (epoch, time + limit_duration));
         self.get_remaining_lifetime(self.unsynced_payload)
             .min(self.get_remaining_lifetime(finality))
@@ -196,7 +199,7 @@ impl Node {
 
     fn detect_time_jump(&mut self, now: Timestamp) {
         self.last_call_time = now;
-        if self.readiness.set_time(&self.importer.chain, self.duties.get_key_store(), now) {
+        if self.readiness.set_time(&self.importer.chain, self.duties.get_keys(), now) {
             self.sync.reset_timers(now);
         }
     }
@@ -293,15 +296,16 @@ impl Node {
 
     /// A node that is not current has no head or vote that an fsync could delay, so it waits for each.
     fn update_sync_mode(&mut self) {
-        let floor = self.duties.get_key_store().get_finality_floor();
-        let floor = floor.filter(|_| self.has_driver && self.readiness.is_current());
+        let floor = self.readiness.record.get_finality_floor();
+        let floor = floor.filter(|_| self.has_driver && self.readiness.has_answer());
         self.importer.chain.set_sync_mode(
             floor.map_or(SyncMode::Inline, |it| SyncMode::Background { floor_epoch: it.epoch }),
         );
     }
 
     fn refresh_head(&mut self) -> Result<(), ProtocolError> {
-        self.duties.get_key_store_mut().apply_job_result()?;
+        self.duties.apply_job_results()?;
+        self.readiness.record.apply_job_results()?;
         self.update_sync_mode();
         self.update_chain_head()?;
         let was_reporting = self.readiness.may_report();
@@ -310,9 +314,8 @@ impl Node {
             self.importer.chain.discard_lower_finality(&mut self.events);
         }
         // The floor follows the chain store, so that no power loss leaves a floor without its block.
-        let (chain, keys) = (self.get_chain(), self.duties.get_key_store());
-        if let Some(checkpoint) = self.readiness.find_next_floor(chain, keys) {
-            self.duties.get_key_store_mut().begin_finality_floor(checkpoint);
+        if let Some((checkpoint, true)) = self.get_chain().get_store().get_pending_finality() {
+            self.readiness.record.begin_finality_floor(checkpoint);
         }
         let chain = &self.importer.chain;
         self.unsynced_payload =
@@ -324,7 +327,7 @@ impl Node {
             let previous = self.pending_finality.filter(|(epoch, _)| *epoch == checkpoint.epoch);
             previous.unwrap_or((checkpoint.epoch, self.last_call_time))
         });
-        let keys = self.duties.get_key_store();
+        let keys = self.duties.get_keys();
         self.unsynced_record =
             [self.unsynced_record, Some((keys.get_covering_write_number(), self.last_call_time))]
                 .into_iter()
@@ -333,49 +336,36 @@ impl Node {
         Ok(())
     }
 
-    /// Advances readiness. Once the node is current, it makes the chain's finality and the floor
-    /// equal, which lets the node report, and allows signing.
+    /// Advances readiness. Once the node has its answer, it raises the floor to the chain's finality, and allows
+    /// signing.
     fn update_readiness(&mut self) -> Result<(), ProtocolError> {
-        let (keys, chain) = (self.duties.get_key_store(), &self.importer.chain);
-        let floor = keys.get_finality_floor();
-        check_descent(chain.get_finalized_anchor(), &[floor], |_| None)?;
-        let permit = self.readiness.update_phase(&mut self.importer, keys, &mut self.sync);
-        let permit = permit.filter(|_| self.rules.record_current(&self.importer.chain));
-        self.sync.set_current(permit.is_some());
-        let is_searching = matches!(
-            self.readiness.get_readiness(),
-            Readiness::Waiting { reason: crate::WaitReason::PeerSearch, .. }
-        );
-        self.importer.chain.set_has_evidence(permit.is_some() || is_searching);
-        let Some(permit) = permit else {
-            self.duties.disable();
+        let floor = self.readiness.record.get_finality_floor();
+        check_descent(self.get_chain().get_finalized_anchor(), &[floor], |_| None)?;
+        let answer = self.readiness.update_phase(
+            &mut self.importer,
+            self.duties.get_keys(),
+            &mut self.sync,
+        )?;
+        let answer = answer.filter(|_| self.rules.record_current(&self.importer.chain));
+        let reason = match self.readiness.get_readiness() {
+            Readiness::Waiting { reason, .. } => Some(reason),
+            _ => None,
+        };
+        // Behind its fence, a node can be on a stale chain.
+        self.sync
+            .set_current(answer.is_some() && !matches!(reason, Some(WaitReason::Fence { .. })));
+        self.sync.is_vote_repair_paused = self.readiness.needs_live_votes();
+        let chain = &mut self.importer.chain;
+        chain.set_has_evidence(answer.is_some() || reason == Some(WaitReason::PeerSearch));
+        let Some((permit, evidence)) = answer else {
+            self.duties.disable(chain);
             return Ok(());
         };
-        // The block that finalized the floor may be lost, but the checkpoint stays final.
-        if let Some(floor) =
-            floor.filter(|floor| floor.epoch > self.get_chain().get_finalized().epoch)
-        {
-            self.importer.chain.adopt_finality(floor)?;
-            self.update_chain_head()?;
-        }
-        let keys = self.duties.get_key_store_mut();
-        keys.raise_finality_floor(self.importer.chain.get_finalized())?;
-        let lost_source_epoch = self.readiness.recover_record(&self.importer.chain, keys);
-        self.duties.set_lost_source_epoch(lost_source_epoch);
-        Ok(self.duties.enable(permit, &self.importer.chain)?)
-    }
-
-    /// Records the slot, the head and the checkpoint limits in the keys directory, for a quick restart.
-    fn record_current(&mut self, now: Timestamp) -> Result<(), ProtocolError> {
-        if self.readiness.may_record_current() {
-            let slot = self.config.get_slot_at(now);
-            let slot_offset = now.saturating_sub(self.config.get_slot_start(slot));
-            let record = build_last_current(&self.importer.chain, slot);
-            let keys = self.duties.get_key_store_mut();
-            match self.importer.chain.get_sync_mode() {
-                SyncMode::Inline => keys.record_current(record, slot_offset)?,
-                SyncMode::Background { .. } => keys.begin_current(record, slot_offset),
-            }
+        self.readiness.record.raise_finality_floor(chain.get_finalized())?;
+        self.duties.enable(permit, chain)?;
+        // A time before genesis can be a slow clock's, so it clears no suspicion.
+        if self.last_call_time >= self.config.get_slot_start(0) || evidence.is_accepted {
+            self.duties.end_fences(evidence);
         }
         Ok(())
     }
@@ -415,15 +405,14 @@ impl Node {
         }
         let context = &mut Context { now, commands: &mut self.commands };
         self.sync.poll(&mut self.importer, context)?;
-        self.readiness.exchange_presence(&mut self.importer, &self.duties, context);
-        self.record_current(now)?;
+        self.readiness.exchange_presence(&mut self.importer, self.duties.get_keys(), context);
         self.rules.offer_signed_rules(&self.importer.chain, &mut self.commands);
 
         let next_slot = self.config.get_slot_at(now) + 1;
         if self.precomputed_slot != next_slot && now >= self.get_precompute_time(now) {
             self.precomputed_slot = next_slot;
             self.importer.chain.precompute(next_slot)?;
-            let keys = self.duties.get_key_store();
+            let keys = self.duties.get_keys();
             self.readiness.measure_participation(&mut self.importer, keys, &self.sync);
             let Importer { chain, pools, .. } = &mut self.importer;
             pools.compact_old_slots(self.config.signature_scheme);

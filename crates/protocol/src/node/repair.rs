@@ -47,7 +47,7 @@ impl Node {
         let mut pools = Pools::new();
         self.duties.register_validators(&mut pools);
         self.duties.discard_signed_messages();
-        let keys = self.duties.get_key_store();
+        let keys = self.duties.get_keys();
         self.readiness.set_time(&chain, keys, now);
         self.readiness.restart_wait(&chain, keys);
         self.events.retain(|event| matches!(event, ChainEvent::Finalized(_)));

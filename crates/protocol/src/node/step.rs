@@ -58,7 +58,8 @@ impl Node {
     }
 
     fn start_disk_jobs(&mut self, driver: &mut impl Driver) {
-        let key_jobs = self.duties.take_jobs(&self.importer.chain, self.last_call_time);
+        let signing_job = self.duties.take_job(&self.importer.chain, self.last_call_time);
+        let key_jobs = signing_job.into_iter().chain(self.readiness.record.take_job());
         let store_jobs = self.get_chain().get_store().take_jobs();
         let prefetch_job = self.importer.chain.take_prefetch_job();
         let operation_jobs = self.importer.pools.operations.take_jobs();

@@ -1,29 +1,18 @@
-//! The thresholds and durations of readiness. `journal/readiness.md` derives them.
+//! The thresholds and durations of readiness. `journal/recovery.md` derives them.
 
 use std::time::Duration;
 
-use cassowary_storage::LastCurrent;
 use cassowary_types::constants::SLOTS_PER_EPOCH;
-use cassowary_types::{Epoch, NetworkConfig, Slot, get_epoch};
+use cassowary_types::{NetworkConfig, Slot};
 
-/// The most added validators whose removal a status asks a peer to confirm.
-pub const MAX_MOVED_SAMPLE_COUNT: usize = 32;
 /// The smallest committee whose votes stand for the whole stake.
 pub const MIN_SAMPLE_SIZE: usize = 512;
-/// A restart is quick if the node was current in one of this many slots up to its start.
-pub const QUICK_RESTART_SLOTS: Slot = LastCurrent::LIMIT_COUNT as Slot;
 /// A clock can be this many slots behind before a chain from its future proves that.
 pub const MAX_UNPROVEN_LAG_SLOTS: Slot = 3;
-/// A start assumes that the clock of the previous process was this many slots ahead.
-pub const ASSUMED_LAG_SLOTS: Slot = 2;
-/// No checkpoint that a new network's validators vote for is finalized within this many slots.
-pub const LAUNCH_SLOTS: Slot = 2 * SLOTS_PER_EPOCH;
+/// The most slots by which the clock of a lost signature was ahead of the node's.
+pub const MAX_CLOCK_LEAD_SLOTS: Slot = 2;
 /// A data directory whose head is further behind the recorded one was restored or lost.
 pub const MAX_UNSYNCED_SLOTS: Slot = 8;
-/// A current node that makes up for a lost record asks for presence once in this many slots.
-pub const PRESENCE_INTERVAL_SLOTS: Slot = 8;
-/// Some validator of a large network is always offline. Nearly all stake lacks at most this part of it.
-pub const ABSENT_STAKE_DIVISOR: u64 = 20;
 /// The slots in which a quarter of the stake must have signed for a node not to be isolated.
 pub const ISOLATION_SLOTS: Slot = SLOTS_PER_EPOCH;
 /// The multiple of the search duration for which a head or finality that the node lacks is awaited.
@@ -54,12 +43,12 @@ pub fn get_max_claimed_lag_slots(config: &NetworkConfig) -> Slot {
     get_max_clock_offset_slots(config).max(MAX_UNPROVEN_LAG_SLOTS)
 }
 
-/// Returns the oldest slot whose signatures are evidence in `clock_slot`.
-pub fn get_first_recent_slot(config: &NetworkConfig, clock_slot: Slot) -> Slot {
-    clock_slot.saturating_sub((MIN_STALL.as_millis() as u64 / config.slot_duration_ms).max(4))
+/// Returns for how many slots a signature is evidence, and a marker allows a restart without any.
+pub fn get_recent_slot_count(config: &NetworkConfig) -> Slot {
+    (MIN_STALL.as_millis() as u64 / config.slot_duration_ms).max(4)
 }
 
-/// Returns the highest epoch that a block of `slot` can finalize.
-pub fn get_max_finalized_epoch(slot: Slot) -> Epoch {
-    get_epoch(slot).saturating_sub(2)
+/// Returns the oldest slot whose signatures are evidence in `clock_slot`.
+pub fn get_first_recent_slot(config: &NetworkConfig, clock_slot: Slot) -> Slot {
+    clock_slot.saturating_sub(get_recent_slot_count(config))
 }

@@ -1,57 +1,48 @@
-//! Decides whether the node may report a head and sign. See `journal/readiness.md`.
+//! Decides whether the node may report a head and sign. `docs/protocol.md` has the rules.
 //!
-//! Both directories can be rolled back, not always with a trace, and peers' claims or silence prove nothing.
-//! After a start, a pause or a clock jump, a node therefore waits for signatures of a majority of
-//! the stake that are newer than anything that it can have lost.
+//! Every start is a possible rollback, and peers' claims or silence prove nothing. After a start, a pause or a
+//! clock jump, a node therefore waits for an *answer*: new signatures of a majority of the stake. Unless a
+//! marker shows that a record is current, the answer's slot then yields that record's *fence*.
 
 mod clock_drift;
-mod clock_lag;
 mod evidence;
-mod first_report;
+mod fence;
 mod future_chain;
-mod last_current;
 pub mod limits;
-mod moved_keys;
-mod recovery;
+mod presence;
 mod report;
-mod restore;
+mod restart;
 mod wait;
 
 use std::time::Duration;
 
-use cassowary_storage::KeyStore;
-use cassowary_types::p2p::{NetworkCommand, Topic};
-use cassowary_types::{Checkpoint, Epoch, Slot, Timestamp, get_epoch, get_start_slot};
+use cassowary_storage::{
+    KeyStore, LastCurrent, NodeRecord, ReportFence, SlashingProtection, StorageError,
+};
+use cassowary_types::{PayloadStatus, Slot, Timestamp, get_start_slot};
 
 use self::clock_drift::ClockDrift;
-use self::clock_lag::ClockLag;
-use self::evidence::Evidence;
-use self::first_report::{FirstReport, may_waive_first_report};
+use self::evidence::{Evidence, is_evidence};
+pub(crate) use self::fence::get_source_epoch;
+use self::fence::{Quorum, awaits_quorum, get_max_finalized_epoch, predict_finalized_epoch};
 use self::future_chain::find_stored_majority_slot;
 pub(crate) use self::future_chain::{FutureChain, find_majority_block};
-pub(crate) use self::last_current::build_last_current;
-use self::last_current::{
-    find_previous_clock_slot, find_quick_start_slot, get_source_epoch, may_report_finality,
-};
 use self::limits::*;
-use self::moved_keys::confirm_removals;
-use self::recovery::Recovery;
 pub use self::report::{Readiness, StakeShare, WaitReason};
-use self::restore::{SignerKind, classify_own_keys, group_keys_by_kind, is_unused_at_launch};
+use self::restart::Clocks;
 use self::wait::Wait;
 use crate::chain::Chain;
-use crate::duties::{Duties, SigningPermit};
-use crate::import::{Context, Importer};
+use crate::duties::{FenceEvidence, SigningPermit};
+use crate::import::Importer;
 use crate::sync::Sync;
-use crate::votes::{PresenceData, PresenceMessage};
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct StartOptions {
     /// How long the process has been running, on a monotonic clock.
     pub uptime: Duration,
-    /// Lets the node become current without evidence, which restarts a network that has lost half of
-    /// its stake for good. It is off because that stake may still run elsewhere, and two chains then
-    /// finalize. It has no effect while the signing record is a copy or lost. See `journal/readiness.md`.
+    /// Takes the local clock for the answer, which restarts a network that has lost half of its stake for
+    /// good. It is off because that stake may still run elsewhere, and the clock may be slow. The fence stays.
+    /// See `journal/recovery.md`.
     pub is_evidence_waived: bool,
     /// The trust period counts from this epoch, unless the finalized checkpoint or the floor is newer.
     pub trusted_epoch: cassowary_types::Epoch,
@@ -60,121 +51,109 @@ pub struct StartOptions {
 #[derive(Debug)]
 enum Phase {
     Waiting(Box<Wait>),
-    /// `recent_votes` are those of the last epoch.
-    Current {
-        permit: SigningPermit,
-        recent_votes: Box<Evidence>,
-    },
+    Answered(Box<Answered>),
+}
+
+#[derive(Debug)]
+struct Answered {
+    permit: SigningPermit,
+    /// Until the first report, the slot that the head must reach.
+    awaited_head_slot: Option<Slot>,
+    /// The votes of the last epoch.
+    recent_votes: Evidence,
+    quorum: Quorum,
+    /// The last slot in which the operator's consent was looked for, and the quorum's votes were counted.
+    polled_slot: Option<Slot>,
 }
 
 #[derive(Debug)]
 pub(crate) struct ReadinessMachine {
+    pub record: NodeRecord,
     is_evidence_waived: bool,
+    /// Until the first answer: whether the node has promised nothing. See `KeyStore::is_new`.
+    is_new_node: bool,
+    /// Until the wait begins again: whether the process started before genesis, and nothing shows a later time.
+    is_launch: bool,
     phase: Phase,
     readiness: Readiness,
     /// The highest slot that the node's records, or a majority's signatures, show to have begun.
     proven_slot: Slot,
-    /// `None` for a node without keys that has never reported, and once its slots have passed.
-    clock_lag: Option<ClockLag>,
-    /// The `SigningPermit::may_vote_in_start_epoch` of the next permit.
-    may_vote_in_start_epoch: bool,
-    /// The `SigningPermit::is_launch` of the next permit.
-    is_launch: bool,
-    /// What a current node must reach before it reports.
-    first_report: Option<FirstReport>,
-    /// `None` unless the node is current, and has not yet made up for a copied or lost record.
-    recovery: Option<Recovery>,
     clock_drift: ClockDrift,
-    /// The time of the last call of any kind.
-    last_time: Timestamp,
-    /// A lower bound of the time since the process started, which no step of the clock changes.
-    uptime: Duration,
+    /// At the last call of any kind.
+    clocks: Clocks,
 }
 
-/// Returns the highest slot that the node's directories show to have begun. The head is no proof,
+/// Returns the highest slot that the node's directories and marker show to have begun. The head is no proof,
 /// since a node with a fast clock imports any proposer's block.
-fn find_recorded_slot(chain: &Chain, keys: &KeyStore) -> Slot {
+fn find_recorded_slot(chain: &Chain, record: &NodeRecord, keys: &SlashingProtection) -> Slot {
+    let last_time = record.get_last_current().map(|it| Duration::from_nanos(it.system_time_ns));
     let slots = [
-        keys.get_last_current().map(|record| record.slot),
+        last_time.map(|time| chain.get_config().get_slot_at(time)),
         // A proposer reserves its slot one slot early.
         keys.get_last_signed_slot().map(|slot| slot.saturating_sub(1)),
-        keys.get_finality_floor().map(|floor| get_start_slot(floor.epoch)),
+        record.get_finality_floor().map(|floor| get_start_slot(floor.epoch)),
         find_stored_majority_slot(chain),
     ];
-    slots
-        .into_iter()
-        .flatten()
-        .fold(get_start_slot(chain.get_snapshot().justified.epoch), Slot::max)
+    let justified_slot = get_start_slot(chain.get_snapshot().justified.epoch);
+    slots.into_iter().flatten().fold(justified_slot, Slot::max)
 }
 
-/// Returns whether the votes that a backup can hide were cast in the committees that every viable fork
-/// has in the epoch of `start_slot`. A justified previous epoch fixes them.
-fn has_fixed_committees(keys: &KeyStore, start_slot: Slot) -> bool {
-    let limit = keys.get_last_current().and_then(|record| record.get_limit(start_slot));
-    limit.is_some_and(|limit| limit.source_epoch + 1 >= get_epoch(start_slot))
+/// Returns the wait of a node that starts at `clocks`.
+fn begin_wait(
+    chain: &Chain,
+    (record, keys): (&NodeRecord, &SlashingProtection),
+    clocks: Clocks,
+    proven_slot: Slot,
+) -> Wait {
+    let last_current = record.get_last_current().filter(|_| record.is_current());
+    let clock_slot = chain.get_config().get_slot_at(clocks.system_time);
+    let quick_slot = last_current
+        .filter(|_| (keys.is_empty() || keys.is_current()) && proven_slot <= clock_slot)
+        .and_then(|last| clocks.find_quick_start_slot(chain.get_config(), last));
+    let first_slot = quick_slot.unwrap_or(clock_slot).max(proven_slot);
+    let start_slot = chain.get_head().slot.clamp(first_slot, first_slot + MAX_UNPROVEN_LAG_SLOTS);
+    Wait::new(chain, last_current, start_slot, quick_slot.is_some(), clocks.system_time)
 }
 
 impl ReadinessMachine {
-    pub fn new(chain: &Chain, keys: &mut KeyStore, options: StartOptions, now: Timestamp) -> Self {
-        let (config, start_time) = (chain.get_config(), now.saturating_sub(options.uptime));
-        let (start_slot, proven_slot) =
-            (config.get_slot_at(start_time), find_recorded_slot(chain, keys));
-        let is_launch = start_time < config.get_slot_start(0)
+    /// Takes the node's record from `store`, and returns the rest.
+    pub fn new(
+        chain: &Chain,
+        store: KeyStore,
+        options: StartOptions,
+        now: Timestamp,
+    ) -> (Self, SlashingProtection) {
+        let is_new_node = store.is_new();
+        let KeyStore { node: record, validators: keys, .. } = store;
+        let clocks = Clocks { system_time: now, boot_time: record.read_boot_time() };
+        let start = clocks.subtract(options.uptime);
+        let proven_slot = find_recorded_slot(chain, &record, &keys);
+        let is_launch = start.system_time < chain.get_config().get_slot_start(0)
             && proven_slot == 0
             && chain.iter_blocks(1).next().is_none()
             && keys.get_last_signed_slot().is_none();
-        // Without a record, only evidence tells a launch from a wiped node on a slow clock.
-        let is_new_network = is_launch && keys.has_record() && keys.has_complete_records();
-        if is_new_network || is_unused_at_launch(keys, start_slot.max(proven_slot)) {
-            keys.accept_copy();
-        }
-        let quick_slot = find_quick_start_slot(config, keys, start_slot, options.uptime)
-            .filter(|_| proven_slot <= start_slot);
-        let (is_quick, start_slot) = (quick_slot.is_some(), quick_slot.unwrap_or(start_slot));
-        // The previous process can have run until now, so a clock that has been set back hides no slot.
-        let previous_clock_slot = find_previous_clock_slot(config, keys, options.uptime);
-        let proven_slot = proven_slot.max(previous_clock_slot.filter(|_| !is_quick).unwrap_or(0));
-        // Only a node that has run before can have a backup that is newer than its directory.
-        let has_run = keys.get_finality_floor().is_some() || keys.may_have_lost_record();
-        if !is_launch && (has_run || !keys.has_complete_records()) {
-            keys.assume_lost_limits(start_slot);
-        }
-        match (options.is_evidence_waived, keys.may_have_lost_record()) {
-            (true, true) => tracing::warn!(
-                "--waive-evidence is ignored, because the signing record was copied or lost; see `cassowary keys accept-copy --help`"
-            ),
-            (true, false) => tracing::warn!(
+        if options.is_evidence_waived {
+            tracing::warn!(
                 "--waive-evidence is set: if the missing stake runs elsewhere, two chains can be finalized"
-            ),
-            (false, true) => tracing::info!("the signing record was copied or lost"),
-            (false, false) => {}
+            );
         }
-        let phase = if is_new_network {
-            let permit = SigningPermit { is_launch, ..SigningPermit::default() };
-            Phase::Current { permit, recent_votes: Box::default() }
-        } else {
-            let first_slot = start_slot.max(proven_slot);
-            let start_slot =
-                chain.get_head().slot.clamp(first_slot, first_slot + MAX_UNPROVEN_LAG_SLOTS);
-            Phase::Waiting(Wait::new(chain, keys, start_slot, is_quick, now).into())
-        };
-        let may_have_run =
-            !is_new_network && (keys.get_finality_floor().is_some() || !keys.get_keys().is_empty());
-        Self {
+        if keys.iter_groups().any(|(bounds, _)| bounds.is_suspect) && !is_launch {
+            tracing::info!("the signing record was copied or lost, or keys were added");
+        }
+        let mut wait = begin_wait(chain, (&record, &keys), start, proven_slot);
+        wait.progress_time = now;
+        let machine = Self {
+            record,
             is_evidence_waived: options.is_evidence_waived,
-            phase,
+            is_new_node,
+            is_launch,
+            phase: Phase::Waiting(wait.into()),
             readiness: Readiness::default(),
             proven_slot,
-            clock_lag: may_have_run.then(|| ClockLag::new(chain, start_slot)),
-            may_vote_in_start_epoch: is_launch
-                || (is_quick && has_fixed_committees(keys, start_slot)),
-            is_launch,
-            first_report: None,
-            recovery: None,
             clock_drift: ClockDrift::default(),
-            last_time: now,
-            uptime: options.uptime,
-        }
+            clocks,
+        };
+        (machine, keys)
     }
 
     /// Returns the result of the last `update_phase`, or `Waiting` if a wait has begun since.
@@ -182,73 +161,37 @@ impl ReadinessMachine {
         self.readiness
     }
 
-    /// Returns whether the node may sign. It may not yet report if `WaitReason::allows_signing`.
-    pub fn is_current(&self) -> bool {
-        !matches!(self.readiness, Readiness::Waiting { reason, .. } if !reason.allows_signing())
+    /// Returns whether the node has its answer. Its validators then sign as far as their fence allows.
+    pub fn has_answer(&self) -> bool {
+        matches!(self.phase, Phase::Answered(_))
     }
 
-    /// Returns whether the node may replace `last_current`. The previous value is what makes a later
-    /// start under a waiver await a new block too.
-    pub fn may_record_current(&self) -> bool {
-        let lacks_block =
-            matches!(self.readiness, Readiness::Waiting { reason: WaitReason::NewBlock, .. });
-        self.is_current() && !(lacks_block && self.first_report.is_some_and(|it| !it.is_waivable))
+    /// Returns whether the node must fetch no votes, because only those from gossip can be its answer.
+    pub fn needs_live_votes(&self) -> bool {
+        matches!(&self.phase, Phase::Waiting(wait) if wait.needs_live_votes)
     }
 
     pub fn may_report(&self) -> bool {
         !matches!(self.readiness, Readiness::Waiting { .. })
     }
 
-    /// Lets the `keys` of a current node regain what a copy of their record can lack. Returns the
-    /// source that their votes still await.
-    pub fn recover_record(&mut self, chain: &Chain, keys: &mut KeyStore) -> Option<Epoch> {
-        let slot = chain.get_config().get_slot_at(self.last_time);
-        let source_epoch = self.recovery.as_mut().and_then(|recovery| {
-            recovery.update_source(chain, keys, slot);
-            recovery.source_epoch
-        });
-        let is_waived = self.is_evidence_waived && keys.may_lack_signatures();
-        let is_recovered = (self.recovery.is_some() || is_waived) && source_epoch.is_none();
-        if source_epoch.is_none() && self.may_report() {
-            self.recovery = None;
-            keys.accept_copy();
-        }
-        if is_recovered {
-            keys.mark_recovered();
-        }
-        source_epoch
-    }
-
-    /// Returns the chain's next finalized checkpoint, once it is stored and may become the floor.
-    pub fn find_next_floor(&self, chain: &Chain, keys: &KeyStore) -> Option<Checkpoint> {
-        let (checkpoint, is_durable) = chain.get_store().get_pending_finality()?;
-        let slot = chain.get_config().get_slot_at(self.last_time);
-        (is_durable && may_report_finality(keys, checkpoint.epoch, slot)).then_some(checkpoint)
+    fn get_clock_slot(&self, chain: &Chain) -> Slot {
+        chain.get_config().get_slot_at(self.clocks.system_time)
     }
 
     /// Discards all evidence, as a start at the time of the last `set_time` would.
-    pub fn restart_wait(&mut self, chain: &Chain, keys: &KeyStore) {
-        let clock_slot = chain.get_config().get_slot_at(self.last_time);
-        let quick_slot =
-            find_quick_start_slot(chain.get_config(), keys, clock_slot, Duration::ZERO)
-                .filter(|_| self.proven_slot <= clock_slot);
-        let (is_quick, start_slot) =
-            (quick_slot.is_some(), quick_slot.unwrap_or(clock_slot.max(self.proven_slot)));
-        let wait = Wait::new(chain, keys, start_slot, is_quick, self.last_time);
-        match self.phase {
-            // The restart may have looked quick only on a slow clock.
-            Phase::Waiting(_) => {
-                self.may_vote_in_start_epoch &= is_quick && has_fixed_committees(keys, start_slot);
-            }
-            Phase::Current { .. } => (self.readiness, self.clock_drift) = Default::default(),
+    pub fn restart_wait(&mut self, chain: &Chain, keys: &SlashingProtection) {
+        if self.has_answer() {
+            (self.readiness, self.clock_drift) = Default::default();
         }
+        let wait = begin_wait(chain, (&self.record, keys), self.clocks, self.proven_slot);
         (self.phase, self.is_launch) = (Phase::Waiting(wait.into()), false);
     }
 
     /// Takes the time of a call, and returns whether the clock has jumped or the process was paused.
-    pub fn set_time(&mut self, chain: &Chain, keys: &KeyStore, now: Timestamp) -> bool {
-        let (config, previous_time) =
-            (chain.get_config(), std::mem::replace(&mut self.last_time, now));
+    pub fn set_time(&mut self, chain: &Chain, keys: &SlashingProtection, now: Timestamp) -> bool {
+        let (config, previous_time) = (chain.get_config(), self.clocks.system_time);
+        self.clocks = Clocks { system_time: now, boot_time: self.record.read_boot_time() };
         let gap = now.saturating_sub(previous_time.max(config.get_slot_start(0)));
         let has_paused = gap > get_max_call_gap(config);
         if has_paused {
@@ -262,107 +205,142 @@ impl ReadinessMachine {
             matches!(&self.phase, Phase::Waiting(wait) if wait.start_slot > last_plausible_slot);
         if has_paused || is_corrected {
             self.restart_wait(chain, keys);
-        } else {
-            self.uptime += gap;
         }
-        // The previous process signed nothing in an epoch that began after this one had started.
-        let last_lost_slot =
-            config.get_slot_at(now.saturating_sub(self.uptime)) + ASSUMED_LAG_SLOTS;
-        self.may_vote_in_start_epoch |= is_corrected
-            && get_epoch(last_lost_slot.max(self.proven_slot)) < get_epoch(config.get_slot_at(now));
         has_paused || now < previous_time
     }
 
-    /// Applies what has been imported, and returns the permit to sign if the node is current. The
-    /// finality floor is then an ancestor of the head. Call it after each head update.
+    /// Applies what has been imported. Once the node has its answer, the finality floor is an ancestor of the
+    /// head, and the result is what the signer needs. Call it after each head update, before any report.
     pub fn update_phase(
         &mut self,
         importer: &mut Importer,
-        keys: &KeyStore,
+        keys: &SlashingProtection,
         sync: &mut Sync,
-    ) -> Option<SigningPermit> {
-        let Importer { chain, pools, future_chain, .. } = importer;
-        let (now, future_chain) = (self.last_time, std::mem::take(future_chain));
-        let clock_slot = chain.get_config().get_slot_at(now);
+    ) -> Result<Option<(SigningPermit, FenceEvidence)>, StorageError> {
+        let future_chain = std::mem::take(&mut importer.future_chain);
+        let (chain, clock_slot) = (&importer.chain, self.get_clock_slot(&importer.chain));
         self.proven_slot = self.proven_slot.max(future_chain.proven_slot);
         self.clock_drift.record_block(future_chain, clock_slot);
         let is_clock_behind = self.proven_slot > clock_slot + 1;
-        let is_wait_outdated = match &self.phase {
-            Phase::Waiting(wait) => wait.start_slot < self.proven_slot,
-            Phase::Current { .. } => true,
-        };
+        let is_wait_outdated =
+            !matches!(&self.phase, Phase::Waiting(wait) if wait.start_slot >= self.proven_slot);
         // One validator's block shows that a network is not new, and so that the clock is wrong.
-        let is_past_launch = now < chain.get_config().get_slot_start(0)
+        let is_past_launch = self.clocks.system_time < chain.get_config().get_slot_start(0)
             && future_chain.unproven_lag_slots > 0
-            && self.is_current();
+            && self.has_answer();
         if (is_clock_behind && is_wait_outdated) || is_past_launch {
-            self.may_vote_in_start_epoch = false;
             self.restart_wait(chain, keys);
         }
-        let lag_slots = sync.take_clock_lag_slots();
-        if let Phase::Current { permit, .. } = &self.phase {
-            // A claim never stops validators that have begun to sign.
-            self.clock_lag.take_if(|_| permit.start_slot < Some(clock_slot));
-        }
-        self.clock_lag.iter_mut().for_each(|lag| lag.record_claim(lag_slots, clock_slot));
-
-        let query = match &mut self.phase {
-            Phase::Waiting(wait) => wait.added_keys.update_query(chain, sync),
-            Phase::Current { .. } => Vec::new(),
-        };
-        sync.set_added_validators(query);
-        confirm_removals(chain, keys, sync);
         if let Phase::Waiting(wait) = &mut self.phase {
+            let Importer { chain, pools, .. } = importer;
+            let is_current = self.record.is_current() && (keys.is_empty() || keys.is_current());
+            wait.needs_live_votes = !is_current && !self.is_new_node;
             wait.assume_clock_lag(future_chain.unproven_lag_slots);
             wait.record_claims(sync, clock_slot + get_max_claimed_lag_slots(chain.get_config()));
-            let is_waived = self.is_evidence_waived && !keys.may_have_lost_record();
-            let reason = wait.find_reason(chain, pools, keys, is_waived, now);
-            let clock_reason = WaitReason::ClockBehind { slot: self.proven_slot };
-            // Evidence never arrives while each new block moves the start slot.
-            let names_clock = is_clock_behind
-                || (reason == Some(WaitReason::Evidence)
-                    && self.clock_drift.has_new_lag_proof(clock_slot));
-            if let Some(reason) = names_clock.then_some(clock_reason).or(reason) {
-                let stake = wait.get_stake();
+            let (floor, now) = (self.record.get_finality_floor(), self.clocks.system_time);
+            // Without a record of every key, only evidence tells a launch from a wiped node on a slow clock.
+            let is_new_network = self.is_launch && keys.has_record_of_all_keys();
+            let mut reason = (!is_new_network)
+                .then(|| wait.find_reason(chain, pools, keys, floor, self.is_evidence_waived, now))
+                .flatten();
+            // On a slow clock, evidence never arrives while each new block moves the start slot.
+            let has_lag_proof = self.clock_drift.has_new_lag_proof(clock_slot);
+            if is_clock_behind || (reason == Some(WaitReason::Evidence) && has_lag_proof) {
+                reason = Some(WaitReason::ClockBehind { slot: self.proven_slot });
+            }
+            let stake = wait.get_stake();
+            if let Some(reason) = reason {
                 let first_slot = get_first_recent_slot(chain.get_config(), clock_slot);
                 pools.presence.set_window(Some(first_slot), clock_slot);
                 self.set_readiness(Readiness::Waiting { reason, stake });
-                return None;
+                return Ok(None);
             }
-            let permit = SigningPermit {
-                start_slot: Some(wait.start_slot),
-                min_source_epoch: get_source_epoch(chain, wait.start_slot),
-                may_vote_in_start_epoch: std::mem::replace(&mut self.may_vote_in_start_epoch, true),
-                is_launch: self.is_launch && wait.start_slot == 0,
-                current_since_slot: clock_slot,
-            };
-            let is_late_launch = wait.is_late_launch(chain, keys);
-            let may_report = is_late_launch || (is_waived && may_waive_first_report(chain, keys));
-            self.first_report =
-                (!may_report).then(|| FirstReport::new(chain, keys, wait, self.clock_lag));
-            if let Readiness::Waiting { stake, .. } = &mut self.readiness {
-                *stake = wait.get_stake();
+            let slots = (wait.start_slot, wait.get_last_lost_slot());
+            self.phase = Phase::Answered(self.record_answer(chain, slots)?.into());
+            if let Readiness::Waiting { stake: shown_stake, .. } = &mut self.readiness {
+                *shown_stake = stake;
             }
-            let last_slot = wait.get_last_lost_slot(self.clock_lag);
-            self.recovery = (keys.may_lack_signatures() && !is_waived)
-                .then(|| Recovery::new(chain, keys, last_slot, wait.take_evidence()));
-            self.phase = Phase::Current { permit, recent_votes: Box::default() };
         }
-        let Phase::Current { permit, recent_votes } = &mut self.phase else { return None };
-        self.clock_lag.inspect(|lag| lag.postpone_permit(permit, chain));
-        let (permit, majority_slot) = (*permit, recent_votes.find_majority_slot());
-        let voting_stake = recent_votes.estimate_voting_share();
-        // Beside majority votes, a waiting node needs no presence.
-        let first_slot = Some(get_first_recent_slot(chain.get_config(), clock_slot))
-            .filter(|_| majority_slot.is_none_or(|slot| slot + 1 < clock_slot));
-        pools.presence.set_window(first_slot, clock_slot);
-        let presence = pools.presence.take_verified();
-        self.recovery.iter_mut().for_each(|it| it.count_presence(chain, &presence));
-        sync.take_source_head_slot();
-        sync.take_clock_offset_slots();
+        self.update_answered_phase(importer, keys, sync)
+    }
+
+    /// Records the fence of the node's reports unless its record is current, after a wait since `start_slot`.
+    fn record_answer(
+        &mut self,
+        chain: &Chain,
+        (start_slot, last_lost_slot): (Slot, Slot),
+    ) -> Result<Answered, StorageError> {
+        let (config, head) = (chain.get_config(), chain.get_head());
+        let last_lost_slot = Some(last_lost_slot).filter(|_| !self.is_launch || start_slot > 0);
+        let last_current = self.record.get_last_current();
+        let has_clock_jumped = last_current.is_some_and(|it| self.clocks.has_jumped(config, it));
+        let last_current = last_current.filter(|_| self.record.is_current() && !has_clock_jumped);
+        let has_reported = self.record.get_finality_floor().is_some();
+        if !self.record.is_current() || has_clock_jumped {
+            let slot = last_lost_slot.filter(|_| !self.is_new_node).unwrap_or(0);
+            let finalized_epoch = get_max_finalized_epoch(slot);
+            self.record.commit_fence(ReportFence { head_slot: slot, finalized_epoch })?;
+        }
+        // A head is reported before its block is durable, and the votes that make it full are not stored at all.
+        let may_lack_votes = (head.slot, head.payload_status) == (start_slot, PayloadStatus::Empty)
+            && chain.has_payload(head.root);
+        let may_finalize = predict_finalized_epoch(chain, start_slot) > chain.get_finalized().epoch;
+        let awaited_head_slot = if self.is_evidence_waived || last_lost_slot.is_none() {
+            last_current.map_or(0, |last| last.head_slot)
+        } else if has_reported || may_finalize {
+            start_slot + Slot::from(has_reported && may_lack_votes)
+        } else {
+            0
+        };
+        self.is_new_node = false;
+        Ok(Answered {
+            permit: SigningPermit {
+                last_lost_slot,
+                has_clock_jumped,
+                first_missed_slot: last_current.map(|last| last.slot),
+                answer_slot: self.get_clock_slot(chain),
+            },
+            awaited_head_slot: Some(awaited_head_slot),
+            recent_votes: Evidence::default(),
+            quorum: Quorum::new(start_slot),
+            polled_slot: None,
+        })
+    }
+
+    fn update_answered_phase(
+        &mut self,
+        Importer { chain, pools, .. }: &mut Importer,
+        keys: &SlashingProtection,
+        sync: &mut Sync,
+    ) -> Result<Option<(SigningPermit, FenceEvidence)>, StorageError> {
+        let clock_slot = self.get_clock_slot(chain);
+        let Phase::Answered(phase) = &mut self.phase else { return Ok(None) };
         self.proven_slot = self.proven_slot.max(clock_slot);
-        let reason = self.first_report.as_ref().and_then(|it| it.find_reason(chain));
-        self.first_report.take_if(|_| reason.is_none());
+        sync.discard_claims();
+        phase.set_presence_window(chain, pools, clock_slot);
+        let is_new_slot = phase.polled_slot.replace(clock_slot) != Some(clock_slot);
+        let presence = pools.presence.take_verified();
+        if awaits_quorum(keys) {
+            phase.quorum.count_presence(chain, &presence);
+            if is_new_slot {
+                phase.quorum.count_votes(chain, pools, keys, clock_slot);
+            }
+        }
+        let is_accepted = is_new_slot && self.record.take_consent()?;
+        if is_accepted {
+            tracing::warn!("the operator has accepted the keys directory, which lifts its fence");
+            self.record.lift_fence()?;
+        }
+        let evidence = FenceEvidence {
+            chain_source_epoch: get_source_epoch(chain, clock_slot),
+            quorum_source_epoch: phase.quorum.find_source_epoch(),
+            is_accepted,
+        };
+        let permit = phase.permit;
+        let reason = phase
+            .awaited_head_slot
+            .and_then(|it| find_report_reason(chain, &self.record, keys, it));
+        phase.awaited_head_slot.take_if(|_| reason.is_none());
         let lag_reason = self.clock_drift.is_behind(clock_slot).then_some(WaitReason::EarlyBlocks);
         let gap_slot = sync.find_unreachable_slot(chain, self.clock_drift.signed_slot, clock_slot);
         let gap_reason = gap_slot.map(|slot| WaitReason::MissingBlocks { slot });
@@ -371,12 +349,35 @@ impl ReadinessMachine {
                 self.set_readiness(Readiness::Waiting { reason, stake });
             }
             (Some(reason), _) => {
-                self.set_readiness(Readiness::Waiting { reason, stake: voting_stake })
+                let stake = phase.recent_votes.estimate_voting_share();
+                self.set_readiness(Readiness::Waiting { reason, stake });
             }
             (None, Readiness::Waiting { .. }) => self.set_readiness(Readiness::Current),
             (None, _) => {}
         }
-        Some(permit)
+        self.update_marker(chain, permit, is_new_slot)?;
+        Ok(Some((permit, evidence)))
+    }
+
+    /// Writes the clocks to the marker once in a slot, and each head before it is reported.
+    fn update_marker(
+        &mut self,
+        chain: &Chain,
+        permit: SigningPermit,
+        is_new_slot: bool,
+    ) -> Result<(), StorageError> {
+        let mut value = self.clocks.build_last_current(chain.get_config(), chain.get_head());
+        let last = self.record.get_last_current();
+        // Only a marker that had matched before the answer names a head that the node has reported.
+        if let Some(LastCurrent { head_slot, head_root, .. }) =
+            last.filter(|_| !self.may_report() && permit.first_missed_slot.is_some())
+        {
+            value = LastCurrent { head_slot, head_root, ..value };
+        }
+        if is_new_slot || last.is_none_or(|last| last.head_root != value.head_root) {
+            self.record.set_last_current(value)?;
+        }
+        Ok(())
     }
 
     /// Logs a change of the kind of readiness.
@@ -390,6 +391,7 @@ impl ReadinessMachine {
                 reason:
                     WaitReason::ClockBehind { .. }
                     | WaitReason::EarlyBlocks
+                    | WaitReason::Fence { .. }
                     | WaitReason::MissingBlocks { .. },
                 ..
             } => {
@@ -400,22 +402,22 @@ impl ReadinessMachine {
     }
 
     /// Counts the last epoch's votes if the node is current. Call it once a slot, after the votes.
-    pub fn measure_participation(&mut self, importer: &mut Importer, keys: &KeyStore, sync: &Sync) {
-        let Phase::Current { permit, recent_votes } = &mut self.phase else { return };
-        let clock_slot = importer.chain.get_config().get_slot_at(self.last_time);
+    pub fn measure_participation(
+        &mut self,
+        importer: &mut Importer,
+        keys: &SlashingProtection,
+        sync: &Sync,
+    ) {
+        let clock_slot = self.get_clock_slot(&importer.chain);
+        let Phase::Answered(phase) = &mut self.phase else { return };
+        let Answered { permit, recent_votes, .. } = &mut **phase;
         let first_slot = (clock_slot + 1).saturating_sub(ISOLATION_SLOTS);
-        recent_votes.count_votes(
-            &mut importer.chain,
-            &importer.pools,
-            first_slot..=clock_slot,
-            None,
-        );
-        if let Some(recovery) = &mut self.recovery {
-            recovery.count_votes(&mut importer.chain, &importer.pools, clock_slot);
-        }
+        let is_counted = |chain: &Chain, slot, root| is_evidence(chain, 0, slot, root);
+        let slots = first_slot..=clock_slot;
+        recent_votes.count_votes(&mut importer.chain, &importer.pools, slots, false, is_counted);
         let stake = recent_votes.estimate_voting_share();
-        let is_isolated = stake.seen < stake.total / 4
-            && clock_slot >= permit.current_since_slot + ISOLATION_SLOTS;
+        let is_isolated =
+            stake.seen < stake.total / 4 && clock_slot >= permit.answer_slot + ISOLATION_SLOTS;
         // A vote under a fast clock locks its validator out until the real time reaches its epoch.
         let max_offset_slots = get_max_clock_offset_slots(importer.chain.get_config());
         let first_timely_slot = clock_slot.saturating_sub(max_offset_slots + 1);
@@ -437,49 +439,37 @@ impl ReadinessMachine {
         }
     }
 
-    /// Asks for presence while the node waits, and answers the request of this slot.
-    pub fn exchange_presence(
-        &self,
-        importer: &mut Importer,
-        duties: &Duties,
-        context: &mut Context,
-    ) {
-        let keys = duties.get_key_store();
-        let (chain, pool) = (&importer.chain, &mut importer.pools.presence);
-        let (slot, mut messages) = (chain.get_config().get_slot_at(context.now), Vec::new());
-        let needs_presence = !self.is_current()
-            || (self.recovery.is_some() && slot.is_multiple_of(PRESENCE_INTERVAL_SLOTS));
-        if needs_presence && pool.add_request(slot) {
-            messages.push((Topic::Aggregate, PresenceMessage::Request(slot).to_gossip_bytes()));
-        }
-        let classify_keys = || match &self.phase {
-            Phase::Waiting(wait) => classify_own_keys(chain, keys, wait.start_slot),
-            Phase::Current { .. } => Some(SignerKind::Intact),
-        };
-        if pool.is_signature_due()
-            && !duties.is_stopped()
-            && let Some(directory_kind) = classify_keys()
-        {
-            let head = chain.get_head();
-            let finalized =
-                chain.get_finalized().max(keys.get_finality_floor().unwrap_or_default());
-            for (kind, keys) in group_keys_by_kind(chain, keys, directory_kind) {
-                let mut data =
-                    PresenceData { slot, head_slot: head.slot, head_root: head.root, finalized };
-                if kind == SignerKind::Restored {
-                    data.mark_restored();
-                }
-                messages.extend(pool.sign_presence(chain, &keys, data, context.now));
-            }
-        }
-        for (topic, bytes) in messages {
-            context.commands.push(NetworkCommand::Publish { topic, body: bytes.into() });
-        }
-    }
-
     /// Returns when `update_phase` can have a new result without a message or a new slot.
     pub fn get_next_deadline(&self, chain: &Chain) -> Option<Timestamp> {
         let Phase::Waiting(wait) = &self.phase else { return None };
-        wait.get_search_end(chain).filter(|time| *time > self.last_time)
+        wait.get_search_end(chain).filter(|time| *time > self.clocks.system_time)
     }
+}
+
+/// Returns the first condition of a first report that does not hold. The head must reach `min_head_slot`.
+fn find_report_reason(
+    chain: &Chain,
+    record: &NodeRecord,
+    keys: &SlashingProtection,
+    min_head_slot: Slot,
+) -> Option<WaitReason> {
+    let (fence, head_slot) = (record.get_fence(), chain.get_head().slot);
+    let min_head_slot = min_head_slot.max(fence.head_slot);
+    let finalized_epoch = chain.get_finalized().epoch;
+    let next_epoch = predict_finalized_epoch(chain, min_head_slot);
+    if next_epoch < fence.finalized_epoch {
+        return Some(WaitReason::Fence { epoch: fence.finalized_epoch, head_slot });
+    }
+    if head_slot < min_head_slot || finalized_epoch < next_epoch {
+        let key_epoch = keys.iter_groups().map(|(bounds, _)| bounds.fence_source_epoch).max();
+        let key_epoch = key_epoch.filter(|epoch| *epoch > get_source_epoch(chain, min_head_slot));
+        return Some(
+            key_epoch
+                .map_or(WaitReason::NewBlock, |epoch| WaitReason::KeyFence { epoch, head_slot }),
+        );
+    }
+    record
+        .get_finality_floor()
+        .filter(|it| it.epoch > finalized_epoch)
+        .map(WaitReason::UnprovenFloor)
 }

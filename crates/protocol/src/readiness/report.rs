@@ -38,19 +38,19 @@ pub enum WaitReason {
     ClockMismatch { offset_slots: i64 },
     /// More than half of the stake has not yet signed blocks that the node holds.
     Evidence,
-    /// The node was restored, and signers that were not, whose stake is `intact`, have a third at most.
-    IntactEvidence { intact: StakeShare, head_slot: Slot },
     /// The evidence has no votes of others, so peers get time to deliver a better chain.
     PeerSearch,
     /// The head's chain does not contain the finality floor, or has not justified it.
     FinalityFloor(Checkpoint),
-    /// A backup that still allows a quick restart rules out the chain's finality.
-    FinalityLimit,
+    /// No held block finalizes the floor, since the one that did is lost. The validators sign.
+    UnprovenFloor(Checkpoint),
     /// The node can have reported a newer head, or the finality that the next block will record. Its
     /// validators already sign, since that block may be theirs.
     NewBlock,
-    /// The node can have reported `epoch` as finalized before it lost its floor. Its validators sign.
-    LostFinality { epoch: Epoch },
+    /// A rollback can have removed a report of `epoch` as finalized. Validators sign if their own fence allows.
+    Fence { epoch: Epoch, head_slot: Slot },
+    /// Like `NewBlock`, while validators of the node wait for a chain that justifies `epoch`.
+    KeyFence { epoch: Epoch, head_slot: Slot },
     /// Blocks arrive over a slot before the clock allows their import. The validators sign, late.
     EarlyBlocks,
     /// A majority has signed a block of `slot` whose ancestors no peer delivers. The validators sign.
@@ -58,12 +58,14 @@ pub enum WaitReason {
 }
 
 impl WaitReason {
-    /// Returns whether the node has its evidence, and withholds only its reports.
+    /// Returns whether the node has its answer, so that its validators sign as far as their fence allows.
     pub fn allows_signing(self) -> bool {
         matches!(
             self,
             Self::NewBlock
-                | Self::LostFinality { .. }
+                | Self::Fence { .. }
+                | Self::KeyFence { .. }
+                | Self::UnprovenFloor(_)
                 | Self::EarlyBlocks
                 | Self::MissingBlocks { .. }
         )
@@ -78,16 +80,16 @@ impl WaitReason {
             Self::Evidence => "evidence",
             Self::ClockMismatch { .. } => "clock_mismatch",
             Self::PeerSearch => "peer_search",
-            Self::FinalityFloor(_) => "finality_floor",
-            Self::FinalityLimit => "finality_limit",
+            Self::FinalityFloor(_) | Self::UnprovenFloor(_) => "finality_floor",
             Self::NewBlock => "new_block",
-            Self::IntactEvidence { .. } => "intact_evidence",
-            Self::LostFinality { .. } => "lost_finality",
+            Self::Fence { .. } | Self::KeyFence { .. } => "fence",
             Self::MissingBlocks { .. } => "missing_blocks",
         }
     }
 }
 
+const FENCE_HINT: &str = "if finality does not return, see \"When a node waits\" in \
+                          docs/operating.md for `cassowary keys accept-copy`";
 const SLOT_TIMES_HINT: &str = "if it is right, check genesis_time and slot_duration_ms";
 
 impl fmt::Display for WaitReason {
@@ -115,17 +117,15 @@ impl fmt::Display for WaitReason {
                 )
             }
             Self::NewBlock => write!(formatter, "waiting for a block of the start slot or later"),
-            Self::IntactEvidence { intact, head_slot } => write!(
+            Self::Fence { epoch, head_slot } => write!(
                 formatter,
-                "a directory of this node was copied or lost, or has added keys: waiting for signatures of \
-                 over a third of the stake on nodes with intact directories (seen: {intact}); if too few exist, \
-                 see \"When a node waits\" in docs/operating.md for `cassowary keys accept-copy` and \
-                 --waive-evidence; the stored chain ends at slot {head_slot}"
+                "after a reboot or a restore, waiting for epoch {epoch} to be finalized, which this node \
+                 can have reported before; the chain ends at slot {head_slot}; {FENCE_HINT}"
             ),
-            Self::LostFinality { epoch } => write!(
+            Self::KeyFence { epoch, head_slot } => write!(
                 formatter,
-                "the signing record was copied or lost: waiting for epoch {epoch} to be finalized, \
-                 which this node can have reported before"
+                "waiting for a new block, while validators of this node wait for epoch {epoch} to be \
+                 justified; the chain ends at slot {head_slot}; {FENCE_HINT}"
             ),
             Self::EarlyBlocks => {
                 write!(
@@ -142,9 +142,10 @@ impl fmt::Display for WaitReason {
             Self::FinalityFloor(floor) => {
                 write!(formatter, "waiting for the previously finalized checkpoint {floor}")
             }
-            Self::FinalityLimit => {
-                write!(formatter, "waiting up to four slots before reporting unexpected finality")
-            }
+            Self::UnprovenFloor(floor) => write!(
+                formatter,
+                "waiting for a block that finalizes {floor} again, or a later checkpoint"
+            ),
         }
     }
 }
@@ -184,10 +185,7 @@ impl Default for Readiness {
 impl fmt::Display for Readiness {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         match self {
-            Self::Waiting {
-                reason: reason @ (WaitReason::Evidence | WaitReason::IntactEvidence { .. }),
-                stake,
-            } => {
+            Self::Waiting { reason: reason @ WaitReason::Evidence, stake } => {
                 write!(formatter, "{reason} (seen: {stake})")
             }
             Self::Waiting { reason, .. } => reason.fmt(formatter),

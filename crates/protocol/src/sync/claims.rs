@@ -4,14 +4,12 @@ use std::collections::BTreeSet;
 
 use cassowary_types::constants::SLOTS_PER_EPOCH;
 use cassowary_types::p2p::FinalizedBlocksRequest;
-use cassowary_types::{Epoch, Root, Slot, ValidatorIndex, get_start_slot};
+use cassowary_types::{Epoch, Root, Slot, get_start_slot};
 
 use super::fetch_class::{FetchClass, Subject};
 use super::history_gap::GapProof;
 use super::limits::*;
-use super::messages::{
-    BlocksRequest, Leaf, MoveTag, Status, VoteSummary, get_short_id, summarize_votes,
-};
+use super::messages::{BlocksRequest, Leaf, Status, VoteSummary, get_short_id, summarize_votes};
 use super::scheduler::Offer;
 use super::start_search::{Probe, StartSearch};
 use crate::chain::{Chain, MissingPayload};
@@ -121,22 +119,6 @@ impl Claims {
             self.start_search.end_search();
         }
         self.last_blocks[class as usize].replace(block).is_none_or(|it| it.slot < block.slot)
-    }
-
-    /// Yields `Status::iter_moved_validators` if `chain` holds the head of that status.
-    pub fn iter_removed_validators(
-        &self,
-        chain: &Chain,
-        tag: MoveTag,
-    ) -> impl Iterator<Item = ValidatorIndex> {
-        let head = self.status.leaves.first();
-        self.status
-            .iter_moved_validators(tag)
-            .filter(move |_| head.is_some_and(|it| chain.is_connected(it.root)))
-    }
-
-    pub fn iter_added_validators(&self) -> impl Iterator<Item = ValidatorIndex> {
-        self.status.iter_moved_validators(MoveTag::Added)
     }
 
     pub fn is_current_in(&self, first_slot: Slot) -> bool {

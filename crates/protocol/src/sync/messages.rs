@@ -3,27 +3,12 @@
 
 use std::collections::BTreeSet;
 
-use cassowary_types::{Checkpoint, Root, Slot, ValidatorIndex, VariableList};
+use cassowary_types::{Checkpoint, Root, Slot, VariableList};
 use ssz_derive::{Decode, Encode};
 
 use super::limits::*;
 use crate::chain::Chain;
-use crate::readiness::limits::MAX_MOVED_SAMPLE_COUNT;
 use crate::votes::Pools;
-
-/// The high half of an entry of `Status::missing_payloads` whose low half is a validator with a moved key.
-/// Releases up to 0.5.0 take the entry for an unknown block's, and would ban the sender of a new field.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-#[repr(u32)]
-pub enum MoveTag {
-    /// The key has left the sender, whose head follows the key's last vote there.
-    Removed = 0xffff_ff01,
-    /// The key has been added to the sender, which waits for a confirmation.
-    Added = 0xffff_ff02,
-    /// Like `Removed`, but the sender has finalized a later epoch, so keys with much stake must have voted
-    /// elsewhere since. Release 0.5.1 ignores it.
-    RemovedBeforeFinality = 0xffff_ff03,
-}
 
 /// An encoded block, payload or vote. The importer decodes it.
 pub type Body = alloy_primitives::Bytes;
@@ -54,8 +39,7 @@ pub struct Status {
     /// The head, a block that proves `finalized` if the head's chain does not, and the newest blocks
     /// without a child. An answer can end with a page of older ones.
     pub leaves: Vec<Leaf>,
-    /// `get_short_id` of the newest held blocks whose payload is not stored, after the entries of
-    /// `add_moved_validators`.
+    /// `get_short_id` of the newest held blocks whose payload is not stored.
     pub missing_payloads: Vec<u64>,
     pub votes: Vec<VoteSummary>,
 }
@@ -124,21 +108,6 @@ impl Status {
             missing_payloads: missing_payloads.map(|entry| get_short_id(entry.root)).collect(),
             votes: summarize_votes(pools, chain),
         }
-    }
-
-    /// In a full list, `entries` displace the oldest blocks.
-    pub fn add_moved_validators(
-        &mut self,
-        entries: impl Iterator<Item = (MoveTag, ValidatorIndex)>,
-    ) {
-        self.missing_payloads
-            .splice(..0, entries.map(|(tag, index)| (tag as u64) << 32 | u64::from(index)));
-        self.missing_payloads.truncate(MAX_STATUS_MISSING_PAYLOAD_COUNT);
-    }
-
-    pub fn iter_moved_validators(&self, tag: MoveTag) -> impl Iterator<Item = ValidatorIndex> {
-        let entries = self.missing_payloads.iter().filter(move |id| **id >> 32 == tag as u64);
-        entries.map(|id| *id as ValidatorIndex).take(MAX_MOVED_SAMPLE_COUNT)
     }
 
     /// Returns whether the sender may have further leaves. Its head is usually one of the newest.

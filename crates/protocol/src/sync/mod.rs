@@ -27,22 +27,19 @@ use std::time::Duration;
 use bytes::Bytes;
 use cassowary_storage::{DiskJob, StorageError};
 use cassowary_types::p2p::*;
-use cassowary_types::{
-    Decode, Encode, Epoch, Head, NetworkConfig, Slot, Timestamp, ValidatorIndex, get_epoch,
-};
+use cassowary_types::{Decode, Encode, Epoch, Head, NetworkConfig, Slot, Timestamp, get_epoch};
 
 use self::claims::{Claims, Query};
 use self::exchange::Exchange;
 use self::fetch_class::{FetchClass, Subject};
 use self::history_gap::HistoryGap;
-use self::messages::{ChainRequest, Leaf, MoveTag, Status};
+use self::messages::{ChainRequest, Leaf, Status};
 use self::requester::Requester;
 use self::responses::BlockResponse;
 use self::scheduler::{Offer, Scheduler};
 use self::server::{InboundRequest, Server};
 use self::step_size::StepSize;
 use self::vote_response::VoteResponse;
-use crate::chain::Chain;
 use crate::chain::FinalityRelation;
 use crate::import::{Context, Importer, Missing};
 use crate::readiness::limits::get_max_claimed_lag_slots;
@@ -64,13 +61,10 @@ pub(crate) struct Sync {
     vote_responses: VecDeque<VoteResponse>,
     step_size: StepSize,
     history_gap: HistoryGap,
+    pub is_vote_repair_paused: bool,
     source_head_slot: Slot,
     clock_offset_slots: Option<i64>,
     clock_lag_slots: Slot,
-    /// For `Status::add_moved_validators`.
-    added_validators: Vec<ValidatorIndex>,
-    /// For each peer, validators whose keys have moved to it from this node.
-    confirmed_removals: BTreeMap<PeerId, Vec<(MoveTag, ValidatorIndex)>>,
     /// See `Query::last_block`. By `FetchClass`.
     last_blocks: [Option<Leaf>; FetchClass::ALL.len()],
     /// The head at the last `poll`.
@@ -96,11 +90,10 @@ impl Sync {
             vote_responses: VecDeque::new(),
             step_size: StepSize::new(),
             history_gap: HistoryGap::default(),
+            is_vote_repair_paused: false,
             source_head_slot: 0,
             clock_offset_slots: None,
             clock_lag_slots: 0,
-            added_validators: Vec::new(),
-            confirmed_removals: BTreeMap::new(),
             last_blocks: Default::default(),
             head: None,
             has_fetched_votes: false,
@@ -122,27 +115,9 @@ impl Sync {
         self.exchange.is_current = is_current;
     }
 
-    pub fn set_added_validators(&mut self, indices: Vec<ValidatorIndex>) {
-        self.added_validators = indices;
-    }
-
-    /// Makes the answers to each peer name those of its added validators for which `get_tag` has a result.
-    pub fn confirm_removals(&mut self, get_tag: impl Fn(ValidatorIndex) -> Option<MoveTag>) {
-        self.confirmed_removals.clear();
-        for (peer, claims) in &self.claims {
-            for entry in claims.iter_added_validators().filter_map(|it| Some((get_tag(it)?, it))) {
-                self.confirmed_removals.entry(*peer).or_default().push(entry);
-            }
-        }
-    }
-
-    /// Yields the validators with `tag` in the status of each peer whose head `chain` holds.
-    pub fn iter_removed_validators(
-        &self,
-        chain: &Chain,
-        tag: MoveTag,
-    ) -> impl Iterator<Item = ValidatorIndex> {
-        self.claims.values().flat_map(move |claims| claims.iter_removed_validators(chain, tag))
+    /// Discards the results of the three `take_*` methods for claims, which only a waiting node uses.
+    pub fn discard_claims(&mut self) {
+        (self.source_head_slot, self.clock_offset_slots, self.clock_lag_slots) = (0, None, 0);
     }
 
     /// Returns the highest head that is claimed by a peer whose blocks are being imported, or that has
@@ -324,15 +299,7 @@ impl Sync {
             ChainRequest::Status(status) => {
                 let round_trip = self.exchange.estimate_round_trip(request.peer, context.now);
                 self.handle_status(request.peer, status.clone(), round_trip, importer, context);
-                let mut status = build_status(
-                    importer,
-                    self.exchange.is_current,
-                    &self.added_validators,
-                    context.now,
-                );
-                status.add_moved_validators(
-                    self.confirmed_removals.get(&request.peer).into_iter().flatten().copied(),
-                );
+                let mut status = build_status(importer, self.exchange.is_current, context.now);
                 if let Some(claims) = self.claims.get_mut(&request.peer) {
                     status.add_leaf_page(&importer.chain, &mut claims.leaf_cursor);
                 }
@@ -413,6 +380,9 @@ impl Sync {
         let has_payload = |root| chain.has_payload(root) || chain.is_payload_unsynced(root);
         self.scheduler.cancel_obsolete_fetches(has_payload, &mut self.requester, context);
         let find_offer = |peer, class, max_count, reserved: &[&Subject]| {
+            if class == FetchClass::Votes && self.is_vote_repair_paused {
+                return Offer::Exhausted;
+            }
             if class == FetchClass::Votes && !self.vote_responses.is_empty() {
                 return Offer::Blocked;
             }
@@ -427,10 +397,8 @@ impl Sync {
         self.scheduler.send_fetches(find_offer, &mut self.requester, context);
         let (now, is_current) = (context.now, self.exchange.is_current);
         self.has_unsynced_payload = importer.chain.get_last_payload_number() > 0;
-        let encode = || {
-            ChainRequest::Status(build_status(importer, is_current, &self.added_validators, now))
-                .as_ssz_bytes()
-        };
+        let encode =
+            || ChainRequest::Status(build_status(importer, is_current, now)).as_ssz_bytes();
         self.exchange.send_statuses(encode, self.get_idle_time(), &mut self.requester, context);
         Ok(())
     }
@@ -458,14 +426,7 @@ impl Sync {
     }
 }
 
-fn build_status(
-    importer: &mut Importer,
-    is_current: bool,
-    added_validators: &[ValidatorIndex],
-    now: Timestamp,
-) -> Status {
+fn build_status(importer: &mut Importer, is_current: bool, now: Timestamp) -> Status {
     let clock_slot = importer.chain.get_config().get_slot_at(now);
-    let mut status = Status::new(&importer.chain, &mut importer.pools, is_current, clock_slot);
-    status.add_moved_validators(added_validators.iter().map(|index| (MoveTag::Added, *index)));
-    status
+    Status::new(&importer.chain, &mut importer.pools, is_current, clock_slot)
 }

@@ -438,11 +438,6 @@ impl Pools {
         std::mem::take(&mut self.local_signatures.unread)
     }
 
-    /// Yields the slots of the messages that `take_local_signers` would return.
-    pub(crate) fn iter_local_signature_slots(&self) -> impl Iterator<Item = Slot> {
-        self.local_signatures.unread.keys().map(|(slot, _)| *slot)
-    }
-
     /// Records whether the builder that won `slot` revealed its payload in time.
     pub(crate) fn record_payload_outcome(
         &mut self,

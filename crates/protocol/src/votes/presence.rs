@@ -1,5 +1,5 @@
 //! Presence: signatures that say which head validators hold, for nodes that wait while too few
-//! validators vote. See `journal/readiness.md`.
+//! validators vote. See `journal/recovery.md`.
 //!
 //! A round lasts one slot and travels on the topics of votes. Each node publishes one signature of
 //! its summed keys per subnet. At a pseudo-random turn it merges the equal ones that it has
@@ -13,22 +13,29 @@ use cassowary_types::constants::MaxCommitteeSize;
 use cassowary_types::p2p::Topic;
 use cassowary_types::{
     BitList, Checkpoint, Decode, Domain, Encode, PositionSet, Root, Signature, SignatureScheme,
-    Slot, Timestamp, ValidatorIndex, get_subnet, get_subnet_count, hash::hash_parts,
+    Slot, Timestamp, ValidatorIndex, get_epoch, get_subnet_count, hash::hash_parts,
 };
 
 use super::aggregate::{Aggregate, merge_aggregates};
 use super::batch::VoteVerifier;
 use super::limits::{DENSE_PRESENCE_DIVISOR, MAX_SPARSE_PRESENCE_MESSAGES};
 use super::outcome::{Validation, check_limit, ignore_unless, reject_unless};
-use crate::chain::Chain;
+use crate::chain::{Chain, LookupError, Subnets};
 
 /// Precedes a `PresenceMessage`. A vote starts with its first position, which is never this large.
 const PRESENCE_PREFIX: [u8; 8] = [0xff; 8];
-/// Set in the head slot of a signer that may lack blocks that it has voted for. Release 0.4.0 takes it
-/// for a late head, and forwards and counts the message.
-const RESTORED_BIT: Slot = 1 << 63;
+/// Set in the head slot of a signer that counts in no quorum. Release 0.5.3 reads and writes the same bit.
+const SUSPECT_BIT: Slot = 1 << 63;
+/// Half of `MaxCommitteeSize`.
+const MAX_SIGNER_DISTANCE: usize = 1 << 14;
 /// The turns start this long after the node's signature, and are spread over as long again.
 const TURN_DELAY_TWELFTHS: u32 = 3;
+
+fn get_head_subnets(chain: &mut Chain) -> Result<Subnets, LookupError> {
+    let state = chain.get_head_state();
+    let shuffling = state.get_shuffling(state.get_epoch())?;
+    Ok(chain.get_subnets(&shuffling))
+}
 
 /// Returns whether `bytes` is a `PresenceMessage`, and not the usual message of `topic`.
 pub fn is_presence(topic: Topic, bytes: &[u8]) -> bool {
@@ -38,7 +45,7 @@ pub fn is_presence(topic: Topic, bytes: &[u8]) -> bool {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ssz_derive::Encode, ssz_derive::Decode)]
 pub struct PresenceData {
     pub slot: Slot,
-    /// With `RESTORED_BIT`.
+    /// With `SUSPECT_BIT`.
     pub head_slot: Slot,
     pub head_root: Root,
     /// The signer's finalized checkpoint, or its finality floor if that is later.
@@ -46,16 +53,16 @@ pub struct PresenceData {
 }
 
 impl PresenceData {
-    pub fn mark_restored(&mut self) {
-        self.head_slot |= RESTORED_BIT;
+    pub fn mark_suspect(&mut self) {
+        self.head_slot |= SUSPECT_BIT;
     }
 
-    pub fn is_restored(&self) -> bool {
-        self.head_slot & RESTORED_BIT != 0
+    pub fn is_suspect(&self) -> bool {
+        self.head_slot & SUSPECT_BIT != 0
     }
 
     pub fn get_head_slot(&self) -> Slot {
-        self.head_slot & !RESTORED_BIT
+        self.head_slot & !SUSPECT_BIT
     }
 
     pub fn compute_signing_root(&self, chain: &Chain) -> Root {
@@ -118,6 +125,8 @@ struct SubnetRound {
 struct Turn {
     time: Timestamp,
     subnet: u8,
+    /// Of the node's own signature.
+    first_signer: usize,
     data: PresenceData,
 }
 
@@ -174,7 +183,7 @@ impl PresencePool {
     /// Validates `bytes`, for which `is_presence` holds.
     pub(super) fn insert(
         &mut self,
-        chain: &Chain,
+        chain: &mut Chain,
         verifier: &mut VoteVerifier,
         topic: Topic,
         bytes: &[u8],
@@ -190,12 +199,23 @@ impl PresencePool {
         ignore_unless(self.is_open(data.slot))?;
         let validator_count = chain.get_registry().get_validator_keys().len();
         let signers = PositionSet::from_bytes(first_validator as usize, signer_bits.as_slice());
-        let subnet = get_subnet(first_validator, validator_count);
-        let is_in_subnet = signers.get_bounds().is_some_and(|(_, last)| {
-            last < validator_count && get_subnet(last as ValidatorIndex, validator_count) == subnet
-        });
-        let is_on_topic = [Topic::Aggregate, Topic::SubnetVote(subnet)].contains(&topic);
-        reject_unless(is_in_subnet && is_on_topic, "the presence's signers are not of its subnet")?;
+        let subnets = get_head_subnets(chain)?;
+        let subnet = subnets.get_subnet(first_validator);
+        let last_signer = signers.get_bounds().map(|(_, last)| last);
+        let is_known = last_signer.is_some_and(|last| last < validator_count);
+        let rules = *chain.get_head_state().get_rules();
+        if chain.get_config().schedule.advance_rules(rules, get_epoch(data.slot)).has_ledger() {
+            // The sender's head can be of another epoch, with other subnets and more validators.
+            ignore_unless(is_known)?;
+        } else {
+            let is_in_subnet = is_known
+                && last_signer.is_some_and(|last| subnets.get_subnet(last as u32) == subnet);
+            let is_on_topic = [Topic::Aggregate, Topic::SubnetVote(subnet)].contains(&topic);
+            reject_unless(
+                is_in_subnet && is_on_topic,
+                "the presence's signers are not of its subnet",
+            )?;
+        }
 
         if let Some(round) = self.rounds.get_mut(&(data.slot, subnet)) {
             let record = round.get_record(topic);
@@ -223,24 +243,29 @@ impl PresencePool {
     /// Signs `data` with `keys`, which are sorted by index, and returns the messages to publish.
     pub fn sign_presence(
         &mut self,
-        chain: &Chain,
+        chain: &mut Chain,
         keys: &[&ValidatorKey],
         data: PresenceData,
         now: Timestamp,
     ) -> Vec<(Topic, Vec<u8>)> {
         self.signed_slot = Some(data.slot);
+        let Some(subnets) = (!keys.is_empty()).then(|| get_head_subnets(chain).ok()).flatten()
+        else {
+            return Vec::new();
+        };
         let (config, signing_root) = (chain.get_config(), data.compute_signing_root(chain));
-        let validator_count = chain.get_registry().get_validator_keys().len();
-        let find_subnet = |key: &ValidatorKey| get_subnet(key.index, validator_count);
+        let find_group = |key: &ValidatorKey| {
+            (subnets.get_subnet(key.index), key.index as usize / MAX_SIGNER_DISTANCE)
+        };
         let turn_delay = config.get_slot_duration() * TURN_DELAY_TWELFTHS / 12;
         let mut messages = Vec::new();
-        for keys in keys.chunk_by(|left, right| find_subnet(left) == find_subnet(right)) {
+        for keys in keys.chunk_by(|left, right| find_group(left) == find_group(right)) {
             let secret_keys = keys.iter().map(|key| &key.secret_key);
             let signature = config.signature_scheme.sign_aggregate(secret_keys, signing_root);
             let signers = PositionSet::from_positions(keys.iter().map(|key| key.index as usize));
-            let (subnet, draw) = (find_subnet(keys[0]), hash_parts(&[&signature.0.0])[0]);
+            let ((subnet, _), draw) = (find_group(keys[0]), hash_parts(&[&signature.0.0])[0]);
             let time = now + turn_delay + turn_delay * u32::from(draw) / 256;
-            self.turns.push(Turn { time, subnet, data });
+            self.turns.push(Turn { time, subnet, first_signer: keys[0].index as usize, data });
             let round = self.rounds.entry((data.slot, subnet)).or_default();
             let aggregate = Aggregate { signers, signature };
             messages.extend(round.publish_if_new(Topic::SubnetVote(subnet), data, aggregate));
@@ -259,9 +284,19 @@ impl PresencePool {
         now: Timestamp,
     ) -> Vec<(Topic, Vec<u8>)> {
         let mut messages = Vec::new();
-        for Turn { subnet, data, .. } in self.turns.extract_if(.., |turn| turn.time <= now) {
+        for Turn { subnet, first_signer, data, .. } in
+            self.turns.extract_if(.., |turn| turn.time <= now)
+        {
             let Some(round) = self.rounds.get_mut(&(data.slot, subnet)) else { continue };
-            let parts = Vec::from_iter(round.parts.extract_if(.., |(other, _)| *other == data));
+            // The signers of one message fit in a bit list, which a subnet with many exits does not.
+            let is_near = |part: &Aggregate| {
+                let is_near = |index: usize| index.abs_diff(first_signer) < MAX_SIGNER_DISTANCE;
+                part.signers
+                    .get_bounds()
+                    .is_some_and(|(first, last)| is_near(first) && is_near(last))
+            };
+            let parts = round.parts.extract_if(.., |(other, part)| *other == data && is_near(part));
+            let parts = Vec::from_iter(parts);
             let published = &round.aggregate_topic.signers;
             let new_parts = parts.iter().filter(|(_, part)| !part.signers.is_subset(published));
             for aggregate in merge_aggregates(new_parts.map(|(_, part)| part), scheme) {

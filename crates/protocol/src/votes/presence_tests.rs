@@ -97,7 +97,7 @@ fn subnet_of_94_nodes_publishes_one_distinct_aggregate_per_head() {
         let data = PresenceData { head_root: Root::repeat_byte(index as u8 % 2), ..DATA };
         let mut pools = create_open_pools();
         let keys = Vec::from_iter(keys);
-        in_transit.extend(pools.presence.sign_presence(&chain, &keys, data, Timestamp::ZERO));
+        in_transit.extend(pools.presence.sign_presence(&mut chain, &keys, data, Timestamp::ZERO));
         nodes.push(pools);
     }
     let mut observer = create_open_pools();

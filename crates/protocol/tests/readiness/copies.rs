@@ -1,4 +1,4 @@
-//! Restores by a file tool, which a node detects, and snapshots of a device, which it cannot.
+//! Restores by a file tool, and snapshots, which only a marker reveals.
 
 use cassowary_storage::KeyStore;
 
@@ -8,9 +8,10 @@ use crate::{EQUAL_STAKES, assert_silent, get_finalized_epoch, get_first_report, 
 type CreateBackup = fn(&Network, usize) -> Directories;
 
 /// Returns a network in slot 144. Only the lighter branch, which host 0 has built alone, has finalized
-/// epoch 2. Host 3 has no validators and is on the other side. The backups are of slot 110.
+/// epoch 2. Host 3 has no validators and is on the other side. Host 4 is stopped. The backups are of slot 110.
 fn create_network_with_finality_on_a_fork() -> (Network, Vec<Directories>) {
-    let mut network = Network::new(&[30, 35, 35, 0]);
+    let mut network = Network::new(&[30, 35, 35, 0, 0]);
+    network.stop_node(4);
     network.run_slots(110);
     let backups = (0..4).map(|index| network.copy_directories(index)).collect();
     network.run_slots(5);
@@ -50,7 +51,7 @@ fn copied_node_awaits_finality_whose_block_only_it_has_held() {
     network.hosts[0].side = 0;
     network.restore_node(0, backups.remove(0));
     network.run_slots(8);
-    assert_silent(&network, 0, "lost_finality");
+    assert_silent(&network, 0, "fence");
     // A second process has the same obligation, although the first has rewritten the record.
     network.start_node(0);
     network.run_slots(120);
@@ -58,7 +59,7 @@ fn copied_node_awaits_finality_whose_block_only_it_has_held() {
 }
 
 /// Restores three of eight hosts beside two that were cut off before finality advanced.
-fn restore_beside_stale_hosts(create_backup: CreateBackup) -> Network {
+fn restore_beside_stale_hosts(create_backup: CreateBackup, is_rebooted: bool) -> Network {
     let mut network = Network::new(&[12; 8]);
     network.run_slots(40);
     let backups = Vec::from_iter((0..3).map(|index| create_backup(&network, index)));
@@ -67,6 +68,7 @@ fn restore_beside_stale_hosts(create_backup: CreateBackup) -> Network {
     assert_eq!(get_finalized_epoch(&network, 0), 2);
     for (index, backup) in backups.into_iter().enumerate() {
         network.hosts[index].side = 1;
+        network.hosts[index].boot_count += u8::from(is_rebooted);
         network.restore_node(index, backup);
     }
     network.run_slots(12);
@@ -75,27 +77,28 @@ fn restore_beside_stale_hosts(create_backup: CreateBackup) -> Network {
 
 #[test]
 fn copied_and_stale_majority_is_silent_until_it_reaches_intact_nodes() {
-    let mut network = restore_beside_stale_hosts(Network::copy_directories);
+    let mut network = restore_beside_stale_hosts(Network::copy_directories, false);
     // Neither a restart nor a waiver that was left in the configuration hides the restore.
     network.hosts[0].options.is_evidence_waived = true;
     network.start_node(0);
     network.run_slots(48);
-    (0..3).for_each(|index| assert_silent(&network, index, "intact_evidence"));
+    (0..3).for_each(|index| assert_silent(&network, index, "fence"));
     network.hosts.iter_mut().for_each(|host| host.side = 0);
     network.run_slots(140);
     assert!((0..3).all(|index| get_first_report(&network, index).1 >= 2));
 }
 
-/// The nodes' inputs equal those of `majority_resumes_after_an_outage_beside_stale_hosts`.
+/// After the reboot, the nodes' inputs equal those of `majority_resumes_after_an_outage_beside_stale_hosts` with one.
 #[test]
-#[should_panic(expected = "finality reverted")]
 fn snapshots_and_stale_majority_keep_their_finality() {
-    let network = restore_beside_stale_hosts(Network::create_backup);
-    let first_snapshot = network.hosts[0].first_snapshot.as_ref();
-    assert!(
-        first_snapshot.is_none_or(|it| it.finalized.checkpoint.epoch >= 2),
-        "finality reverted"
-    );
+    for is_rebooted in [false, true] {
+        let mut network = restore_beside_stale_hosts(Network::create_backup, is_rebooted);
+        network.run_slots(48);
+        (0..3).for_each(|index| assert_silent(&network, index, "fence"));
+        network.hosts.iter_mut().for_each(|host| host.side = 0);
+        network.run_slots(140);
+        assert!((0..3).all(|index| get_first_report(&network, index).1 >= 2));
+    }
 }
 
 #[test]
@@ -106,8 +109,7 @@ fn majority_resumes_after_an_outage_beside_stale_hosts() {
     network.run_slots(100);
     (0..3).for_each(|index| network.start_node(index));
     network.run_slots(12);
-    let restored = restore_beside_stale_hosts(Network::create_backup);
-    assert_eq!(network.get_snapshot(0).head, restored.get_snapshot(0).head);
+    assert!(network.get_snapshot(0).head.slot > 140 && has_voted(&network, 0));
 }
 
 #[test]
@@ -119,7 +121,7 @@ fn majority_with_old_data_directories_is_silent_until_it_has_its_last_head() {
     (network.hosts[0].side, network.hosts[0].directories.data) = (1, backup.data);
     network.start_node(0);
     network.run_slots(40);
-    assert_silent(&network, 0, "intact_evidence");
+    assert_silent(&network, 0, "evidence");
     network.hosts[0].side = 0;
     network.run_slots(6);
     assert!(get_first_report(&network, 0).0 >= 50);
@@ -128,56 +130,50 @@ fn majority_with_old_data_directories_is_silent_until_it_has_its_last_head() {
 /// Restarts a host after `cassowary keys accept-copy`.
 pub fn accept_copy(network: &mut Network, index: usize) {
     network.stop_node(index);
-    let host = &network.hosts[index];
-    let mut keys =
-        KeyStore::open(&*host.directories.keys, &network.config, host.keys.clone()).unwrap();
-    keys.commit_accepted_copy().unwrap();
+    network.accept_copy(index);
     network.start_node(index);
 }
 
 #[test]
 fn network_with_nothing_but_its_keys_resumes_only_once_they_are_accepted() {
     let mut network = Network::new(&[30, 30, 40]);
-    network.run_slots(70);
+    network.run_slots(102);
     (0..3).for_each(|index| network.stop_node(index));
     for index in 0..3 {
         network.hosts[index].votes.clear();
         network.restore_node(index, Directories::default());
     }
     network.run_slots(10);
-    assert_silent(&network, 0, "evidence");
+    assert_silent(&network, 0, "fence");
     (0..3).for_each(|index| accept_copy(&mut network, index));
     network.run_slots(84);
-    assert_eq!(network.get_snapshot(0).head.slot, 164);
+    assert_eq!(network.get_snapshot(0).head.slot, 196);
 }
 
 /// Host 3 has no validators. It reports the finality of host 0, which then stops for good.
-fn restore_follower_after_its_finality_is_lost(has_backup: bool) {
+pub fn lose_finality_of_a_follower() -> (Network, Directories) {
     let (mut network, mut backups) = create_network_with_finality_on_a_fork();
     network.hosts[3].side = 1;
     network.run_slots(6);
     assert_eq!(get_finalized_epoch(&network, 3), 2);
     network.stop_node(0);
+    network.stop_node(3);
     network.hosts[3].side = 0;
-    network.restore_node(3, if has_backup { backups.remove(3) } else { Directories::default() });
-    network.run_slots(80);
-    assert!(get_first_report(&network, 3).1 >= 2, "finality reverted");
+    (network, backups.remove(3))
 }
 
 #[test]
-fn copied_follower_awaits_finality_whose_block_is_lost() {
-    restore_follower_after_its_finality_is_lost(true);
-}
-
-/// The node has the inputs of a new one.
-#[test]
-#[should_panic(expected = "finality reverted")]
-fn wiped_follower_awaits_finality_whose_block_is_lost() {
-    restore_follower_after_its_finality_is_lost(false);
+fn copied_or_wiped_follower_awaits_finality_whose_block_is_lost() {
+    for has_backup in [true, false] {
+        let (mut network, backup) = lose_finality_of_a_follower();
+        network.restore_node(3, if has_backup { backup } else { Directories::default() });
+        network.run_slots(80);
+        assert!(get_first_report(&network, 3).1 >= 2, "finality reverted");
+    }
 }
 
 #[test]
-fn copies_of_all_directories_resume_with_all_stake_or_after_they_are_accepted() {
+fn copies_of_all_directories_resume_on_a_chain_that_is_too_young_to_lose_anything() {
     for is_stake_missing in [false, true] {
         let mut network = Network::new(&EQUAL_STAKES);
         network.run_slots(10);
@@ -186,13 +182,6 @@ fn copies_of_all_directories_resume_with_all_stake_or_after_they_are_accepted() 
         let backups = backups.into_iter().enumerate().skip(is_stake_missing.into());
         backups.for_each(|(index, backup)| network.restore_node(index, backup));
         network.run_slots(8);
-        if is_stake_missing {
-            assert_silent(&network, 4, "intact_evidence");
-            for index in [1, 2] {
-                accept_copy(&mut network, index);
-            }
-            network.run_slots(12);
-        }
         assert!(get_first_report(&network, 4).0 >= 12, "{is_stake_missing}");
     }
 }
@@ -236,7 +225,7 @@ fn restore_on_a_slow_clock_reports_no_older_head() {
         let backup = create_backup(&network, 0);
         network.run_slots(2);
         network.hosts[0].clock_offset_slots = -2;
-        network.restore_node(0, backup);
+        network.reboot_node(0, backup);
         network.run_slots(8);
         assert!(get_first_report(&network, 0).0 >= 14);
     }
@@ -265,7 +254,7 @@ fn wiped_node_takes_no_clock_before_genesis_for_a_new_network() {
     let mut network = Network::new(&[100, 0]);
     network.run_slots(40);
     (network.hosts[1].side, network.hosts[1].clock_offset_slots) = (1, -1000);
-    network.restore_node(1, Directories::default());
+    network.reboot_node(1, Directories::default());
     network.run_slots(4);
     assert_silent(&network, 1, "evidence");
 }
@@ -293,23 +282,6 @@ fn new_network_starts_from_keys_without_records() {
     network.run_slots(8);
     assert_eq!(network.get_snapshot(0).head.slot, 8);
     assert!((0..3).all(|index| has_voted(&network, index)));
-}
-
-#[test]
-#[should_panic(expected = "the first head is older")]
-fn snapshot_of_a_whole_machine_reports_no_older_head() {
-    let mut network = Network::new(&EQUAL_STAKES);
-    network.run_slots(10);
-    let backup = network.create_backup(0);
-    network.run_slots(40);
-    // Its new votes conflict with these, which would end the test earlier.
-    network.hosts[0].votes.clear();
-    let host = &mut network.hosts[0];
-    (host.side, host.clock_offset_slots, host.is_boot_clock_offset) = (1, -40, true);
-    network.restore_node(0, backup);
-    network.run_slots(30);
-    let first_snapshot = network.hosts[0].first_snapshot.as_ref();
-    assert!(first_snapshot.is_none_or(|it| it.head.slot >= 50), "the first head is older");
 }
 
 #[test]
@@ -375,22 +347,28 @@ fn votes_beside_the_nodes_own_lost_signatures_are_no_evidence() {
     restore_beside_votes_that_look_new(25, true);
 }
 
-/// The inputs equal those of a restore in slot 15, beside a peer that a fast proposer has reached.
+/// The peer has the votes from before its partition, and does not gossip them again.
 #[test]
-#[should_panic(expected = "old votes passed for evidence")]
 fn node_without_keys_takes_no_old_votes_for_evidence_after_a_reboot_on_a_shared_slow_clock() {
     restore_beside_votes_that_look_new(0, true);
 }
 
-/// Only the floor of host 0 shows that epoch 2 is finalized.
+/// Only the floor of host 0 shows that epoch 2 is finalized, so its view digest would differ from the others'.
 #[test]
-#[should_panic(expected = "the view digests differ")]
-fn adopted_floor_changes_neither_the_head_nor_the_view_digest() {
+fn floor_that_no_block_proves_is_not_reported_also_after_a_restart() {
     let (mut network, _) = create_network_with_finality_on_a_fork();
     (network.hosts[0].side, network.hosts[0].directories.data) = (0, Default::default());
     network.start_node(0);
     network.run_slots(10);
-    assert_eq!([0, 1].map(|index| get_finalized_epoch(&network, index)), [2, 0]);
+    assert_eq!(
+        (network.get_state_name(0), get_finalized_epoch(&network, 1)),
+        ("finality_floor", 0)
+    );
+    network.start_node(0);
+    network.run_slots(4);
+    assert!(network.hosts[0].first_snapshot.is_none());
+    network.run_slots(50);
+    assert!(get_first_report(&network, 0).1 >= 2);
     let [first, second] = [0, 1].map(|index| network.get_snapshot(index));
     assert_eq!(first.head, second.head);
     assert_eq!(first.view_digest, second.view_digest, "the view digests differ");
@@ -419,7 +397,7 @@ fn copied_node_does_not_vote_while_absent_stake_can_hold_its_lost_source() {
 }
 
 #[test]
-fn moved_nodes_that_stall_finality_vote_from_the_next_epoch() {
+fn moved_nodes_that_stall_finality_vote_from_the_next_epoch_once_they_are_accepted() {
     let mut network = Network::new(&[25; 4]);
     network.run_slots(130);
     (0..2).for_each(|index| network.stop_node(index));
@@ -428,6 +406,8 @@ fn moved_nodes_that_stall_finality_vote_from_the_next_epoch() {
         network.restore_node(index, network.copy_directories(index));
         network.run_slots(8);
     }
+    (0..2).for_each(|index| assert_silent(&network, index, "fence"));
+    (0..2).for_each(|index| network.accept_copy(index));
     network.run_slots(16);
     assert!(has_voted(&network, 0) && has_voted(&network, 1));
 }
@@ -445,7 +425,7 @@ fn check_old_copies_beside_a_stale_host(stale_percentage: u64, timeout_slots: u6
         network.restore_node(index, backup);
     }
     network.run_slots(20);
-    assert_silent(&network, 0, "intact_evidence");
+    assert_silent(&network, 0, "fence");
     network.hosts[3].side = 1;
     network.run_slots(timeout_slots);
     assert_eq!(get_first_report(&network, 0).1, 3);
@@ -475,7 +455,7 @@ fn keys_that_are_added_to_a_stale_node_are_no_intact_signers() {
     network.restore_node(0, backup);
     network.start_node(1);
     network.run_slots(130);
-    assert_silent(&network, 0, "intact_evidence");
+    assert_silent(&network, 0, "fence");
 }
 
 fn restore_while_finality_is_late(is_data_lost: bool) -> Network {
@@ -496,19 +476,12 @@ fn restore_while_finality_is_late(is_data_lost: bool) -> Network {
 }
 
 #[test]
-#[should_panic(expected = "lost_finality")]
-fn node_that_is_restored_while_finality_is_late_is_soon_current() {
-    assert_eq!(restore_while_finality_is_late(false).get_state_name(0), "current");
-}
-
-#[test]
 fn node_that_is_restored_while_finality_is_late_reports_at_the_next_finalization() {
     for is_data_lost in [false, true] {
         let mut network = restore_while_finality_is_late(is_data_lost);
-        assert_silent(&network, 0, "lost_finality");
-        // Its validators vote from epoch 6, which slot 256 finalizes.
-        network.run_slots(257 - network.get_slot());
-        assert_eq!(get_first_report(&network, 0), (256, 6), "{is_data_lost}");
+        assert_silent(&network, 0, "fence");
+        network.run_slots(193 - network.get_slot());
+        assert_eq!(get_first_report(&network, 0), (192, 3), "{is_data_lost}");
     }
 }
 
@@ -520,19 +493,16 @@ fn check_votes_after_restore_in_a_stall(absent_percentage: u64) {
     network.run_slots(36);
     network.restore_node(0, network.copy_directories(0));
     network.run_slots(100);
+    assert_silent(&network, 0, "fence");
+    network.accept_copy(0);
+    network.run_slots(4);
     assert!(has_voted(&network, 0), "the restored validators never vote");
-}
-
-#[test]
-fn a_few_absent_validators_delay_a_copied_nodes_votes_by_two_epochs() {
-    check_votes_after_restore_in_a_stall(3);
 }
 
 /// The node has the inputs of one whose lost votes the absent node holds.
 #[test]
-#[should_panic(expected = "the restored validators never vote")]
-fn copied_node_votes_in_a_stall_while_a_tenth_of_the_stake_is_absent() {
-    check_votes_after_restore_in_a_stall(10);
+fn copied_node_votes_in_a_stall_only_once_it_is_accepted() {
+    [3, 10].into_iter().for_each(check_votes_after_restore_in_a_stall);
 }
 
 #[test]
@@ -563,7 +533,7 @@ fn added_keys_await_their_lost_source_while_the_recorded_keys_vote() {
     network.run_slots(110);
     let status = network.get_node(2).get_signing_status();
     assert_eq!(status.not_signing_count, network.hosts[0].keys.len());
-    assert_eq!(status.reason.map(|reason| reason.get_name()), Some("source_too_low"));
+    assert_eq!(status.reason.map(|reason| reason.get_name()), Some("fence"));
     network.hosts[2].side = 0;
     network.run_slots(48);
     assert_eq!(network.get_node(2).get_signing_status().reason, None);
@@ -580,7 +550,7 @@ fn copies_of_nearly_all_stake_are_silent_if_an_absent_proposer_can_finalize_beyo
         network.restore_node(index, backup);
     }
     network.run_slots(20);
-    assert_silent(&network, 0, "intact_evidence");
+    assert_silent(&network, 0, "fence");
 }
 
 /// Restores host 0 from files and host 1 from a snapshot, which claims to be intact. Host 2 holds the chain.
@@ -602,7 +572,7 @@ fn restore_copy_beside_a_snapshot(is_holder_reachable: bool) -> Network {
 
 #[test]
 fn signers_that_falsely_claim_to_be_intact_do_not_revert_a_copys_finality() {
-    assert_silent(&restore_copy_beside_a_snapshot(false), 0, "lost_finality");
+    assert_silent(&restore_copy_beside_a_snapshot(false), 0, "fence");
 }
 
 #[test]
@@ -630,7 +600,6 @@ fn copied_node_awaits_finality_of_its_start_epoch_whose_other_holder_has_lost_it
             network.restore_node(index, backup);
         }
         network.run_slots(28);
-        assert_eq!(network.get_state_name(1), "lost_finality", "{is_record_restored}");
         network.hosts[3].side = 0;
         network.run_slots(12);
         assert_eq!(get_first_report(&network, 1).1, 2, "{is_record_restored}");
@@ -667,24 +636,31 @@ fn restore_beside_a_leaked_host(stake_percentages: [u64; 3], is_data_lost: bool)
 
 #[test]
 fn copied_node_awaits_finality_that_an_inactivity_leak_has_allowed() {
-    assert_silent(&restore_beside_a_leaked_host([44, 22, 34], true), 1, "intact_evidence");
+    assert_silent(&restore_beside_a_leaked_host([44, 22, 34], true), 1, "fence");
 }
 
 #[test]
 fn copied_node_that_has_finalized_alone_after_a_leak_does_not_vote_beside_the_leaked_stake() {
     let mut network = restore_beside_a_leaked_host([0, 66, 34], false);
+    let restore_slot = network.get_slot() - 40;
     network.run_slots(40);
-    assert_silent(&network, 1, "intact_evidence");
+    assert_eq!(network.get_state_name(1), "fence");
+    // It also forwards votes of host 2 that have waited for their blocks.
+    let host = &network.hosts[1];
+    assert!(host.first_snapshot.is_none() && host.votes.last().unwrap().0.slot <= restore_slot);
 }
 
 #[test]
-fn copied_node_resumes_after_an_outage_that_cannot_have_leaked_the_intact_third() {
+fn copied_node_resumes_after_an_outage_once_it_is_accepted() {
     let mut network = Network::new(&[60, 40]);
     network.run_slots(140);
     (0..2).for_each(|index| network.stop_node(index));
     network.run_slots(32_000);
     network.restore_node(0, network.copy_directories(0));
     network.start_node(1);
+    network.run_slots(8);
+    assert_silent(&network, 0, "fence");
+    network.accept_copy(0);
     network.run_slots(140);
-    assert!(get_first_report(&network, 0).1 > 1000);
+    assert!(get_first_report(&network, 0).1 >= 2 && get_finalized_epoch(&network, 0) > 1000);
 }

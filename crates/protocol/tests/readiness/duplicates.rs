@@ -1,7 +1,9 @@
 //! Two nodes with copies of one keys directory.
 
+use cassowary_storage::KeyStore;
+
 use crate::has_voted;
-use crate::network::Network;
+use crate::network::{Directories, Network};
 
 /// Returns a network whose host 2 has just started with a copy of the directories of host 0.
 fn create_network_with_duplicate() -> Network {
@@ -27,14 +29,57 @@ fn copy_signs_nothing_beside_its_running_original() {
     assert_eq!(network.get_snapshot(2).head, network.get_snapshot(1).head);
 }
 
-/// Until the first signature, each has the inputs of a node whose keys have been moved.
 #[test]
-#[should_panic(expected = "both nodes have signed")]
-fn two_copies_that_start_together_do_not_both_sign() {
+fn two_copies_that_start_together_do_not_both_go_on_signing() {
     let mut network = create_network_with_duplicate();
+    network.run_steps(1);
     network.restore_node(0, network.copy_directories(0));
+    network.run_slots(32);
+    let count_stopped = |index| network.get_node(index).get_signing_status().not_signing_count;
+    assert_eq!(count_stopped(0).max(count_stopped(2)), network.hosts[0].keys.len());
+}
+
+/// Returns the number of validators that `index` has stopped as duplicates.
+fn count_duplicates(network: &Network, index: usize) -> usize {
+    let status = network.get_node(index).get_signing_status();
+    let is_duplicate = status.reason.is_some_and(|reason| reason.get_name() == "duplicate_keys");
+    if is_duplicate { status.not_signing_count } else { 0 }
+}
+
+/// The key signs only what the other keys of its new node sign too.
+#[test]
+fn added_key_that_still_runs_elsewhere_stops_alone() {
+    let mut network = Network::new(&[25, 75]);
+    network.run_slots(70);
+    let state = network.get_snapshot(0).head_state.clone();
+    let seats = state.get_sync_committee_indices(71).unwrap();
+    let key =
+        network.hosts[1].keys.iter().rfind(|key| !seats.contains(&key.index)).unwrap().clone();
+    network.hosts[0].keys.push(key);
+    network.hosts[0].keys.sort_by_key(|key| key.index);
+    network.start_node(0);
+    network.run_slots(130);
+    assert_eq!([0, 1].map(|index| count_duplicates(&network, index)), [1, 0]);
+    assert_eq!(network.hosts[0].votes.last().unwrap().0.slot, 200);
+}
+
+#[test]
+fn key_that_begins_to_sign_elsewhere_stops_no_other_key_of_its_node() {
+    let mut network = Network::new(&[25, 75, 0]);
+    network.stop_node(2);
+    network.run_slots(10);
+    // Host 2 has a record of the key, and does not see it sign before its own first signatures.
+    let (directories, host) = (Directories::default(), &mut network.hosts[2]);
+    (host.side, host.options.is_evidence_waived) = (1, true);
+    network.hosts[2].keys = network.hosts[0].keys[..1].to_vec();
+    KeyStore::create(&*directories.keys, &network.config, network.hosts[2].keys.clone(), 0)
+        .unwrap();
+    network.reboot_node(2, directories);
+    network.run_slots(58);
+    network.hosts[2].side = 0;
     network.run_slots(8);
-    assert!(![0, 2].iter().all(|it| has_signed_ptc_vote(&network, *it)), "both nodes have signed");
+    assert_eq!(count_duplicates(&network, 0), 1);
+    assert_eq!(network.hosts[0].votes.last().unwrap().0.slot, 76);
 }
 
 #[test]

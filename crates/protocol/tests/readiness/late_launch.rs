@@ -22,7 +22,7 @@ fn create_stopped_network(stake_percentages: &[u64], slot: u64) -> Network {
 }
 
 #[test]
-fn late_launch_from_copied_directories_starts_with_all_stake() {
+fn late_launch_from_copied_directories_starts_with_all_stake_once_they_are_accepted() {
     for (stake_percentages, interval_slots) in [(&[100][..], 0), (&[25; 4], 0), (&[70, 20, 10], 40)]
     {
         let mut network = create_stopped_network(stake_percentages, 1000);
@@ -30,6 +30,9 @@ fn late_launch_from_copied_directories_starts_with_all_stake() {
             network.run_slots(interval_slots);
             start_from_unused_copy(&mut network, index);
         }
+        network.run_slots(6);
+        assert_silent(&network, 0, "fence");
+        (0..stake_percentages.len()).for_each(|index| network.accept_copy(index));
         network.run_slots(6);
         assert!(
             network.hosts.iter().all(|it| it.first_snapshot.is_some()),
@@ -40,9 +43,8 @@ fn late_launch_from_copied_directories_starts_with_all_stake() {
     }
 }
 
-/// The nodes have the inputs of restored ones that are cut off from a chain that has finalized.
+/// No chain can have justified an epoch yet, so the fence has no bound on sources or finality.
 #[test]
-#[should_panic(expected = "the network has not started")]
 fn late_launch_from_copied_directories_starts_with_a_majority() {
     let mut network = create_stopped_network(&[25; 4], 70);
     (0..3).for_each(|index| start_from_unused_copy(&mut network, index));
@@ -72,22 +74,16 @@ fn unused_copies_of_all_stake_continue_the_chain_of_a_reachable_follower() {
 
 #[test]
 fn any_earlier_block_rules_out_a_launch() {
-    assert_silent(&restore_all_stake_from_before_the_launch(3, 0), 0, "intact_evidence");
+    assert_silent(&restore_all_stake_from_before_the_launch(3, 0), 0, "fence");
 }
 
 /// The nodes have the inputs of a late launch.
 #[test]
-#[should_panic(expected = "finality reverted")]
 fn unused_copies_of_all_stake_keep_their_finality_while_every_holder_is_cut_off() {
-    let network = restore_all_stake_from_before_the_launch(140, 1);
-    let first_snapshot = network.hosts[0].first_snapshot.as_ref();
-    assert!(
-        first_snapshot.is_none_or(|it| it.finalized.checkpoint.epoch >= 2),
-        "finality reverted"
-    );
+    assert_silent(&restore_all_stake_from_before_the_launch(140, 1), 0, "fence");
 }
 
-/// Host 1 stops during its first wait, after which host 0 proposes.
+/// Host 1 stops during its first wait.
 fn interrupt_late_launch() -> Network {
     let mut network = create_stopped_network(&[31, 69], 200);
     start_from_unused_copy(&mut network, 0);
@@ -99,10 +95,9 @@ fn interrupt_late_launch() -> Network {
     network
 }
 
-/// Host 1 has the inputs of a standby whose original has finalized meanwhile.
+/// Host 1 has the inputs of a restored majority that reaches only a stale minority.
 #[test]
-#[should_panic(expected = "the larger node still waits")]
-fn late_launch_with_all_stake_survives_a_restart_of_the_larger_node() {
+fn late_launch_with_all_stake_survives_a_restart_of_the_larger_node_once_accepted() {
     let mut network = interrupt_late_launch();
     network.start_node(1);
     assert_launch_finalizes(&mut network, 130);
@@ -121,38 +116,38 @@ fn backup_from_an_interrupted_launch_is_no_launch_beside_a_stale_minority() {
     network.restore_node(1, backup);
     for _ in 0..2 {
         network.run_slots(24);
-        assert_silent(&network, 1, "intact_evidence");
+        assert_silent(&network, 1, "fence");
         network.start_node(1);
     }
 }
 
-/// In some of these slots, host 0 proposes in the start slot of host 1.
 #[test]
-fn late_launch_with_all_stake_starts_whenever_the_larger_node_joins() {
+fn accepted_late_launch_with_all_stake_starts_whenever_the_larger_node_joins() {
     for delay_slots in 4..16 {
         let mut network = create_stopped_network(&[31, 69], 200);
         start_from_unused_copy(&mut network, 0);
         network.run_slots(delay_slots);
         network.run_steps(1);
         start_from_unused_copy(&mut network, 1);
+        (0..2).for_each(|index| network.accept_copy(index));
         network.run_slots(6);
         assert_eq!(network.get_state_name(1), "current", "{delay_slots}");
     }
 }
 
-/// Host 1 has just started. It must report within 6 slots, and finality must follow within `timeout_slots`.
+/// Host 1 has just started. It must wait until all hosts are accepted. It must then report and finalize within
+/// `timeout_slots`.
 fn assert_launch_finalizes(network: &mut Network, timeout_slots: u64) {
     network.run_slots(6);
-    assert_ne!(network.get_state_name(1), "intact_evidence", "the larger node still waits");
-    assert_eq!(network.get_state_name(1), "current");
+    assert_silent(network, 1, "fence");
+    (0..network.hosts.len()).for_each(|index| network.accept_copy(index));
     network.run_slots(timeout_slots);
-    assert!(get_finalized_epoch(network, 0) > 0);
+    assert!(get_finalized_epoch(network, 0) > 0 && get_finalized_epoch(network, 1) > 0);
 }
 
 /// Host 1 has the inputs of a restored majority that reaches only a stale minority.
 #[test]
-#[should_panic(expected = "the larger node still waits")]
-fn late_majority_joins_a_minority_that_has_run_since_genesis() {
+fn late_majority_joins_a_minority_that_has_run_since_genesis_once_accepted() {
     let mut network = Network::before_genesis(&[31, 69]);
     network.stop_node(1);
     network.run_slots(140);
@@ -164,15 +159,13 @@ fn late_majority_joins_a_minority_that_has_run_since_genesis() {
 fn start_from_late_installation(network: &mut Network, index: usize) {
     let (directories, keys) = (Directories::default(), network.hosts[index].keys.clone());
     let mut store = KeyStore::open(&*directories.keys, &network.config, keys).unwrap();
-    store.mark_records_incomplete();
-    store.commit_record().unwrap();
+    store.validators.commit_record().unwrap();
     network.restore_node(index, directories);
 }
 
 /// Host 1 has the inputs of a restored majority that reaches only a stale minority.
 #[test]
-#[should_panic(expected = "the larger node still waits")]
-fn majority_that_installs_its_keys_after_genesis_joins_a_late_launch() {
+fn majority_that_installs_its_keys_after_genesis_joins_a_late_launch_once_accepted() {
     let mut network = create_stopped_network(&[25, 75], 140);
     start_from_unused_copy(&mut network, 0);
     start_from_late_installation(&mut network, 1);
@@ -191,7 +184,7 @@ fn reinstalled_keys_are_no_launch_alone_or_beside_a_chain_that_a_majority_has_si
         // The first process imports the majority's blocks, and the second finds them stored.
         for _ in 0..2 {
             network.run_slots(24);
-            assert_silent(&network, 0, "intact_evidence");
+            assert_silent(&network, 0, "fence");
             network.start_node(0);
         }
     }
@@ -207,16 +200,8 @@ fn start_all_from_late_installations() -> Network {
 
 /// The nodes have the inputs of ones that have lost all but their secret keys.
 #[test]
-#[should_panic(expected = "the network has not started")]
-fn network_starts_after_every_party_has_installed_its_keys_late() {
-    let network = start_all_from_late_installations();
-    assert_ne!(network.get_state_name(0), "intact_evidence", "the network has not started");
-}
-
-#[test]
 fn late_installations_start_once_they_are_accepted() {
     let mut network = start_all_from_late_installations();
-    (0..2).for_each(|index| accept_copy(&mut network, index));
     assert_launch_finalizes(&mut network, 200);
 }
 
@@ -232,7 +217,7 @@ fn assert_restore_beside_a_minority_keeps_finality(restore_node: fn(&mut Network
     // The first process imports the minority's blocks, and the second finds them stored.
     for _ in 0..2 {
         network.run_slots(24);
-        assert_silent(&network, 0, "intact_evidence");
+        assert_silent(&network, 0, "fence");
         network.start_node(0);
     }
     network.hosts[2].side = 1;
@@ -261,8 +246,6 @@ fn late_majority_joins_a_running_minority_once_it_is_accepted() {
         network.run_slots(140);
         start_node(&mut network, 1);
         network.run_slots(12);
-        assert_silent(&network, 1, "intact_evidence");
-        accept_copy(&mut network, 1);
         assert_launch_finalizes(&mut network, 200);
     }
 }

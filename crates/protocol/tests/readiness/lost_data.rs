@@ -25,25 +25,29 @@ fn wipe_data_beside_a_stale_host(stake_percentages: [u64; 4]) -> Network {
 }
 
 #[test]
-fn node_that_lost_its_data_is_no_intact_signer_on_a_stale_chain() {
+fn node_that_lost_its_data_neither_votes_on_a_stale_chain_nor_releases_a_restored_node() {
+    let get_reason =
+        |network: &Network| network.get_node(1).get_signing_status().reason.map(|it| it.get_name());
     let mut network = wipe_data_beside_a_stale_host([20, 40, 15, 25]);
-    (0..2).for_each(|index| assert_silent(&network, index, "intact_evidence"));
+    assert_silent(&network, 0, "fence");
+    assert_eq!(get_reason(&network), Some("source_too_low"));
     // The second process finds recent blocks in its data directory.
     network.start_node(1);
     network.run_slots(24);
-    (0..2).for_each(|index| assert_silent(&network, index, "intact_evidence"));
+    assert_silent(&network, 0, "fence");
+    assert_eq!(get_reason(&network), Some("source_too_low"));
     network.hosts[3].side = 1;
     network.run_slots(140);
-    assert!((0..2).all(|index| get_first_report(&network, index).1 >= 2));
+    assert!(get_first_report(&network, 0).1 >= 2 && has_voted(&network, 1));
 }
 
-/// Host 1 resumes because all stake has signed, and its PTC votes are then majority votes.
+/// Host 1 resumes with its intact record, and its PTC votes are then majority votes.
 #[test]
-fn majority_votes_of_a_node_that_lost_its_data_are_no_intact_evidence() {
+fn majority_votes_of_a_node_that_lost_its_data_release_no_restored_node() {
     let mut network = wipe_data_beside_a_stale_host([15, 75, 10, 0]);
     network.run_slots(40);
     assert_eq!(get_finalized_epoch(&network, 1), 0);
-    assert_silent(&network, 0, "intact_evidence");
+    assert_silent(&network, 0, "fence");
 }
 
 #[test]

@@ -5,8 +5,10 @@
 mod clocks;
 mod copies;
 mod duplicates;
+mod fence;
 mod history_gap;
 mod late_launch;
+mod limits;
 mod lost_data;
 mod moved_keys;
 mod network;
@@ -45,6 +47,13 @@ fn has_voted(network: &Network, index: usize) -> bool {
 fn assert_silent(network: &Network, index: usize, expected_state: &str) {
     assert_eq!(network.get_state_name(index), expected_state);
     assert!(network.hosts[index].first_snapshot.is_none() && !has_voted(network, index));
+}
+
+/// The validators of the host sign nothing, and their status names the fence.
+fn assert_keys_are_fenced(network: &Network, index: usize) {
+    let reason = network.get_node(index).get_signing_status().reason;
+    assert_eq!(reason.map(|reason| reason.get_name()), Some("fence"));
+    assert!(network.hosts[index].published.iter().all(|topic| *topic == Topic::Aggregate));
 }
 
 /// Returns a network in slot 140, and backups of slot 100 that lack its finalized epoch 2.
@@ -108,7 +117,7 @@ fn first_head_is_not_older_after_every_node_has_lost_its_unsynced_last_block() {
     let last_slot = network.get_snapshot(0).head.slot;
     (0..EQUAL_STAKES.len()).for_each(|index| network.stop_node(index));
     network.run_slots(10);
-    synced.into_iter().enumerate().for_each(|(index, it)| network.restore_node(index, it));
+    synced.into_iter().enumerate().for_each(|(index, it)| network.reboot_node(index, it));
     assert!(network.get_node(0).get_chain().get_head().slot < last_slot);
     network.run_slots(4);
     assert!(get_first_report(&network, 0).0 >= last_slot);
@@ -155,7 +164,7 @@ fn joiner_is_current_on_the_votes_of_its_start_slot_and_causes_no_presence() {
     network.stop_node(2);
     network.run_slots(10);
     network.run_steps(6);
-    network.restore_node(2, Directories::default());
+    network.reboot_node(2, Directories::default());
     network.run_steps(1);
     assert_eq!(get_first_report(&network, 2).0, 10);
     assert_eq!(network.hosts[0].presence_count + network.hosts[1].presence_count, 0);
@@ -256,7 +265,7 @@ fn majority_with_nothing_but_its_keys_is_silent_until_it_has_the_chain() {
             network.restore_node(index, Directories::default());
         }
         network.run_slots(20);
-        (0..wiped_count).for_each(|index| assert_silent(&network, index, "evidence"));
+        (0..wiped_count).for_each(|index| assert_silent(&network, index, "fence"));
         network.hosts.iter_mut().for_each(|host| host.side = 0);
         network.run_slots(4);
         (0..wiped_count).for_each(|index| assert_eq!(get_first_report(&network, index).1, 2));
@@ -279,7 +288,7 @@ fn paused_node_needs_evidence_and_then_votes_in_the_same_epoch() {
 }
 
 #[test]
-fn floor_whose_finalizing_block_is_lost_becomes_the_finalized_checkpoint() {
+fn floor_whose_finalizing_block_is_lost_is_reported_once_another_block_finalizes_it() {
     let mut network = Network::new(&[40, 60]);
     network.run_slots(127);
     network.stop_node(1);
@@ -296,14 +305,7 @@ fn floor_whose_finalizing_block_is_lost_becomes_the_finalized_checkpoint() {
     // Without its keys, the other host only serves its chain.
     network.hosts[1].keys.clear();
     network.start_node(1);
-    let mut adoption_head_slot = None;
-    for _ in 0..20 * 12 {
-        network.run_steps(1);
-        let chain = network.get_node(0).get_chain();
-        adoption_head_slot =
-            adoption_head_slot.or((chain.get_finalized() == floor).then(|| chain.get_head().slot));
-    }
-    assert_eq!(adoption_head_slot, Some(127), "no block before slot 128 finalizes the floor");
+    network.run_slots(20);
     let first = network.hosts[0].first_snapshot.as_ref().unwrap();
     assert_eq!(first.finalized.checkpoint, floor);
     assert!(first.head.slot >= 137);
@@ -355,27 +357,6 @@ fn under_a_quarter_of_the_stake_for_an_epoch_is_isolated_but_keeps_signing() {
     assert_eq!(network.get_state_name(0), "current");
 }
 
-/// The same inputs reach a restored snapshot that is cut off, which must stay silent.
-#[test]
-#[should_panic(expected = "the remaining stake never signs")]
-fn network_resumes_after_an_outage_that_ends_over_half_of_its_stake() {
-    let mut network = create_network_after_outage(2);
-    network.run_slots(96);
-    assert!(has_voted(&network, 0), "the remaining stake never signs");
-}
-
-/// The same presence can come from an honest node whose newest block is still on its way.
-#[test]
-#[should_panic(expected = "the restart is delayed")]
-fn signed_head_that_nobody_serves_does_not_delay_a_restart() {
-    let mut network = create_network_after_outage(3);
-    network.run_slots(1);
-    send_presence(&mut network, 4, 21, (21, Root::repeat_byte(1)));
-    network.hosts[0].side = 1;
-    network.run_slots(3);
-    assert_ne!(network.get_state_name(0), "peer_search", "the restart is delayed");
-}
-
 #[test]
 fn presence_requests_cost_one_round_in_a_slot() {
     let mut network = Network::new(&[50, 50]);
@@ -391,4 +372,30 @@ fn presence_requests_cost_one_round_in_a_slot() {
         network.hosts[0].presence_count
     };
     assert_eq!([0, 1, 100].map(&mut count_messages), [0, 2, 2]);
+}
+
+/// Each test passes only while its bug shows. `docs/known-issues.md` lists them.
+mod known_issues {
+    use super::*;
+
+    /// The same inputs reach a restored snapshot that is cut off, which must stay silent.
+    #[test]
+    #[should_panic(expected = "the remaining stake never signs")]
+    fn network_resumes_after_an_outage_that_ends_over_half_of_its_stake() {
+        let mut network = create_network_after_outage(2);
+        network.run_slots(96);
+        assert!(has_voted(&network, 0), "the remaining stake never signs");
+    }
+
+    /// The same presence can come from an honest node whose newest block is still on its way.
+    #[test]
+    #[should_panic(expected = "the restart is delayed")]
+    fn signed_head_that_nobody_serves_does_not_delay_a_restart() {
+        let mut network = create_network_after_outage(3);
+        network.run_slots(1);
+        send_presence(&mut network, 4, 21, (21, Root::repeat_byte(1)));
+        network.hosts[0].side = 1;
+        network.run_slots(3);
+        assert_ne!(network.get_state_name(0), "peer_search", "the restart is delayed");
+    }
 }

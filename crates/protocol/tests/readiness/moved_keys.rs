@@ -1,10 +1,8 @@
 //! Keys that are added to another node's intact keys directory.
 
-use cassowary_protocol::sync::messages::MoveTag;
-
 use crate::copies::accept_copy;
 use crate::network::Network;
-use crate::{assert_silent, get_finalized_epoch, get_first_report, has_voted};
+use crate::{assert_keys_are_fenced, get_finalized_epoch, get_first_report, has_voted};
 
 /// Moves the keys of host 0 to host 1. The harness fails on a vote that conflicts with their earlier ones.
 fn move_keys(network: &mut Network, delay_slots: u64) {
@@ -22,6 +20,14 @@ fn transfer_keys(network: &mut Network, source_index: usize, target_index: usize
     target.votes.extend(votes);
 }
 
+/// The move has stalled the chain, so the moved keys vote only once host 1 is accepted.
+fn accept_moved_keys(network: &mut Network) {
+    network.run_slots(8);
+    let reason = network.get_node(1).get_signing_status().reason;
+    assert_eq!(reason.map(|reason| reason.get_name()), Some("fence"));
+    network.accept_copy(1);
+}
+
 fn move_keys_between(
     network: &mut Network,
     source_index: usize,
@@ -34,8 +40,7 @@ fn move_keys_between(
 }
 
 #[test]
-fn moved_keys_are_no_intact_evidence_for_their_new_node() {
-    // A running target with under 95% of the stake continues, since its restart is quick.
+fn moved_keys_do_not_vote_on_a_stale_node() {
     for (stake_percentages, is_target_stopped) in [
         ([100, 0, 0], false),
         ([100, 0, 0], true),
@@ -50,12 +55,13 @@ fn moved_keys_are_no_intact_evidence_for_their_new_node() {
             network.stop_node(1);
         }
         network.run_slots(125);
+        let moved_count = network.hosts[0].keys.len();
         move_keys(&mut network, 0);
         network.run_slots(130);
-        assert_silent(&network, 1, "intact_evidence");
+        assert_eq!(network.get_node(1).get_signing_status().not_signing_count, moved_count);
         network.hosts[1].side = 0;
         network.run_slots(200);
-        assert!(get_first_report(&network, 1).1 >= 3);
+        assert!(get_finalized_epoch(&network, 1) > 3);
         assert!(get_finalized_epoch(&network, 0) > 3, "{stake_percentages:?}");
     }
 }
@@ -73,6 +79,9 @@ fn finality_resumes_after_most_keys_move_to_a_connected_node() {
         network.stop_node(2);
         network.run_slots(slot);
         move_keys(&mut network, delay_slots);
+        if delay_slots > 4 {
+            accept_moved_keys(&mut network);
+        }
         network.run_slots(200);
         assert!(get_finalized_epoch(&network, 0) > 3, "{stake_percentages:?}, {delay_slots}");
     }
@@ -117,7 +126,7 @@ fn keys_of_all_stake_that_move_to_a_stale_node_beside_a_stale_follower_do_not_vo
 }
 
 fn assert_votes_only_after_heal(mut network: Network) {
-    assert_silent(&network, 1, "intact_evidence");
+    assert_keys_are_fenced(&network, 1);
     network.hosts.iter_mut().for_each(|host| host.side = 0);
     network.run_slots(130);
     assert!(has_voted(&network, 1));
@@ -138,15 +147,14 @@ fn move_keys_twice(cut_slot: u64) -> Network {
 }
 
 #[test]
-fn node_from_which_keys_moved_before_its_finality_does_not_confirm_their_next_move() {
+fn keys_that_move_twice_do_not_vote_beside_a_first_node_that_has_seen_them_finalize() {
     assert_votes_only_after_heal(move_keys_twice(340));
 }
 
 /// Host 1 has the inputs of a slow move from host 2.
 #[test]
-#[should_panic(expected = "is slashable with")]
 fn keys_that_move_twice_do_not_vote_beside_their_stale_first_node() {
-    move_keys_twice(150);
+    assert_votes_only_after_heal(move_keys_twice(150));
 }
 
 fn move_keys_across_a_short_partition(stake_percentages: &[u64]) -> Network {
@@ -162,7 +170,7 @@ fn move_keys_across_a_short_partition(stake_percentages: &[u64]) -> Network {
 #[test]
 fn keys_that_move_to_a_node_without_peers_await_the_source_of_the_previous_epoch() {
     let mut network = move_keys_across_a_short_partition(&[100, 0]);
-    assert_silent(&network, 1, "intact_evidence");
+    assert_keys_are_fenced(&network, 1);
     network.hosts[0].side = 0;
     network.run_slots(110);
     assert!(has_voted(&network, 1));
@@ -173,21 +181,21 @@ fn keys_that_move_beside_a_follower_await_their_former_node() {
     assert_votes_only_after_heal(move_keys_across_a_short_partition(&[100, 0, 0]));
 }
 
-/// Host 1 has the inputs of `keys_of_a_stopped_node_vote_after_a_slow_move`.
+/// Host 1 has the inputs of `keys_of_a_stopped_node_vote_after_a_slow_move_once_they_are_accepted`.
 #[test]
-#[should_panic(expected = "is slashable with")]
 fn moved_keys_surround_no_vote_that_only_their_former_node_holds() {
-    move_keys_across_a_short_partition(&[60, 0, 40]);
+    assert_keys_are_fenced(&move_keys_across_a_short_partition(&[60, 0, 40]), 1);
 }
 
 #[test]
-fn keys_of_a_stopped_node_vote_after_a_slow_move() {
+fn keys_of_a_stopped_node_vote_after_a_slow_move_once_they_are_accepted() {
     let mut network = Network::new(&[60, 0, 40]);
     network.run_slots(140);
     network.stop_node(0);
     network.run_slots(30);
     move_keys(&mut network, 0);
     network.stop_node(0);
+    accept_moved_keys(&mut network);
     network.run_slots(130);
     assert!(has_voted(&network, 1));
 }
@@ -220,43 +228,44 @@ fn keys_that_move_to_a_cut_off_standby_without_blocks_are_no_launch() {
     network.run_slots(165);
     move_keys(&mut network, 0);
     network.run_slots(30);
-    assert_silent(&network, 1, "intact_evidence");
+    assert_keys_are_fenced(&network, 1);
     network.hosts[1].side = 0;
     network.run_slots(200);
     assert!(get_first_report(&network, 1).1 >= 3 && get_finalized_epoch(&network, 0) > 3);
 }
 
 #[test]
-fn accepted_copy_does_not_cover_added_keys() {
+fn consent_does_not_cover_keys_that_are_added_after_it() {
     let mut network = Network::new(&[100, 0]);
     network.run_slots(40);
     network.hosts[1].side = 1;
     network.run_slots(125);
     network.hosts[1].directories = network.copy_directories(1);
-    move_keys(&mut network, 0);
-    network.run_slots(4);
+    network.hosts[1].options.is_evidence_waived = true;
     accept_copy(&mut network, 1);
+    network.run_slots(20);
+    move_keys(&mut network, 0);
     network.run_slots(30);
-    assert_silent(&network, 1, "intact_evidence");
+    assert_keys_are_fenced(&network, 1);
     network.hosts[1].side = 0;
     network.run_slots(200);
-    assert!(get_first_report(&network, 1).1 >= 3 && get_finalized_epoch(&network, 0) > 3);
+    assert!(get_finalized_epoch(&network, 0) > 3);
 }
 
 #[test]
-fn moved_keys_need_the_waiver_for_one_start_only() {
+fn moved_keys_need_the_consent_once_and_a_waiver_does_not_replace_it() {
     let mut network = Network::new(&[100, 0]);
     network.run_slots(140);
+    network.hosts[1].options.is_evidence_waived = true;
     move_keys(&mut network, 70);
     network.stop_node(0);
     network.run_slots(8);
-    assert_silent(&network, 1, "intact_evidence");
-    for is_evidence_waived in [true, false] {
-        network.hosts[1].options.is_evidence_waived = is_evidence_waived;
-        network.start_node(1);
-        network.run_slots(8);
-    }
-    network.run_slots(110);
+    assert_keys_are_fenced(&network, 1);
+    network.hosts[1].options.is_evidence_waived = false;
+    accept_copy(&mut network, 1);
+    network.run_slots(8);
+    network.start_node(1);
+    network.run_slots(118);
     assert!(has_voted(&network, 1));
 }
 
@@ -271,6 +280,8 @@ fn finality_resumes_after_two_nodes_exchange_most_or_all_of_their_keys() {
         network.hosts.iter_mut().for_each(|host| host.keys.sort_by_key(|key| key.index));
         network.run_slots(40);
         (0..2).for_each(|index| network.start_node(index));
+        accept_moved_keys(&mut network);
+        network.accept_copy(0);
         network.run_slots(200);
         assert_eq!(network.get_state_name(0), "current");
         assert!(get_finalized_epoch(&network, 0) > 5);
@@ -278,8 +289,7 @@ fn finality_resumes_after_two_nodes_exchange_most_or_all_of_their_keys() {
 }
 
 #[test]
-fn former_node_confirms_every_target_of_a_split() {
-    // Both splits give every 64th key to host 1. The second has targets with one key.
+fn finality_resumes_after_a_slow_split_once_its_targets_are_accepted() {
     let splits: [fn(usize) -> usize; 2] =
         [|index| index % 4, |index| if index < 12 { index } else { (index % 64).min(1) }];
     for (get_target, target_count) in splits.into_iter().zip([4, 12]) {
@@ -297,7 +307,8 @@ fn former_node_confirms_every_target_of_a_split() {
         }
         network.run_slots(6);
         for index in 1..=target_count {
-            assert_ne!(network.get_state_name(index), "intact_evidence", "host {index}");
+            assert_keys_are_fenced(&network, index);
+            network.accept_copy(index);
         }
         network.run_slots(200);
         assert!(get_finalized_epoch(&network, 0) > 3);
@@ -305,7 +316,7 @@ fn former_node_confirms_every_target_of_a_split() {
 }
 
 #[test]
-fn former_node_confirms_a_removal_after_a_later_one() {
+fn slow_move_after_a_later_removal_needs_the_consent_of_its_target_only() {
     for later_count in [0, 8] {
         let mut network = Network::new(&[100, 0]);
         network.run_slots(140);
@@ -317,11 +328,9 @@ fn former_node_confirms_a_removal_after_a_later_one() {
         network.run_slots(8);
         (network.hosts[1].keys, network.hosts[1].votes) = (keys, network.hosts[0].votes.clone());
         network.start_node(1);
-        network.run_slots(40);
-        assert!(
-            network.get_state_name(1) != "intact_evidence",
-            "the target waits after a second removal of {later_count} keys"
-        );
+        accept_moved_keys(&mut network);
+        network.run_slots(110);
+        assert!(has_voted(&network, 1), "{later_count}");
     }
 }
 
@@ -348,6 +357,7 @@ fn finality_resumes_after_a_slow_move_from_two_connected_nodes() {
         transfer_keys(&mut network, 2, 1);
         network.run_slots(160);
         move_keys(&mut network, 70);
+        accept_moved_keys(&mut network);
         network.run_slots(200);
         assert_eq!(network.get_state_name(1), "current", "{stake_percentages:?}");
         assert!(get_finalized_epoch(&network, 1) > 10, "{stake_percentages:?}");
@@ -362,32 +372,15 @@ fn finality_resumes_after_a_second_slow_move_beside_both_former_nodes() {
     network.run_slots(220);
     network.hosts[2].side = 1;
     move_keys_between(&mut network, 2, 1, 70);
-    // The first node answers before the second.
     network.run_slots(6);
-    assert_votes_only_after_heal(network);
-}
-
-/// Release 0.5.1 reads only the first 8 entries.
-#[test]
-fn query_begins_with_the_keys_that_no_node_has_confirmed() {
-    let mut network = Network::new(&[20, 0, 20, 20, 20, 20]);
-    network.run_slots(100);
-    transfer_keys(&mut network, 2, 1);
-    network.run_slots(160);
-    (3..6).for_each(|index| transfer_keys(&mut network, index, 1));
-    let unconfirmed_keys = network.hosts[0].keys.clone();
-    network.hosts[0].side = 1;
-    move_keys(&mut network, 70);
-    network.run_slots(6);
-    let query = network.hosts[1].last_status.iter_moved_validators(MoveTag::Added);
-    let are_confirmed =
-        Vec::from_iter(query.map(|index| unconfirmed_keys.iter().all(|key| key.index != index)));
-    assert!(are_confirmed.contains(&true) && are_confirmed.is_sorted(), "{are_confirmed:?}");
+    network.hosts[2].side = 0;
+    accept_moved_keys(&mut network);
+    network.run_slots(130);
+    assert!(has_voted(&network, 1));
 }
 
 /// Host 1 cannot tell a stopped former node from one that is cut off and holds later votes of its keys.
 #[test]
-#[should_panic(expected = "the target is in intact_evidence with 1 of 2 former nodes")]
 fn finality_resumes_after_a_slow_move_from_a_node_that_has_stopped() {
     for running_count in [2, 1] {
         let mut network = Network::new(&[50, 0, 50]);
@@ -398,6 +391,7 @@ fn finality_resumes_after_a_slow_move_from_a_node_that_has_stopped() {
         }
         network.run_slots(70);
         network.start_node(1);
+        accept_moved_keys(&mut network);
         network.run_slots(200);
         assert!(
             network.get_node(1).get_chain().get_finalized().epoch > 5,

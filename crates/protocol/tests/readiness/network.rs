@@ -12,7 +12,8 @@ use cassowary_protocol::{
 };
 use cassowary_state::ChainBuilder;
 use cassowary_storage::{
-    BootTime, ChainStore, DiskJob, KeyStore, ManualBootClock, MemoryDisk, ValidatorKey,
+    BootTime, CONSENT_FILE, ChainStore, Disk, DiskJob, KeyStore, Machine, ManualBootClock,
+    MemoryDisk, ValidatorKey,
 };
 use cassowary_types::p2p::*;
 use cassowary_types::{
@@ -39,9 +40,14 @@ pub struct Host {
     pub clock_offset_slots: i64,
     /// Added to `clock_offset_slots`.
     pub clock_offset_s: i64,
+    /// A marker of another boot counts as absent.
     pub boot_count: u8,
+    /// The tmpfs, which only a snapshot of the machine's memory contains.
+    pub markers: Arc<MemoryDisk>,
     /// Whether the boot clock has the system clock's offset, as after a snapshot of the machine's memory.
     pub is_boot_clock_offset: bool,
+    /// Added to the time since the boot.
+    pub boot_offset_slots: i64,
     boot_clock: Arc<ManualBootClock>,
     pub is_paused: bool,
     /// It refuses earlier finalized blocks, as a joiner without backfill does.
@@ -61,6 +67,8 @@ pub struct Host {
     pub peer_report_count: usize,
     /// The committee votes that its processes have published, with their signers.
     pub votes: Vec<(AttestationData, Vec<ValidatorIndex>)>,
+    /// If set before a start, the times and contents of all that the process receives.
+    pub inputs: Option<Vec<(Timestamp, Bytes)>>,
     /// What the node reported first since its start.
     pub first_snapshot: Option<Arc<ChainSnapshot>>,
 }
@@ -233,8 +241,12 @@ impl Network {
         if store.get_finalized().is_none() {
             store.initialize(self.builder.get_anchor()).unwrap();
         }
-        let keys = KeyStore::open(&*host.directories.keys, &self.config, host.keys.clone());
-        let keys = keys.unwrap().with_boot_clock(host.boot_clock.clone());
+        let machine = Machine {
+            boot_clock: host.boot_clock.clone(),
+            marker_directory: Some(host.markers.clone()),
+        };
+        let (disk, keys) = (&*host.directories.keys, host.keys.clone());
+        let keys = KeyStore::open_on_machine(disk, &self.config, keys, &machine).unwrap();
         let node = Node::open(self.config.clone(), store, keys, host.options, now);
         (host.node, host.first_snapshot) = (Some(node.unwrap()), None);
         host.published.clear();
@@ -243,6 +255,17 @@ impl Network {
     pub fn restore_node(&mut self, index: usize, backup: Directories) {
         self.hosts[index].directories = backup;
         self.start_node(index);
+    }
+
+    /// Like `restore_node`, after a reboot that has removed the markers.
+    pub fn reboot_node(&mut self, index: usize, directories: Directories) {
+        self.hosts[index].boot_count += 1;
+        self.restore_node(index, directories);
+    }
+
+    /// Does what `cassowary keys accept-copy` does.
+    pub fn accept_copy(&mut self, index: usize) {
+        self.hosts[index].markers.open_file(CONSENT_FILE).unwrap().write_at(0, b"1").unwrap();
     }
 
     pub fn run_slots(&mut self, slot_count: u64) {
@@ -271,6 +294,8 @@ impl Network {
             let boot_id = Root::repeat_byte(host.boot_count);
             let elapsed =
                 if host.is_boot_clock_offset { self.read_clock(index) } else { self.time };
+            let offset_s = host.boot_offset_slots * STEPS_PER_SLOT as i64;
+            let elapsed = Duration::from_secs(elapsed.as_secs().saturating_add_signed(offset_s));
             host.boot_clock.set_time(BootTime { boot_id, elapsed });
         }
     }
@@ -299,6 +324,16 @@ impl Network {
     fn run_node(&mut self, index: usize, event: Option<NetworkEvent>) {
         let (now, host) = (self.read_clock(index), &mut self.hosts[index]);
         let Some(node) = host.node.as_mut().filter(|_| !host.is_paused) else { return };
+        if let Some(inputs) = &mut host.inputs {
+            let body = match &event {
+                Some(NetworkEvent::Gossip { body, .. } | NetworkEvent::Request { body, .. }) => {
+                    body.clone()
+                }
+                Some(NetworkEvent::Response { result: Ok(body), .. }) => body.clone(),
+                _ => Bytes::new(),
+            };
+            inputs.push((now, body));
+        }
         let first_snapshot = &mut host.first_snapshot;
         let mut driver =
             HostDriver { event, commands: Vec::new(), has_run_job: false, first_snapshot };

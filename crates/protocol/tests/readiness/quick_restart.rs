@@ -58,7 +58,7 @@ fn backup_of_the_slots_before_a_finalizing_block_is_no_quick_restart() {
 }
 
 #[test]
-fn recent_backup_reports_no_head_before_a_new_block() {
+fn recent_backup_reports_no_head_without_evidence() {
     for stake_percentages in [[20, 80], [0, 100]] {
         let mut network = Network::new(&stake_percentages);
         network.run_slots(10);
@@ -67,15 +67,12 @@ fn recent_backup_reports_no_head_before_a_new_block() {
         network.hosts[0].side = 1;
         network.restore_node(0, backup);
         network.run_slots(30);
-        match stake_percentages[0] {
-            0 => assert_silent(&network, 0, "new_block"),
-            _ => assert!(get_first_report(&network, 0).0 > 13),
-        }
+        assert_silent(&network, 0, "evidence");
     }
 }
 
 #[test]
-fn votes_of_the_slot_before_the_start_do_not_replace_a_new_block() {
+fn votes_of_the_slot_before_the_start_do_not_replace_a_lost_head() {
     let mut network = Network::new(&[0, 0, 100]);
     network.run_slots(10);
     network.run_steps(11);
@@ -86,7 +83,7 @@ fn votes_of_the_slot_before_the_start_do_not_replace_a_new_block() {
     network.hosts[0].side = 1;
     network.restore_node(0, backup);
     network.run_slots(4);
-    assert_silent(&network, 0, "new_block");
+    assert_silent(&network, 0, "evidence");
 }
 
 #[test]
@@ -103,52 +100,48 @@ fn recent_backup_that_hides_a_heal_loses_no_reported_finality_and_no_source() {
         network.restore_node(1, Default::default());
         network.restore_node(0, backup);
         network.run_slots(60);
-        match healed_slots {
-            4 => assert_silent(&network, 0, "evidence"),
-            _ => {
-                assert!(get_first_report(&network, 0).1 == reported_epoch && has_voted(&network, 0))
-            }
-        }
+        assert_silent(&network, 0, "evidence");
+        network.hosts.iter_mut().for_each(|host| host.side = 0);
+        network.run_slots(40);
+        assert!(get_first_report(&network, 0).1 >= reported_epoch && has_voted(&network, 0));
     }
 }
 
 #[test]
-fn finality_and_votes_of_another_chain_are_delayed_by_four_slots_at_most() {
+fn finality_and_votes_of_another_chain_are_not_delayed() {
     let mut network = create_partitioned_network(100);
     network.hosts[0].side = 0;
-    network.run_slots(3);
-    assert_eq!((get_finalized_epoch(&network, 0), get_highest_source_epoch(&network, 0)), (0, 2));
     network.run_slots(1);
     assert_eq!((get_finalized_epoch(&network, 0), get_highest_source_epoch(&network, 0)), (2, 3));
+    network.run_slots(3);
     let slots = network.hosts[0].votes.iter().map(|(data, _)| data.slot).filter(|slot| *slot > 140);
     assert_eq!(Vec::from_iter(slots), [141, 142, 143, 144]);
 }
 
 #[test]
-fn status_omits_a_dead_fork_while_the_limits_delay_finality() {
+fn status_omits_a_dead_fork_after_a_heal() {
     let mut network = create_partitioned_network(40);
     network.hosts[0].side = 0;
     network.run_slots(2);
-    assert_eq!(get_finalized_epoch(&network, 0), 0);
+    assert_eq!(get_finalized_epoch(&network, 0), 2);
     let [status, expected] = [0, 2].map(|index| &network.hosts[index].last_status);
-    assert_eq!((&status.leaves, &status.votes), (&expected.leaves, &expected.votes));
+    assert!(status.leaves.iter().all(|leaf| network.get_node(2).get_chain().has_block(leaf.root)));
+    assert_eq!(status.votes, expected.votes);
 }
 
 #[test]
-fn next_process_keeps_the_limits_of_the_previous_one() {
+fn restart_into_a_heal_reports_its_finality_at_once() {
     let mut network = create_partitioned_network(100);
     network.stop_node(0);
     network.hosts[0].side = 0;
     network.start_node(0);
-    network.run_slots(3);
-    assert_silent(&network, 0, "finality_limit");
     network.run_slots(1);
     assert_eq!(get_first_report(&network, 0).1, 2);
 }
 
 #[test]
-fn process_without_the_latest_record_keeps_the_limits_of_a_newer_backup() {
-    // The first restore has no directories, old ones, or ones that allow a quick restart.
+fn newer_backup_does_not_revert_what_an_older_one_has_reported() {
+    // The first restore has no directories, old ones, or recent ones.
     for age_slots in [None, Some(10), Some(3)] {
         let mut network = create_partitioned_network(100);
         let older_backup = age_slots.map(|_| network.create_backup(0)).unwrap_or_default();
@@ -157,11 +150,11 @@ fn process_without_the_latest_record_keeps_the_limits_of_a_newer_backup() {
         network.hosts[0].side = 0;
         network.restore_node(0, older_backup);
         network.run_slots(3);
-        assert_silent(&network, 0, "finality_limit");
+        assert_eq!(get_first_report(&network, 0).1, 2);
         network.hosts[0].side = 1;
         network.restore_node(0, newer_backup);
         network.run_slots(30);
-        assert_eq!(get_first_report(&network, 0).1, 0);
+        assert_silent(&network, 0, "evidence");
     }
 }
 
@@ -177,7 +170,7 @@ fn justification_in_the_last_slots_of_an_epoch_delays_nothing() {
 }
 
 #[test]
-fn older_backup_does_not_use_a_forecast_that_a_newer_one_has_withdrawn() {
+fn newer_backup_of_a_follower_does_not_revert_what_an_older_one_has_reported() {
     let mut network = Network::new(&[0, 73, 27]);
     network.stop_node(2);
     network.run_slots(125);
@@ -189,16 +182,15 @@ fn older_backup_does_not_use_a_forecast_that_a_newer_one_has_withdrawn() {
     network.hosts[0].side = 0;
     network.restore_node(0, older_backup);
     network.run_slots(3);
-    assert_silent(&network, 0, "finality_limit");
-    // This restart needs no evidence, although it lacks the finalized epoch 2.
+    assert_eq!(get_first_report(&network, 0).1, 2);
     network.hosts[0].side = 1;
     network.restore_node(0, newer_backup);
     network.run_slots(4);
-    assert_silent(&network, 0, "new_block");
+    assert_silent(&network, 0, "evidence");
 }
 
 #[test]
-fn quick_restart_near_an_epoch_boundary_costs_four_slots_at_most_and_not_the_epoch() {
+fn quick_restart_near_an_epoch_boundary_costs_no_vote() {
     for (stop_slot, start_slot) in [(123, 126), (127, 127), (127, 128)] {
         let mut network = Network::new(&[20, 80]);
         network.run_slots(stop_slot);
@@ -206,9 +198,16 @@ fn quick_restart_near_an_epoch_boundary_costs_four_slots_at_most_and_not_the_epo
         network.run_slots(start_slot - stop_slot);
         network.start_node(0);
         network.run_slots(4);
-        assert_eq!(get_first_report(&network, 0).1, 2, "{start_slot}");
-        network.run_slots(1);
-        assert!(has_voted(&network, 0), "{start_slot}");
+        assert!(get_first_report(&network, 0).0 >= start_slot, "{start_slot}");
+        assert_eq!(get_finalized_epoch(&network, 0), 2, "{start_slot}");
+        let mut control = Network::new(&[20, 80]);
+        control.run_slots(start_slot + 4);
+        let [slots, expected] = [&network, &control].map(|it| {
+            std::collections::BTreeSet::from_iter(
+                it.hosts[0].votes.iter().map(|(data, _)| data.slot),
+            )
+        });
+        assert_eq!(slots, expected);
     }
 }
 

@@ -23,18 +23,16 @@ fn restore_supermajority(leave_slot: u64, is_stopped: bool) -> Network {
     network
 }
 
+/// After the longer outage, the node has the inputs of `supermajority_that_has_finalized_beside_an_absent_follower_is_silent`.
 #[test]
-fn supermajority_resumes_from_an_old_backup_after_a_short_outage() {
-    let network = restore_supermajority(200, true);
-    assert!(get_first_report(&network, 0).1 >= 4 && has_voted(&network, 0));
-}
-
-/// The node has the inputs of `supermajority_that_has_finalized_beside_an_absent_follower_is_silent`.
-#[test]
-#[should_panic(expected = "the restored node still waits")]
-fn supermajority_resumes_from_an_old_backup_after_a_long_outage() {
-    let network = restore_supermajority(144, true);
-    assert!(network.hosts[0].first_snapshot.is_some(), "the restored node still waits");
+fn supermajority_resumes_from_an_old_backup_after_an_outage_only_once_it_is_accepted() {
+    for (leave_slot, expected_epoch) in [(200, 4), (144, 2)] {
+        let mut network = restore_supermajority(leave_slot, true);
+        assert_silent(&network, 0, "fence");
+        network.accept_copy(0);
+        network.run_slots(4);
+        assert!(get_first_report(&network, 0).1 >= expected_epoch && has_voted(&network, 0));
+    }
 }
 
 #[test]
@@ -42,7 +40,7 @@ fn supermajority_that_has_finalized_beside_an_absent_follower_is_silent() {
     let mut network = restore_supermajority(144, false);
     let lost_epoch = get_finalized_epoch(&network, 2);
     assert!(lost_epoch > network.get_snapshot(1).justified.epoch);
-    assert_silent(&network, 0, "intact_evidence");
+    assert_silent(&network, 0, "fence");
     let get_digest = |network: &Network| network.get_snapshot(1).view_digest;
     assert_eq!(get_digest(&network), get_digest(&restore_supermajority(144, true)));
     network.hosts[2].side = 0;
@@ -54,7 +52,7 @@ fn supermajority_that_has_finalized_beside_an_absent_follower_is_silent() {
 #[test]
 fn supermajority_resumes_after_a_long_outage_once_its_copy_is_accepted() {
     let mut network = restore_supermajority(170, true);
-    assert_silent(&network, 0, "intact_evidence");
+    assert_silent(&network, 0, "fence");
     let lost_epoch = get_finalized_epoch(&network, 2);
     accept_copy(&mut network, 0);
     network.run_slots(90);
@@ -76,6 +74,6 @@ fn restored_holder_of_all_stake_names_the_end_of_its_stored_chain() {
         network.hosts[0].side = side;
         network.run_slots(4);
         let description = network.get_readiness(0).to_string();
-        assert!(description.contains(&format!("ends at slot {expected_slot} ")), "{description}");
+        assert!(description.contains(&format!("ends at slot {expected_slot};")), "{description}");
     }
 }

@@ -2,14 +2,14 @@
 
 use std::path::Path;
 
-use cassowary_types::{NetworkConfig, Root};
+use cassowary_types::{NetworkConfig, Root, SecretKey, ValidatorIndex};
 use serde::{Deserialize, Serialize};
 
 use super::json_file::{
     KEY_FILE_FORMAT_VERSION, SECRET_FILE_MODE, check_permissions, read_key_file, write_key_file,
 };
-use super::{KeysError, ValidatorKey};
-use crate::{Disk, FileMetadata, StorageError};
+use super::{KeyEntry, KeysError};
+use crate::{Disk, StorageError};
 
 pub const VALIDATOR_KEYS_FILE: &str = "validator_keys.json";
 pub const NODE_KEY_FILE: &str = "node_key";
@@ -19,13 +19,22 @@ pub const NODE_KEY_FILE: &str = "node_key";
 struct ValidatorKeysFile {
     format_version: u32,
     genesis_block_root: Root,
-    validators: Vec<ValidatorKey>,
+    validators: Vec<FileEntry>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct FileEntry {
+    /// Absent for a key whose deposit had no index when the file was written.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    index: Option<ValidatorIndex>,
+    secret_key: SecretKey,
 }
 
 pub fn read_validator_keys(
     directory: &Path,
     config: &NetworkConfig,
-) -> Result<Vec<ValidatorKey>, KeysError> {
+) -> Result<Vec<KeyEntry>, KeysError> {
     let path = directory.join(VALIDATOR_KEYS_FILE);
     // A dangling link must fail below, since its volume may not be mounted yet.
     if !path.try_exists()? && !path.is_symlink() {
@@ -37,24 +46,25 @@ pub fn read_validator_keys(
     if found != expected {
         Err(StorageError::WrongNetwork { name: VALIDATOR_KEYS_FILE, found, expected })?;
     }
-    Ok(file.validators)
+    Ok(file.validators.into_iter().map(|entry| (entry.index, entry.secret_key)).collect())
 }
 
-/// Returns the modification time of `validator_keys.json`, in nanoseconds since the Unix epoch.
-pub fn read_key_file_time(directory: &Path) -> Option<u64> {
-    let metadata = directory.join(VALIDATOR_KEYS_FILE).metadata().ok()?;
-    Some(FileMetadata::from(&metadata).modification_time_ns)
+/// Fails if `directory` has a `validator_keys.json` that a node of the network `config` would refuse.
+pub fn check_key_file_network(directory: &Path, config: &NetworkConfig) -> Result<(), KeysError> {
+    read_validator_keys(directory, config).map(drop)
 }
 
 pub fn write_validator_keys(
     directory: &Path,
     config: &NetworkConfig,
-    validators: Vec<ValidatorKey>,
+    validators: Vec<KeyEntry>,
 ) -> Result<(), KeysError> {
     let contents = ValidatorKeysFile {
         format_version: KEY_FILE_FORMAT_VERSION,
         genesis_block_root: config.genesis_block_root,
-        validators,
+        validators: Vec::from_iter(
+            validators.into_iter().map(|(index, secret_key)| FileEntry { index, secret_key }),
+        ),
     };
     write_key_file(&directory.join(VALIDATOR_KEYS_FILE), &contents, SECRET_FILE_MODE)
 }

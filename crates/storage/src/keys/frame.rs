@@ -1,6 +1,5 @@
 //! The checksummed and versioned frame of the records in the keys directory: a CRC-32, the length of
-//! the rest, the format version and the SSZ encoding. Releases up to 0.4.0 read only a file's first
-//! frame, so they also open a file that has a second.
+//! the rest, the format version and the SSZ encoding.
 
 use std::io;
 
@@ -8,8 +7,6 @@ use cassowary_types::{Decode, Encode};
 
 use crate::{DiskFile, StorageError};
 
-/// Exceeds the length of a signing record for `MAX_VALIDATOR_COUNT` keys.
-const MAX_FILE_BYTES: u64 = 64 << 20;
 pub const HEADER_BYTES: u64 = 12;
 
 #[derive(PartialEq)]
@@ -52,22 +49,19 @@ pub fn write_frame(
 
 /// Returns the frame at `offset`, or `None` if `file` ends there or the checksum is wrong.
 pub fn read_frame(file: &dyn DiskFile, offset: u64) -> io::Result<Option<Frame>> {
-    let mut bytes = vec![0; file.get_length()?.min(MAX_FILE_BYTES).saturating_sub(offset) as usize];
-    file.read_at(offset, &mut bytes)?;
-    let contents = get_checked_contents(&bytes).and_then(split_u32);
-    Ok(contents.map(|(version, encoding)| Frame {
-        version,
-        encoding: encoding.to_vec(),
-        end_offset: offset + HEADER_BYTES + encoding.len() as u64,
-    }))
-}
-
-fn get_checked_contents(bytes: &[u8]) -> Option<&[u8]> {
-    let (checksum, rest) = split_u32(bytes)?;
-    let (length, rest) = split_u32(rest)?;
-    rest.get(..length as usize).filter(|contents| crc32fast::hash(contents) == checksum)
-}
-
-fn split_u32(bytes: &[u8]) -> Option<(u32, &[u8])> {
-    bytes.split_first_chunk().map(|(first, rest)| (u32::from_le_bytes(*first), rest))
+    let (file_length, mut header) = (file.get_length()?, [[0; 4]; 3]);
+    if offset + HEADER_BYTES > file_length {
+        return Ok(None);
+    }
+    file.read_at(offset, header.as_flattened_mut())?;
+    let [checksum, length, version] = header.map(u32::from_le_bytes);
+    let Some(encoding_length) = length.checked_sub(4) else { return Ok(None) };
+    let end_offset = offset + HEADER_BYTES + u64::from(encoding_length);
+    if end_offset > file_length {
+        return Ok(None);
+    }
+    let (mut encoding, mut hasher) = (vec![0; encoding_length as usize], crc32fast::Hasher::new());
+    file.read_at(offset + HEADER_BYTES, &mut encoding)?;
+    [&header[2][..], &encoding].into_iter().for_each(|bytes| hasher.update(bytes));
+    Ok((hasher.finalize() == checksum).then_some(Frame { version, encoding, end_offset }))
 }

@@ -1,14 +1,33 @@
-//! Version 1 of the signing record, which releases up to 0.3.0 wrote. All keys shared its bounds.
+//! The keys directories of releases up to 0.5.3. They have one record for the node and its keys, which names keys
+//! by validator index, and the file `last_current` in place of a marker.
+
+use std::io::ErrorKind;
+use std::sync::Arc;
 
 use cassowary_types::hash::hash_parts;
-use cassowary_types::{Checkpoint, Epoch, Root, Slot};
+use cassowary_types::{Checkpoint, Epoch, NetworkConfig, Root, Slot, ValidatorIndex};
 
-use super::ValidatorKey;
-use super::record::SigningRecord;
-use super::vote_bounds::{VoteBounds, VoteBoundsTable};
+use super::KeyEntry;
+use super::copies::{StoredCopy, Table};
+use super::frame::read_frame;
+use super::key_table::create_placeholder;
+use super::machine::Machine;
+use super::marker::LastCurrent;
+use super::record_store::{RecordStore, decode_record};
+use super::slashing_protection::SigningRecord;
+use super::vote_bounds::{KeyGroup, KeyState, VoteBounds};
+use crate::{Disk, StorageError};
 
-#[derive(Clone, ssz_derive::Encode, ssz_derive::Decode)]
-pub struct SigningRecordV1 {
+pub const LAST_CURRENT_FILE: &str = "last_current";
+/// Exceeds the number of validators in any release that wrote version 2.
+const MAX_INDEX: ValidatorIndex = 1 << 22;
+
+/// Whether the record covers the key's votes, its `min_target_epoch`, and its `min_source_epoch`.
+type OldBounds = (bool, Epoch, Epoch);
+
+/// Releases up to 0.3.0 wrote it. All keys shared its bounds.
+#[derive(ssz_derive::Decode)]
+struct RecordV1 {
     finality_floor: Checkpoint,
     first_unreserved_slot: Slot,
     has_vote_history: bool,
@@ -24,55 +43,104 @@ pub struct SigningRecordV1 {
     voted_bits: Vec<u8>,
 }
 
-fn hash_indices(keys: &[ValidatorKey]) -> Root {
-    let indices: Vec<u8> = keys.iter().flat_map(|key| key.index.to_le_bytes()).collect();
-    hash_parts(&[&indices])
-}
-
-impl SigningRecordV1 {
-    /// Gives all `keys` the highest bounds in `record`, so the result allows no vote that it forbids.
-    pub fn from_record(record: &SigningRecord, keys: &[ValidatorKey]) -> Self {
-        let table = &record.vote_bounds;
-        let highest = table.iter_groups().fold(VoteBounds::default(), |highest, (bounds, _)| {
-            highest.raise_to(bounds.min_source_epoch, bounds.min_target_epoch)
-        });
-        let first_epoch = highest.min_target_epoch.max(record.first_vote_epoch);
-        let is_complete =
-            |key: &ValidatorKey| table.get_bounds(key.index).is_some_and(|it| it.is_complete);
-        Self {
-            finality_floor: record.finality_floor,
-            first_unreserved_slot: record.first_unreserved_slot,
-            has_vote_history: keys.iter().all(is_complete),
-            target_epoch: first_epoch.saturating_sub(1),
-            source_epoch: highest.min_source_epoch,
-            earlier_source_epoch: highest.min_source_epoch,
-            indices_hash: hash_indices(keys),
-            voted_bits: vec![if first_epoch > 0 { u8::MAX } else { 0 }; keys.len().div_ceil(8)],
-        }
-    }
-
-    /// The record does not name its keys. If they are not `keys`, all get the highest bounds and
-    /// count as incomplete.
-    pub fn migrate_record(self, keys: &[ValidatorKey]) -> SigningRecord {
-        let has_same_keys = self.indices_hash == hash_indices(keys);
-        let entries = keys.iter().enumerate().map(|(offset, key)| {
+impl RecordV1 {
+    /// The record does not name its keys. If they are not `keys`, all get the highest bounds and count as added.
+    fn list_bounds(&self, keys: &[KeyEntry]) -> Vec<(ValidatorIndex, OldBounds)> {
+        let mut indices = Vec::from_iter(keys.iter().filter_map(|(index, _)| *index));
+        indices.sort_unstable();
+        let index_bytes = Vec::from_iter(indices.iter().flat_map(|index| index.to_le_bytes()));
+        let has_same_keys = self.indices_hash == hash_parts(&[&index_bytes]);
+        let get_bounds = |offset: usize| {
             let has_voted = !has_same_keys
                 || self.voted_bits.get(offset / 8).is_none_or(|byte| byte >> (offset % 8) & 1 == 1);
-            let bounds = VoteBounds {
-                is_complete: has_same_keys && self.has_vote_history,
-                min_target_epoch: self.target_epoch.saturating_add(has_voted.into()),
-                min_source_epoch: match has_voted {
-                    true => self.source_epoch,
-                    false => self.earlier_source_epoch,
-                },
-            };
-            (key.index, bounds)
-        });
-        SigningRecord {
-            finality_floor: self.finality_floor,
-            first_unreserved_slot: self.first_unreserved_slot,
-            first_vote_epoch: 0,
-            vote_bounds: VoteBoundsTable::from_entries(entries),
-        }
+            (
+                has_same_keys && self.has_vote_history,
+                self.target_epoch.saturating_add(has_voted.into()),
+                if has_voted { self.source_epoch } else { self.earlier_source_epoch },
+            )
+        };
+        indices.into_iter().zip((0..).map(get_bounds)).collect()
     }
+}
+
+/// The first and the last of consecutive validator indices, and the offset of the first one's bit.
+type IndexRange = (ValidatorIndex, ValidatorIndex, u32);
+
+#[derive(ssz_derive::Decode)]
+struct RecordV2 {
+    finality_floor: Checkpoint,
+    first_unreserved_slot: Slot,
+    /// No key may vote with an earlier target.
+    first_vote_epoch: Epoch,
+    vote_bounds: (Vec<IndexRange>, Vec<KeyGroup<OldBounds>>),
+}
+
+impl RecordV2 {
+    fn list_bounds(&self) -> Vec<(ValidatorIndex, OldBounds)> {
+        let (ranges, groups) = &self.vote_bounds;
+        let members = ranges.iter().flat_map(|(first_index, last_index, first_offset)| {
+            (*first_index..=MAX_INDEX.min(*last_index)).zip(*first_offset as usize..)
+        });
+        let find_bounds = |(index, offset)| {
+            let bounds = groups.iter().find(|it| it.has_member(offset))?.bounds;
+            Some((index, bounds))
+        };
+        members.filter_map(find_bounds).collect()
+    }
+}
+
+/// Fills `store` from `copy`, a record of version 1 or 2, and returns that record's finality floor.
+pub fn migrate_record(
+    store: &mut RecordStore<SigningRecord>,
+    copy: &StoredCopy,
+    keys: &[KeyEntry],
+) -> Result<Checkpoint, StorageError> {
+    let (floor, first_unreserved_slot, entries) = if copy.version == 1 {
+        let record: RecordV1 = decode_record("signing_record", &copy.encoding)?;
+        (record.finality_floor, record.first_unreserved_slot, record.list_bounds(keys))
+    } else {
+        let record: RecordV2 = decode_record("signing_record", &copy.encoding)?;
+        store.record.first_unfenced_epoch = record.first_vote_epoch;
+        (record.finality_floor, record.first_unreserved_slot, record.list_bounds())
+    };
+    let table = entries.iter().flat_map(|(index, _)| create_placeholder(*index)).collect();
+    (store.table, store.is_dirty) = (Arc::new(Table::new(table)), true);
+    store.record.first_unreserved_slot = first_unreserved_slot;
+    for (entry, (_, (is_complete, target, source))) in entries.into_iter().enumerate() {
+        let state = if is_complete { KeyState::Active } else { KeyState::Added };
+        let bounds = VoteBounds { state, ..VoteBounds::default() }.raise_to(source, target);
+        store.record.vote_bounds.set_bounds(entry, bounds);
+    }
+    Ok(floor)
+}
+
+/// Returns the contents of `last_current` if a process has written it in this boot. Its first frame has the slot,
+/// the head and limits that no longer matter. The second has the slot, the boot and the slot's start since the boot.
+pub fn read_last_current(
+    disk: &dyn Disk,
+    config: &NetworkConfig,
+    machine: &Machine,
+) -> Result<Option<LastCurrent>, StorageError> {
+    let file = disk.open_file(LAST_CURRENT_FILE)?;
+    let read_intact_frame = |offset| match read_frame(&*file, offset) {
+        Err(error) if error.kind() == ErrorKind::InvalidData => Ok(None),
+        result => result,
+    };
+    let Some(first) = read_intact_frame(0)? else { return Ok(None) };
+    let Some(second) = read_intact_frame(first.end_offset)? else { return Ok(None) };
+    let (Ok((slot, head_slot, head_root, _)), Ok((second_slot, boot_id, boot_time_ns))) = (
+        first.decode_value::<(Slot, Slot, Root, Vec<u8>)>(LAST_CURRENT_FILE, 2),
+        second.decode_value::<(Slot, Root, u64)>(LAST_CURRENT_FILE, 1),
+    ) else {
+        return Ok(None);
+    };
+    let system_time_ns = config.get_slot_start(slot).as_nanos() as u64;
+    let is_of_this_boot = slot == second_slot && boot_id == machine.boot_clock.read_time().boot_id;
+    Ok(is_of_this_boot.then_some(LastCurrent {
+        slot,
+        system_time_ns,
+        boot_time_ns,
+        head_slot,
+        head_root,
+    }))
 }

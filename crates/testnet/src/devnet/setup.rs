@@ -72,7 +72,12 @@ impl Setup<'_> {
             };
             let keys = process.validators.clone().filter(|index| self.plan.is_online(*index));
             let keys = keys.map(create_key).collect();
-            KeyStore::create_directory(&keys_directory, config, keys, scenario.history_slots)?;
+            KeyStore::create_directory_with_marker(
+                &keys_directory,
+                config,
+                keys,
+                scenario.history_slots,
+            )?;
         }
         Ok(())
     }

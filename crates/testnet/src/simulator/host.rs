@@ -9,8 +9,8 @@ use cassowary_network::peers::StoredPeer;
 use cassowary_network::{ChannelId, CoreConfig};
 use cassowary_protocol::Node;
 use cassowary_storage::{
-    BootTime, Disk, HistoryOptions, HistoryStore, KeyStore, ManualBootClock, MemoryDisk,
-    PayloadRetention,
+    BootTime, CONSENT_FILE, Disk, HistoryOptions, HistoryStore, KeyStore, Machine, ManualBootClock,
+    MemoryDisk, PayloadRetention,
 };
 use cassowary_types::p2p::{HistoryCoverage, NetworkCommand, PeerId};
 use cassowary_types::{Checkpoint, Root, Timestamp, ValidatorIndex};
@@ -42,10 +42,19 @@ pub struct Disks {
     pub keys: Arc<MemoryDisk>,
     /// Selects the keys directory's node key, which `KeyStore` would draw from the system.
     identity: u64,
-    pub boot_clock: Arc<ManualBootClock>,
+    boot_clock: Arc<ManualBootClock>,
+    /// The tmpfs, which no backup contains.
+    markers: Arc<MemoryDisk>,
 }
 
 impl Disks {
+    pub fn get_machine(&self) -> Machine {
+        Machine {
+            boot_clock: self.boot_clock.clone(),
+            marker_directory: Some(self.markers.clone()),
+        }
+    }
+
     fn copy_disks(&self, copy_disk: fn(&MemoryDisk) -> MemoryDisk) -> Self {
         let [chain, history, keys] =
             [&self.chain, &self.history, &self.keys].map(|disk| Arc::new(copy_disk(disk)));
@@ -56,6 +65,7 @@ impl Disks {
             keys,
             identity: self.identity,
             boot_clock: self.boot_clock.clone(),
+            markers: self.markers.clone(),
         }
     }
 
@@ -113,24 +123,26 @@ pub struct Host {
 impl Host {
     pub fn new(index: HostIndex, world: &mut World) -> Result<Self> {
         let (fixture, role) = (world.fixture, &world.scenario.roles[index]);
-        let (chain, history, peers, keys, boot_clock) = Default::default();
+        let (chain, history, peers, keys, boot_clock, markers) = Default::default();
         let mut disks = Disks {
             chain,
             history,
             peers,
             keys,
             boot_clock,
+            markers,
             identity: world.network.random.random(),
         };
         if !matches!(role, Role::Joiner { .. }) {
             disks.chain = fixture.chain_disk.copy_synced().into();
             disks.history = fixture.history_disk.copy_synced().into();
         }
-        KeyStore::create(
+        KeyStore::create_on_machine(
             &*disks.keys,
             &fixture.config,
             derive_validator_keys(role.get_validators()),
             fixture.first_slot,
+            &disks.get_machine(),
         )?;
         Ok(Self {
             index,
@@ -186,6 +198,11 @@ impl Host {
         self.disks.boot_clock.set_time(BootTime { boot_id, elapsed: now });
     }
 
+    /// Does what `cassowary keys accept-copy` does.
+    pub fn write_consent(&self) -> Result<()> {
+        Ok(self.disks.markers.open_file(CONSENT_FILE)?.write_at(0, b"accepted")?)
+    }
+
     /// A snapshot of the device lacks the unsynced writes. One of the file system has them, and so
     /// has a copy of the files, which alone leaves a trace.
     pub fn take_backup(&mut self, world: &mut World) {
@@ -197,7 +214,7 @@ impl Host {
             (false, true) => MemoryDisk::copy_written,
             (false, false) => MemoryDisk::copy_synced,
         });
-        world.checker.restarts.record_backup(self.index, has_unsynced_writes, world.network.now);
+        world.checker.restarts.record_backup(self.index, world.network.now);
     }
 
     pub fn damage_file(&mut self, kind: DiskKind, world: &mut World) -> Result<()> {
@@ -271,6 +288,9 @@ impl Host {
     fn replace_directories(&mut self, crash: Crash, world: &mut World) {
         let (backup, network) =
             (self.backup.copy_disks(MemoryDisk::copy_synced), &mut world.network);
+        let has_changed_keys = self.is_key_removed != crash.is_key_removed;
+        world.checker.signatures.activities[self.index].has_suspect_keys |=
+            has_changed_keys || crash.keys != Directory::Current;
         self.is_key_removed = crash.is_key_removed;
         let Disks { chain, history, peers, keys, identity, .. } = &mut self.disks;
         match crash.data {
@@ -398,6 +418,7 @@ impl Host {
             self.power_loss_count += 1;
             world.checker.restarts.record_power_loss(self.index);
             self.disks = self.disks.copy_disks(MemoryDisk::copy_synced);
+            self.disks.markers = Arc::default();
         } else {
             network.counters.increment("kills");
         }

@@ -15,6 +15,7 @@ mod host;
 mod join;
 mod ledger;
 mod network;
+mod operator;
 mod process;
 mod propagation;
 mod publisher;

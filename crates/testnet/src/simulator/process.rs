@@ -97,8 +97,8 @@ impl NodeProcess {
         let history = HistoryStore::open(disks.history.clone(), genesis_root, history_options)?;
         let snapshots = SnapshotStore::open(disks.history.clone(), genesis_root)?;
         let history_reader = history.get_reader();
-        let keys = KeyStore::open(&*disks.keys, config, derive_validator_keys(validators))?
-            .with_boot_clock(disks.boot_clock.clone());
+        let keys = derive_validator_keys(validators);
+        let keys = KeyStore::open_on_machine(&*disks.keys, config, keys, &disks.get_machine())?;
         let (host, floor) = (environment.driver.host, keys.get_finality_floor());
         environment.checker.check_recovery(host, &store, &history_reader, &keys)?;
         let activity = &mut environment.checker.signatures.activities[host];

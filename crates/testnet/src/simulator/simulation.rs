@@ -14,6 +14,7 @@ use super::fixture::Fixture;
 use super::generator::HOUR_MS;
 use super::host::{Host, World};
 use super::network::{Event, Input, Network};
+use super::operator::{OPERATOR_DELAY_SLOTS, accept_suspect_hosts};
 use super::publisher::{Publisher, PublisherFault};
 use super::report::RunReport;
 use super::scenario::{Attack, Fault, HostSet, LinkQuality, Role, Scenario};
@@ -56,6 +57,8 @@ pub struct Simulation<'a> {
     adversary: Option<Adversary>,
     /// The first slot without a fault.
     recovery_slot: Slot,
+    /// The slot from which the time for the recovery counts: `recovery_slot`, or that of the operator's step.
+    timeout_start_slot: Slot,
 }
 
 impl<'a> Simulation<'a> {
@@ -86,7 +89,15 @@ impl<'a> Simulation<'a> {
             scenario.has_builder.then(Builder::new),
             fixture.first_slot + scenario.fault_slot_count,
         );
-        Ok(Self { world, hosts, builder, publishers: Vec::new(), adversary, recovery_slot })
+        Ok(Self {
+            world,
+            hosts,
+            builder,
+            adversary,
+            recovery_slot,
+            timeout_start_slot: recovery_slot,
+            publishers: Vec::new(),
+        })
     }
 
     #[cfg(test)]
@@ -178,7 +189,7 @@ impl<'a> Simulation<'a> {
                     .network
                     .counters
                     .add("clocks_wrong_by_hours", (offset_ms.abs() >= HOUR_MS).into());
-                if offset_ms < 0 && !world.checker.restarts.has_boot_time(host) {
+                if offset_ms < 0 {
                     world.checker.evidence.record_slow_clock(host);
                 } else if offset_ms == 0 {
                     world.checker.record_clock_correction(host, now);
@@ -304,7 +315,12 @@ impl<'a> Simulation<'a> {
         }
         self.hosts.iter_mut().for_each(Host::cancel_crashes);
         let result = self.check_recovery();
-        if slot >= self.recovery_slot + RECOVERY_EPOCHS * SLOTS_PER_EPOCH {
+        if slot == self.recovery_slot + OPERATOR_DELAY_SLOTS
+            && accept_suspect_hosts(&self.hosts, &mut self.world, self.recovery_slot)?
+        {
+            self.timeout_start_slot = slot;
+        }
+        if slot >= self.timeout_start_slot + RECOVERY_EPOCHS * SLOTS_PER_EPOCH {
             result.with_context(|| {
                 format!("no recovery in {RECOVERY_EPOCHS} epochs after the last fault")
             })?;

@@ -169,17 +169,3 @@ fn head_advances_from_a_checkpoint_whose_descendants_are_lost() {
     let mut node = Harness::new(&ChainBuilder::from_anchor(7, config, &finalized.to_anchor()));
     assert_head_follows_own_blocks(&mut node, &builder, &finalized);
 }
-
-#[test]
-fn checkpoint_limits_cover_finality_that_waits_behind_an_earlier_checkpoint() {
-    let mut builder = create_builder();
-    let mut node = Harness::new(&builder);
-    node.chain.set_sync_mode(crate::chain::SyncMode::Background { floor_epoch: 0 });
-    for blocks in builder.build_blocks(200).unwrap().chunks(130) {
-        blocks.iter().for_each(|built| node.import_block(built));
-        node.chain.update_head().unwrap();
-    }
-    assert_eq!(node.chain.get_store().get_pending_finality().unwrap().0.epoch, 2);
-    let record = crate::readiness::build_last_current(&node.chain, 200);
-    assert_eq!(record.limits.map(|limit| limit.finalized_epoch), [4; 4]);
-}

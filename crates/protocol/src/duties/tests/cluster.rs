@@ -11,8 +11,9 @@ use cassowary_types::p2p::{NetworkCommand, Topic};
 use cassowary_types::{Decode, Encode, SignedBeaconBlock, Slot, Timestamp, ValidatorIndex};
 
 use crate::chain::ImportOutcome;
-use crate::duties::SigningPermit;
+use crate::duties::{FenceEvidence, SigningPermit};
 use crate::node::compute_subnet_mask;
+use crate::readiness::get_source_epoch;
 use crate::votes::tests::open_chain;
 use crate::{Chain, Duties, GossipOutcome, Pools};
 
@@ -47,27 +48,28 @@ impl Node {
             (open_chain(builder), Pools::new(), MemoryDisk::default());
         let keys = validators.map(create_key).collect();
         let keys = KeyStore::create(&keys_disk, builder.get_config(), keys, 0).unwrap();
-        let mut duties = Duties::new(&chain, &mut pools, keys, start_time).unwrap();
+        let mut duties = Duties::new(&chain, &mut pools, keys.validators, start_time).unwrap();
         duties.enable(Default::default(), &chain).unwrap();
         let next_deadline = Duration::ZERO;
         Self { chain, pools, duties, keys_disk, inbox: Vec::new(), next_deadline }
     }
 
-    /// Keeps the chain, loses the pools, and continues with `keys_disk`.
-    pub fn restart(&mut self, keys_disk: MemoryDisk, now: Timestamp, is_quick_restart: bool) {
-        let keys = self.duties.get_key_store().get_keys().to_vec();
-        let keys = KeyStore::open(&keys_disk, self.chain.get_config(), keys).unwrap();
+    /// Keeps the chain, loses the pools, and continues with `keys_disk`. Without `has_marker`, it has rebooted.
+    pub fn restart(&mut self, keys_disk: MemoryDisk, now: Timestamp, has_marker: bool) {
+        let keys = self.duties.get_keys().get_keys().to_vec();
+        let mut keys =
+            KeyStore::open(&keys_disk, self.chain.get_config(), keys).unwrap().validators;
+        if has_marker {
+            keys.commit_fence(None).unwrap();
+        }
         (self.pools, self.keys_disk) = (Pools::new(), keys_disk);
         self.duties = Duties::new(&self.chain, &mut self.pools, keys, now).unwrap();
         let slot = self.chain.get_config().get_slot_at(now);
-        let permit = SigningPermit {
-            start_slot: Some(slot),
-            min_source_epoch: 0,
-            is_launch: false,
-            may_vote_in_start_epoch: is_quick_restart,
-            current_since_slot: slot,
-        };
+        let permit =
+            SigningPermit { last_lost_slot: Some(slot), answer_slot: slot, ..Default::default() };
         self.duties.enable(permit, &self.chain).unwrap();
+        let chain_source_epoch = get_source_epoch(&self.chain, slot);
+        self.duties.end_fences(FenceEvidence { chain_source_epoch, ..Default::default() });
     }
 
     /// Returns false if the message must be submitted again.

@@ -15,7 +15,7 @@ fn late_votes_cost_at_most_three_aggregates_per_subnet() {
     let mut builder = ChainBuilder::new(1, VALIDATOR_COUNT);
     let config = builder.get_config().clone();
     let mut node = Node::new(&builder, 0..VALIDATOR_COUNT, Timestamp::ZERO);
-    node.duties.disable();
+    node.duties.disable(&node.chain);
     let built = builder.build_block(&BlockOptions::default()).unwrap();
     node.handle_message(Topic::Block, &built.block.as_ssz_bytes(), config.get_slot_start(1));
     let data = built.state.build_attestation_data(1, false).unwrap();

@@ -5,9 +5,9 @@ use cassowary_storage::MemoryDisk;
 use super::cluster::{Cluster, Node};
 use super::*;
 
-fn restart_node(cluster: &mut Cluster, index: usize, is_quick_restart: bool) {
+fn restart_node(cluster: &mut Cluster, index: usize, has_marker: bool) {
     let keys_disk = cluster.nodes[index].keys_disk.copy_synced();
-    cluster.nodes[index].restart(keys_disk, cluster.time, is_quick_restart);
+    cluster.nodes[index].restart(keys_disk, cluster.time, has_marker);
 }
 
 fn get_reason(cluster: &Cluster, index: usize) -> Option<NotSigningReason> {
@@ -38,27 +38,32 @@ fn a_restored_node_signs_from_the_next_slot_and_votes_from_the_next_epoch() {
 }
 
 #[test]
-fn a_quick_restart_costs_one_slot_but_does_not_shorten_an_earlier_wait() {
+fn a_restart_with_a_marker_costs_no_vote_but_does_not_shorten_an_earlier_wait() {
     let mut cluster = Cluster::new(2, 1024);
+    cluster.run_until(90);
+    let backup = cluster.nodes[1].keys_disk.copy_synced();
     cluster.run_until(100);
-    restart_node(&mut cluster, 1, false);
+    cluster.nodes[1].restart(backup, cluster.time, false);
     cluster.run_until(104);
     (0..2).for_each(|index| restart_node(&mut cluster, index, true));
     cluster.published.clear();
     cluster.run_until(130);
-    assert_eq!([0, 1].map(|index| get_votes(&cluster, index)[0].slot), [105, 128]);
+    assert_eq!([0, 1].map(|index| get_votes(&cluster, index)[0].slot), [104, 128]);
     cluster.assert_nothing_is_slashable();
 }
 
 #[test]
-fn a_quick_restart_costs_the_epoch_if_its_shuffling_can_still_change() {
-    let mut cluster = Cluster::new(2, 1024);
-    cluster.nodes.pop();
-    cluster.run_until(100);
-    restart_node(&mut cluster, 0, true);
-    cluster.published.clear();
-    cluster.run_until(130);
-    assert_eq!(get_votes(&cluster, 0)[0].slot, 128);
+fn a_reboot_costs_the_epoch_only_if_its_committees_can_still_change() {
+    for (node_count, has_marker, expected_slot) in [(2, false, 37), (1, true, 69), (1, false, 96)] {
+        let mut cluster = Cluster::new(2, 1024);
+        cluster.nodes.truncate(node_count);
+        // No vote of epoch 2 has epoch 1 as its source.
+        cluster.run_until(if node_count == 2 { 36 } else { 69 });
+        restart_node(&mut cluster, 0, has_marker);
+        cluster.published.clear();
+        cluster.run_until(98);
+        assert_eq!(get_votes(&cluster, 0)[0].slot, expected_slot);
+    }
 }
 
 #[test]
@@ -83,7 +88,7 @@ fn finality_resumes_after_every_node_has_lost_its_signing_record() {
 fn create_cluster_with_twin() -> Cluster {
     let mut cluster = Cluster::new(4, 512);
     let mut twin = Node::new(&cluster.builder, 0..128, cluster.time - Duration::from_millis(1));
-    twin.duties.disable();
+    twin.duties.disable(&twin.chain);
     cluster.nodes.push(twin);
     cluster
 }
@@ -109,9 +114,7 @@ fn a_second_node_with_copied_keys_signs_nothing_also_after_a_quick_restart() {
 fn one_of_two_nodes_that_sign_identical_messages_stops() {
     let mut cluster = create_cluster_with_twin();
     let node = &mut cluster.nodes[4];
-    node.duties
-        .enable(SigningPermit { is_launch: true, ..Default::default() }, &node.chain)
-        .unwrap();
+    node.duties.enable(SigningPermit::default(), &node.chain).unwrap();
     cluster.run_until(32);
     let stopped_indices = Vec::from_iter((0..5).filter(|index| has_stopped(&cluster, *index)));
     let [index @ (0 | 4)] = stopped_indices[..] else { panic!("{stopped_indices:?} stopped") };
@@ -132,15 +135,11 @@ fn after_a_clock_correction_a_stopped_node_resumes_only_if_the_other_signatures_
         cluster.run_until(50);
         assert!(has_stopped(&cluster, 4) && !has_stopped(&cluster, 0));
         if !is_other_running {
-            cluster.nodes[0].duties.disable();
+            let node = &mut cluster.nodes[0];
+            node.duties.disable(&node.chain);
         }
-        let permit = SigningPermit {
-            start_slot: Some(50),
-            min_source_epoch: 0,
-            is_launch: false,
-            may_vote_in_start_epoch: true,
-            current_since_slot: 50,
-        };
+        let permit =
+            SigningPermit { last_lost_slot: Some(50), answer_slot: 50, ..Default::default() };
         let node = &mut cluster.nodes[4];
         node.duties.enable(permit, &node.chain).unwrap();
         cluster.published.clear();
@@ -161,5 +160,5 @@ fn overdue_votes_the_current_vote_and_the_next_proposal_share_one_sync() {
     // The record, its stamp and one sync.
     node.keys_disk.fail_after(3);
     assert_eq!(node.poll_duties(now).iter().filter(|(topic, _)| is_subnet(*topic)).count(), 5);
-    assert_eq!(node.duties.get_key_store().get_last_signed_slot(), Some(15));
+    assert_eq!(node.duties.get_keys().get_last_signed_slot(), Some(15));
 }

@@ -78,7 +78,7 @@ fn spread_signatures(signers: &mut [Option<Signer>], network: &Network) {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum StartKind {
     Ordinary,
-    /// The keys directory records a report in one of the last four slots.
+    /// The marker records an answer in one of the last four slots.
     Quick,
     /// Old signatures look new.
     SlowClock,
@@ -167,6 +167,11 @@ impl EvidenceModel {
         }
     }
 
+    /// Returns the progress of the running node of `host`.
+    pub fn get_progress(&self, host: HostIndex) -> Progress {
+        self.progress[host].unwrap_or_default()
+    }
+
     /// Call it after each change of the links or of the running hosts.
     pub fn record_links(&mut self, network: &Network) {
         for (host, wait) in self.waits.iter_mut().enumerate() {
@@ -198,13 +203,13 @@ impl EvidenceModel {
         self.record_links(network);
     }
 
-    /// Ends the wait of `host`, if it has one. Returns the progress that it must have learned of.
-    /// Fails if it has not reached over half of the stake in `state`.
+    /// Ends the wait of `host`, if it has one. Returns its kind, and the progress that the host must have learned
+    /// of. Fails if it has not reached over half of the stake in `state`.
     pub fn finish_wait(
         &mut self,
         host: HostIndex,
         state: &BeaconState,
-    ) -> Result<Option<Progress>> {
+    ) -> Result<Option<(StartKind, Progress)>> {
         let Some(wait) = self.waits[host].take() else { return Ok(None) };
         let get_stake = |host: HostIndex| -> Gwei {
             let validators = self.validators[host].iter();
@@ -224,7 +229,7 @@ impl EvidenceModel {
         );
         // What the host must recover even without a majority or a peer.
         let own_value = if wait.kind == StartKind::SlowClock { 0 } else { u64::MAX };
-        Ok(Some(Progress::from_fields(|get_field| {
+        let progress = Progress::from_fields(|get_field| {
             let mut signers = signers.clone();
             signers.sort_by_key(|(_, progress, _)| get_field(progress));
             // The least advanced majority is the worst evidence that the node may accept.
@@ -236,6 +241,7 @@ impl EvidenceModel {
             let majority_value = majority_signer.map_or(u64::MAX, |signer| get_field(&signer.1));
             let peer_values = wait.peer_windows[0].iter().flatten().map(get_field);
             peer_values.fold(majority_value.min(own_value), u64::max)
-        })))
+        });
+        Ok(Some((wait.kind, progress)))
     }
 }

@@ -42,6 +42,8 @@ struct StartRecord {
     max_clock_slot: Slot,
     /// Whether the directories held no block after genesis, and a record of no signature for every key.
     is_blank: bool,
+    /// Whether the host had no validator key and no record.
+    is_new: bool,
 }
 
 pub struct Checker {
@@ -55,7 +57,6 @@ pub struct Checker {
     pub evidence: EvidenceModel,
     honest_hosts: HostSet,
     may_leave_assumptions: bool,
-    has_file_backups: bool,
     /// By host.
     starts: Vec<StartRecord>,
     /// Each honest host with the peers that it has banned.
@@ -79,7 +80,6 @@ impl Checker {
                 .filter(|host| scenario.roles[*host].is_honest())
                 .collect(),
             may_leave_assumptions: scenario.may_leave_assumptions,
-            has_file_backups: scenario.has_file_backups,
             starts: vec![StartRecord::default(); host_count],
             bans: BTreeSet::new(),
             snapshots: vec![None; host_count],
@@ -167,10 +167,9 @@ impl Checker {
         self.starts[host].is_blank =
             store.get_finalized().max(floor).is_none_or(|it| it.epoch == 0)
                 && store.get_unfinalized_children(genesis_root).is_empty()
-                && keys.get_last_current().is_none_or(|record| record.slot == 0)
-                && keys.get_last_signed_slot().is_none()
-                && keys.has_record()
-                && keys.has_complete_records();
+                && keys.validators.get_last_signed_slot().is_none()
+                && keys.validators.has_record_of_all_keys();
+        self.starts[host].is_new = keys.is_new();
         self.restarts.check_recovery(host, store, floor, &self.ledger)?;
         self.history.check_recovery(host, history)
     }
@@ -217,41 +216,57 @@ impl Checker {
         Ok(())
     }
 
-    /// At the first report after a start, limits the checks to what `host` can have learned again.
-    /// Returns that progress.
+    /// The operator has accepted the directory of `host`, and takes the risk of all that its chain lacks.
+    pub fn record_consent(&mut self, host: HostIndex, now: Timestamp) {
+        let held = self.evidence.get_progress(host);
+        self.finality.limit_reports(host, held);
+        self.signatures.activities[host].add_loss(Loss {
+            times: Timestamp::ZERO..now,
+            justified_epoch: held.justified_epoch,
+            known_slot: Slot::MAX,
+            last_slot: 0,
+        });
+    }
+
+    /// At the answer after a start, excuses what the promises exclude, and returns the head slot that `host` owes
+    /// at most. A restore loses nothing unless a reboot has removed the marker. Even then the fence keeps every
+    /// report, except on a slow clock and for a node that equals a new one.
     fn finish_wait(
         &mut self,
         host: HostIndex,
         snapshot: &ChainSnapshot,
         clock: Timestamp,
         network: &mut Network,
-    ) -> Result<Option<Progress>> {
-        let Some(known) = self.evidence.finish_wait(host, &snapshot.finalized.state)? else {
+    ) -> Result<Option<Slot>> {
+        let Some((kind, known)) = self.evidence.finish_wait(host, &snapshot.finalized.state)?
+        else {
             return Ok(None);
         };
-        // Nothing tells such a node from one of a new network.
+        let Some(restore) = self.restarts.take_restore(host) else { return Ok(Some(Slot::MAX)) };
         let start = self.starts[host];
+        let may_excuse = restore.is_rebooted && self.may_leave_assumptions;
+        let lacks_fence = may_excuse && (kind == StartKind::SlowClock || start.is_new);
+        // Nothing tells such a node from one of a new network.
         let looks_new = start.is_blank && clock < self.ledger.config.get_slot_start(0);
         let known = if looks_new { Progress::default() } else { known };
-        let loss_time = self.restarts.take_loss_time(host);
-        if let Some(loss_time) = loss_time.filter(|_| self.may_leave_assumptions) {
-            // The host is also held to whatever it has recovered beyond `known`.
-            let held = Progress::from_snapshot(snapshot);
-            let is_finality_lost = self.finality.limit_reports(host, known.max_fields(held));
-            let is_signature_lost = self.signatures.activities[host].add_loss(Loss {
-                times: loss_time..start.time,
-                justified_epoch: known.justified_epoch.max(held.justified_epoch),
-                known_slot: start.clock_slot.max(known.head_slot).max(held.head_slot),
-                last_slot: start.max_clock_slot,
-            });
-            network.counters.add("excused_finality_losses", is_finality_lost.into());
-            network.counters.increment(match is_finality_lost || is_signature_lost {
-                true if clock < network.now => "excused_restores_on_slow_clocks",
-                true => "excused_restores_beside_stale_majorities",
-                false => "checked_restores",
-            });
-        }
-        Ok(Some(known))
+        // The host is also held to whatever it has recovered beyond `known`.
+        let held = known.max_fields(Progress::from_snapshot(snapshot));
+        let is_finality_lost = lacks_fence && self.finality.limit_reports(host, held);
+        let may_lose_source = lacks_fence || (may_excuse && restore.is_snapshot);
+        let is_signature_lost = self.signatures.activities[host].add_loss(Loss {
+            times: restore.loss_time..start.time,
+            justified_epoch: if may_lose_source { held.justified_epoch } else { u64::MAX },
+            known_slot: if lacks_fence { start.clock_slot.max(held.head_slot) } else { Slot::MAX },
+            last_slot: start.max_clock_slot,
+        });
+        network.counters.add("excused_finality_losses", is_finality_lost.into());
+        network.counters.add("traceless_restores", (may_excuse && restore.is_snapshot).into());
+        network.counters.increment(match is_finality_lost || is_signature_lost {
+            true if kind == StartKind::SlowClock => "excused_restores_on_slow_clocks",
+            true => "excused_restores_beside_stale_majorities",
+            false => "checked_restores",
+        });
+        Ok(Some(if lacks_fence { known.head_slot } else { Slot::MAX }))
     }
 
     pub fn check_step(
@@ -301,7 +316,7 @@ impl Checker {
             ensure!(!has_signed || previous.is_some(), "P6: signed a message before it caught up");
             return Ok(());
         };
-        let known = self.finish_wait(host, &snapshot, clock, network)?;
+        let known_slot = self.finish_wait(host, &snapshot, clock, network)?;
         let max_clock_slot = &mut self.starts[host].max_clock_slot;
         *max_clock_slot = self.ledger.config.get_slot_at(clock).max(*max_clock_slot);
         if let Some(NotSigningReason::DuplicateKeys { slot, .. }) = node.get_signing_status().reason
@@ -316,8 +331,6 @@ impl Checker {
             self.finality.check_light_client_updates(host, events, &snapshot)?;
         }
         let reported_head = node.get_snapshot().map(|snapshot| snapshot.head);
-        let known_slot =
-            known.map(|it| if self.has_file_backups { Slot::MAX } else { it.head_slot });
         self.restarts.check_head(host, reported_head, known_slot)?;
         self.restarts.check_report(node, &snapshot, clock, driver, &self.convergence, network)?;
         let has_changed = previous.as_ref().is_none_or(|previous| {

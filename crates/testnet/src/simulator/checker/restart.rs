@@ -19,27 +19,26 @@ use crate::simulator::scenario::{Directory, HostIndex};
 
 const QUICK_RESTART_SLOTS: Slot = 4;
 
-/// What a keys directory can hold.
-#[derive(Clone, Copy, Default)]
-struct KeysContents {
-    /// The host's clock at the last report.
-    report_time: Option<Timestamp>,
-    /// Whether that report was on a right clock and since the last boot, so that the node can compute
-    /// the right time.
-    has_boot_time: bool,
-    /// From a replacement to the next report: the time from which it lacks the host's signatures.
-    loss_time: Option<Timestamp>,
+/// How a host's keys directory was replaced, and what the host can know of that.
+pub struct Restore {
+    /// The time from which the directory lacks the host's signatures.
+    pub loss_time: Timestamp,
+    /// Whether the host has lost power since its last answer, and so has no marker.
+    pub is_rebooted: bool,
+    /// Whether a snapshot has replaced the directory, which leaves no trace on the disk.
+    pub is_snapshot: bool,
 }
 
 #[derive(Clone, Default)]
 struct HostRecord {
-    keys: KeysContents,
-    backup_keys: KeysContents,
-    /// The `KeysContents::report_time` after a power loss. A node never syncs it.
-    synced_report_time: Option<Timestamp>,
-    /// Whether the host has lost power since its last report.
+    /// From a replacement of the keys directory to the next answer: the time from which it lacks signatures.
+    loss_time: Option<Timestamp>,
+    /// The `loss_time` after a restore of the backup.
+    backup_loss_time: Timestamp,
+    /// The host's clock when it last had an answer, unless it has lost power since.
+    answer_time: Option<Timestamp>,
     is_rebooted: bool,
-    /// Whether the keys directory is a copy of the files that has not reported since its restore.
+    /// Whether the keys directory has been emptied, or replaced by a copy of its files, since the last answer.
     is_copied: bool,
     /// The slot of the last reported head.
     head_slot: Slot,
@@ -86,37 +85,23 @@ impl RestartChecker {
 
     pub fn record_directories(&mut self, host: HostIndex, data: Directory, keys: Directory) {
         let record = &mut self.hosts[host];
-        record.is_copied |= self.has_file_backups && keys != Directory::Current;
         if data != Directory::Current {
             (record.data_epoch, record.full_blocks) = Default::default();
         }
         if keys != Directory::Current {
-            let contents =
-                if keys == Directory::Old { record.backup_keys } else { Default::default() };
-            let loss_time = contents.loss_time.unwrap_or_default();
-            record.keys = KeysContents { loss_time: Some(loss_time), ..contents };
-            (record.keys_epoch, record.synced_report_time) = (0, contents.report_time);
+            let is_empty = keys == Directory::Empty;
+            record.loss_time =
+                Some(if is_empty { Timestamp::ZERO } else { record.backup_loss_time });
+            (record.keys_epoch, record.is_copied) = (0, is_empty || self.has_file_backups);
         }
     }
 
     pub fn record_power_loss(&mut self, host: HostIndex) {
-        let record = &mut self.hosts[host];
-        record.keys.report_time = record.synced_report_time;
-        (record.keys.has_boot_time, record.backup_keys.has_boot_time) = (false, false);
-        record.is_rebooted = true;
+        (self.hosts[host].answer_time, self.hosts[host].is_rebooted) = (None, true);
     }
 
-    pub fn record_backup(&mut self, host: HostIndex, has_unsynced_writes: bool, now: Timestamp) {
-        let record = &mut self.hosts[host];
-        record.backup_keys = KeysContents {
-            report_time: if has_unsynced_writes {
-                record.keys.report_time
-            } else {
-                record.synced_report_time
-            },
-            has_boot_time: has_unsynced_writes && record.keys.has_boot_time,
-            loss_time: record.keys.loss_time.or(Some(now)),
-        };
+    pub fn record_backup(&mut self, host: HostIndex, now: Timestamp) {
+        self.hosts[host].backup_loss_time = self.hosts[host].loss_time.unwrap_or(now);
     }
 
     pub fn classify_start(
@@ -128,28 +113,21 @@ impl RestartChecker {
     ) -> StartKind {
         let get_age =
             |time| config.get_slot_at(clock.max(now)).saturating_sub(config.get_slot_at(time));
-        let HostRecord { keys, is_copied, is_rebooted, .. } = self.hosts[host];
-        match keys.report_time {
-            _ if clock < now.max(config.get_slot_start(0)) && !keys.has_boot_time => {
-                StartKind::SlowClock
-            }
-            _ if is_copied || is_rebooted => StartKind::Ordinary,
+        match self.hosts[host].answer_time.filter(|_| !self.hosts[host].is_copied) {
+            _ if clock < now.max(config.get_slot_start(0)) => StartKind::SlowClock,
             Some(time) if get_age(time) < QUICK_RESTART_SLOTS => StartKind::Quick,
             _ => StartKind::Ordinary,
         }
     }
 
-    pub fn has_boot_time(&self, host: HostIndex) -> bool {
-        self.hosts[host].keys.has_boot_time
+    /// Returns the replacement of the keys directory of `host` since the last call.
+    pub fn take_restore(&mut self, host: HostIndex) -> Option<Restore> {
+        let HostRecord { loss_time, is_rebooted, is_copied, .. } = &mut self.hosts[host];
+        let (is_rebooted, is_snapshot) = (*is_rebooted, !*is_copied);
+        loss_time.take().map(|loss_time| Restore { loss_time, is_rebooted, is_snapshot })
     }
 
-    /// Returns from when the signatures of `host` are lost, if its keys directory has been replaced
-    /// since the last call.
-    pub fn take_loss_time(&mut self, host: HostIndex) -> Option<Timestamp> {
-        self.hosts[host].keys.loss_time.take()
-    }
-
-    /// Checks the reported `head`. At the end of a wait, `known_slot` is the head slot of its evidence.
+    /// Checks the reported `head`. At the end of a wait, `known_slot` limits the slot that it owes.
     pub fn check_head(
         &mut self,
         host: HostIndex,
@@ -223,9 +201,7 @@ impl RestartChecker {
         network: &mut Network,
     ) -> Result<()> {
         let (record, head) = (&mut self.hosts[driver.host], snapshot.head);
-        (record.keys.report_time, record.is_rebooted) = (Some(clock), false);
-        record.is_copied &= node.get_snapshot().is_none();
-        record.keys.has_boot_time = clock == network.now && head.slot > 0;
+        (record.answer_time, record.is_rebooted, record.is_copied) = (Some(clock), false, false);
         let finalized = &snapshot.finalized;
         if record.data_epoch != finalized.checkpoint.epoch {
             record.full_blocks.retain(|(slot, _)| *slot >= finalized.block.message.slot);

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, anyhow, bail, ensure};
 use cassowary_protocol::Chain;
+use cassowary_state::{BeaconState, process_slots};
 use cassowary_storage::{ChainStore, KeyStore, MemoryDisk};
 use cassowary_types::constants::PTC_SIZE;
 use cassowary_types::p2p::Topic;
@@ -74,6 +75,8 @@ pub struct Activity {
     pub checked_source_epoch: Epoch,
     /// Damage can remove blocks that were durable.
     pub has_chain_damage: bool,
+    /// Whether the keys directory has been replaced, or its keys changed, since the host last published a vote.
+    pub has_suspect_keys: bool,
     publications: Vec<Publication>,
     losses: Vec<Loss>,
     /// Of any message. It is in the future if the host's clock was ahead.
@@ -170,6 +173,7 @@ impl SignatureChecker {
         }
         let keys = derive_validator_keys(vote.map(|(index, _)| index).as_slice());
         let record = KeyStore::open(&self.activities[host].keys_disk.copy_synced(), config, keys)?;
+        let record = record.validators;
         let covers_vote = |(index, data): (_, AttestationData)| {
             record.get_vote_bounds(index).is_some_and(|bounds| {
                 bounds.min_target_epoch > data.target.epoch
@@ -193,7 +197,11 @@ impl SignatureChecker {
         let store = ChainStore::open(Arc::new(activity.chain_disk.copy_synced()), &ledger.config)?;
         for root in store.get_unfinalized_roots().into_iter().rev() {
             ledger.add_stored_block(root, &store)?;
-            let state = &ledger.get_block(root)?.state;
+            let mut state = BeaconState::clone(&ledger.get_block(root)?.state);
+            // The votes of epoch 1 justify it only at the end of epoch 2, with or without a further block.
+            if state.get_epoch() == 1 {
+                process_slots(&mut state, get_start_slot(3), &ledger.config)?;
+            }
             let checkpoints =
                 [state.get_justified_checkpoint(), state.get_unrealized_justified_checkpoint()];
             if checkpoints.iter().any(|checkpoint| checkpoint.epoch >= epoch) {
@@ -297,6 +305,7 @@ impl SignatureChecker {
             _ => return Ok(false),
         };
         self.activities[host].add_publication(publication);
+        self.activities[host].has_suspect_keys &= new_vote.is_none();
         self.check_record(host, publication.slot, new_vote, &ledger.config)?;
         self.check_source(host, publication.source_epoch, ledger)?;
         Ok(topic != Topic::Block)

@@ -1,0 +1,126 @@
+//! The bounds that the time alone puts on what a rollback has removed, and the quorum that ends the one on sources.
+
+use std::cell::Cell;
+
+use cassowary_storage::{KeyState, SlashingProtection, ValidatorKey};
+use cassowary_types::{Epoch, PositionSet, Root, Slot, get_epoch};
+
+use super::StakeShare;
+use super::evidence::{Evidence, is_evidence};
+use super::limits::get_first_recent_slot;
+use crate::chain::Chain;
+use crate::votes::{Pools, PresenceData};
+
+/// No block of an earlier epoch finalizes a checkpoint after genesis.
+const FIRST_EPOCH_WITH_FINALITY: Epoch = 4;
+
+/// Returns the highest epoch that a block of `slot` can finalize.
+pub fn get_max_finalized_epoch(slot: Slot) -> Epoch {
+    Some(get_epoch(slot)).filter(|it| *it >= FIRST_EPOCH_WITH_FINALITY).map_or(0, |it| it - 2)
+}
+
+/// Returns the source of a vote for the head in `slot`.
+pub fn get_source_epoch(chain: &Chain, slot: Slot) -> Epoch {
+    let state = chain.get_head_state();
+    match state.get_epoch() < get_epoch(slot) {
+        true => state.get_unrealized_justified_checkpoint().epoch,
+        false => state.get_justified_checkpoint().epoch,
+    }
+}
+
+/// Returns the highest epoch that the head's chain justifies.
+pub fn get_head_justified_epoch(chain: &Chain) -> Epoch {
+    let justified = chain.get_head_state().get_unrealized_justified_checkpoint();
+    justified.epoch.max(chain.get_finalized().epoch)
+}
+
+/// Returns the epoch that the head's chain finalizes by `slot`, with one more block if it needs one.
+pub fn predict_finalized_epoch(chain: &Chain, slot: Slot) -> Epoch {
+    let state = chain.get_head_state();
+    let finalized = match state.get_epoch() < get_epoch(slot) {
+        true => state.predict_finality(0).1,
+        false => state.get_finalized_checkpoint(),
+    };
+    finalized.epoch.max(chain.get_pending_finalized().epoch)
+}
+
+/// Returns the keys that count in a quorum, and the others that sign presence. A key counts if it is not suspect
+/// and the head's chain justifies its recorded source, so that naming the head names that source.
+pub fn partition_keys<'a>(
+    chain: &Chain,
+    keys: &'a SlashingProtection,
+) -> (Vec<&'a ValidatorKey>, Vec<&'a ValidatorKey>) {
+    let justified_epoch = get_head_justified_epoch(chain);
+    let get_bounds = |key: &ValidatorKey| keys.get_vote_bounds(key.index).unwrap_or_default();
+    let signers = keys.get_keys().iter().filter(|key| get_bounds(key).state != KeyState::Duplicate);
+    signers.partition(|key| {
+        let bounds = get_bounds(key);
+        !bounds.is_suspect && bounds.min_source_epoch <= justified_epoch
+    })
+}
+
+/// Returns whether a quorum would end the fence of one of `keys`.
+pub fn awaits_quorum(keys: &SlashingProtection) -> bool {
+    keys.iter_groups().any(|(bounds, _)| bounds.fence_source_epoch > 0 && !bounds.is_suspect)
+}
+
+/// The signers since a start that are not suspect and whose heads the node holds.
+#[derive(Debug)]
+pub struct Quorum {
+    start_slot: Slot,
+    evidence: Evidence,
+    /// The highest epoch that one of those heads justifies.
+    source_epoch: Cell<Epoch>,
+}
+
+impl Quorum {
+    pub fn new(start_slot: Slot) -> Self {
+        Self { start_slot, evidence: Evidence::default(), source_epoch: Cell::new(0) }
+    }
+
+    pub fn count_presence(&mut self, chain: &Chain, presence: &[(PresenceData, PositionSet)]) {
+        for (data, signers) in presence.iter().filter(|(data, _)| !data.is_suspect()) {
+            if is_evidence(chain, self.start_slot, data.slot, data.head_root) {
+                adopt_source(&self.source_epoch, chain, data.head_root);
+                self.evidence.add_signers(chain, signers);
+            }
+        }
+    }
+
+    /// Counts the node's own `keys`, and the recent committee votes. A voter has passed its own fence.
+    pub fn count_votes(
+        &mut self,
+        chain: &mut Chain,
+        pools: &Pools,
+        keys: &SlashingProtection,
+        clock_slot: Slot,
+    ) {
+        adopt_source(&self.source_epoch, chain, chain.get_head().root);
+        self.evidence.add_keys(chain, partition_keys(chain, keys).0);
+        let first_slot = get_first_recent_slot(chain.get_config(), clock_slot).max(self.start_slot);
+        self.evidence.count_votes(
+            chain,
+            pools,
+            first_slot..=clock_slot,
+            true,
+            |chain, slot, root| {
+                let is_counted = is_evidence(chain, self.start_slot, slot, root);
+                if is_counted {
+                    adopt_source(&self.source_epoch, chain, root);
+                }
+                is_counted
+            },
+        );
+    }
+
+    /// Returns the highest source that the signers name, once they have two thirds of the stake.
+    pub fn find_source_epoch(&self) -> Option<Epoch> {
+        let StakeShare { seen, total } = self.evidence.get_signer_share();
+        let is_quorum = total > 0 && 3 * u128::from(seen) >= 2 * u128::from(total);
+        is_quorum.then(|| self.source_epoch.get())
+    }
+}
+
+fn adopt_source(source_epoch: &Cell<Epoch>, chain: &Chain, root: Root) {
+    source_epoch.update(|epoch| epoch.max(chain.get_justified_epoch(root).unwrap_or(0)));
+}

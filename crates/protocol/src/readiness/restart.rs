@@ -1,0 +1,64 @@
+//! What the marker's clocks and head show of the time since the node last had an answer.
+
+use std::time::Duration;
+
+use cassowary_storage::LastCurrent;
+use cassowary_types::{Head, NetworkConfig, Slot, Timestamp};
+
+use super::limits::{MAX_UNSYNCED_SLOTS, get_max_call_gap, get_recent_slot_count};
+use crate::chain::Chain;
+
+/// Both clocks at one instant.
+#[derive(Clone, Copy, Debug)]
+pub struct Clocks {
+    pub system_time: Timestamp,
+    pub boot_time: Duration,
+}
+
+impl Clocks {
+    pub fn subtract(self, duration: Duration) -> Self {
+        Self {
+            system_time: self.system_time.saturating_sub(duration),
+            boot_time: self.boot_time.saturating_sub(duration),
+        }
+    }
+
+    pub fn build_last_current(self, config: &NetworkConfig, head: Head) -> LastCurrent {
+        LastCurrent {
+            slot: config.get_slot_at(self.system_time),
+            system_time_ns: self.system_time.as_nanos() as u64,
+            boot_time_ns: self.boot_time.as_nanos() as u64,
+            head_slot: head.slot,
+            head_root: head.root,
+        }
+    }
+
+    /// Returns the system time that the boot clock yields, counted from `last`.
+    fn extrapolate_time(self, last: LastCurrent) -> Timestamp {
+        (Duration::from_nanos(last.system_time_ns) + self.boot_time)
+            .saturating_sub(Duration::from_nanos(last.boot_time_ns))
+    }
+
+    /// Returns whether the system clock has gained on the boot clock since `last`. A resumed snapshot of the
+    /// machine's memory causes that, and has rolled the marker back with the disks.
+    pub fn has_jumped(self, config: &NetworkConfig, last: LastCurrent) -> bool {
+        self.system_time > self.extrapolate_time(last) + get_max_call_gap(config)
+    }
+
+    /// Returns the later slot of the two clocks, if both put `last` in the recent slots.
+    pub fn find_quick_start_slot(self, config: &NetworkConfig, last: LastCurrent) -> Option<Slot> {
+        let clock_slot = config.get_slot_at(self.system_time);
+        let slot = clock_slot.max(config.get_slot_at(self.extrapolate_time(last)));
+        let is_recent = last.slot <= clock_slot && slot - last.slot < get_recent_slot_count(config);
+        (is_recent && !self.has_jumped(config, last)).then_some(slot)
+    }
+}
+
+pub fn has_last_head(chain: &Chain, last: LastCurrent) -> bool {
+    chain.get_head().slot > last.slot || chain.is_connected(last.head_root)
+}
+
+/// Returns whether the data directory has lost more than the blocks that a crash can take.
+pub fn is_data_old(chain: &Chain, last: LastCurrent) -> bool {
+    !has_last_head(chain, last) && last.head_slot > chain.get_head().slot + MAX_UNSYNCED_SLOTS
+}

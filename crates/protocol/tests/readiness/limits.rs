@@ -1,0 +1,100 @@
+//! The limits of `docs/promises.md`. Each test makes two runs that give a node identical inputs. The node must
+//! continue in the first, and the same behaviour breaks a promise in the second.
+
+use crate::copies::lose_finality_of_a_follower;
+use crate::network::{Directories, Network};
+use crate::{EQUAL_STAKES, get_finalized_epoch, get_first_report, has_voted};
+
+/// Starts host `index` from `directories`, and records its inputs.
+fn start_recording(network: &mut Network, index: usize, directories: Directories) {
+    network.stop_node(index);
+    network.hosts[index].inputs = Some(Vec::new());
+    network.restore_node(index, directories);
+}
+
+fn assert_equal_inputs(first: (&Network, usize), second: (&Network, usize)) {
+    let [first, second] =
+        [first, second].map(|(it, index)| it.hosts[index].inputs.as_ref().unwrap());
+    assert!(!first.is_empty() && first == second, "the inputs differ");
+}
+
+#[test]
+fn resumed_snapshot_of_the_memory_equals_an_earlier_partition() {
+    let [partitioned, resumed] = [0, 40].map(|age_slots| {
+        let mut network = Network::new(&EQUAL_STAKES);
+        network.run_slots(10);
+        let (backup, markers) = (network.create_backup(0), network.hosts[0].markers.copy_written());
+        network.run_slots(age_slots);
+        assert_eq!(network.get_snapshot(0).head.slot, 10 + age_slots);
+        network.stop_node(0);
+        let host = &mut network.hosts[0];
+        // Its new votes conflict with these, which would end the test.
+        host.votes.clear();
+        (host.side, host.markers) = (1, markers.into());
+        (host.clock_offset_slots, host.is_boot_clock_offset) = (-(age_slots as i64), true);
+        start_recording(&mut network, 0, backup);
+        network.run_slots(30);
+        network
+    });
+    assert_equal_inputs((&partitioned, 0), (&resumed, 0));
+    assert!(has_voted(&partitioned, 0));
+    assert!(get_first_report(&resumed, 0).0 < 50);
+}
+
+#[test]
+fn copy_beside_a_cut_off_original_equals_a_move() {
+    let [moved, copied] = [false, true].map(|is_original_running| {
+        let mut network = Network::new(&[25, 75, 0]);
+        network.run_slots(20);
+        network.hosts[0].side = 1;
+        let directories = network.copy_directories(0);
+        if !is_original_running {
+            network.stop_node(0);
+        }
+        network.hosts[2].keys = network.hosts[0].keys.clone();
+        start_recording(&mut network, 2, directories);
+        network.run_slots(20);
+        network
+    });
+    assert_equal_inputs((&moved, 2), (&copied, 2));
+    assert!(has_voted(&moved, 2));
+    let [original_votes, copy_votes] = [0, 2].map(|index| &copied.hosts[index].votes);
+    assert!(copy_votes.iter().any(|(data, signers)| {
+        original_votes.iter().any(|it| it.0.is_slashable_with(data) && it.1.contains(&signers[0]))
+    }));
+}
+
+#[test]
+fn wiped_and_rebooted_node_without_keys_equals_a_new_one() {
+    let [new, wiped] = [4, 3].map(|index| {
+        let (mut network, _) = lose_finality_of_a_follower();
+        network.hosts[index].boot_count += 1;
+        start_recording(&mut network, index, Directories::default());
+        network.run_slots(4);
+        network
+    });
+    assert_equal_inputs((&new, 4), (&wiped, 3));
+    assert_eq!(get_first_report(&new, 4).1, get_finalized_epoch(&new, 1));
+    assert!(get_first_report(&wiped, 3).1 < 2);
+}
+
+#[test]
+fn original_whose_copy_has_run_elsewhere_equals_a_long_stop() {
+    let [stopped, replaced] = [false, true].map(|has_copy_run| {
+        let mut network = Network::new(&[100, 0]);
+        network.run_slots(70);
+        (0..2).for_each(|index| network.stop_node(index));
+        if has_copy_run {
+            (network.hosts[1].side, network.hosts[1].keys) = (1, network.hosts[0].keys.clone());
+            network.reboot_node(1, network.copy_directories(0));
+        }
+        network.run_slots(130);
+        let directories = network.hosts[0].directories.clone();
+        start_recording(&mut network, 0, directories);
+        network.run_slots(8);
+        network
+    });
+    assert_equal_inputs((&stopped, 0), (&replaced, 0));
+    assert!(has_voted(&stopped, 0));
+    assert!(get_first_report(&replaced, 0).1 < get_finalized_epoch(&replaced, 1));
+}

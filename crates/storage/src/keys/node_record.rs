@@ -1,0 +1,142 @@
+//! What a node has promised its clients: the finality floor, and the fence of its reports.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use cassowary_types::{Checkpoint, Epoch, Root, Slot};
+
+use super::machine::{BootClock, CONSENT_FILE, Machine};
+use super::marker::LastCurrent;
+use super::record_store::{RecordStore, RecordTrust};
+use crate::{Disk, DiskFile, DiskJob, StorageError};
+
+/// What the chain must reach before the node reports it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, ssz_derive::Encode, ssz_derive::Decode)]
+pub struct ReportFence {
+    pub head_slot: Slot,
+    pub finalized_epoch: Epoch,
+}
+
+#[derive(Debug, Default, ssz_derive::Encode, ssz_derive::Decode)]
+pub(super) struct ReportRecord {
+    /// The root is zero if no finality has been reported.
+    finality_floor: Checkpoint,
+    fence: ReportFence,
+}
+
+#[derive(Debug)]
+pub struct NodeRecord {
+    pub(super) store: RecordStore<ReportRecord>,
+    durable_floor: Checkpoint,
+    /// The first write that has the record's floor.
+    floor_write_number: u64,
+    boot_clock: Arc<dyn BootClock>,
+    consent_file: Option<Arc<dyn DiskFile>>,
+}
+
+impl NodeRecord {
+    pub(super) fn open(
+        disk: &dyn Disk,
+        genesis_block_root: Root,
+        machine: &Machine,
+    ) -> Result<Self, StorageError> {
+        let (store, _) =
+            RecordStore::<ReportRecord>::open(disk, "node_record", genesis_block_root, machine)?;
+        let consent_file = machine.marker_directory.as_ref().map(|it| it.open_file(CONSENT_FILE));
+        Ok(Self {
+            durable_floor: store.record.finality_floor,
+            floor_write_number: 0,
+            store,
+            boot_clock: machine.boot_clock.clone(),
+            consent_file: consent_file.transpose()?,
+        })
+    }
+
+    /// Returns whether the record holds all that the node has reported, as far as its marker shows.
+    pub fn is_current(&self) -> bool {
+        self.store.trust == RecordTrust::Current
+    }
+
+    /// Returns the durable floor, which is at least the finality that the node has reported.
+    pub fn get_finality_floor(&self) -> Option<Checkpoint> {
+        Some(self.durable_floor).filter(|floor| floor.root != Root::ZERO)
+    }
+
+    /// Makes `checkpoint` the finality floor of the next write if its epoch is higher.
+    pub fn begin_finality_floor(&mut self, checkpoint: Checkpoint) {
+        let floor = self.store.record.finality_floor;
+        if floor.root == Root::ZERO || floor.epoch < checkpoint.epoch {
+            (self.store.record.finality_floor, self.store.is_dirty) = (checkpoint, true);
+            self.floor_write_number = self.store.get_covering_write_number();
+        }
+    }
+
+    /// Makes `checkpoint` the durable finality floor if its epoch is higher than the floor's.
+    pub fn raise_finality_floor(&mut self, checkpoint: Checkpoint) -> Result<(), StorageError> {
+        if self.get_finality_floor().is_some_and(|floor| floor.epoch >= checkpoint.epoch) {
+            return Ok(());
+        }
+        self.begin_finality_floor(checkpoint);
+        self.store.commit_record()?;
+        self.apply_job_results()
+    }
+
+    pub fn get_fence(&self) -> ReportFence {
+        self.store.record.fence
+    }
+
+    /// Durably raises the fence to `fence`, which covers what a rollback can have removed, and writes the marker.
+    pub fn commit_fence(&mut self, fence: ReportFence) -> Result<(), StorageError> {
+        let stored = &mut self.store.record.fence;
+        stored.head_slot = stored.head_slot.max(fence.head_slot);
+        stored.finalized_epoch = stored.finalized_epoch.max(fence.finalized_epoch);
+        self.store.commit_as_current()?;
+        self.apply_job_results()
+    }
+
+    /// Durably removes the fence's bound on finality, on the operator's word. The floor stays.
+    pub fn lift_fence(&mut self) -> Result<(), StorageError> {
+        self.store.is_dirty |= std::mem::take(&mut self.store.record.fence.finalized_epoch) > 0;
+        self.store.commit_record()?;
+        self.apply_job_results()
+    }
+
+    /// Returns whether the operator has run `keys accept-copy` since the last call in this boot.
+    pub fn take_consent(&self) -> Result<bool, StorageError> {
+        let Some(file) = &self.consent_file else { return Ok(false) };
+        let has_consent = file.get_length()? > 0;
+        if has_consent {
+            file.set_length(0)?;
+        }
+        Ok(has_consent)
+    }
+
+    /// Returns the time since the machine's boot.
+    pub fn read_boot_time(&self) -> Duration {
+        self.boot_clock.read_time().elapsed
+    }
+
+    /// Returns the last `set_last_current` of this boot, also if the record has been replaced since.
+    pub fn get_last_current(&self) -> Option<LastCurrent> {
+        self.store.last_current
+    }
+
+    /// Writes `value` to the marker, which waits for no disk.
+    pub fn set_last_current(&mut self, value: LastCurrent) -> Result<(), StorageError> {
+        self.store.last_current = Some(value);
+        self.store.write_marker()
+    }
+
+    pub fn take_job(&mut self) -> Option<DiskJob> {
+        self.store.take_job()
+    }
+
+    /// Records the end of each job, without waiting for one.
+    pub fn apply_job_results(&mut self) -> Result<(), StorageError> {
+        self.store.apply_job_results()?;
+        if self.store.get_durable_write_number() >= self.floor_write_number {
+            self.durable_floor = self.store.record.finality_floor;
+        }
+        Ok(())
+    }
+}
