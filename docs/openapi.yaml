@@ -40,6 +40,7 @@ paths:
                   data: { $ref: "#/components/schemas/HistoryRecord" }
         "400": { $ref: "#/components/responses/BadRequest" }
         "404": { $ref: "#/components/responses/NotFound" }
+        "410": { $ref: "#/components/responses/Gone" }
         "503": { $ref: "#/components/responses/Unavailable" }
   /cassowary/v1/history:
     get:
@@ -61,6 +62,7 @@ paths:
                   data: { type: array, items: { $ref: "#/components/schemas/HistoryRecord" } }
         "400": { $ref: "#/components/responses/BadRequest" }
         "404": { $ref: "#/components/responses/NotFound" }
+        "410": { $ref: "#/components/responses/Gone" }
         "503": { $ref: "#/components/responses/Unavailable" }
   /cassowary/v1/peers:
     get:
@@ -153,7 +155,12 @@ paths:
       summary: The finalized checkpoint with its block and state, from which a node can join
       responses:
         "200":
-          description: An anchor file without public keys.
+          description: An anchor file without the public keys of genesis.
+          headers:
+            Cassowary-Checksum:
+              description: The SHA-256 hash of the body.
+              required: true
+              schema: { $ref: "#/components/schemas/Root" }
           content:
             application/octet-stream: {}
         "503": { $ref: "#/components/responses/Unavailable" }
@@ -362,8 +369,11 @@ components:
     NotInLedger:
       description: The state has chain version 1, or has no such account.
       content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
+    Gone:
+      description: The node does not keep the data. No retry at this node will get it.
+      content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
     Unavailable:
-      description: The node has not verified the data or does not retain it, or is busy.
+      description: The node has not yet verified the data, or is busy.
       headers: { Retry-After: { required: true, schema: { type: integer } } }
       content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
   schemas:

@@ -91,6 +91,22 @@ test("shows a failed request for a period's update until it succeeds", async () 
   await problem.waitFor({ state: "detached" });
 });
 
+test("does not repeat a request that the node refuses for good", async () => {
+  for (const status of [400, 404, 410]) {
+    const page = await context.newPage();
+    let requestCount = 0;
+    await page.route(/v1\/history\//, (route) => {
+      requestCount++;
+      return route.fulfill({ status, json: { code: status, message: "never" } });
+    });
+    await page.goto(pageUrl);
+    await page.locator("#record").getByText(`HTTP ${status}, never`).waitFor();
+    await page.waitForTimeout(1500);
+    assert.equal(requestCount, 1);
+    await page.close();
+  }
+});
+
 test("enters the next period without a period's update", async () => {
   const [page, url] = [await context.newPage(), new URL(pageUrl)];
   const checkpointUrl = `${apiUrl}/eth/v1/beacon/blocks/${lastPeriodStart - 64}/root`;

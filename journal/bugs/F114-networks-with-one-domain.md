@@ -16,8 +16,8 @@ contradicts a known committee is refused, and is no forgery.
 
 **Cost.** A `genesis` of only others' keys takes at most 4,095 builders. Finality that is attested in a new period needs that period's update, or a bootstrap of one of its checkpoints.
 
-**Still open** for two networks of an earlier `genesis`: an optimistic update has no branch, and a single validator gives equal committees.
-`known_issue_optimistic_update_of_a_network_with_the_same_keys_passes` is expected to fail.
+**A limit**, stated in `docs/promises.md`, remains for two networks of an earlier `genesis`: an optimistic update has no branch, and a single validator gives equal committees.
+`optimistic_update_is_of_the_own_network_in_one_run_and_foreign_in_another` gives a client the same bytes in two runs. Its own network has the header in one, and only the other network in the other.
 
 **No check of the update can fix it.** It has a header, the seats and their signature, and nothing else. The client's own committee has really signed that header, in the client's domain,
 and the header's roots are opaque. A real header after a gap looks the same. Telling them apart takes more data: the chain of parents, which failed as below, or a branch for each header,

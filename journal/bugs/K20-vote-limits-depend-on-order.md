@@ -25,14 +25,44 @@ Tests with two tied branches showed two more ways to different heads.
 
 Cost, by calculation: up to 5 MB more under a flood with 300,000 validators. Release 0.4.0 has another digest while such a validator is in the vote window.
 
-## Open: what overflow votes do not cover
+## Fixed: more than 32 branches, and repair
 
-A slot has overflow votes for at most 32 branches. If a few members of its committee sign votes for that many, a vote for a further branch again depends on the order. And a node whose gossip has lost an overflow vote cannot
-fetch it. Either separates heads only while the branches are within those votes' weight of a tie, which can be the attacker's whole stake, and until a block includes them or they expire.
+Overflow votes had room for 32 branches a slot, and no signature, so a vote for a further branch depended on the order, and a lost one could not be fetched.
+Every member of a committee can vote for a branch of its own without equivocating, so an exact head needs memory for each vote. The question was how little.
 
-**The attempt** removed the limit of 32 branches, so that only each validator's limit of 4 remained. The test below then passed. But when a third of 65,536 validators voted for 4 of 2,720 fork blocks each, resident memory grew by 2.8 MiB in each of 22 slots.
-That extrapolates to 180 MiB for the vote window, and to 830 MiB with 300,000 validators. A node that can be made to run out of memory is worse than heads that differ near a tie, so the change was not kept.
+| Option | Result |
+| --- | --- |
+| Remove the limit of 32 | Tried earlier. A group costs about 450 bytes and a bitmap: 2.8 MiB a slot with 65,536 validators, or 830 MiB for the window with 300,000 |
+| Keep the lowest 32 branches | No order affects it, but a few signers could remove all honest votes of a slot |
+| Move a slot's groups to disk | Not built. A flood that alternates between slots would read megabytes for each vote |
+| Keep only each validator's effect: a node or a conflict | Not built. Pruning can end a conflict, so fork choice would need its caller to replay the votes |
+| Choose the form by a slot's group count | Not built. 255 adjacent signers of a pooled aggregate are smaller as a group, and a flood of those would take 75 MB, by calculation |
+| **Sparse votes for overflow votes, and their signatures on disk** | Kept |
 
-A limit that no order affects, such as keeping the lowest 32 branches, would have to apply to pooled votes too, and a few signers could then remove all honest votes of a slot.
+A sparse vote is a branch index and a position, 8 bytes in a sorted list of its slot and committee. A branch with over 255 voters becomes a group. Fork choice gets only the
+signers that have under 4 branches, since one new signer could otherwise carry thousands of saturated ones into each aggregate. The digest is the one that groups would give, and is updated for
+the changed branches only. Fork choice also drops unused targets, which a flood would otherwise add until the next pruning.
 
-Expected to fail: `vote_counts_in_a_full_slot_with_votes_for_over_32_other_branches`.
+By calculation, a third of 300,000 validators can fill 6.4 MB with eligible votes and as much with waiting ones. The signatures go to the chain store's table in pages of 16 KiB, and expire with the vote window.
+At worst each has a full bitmap, which is 15 MB of disk a slot for the eligible ones; the attacker has to upload all of it. Repair serves 2 MiB of them in a response, from a cursor for each peer.
+Which votes stay pooled depends on the order, so such a slot's repair digest is that of fork choice.
+
+Two more holes appeared on the way:
+
+- A full slot took any aggregate with a new signer per 16 bytes, where new meant new for its data. Saturated signers were thus new for each `source` that they invented, and the pool had no real bound.
+  Only a signer's first vote in the head's committee now counts for that.
+- Fork choice and the pools each kept 16 groups of an expired slot, by different rankings and for different times. If pruning moved the vote window back, a node counted votes that it could not pass on, or refused
+  as known what fork choice had dropped. The node now restarts fork choice from its pools then. A first version did so only if gossip had really been dropped, but it could not tell that for PTC seats.
+  A replay keeps every expired vote.
+
+`bench fork-choice`, dev profile, three alternating runs on two cores:
+
+| | Before | After |
+| --- | --- | --- |
+| `aggregate_head_us` | 9.4, 9.3, 11.4 | 9.7, 9.7, 9.7 |
+| `deep_aggregate_head_us` | 19.5, 24.8, 24.8 | 21.6, 22.9, 23.5 |
+| `all_votes_ms` | 2.8, 2.6, 2.7 | 2.5, 3.1, 2.7 |
+| `wire_votes_ms` | 55, 58, 52 | 55, 55, 53 |
+
+Tests: `vote_counts_in_a_full_slot_with_votes_for_over_32_other_branches`, `order_of_votes_beyond_every_limit_changes_no_head_weight_or_digest` and the others in `votes/order_tests.rs`,
+and `sparse_votes_and_limits_change_no_head_weight_or_digest` in fork choice.

@@ -1,6 +1,6 @@
 # K60: A period's best update can name lower finality after a reorganization
 
-Open. The project's own review listed it, and a test now shows it: the block with the most signers is orphaned, and the period's
+A limit, stated in `docs/promises.md`. The project's own review listed it, and a test now shows it: the block with the most signers is orphaned, and the period's
 best update is again an older one. Both updates are valid, and both name checkpoints of the finalized chain.
 
 **Cause.** Every node must serve Altair's best update of the period. That choice ranks signers above finality, so on the branch that
@@ -17,4 +17,7 @@ It must then serve one that is not Altair's choice, or none.
 
 The lower answer reverts no client's finality: Altair's rules, and this project's follower, never lower the finalized header. `docs/api.md` excepts these entries from the rule that finality never falls.
 
-**Test.** `best_update_keeps_its_finality_across_a_reorganization` in `crates/cassowary/tests/api` is expected to fail.
+**A third design**, not built, would serve the finalized state's best update, and the head's without its finality while the period has no finalized one. Its finality never falls, but it is not Altair's best update for the newest period.
+
+**Test.** `best_update_of_a_block_is_final_in_one_run_and_orphaned_in_another` gives a node the same 164 blocks twice. In one run the last block's update is the period's best for good. In the other the block is orphaned, and the
+finalized state commits to an update with lower finality.

@@ -32,9 +32,12 @@ pub(crate) enum ApiError {
     UnsupportedMediaType(&'static str),
     #[error("{0} is not yet verified")]
     NotYetVerified(String),
-    /// For data that can exist elsewhere, and that this node may never get.
+    /// For data that the node lacks, and that a later block or a reorganization can still bring.
     #[error("{subject} is not yet verified by this node: {cause}")]
     NotHeld { subject: String, cause: &'static str },
+    /// For data that can exist elsewhere, and that no retry at this node will get.
+    #[error("this node does not keep {subject}: {cause}")]
+    Gone { subject: String, cause: &'static str },
     #[error("the node has not caught up, so its head and finality are not yet verified")]
     Syncing,
     /// The answer of the health route, with the error code that the client has chosen.
@@ -76,7 +79,7 @@ impl ApiError {
                 Self::NotYetVerified(format!("slot {slot}, which the proof of {subject} needs,"))
             }
             HistoryError::NotFound(_) => Self::NotFound(format!("{subject}: {error}")),
-            HistoryError::Pruned => Self::NotHeld {
+            HistoryError::Pruned => Self::Gone {
                 subject: subject.to_string(),
                 cause: "it is older than the node retains, so ask another node",
             },
@@ -91,6 +94,7 @@ impl ApiError {
             Self::NotFound(_) => StatusCode::NOT_FOUND,
             Self::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
             Self::NotAcceptable(_) => StatusCode::NOT_ACCEPTABLE,
+            Self::Gone { .. } => StatusCode::GONE,
             Self::BodyTimeout => StatusCode::REQUEST_TIMEOUT,
             Self::BodyTooLarge(_) => StatusCode::PAYLOAD_TOO_LARGE,
             Self::TooManyIds(_) => StatusCode::URI_TOO_LONG,

@@ -36,3 +36,6 @@ pub use cors::{AllowedOrigin, ParseOriginError};
 pub use event_queue::{EventSender, QueuedEvent, create_event_queue};
 pub use server::serve;
 pub use status::StatusReader;
+
+/// The response header with the SHA-256 hash of a checkpoint's anchor file.
+pub const CHECKSUM_HEADER: &str = "cassowary-checksum";

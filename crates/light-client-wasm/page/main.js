@@ -8,9 +8,12 @@ const SLOTS_PER_PERIOD = 8192n;
 const MAX_HEAD_AGE_SLOTS = 6n;
 /** The signers' clocks outweigh the browser's, so no update counts as one of the future. */
 const MAX_SLOT = 2n ** 64n - 1n;
+const PERMANENT_CODES = [400, 404, 410];
 const ROUTE_PREFIX = "/eth/v1/beacon/light_client";
 
 const options = new URLSearchParams(location.search);
+/** @type {Set<string>} The requests for period updates that the node has refused for good. */
+const gonePaths = new Set();
 
 /** @type {(id: string, text: string) => void} */
 function showText(id, text) {
@@ -38,7 +41,8 @@ function diagnoseFailure(url) {
 }
 
 /**
- * Returns the body of a successful response, or else the cause of the failure.
+ * Returns the body of a successful response, or else the cause of the failure, and whether the node
+ * would refuse every repetition. A proxy's error has no such body.
  * @param {string} path
  */
 async function requestJson(path) {
@@ -50,20 +54,23 @@ async function requestJson(path) {
   if (signal.aborted) return { cause: `no answer within ${REQUEST_TIMEOUT_MS / 1000} s` };
   if (!response) return { cause: await diagnoseFailure(url) };
   const advice = response.ok || response.status === 404 ? "; check the URL and the root" : "";
-  return { cause: `HTTP ${response.status}, ${body?.message ?? "no JSON"}${advice}` };
+  const isPermanent = PERMANENT_CODES.includes(response.status) && body?.code === response.status;
+  return { cause: `HTTP ${response.status}, ${body?.message ?? "no JSON"}${advice}`, isPermanent };
 }
 
 /** @type {(path: string, cause?: string) => string} */
 const describeFailure = (path, cause) => `Retrying ${path}: ${cause ?? "the answer has no data"}.`;
 
 /**
- * Returns the `data` of `path`. Retries each failure, and shows it in the element `problemId`.
+ * Returns the `data` of `path`. Throws a permanent refusal. Retries any other failure, and shows it in
+ * the element `problemId`.
  * @param {string} path
  */
 async function fetchData(path, problemId = "problem") {
   for (;;) {
-    const { body, cause } = await requestJson(path);
+    const { body, cause, isPermanent } = await requestJson(path);
     if (body?.data) return body.data;
+    if (isPermanent) throw new Error(`${path}: ${cause}`);
     showText(problemId, describeFailure(path, cause));
     await sleep(RETRY_INTERVAL_MS);
   }
@@ -71,6 +78,7 @@ async function fetchData(path, problemId = "problem") {
 
 /**
  * Applies period updates until one finalizes a committee. Returns the problem of a failed request.
+ * The latest updates lead at most into the next period, so this throws if an earlier one is gone.
  * @param {LightClient} client
  * @param {bigint} currentSlot
  */
@@ -79,7 +87,13 @@ async function fetchPeriodUpdates(client, currentSlot) {
   if (requiredPeriod === undefined) return "";
   for (let period = requiredPeriod; client.hasCommittee(period); period++) {
     const path = `${ROUTE_PREFIX}/updates?start_period=${period}&count=1`;
-    const { body, cause } = await requestJson(path);
+    if (gonePaths.has(path)) return "";
+    const { body, cause, isPermanent } = await requestJson(path);
+    if (isPermanent) {
+      if (period + 1n < currentSlot / SLOTS_PER_PERIOD) throw new Error(`${path}: ${cause}`);
+      gonePaths.add(path);
+      return "";
+    }
     if (!body?.[0]) return describeFailure(path, cause);
     client.processUpdate(JSON.stringify(body[0].data), MAX_SLOT);
     const hasAdvanced = client.getRequiredPeriod(currentSlot) !== requiredPeriod;

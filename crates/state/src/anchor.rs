@@ -90,11 +90,19 @@ impl Anchor {
         Ok(Self::read_sections(bytes)?.0)
     }
 
-    /// Like `read_checkpoint`, and checks that checkpoint, block and state hash to each other.
-    pub fn read_consistent_checkpoint(bytes: &[u8]) -> Result<Checkpoint, AnchorError> {
+    /// Like `read_checkpoint`, and checks that checkpoint, block and state hash to each other. Also
+    /// returns the block's signature, which no hash covers.
+    pub fn read_consistent_checkpoint(
+        bytes: &[u8],
+    ) -> Result<(Checkpoint, Signature), AnchorError> {
         let (checkpoint, block, state) = Self::read_sections(bytes)?;
         check_roots(checkpoint, &block, BeaconState::compute_encoded_root(state)?)?;
-        Ok(checkpoint)
+        Ok((checkpoint, block.signature))
+    }
+
+    /// Returns whether `bytes` have public keys, which only a holder of all earlier keys can check.
+    pub fn has_keys(bytes: &[u8]) -> Result<bool, AnchorError> {
+        Ok(BeaconState::has_encoded_keys(Self::read_sections(bytes)?.2)?)
     }
 
     /// No hash covers the epoch of the checkpoint. Fails unless it follows from the block's slot, as

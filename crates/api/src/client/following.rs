@@ -15,6 +15,10 @@ const UPDATES_PER_REQUEST: u64 = 8;
 pub enum FollowError {
     #[error(transparent)]
     Request(#[from] ClientError),
+    /// The follower cannot advance without a period's update that the node will never serve. After any
+    /// other refusal, the node's next latest updates can lead to other requests.
+    #[error(transparent)]
+    PeriodGone(ClientError),
     /// No honest node sends the update.
     #[error("forged update: {0}")]
     Forgery(UpdateError),
@@ -82,7 +86,7 @@ impl ApiClient {
             Ok(true) => return Ok(true),
             Ok(false) => None,
             // A node without history may lack a period's update, and still have the latest ones.
-            Err(error @ FollowError::Request(ClientError::Status { .. })) => Some(error),
+            Err(FollowError::Request(error @ ClientError::Status { .. })) => Some(error),
             Err(error) => return Err(error),
         };
         let update = self.get_finality_update().await?;
@@ -108,7 +112,11 @@ impl ApiClient {
         if signature_period > get_finalized_period(follower) + 1
             && let Some(error) = period_error
         {
-            return Err(error);
+            return Err(if error.is_gone() {
+                FollowError::PeriodGone(error)
+            } else {
+                error.into()
+            });
         }
         let optimistic_update = self.get_optimistic_update().await?;
         let period = get_period(optimistic_update.signature_slot);

@@ -65,6 +65,11 @@ impl ClientError {
         )
     }
 
+    /// Returns whether the node will refuse every repetition, although another node can have the data.
+    pub fn is_gone(&self) -> bool {
+        matches!(self, Self::Status { code: 410, .. })
+    }
+
     pub fn is_timeout(&self) -> bool {
         matches!(self, Self::StreamTimeout | Self::Status { code: 408, .. })
             || matches!(self, Self::Transport(error) if error.is_timeout())
@@ -233,8 +238,18 @@ impl ApiClient {
 
     /// Returns the anchor file of the finalized checkpoint.
     pub async fn get_checkpoint(&self) -> Result<Vec<u8>, ClientError> {
+        Ok(self.get_checkpoint_with_checksum().await?.0)
+    }
+
+    /// Also returns the SHA-256 hash that the node has computed, if the response has one.
+    pub async fn get_checkpoint_with_checksum(
+        &self,
+    ) -> Result<(Vec<u8>, Option<Root>), ClientError> {
         let client = self.clone().with_progress_timeout(CHECKPOINT_TIMEOUT);
-        client.get_bytes("/cassowary/v1/checkpoint").await
+        let response = client.send_request(client.start_get("/cassowary/v1/checkpoint")).await?;
+        let header = response.headers().get(crate::CHECKSUM_HEADER);
+        let checksum = header.and_then(|value| value.to_str().ok()?.parse().ok());
+        Ok((client.read_body(response).await?, checksum))
     }
 
     pub async fn get_bid_parents(&self, slot: Slot) -> Result<Vec<BidParent>, ClientError> {

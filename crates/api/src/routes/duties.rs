@@ -73,7 +73,8 @@ impl DutyRequest {
 }
 
 /// Fails unless `epoch` is among those that `head_state` covers. An epoch that would be known
-/// if the head were in the clock's epoch is not yet verified, and a later one is a bad request.
+/// if the head were in the clock's epoch is not yet verified, and a later one is a bad request. An
+/// earlier one is gone once finality excludes every head that covers it.
 fn check_epoch(
     server: &Server,
     head_state: &BeaconState,
@@ -85,7 +86,12 @@ fn check_epoch(
         *get_known_epochs(get_epoch(server.config.get_slot_at(read_system_time()))).end();
     let subject = format!("epoch {epoch}");
     if epoch < first_epoch {
-        Err(ApiError::NotHeld { subject, cause: "the head's state no longer covers it" })
+        let cause = "the head's state no longer covers it";
+        let finalized_epoch = server.require_snapshot()?.finalized.state.get_epoch();
+        Err(match epoch < *get_known_epochs(finalized_epoch).start() {
+            true => ApiError::Gone { subject, cause },
+            false => ApiError::NotHeld { subject, cause },
+        })
     } else if epoch <= last_epoch {
         Ok(())
     } else if epoch <= max_epoch {
@@ -175,7 +181,7 @@ pub async fn get_sync_members(request: DutyRequest) -> ApiResult<Encoded> {
 }
 
 /// Seats are drawn by effective balance, so they are known only in their own epoch, and a validator
-/// can have a duty in several slots.
+/// can have a duty in several slots. The dependent root is therefore one epoch later than Gloas's.
 pub async fn get_ptc_members(request: DutyRequest) -> ApiResult<Encoded> {
     let DutyRequest { server, head_state, epoch, indices, .. } = &request;
     check_epoch(server, head_state, *epoch, |epoch| epoch..=epoch)?;

@@ -53,8 +53,16 @@ fn select_state(snapshot: &ChainSnapshot, id: BlockId) -> ApiResult<SelectedStat
     } else if id == BlockId::Head || names_block(head.slot, head.state_root) {
         Ok(SelectedState { state: Arc::clone(&snapshot.head_state), is_finalized: false })
     } else {
-        let cause = "it serves only the head's state and the finalized one";
-        Err(ApiError::NotHeld { subject: format!("state {id}"), cause })
+        let (subject, cause) =
+            (format!("state {id}"), "it serves only the head's state and the finalized one");
+        // Any block after the finalized one can still become the head or the finalized block.
+        Err(match id {
+            BlockId::Slot(slot) if slot >= snapshot.get_first_unfinalized_slot() => {
+                ApiError::NotHeld { subject, cause }
+            }
+            BlockId::Root(_) => ApiError::NotHeld { subject, cause },
+            _ => ApiError::Gone { subject, cause },
+        })
     }
 }
 
@@ -109,7 +117,7 @@ pub async fn get_root(State(server): SharedServer, PathText(id): PathText) -> Ap
                 (root, select_state(&*server.require_snapshot()?, id)?.is_finalized)
             }
             _ => read_from_header().map_err(|error| match error {
-                ApiError::NotFound(_) => ApiError::NotHeld {
+                ApiError::NotFound(_) => ApiError::Gone {
                     subject: format!("state {id}"),
                     cause: "it computes no root for a slot without a block",
                 },

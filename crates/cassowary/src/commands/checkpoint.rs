@@ -5,8 +5,11 @@ use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use cassowary_api::client::ApiClient;
+use cassowary_api::{BlockId, CHECKSUM_HEADER};
 use cassowary_node::write_file_atomically;
 use cassowary_state::Anchor;
+use cassowary_types::Checkpoint;
+use cassowary_types::hash::hash_parts;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -22,17 +25,40 @@ pub enum Command {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(Command::Export { node, output }: Command) -> anyhow::Result<()> {
-    let describe_failure = || format!("cannot fetch the checkpoint from {}", node.get_url());
-    let bytes = node.get_checkpoint().await.with_context(describe_failure)?;
-    let checkpoint = Anchor::read_consistent_checkpoint(&bytes).with_context(describe_failure)?;
-    if Anchor::check_implied_epoch(&bytes).is_err() {
-        let status = node.get_status().await.with_context(describe_failure)?;
-        ensure!(
-            status.stored_finalized == Some(checkpoint),
-            "the node's status does not confirm the downloaded checkpoint {checkpoint}; export it again"
-        );
-    }
+    let (checkpoint, bytes) = fetch_checkpoint(&node)
+        .await
+        .with_context(|| format!("cannot fetch the checkpoint from {}", node.get_url()))?;
     write_file_atomically(&output, &bytes)
         .with_context(|| format!("cannot write {}", output.display()))?;
     Ok(writeln!(std::io::stdout(), "{checkpoint}")?)
+}
+
+/// Returns an anchor file, each byte of which a hash or a second answer of `node` confirms.
+async fn fetch_checkpoint(node: &ApiClient) -> anyhow::Result<(Checkpoint, Vec<u8>)> {
+    let (bytes, checksum) = node.get_checkpoint_with_checksum().await?;
+    let (checkpoint, signature) = Anchor::read_consistent_checkpoint(&bytes)?;
+    if let Some(expected) = checksum {
+        let actual = hash_parts(&[&bytes]);
+        ensure!(
+            actual == expected,
+            "the download has the checksum {actual}, expected {expected}; export it again"
+        );
+        return Ok((checkpoint, bytes));
+    }
+    // Release 0.5.3 sends no checksum, and no keys. Its other routes confirm what no root covers.
+    ensure!(
+        !Anchor::has_keys(&bytes)?,
+        "the response lacks the header {CHECKSUM_HEADER}, so its public keys cannot be checked; a proxy must pass it on"
+    );
+    ensure!(
+        Anchor::check_implied_epoch(&bytes).is_ok()
+            || node.get_status().await?.stored_finalized == Some(checkpoint),
+        "the node's status does not confirm the downloaded checkpoint {checkpoint}; export it again"
+    );
+    ensure!(
+        node.get_header(BlockId::Root(checkpoint.root)).await?.header.signature == signature,
+        "the node's header does not confirm the signature of the downloaded block {}; export it again",
+        checkpoint.root
+    );
+    Ok((checkpoint, bytes))
 }

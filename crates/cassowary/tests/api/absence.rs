@@ -6,7 +6,7 @@ use cassowary_types::{PayloadStatus, Root, read_system_time};
 use serde_json::json;
 
 use crate::fixture::{TestNode, create_chain_builder};
-use crate::routes::{HEAD_SLOT, assert_not_yet_verified};
+use crate::routes::{HEAD_SLOT, assert_gone, assert_not_yet_verified, start_finalized_node};
 
 #[tokio::test]
 async fn partitioned_node_denies_nothing_that_the_other_side_has() {
@@ -129,13 +129,33 @@ async fn old_data_without_an_index_or_beyond_the_retention_is_not_denied() {
     let mut node = TestNode::start(builder.get_config(), anchor, true).await;
     (0..=33).for_each(|index| node.backfill_chunk(holder, index));
     assert_eq!(node.get_json("/eth/v1/beacon/headers/5").await["data"]["root"], json!(root));
-    for path in [
-        &format!("headers?parent_root={root}"),
-        &format!("headers/{root}"),
-        "execution_payload_envelopes/5",
-        "states/5/validators",
-    ] {
+    for path in [&format!("headers?parent_root={root}"), &format!("headers/{root}")] {
         assert_not_yet_verified(&node, &format!("/eth/v1/beacon/{path}")).await;
+    }
+    for path in ["execution_payload_envelopes/5", "states/5/validators"] {
+        assert_gone(&node, &format!("/eth/v1/beacon/{path}")).await;
+    }
+}
+
+#[tokio::test]
+async fn state_is_gone_once_it_can_become_neither_the_head_nor_finalized() {
+    let (node, ..) = start_finalized_node(true).await;
+    for route in [
+        "fork",
+        "finality_checkpoints",
+        "committees",
+        "sync_committees",
+        "validators/0",
+        "validator_balances",
+    ] {
+        let get_path = |id: &str| format!("/eth/v1/beacon/states/{id}/{route}");
+        for id in ["genesis", "95", "justified"] {
+            assert_gone(&node, &get_path(id)).await;
+        }
+        node.get_json(&get_path("96")).await;
+        for id in ["97", "128", "171"] {
+            assert_not_yet_verified(&node, &get_path(id)).await;
+        }
     }
 }
 

@@ -7,7 +7,7 @@ use cassowary_types::Root;
 use serde_json::{Value, json};
 
 use crate::fixture::{TestNode, create_chain_builder};
-use crate::routes::{HEAD_SLOT, assert_not_yet_verified, start_finalized_node};
+use crate::routes::{HEAD_SLOT, assert_gone, start_finalized_node};
 
 async fn post_json(node: &TestNode, path: &str, body: &Value) -> (u16, Value) {
     let request = reqwest::Client::new().post(format!("{}/eth/v1/{path}", node.client.get_url()));
@@ -69,11 +69,36 @@ async fn duties_predict_proposers_committees_and_seats() {
     assert_eq!(json!(keys), json!(builder.get_state().get_next_sync_committee().pubkeys));
 }
 
+/// Gloas names the last block before the previous epoch, on which these two branches agree.
+#[tokio::test]
+async fn dependent_root_of_ptc_duties_is_the_last_block_that_can_change_them() {
+    let mut answers = Vec::new();
+    for offenders in [vec![], vec![1, 2, 3]] {
+        let mut builder = create_chain_builder(70);
+        let mut node = TestNode::start(builder.get_config(), builder.get_anchor(), true).await;
+        node.extend_chain(&mut builder, 1..=62);
+        let slashing = (!offenders.is_empty()).then(|| builder.build_attester_slashing(&offenders));
+        let options =
+            BlockOptions { attester_slashings: Vec::from_iter(slashing), ..Default::default() };
+        let last_root = node.add_block(&mut builder, &options).root;
+        node.add_block(&mut builder, &BlockOptions::default());
+        let indices = Value::from_iter((0..64).map(|index| index.to_string()));
+        let (_, body) = post_json(&node, "validator/duties/ptc/2", &indices).await;
+        assert_eq!(body["dependent_root"], json!(last_root));
+        answers.push((builder.get_state().get_block_root(31), body["data"].clone()));
+    }
+    assert!(answers[0].0 == answers[1].0 && answers[0].1 != answers[1].1);
+}
+
 #[tokio::test]
 async fn duty_requests_out_of_range_name_the_cause() {
     let (node, ..) = start_finalized_node(true).await;
     for (path, body, expected_code, expected_text) in [
         ("duties/attester/3", json!(["1"]), 503, "epoch 3"),
+        ("duties/attester/1", json!(["1"]), 410, "epoch 1"),
+        ("duties/ptc/3", json!(["1"]), 503, "epoch 3"),
+        ("duties/ptc/2", json!(["1"]), 410, "epoch 2"),
+        ("liveness/1", json!(["1"]), 410, "epoch 1"),
         (&format!("duties/attester/{}", u64::MAX), json!(["1"]), 400, "expected at most"),
         ("duties/sync/512", json!(["1"]), 400, "expected at most 511"),
         ("duties/attester/5", json!([]), 400, "no validator"),
@@ -132,7 +157,7 @@ async fn state_roots_and_balances_match_the_chain() {
             (&json!(expected_root), &json!(is_finalized))
         );
     }
-    assert_not_yet_verified(&node, "/eth/v1/beacon/states/10/root").await;
+    assert_gone(&node, "/eth/v1/beacon/states/10/root").await;
 
     let balance = builder.get_state().get_validator(9).unwrap().balance;
     let expected = json!([{ "index": "9", "balance": balance.to_string() }]);

@@ -1,5 +1,6 @@
 //! `cassowary light-client` with servers and clocks that are wrong, slow or incomplete.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::process::{Output, Stdio};
 use std::sync::Arc;
@@ -61,6 +62,37 @@ fn assert_success_without_forgery(output: Output, expected_prefix: &str) {
     assert!(!log.contains("forged"), "{log}");
     let line = read_last_line(output);
     assert!(line.starts_with(expected_prefix), "{line}");
+}
+
+#[tokio::test]
+async fn request_that_is_refused_for_good_is_not_repeated() {
+    let (node, block) = start_node(3).await;
+    let directory = tempfile::tempdir().unwrap();
+    let output_option = format!("--payload-output={}", directory.path().join("payload").display());
+    for (route, arguments) in [
+        ("envelopes/5", vec!["--slot=5", &output_option]),
+        ("history/5", vec!["--slot=5"]),
+        ("history?", vec!["--from-slot=5", "--to-slot=6"]),
+        ("updates?", vec!["--finalized-count=1"]),
+    ] {
+        let paths = Arc::new(parking_lot::Mutex::new(Vec::new()));
+        let proxy_paths = Arc::clone(&paths);
+        let url = start_proxy(&node, move |path| {
+            path.contains(route).then(|| {
+                proxy_paths.lock().push(path.to_owned());
+                (StatusCode::GONE, Json(json!({ "code": 410, "message": "too old" })))
+                    .into_response()
+            })
+        })
+        .await;
+        let options = [&arguments[..], &["--timeout=3"]].concat();
+        assert_failure(run_light_client(&url, block.root, &options).await, "410: too old");
+        let paths = paths.lock().clone();
+        assert_eq!(BTreeSet::from_iter(&paths).len(), paths.len(), "{paths:?}");
+
+        let options = [&arguments[..], &["--api", node.client.get_url()]].concat();
+        read_last_line(run_light_client(&url, block.root, &options).await);
+    }
 }
 
 #[tokio::test]

@@ -62,27 +62,3 @@ async fn no_name_of_the_head_state_gives_lower_finality_than_before() {
         assert_eq!(read_epoch(&node, "head").await, "3");
     }
 }
-
-#[tokio::test]
-#[should_panic(expected = "the finalized slot of the period's update went back")]
-async fn best_update_keeps_its_finality_across_a_reorganization() {
-    let mut builder = create_chain_builder(180);
-    let mut node = TestNode::start(builder.get_config(), builder.get_anchor(), true).await;
-    let create_options =
-        |sync_participation| BlockOptions { sync_participation, ..Default::default() };
-    for slot in 1..=163 {
-        node.add_block(&mut builder, &create_options(if slot == 135 { 0.9 } else { 0.7 }));
-    }
-    let read_finalized_slot = async |node: &TestNode| {
-        node.client.get_updates(0, 1).await.unwrap()[0].finalized_header.beacon.slot
-    };
-    node.add_block(&mut builder.clone(), &create_options(1.0));
-    let first_slot = read_finalized_slot(&node).await;
-    for slot in 165..170 {
-        node.add_block(&mut builder, &BlockOptions { slot: Some(slot), ..create_options(0.7) });
-    }
-    assert!(
-        read_finalized_slot(&node).await >= first_slot,
-        "the finalized slot of the period's update went back"
-    );
-}

@@ -28,6 +28,17 @@ pub async fn assert_not_yet_verified(node: &TestNode, path: &str) {
     assert!(response.text().await.unwrap().contains("not yet verified"), "{path}");
 }
 
+pub async fn assert_gone(node: &TestNode, path: &str) {
+    let response = reqwest::get(format!("{}{path}", node.client.get_url())).await.unwrap();
+    assert_eq!(response.status(), 410, "{path}");
+    assert!(!response.headers().contains_key("retry-after"), "{path}");
+    let message = response.text().await.unwrap();
+    assert!(
+        message.contains("does not keep") && !message.contains("not yet verified"),
+        "{message}"
+    );
+}
+
 async fn assert_no_update_yet(node: &TestNode, start_period: u64, count: u64) {
     let query = format!("start_period={start_period}&count={count}");
     assert_not_yet_verified(node, &format!("/eth/v1/beacon/light_client/updates?{query}")).await;

@@ -5,7 +5,9 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use axum::http::StatusCode;
+use cassowary_api::CHECKSUM_HEADER;
 use cassowary_api::schema::{NodeState, Status};
+use cassowary_types::hash::hash_parts;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
 
@@ -32,7 +34,7 @@ async fn start_source(body: Vec<u8>, busy_count: usize) -> (String, Arc<AtomicUs
     let server_count = Arc::clone(&request_count);
     let answer = async move || match server_count.fetch_add(1, Ordering::SeqCst) < busy_count {
         true => Err(StatusCode::SERVICE_UNAVAILABLE),
-        false => Ok(body),
+        false => Ok(([(CHECKSUM_HEADER, hash_parts(&[&body]).to_string())], body)),
     };
     tokio::spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
     (url.to_string(), request_count)

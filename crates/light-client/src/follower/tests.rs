@@ -331,14 +331,6 @@ fn finality_of_a_network_with_the_same_keys_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "accepted a header of another network")]
-fn known_issue_optimistic_update_of_a_network_with_the_same_keys_passes() {
-    let (mut follower, update) = build_replayed_update();
-    _ = follower.process_update(omit_both(update), CURRENT_SLOT);
-    assert!(follower.get_optimistic_header().slot == 32, "accepted a header of another network");
-}
-
-#[test]
 fn next_period_finality_of_a_network_with_the_same_keys_is_refused() {
     let chain = MockChain::new(SignatureScheme::Bls);
     let foreign_chain = MockChain { committee_offset: 7, config: chain.config.clone() };

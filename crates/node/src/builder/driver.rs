@@ -153,7 +153,10 @@ impl Driver {
             Request::GetRecords { first_slot, count, trusted_root } => {
                 let node = node.clone().with_progress_timeout(PROGRESS_TIMEOUT);
                 let records = node.get_history_records(first_slot, count, Some(trusted_root));
-                return records.await.map(Response::Records);
+                return match records.await {
+                    Err(error) if error.is_gone() => Ok(Response::RecordsGone(error.to_string())),
+                    result => result.map(Response::Records),
+                };
             }
             Request::FindBlock(root) => node.get_header(BlockId::Root(root)).await.map(drop),
             Request::SubmitBid(bid) => round_node.submit_bid(&bid).await,

@@ -65,6 +65,12 @@ impl BeaconState {
         sections.head.assemble_state(sections.lists, registry)
     }
 
+    /// Returns whether the encoding `bytes` has any keys, which `compute_encoded_root` does not cover.
+    pub(crate) fn has_encoded_keys(bytes: &[u8]) -> Result<bool, EncodingError> {
+        let Sections { validator_bytes, builder_bytes, .. } = read_sections(bytes)?;
+        Ok(!validator_bytes.is_empty() || !builder_bytes.is_empty())
+    }
+
     /// Returns the root of the state in any encoding, for which it needs no keys.
     pub(crate) fn compute_encoded_root(bytes: &[u8]) -> Result<Root, EncodingError> {
         let Sections { registry_root, head, lists, .. } = read_sections(bytes)?;

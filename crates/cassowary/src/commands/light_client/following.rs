@@ -64,7 +64,8 @@ fn check_domain(actual: Root, expected: Option<Root>) -> Result<(), Failure> {
 /// An update is no forgery if `node` now signs for another network than that of `config`.
 async fn classify_error(node: &ApiClient, config: &NetworkConfig, error: FollowError) -> Failure {
     let error = match error {
-        FollowError::Request(error) => return error.into(),
+        FollowError::Request(error) => return Failure::Request(error),
+        FollowError::PeriodGone(error) => return Failure::Gone(error),
         FollowError::Forgery(error) => error,
         FollowError::Expired(error) => return Failure::Mismatch(error.to_string()),
     };

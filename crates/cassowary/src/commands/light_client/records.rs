@@ -39,6 +39,7 @@ pub async fn fetch_earlier_record(
         .await
     {
         Ok(record) => verify_record(&record, slot, root).map(|()| Some(record)),
+        Err(error) if error.is_gone() => Err(error.into()),
         Err(error) => node.get_bootstrap(root).await.map(|_| None).map_err(|_| error.into()),
     };
     servers.fetch("the record", get_record).await

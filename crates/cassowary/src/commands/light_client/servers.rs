@@ -23,6 +23,8 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 pub enum Failure {
     Request(ClientError),
+    /// The server will refuse every repetition.
+    Gone(ClientError),
     /// The answer is of no use, but an honest server can send it. Holds the cause.
     Mismatch(String),
     /// No honest server sends it. Holds the kind of answer, and the check that it failed.
@@ -31,7 +33,7 @@ pub enum Failure {
 
 impl From<ClientError> for Failure {
     fn from(error: ClientError) -> Self {
-        Self::Request(error)
+        if error.is_gone() { Self::Gone(error) } else { Self::Request(error) }
     }
 }
 
@@ -49,7 +51,8 @@ struct Candidate {
     server: Arc<Server>,
     timeout: Duration,
     is_in_flight: bool,
-    has_forged: bool,
+    /// Whether it has sent a forgery or a permanent refusal.
+    is_excluded: bool,
 }
 
 pub struct Servers {
@@ -109,10 +112,14 @@ impl Servers {
         let url = candidate.server.client.get_url();
         let (error, is_transient) = match failure {
             Failure::Forgery(kind, check) => {
-                candidate.has_forged = true;
+                candidate.is_excluded = true;
                 self.remove_server(&candidate.server);
                 tracing::warn!(server = url, check, "dropped a server that sent a forged {kind}");
                 return (anyhow!("{url} sent a forged {kind}: {check}"), false);
+            }
+            Failure::Gone(error) => {
+                candidate.is_excluded = true;
+                (anyhow!(error), false)
             }
             Failure::Mismatch(cause) => (anyhow!(cause), true),
             Failure::Request(error) => {
@@ -128,7 +135,8 @@ impl Servers {
         (error, is_transient)
     }
 
-    /// Repeats `request` until a server's answer passes it. A server that forges is not asked again.
+    /// Repeats `request` until a server's answer passes it. A server that forges is never asked again,
+    /// and one that refuses for good is not asked for this request.
     pub async fn fetch<Answer>(
         &mut self,
         name: &str,
@@ -149,7 +157,7 @@ impl Servers {
             server: server.clone(),
             timeout: *PROGRESS_TIMEOUTS.start(),
             is_in_flight: false,
-            has_forged: false,
+            is_excluded: false,
         }));
         let send_request = async |index: usize, server: Arc<Server>, timeout| {
             (index, request(&server.client.clone().with_progress_timeout(timeout), &server).await)
@@ -163,7 +171,7 @@ impl Servers {
         loop {
             let turn = turns.next().flatten();
             let duration = match turn.map(|index| (index, &mut candidates[index])) {
-                Some((_, it)) if it.is_in_flight || it.has_forged || !may_send => continue,
+                Some((_, it)) if it.is_in_flight || it.is_excluded || !may_send => continue,
                 Some((index, candidate)) => {
                     candidate.is_in_flight = true;
                     attempts.push(send_request(index, candidate.server.clone(), candidate.timeout));
@@ -171,7 +179,8 @@ impl Servers {
                 }
                 None => {
                     may_send = fallback.is_some() || start_time.elapsed() < self.retry_timeout;
-                    let may_retry = may_send && may_recover && !self.servers.is_empty();
+                    let may_retry =
+                        may_send && may_recover && candidates.iter().any(|it| !it.is_excluded);
                     if attempts.is_empty() && !may_retry {
                         return Err(last_error);
                     }

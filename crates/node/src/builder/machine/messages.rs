@@ -60,6 +60,8 @@ pub enum Response {
     Parents(Vec<BidParent>, Option<BuilderTerms>),
     Block(BlockSummary),
     Records(Vec<HistoryRecord>),
+    /// The node will never serve the requested records. Holds its message.
+    RecordsGone(String),
     Accepted,
 }
 

@@ -163,6 +163,8 @@ pub(super) struct RecordFetch {
     failure_count: u64,
     /// In monotonic time.
     retry_time: Duration,
+    /// The first slot and the trusted root of a request that the node has refused for good.
+    gone_request: Option<(Slot, Root)>,
 }
 
 impl BuilderMachine {
@@ -178,7 +180,10 @@ impl BuilderMachine {
             return self.ledger.settle_slots(end_slot, position);
         }
         let fetch = &mut self.nodes[node].record_fetch;
-        if !fetch.is_pending && fetch.retry_time <= self.time.monotonic {
+        if !fetch.is_pending
+            && fetch.retry_time <= self.time.monotonic
+            && fetch.gone_request != Some((first_slot, trusted_root))
+        {
             fetch.is_pending = true;
             let request =
                 Request::GetRecords { first_slot, count: last_slot - first_slot + 1, trusted_root };
@@ -193,6 +198,13 @@ impl BuilderMachine {
         trusted_root: Root,
         result: Result<Response, String>,
     ) {
+        if let Ok(Response::RecordsGone(error)) = result {
+            let state = &mut self.nodes[node];
+            tracing::warn!(node = state.name, error, "cannot prove finality");
+            let gone_request = Some((first_slot, trusted_root));
+            state.record_fetch = RecordFetch { gone_request, ..RecordFetch::default() };
+            return;
+        }
         let result = result.and_then(|response| match response {
             Response::Records(records) if !records.is_empty() => {
                 let mut slots = (first_slot..).zip(&records);
@@ -208,8 +220,11 @@ impl BuilderMachine {
             if failure_count % SLOTS_PER_EPOCH == TOLERATED_FAILURE_COUNT {
                 tracing::warn!(node = state.name, error, "cannot prove finality");
             }
-            state.record_fetch =
-                RecordFetch { is_pending: false, failure_count: failure_count + 1, retry_time };
+            state.record_fetch = RecordFetch {
+                failure_count: failure_count + 1,
+                retry_time,
+                ..RecordFetch::default()
+            };
         }
     }
 }

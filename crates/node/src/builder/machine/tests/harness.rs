@@ -65,6 +65,8 @@ pub struct Harness {
     pub upload_counts: BTreeMap<Slot, usize>,
     /// By slot, when a key first left the builder.
     pub key_times: BTreeMap<Slot, Timestamp>,
+    pub are_records_gone: bool,
+    pub record_request_count: usize,
     servers: Vec<Server>,
     stored_progress: Progress,
     running_save: Option<Progress>,
@@ -102,6 +104,8 @@ impl Harness {
             bids: Vec::new(),
             upload_counts: BTreeMap::new(),
             key_times: BTreeMap::new(),
+            are_records_gone: false,
+            record_request_count: 0,
             servers: servers.to_vec(),
             stored_progress: Progress::default(),
             running_save: None,
@@ -212,7 +216,10 @@ impl Harness {
             Request::GetBlock(BlockId::Root(root)) => find_block(root).map(summarize_block),
             Request::GetBlock(_) => self.blocks.last().map(summarize_block),
             Request::FindBlock(root) => find_block(root).map(|_| Response::Accepted),
-            Request::GetRecords { .. } => None,
+            Request::GetRecords { .. } => {
+                self.record_request_count += 1;
+                self.are_records_gone.then(|| Response::RecordsGone("410".into()))
+            }
             Request::SubmitBid(bid) if server == Server::Early => {
                 self.invented_block = BeaconBlock { proposer_index: 1, ..create_block(bid) };
                 self.announce_block(node, &self.invented_block.clone());
@@ -284,7 +291,10 @@ impl Harness {
 
     /// Declares the head final, and lets the machine settle and save.
     pub fn finalize_head(&mut self) {
-        let header = self.blocks[self.blocks.len() - 1].compute_header();
+        self.finalize_block(self.blocks[self.blocks.len() - 1].compute_header());
+    }
+
+    pub fn finalize_block(&mut self, header: cassowary_types::BeaconBlockHeader) {
         self.events.push((self.now, Event::Finalized(header)));
         (0..3).for_each(|_| self.run_step());
     }

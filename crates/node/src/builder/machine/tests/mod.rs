@@ -159,3 +159,21 @@ fn payloads_follow_the_limit_of_their_slot() {
     let expected = StopReason::Oversized { byte_count: 1025, max_bytes: 1000 };
     assert_eq!(harness.machine.get_outcome(), Some(Err(expected)));
 }
+
+#[test]
+fn records_are_requested_again_unless_they_are_gone() {
+    for (are_records_gone, expected_counts) in [(false, 5..10), (true, 1..2)] {
+        let mut harness = start_publisher(&[Honest], 1, 10);
+        harness.are_records_gone = are_records_gone;
+        harness.run_until(3.5);
+        // No node's cache has this block.
+        harness
+            .finalize_block(cassowary_types::BeaconBlockHeader { slot: 3, ..Default::default() });
+        harness.run_until(10.0);
+        assert!(
+            expected_counts.contains(&harness.record_request_count),
+            "{}",
+            harness.record_request_count
+        );
+    }
+}
