@@ -11,4 +11,4 @@ promise that a committee needs two thirds of signatures, on which the builder's 
 
 **Partial fix.** If two thirds sign although nothing is finalized, the client continues, as does the builder with over half: see [F177](F177-update-without-period-finality.md).
 
-**Test.** The expected failure `known_issue_follower_stops_after_a_period_without_finality` in `crates/light-client/src/follower/tests.rs`.
+**Test.** The expected failure `known_issues::follower_stops_after_a_period_without_finality` in `crates/light-client/src/follower/tests.rs`.

@@ -449,18 +449,6 @@ mod tests {
         }
     }
 
-    /// Expected failure: `journal/bugs/F249-slow-downloads-block-others.md`.
-    #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "16 slow downloads block another")]
-    async fn many_slow_downloads_leave_room_for_a_fast_one() {
-        let (budget, mut streams) = (MemoryBudget::new(MAX_REQUEST_MEMORY_BYTES), Vec::new());
-        for count in 0..32 {
-            assert!(start_stream(&budget, 2 << 20).await.is_some());
-            let stream = start_stream(&budget, 10 << 20).await;
-            streams.push(stream.unwrap_or_else(|| panic!("{count} slow downloads block another")));
-        }
-    }
-
     #[tokio::test(start_paused = true)]
     async fn request_that_is_evicted_before_its_admission_is_admitted_later() {
         let budget = MemoryBudget::new(2 * REQUEST_BYTES);
@@ -494,5 +482,23 @@ mod tests {
         drop(stalled);
         assert_eq!(budget.ledger.lock().charged_bytes, REQUEST_BYTES);
         assert_eq!(budget.get_used_bytes(), REQUEST_BYTES);
+    }
+
+    /// Each test passes only while its bug shows. `docs/known-issues.md` lists them.
+    mod known_issues {
+        use super::*;
+
+        /// Expected failure: `journal/bugs/F249-slow-downloads-block-others.md`.
+        #[tokio::test(start_paused = true)]
+        #[should_panic(expected = "16 slow downloads block another")]
+        async fn many_slow_downloads_leave_room_for_a_fast_one() {
+            let (budget, mut streams) = (MemoryBudget::new(MAX_REQUEST_MEMORY_BYTES), Vec::new());
+            for count in 0..32 {
+                assert!(start_stream(&budget, 2 << 20).await.is_some());
+                let stream = start_stream(&budget, 10 << 20).await;
+                streams
+                    .push(stream.unwrap_or_else(|| panic!("{count} slow downloads block another")));
+            }
+        }
     }
 }

@@ -29,12 +29,6 @@ fn trickling_peers_do_not_exclude_a_new_peer_above_the_memory_budget() {
     check_new_peer_among_trickling_peers(10 << 20);
 }
 
-#[test]
-#[should_panic(expected = "the new peer got no request for its item")]
-fn trickling_peers_do_not_exclude_a_chunk_of_20_mib_above_the_memory_budget() {
-    check_new_peer_among_trickling_peers(20 << 20);
-}
-
 /// The proven peer has no missing item. Each response of the others lasts until its timeout, which then doubles.
 fn check_new_peer_among_trickling_peers(item_bytes: usize) {
     const CONNECTION_TIME_S: u64 = 3000;
@@ -76,4 +70,15 @@ fn check_new_peer_among_trickling_peers(item_bytes: usize) {
         }
     }
     panic!("the new peer got no request for its item in 600 s");
+}
+
+/// Each test passes only while its bug shows. `docs/known-issues.md` lists them.
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "the new peer got no request for its item")]
+    fn trickling_peers_do_not_exclude_a_chunk_of_20_mib_above_the_memory_budget() {
+        check_new_peer_among_trickling_peers(20 << 20);
+    }
 }

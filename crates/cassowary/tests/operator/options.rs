@@ -151,16 +151,6 @@ async fn errors_hide_the_token_of_a_url_that_is_a_valid_path() {
     }
 }
 
-/// Expected failure: `journal/bugs/F171-url-in-another-option.md`.
-#[tokio::test]
-#[should_panic(expected = "the token is logged")]
-async fn errors_hide_the_token_after_a_host_without_a_dot() {
-    let workspace = Workspace::create().await;
-    let options = "--listen 127.0.0.1:0 --api 127.0.0.1:0 --checkpoint-file node1/SECRET";
-    let log = workspace.run_to_failure(&format!("{NODE} {options}")).await;
-    assert!(!log.contains("SECRET"), "the token is logged: {log}");
-}
-
 #[tokio::test]
 async fn errors_hide_a_url_that_they_quote_from_a_file() {
     let workspace = Workspace::create().await;
@@ -190,5 +180,20 @@ async fn cause_of_an_exit_has_the_log_format() {
         let line: Value = serde_json::from_str(&log).unwrap_or_else(|_| panic!("not JSON: {log}"));
         assert_eq!(line["level"], "ERROR");
         assert!(line["message"].as_str().unwrap().contains(expected), "{log}");
+    }
+}
+
+/// Each test passes only while its bug shows. `docs/known-issues.md` lists them.
+mod known_issues {
+    use super::*;
+
+    /// Expected failure: `journal/bugs/F171-url-in-another-option.md`.
+    #[tokio::test]
+    #[should_panic(expected = "the token is logged")]
+    async fn errors_hide_the_token_after_a_host_without_a_dot() {
+        let workspace = Workspace::create().await;
+        let options = "--listen 127.0.0.1:0 --api 127.0.0.1:0 --checkpoint-file node1/SECRET";
+        let log = workspace.run_to_failure(&format!("{NODE} {options}")).await;
+        assert!(!log.contains("SECRET"), "the token is logged: {log}");
     }
 }

@@ -59,9 +59,14 @@ fn short_forks_leave_memory_and_old_forks_keep_only_themselves_and_their_parents
     }
 }
 
-#[test]
-#[should_panic(expected = "forks of old blocks stay in memory")]
-fn forks_of_old_blocks_leave_memory() {
-    let resident_count = count_resident_blocks(&fold_chain_with_forks(8000, |slot| slot / 2));
-    assert!(resident_count < 4096, "forks of old blocks stay in memory");
+/// Each test passes only while its bug shows. `docs/known-issues.md` lists them.
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "forks of old blocks stay in memory")]
+    fn forks_of_old_blocks_leave_memory() {
+        let resident_count = count_resident_blocks(&fold_chain_with_forks(8000, |slot| slot / 2));
+        assert!(resident_count < 4096, "forks of old blocks stay in memory");
+    }
 }

@@ -436,22 +436,31 @@ fn connect_holder(scheduler: &mut Scheduler, byte: u8, now: Duration) -> PeerId 
     peer
 }
 
-/// Expected failure: `journal/bugs/F360-trial-probe-drops-straggler-mark.md`.
-#[test]
-#[should_panic(expected = "F360: the straggler is not repeated")]
-fn straggler_is_repeated_after_its_copy_fails_during_a_trial_probe() {
-    let mut scheduler = create_scheduler_with_new_peers(1, 2);
-    poll_requests(&mut scheduler, Duration::ZERO);
-    let (copy_ticket, _, copy_peer) = poll_requests(&mut scheduler, Duration::from_secs(2))[0];
-    let now = Duration::from_secs(3);
-    let trial_peer = connect_holder(&mut scheduler, 2, now);
-    let (trial_ticket, ..) = poll_requests(&mut scheduler, now)[0];
-    assert!(scheduler.has_fixed_timeout(trial_ticket));
-    for (ticket, peer) in [(copy_ticket, copy_peer), (trial_ticket, trial_peer)] {
-        scheduler.remove_peer(peer);
-        scheduler.handle_failure(ticket, Failure::NoResponse, now);
+/// Each test passes only while its bug shows. `docs/known-issues.md` lists them.
+mod known_issues {
+    use super::*;
+
+    /// Expected failure: `journal/bugs/F360-trial-probe-drops-straggler-mark.md`.
+    #[test]
+    #[should_panic(expected = "F360: the straggler is not repeated")]
+    fn straggler_is_repeated_after_its_copy_fails_during_a_trial_probe() {
+        let mut scheduler = create_scheduler_with_new_peers(1, 2);
+        poll_requests(&mut scheduler, Duration::ZERO);
+        let (copy_ticket, _, copy_peer) = poll_requests(&mut scheduler, Duration::from_secs(2))[0];
+        let now = Duration::from_secs(3);
+        let trial_peer = connect_holder(&mut scheduler, 2, now);
+        let (trial_ticket, ..) = poll_requests(&mut scheduler, now)[0];
+        assert!(scheduler.has_fixed_timeout(trial_ticket));
+        for (ticket, peer) in [(copy_ticket, copy_peer), (trial_ticket, trial_peer)] {
+            scheduler.remove_peer(peer);
+            scheduler.handle_failure(ticket, Failure::NoResponse, now);
+        }
+        let source = connect_holder(&mut scheduler, 3, now);
+        scheduler.mark_proven(source);
+        assert_eq!(
+            poll_requests(&mut scheduler, now).len(),
+            1,
+            "F360: the straggler is not repeated"
+        );
     }
-    let source = connect_holder(&mut scheduler, 3, now);
-    scheduler.mark_proven(source);
-    assert_eq!(poll_requests(&mut scheduler, now).len(), 1, "F360: the straggler is not repeated");
 }

@@ -296,23 +296,6 @@ fn two_thirds_supply_a_committee_without_finality_and_can_replace_it() {
     assert_eq!(process(update), Ok(3 * SLOTS_PER_PERIOD + 136));
 }
 
-/// Period 1 has no finality, and only half of its committee signs.
-#[test]
-#[should_panic(expected = "UnknownCommittee(2)")]
-fn known_issue_follower_stops_after_a_period_without_finality() {
-    let chain = MockChain::new(SignatureScheme::StandIn);
-    let mut follower = chain.start_follower(32);
-    follower.process_update(chain.build_update(200, 512), CURRENT_SLOT).unwrap();
-    let update = LightClientUpdate {
-        finalized_header: Default::default(),
-        finality_branch: Default::default(),
-        ..chain.build_update(SLOTS_PER_PERIOD + 200, 256)
-    };
-    follower.process_update(update, CURRENT_SLOT).unwrap();
-    let update = chain.build_update(2 * SLOTS_PER_PERIOD + 200, 512);
-    follower.process_update(update, CURRENT_SLOT).unwrap();
-}
-
 /// Returns a follower, and an update that its committee's keys have signed, in its domain, for a
 /// network with other committees.
 fn build_replayed_update() -> (Follower, LightClientUpdate) {
@@ -346,4 +329,26 @@ fn next_period_finality_of_a_network_with_the_same_keys_is_refused() {
     // The period's first update finalizes none of its blocks, but identifies its later states.
     assert_eq!(process(chain.build_update(SLOTS_PER_PERIOD, 512)), (Ok(()), SLOTS_PER_PERIOD - 64));
     assert_eq!(process(omit_committee(chain.build_update(slot, 512))), (Ok(()), slot - 64));
+}
+
+/// Each test passes only while its bug shows. `docs/known-issues.md` lists them.
+mod known_issues {
+    use super::*;
+
+    /// Period 1 has no finality, and only half of its committee signs.
+    #[test]
+    #[should_panic(expected = "UnknownCommittee(2)")]
+    fn follower_stops_after_a_period_without_finality() {
+        let chain = MockChain::new(SignatureScheme::StandIn);
+        let mut follower = chain.start_follower(32);
+        follower.process_update(chain.build_update(200, 512), CURRENT_SLOT).unwrap();
+        let update = LightClientUpdate {
+            finalized_header: Default::default(),
+            finality_branch: Default::default(),
+            ..chain.build_update(SLOTS_PER_PERIOD + 200, 256)
+        };
+        follower.process_update(update, CURRENT_SLOT).unwrap();
+        let update = chain.build_update(2 * SLOTS_PER_PERIOD + 200, 512);
+        follower.process_update(update, CURRENT_SLOT).unwrap();
+    }
 }

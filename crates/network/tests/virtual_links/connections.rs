@@ -135,19 +135,6 @@ fn restarted_node_resets_its_old_connections() {
     }
 }
 
-#[test]
-#[should_panic(expected = "the round trips of a heal exceed two slots")]
-fn long_partition_between_distant_regions_heals_within_two_slots_of_500_ms() {
-    check_distant_heal(SECOND / 2, AccessLink::UNIFORM, 1000);
-}
-
-/// The links carry the default payloads of 70 slots in 60 ms.
-#[test]
-#[should_panic(expected = "the round trips of a heal exceed two slots")]
-fn long_partition_between_distant_regions_heals_within_two_slots_of_1_s() {
-    check_distant_heal(SECOND, AccessLink::DATA_CENTRE, 7_000_000);
-}
-
 /// A heal needs at least a connection and three requests in sequence: a status, blocks and payloads.
 fn check_distant_heal(slot_duration: Duration, link: AccessLink, payload_bytes: usize) {
     let mut topology = Topology::new_regional([link; 2], Region::Europe, 1);
@@ -392,4 +379,22 @@ fn connection_survives_a_nat_rebinding() {
     let request = create_request(1, 0, Service::Chain, 1 << 20);
     assert_eq!(network.run_request(1, ChannelId::Live, request).0, Ok(1 << 20));
     assert_eq!(count_disconnections(&network.nodes[0]), 0);
+}
+
+/// Each test passes only while its bug shows. `docs/known-issues.md` lists them.
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "the round trips of a heal exceed two slots")]
+    fn long_partition_between_distant_regions_heals_within_two_slots_of_500_ms() {
+        check_distant_heal(SECOND / 2, AccessLink::UNIFORM, 1000);
+    }
+
+    /// The links carry the default payloads of 70 slots in 60 ms.
+    #[test]
+    #[should_panic(expected = "the round trips of a heal exceed two slots")]
+    fn long_partition_between_distant_regions_heals_within_two_slots_of_1_s() {
+        check_distant_heal(SECOND, AccessLink::DATA_CENTRE, 7_000_000);
+    }
 }

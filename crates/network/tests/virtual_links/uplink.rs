@@ -332,13 +332,6 @@ fn block_passes_history_to_an_only_peer_after_the_link_has_slowed_down() {
     check_block_to_only_peer(1_000_000, 2);
 }
 
-/// With one request in flight, the link is idle for a round trip after each response.
-#[test]
-#[should_panic(expected = "a block waits behind history")]
-fn block_passes_history_to_an_only_peer_with_pauses_between_responses() {
-    check_block_to_only_peer(1_000_000, 1);
-}
-
 fn check_block_to_only_peer(chunk_bytes: usize, request_count: usize) {
     for seed in SEEDS {
         let mut network = connect_star(AccessLink::new(400.0, 400.0, 0.0), 1, seed);
@@ -432,19 +425,6 @@ fn only_the_first_finalized_blocks_of_a_peer_bypass_the_upload_limit() {
 }
 
 #[test]
-#[should_panic(expected = "the upload limit delayed the finalized blocks")]
-fn upload_limit_does_not_delay_a_long_catch_up() {
-    let topology = Topology::new_regional([AccessLink::HOME; 2], Region::Europe, 1);
-    let create = |index| CoreConfig { upload_mbit_s: Some(4.0), ..create_config(index) };
-    let mut network = TestNetwork::new(topology, create).wait_for_connections();
-    for id in 1..=3 {
-        let request = create_request(id, 0, Service::FinalizedBlocks, 2_000_000);
-        let (_, duration) = network.run_request(1, ChannelId::History, request);
-        assert!(duration < 3 * SECOND, "the upload limit delayed the finalized blocks");
-    }
-}
-
-#[test]
 fn blocks_that_a_peer_missed_in_a_partition_bypass_the_upload_limit() {
     // The server publishes the blocks without any peer, or receives them from node 2.
     for (node_count, publisher) in [(2, 0), (3, 2)] {
@@ -497,12 +477,37 @@ fn measure_recovery_time(lost_count: usize) -> Duration {
     network.now - started_at
 }
 
-#[test]
-#[should_panic(expected = "lost peers delayed the recovery")]
-fn lost_peers_do_not_delay_the_recovery_of_the_estimate() {
-    let [usual_time, time] = [0, 4].map(measure_recovery_time);
-    assert!(
-        time <= usual_time + 2 * SECOND,
-        "lost peers delayed the recovery from {usual_time:?} to {time:?}"
-    );
+/// Each test passes only while its bug shows. `docs/known-issues.md` lists them.
+mod known_issues {
+    use super::*;
+
+    /// With one request in flight, the link is idle for a round trip after each response.
+    #[test]
+    #[should_panic(expected = "a block waits behind history")]
+    fn block_passes_history_to_an_only_peer_with_pauses_between_responses() {
+        check_block_to_only_peer(1_000_000, 1);
+    }
+
+    #[test]
+    #[should_panic(expected = "the upload limit delayed the finalized blocks")]
+    fn upload_limit_does_not_delay_a_long_catch_up() {
+        let topology = Topology::new_regional([AccessLink::HOME; 2], Region::Europe, 1);
+        let create = |index| CoreConfig { upload_mbit_s: Some(4.0), ..create_config(index) };
+        let mut network = TestNetwork::new(topology, create).wait_for_connections();
+        for id in 1..=3 {
+            let request = create_request(id, 0, Service::FinalizedBlocks, 2_000_000);
+            let (_, duration) = network.run_request(1, ChannelId::History, request);
+            assert!(duration < 3 * SECOND, "the upload limit delayed the finalized blocks");
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "lost peers delayed the recovery")]
+    fn lost_peers_do_not_delay_the_recovery_of_the_estimate() {
+        let [usual_time, time] = [0, 4].map(measure_recovery_time);
+        assert!(
+            time <= usual_time + 2 * SECOND,
+            "lost peers delayed the recovery from {usual_time:?} to {time:?}"
+        );
+    }
 }

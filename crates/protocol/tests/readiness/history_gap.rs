@@ -27,13 +27,6 @@ fn check_heal(stake_percentages: &[u64], first_served_slot: u64) {
 }
 
 #[test]
-#[should_panic(expected = "the heads differ with first_served_slot 64")]
-fn heads_converge_beside_a_peer_that_has_only_the_later_blocks() {
-    check_heal(&[73, 27], 0);
-    check_heal(&[73, 27], 64);
-}
-
-#[test]
 fn heads_converge_beside_a_peer_that_has_only_the_missed_blocks() {
     check_heal(&[73, 27], 10);
     check_heal(&[73, 27], 21);
@@ -89,5 +82,17 @@ fn claimed_finality_without_signatures_of_a_majority_silences_no_node() {
             network.run_slots(1);
             assert!(network.get_node(1).get_snapshot().is_some());
         }
+    }
+}
+
+/// Each test passes only while its bug shows. `docs/known-issues.md` lists them.
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "the heads differ with first_served_slot 64")]
+    fn heads_converge_beside_a_peer_that_has_only_the_later_blocks() {
+        check_heal(&[73, 27], 0);
+        check_heal(&[73, 27], 64);
     }
 }

@@ -240,21 +240,6 @@ fn checkpoint_whose_replay_fails_is_refused_until_its_blocks_arrive() {
     assert_anchor_is_real(&wait_for_result(&mut network, joiner).unwrap());
 }
 
-#[test]
-#[should_panic(expected = "is older than peers keep")]
-fn expired_checkpoint_is_obtained_from_a_peer_that_has_only_the_later_blocks() {
-    let mut network = Network::new(9);
-    let holder = network.add_holder();
-    let history_slots = Some(get_start_slot(LAST_EPOCH - 16));
-    let peer = network.add_empty_node(HistoryOptions { history_slots, ..Default::default() });
-    network.get_node(peer).initialize(get_anchor(LAST_EPOCH));
-    network.run_until_complete(peer);
-    network.remove_node(holder);
-    let joiner = start_download(&mut network, get_anchor(20).checkpoint, true);
-    let anchor = wait_for_result(&mut network, joiner).unwrap_or_else(|error| panic!("{error}"));
-    assert_anchor_is_real(&anchor);
-}
-
 /// Leaves one node, which has joined at each of `join_epochs` and has all blocks. Returns its disk.
 fn add_only_holder(
     network: &mut Network,
@@ -335,5 +320,26 @@ fn distant_checkpoint_of_another_chain_is_refused_before_it_is_stored() {
             let result = missing.unwrap().unwrap().store_anchor(&chain, &context, &anchor);
             assert_eq!((result.is_ok(), chain.get_finalized()), (is_accepted, expected));
         }
+    }
+}
+
+/// Each test passes only while its bug shows. `docs/known-issues.md` lists them.
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "is older than peers keep")]
+    fn expired_checkpoint_is_obtained_from_a_peer_that_has_only_the_later_blocks() {
+        let mut network = Network::new(9);
+        let holder = network.add_holder();
+        let history_slots = Some(get_start_slot(LAST_EPOCH - 16));
+        let peer = network.add_empty_node(HistoryOptions { history_slots, ..Default::default() });
+        network.get_node(peer).initialize(get_anchor(LAST_EPOCH));
+        network.run_until_complete(peer);
+        network.remove_node(holder);
+        let joiner = start_download(&mut network, get_anchor(20).checkpoint, true);
+        let anchor =
+            wait_for_result(&mut network, joiner).unwrap_or_else(|error| panic!("{error}"));
+        assert_anchor_is_real(&anchor);
     }
 }

@@ -74,21 +74,6 @@ fn used_up_allowance_does_not_delay_a_chain_with_votes() {
 }
 
 #[test]
-#[should_panic(expected = "the winning branch takes over two slots")]
-fn used_up_allowance_does_not_delay_a_chain_that_begins_without_votes() {
-    let mut builder = create_builder();
-    let blocks = Vec::from_iter((1..=HEAL_SLOT).map(|slot| {
-        let participation = if slot > 200 { 0.5 } else { 0.0 };
-        builder.build_block(&BlockOptions { participation, ..Default::default() }).unwrap()
-    }));
-    let mut network = Network::new(&blocks, FAST_BYTES_PER_SECOND);
-    flood_with_forks(&mut network.client);
-    network.add_peers(1, Behaviour::Honest);
-    (0..2400).for_each(|_| network.run_step());
-    assert!(network.has_server_head(), "the winning branch takes over two slots");
-}
-
-#[test]
 fn votes_that_no_block_includes_endorse_the_tip() {
     let blocks = build_unfinalized_chain(HEAL_SLOT as usize, 100);
     let (tip, ancestors) = blocks.split_last().unwrap();
@@ -223,4 +208,24 @@ fn joiner_reaches_the_head_of_a_peer_that_has_no_proof_of_its_finality() {
     network.add_peers(1, Behaviour::Honest);
     (0..1200).for_each(|_| network.run_step());
     assert!(network.has_server_head());
+}
+
+/// Each test passes only while its bug shows. `docs/known-issues.md` lists them.
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "the winning branch takes over two slots")]
+    fn used_up_allowance_does_not_delay_a_chain_that_begins_without_votes() {
+        let mut builder = create_builder();
+        let blocks = Vec::from_iter((1..=HEAL_SLOT).map(|slot| {
+            let participation = if slot > 200 { 0.5 } else { 0.0 };
+            builder.build_block(&BlockOptions { participation, ..Default::default() }).unwrap()
+        }));
+        let mut network = Network::new(&blocks, FAST_BYTES_PER_SECOND);
+        flood_with_forks(&mut network.client);
+        network.add_peers(1, Behaviour::Honest);
+        (0..2400).for_each(|_| network.run_step());
+        assert!(network.has_server_head(), "the winning branch takes over two slots");
+    }
 }
