@@ -1,8 +1,9 @@
 //! Prints the median costs of chain version 2, with deposits and exits at the churn limit.
 //!
-//! `cargo run --release -p cassowary-state --example ledger_cost [ACTIVE_COUNT EXITED_COUNT stand-in|bls]`
+//! `cargo run --release -p cassowary-state --example ledger_cost [ACTIVE_COUNT EXITED_COUNT stand-in|bls FILE]`
 //!
-//! The exited validators are scattered, which is the worst case. Replacing a million takes minutes.
+//! The exited validators are scattered, which is the worst case. Replacing a million takes minutes, so
+//! the resulting anchor is saved in `FILE`, and read from it by later runs.
 
 mod timings;
 
@@ -59,6 +60,7 @@ fn draw_transfers(builder: &ChainBuilder, random: &mut Xoshiro256PlusPlus) -> Ve
 fn main() -> Result<(), Box<dyn Error>> {
     let get_argument = |index, default: &str| std::env::args().nth(index).unwrap_or(default.into());
     let validator_count: usize = get_argument(1, "1000000").parse()?;
+    assert!(validator_count >= 16_384, "the measured blocks exit 13,000 validators");
     let exited_count: usize = get_argument(2, "1000000").parse()?;
     let mut builder = ChainBuilder::with_options(&GenesisOptions {
         validator_count,
@@ -71,22 +73,29 @@ fn main() -> Result<(), Box<dyn Error>> {
         account_count: (DEPOSIT_ACCOUNT_COUNT + TRANSFER_ACCOUNT_COUNT) as usize,
         ..Default::default()
     });
+    let anchor_path = std::env::args_os().nth(4).map(std::path::PathBuf::from);
+    if let Some(path) = anchor_path.as_ref().filter(|path| path.exists()) {
+        builder = builder.fork_at(Anchor::load(path)?.state);
+    }
     let mut random = Xoshiro256PlusPlus::seed_from_u64(1);
     while builder.get_state().get_exit_request_count() < exited_count {
         let slot = builder.get_state().get_slot() + 8;
         let operations =
             [draw_churn(&builder, 64, 64, &mut random), draw_transfers(&builder, &mut random)]
                 .concat();
-        builder.build_block(&BlockOptions {
-            slot: Some(slot),
-            operations,
-            ..Default::default()
-        })?;
+        let options = BlockOptions { slot: Some(slot), operations, ..Default::default() };
+        let built = builder.build_block(&options)?;
+        if let Some(path) = &anchor_path
+            && built.state.get_exit_request_count() >= exited_count
+        {
+            built.to_anchor().save(path)?;
+        }
         if slot.is_multiple_of(8192) {
             eprintln!("{} exits", builder.get_state().get_exit_request_count());
         }
     }
 
+    random = Xoshiro256PlusPlus::seed_from_u64(2);
     let (config, mut timings) = (builder.get_config().clone(), Timings::default());
     // A decoded state has its own caches.
     let mut state = BeaconState::decode(&builder.get_state().encode_with_keys(), None)?;
@@ -95,13 +104,15 @@ fn main() -> Result<(), Box<dyn Error>> {
             [draw_churn(&builder, 1024, 64, random), draw_transfers(&builder, random)].concat()
         };
         let (name, operations) = match slot % 32 {
-            1 => ("block with an epoch's churn", draw_churn(&builder, 30, 30, &mut random)),
-            2 => ("block with 30 transfers", draw_transfers(&builder, &mut random)),
-            3 if slot % 128 == 3 => ("full block", full_operations(&mut random)),
-            4 if slot % 128 == 4 => ("full block, nothing admitted", full_operations(&mut random)),
+            8 => ("block with an epoch's churn", draw_churn(&builder, 30, 30, &mut random)),
+            12 => ("block with 30 transfers", draw_transfers(&builder, &mut random)),
+            16 if slot % 128 == 16 => ("full block", full_operations(&mut random)),
+            20 if slot % 128 == 20 => {
+                ("full block, nothing admitted", full_operations(&mut random))
+            }
             _ => ("block without operations", Vec::new()),
         };
-        for operation in operations.iter().filter(|_| slot % 32 != 4) {
+        for operation in operations.iter().filter(|_| slot % 32 != 20) {
             timings
                 .measure("admit an operation", || admit_operation(&state, operation, &config))?;
         }
