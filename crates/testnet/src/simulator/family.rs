@@ -66,6 +66,10 @@ pub enum Family {
     FileRestore,
     /// Two publishers with one key crash, have wrong clocks and a lying node, among partitions.
     Publishing,
+    /// The faults of another family, while the chain upgrades to version 2 and users start to send operations.
+    Upgrade,
+    /// The same under version 2, while validators join, exit and withdraw, and a second upgrade passes.
+    Staking,
 }
 
 impl Family {
@@ -97,7 +101,7 @@ impl Family {
 
     pub(super) fn has_uneven_hosts(self) -> bool {
         (Self::SiteRestore..=Self::LongAbsence).contains(&self)
-            || (self >= Self::RecentBackup && self != Self::Publishing)
+            || matches!(self, Self::RecentBackup | Self::FileRestore)
     }
 
     pub fn from_seed(seed: u64) -> Self {

@@ -8,9 +8,10 @@ use cassowary_protocol::{Chain, ChainEvent};
 use cassowary_state::{Anchor, BlockOptions, BuiltBlock, ChainBuilder, GenesisOptions};
 use cassowary_storage::{ChainStore, HistoryOptions, HistoryStore, MemoryDisk, SnapshotStore};
 use cassowary_types::constants::{SLOTS_PER_EPOCH, SLOTS_PER_PERIOD};
-use cassowary_types::{NetworkConfig, PayloadStatus, Slot};
+use cassowary_types::*;
 
 use super::SLOT_DURATION;
+use super::wallets::{DEPOSIT_ACCOUNT, FUNDED_ACCOUNT_COUNT};
 
 pub const KEY_SEED: u64 = 1;
 /// Early enough for any clock offset to leave the time positive.
@@ -20,6 +21,9 @@ const DENSE_SLOT_COUNT: Slot = 3 * SLOTS_PER_EPOCH;
 const SPARSE_BLOCK_INTERVAL: usize = 7;
 /// The long chain has no block in these slots, which cover whole chunks.
 const EMPTY_SLOTS: std::ops::Range<Slot> = 700..7400;
+const UPGRADE_EPOCH: Epoch = SLOTS_PER_PERIOD / SLOTS_PER_EPOCH;
+/// The validators that a run under version 2 may register.
+const MAX_NEW_VALIDATOR_COUNT: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FixtureKind {
@@ -32,11 +36,40 @@ pub enum FixtureKind {
     Wide,
     /// Like `Short`, with 16,384 validators of uneven balances, so that one committee is evidence.
     Uneven,
+    /// Like `Long`, but it ends one epoch before an upgrade to version 2.
+    Upgrading,
+    /// Like `Upgrading`, but at version 2 from genesis, with validators in every queue.
+    Staking,
+}
+
+impl FixtureKind {
+    fn has_upgrade(self) -> bool {
+        matches!(self, Self::Upgrading | Self::Staking)
+    }
+}
+
+/// Returns the operations of the `Staking` fixture's block at `slot`.
+fn build_staking_operations(builder: &ChainBuilder, slot: Slot) -> Vec<SignedOperation> {
+    let (state, epoch) = (builder.get_state(), get_epoch(slot));
+    let exit = |index| {
+        Subjects::new(Role::Validator, [index]).map(|it| builder.sign_as_subjects(Action::Exit(it)))
+    };
+    Vec::from_iter(match UPGRADE_EPOCH - epoch {
+        _ if state.get_epoch() == epoch => None,
+        16 | 13 | 6 => exit(epoch % 128),
+        9 | 7 => Some(
+            builder.sign_operation(DEPOSIT_ACCOUNT, builder.build_deposits(DEPOSIT_ACCOUNT, 4, 32)),
+        ),
+        _ => None,
+    })
 }
 
 pub struct Fixture {
     pub config: NetworkConfig,
     pub genesis: Anchor,
+    /// The validators that are registered at the finalized checkpoint. Hosts have their keys.
+    pub hosted_count: usize,
+    /// With those that the run may register.
     pub validator_count: usize,
     /// The first slot of a run. After genesis it is the last of an epoch, since a node does not
     /// vote in the epoch in which it starts.
@@ -49,13 +82,14 @@ pub struct Fixture {
 
 impl Fixture {
     pub fn get_shared(kind: FixtureKind) -> &'static Self {
-        static FIXTURES: [OnceLock<Fixture>; 5] = [const { OnceLock::new() }; 5];
+        static FIXTURES: [OnceLock<Fixture>; 7] = [const { OnceLock::new() }; 7];
         let first_slot = match kind {
             FixtureKind::Genesis => 0,
             FixtureKind::Short | FixtureKind::Wide | FixtureKind::Uneven => {
                 22 * SLOTS_PER_EPOCH - 1
             }
             FixtureKind::Long => SLOTS_PER_PERIOD - 2 * SLOTS_PER_EPOCH - 1,
+            FixtureKind::Upgrading | FixtureKind::Staking => SLOTS_PER_PERIOD - SLOTS_PER_EPOCH - 1,
         };
         let validator_count = match kind {
             FixtureKind::Wide => 8192,
@@ -63,20 +97,39 @@ impl Fixture {
             _ => 128,
         };
         FIXTURES[kind as usize].get_or_init(|| {
-            Self::build(first_slot, validator_count, kind == FixtureKind::Uneven)
-                .expect("the fixture's chain is valid")
+            Self::build(first_slot, validator_count, kind).expect("the fixture's chain is valid")
         })
     }
 
-    fn build(first_slot: Slot, validator_count: usize, has_uneven_balances: bool) -> Result<Self> {
-        let mut builder = ChainBuilder::with_options(&GenesisOptions {
+    fn build(first_slot: Slot, validator_count: usize, kind: FixtureKind) -> Result<Self> {
+        let parameters = Parameters {
+            withdrawal_delay_epochs: 8,
+            min_churn_increments: 64,
+            ..Parameters::DEFAULT
+        };
+        let mut options = GenesisOptions {
             seed: KEY_SEED,
             validator_count,
-            has_uneven_balances,
+            has_uneven_balances: kind == FixtureKind::Uneven,
             genesis_time: GENESIS_TIME,
             slot_duration_ms: SLOT_DURATION.as_millis() as u64,
+            parameters: (kind == FixtureKind::Staking).then_some(parameters),
+            account_count: FUNDED_ACCOUNT_COUNT as usize,
             ..GenesisOptions::default()
-        });
+        };
+        if kind.has_upgrade() {
+            let changes = [
+                ("min_operation_fee", 200_000),
+                ("genesis_time", GENESIS_TIME),
+                ("slot_duration_ms", options.slot_duration_ms),
+            ];
+            let parameters = changes.map(|(name, value)| (name.into(), value)).into();
+            options.schedule = Schedule::new(vec![Upgrade {
+                parameters,
+                ..options.derive_upgrade(UPGRADE_EPOCH)
+            }])?;
+        }
+        let mut builder = ChainBuilder::with_options(&options);
         let (config, genesis) = (builder.get_config().clone(), builder.get_anchor().clone());
         let (chain_disk, history_disk) =
             (Arc::<MemoryDisk>::default(), Arc::<MemoryDisk>::default());
@@ -101,6 +154,10 @@ impl Fixture {
                 slot: Some(slot),
                 parent_status,
                 sync_participation: 0.9,
+                operations: match kind {
+                    FixtureKind::Staking => build_staking_operations(&builder, slot),
+                    _ => Vec::new(),
+                },
                 ..Default::default()
             };
             let block = builder.build_block(&options)?;
@@ -124,10 +181,13 @@ impl Fixture {
             blocks.push(block);
         }
         let finalized = chain.get_finalized_anchor().clone();
+        let hosted_count = finalized.state.get_validator_count();
         Ok(Self {
             config,
             genesis,
-            validator_count,
+            hosted_count,
+            validator_count: hosted_count
+                + MAX_NEW_VALIDATOR_COUNT * usize::from(kind.has_upgrade()),
             first_slot,
             blocks,
             finalized,

@@ -24,6 +24,7 @@ mod scenario;
 mod simulation;
 #[cfg(test)]
 mod tests;
+mod wallets;
 
 use std::time::Duration;
 

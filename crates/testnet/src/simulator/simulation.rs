@@ -18,6 +18,7 @@ use super::operator::{OPERATOR_DELAY_SLOTS, accept_suspect_hosts};
 use super::publisher::{Publisher, PublisherFault};
 use super::report::RunReport;
 use super::scenario::{Attack, Fault, HostSet, LinkQuality, Role, Scenario};
+use super::wallets;
 
 const TICKS_PER_SLOT: u32 = 24;
 /// Epochs after the last fault within which everything must work again.
@@ -281,6 +282,7 @@ impl<'a> Simulation<'a> {
                 publisher.check_publication(false, &self.world)?;
             }
         }
+        wallets::handle_tick(slot, tick, &mut self.hosts, &mut self.world)?;
         if let Some(adversary) = &mut self.adversary {
             adversary.handle_tick(slot, tick, &mut self.hosts, &mut self.world)?;
         }
@@ -344,12 +346,10 @@ impl<'a> Simulation<'a> {
                 get_start_slot(epoch) >= self.recovery_slot,
                 "host {index} has finalized only epoch {epoch}"
             );
-            // A validator that the inactivity leak has ejected is in no committee from its exit on.
+            // A validator is in no committee before its activation, or from its exit on.
             let state = node.get_chain().get_head_state().clone();
             let is_active = |index: &&u32| {
-                state
-                    .get_validator((**index).into())
-                    .is_some_and(|it| it.exit_epoch.is_none_or(|epoch| epoch > state.get_epoch()))
+                state.get_validator((**index).into()).is_some_and(|it| it.status.is_active())
             };
             for validator in host.get_validators(scenario).iter().filter(is_active) {
                 ensure!(
@@ -366,6 +366,7 @@ impl<'a> Simulation<'a> {
     }
 
     fn check_final_chain(&mut self) -> Result<()> {
+        wallets::check_blocks(self.recovery_slot, &mut self.world)?;
         let World { fixture, scenario, network, checker } = &mut self.world;
         let (ledger, signatures) = (&checker.ledger, &checker.signatures);
         let state = &ledger.get_block(checker.finality.get_highest().root)?.state;

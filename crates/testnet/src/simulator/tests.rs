@@ -298,6 +298,19 @@ fn heads_agree_whatever_a_builder_does_with_its_seals() {
 }
 
 #[test]
+fn supply_and_promises_hold_across_the_upgrade_to_version_2() {
+    let names =
+        "upgrades upgrades_in_skipped_slots operations orphaned_operations paid_bids power_losses";
+    check_seeds(Family::Upgrade, [3, 8, 9], names);
+}
+
+#[test]
+fn supply_and_promises_hold_while_validators_join_and_leave() {
+    let names = "upgrades registered_validators activations exits withdrawals checkpoint_downloads";
+    check_seeds(Family::Staking, [6, 9, 10], names);
+}
+
+#[test]
 fn run_has_a_thread_whose_name_a_panic_prints() {
     let read_name = || Ok(std::thread::current().name().map(str::to_owned));
     let name = super::run_in_named_thread("--seed 7".into(), read_name).expect("no panic");

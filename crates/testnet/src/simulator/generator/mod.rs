@@ -21,6 +21,24 @@ use crate::hostile::history::Behaviour;
 /// In the last of this many epochs of the long fixture, the finalized checkpoint starts a period.
 const PERIOD_BOUNDARY_JOIN_EPOCHS: u64 = 5;
 pub const HOUR_MS: i64 = 3_600_000;
+/// The families whose faults the seeds of `Family::Upgrade` and `Family::Staking` cycle through.
+const LEDGER_FAULTS: [Family; 12] = {
+    use Family::*;
+    [
+        Baseline,
+        Links,
+        Partition,
+        LongPartition,
+        Clock,
+        Crash,
+        Rollback,
+        Damage,
+        Outage,
+        Join,
+        Byzantine,
+        Mixed,
+    ]
+};
 
 const fn convert_slots(slot_count: Slot) -> Duration {
     SLOT_DURATION.saturating_mul(slot_count as u32)
@@ -34,14 +52,20 @@ struct Generator {
 }
 
 pub fn generate_scenario(family: Family, seed: u64) -> Scenario {
-    let mut generator = Generator::new(family, seed);
+    let fixture = match family {
+        Family::Upgrade => Some(FixtureKind::Upgrading),
+        Family::Staking => Some(FixtureKind::Staking),
+        _ => None,
+    };
+    let family = fixture.map_or(family, |_| LEDGER_FAULTS[seed as usize % LEDGER_FAULTS.len()]);
+    let mut generator = Generator::new(family, fixture, seed);
     generator.add_faults(family);
     generator.scenario.faults.sort_by_key(|(time, _)| *time);
     generator.scenario
 }
 
 impl Generator {
-    fn new(family: Family, seed: u64) -> Self {
+    fn new(family: Family, ledger_fixture: Option<FixtureKind>, seed: u64) -> Self {
         let mut random = Random::seed_from_u64(seed ^ (family as u64) << 56);
         if family.has_uneven_hosts() {
             return Self::with_uneven_hosts(family, random);
@@ -58,7 +82,9 @@ impl Generator {
             }
             _ => FixtureKind::Short,
         };
-        let Fixture { first_slot, validator_count, .. } = *Fixture::get_shared(fixture);
+        let fixture = ledger_fixture.unwrap_or(fixture);
+        let Fixture { first_slot, hosted_count: validator_count, .. } =
+            *Fixture::get_shared(fixture);
         let is_sparse = matches!(family, Family::Partition | Family::Links | Family::HostileSeals)
             && random.random_ratio(1, 6);
         let validator_host_count = match family {
@@ -72,6 +98,8 @@ impl Generator {
             Family::Mixed if random.random() => random.random_range(4..validator_count / 4),
             _ => 0,
         };
+        // Honest validators that are pending or exit must not raise the Byzantine share to a third.
+        let byzantine_count = ledger_fixture.map_or(byzantine_count, |_| byzantine_count * 3 / 4);
         let mut validators: Vec<ValidatorIndex> = (0..validator_count as ValidatorIndex).collect();
         validators.shuffle(&mut random);
         let offline =
@@ -95,6 +123,8 @@ impl Generator {
             Family::Stall => 352,
             _ => random.random_range(1..=2),
         };
+        // The upgrade is one epoch after the start.
+        let fault_epoch_count = fault_epoch_count.max(ledger_fixture.map_or(0, |_| 2));
         let scenario = Scenario {
             fixture,
             roles,
@@ -161,7 +191,7 @@ impl Generator {
                 self.add_hostile_builder();
             }
             Family::Mixed => self.add_mixed_faults(),
-            Family::Baseline => {}
+            Family::Baseline | Family::Upgrade | Family::Staking => {}
             Family::Publishing => self.add_publishers(),
             Family::HostileSeals => self.add_interval(
                 whole_run,
