@@ -26,6 +26,8 @@ pub struct BeaconState {
     pub(crate) ledger: Option<Box<Ledger>>,
     /// Derived from `effective_balances`, and replaced whenever they change.
     pub(crate) stake_index: Arc<OnceLock<StakeIndex>>,
+    /// False if no slashed validator has weight, which saves a memory access for each vote.
+    pub(crate) has_slashed_weight: bool,
 }
 
 pub(crate) fn compute_summaries_root(summaries: &[PeriodSummary]) -> Root {
@@ -41,7 +43,14 @@ impl BeaconState {
         registry: Arc<Registry>,
     ) -> Self {
         let summaries = Hashed::new(summaries);
-        Self { fields, columns, summaries, registry, ledger: None, stake_index: Arc::default() }
+        let (ledger, stake_index, has_slashed_weight) = Default::default();
+        Self { fields, columns, summaries, registry, ledger, stake_index, has_slashed_weight }
+    }
+
+    /// Call it once the columns are known to be consistent, and after weights have changed.
+    pub(crate) fn update_slashed_weight(&mut self) {
+        let has_weight = self.iter_slashed_indices().any(|index| self.get_increments(index) > 0);
+        self.has_slashed_weight = has_weight;
     }
 
     pub fn get_slot(&self) -> Slot {

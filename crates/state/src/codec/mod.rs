@@ -81,10 +81,11 @@ impl StateHead {
             let account_keys = Hashed::new(lists.account_keys);
             Box::new(Ledger { fields, account_keys, columns: LedgerColumns::from_trees(trees) })
         });
-        match state.is_consistent() {
-            true => Ok(state),
-            false => Err(EncodingError::Malformed("state: inconsistent lengths or indices")),
+        if !state.is_consistent() {
+            return Err(EncodingError::Malformed("state: inconsistent lengths or indices"));
         }
+        state.update_slashed_weight();
+        Ok(state)
     }
 }
 

@@ -168,11 +168,9 @@ impl BeaconState {
     }
 
     fn sum_unslashed_weights(&self, members: &[ValidatorIndex], position_words: &[u64]) -> u64 {
-        // Slashing initiates an exit, so an empty queue saves a memory access per member.
-        let may_be_slashed = self.columns.exit_indices.len() > 0;
         iter_set_bits(bytemuck::cast_slice(position_words))
             .map(|position| members[position] as usize)
-            .filter(|index| !(may_be_slashed && self.is_slashed(*index)))
+            .filter(|index| !(self.has_slashed_weight && self.is_slashed(*index)))
             .map(|index| u64::from(self.columns.effective_balances.get(index)))
             .sum()
     }

@@ -37,6 +37,7 @@ impl BeaconState {
         };
         if has_weight_change {
             self.stake_index = Arc::default();
+            self.update_slashed_weight();
             let total_weight = self.compute_total_weight();
             self.ledger.iter_mut().for_each(|it| it.fields.active_increments = total_weight);
             self.recount_current_flag_weights()?;

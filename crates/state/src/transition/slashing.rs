@@ -129,6 +129,7 @@ impl BeaconState {
         }
         self.initiate_exit(index);
         self.add_validator_flags(index, SLASHED);
+        self.has_slashed_weight = true;
         let increments = self.get_slashable_increments(index);
         self.record_slashing(index, increments);
         let stake = increments * GWEI_PER_INCREMENT;
