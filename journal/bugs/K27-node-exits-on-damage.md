@@ -1,6 +1,6 @@
 # K27: a running node exits on damage that its next start repairs
 
-The project's own documents listed three cases. Two are fixed, and the third for damage in one place. No script on processes exists for the first two.
+The project's own documents listed three cases. All are fixed. No script on processes exists for the first two.
 
 **The finalized state cannot be rebuilt.** A start downloads it again, and that code belongs to the driver. But a running node has the state in memory, so the repair now stores it
 as a join would. It still exits if the damage is found while a later checkpoint is stored and not yet reported, since the state in memory is then too old.
@@ -19,8 +19,11 @@ Tests: `lookup_continues_after_damage_to_a_run`, `start_and_merge_continue_after
 
 Cost: runs take twice the space and twice the writes.
 
-## Open: both copies of a page
+## Both copies of a page
 
-The node still exits if a page and its mirror are both lost, as in a file that is cut below half of its length. Its next start rebuilds the table. Executing the binary again would lose the connections as a supervisor's restart does, and hide a failing disk from it.
+No lookup can return an entry whose two copies are gone, so the old test, which required that, could not pass. A failed lookup now finds nothing and marks the table as damaged. Until it is rebuilt, the store finalizes and removes nothing,
+the node sends nothing that can rest on a lookup, and the API answers 503. The repair opens the directory a second time, as a start would, and moves that table into the store that the API and the archiver hold.
 
-Expected to fail: `lookup_continues_after_the_truncation_of_a_run`.
+Making other threads wait for the rebuild was rejected: the repair waits for disk jobs that look up, and the simulator has one thread. Executing the binary again would lose the connections.
+
+Tests: `node_continues_after_the_loss_of_both_copies_of_its_index_pages`, `lookup_in_a_truncated_run_marks_the_table_as_damaged`.

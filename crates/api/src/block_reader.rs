@@ -172,7 +172,8 @@ impl<'a> BlockReader<'a> {
     /// Returns the SSZ length of the result of `read_envelope`, without reading the envelope.
     pub fn read_envelope_length(&self, location: BlockLocation) -> ApiResult<usize> {
         let read_archived = HistoryReader::get_payload_length;
-        Ok(self.read_payload(location, ChainStore::read_payload_length, read_archived)?.0)
+        let get_stored = |store: &ChainStore, root| Ok(store.get_payload_length(root));
+        Ok(self.read_payload(location, get_stored, read_archived)?.0)
     }
 
     fn read_payload<T>(

@@ -115,12 +115,8 @@ pub(crate) async fn stream_envelope(
     let buffer_charge = charge_buffers(account, format, length).await?;
     let (encoder, file_permit) = Arc::clone(&server).run_long_read_task(open_envelope).await?;
     account.renew_deadline();
-    let resident_charge = match encoder.reader.get_resident_bytes() {
-        0 => None,
-        byte_count => Some(account.charge_output(byte_count).await?),
-    };
     drop(start_permit);
-    let guard = Arc::new((buffer_charge, resident_charge, file_permit));
+    let guard = Arc::new((buffer_charge, file_permit));
 
     let mut response =
         Encoded { bytes: Bytes::new(), format, version: Some(BLOCK_VERSION) }.into_response();

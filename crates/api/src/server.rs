@@ -4,6 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
 use arc_swap::ArcSwap;
+use axum::extract::{Request, State};
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::{IntoResponse, Response};
 use cassowary_network::Network;
 use cassowary_protocol::ChainSnapshot;
 use cassowary_protocol::history::RootRequest;
@@ -108,11 +111,29 @@ pub async fn serve(listener: TcpListener, context: ApiContext) {
         large_read_tasks: TaskQueue::new("large read tasks", MAX_LARGE_READ_TASK_COUNT),
         submission_tasks: TaskQueue::new("submission tasks", MAX_BLOCKING_TASK_COUNT),
     });
-    let router = allow_origins(build_router(Arc::clone(&server)), context.allowed_origins);
+    let table_check = from_fn_with_state(Arc::clone(&server), refuse_damaged_lookups);
+    let router = build_router(Arc::clone(&server)).layer(table_check);
+    let router = allow_origins(router, context.allowed_origins);
     tokio::join!(
         accept_connections(listener, router, max_connection_count, Arc::clone(&server.memory)),
         server.publish_events(context.events),
     );
+}
+
+/// Replaces an answer that can rest on a failed lookup in the chain store's table, until that is rebuilt.
+async fn refuse_damaged_lookups(
+    State(server): State<Arc<Server>>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let path = request.uri().path();
+    let is_diagnostic = ["/", "/metrics", "/cassowary/v1/status"].contains(&path)
+        || ["/assets/", "/eth/v1/node/"].iter().any(|prefix| path.starts_with(prefix));
+    let rebuild_count = server.chain_store.check_table().ok();
+    let response = next.run(request).await;
+    let is_valid =
+        rebuild_count.is_some() && server.chain_store.check_table().ok() == rebuild_count;
+    if is_valid || is_diagnostic { response } else { ApiError::Syncing.into_response() }
 }
 
 /// Returns how many connections may be open. The rest of the process keeps

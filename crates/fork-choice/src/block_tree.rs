@@ -262,10 +262,11 @@ impl BlockTree {
         index
     }
 
-    pub fn set_payload_stored(&mut self, index: BlockIndex) {
-        let had_payload = std::mem::replace(&mut self.blocks[index as usize].has_payload, true);
+    pub fn set_payload_stored(&mut self, index: BlockIndex, is_stored: bool) {
+        let had_payload =
+            std::mem::replace(&mut self.blocks[index as usize].has_payload, is_stored);
         self.digest.remove(compute_block_hash(self.get_root(index), had_payload));
-        self.digest.insert(compute_block_hash(self.get_root(index), true));
+        self.digest.insert(compute_block_hash(self.get_root(index), is_stored));
         self.refresh_viability(index);
     }
 

@@ -151,13 +151,27 @@ impl ForkChoice {
         self.revision += 1;
         self.folds.record_named_root(root);
         if let Some(index) = self.tree.get_index(root) {
-            self.tree.set_payload_stored(index);
+            self.tree.set_payload_stored(index, true);
             self.votes.resolve_waiting(root, &self.tree);
             self.votes.spill_excess_epochs();
             self.connect_descendants(root);
         } else {
             self.early_payloads.get_or_insert(root).is_stored = true;
             self.bound_unknown_payloads(root);
+        }
+    }
+
+    /// Undoes `add_payload` for the live block `root`, unless a live child builds on that payload. Call it only
+    /// directly after [`Self::read_summary`], because it leaves the votes for the payload where they are.
+    pub fn forget_payload(&mut self, root: Root) {
+        let is_full_child = |(block, _): (Block, bool)| {
+            (block.parent_root, block.parent_payload) == (root, PayloadStatus::Full)
+        };
+        if let Some(index) = self.tree.get_index(root)
+            && !self.tree.iter_blocks().any(is_full_child)
+        {
+            self.revision += 1;
+            self.tree.set_payload_stored(index, false);
         }
     }
 

@@ -74,6 +74,12 @@ impl Fixture {
         let history_anchor = Arc::new(HistoryAnchor::new(chain.get_finalized_anchor(), &config));
         let mut history =
             HistoryStore::open(history_disk.clone(), config.genesis_block_root, KEEP_ALL).unwrap();
+        // The chain store keeps copies of its own, so that each directory can be damaged alone.
+        let mut batch = history.get_payload_store().begin_batch();
+        for built in &blocks {
+            batch.put(built.header.slot, built.root, &built.envelope.encode()).unwrap();
+        }
+        batch.commit().unwrap();
         history.archive(history_anchor.clone(), &chain_store).unwrap();
         let (snapshot, reader) = (chain.get_snapshot(), history.get_reader());
         assert!(reader.get_coverage().is_complete() && history_anchor.get_slot() > 8192);

@@ -250,7 +250,7 @@ impl Driver for HeadChannels {
             }
             self.event_sender.send_event(NodeEvent::Chain(event.into()), time);
         }
-        let durable_number = node.get_chain().get_store().get_durable_number();
+        let durable_number = node.get_chain().get_store().get_durable_payload_number();
         let replies = &mut self.payload_replies;
         for (_, reply) in replies.extract_if(.., |it| it.0 <= durable_number || it.1.is_closed()) {
             _ = reply.send(Ok(()));

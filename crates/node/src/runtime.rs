@@ -12,6 +12,7 @@ use cassowary_api::{
 };
 use cassowary_network::limits::MAX_PEER_COUNT_FACTOR;
 use cassowary_network::{Channel, Network, NetworkOptions, PeerAddress};
+use cassowary_protocol::chain::recover_finality;
 use cassowary_protocol::{Node, StartOptions};
 use cassowary_storage::{
     CHAIN_DIRECTORY, ChainStore, HISTORY_DIRECTORY, HistoryOptions, HistoryReader, HistoryStore,
@@ -48,8 +49,9 @@ fn open_stores(
         PayloadRetention::apply(&*history_disk, genesis_root, options.payload_retention)?;
     let history_options =
         HistoryOptions { history_slots: options.history_slots, payload_retention };
-    let chain = ChainStore::open(chain_disk, &options.config)?;
     let mut history = HistoryStore::open(history_disk.clone(), genesis_root, history_options)?;
+    let payloads = history.get_payload_store().clone();
+    let chain = ChainStore::open_with_payloads(chain_disk, &options.config, payloads)?;
     if let Some(checkpoint) = options.checkpoint {
         history.expect_checkpoint(checkpoint);
     }
@@ -221,9 +223,10 @@ pub async fn run_node(options: NodeOptions, environment: Environment) -> Result<
     let keys_disk = environment.open_disk(&options.keys_directory).map_err(KeysError::from)?;
     let keys = KeyStore::open_locked_directory(keys_disk, &options.keys_directory, &config)?;
     adopt_schedule(&options, &stores.chain, keys.get_finality_floor())?;
-    stores.chain = stores.chain.recover_floor(keys.get_finality_floor())?;
-    stores.chain = stores.chain.recover_archived_finality(&stores.history.get_reader())?;
-    let (chain_store, history_reader) = (stores.chain.clone(), stores.history.get_reader());
+    let history_reader = stores.history.get_reader();
+    stores.chain =
+        recover_finality(&config, stores.chain, keys.get_finality_floor(), &history_reader)?;
+    let chain_store = stores.chain.clone();
     // No earlier process is running once the directories are locked.
     let start_time = Instant::now();
     let address = options.api_address;

@@ -52,7 +52,7 @@ impl Driver for Recorder {
 
     fn start_disk_job(&mut self, job: DiskJob) {
         self.jobs.push(job);
-        assert!(self.jobs.len() <= 10);
+        assert!(self.jobs.len() <= 11);
     }
 
     fn report_head(&mut self, _: &Node, _: Vec<ChainEvent>) -> Result<(), ProtocolError> {
@@ -205,14 +205,14 @@ fn a_signature_waits_for_its_record_and_not_for_a_payload() {
     assert_eq!(published, [Topic::Block, Topic::Payload, Topic::SyncVote]);
 
     // The others write the block and the signing record.
-    let payload_job = harness.recorder.jobs.remove(1);
+    let payload_jobs = Vec::from_iter(harness.recorder.jobs.drain(1..3));
     assert_eq!(harness.recorder.jobs.len(), 2);
     harness.run_jobs().unwrap();
     assert!(matches!(harness.recorder.published[0], Topic::SubnetVote(_)));
     assert!(!harness.recorder.published.contains(&Topic::PtcVote));
 
     // The payload arrived before the deadline, so the PTC votes present.
-    payload_job.run();
+    payload_jobs.iter().for_each(DiskJob::run);
     harness.run_steps().unwrap();
     assert!(harness.recorder.published.contains(&Topic::PtcVote));
     assert_eq!(harness.check_snapshot().head.payload_status, PayloadStatus::Full);
@@ -321,6 +321,40 @@ fn no_step_uses_a_disk_during_a_long_stall_and_the_return_of_finality() {
 }
 
 #[test]
+fn node_continues_after_the_loss_of_both_copies_of_its_index_pages() {
+    let mut harness = Harness::new(0);
+    let options = BlockOptions { participation: 0.0, payload_bytes: 100, ..Default::default() };
+    let mut old_block = None;
+    for slot in 1..=7000 {
+        let built = harness.receive_block(&options);
+        harness.receive_gossip(Topic::Payload, &built.envelope);
+        harness.now = harness.config.get_slot_time(slot, 11);
+        (0..2).for_each(|_| harness.run_jobs().unwrap());
+        old_block = old_block.or((slot == 100).then_some(built));
+    }
+    let (old_block, expected) = (old_block.unwrap(), harness.check_snapshot().head);
+    for name in
+        harness.chain_disk.list_files().unwrap().iter().filter(|it| it.starts_with("index-"))
+    {
+        harness.chain_disk.open_file(name).unwrap().set_length(200).unwrap();
+    }
+    // The API's handle outlasts the repair.
+    let store = harness.node.get_chain().get_store().clone();
+    let rebuild_count = store.check_table().unwrap();
+    assert!(store.get_unfinalized_roots().len() < 7000 && store.check_table().is_err());
+    let names = harness.chain_disk.list_files().unwrap();
+    store.reclaim_space().unwrap();
+    assert_eq!(harness.chain_disk.list_files().unwrap(), names);
+
+    let error = harness.run_steps().unwrap_err();
+    let node = harness.node.repair(error, harness.now).unwrap();
+    assert_eq!(node.get_chain().get_head().root, expected.root);
+    assert_eq!(store.check_table().unwrap(), rebuild_count + 1);
+    assert_eq!(store.read_block(old_block.root).unwrap(), Some(old_block.block));
+    assert!(store.has_payload(old_block.root));
+}
+
+#[test]
 fn a_job_reads_the_payload_that_a_peer_requests() {
     let mut harness = Harness::new(0);
     let built = harness.receive_block(&BlockOptions::default());
@@ -336,12 +370,14 @@ fn a_job_reads_the_payload_that_a_peer_requests() {
 fn finality_of_a_damaged_block_is_not_reported_although_the_block_is_in_memory() {
     let mut harness = Harness::new(0);
     let options = BlockOptions { parent_status: PayloadStatus::Empty, ..Default::default() };
-    let log = harness.chain_disk.open_file("log-000000000001").unwrap();
+    let logs = ["a", "b"]
+        .map(|it| harness.chain_disk.open_file(&format!("log-000000000001-{it}")).unwrap());
     let error = (1..6 * SLOTS_PER_EPOCH).find_map(|slot| {
         harness.receive_block(&options);
         let result = harness.run_jobs();
         if slot % SLOTS_PER_EPOCH == 0 && result.is_ok() {
-            log.write_at(log.get_length().unwrap() - 7, b"damaged").unwrap();
+            logs.iter()
+                .for_each(|log| log.write_at(log.get_length().unwrap() - 7, b"damaged").unwrap());
         }
         result.err()
     });
@@ -394,8 +430,8 @@ fn a_full_head_ends_within_a_slot_of_damage_to_its_payload_that_no_client_reads(
     (0..2).for_each(|_| harness.run_jobs().unwrap());
     assert_eq!(harness.check_snapshot().head.payload_status, PayloadStatus::Full);
 
-    let log = harness.chain_disk.open_file("log-000000000001").unwrap();
-    log.write_at(log.get_length().unwrap() - 7, b"damaged").unwrap();
+    let payloads = harness.chain_disk.open_file("payloads-0000000000.data").unwrap();
+    payloads.write_at(payloads.get_length().unwrap() - 7, b"damaged").unwrap();
     harness.now = harness.config.get_slot_time(1, 11);
     harness.run_steps().unwrap();
     let error = harness.run_jobs().expect_err("the damaged payload is still reported");

@@ -85,8 +85,10 @@ impl<Key: Encode + Decode> FrameHeader<Key> {
     }
 
     fn decode_fields(bytes: &[u8]) -> Option<Self> {
-        let (key, body_length, body_checksum) = Decode::from_ssz_bytes(bytes).ok()?;
-        Some(Self { key, body_length, body_checksum })
+        let (bytes, body_checksum) = bytes.split_last_chunk()?;
+        let (key, body_length) = bytes.split_last_chunk()?;
+        let [body_length, body_checksum] = [*body_length, *body_checksum].map(u32::from_le_bytes);
+        Some(Self { key: Key::from_ssz_bytes(key).ok()?, body_length, body_checksum })
     }
 
     pub fn encode(&self) -> Vec<u8> {

@@ -12,7 +12,7 @@ mod snapshots;
 
 pub use chain::{
     BlockKey, CHAIN_BLOCK_COLUMNS, CHAIN_FORMAT_VERSION, ChainStore, ChainSummary, Column,
-    DroppedRecord, InitializeError, SUMMARY_FORMAT_VERSION, Table,
+    DetachedRecord, InitializeError, RecordVerifier, SUMMARY_FORMAT_VERSION, Table,
 };
 #[cfg(feature = "testing")]
 pub use disk::MemoryDisk;

@@ -3,8 +3,6 @@
 use std::io;
 use std::ops::Range;
 
-use bytes::Bytes;
-
 use crate::StorageError;
 
 /// The length of each piece of a [`PayloadReader`] except the last.
@@ -17,7 +15,6 @@ type ReadPiece = dyn Fn(Range<usize>) -> io::Result<Option<Vec<u8>>> + Send + Sy
 /// outlasts pruning.
 pub struct PayloadReader {
     length: usize,
-    resident_bytes: usize,
     read_piece: Box<ReadPiece>,
 }
 
@@ -25,22 +22,12 @@ fn get_piece_range(start: usize, length: usize) -> Range<usize> {
     start..length.min(start + PAYLOAD_PIECE_BYTES)
 }
 
-pub(crate) fn iter_piece_ranges(length: usize) -> impl Iterator<Item = Range<usize>> {
-    (0..length).step_by(PAYLOAD_PIECE_BYTES).map(move |start| get_piece_range(start, length))
-}
-
 impl PayloadReader {
     pub(crate) fn new(
         length: usize,
         read_piece: impl Fn(Range<usize>) -> io::Result<Option<Vec<u8>>> + Send + Sync + 'static,
     ) -> Self {
-        Self { length, resident_bytes: 0, read_piece: Box::new(read_piece) }
-    }
-
-    pub(crate) fn from_memory(bytes: Bytes) -> Self {
-        let resident_bytes = bytes.len();
-        let read_piece = move |range| Ok(Some(bytes.slice(range).to_vec()));
-        Self { resident_bytes, ..Self::new(resident_bytes, read_piece) }
+        Self { length, read_piece: Box::new(read_piece) }
     }
 
     pub fn get_length(&self) -> usize {
@@ -49,11 +36,6 @@ impl PayloadReader {
 
     pub fn get_piece_count(&self) -> usize {
         self.length.div_ceil(PAYLOAD_PIECE_BYTES)
-    }
-
-    /// Returns the bytes that the reader keeps in memory: all of an envelope that was not written yet.
-    pub fn get_resident_bytes(&self) -> usize {
-        self.resident_bytes
     }
 
     /// Returns the piece `index`, after checking it again. `index` must be below `get_piece_count`.

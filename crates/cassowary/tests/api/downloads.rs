@@ -107,11 +107,9 @@ async fn damage_ends_a_download_and_gives_503_to_the_next() {
         let (mut node, mut builder, _) = start_node(&[MAX_PAYLOAD_BYTES]).await;
         if is_finalized {
             move_to_history(&mut node, &mut builder);
-            // The chain store may still have its copy.
-            damage_payload(&node.chain_disk);
         }
         let download = start_download(&node, 1, JSON).await;
-        damage_payload(if is_finalized { &node.history_disk } else { &node.chain_disk });
+        damage_payload(&node.history_disk);
         assert!(download.bytes().await.is_err(), "is_finalized is {is_finalized}");
         assert_not_yet_verified(&node, &format!("{ROUTE}/1")).await;
     }

@@ -74,9 +74,12 @@ struct RunningServer {
 impl TestNode {
     pub async fn start(config: &NetworkConfig, anchor: &Anchor, is_synced: bool) -> Self {
         let chain_disk = Arc::new(MemoryDisk::default());
-        let store = ChainStore::open(chain_disk.clone(), config).unwrap();
-        store.initialize(anchor).unwrap();
         let (disk, genesis_root) = (Arc::new(MemoryDisk::default()), config.genesis_block_root);
+        let history =
+            HistoryStore::open(disk.clone(), genesis_root, HistoryOptions::default()).unwrap();
+        let payloads = history.get_payload_store().clone();
+        let store = ChainStore::open_with_payloads(chain_disk.clone(), config, payloads).unwrap();
+        store.initialize(anchor).unwrap();
         let options = NetworkOptions::new([1; 32], genesis_root, config.get_slot_duration());
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let mut node = Self {
@@ -90,7 +93,7 @@ impl TestNode {
             bids: Vec::new(),
             operations: Operations::default(),
             is_synced,
-            history: HistoryStore::open(disk, genesis_root, HistoryOptions::default()).unwrap(),
+            history,
             status: Arc::default(),
             network: Network::start(options).unwrap(),
             server: None,

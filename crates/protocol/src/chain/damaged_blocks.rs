@@ -1,5 +1,5 @@
-//! Held blocks whose record a client's or a peer's read has found damaged. They stay in the chain, and
-//! sync fetches them again, since a repair would drop descendants that no peer may hold.
+//! Held blocks whose two copies a client's or a peer's read has found damaged. They stay in the chain while
+//! sync fetches them again, so that the node keeps following their descendants.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

@@ -21,7 +21,7 @@ pub enum SyncMode {
     Background { floor_epoch: Epoch },
 }
 
-/// By block: the payload's record number in the store, and its bid.
+/// By block: the payload's number in the store, and its bid.
 pub(super) type UnsyncedPayloads = BTreeMap<Root, (u64, ExecutionPayloadBid)>;
 
 impl Chain {
@@ -41,7 +41,7 @@ impl Chain {
         self.unsynced_payloads.contains_key(&root)
     }
 
-    /// Returns the `ChainStore::get_durable_number` at which every imported payload is stored.
+    /// Returns the `ChainStore::get_durable_payload_number` at which every imported payload is stored.
     pub fn get_last_payload_number(&self) -> u64 {
         self.unsynced_payloads.values().map(|(number, _)| *number).max().unwrap_or(0)
     }
@@ -72,6 +72,7 @@ impl Chain {
         }
         let durable_number = self.store.get_durable_number();
         self.unsynced_sources.retain(|(_, number)| *number > durable_number);
+        let durable_number = self.store.get_durable_payload_number();
         let mut payloads =
             Vec::from_iter(self.unsynced_payloads.extract_if(.., |_, it| it.0 <= durable_number));
         payloads.sort_unstable_by_key(|(_, (number, _))| *number);

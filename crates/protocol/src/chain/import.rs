@@ -202,6 +202,9 @@ impl Chain {
         };
         let state = Arc::new(state);
         self.store_block(block, &state)?;
+        if let Some(number) = self.store.begin_stored_payload(slot, root)? {
+            self.unsynced_payloads.insert(root, (number, *block.message.get_bid()));
+        }
         // `precompute` stores the states of the live chain; sync outruns it.
         let is_syncing = slot + SLOTS_PER_EPOCH < current_slot;
         if is_syncing && self.is_stored_state_due(parent_root, slot) {

@@ -114,7 +114,8 @@ impl Chain {
         Ok(bid)
     }
 
-    /// Returns `Imported` if the builder of a held block has signed `seal`.
+    /// Returns `Imported` if the builder of a held block has signed `seal`. A sync of that block then begins, so
+    /// that the payload waits only for its own fsync.
     pub fn verify_seal(&self, seal: &SignedPayloadSeal) -> ImportOutcome {
         let found = self.find_bid_and_signer(seal.message.beacon_block_root, seal.message.slot);
         let result = found.and_then(|(bid, signer)| {
@@ -126,6 +127,9 @@ impl Chain {
             seal.verify(&bid, signer, &self.config)
                 .map_err(|error| ImportOutcome::Invalid(error.into()))
         });
+        if result.is_ok() && !self.store.has_payload(seal.message.beacon_block_root) {
+            self.store.begin_sync(self.store.get_last_number());
+        }
         result.err().unwrap_or(ImportOutcome::Imported)
     }
 

@@ -20,7 +20,7 @@ use super::{Chain, ChainSnapshot, LookupError, OpenError};
 impl Chain {
     /// Restores the finalized anchor and every unfinalized branch from an initialized `store`.
     /// The stored blocks can advance finality, so read it from the returned chain. A block that is
-    /// unreadable or does not replay is dropped with its descendants, and sync fetches them again.
+    /// unreadable or does not replay is dropped, and its descendants are detached until sync has fetched it.
     pub fn open(config: NetworkConfig, store: ChainStore) -> Result<Self, OpenError> {
         let (chain, replayed_count) = Self::restore(config, store)?;
         let block_count = chain.tree.get_block_count();
@@ -57,10 +57,12 @@ impl Chain {
             let run_ends = chain.find_run_ends(later_blocks.as_deref());
             let mut replayed_count = 0;
             for (_, root) in keys.chain(all_blocks.into_iter().flatten()) {
-                match chain.restore_block(root, run_ends.get(&root).copied()) {
+                let result = chain.restore_block(root, run_ends.get(&root).copied());
+                store.check_table()?;
+                match result {
                     // The failure may have left the block half inserted, so `chain` is discarded.
                     Err(StorageError::Damaged(cause)) => {
-                        tracing::warn!(%root, cause, "dropping a stored block and its descendants");
+                        tracing::warn!(%root, cause, "dropping a stored block; its descendants wait for it");
                         store.withdraw_block(root);
                         continue 'attempts;
                     }

@@ -3,7 +3,7 @@
 
 use cassowary_storage::StorageError;
 use cassowary_types::constants::SLOTS_PER_EPOCH;
-use cassowary_types::{Checkpoint, Encode, Root};
+use cassowary_types::{Checkpoint, Encode, Root, Slot};
 
 use super::connection::convert_included_votes;
 use super::limits::{LONG_CHAIN_BLOCK_COUNT, SUMMARY_INTERVAL_BLOCKS};
@@ -60,16 +60,17 @@ impl Chain {
         record: SummaryRecord,
         later_payloads: &[Root],
     ) -> Result<(), LookupError> {
-        for root in self.fork_choice.read_summary(&record.fork_choice)? {
+        let including_roots = self.fork_choice.read_summary(&record.fork_choice)?;
+        let first_slot = self.fork_choice.get_view_slot().saturating_sub(CHECKED_SLOTS);
+        self.forget_damaged_payloads(first_slot)?;
+        for root in including_roots {
             let block = self.store.read_required_record(root)?.block;
             let held_block = self.tree.get(root).ok_or(LookupError::UnknownBlock(root))?;
             self.fork_choice
                 .add_included_votes(root, &convert_included_votes(&held_block, &block))?;
         }
-        let first_slot = self.fork_choice.get_view_slot().saturating_sub(CHECKED_SLOTS);
         for root in Vec::from_iter(self.fork_choice.iter_live_blocks(first_slot).map(|it| it.root))
         {
-            self.store.read_payload_bytes(root)?;
             for child_root in self.store.get_unfinalized_children(root) {
                 let child = self.store.read_required_record(child_root)?.block;
                 let ptc_votes = child.message.body.payload_attestations.iter();
@@ -79,5 +80,22 @@ impl Chain {
         self.highest_finalized = record.highest_finalized;
         self.summary_extent = (self.get_finalized(), self.tree.get_block_count());
         Ok(later_payloads.iter().try_for_each(|root| self.hold_payload(*root))?)
+    }
+
+    /// Reads the payloads from `first_slot` on, and makes the summary's fork choice forget each payload that the
+    /// store has lost. One that a child builds on stays counted, as in a running node, while sync fetches it again.
+    fn forget_damaged_payloads(&mut self, first_slot: Slot) -> Result<(), StorageError> {
+        let blocks = self.fork_choice.iter_live_blocks(self.fork_choice.get_horizon_slot());
+        for (slot, root) in Vec::from_iter(blocks.map(|it| (it.slot, it.root))) {
+            match (slot >= first_slot).then(|| self.store.open_payload(root)) {
+                None | Some(Ok(_) | Err(StorageError::Damaged(_))) => {}
+                Some(Err(error)) => return Err(error),
+            }
+            if self.fork_choice.has_payload(root) && !self.store.has_payload(root) {
+                self.tree.refresh_payload(root);
+                self.fork_choice.forget_payload(root);
+            }
+        }
+        Ok(())
     }
 }

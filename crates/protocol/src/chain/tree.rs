@@ -249,6 +249,7 @@ impl BlockTree {
 
     /// Fails if any read has failed. Whatever was computed since then may lack a block.
     pub fn check_reads(&self) -> Result<(), StorageError> {
+        self.store.check_table()?;
         self.read_failure.get().map_or(Ok(()), |cause| Err(StorageError::Damaged(cause.clone())))
     }
 

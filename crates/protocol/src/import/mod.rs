@@ -1,7 +1,7 @@
 //! The one path by which messages enter the node, whether from gossip, a response, the API or the
 //! node's own validators. A message whose dependency is missing waits and triggers a fetch.
 
-mod dropped;
+mod detached;
 mod forwarding;
 mod pending;
 mod seals;
@@ -366,7 +366,7 @@ impl Importer {
     pub fn has_ready_messages(&self) -> bool {
         self.pending.iter_ready().next().is_some()
             || self.pools.operations.has_ready_operations()
-            || self.chain.get_store().is_dropped_scan_due(self.current_slot)
+            || self.chain.get_store().has_ready_detached_records(self.current_slot)
     }
 
     /// Imports a bounded number of the waiting messages whose block has arrived or whose slot has
@@ -384,7 +384,7 @@ impl Importer {
             }
             self.pending.release_for_block(root);
         }
-        self.import_dropped(context)?;
+        self.import_detached(context)?;
         let (mut allowance, mut needs_batch) = (MAX_READY_MESSAGES_PER_CALL, true);
         while allowance > 0 {
             if needs_batch {

@@ -322,7 +322,7 @@ impl Node {
             [self.unsynced_payload, Some((chain.get_last_payload_number(), self.last_call_time))]
                 .into_iter()
                 .flatten()
-                .find(|(number, _)| *number > chain.get_store().get_durable_number());
+                .find(|(number, _)| *number > chain.get_store().get_durable_payload_number());
         self.pending_finality = chain.get_store().get_pending_finality().map(|(checkpoint, _)| {
             let previous = self.pending_finality.filter(|(epoch, _)| *epoch == checkpoint.epoch);
             previous.unwrap_or((checkpoint.epoch, self.last_call_time))

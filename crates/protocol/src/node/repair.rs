@@ -1,6 +1,7 @@
 //! Recovery from damaged chain data without a new process. See `journal/disk-damage.md`.
 
 use cassowary_storage::StorageError;
+use cassowary_types::p2p::{NetworkCommand, Refusal, Verdict};
 use cassowary_types::{Timestamp, get_epoch};
 
 use super::Node;
@@ -9,6 +10,17 @@ use crate::chain::limits::MAX_REPAIRS_PER_EPOCH;
 use crate::chain::{Chain, ChainEvent, OpenError};
 use crate::import::Importer;
 use crate::votes::Pools;
+
+/// Removes from `command` what can rest on a lookup in a damaged table. Returns whether it is still to be sent.
+fn withhold_command(command: &mut NetworkCommand) -> bool {
+    match command {
+        NetworkCommand::Publish { .. } | NetworkCommand::ReportPeer { .. } => return false,
+        NetworkCommand::ReportVerdict { verdict, .. } => *verdict = Verdict::Ignore,
+        NetworkCommand::Respond { result, .. } => *result = Err(Refusal::Unavailable),
+        _ => {}
+    }
+    true
+}
 
 impl Node {
     /// Continues after `error`, which another method has returned, if it reports damaged data. The
@@ -36,6 +48,13 @@ impl Node {
         }
         // The error may have left both half updated, and new pools let peers redeliver every vote.
         drop(self.importer);
+        if store.check_table().is_err() {
+            self.commands.retain_mut(withhold_command);
+            store.rebuild_table()?;
+            if store.get_finalized() < Some(anchor.checkpoint) {
+                store.initialize(&anchor)?;
+            }
+        }
         let chain = match Chain::open(self.config.clone(), store.clone()) {
             // The stored finalized state is lost, and the one in memory replaces it.
             Err(OpenError::Storage(StorageError::Damaged(_))) => {

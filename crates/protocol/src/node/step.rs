@@ -48,6 +48,7 @@ impl Node {
 
     /// Sends the commands first, so that a block or payload is forwarded before it is imported.
     pub fn flush_outputs<D: Driver>(&mut self, driver: &mut D) -> Result<(), D::Error> {
+        self.get_chain().get_store().check_table().map_err(ProtocolError::from)?;
         let commands = self.take_commands();
         driver.send_commands(self, commands)?;
         self.start_disk_jobs(driver);

@@ -1,9 +1,10 @@
 //! A `Node` against scripted peers. The simulator runs whole networks.
 
 mod catch_up;
-mod dropped_records;
+mod detached_records;
 mod floods;
 mod fork_choice_restart;
+mod migration;
 mod repair;
 mod seals;
 

@@ -6,16 +6,18 @@ use super::*;
 use crate::chain::Chain;
 use crate::chain::limits::MAX_REPAIRS_PER_EPOCH;
 
-pub(super) const LOG_NAME: &str = "log-000000000001";
+pub(super) const LOG_NAMES: [&str; 2] = ["log-000000000001-a", "log-000000000001-b"];
 
 pub(super) fn get_log_length(harness: &Harness) -> u64 {
-    harness.disk.open_file(LOG_NAME).unwrap().get_length().unwrap()
+    harness.disk.open_file(LOG_NAMES[0]).unwrap().get_length().unwrap()
 }
 
+/// Damages both copies.
 pub(super) fn damage_log(harness: &Harness, offset: u64) {
-    let log = harness.disk.open_file(LOG_NAME).unwrap();
-    log.write_at(offset, b"damaged").unwrap();
-    log.sync().unwrap();
+    for log in LOG_NAMES.map(|name| harness.disk.open_file(name).unwrap()) {
+        log.write_at(offset, b"damaged").unwrap();
+        log.sync().unwrap();
+    }
 }
 
 pub(super) fn create_damage_error() -> ProtocolError {
@@ -33,7 +35,8 @@ fn damaged_payload_of_a_full_head_is_fetched_again() {
     harness.send_gossip(Topic::PtcVote, &ptc_vote);
     let expected = harness.node.get_snapshot().unwrap();
     assert_eq!(expected.head.payload_status, PayloadStatus::Full);
-    damage_log(&harness, get_log_length(&harness) - 7);
+    let payloads = harness.disk.open_file("payloads-0000000000.data").unwrap();
+    payloads.write_at(payloads.get_length().unwrap() - 7, b"damaged").unwrap();
     assert!(harness.node.get_chain().get_store().read_payload_bytes(built.root).is_err());
 
     let error = harness.node.update_head().unwrap_err();
@@ -175,7 +178,9 @@ fn damaged_block_that_no_peer_holds_does_not_hide_one_of_another_branch() {
 #[test]
 fn finality_advances_after_damage_to_the_preamble_of_an_open_segment() {
     let mut harness = Harness::start_at(130, 0, 1);
-    harness.disk.open_file(LOG_NAME).unwrap().write_at(0, &[0; 36]).unwrap();
+    LOG_NAMES
+        .iter()
+        .for_each(|it| harness.disk.open_file(it).unwrap().write_at(0, &[0; 36]).unwrap());
     for built in harness.builder.build_blocks(130).unwrap() {
         harness.send_gossip(Topic::Block, &built.block);
         harness.send_gossip(Topic::Payload, &built.envelope);

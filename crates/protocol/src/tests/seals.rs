@@ -196,3 +196,13 @@ fn key_waits_for_a_ciphertext_on_a_slow_downlink() {
         assert_eq!(fixture.has_payload(), is_stored, "after {slot_count} slots");
     }
 }
+
+#[test]
+fn seal_starts_the_sync_of_its_block() {
+    let mut fixture = Fixture::new();
+    assert_eq!(fixture.store.take_jobs().count(), 0);
+    let [seal, ..] = fixture.seal_envelope(1);
+    assert_eq!(fixture.send_message(&seal), Accepted);
+    fixture.store.finish_jobs().unwrap();
+    assert_eq!(fixture.store.get_durable_number(), fixture.store.get_last_number());
+}

@@ -4,7 +4,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use cassowary_state::{Anchor, BeaconState, apply_block};
+use cassowary_state::{Anchor, BeaconState, EncodingError, apply_block};
 use cassowary_types::{Checkpoint, Root, Slot, get_start_slot};
 
 use super::index::Finality;
@@ -15,7 +15,7 @@ use super::table::Column;
 use super::{ChainStore, describe_damage};
 use crate::StorageError;
 
-pub const STATE_PREFIX: &str = "state-";
+const STATE_PREFIX: &str = "state-";
 
 #[derive(Debug, thiserror::Error)]
 pub enum InitializeError {
@@ -32,7 +32,7 @@ pub fn get_state_file_name(root: Root) -> String {
 }
 
 pub fn parse_state_root(name: &str) -> Option<Root> {
-    name.strip_prefix(STATE_PREFIX)?.parse().ok()
+    name.strip_prefix(STATE_PREFIX)?.parse().ok().filter(|root| get_state_file_name(*root) == name)
 }
 
 pub(super) fn write_state_file(
@@ -67,29 +67,16 @@ impl ChainStore {
                 return Err(InitializeError::Conflict { requested, stored });
             }
         }
+        self.0.log_directory.save_secret()?;
         self.store_registry(anchor.state.get_registry())?;
         if !matches!(self.read_block(requested.root), Ok(Some(block)) if block == anchor.block) {
             self.add_block(&anchor.block, &anchor.state)?;
         }
+        self.begin_stored_payload(anchor.block.message.slot, requested.root)?;
         self.add_state(requested.root, &anchor.state)?;
         self.finalize(requested)?;
         self.release_files();
         Ok(self.reclaim_space()?)
-    }
-
-    /// Yields the slot and root of each block in `slots` whose payload is stored. Those on the chain of
-    /// the newest block come first, and then a second time.
-    pub(crate) fn iter_payload_keys(
-        &self,
-        slots: Range<Slot>,
-    ) -> impl Iterator<Item = (Slot, Root)> {
-        let table = self.get_table();
-        let newest_key = table.iter_keys(Column::Leaf, 0..Slot::MAX).next_back();
-        let all_keys = table.iter_keys(Column::Payload, slots.clone());
-        let ancestors = newest_key.into_iter().flat_map(|key| self.0.blocks.iter_ancestors(key.1));
-        ancestors
-            .filter(move |key| slots.contains(&key.0) && table.has_key(Column::Payload, *key))
-            .chain(all_keys)
     }
 
     /// Makes `checkpoint`, a stored descendant of the finalized block, durable together with every
@@ -166,8 +153,12 @@ impl ChainStore {
         let registry = self.load_registry()?;
         let result = self.0.directory.open_required_file(&name).and_then(|file| {
             let bytes = file.read(PREAMBLE_BYTES, RecordKind::State, root)?;
-            BeaconState::decode(&bytes, Some(&registry))
-                .map_err(|error| describe_damage(&name, error))
+            BeaconState::decode(&bytes, Some(&registry)).map_err(|error| match error {
+                EncodingError::UnsupportedVersion { actual: found, expected: supported } => {
+                    StorageError::UnsupportedVersion { name: "a stored state", found, supported }
+                }
+                error => describe_damage(&name, error),
+            })
         });
         if let Err(StorageError::Damaged(_)) = result {
             self.withdraw_entry(Column::State, root);

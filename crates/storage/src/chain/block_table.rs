@@ -56,12 +56,12 @@ pub struct BlockTable {
     pub table: Table,
     /// By the root of their absent parent, the blocks that were inserted without one since the last
     /// `remove_orphans`: an anchor, and those after a damaged record.
-    detached_blocks: Mutex<BTreeMap<Root, Vec<BlockKey>>>,
+    parentless_blocks: Mutex<BTreeMap<Root, Vec<BlockKey>>>,
 }
 
 impl BlockTable {
     pub fn new(table: Table) -> Self {
-        Self { table, detached_blocks: Mutex::default() }
+        Self { table, parentless_blocks: Mutex::default() }
     }
 
     /// The block can have been removed since.
@@ -84,9 +84,9 @@ impl BlockTable {
         Some((key, self.table.get(Column::Block, key)?))
     }
 
-    pub fn set_payload_location(&self, root: Root, location: Location) {
+    pub fn set_payload_length(&self, root: Root, length: usize) {
         if let Some(key) = self.find_key(Column::Block, root) {
-            self.table.insert(Column::Payload, key, &location);
+            self.table.insert(Column::Payload, key, &length);
         }
     }
 
@@ -133,7 +133,7 @@ impl BlockTable {
         self.table.set_member(Column::Leaf, key, true);
         self.link_to_parent(key, entry);
         // A block whose record was damaged is stored again after its children.
-        let child_keys = self.detached_blocks.lock().remove(&root).unwrap_or_default();
+        let child_keys = self.parentless_blocks.lock().remove(&root).unwrap_or_default();
         for (child_key, child) in child_keys.into_iter().filter_map(|it| self.get_entry(it)) {
             self.link_to_parent(child_key, child);
             let first_segment = child.first_segment;
@@ -148,7 +148,7 @@ impl BlockTable {
         let parent = self.find_value::<Entry>(Column::Block, entry.parent_root);
         let Some((parent_key, parent)) = parent.filter(|(parent_key, _)| parent_key.0 < key.0)
         else {
-            self.detached_blocks.lock().entry(entry.parent_root).or_default().push(key);
+            self.parentless_blocks.lock().entry(entry.parent_root).or_default().push(key);
             return self.table.insert(Column::Block, key, &entry);
         };
         let is_same_interval = parent_key.0 / SKIP_INTERVAL_SLOTS == key.0 / SKIP_INTERVAL_SLOTS;
@@ -165,16 +165,12 @@ impl BlockTable {
         self.table.insert(Column::Children, key, &children);
     }
 
-    pub fn has_detached_blocks(&self) -> bool {
-        !self.detached_blocks.lock().is_empty()
+    pub fn has_parentless_blocks(&self) -> bool {
+        !self.parentless_blocks.lock().is_empty()
     }
 
-    /// Returns the first segment with a block after `slot` whose parent is absent, or with its descendants.
-    pub fn find_first_detached_segment(&self, slot: Slot) -> Option<u64> {
-        let keys = Vec::from_iter(self.detached_blocks.lock().values().flatten().copied());
-        let entries =
-            keys.into_iter().filter(|key| key.0 > slot).filter_map(|it| self.get_entry(it));
-        entries.map(|(_, entry)| entry.first_segment).min()
+    pub fn list_parentless_blocks(&self) -> Vec<BlockKey> {
+        self.parentless_blocks.lock().values().flatten().copied().collect()
     }
 
     /// Does the reads for most of `remove_orphans`, on any thread. No block may be added before
@@ -230,20 +226,11 @@ impl BlockTable {
                     self.remove_block(key).filter(|it| self.table.has_key(Column::Leaf, *it));
             }
         }
-        self.detached_blocks.lock().clear();
-    }
-
-    /// Removes the block `root` and its descendants.
-    pub fn remove_branch(&self, root: Root) {
-        let mut keys = Vec::from_iter(self.find_key(Column::Block, root));
-        while let Some(key) = keys.pop() {
-            keys.extend(self.get_children(key));
-            self.remove_block(key);
-        }
+        self.parentless_blocks.lock().clear();
     }
 
     /// Returns the parent if it is stored.
-    fn remove_block(&self, key: BlockKey) -> Option<BlockKey> {
+    pub fn remove_block(&self, key: BlockKey) -> Option<BlockKey> {
         let (_, entry) = self.get_entry(key)?;
         for column in STORE_COLUMNS.into_iter().chain(CHAIN_BLOCK_COLUMNS) {
             self.table.remove(column, key);

@@ -8,8 +8,7 @@ use cassowary_types::{Checkpoint, Root, Slot, get_epoch, get_start_slot};
 
 use super::ChainStore;
 use super::block_table::OldOrphans;
-use super::log::Location;
-use super::record_file::{RecordKey, RecordKind};
+use super::log::{Location, LogKey, LogKind};
 use super::summary::SummaryFiles;
 use super::table::{BlockKey, Column};
 
@@ -22,13 +21,13 @@ pub struct Finality {
 }
 
 impl Finality {
-    pub fn from_record(key: RecordKey, location: Location) -> Self {
+    pub fn from_record(key: LogKey, location: Location) -> Self {
         let checkpoint = Checkpoint { epoch: key.number, root: key.root };
         Self { checkpoint, base_root: key.linked_root, location }
     }
 
-    pub fn build_key(Checkpoint { epoch, root }: Checkpoint, base_root: Root) -> RecordKey {
-        RecordKey { kind: RecordKind::Finality, number: epoch, root, linked_root: base_root }
+    pub fn build_key(Checkpoint { epoch, root }: Checkpoint, base_root: Root) -> LogKey {
+        LogKey { kind: LogKind::Finality, number: epoch, root, linked_root: base_root }
     }
 }
 
@@ -44,7 +43,7 @@ pub struct Index {
     /// Blocks whose damaged payload was dropped since the writer last asked.
     pub withdrawn_payloads: BTreeSet<Root>,
     pub damaged_blocks: BTreeSet<Root>,
-    /// The oldest block or payload whose read has failed since the last `reload_summary`.
+    /// The oldest block whose read has failed since the last `reload_summary`.
     pub first_damaged_location: Option<Location>,
     /// Earlier summaries can hold blocks that the store has dropped.
     pub first_valid_summary_number: u64,
@@ -55,11 +54,27 @@ pub struct Index {
     pub summary_files: Option<SummaryFiles>,
     /// A summary with this number or a later one is being written.
     pub next_summary_number: u64,
+    /// The payload store can have the payload of a block before this slot that is not stored.
+    pub unlisted_payload_end_slot: Slot,
+    /// Whether the scan at the start has found records that need a `RecordVerifier`.
+    pub has_unverified_records: bool,
+    /// The argument of the next `prune_archived` can rest on lookups in a damaged table.
+    is_pruning_suspended: bool,
     /// Whether a file may have become unused since the last `reclaim_space`.
     pub is_reclaim_due: bool,
 }
 
 impl Index {
+    /// Takes the contents of the index of a rebuilt table, and keeps the pins of current readers.
+    pub fn replace_with(&mut self, rebuilt: Self) {
+        let old = std::mem::replace(self, rebuilt);
+        self.earlier_pins.extend(old.earlier_pins);
+        self.earlier_pins.push(Arc::downgrade(&old.segment_pin));
+        // A power loss can bring back a removed summary.
+        self.next_summary_number = old.next_summary_number;
+        self.is_pruning_suspended = true;
+    }
+
     /// No `reclaim_space` may be removing `first_segment` or a later one.
     pub fn pin_segments(&mut self, first_segment: u64) -> SegmentPin {
         let pin = Arc::new(first_segment);
@@ -102,7 +117,7 @@ impl ChainStore {
     pub(super) fn apply_finality(&self, finality: Finality, old_orphans: OldOrphans) {
         let (blocks, Checkpoint { epoch, root }) = (&self.0.blocks, finality.checkpoint);
         let is_new = self.get_finalized() != Some(finality.checkpoint);
-        if is_new || blocks.has_detached_blocks() {
+        if is_new || blocks.has_parentless_blocks() {
             blocks.remove_orphans(root, get_start_slot(epoch), old_orphans);
         }
         self.0.summary.lock().take_if(|_| is_new);
@@ -113,15 +128,20 @@ impl ChainStore {
             index.finality = Some(finality);
             index.first_unfinalized_slot = key.map_or(0, |key| key.0.saturating_add(1));
         }
-        self.expire_dropped_records(key.map_or(0, |key| key.0));
+        self.expire_detached_records(key.map_or(0, |key| key.0));
         blocks.table.remove_before(Column::State, base_key.or(key).map_or(0, |key| key.0));
         self.0.index.write().is_reclaim_due = true;
     }
 
-    /// Lets the store drop the finalized blocks and payloads before `before_slot`. It keeps the last
+    /// Lets the store drop the finalized blocks before `before_slot`. It keeps the last
     /// block before that slot, and those that it needs to rebuild the finalized state. A restart
     /// may bring dropped blocks back.
     pub fn prune_archived(&self, before_slot: Slot) {
+        if self.check_table().is_err()
+            || std::mem::take(&mut self.0.index.write().is_pruning_suspended)
+        {
+            return;
+        }
         let finality = self.0.index.read().finality;
         let base_key = finality.and_then(|it| self.0.blocks.find_key(Column::Block, it.base_root));
         let end_slot = before_slot.min(base_key.map_or(0, |(slot, _)| slot + 1));
@@ -139,8 +159,10 @@ impl ChainStore {
     /// Lets `reclaim_space` remove the segments before those of the oldest block, from which all
     /// others descend.
     pub(super) fn release_files(&self) {
-        let oldest_key = self.get_table().iter_keys(Column::Block, 0..Slot::MAX).next();
-        let oldest = oldest_key.and_then(|key| self.0.blocks.get_entry(key));
+        let find_oldest = || {
+            self.0.blocks.get_entry(self.get_table().iter_keys(Column::Block, 0..Slot::MAX).next()?)
+        };
+        let oldest = self.check_lookup(find_oldest).ok().flatten();
         let index = &mut *self.0.index.write();
         if let (Some((_, oldest)), Some(finality)) = (oldest, index.finality) {
             index.earlier_pins.push(Arc::downgrade(&index.segment_pin));

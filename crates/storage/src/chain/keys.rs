@@ -248,7 +248,7 @@ mod tests {
     /// Returns a directory whose file has the first registry, and that registry after two extensions.
     fn create_directory() -> (RecordDirectory, [Arc<Registry>; 3]) {
         let disk: Arc<dyn Disk> = Arc::new(MemoryDisk::default());
-        let directory = RecordDirectory::open(disk, Root::ZERO, &[]).unwrap();
+        let directory = RecordDirectory::open(disk, Root::ZERO, [].iter(), false).unwrap();
         let first = Registry::from_keys(create_keys(0..3000), create_keys(9000..9002)).unwrap();
         let second = first.extend(create_keys(3000..8000), []);
         let third = second.extend(create_keys(8000..8001), create_keys(9002..9003));

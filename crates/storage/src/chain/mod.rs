@@ -1,24 +1,23 @@
-//! The chain store: the finalized anchor, unfinalized blocks and payloads, and the finalized blocks
-//! that the history service has not archived yet. `docs/storage.md` gives the format.
+//! The chain store: the finalized anchor, the unfinalized blocks, and the finalized blocks that the history
+//! service has not archived yet. Their payloads are in the `PayloadStore`. `docs/storage.md` gives the format.
 //!
 //! One thread, the writer, adds, rotates and finalizes. Any thread prunes, reclaims space and reads,
 //! and holds no lock during a system call, so the writer never waits for another thread's I/O.
 
 mod anchor;
 mod block_table;
-mod dropped;
-mod dropped_payloads;
+mod detached;
 mod index;
 mod jobs;
 mod keys;
 mod log;
 mod lookup;
+mod migration;
+mod payloads;
 mod preamble;
+mod rebuild;
 mod record_file;
 mod recovery;
-mod salvage;
-#[cfg(test)]
-mod salvage_tests;
 mod summary;
 mod table;
 #[cfg(test)]
@@ -31,8 +30,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cassowary_state::BeaconState;
 use cassowary_types::{
-    BlockRecord, Checkpoint, Decode, Encode, NetworkConfig, Root, SignedBeaconBlock,
-    SignedExecutionPayloadEnvelope, Slot, SyncCommittees,
+    BlockRecord, Checkpoint, Decode, Encode, NetworkConfig, Root, SignedBeaconBlock, Slot,
+    SyncCommittees,
 };
 use parking_lot::{Mutex, RwLock};
 
@@ -40,19 +39,23 @@ pub use self::anchor::InitializeError;
 use self::anchor::parse_state_root;
 pub use self::block_table::CHAIN_BLOCK_COLUMNS;
 use self::block_table::{BlockTable, Entry};
-pub use self::dropped::DroppedRecord;
-use self::dropped::DroppedRecords;
+use self::detached::Detached;
+pub use self::detached::DetachedRecord;
 use self::index::Index;
 use self::jobs::Jobs;
 use self::log::{
-    Location, Log, MAX_CACHED_BLOCK_COUNT, RecordSource, SEGMENT_PREFIX, get_segment_name,
+    Location, Log, LogDirectory, LogKey, LogKind, MAX_CACHED_BLOCK_COUNT, parse_segment_number,
 };
-pub use self::preamble::CHAIN_FORMAT_VERSION;
-use self::record_file::{RecordDirectory, RecordKey, RecordKind};
-use self::summary::SUMMARY_PREFIX;
+pub use self::migration::RecordVerifier;
+use self::record_file::RecordDirectory;
 pub use self::summary::{ChainSummary, SUMMARY_FORMAT_VERSION};
+use self::summary::{SUMMARY_PREFIX, list_copies};
 pub use self::table::{BlockKey, Column, Table};
-use crate::{BlockSource, PayloadBatch, PayloadReader, StorageError};
+use crate::{BlockSource, PayloadStore, StorageError};
+
+/// Of the log. Version 1 is migrated.
+pub const CHAIN_FORMAT_VERSION: u32 = 2;
+const STORE_NAME: &str = "the chain store";
 
 /// The body of a block's record.
 #[derive(ssz_derive::Encode, ssz_derive::Decode)]
@@ -71,11 +74,13 @@ pub struct ChainStore(Arc<Shared>);
 #[derive(Debug)]
 struct Shared {
     directory: RecordDirectory,
+    log_directory: LogDirectory,
+    payloads: PayloadStore,
     config: NetworkConfig,
     /// Only the writer locks it, and before `log` or `index`.
     jobs: Mutex<Jobs>,
     /// Only the writer locks it, after `jobs` and `log`, and before `index`.
-    dropped: Mutex<Option<DroppedRecords>>,
+    detached: Mutex<Option<Detached>>,
     log: Mutex<Log>,
     blocks: BlockTable,
     index: RwLock<Index>,
@@ -99,8 +104,18 @@ fn decode_stored<T: Decode>(bytes: &[u8], root: Root) -> Result<T, StorageError>
         .map_err(|error| StorageError::Damaged(format!("record {root} is invalid: {error:?}")))
 }
 
+fn decode_block_record(body: &[u8], root: Root) -> Result<BlockRecord, StorageError> {
+    let StoredBlock { block, field_roots, finalized, sync_committees } = decode_stored(body, root)?;
+    let field_roots = field_roots.try_into().map_err(|_| {
+        StorageError::Damaged(format!("record {root} has the wrong number of field roots"))
+    })?;
+    Ok(BlockRecord { block, root, field_roots, finalized, sync_committees })
+}
+
+/// Accepts only the names that the store gives its own files.
 fn parse_file_number(name: &str, prefix: &str) -> Option<u64> {
-    name.strip_prefix(prefix)?.parse().ok()
+    let digits = name.strip_prefix(prefix)?;
+    digits.parse().ok().filter(|number| format!("{number:012}") == digits)
 }
 
 /// Returns the numbers of the `names` with `prefix`, in ascending order.
@@ -138,7 +153,7 @@ impl ChainStore {
         let keys = self.get_table().iter_keys(Column::Block, 0..Slot::MAX).rev();
         for (_, root) in Vec::from_iter(keys.take(MAX_CACHED_BLOCK_COUNT)).into_iter().rev() {
             if let Some(location) = self.find_block_location(root)
-                && let Ok(Some(body)) = self.read_body(RecordKind::Block, root)
+                && let Ok(Some(body)) = self.read_block_body(root)
             {
                 self.0.log.lock().cache_block(location, body.into());
             }
@@ -156,29 +171,18 @@ impl ChainStore {
             post_state.create_block_record(block.clone(), root, post_state.get_field_roots());
         let body =
             StoredBlock { block, field_roots: field_roots.into(), finalized, sync_committees };
-        let key =
-            RecordKey { kind: RecordKind::Block, number: slot, root, linked_root: parent_root };
+        let key = LogKey { kind: LogKind::Block, number: slot, root, linked_root: parent_root };
         let body = Bytes::from(body.as_ssz_bytes());
         let location = self.0.log.lock().append(key, body.clone())?;
         self.0.blocks.insert_block(root, slot, parent_root, location);
-        self.0.dropped.lock().iter_mut().for_each(|it| it.register_stored_block(root));
+        self.release_detached_records(root);
         Ok((location, body))
-    }
-
-    /// Stores the verified payload of a stored block. On return, it and every block are durable.
-    pub fn add_payload(
-        &self,
-        envelope: &SignedExecutionPayloadEnvelope,
-    ) -> Result<(), StorageError> {
-        let (slot, root) = (envelope.message.payload.slot, envelope.message.beacon_block_root);
-        self.begin_payload(slot, root, envelope.encode().into())?;
-        self.finish_jobs()
     }
 
     /// Makes every added block durable.
     pub fn sync(&self) -> Result<(), StorageError> {
-        let sync = self.0.log.lock().prepare_sync();
-        sync().map(drop)
+        let sync = self.0.log.lock().prepare_sync(true);
+        sync()
     }
 
     /// Returns the table, in which the chain has columns of its own.
@@ -197,7 +201,7 @@ impl ChainStore {
     }
 
     /// Completes all pending writes, and sends later records to a new log segment. Call it after
-    /// damage, because a start reads a segment only up to a damaged record header.
+    /// damage, because a write next to an unreadable range can fail.
     pub fn seal_log(&self) -> Result<(), StorageError> {
         match self.finish_jobs() {
             // A damaged anchor has cancelled the pending finality.
@@ -205,39 +209,48 @@ impl ChainStore {
             result => result?,
         }
         self.commit_finality();
-        self.retry_dropped_records(0);
+        self.retry_detached_records(0);
         self.0.log.lock().seal_tail()
     }
 
     /// Removes the files that hold only pruned data.
     pub fn reclaim_space(&self) -> Result<(), StorageError> {
         self.0.index.write().is_reclaim_due = false;
+        if self.check_table().is_err() {
+            return Ok(());
+        }
         let names = self.0.directory.disk.list_files()?;
         let first_segment = self.0.index.read().get_first_used_segment();
         // An open file keeps its disk space. It is closed outside of the lock.
-        let unused_files = self.0.log.lock().take_files_before(first_segment);
+        let unused_files = self.0.log.lock().take_segments_before(first_segment);
         drop(unused_files);
         let is_unused_summary = |number| {
             let index = self.0.index.read();
             number < index.next_summary_number
-                && index.summary_files.as_ref().is_none_or(|files| files.number != number)
+                && index
+                    .summary_files
+                    .as_ref()
+                    .is_none_or(|files| !list_copies(files.number).contains(&number))
         };
         // This needs no lock against `add_state`, which accepts only held blocks.
-        let is_unused_state = |root| self.find_held_key(root).is_none() && !self.has_state(root);
-        let (mut segment_count, mut state_count) = (0, 0);
+        let is_unused_state = |root| {
+            let is_unused = || self.find_held_key(root).is_none() && !self.has_state(root);
+            self.check_lookup(is_unused).unwrap_or(false)
+        };
+        let (mut segment_file_count, mut state_count) = (0u32, 0);
         for name in &names {
-            let (segment, root) = (parse_file_number(name, SEGMENT_PREFIX), parse_state_root(name));
+            let (segment, root) = (parse_segment_number(name), parse_state_root(name));
             if segment.is_some_and(|number| number < first_segment)
                 || root.is_some_and(is_unused_state)
                 || parse_file_number(name, SUMMARY_PREFIX).is_some_and(is_unused_summary)
             {
                 self.0.directory.disk.remove_file(name)?;
             } else {
-                segment_count += u32::from(segment.is_some());
+                segment_file_count += u32::from(segment.is_some());
                 state_count += u32::from(root.is_some());
             }
         }
-        metrics::gauge!("cassowary_chain_store_segments").set(segment_count);
+        metrics::gauge!("cassowary_chain_store_segments").set(segment_file_count.div_ceil(2));
         metrics::gauge!("cassowary_chain_store_states").set(state_count);
         self.get_table().remove_unused_runs(&names)
     }
@@ -267,15 +280,6 @@ impl ChainStore {
         self.iter_unfinalized(0..Slot::MAX).map(|(_, root)| root).collect()
     }
 
-    /// Drops the unfinalized block `root`, which is damaged, and its descendants. `scan_dropped_records`
-    /// returns those once `root` is stored again.
-    pub fn withdraw_block(&self, root: Root) {
-        if let Some((_, entry)) = self.find_value::<Entry>(Column::Block, root) {
-            self.register_dropped_records(entry.first_segment);
-        }
-        self.0.blocks.remove_branch(root);
-    }
-
     /// Returns the slot and the parent root of a stored block.
     pub fn get_slot_and_parent(&self, root: Root) -> Option<(Slot, Root)> {
         let ((slot, _), entry) = self.find_value::<Entry>(Column::Block, root)?;
@@ -284,10 +288,6 @@ impl ChainStore {
 
     pub fn has_block(&self, root: Root) -> bool {
         self.0.blocks.find_key(Column::Block, root).is_some()
-    }
-
-    pub fn has_payload(&self, root: Root) -> bool {
-        self.0.blocks.find_key(Column::Payload, root).is_some()
     }
 
     /// Returns the SSZ encoding of the `SignedBeaconBlock`.
@@ -303,37 +303,29 @@ impl ChainStore {
         Some(self.find_value::<Entry>(Column::Block, root)?.1.location)
     }
 
-    /// Returns the block or payload record of `root`, and its location.
-    fn open_record(
-        &self,
-        kind: RecordKind,
-        root: Root,
-    ) -> Result<Option<(RecordSource, Location)>, StorageError> {
-        let _segment_pin = self.0.index.read().segment_pin.clone();
-        let location = match kind {
-            RecordKind::Block => self.find_block_location(root),
-            _ => self.find_value(Column::Payload, root).map(|(_, location)| location),
-        };
-        let Some(location) = location else { return Ok(None) };
-        let source = self.0.log.lock().find_source(location);
-        let open_file = || self.0.directory.open_required_file(&get_segment_name(location.segment));
-        let source = source.map_or_else(|| open_file().map(RecordSource::File), Ok);
-        Ok(Some((source.inspect_err(|_| self.register_damage(location))?, location)))
-    }
-
     fn register_damage(&self, location: Location) {
         let first_location = &mut self.0.index.write().first_damaged_location;
         *first_location = Some(first_location.map_or(location, |other| other.min(location)));
     }
 
-    fn read_body(&self, kind: RecordKind, root: Root) -> Result<Option<Vec<u8>>, StorageError> {
-        let read_source = |(source, location): (_, Location)| match source {
-            RecordSource::Memory(body) => Ok(body.into()),
-            RecordSource::File(file) => file
-                .read(location.offset, kind, root)
-                .inspect_err(|_| self.register_damage(location)),
-        };
-        self.open_record(kind, root)?.map(read_source).transpose()
+    fn read_log_record(&self, location: Location, root: Root) -> Result<Vec<u8>, StorageError> {
+        let log = self.0.log.lock();
+        if let Some(body) = log.find_body(location) {
+            return Ok(body.into());
+        }
+        let read = log.prepare_read(location, root);
+        drop(log);
+        read()
+    }
+
+    fn read_block_body(&self, root: Root) -> Result<Option<Vec<u8>>, StorageError> {
+        let _segment_pin = self.0.index.read().segment_pin.clone();
+        let Some(location) = self.find_block_location(root) else { return Ok(None) };
+        let result = self.read_log_record(location, root);
+        if let Err(StorageError::Damaged(_)) = result {
+            self.register_damage(location);
+        }
+        result.map(Some)
     }
 
     /// Returns whether `column` had the block `root`.
@@ -343,70 +335,16 @@ impl ChainStore {
     }
 
     pub fn read_record(&self, root: Root) -> Result<Option<BlockRecord>, StorageError> {
-        let result = self.read_body(RecordKind::Block, root);
+        let result = self.read_block_body(root);
         if let Err(StorageError::Damaged(_)) = result {
             self.0.index.write().damaged_blocks.insert(root);
         }
-        let Some(body) = result? else { return Ok(None) };
-        let StoredBlock { block, field_roots, finalized, sync_committees } =
-            decode_stored(&body, root)?;
-        let field_roots = field_roots.try_into().map_err(|_| {
-            StorageError::Damaged(format!("record {root} has the wrong number of field roots"))
-        })?;
-        Ok(Some(BlockRecord { block, root, field_roots, finalized, sync_committees }))
-    }
-
-    /// Returns the SSZ encoding of the `SignedExecutionPayloadEnvelope` of the block `root`. A
-    /// finalized block that stayed empty may have one too. A damaged payload is withdrawn, so that
-    /// the node fetches it again.
-    pub fn read_payload_bytes(&self, root: Root) -> Result<Option<Vec<u8>>, StorageError> {
-        self.read_body(RecordKind::Payload, root)
-            .inspect_err(|error| self.withdraw_damaged_payload(root, error))
-    }
-
-    /// Like `read_payload_bytes`, for a caller that needs one piece at a time.
-    pub fn open_payload(&self, root: Root) -> Result<Option<PayloadReader>, StorageError> {
-        let open_source = |(source, location): (_, Location)| match source {
-            RecordSource::Memory(body) => Ok(PayloadReader::from_memory(body)),
-            RecordSource::File(file) => file
-                .open_payload(location.offset, root)
-                .inspect_err(|_| self.register_damage(location)),
-        };
-        self.open_record(RecordKind::Payload, root)
-            .and_then(|record| record.map(open_source).transpose())
-            .inspect_err(|error| self.withdraw_damaged_payload(root, error))
-    }
-
-    fn withdraw_damaged_payload(&self, root: Root, error: &StorageError) {
-        if matches!(error, StorageError::Damaged(_)) && self.withdraw_entry(Column::Payload, root) {
-            self.0.index.write().withdrawn_payloads.insert(root);
-        }
-    }
-
-    /// Returns the number of bytes that `read_payload_bytes` would read.
-    pub fn read_payload_length(&self, root: Root) -> Result<Option<usize>, StorageError> {
-        let read_length = |(source, location): (_, Location)| match source {
-            RecordSource::Memory(body) => Ok(body.len()),
-            RecordSource::File(file) => file.read_body_length(location.offset),
-        };
-        self.open_record(RecordKind::Payload, root)?.map(read_length).transpose()
-    }
-
-    /// Returns the blocks whose payload a read has withdrawn since the last call.
-    pub fn take_withdrawn_payloads(&self) -> BTreeSet<Root> {
-        std::mem::take(&mut self.0.index.write().withdrawn_payloads)
+        result?.map(|body| decode_block_record(&body, root)).transpose()
     }
 
     /// Returns the blocks that a read has found damaged since the last call.
     pub fn take_damaged_blocks(&self) -> BTreeSet<Root> {
         std::mem::take(&mut self.0.index.write().damaged_blocks)
-    }
-
-    pub fn read_payload(
-        &self,
-        root: Root,
-    ) -> Result<Option<SignedExecutionPayloadEnvelope>, StorageError> {
-        self.read_payload_bytes(root)?.map(|bytes| decode_stored(&bytes, root)).transpose()
     }
 
     /// Like `read_record`, for a block that the caller knows to be stored.
@@ -416,37 +354,14 @@ impl ChainStore {
     }
 }
 
+/// A lookup in a damaged table could skip blocks, so the source is then empty or damaged.
 impl BlockSource for ChainStore {
     fn get_first_slot(&self) -> Result<Option<Slot>, StorageError> {
-        Ok(self.get_first_finalized_slot())
+        Ok(self.check_lookup(|| self.get_first_finalized_slot()).ok().flatten())
     }
 
     fn get_record_at(&self, slot: Slot) -> Result<Option<BlockRecord>, StorageError> {
-        self.get_finalized_root_at(slot).map_or(Ok(None), |(_, root)| self.read_record(root))
-    }
-
-    fn put_payloads(
-        &self,
-        slots: Range<Slot>,
-        batch: &mut PayloadBatch,
-    ) -> Result<(), StorageError> {
-        for (slot, root) in BTreeSet::from_iter(self.iter_payload_keys(slots.clone())) {
-            if let Some(envelope) = ignore_damage(self.read_payload_bytes(root))?.flatten() {
-                batch.put(slot, root, &envelope)?;
-            }
-        }
-        // Only a jump passes the finalized block, and drops the records that wait for their scan.
-        if self.get_finalized_root_at(Slot::MAX).is_some_and(|(slot, _)| slot + 1 < slots.end)
-            && let Some(registry) = ignore_damage(self.load_registry())?
-        {
-            let mut dropped =
-                self.find_dropped_payloads(&registry, |slot, _| slots.contains(&slot))?;
-            for (slot, root) in dropped.list_newest_chain().into_iter().chain(dropped.list_keys()) {
-                if let Some(envelope) = dropped.read_payload(slot, root)? {
-                    batch.put(slot, root, &envelope)?;
-                }
-            }
-        }
-        Ok(())
+        let key = self.check_lookup(|| self.get_finalized_root_at(slot))?;
+        key.map_or(Ok(None), |(_, root)| self.read_record(root))
     }
 }

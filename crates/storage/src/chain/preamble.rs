@@ -1,15 +1,15 @@
-//! The first bytes of every file of the chain store. They have no checksum, so damage is told from
-//! a foreign directory by comparing the files with each other.
+//! The first bytes of each file of the chain store outside the log. They have no checksum, so damage is told
+//! from a foreign directory by comparing the files with each other.
 
 use cassowary_types::{Decode, Root};
 
+use super::STORE_NAME;
 use crate::{DiskFile, StorageError};
 
-/// One file with another version reads as damage. A later version must therefore reach the preambles
-/// of two files before any record of its format is written.
-pub const CHAIN_FORMAT_VERSION: u32 = 1;
+/// One file with another version reads as damage, so a change to these files must also raise
+/// `CHAIN_FORMAT_VERSION`.
+const RECORD_FILE_VERSION: u32 = 1;
 pub const PREAMBLE_BYTES: u64 = 36;
-const STORE_NAME: &str = "the chain store";
 /// The hashes of two networks agree in this many of their 32 bytes with a probability of 2^-99.
 const MIN_MATCHING_ROOT_BYTES: usize = 16;
 
@@ -21,7 +21,7 @@ pub struct Preamble {
 
 impl Preamble {
     pub fn new(genesis_root: Root) -> Self {
-        Self { format_version: CHAIN_FORMAT_VERSION, genesis_root }
+        Self { format_version: RECORD_FILE_VERSION, genesis_root }
     }
 
     /// Returns `None` if the preamble is unreadable, or the file's creation was interrupted.
@@ -38,12 +38,12 @@ impl Preamble {
     }
 
     /// Fails if the preambles `found` in a directory are those of another network or version. An
-    /// unexpected one is damage if no second file repeats it and some file is as `self` expects.
-    pub fn check_directory(&self, found: &[Self]) -> Result<(), StorageError> {
+    /// unexpected one is damage if no second file repeats it and some file is as `self` expects, or `has_own_log`.
+    pub fn check_directory(&self, found: &[Self], has_own_log: bool) -> Result<(), StorageError> {
         let is_own = |preamble: &&Self| {
             preamble.format_version == self.format_version && self.matches_network(preamble)
         };
-        let has_own_file = found.iter().any(|preamble| is_own(&preamble));
+        let has_own_file = has_own_log || found.iter().any(|preamble| is_own(&preamble));
         let is_repeated = |preamble| found.iter().filter(|other| *other == preamble).count() > 1;
         let mut unexpected = found.iter().filter(|preamble| !is_own(preamble));
         match unexpected.find(|preamble| !has_own_file || is_repeated(*preamble)) {

@@ -2,21 +2,24 @@
 //! in memory. A start reads only the log after that point, so its time hardly grows while finality
 //! stalls. It is only a cache: without an intact one, a start reads every file.
 
+use std::ops::Range;
 use std::sync::Arc;
 
-use cassowary_types::{Encode, Root};
+use cassowary_types::{Encode, Root, Slot, get_start_slot};
 
 use super::index::{Finality, SegmentPin};
-use super::log::{Location, SEGMENT_PREFIX, get_segment_name};
+use super::log::{FIRST_RECORD_OFFSET, Location, get_segment_names, list_segments};
 use super::preamble::PREAMBLE_BYTES;
 use super::record_file::{RecordDirectory, RecordKey, RecordKind};
 use super::table::{BlockKey, Column, Flush, RunSet, Table, TableManifest};
-use super::{ChainStore, decode_stored, describe_damage, ignore_damage, list_file_numbers};
-use crate::StorageError;
+use super::{ChainStore, decode_stored, describe_damage, ignore_damage};
+use crate::{StorageError, get_payload_segment_start};
 
 pub const SUMMARY_PREFIX: &str = "summary-";
+/// The files of one summary are equal, and have consecutive numbers from a multiple of this count on.
+const SUMMARY_COPY_COUNT: u64 = 2;
 /// Covers the runs and the chain's part too. A summary of another version is ignored.
-pub const SUMMARY_FORMAT_VERSION: u64 = 2;
+pub const SUMMARY_FORMAT_VERSION: u64 = 3;
 
 #[derive(Clone, Copy, ssz_derive::Encode, ssz_derive::Decode)]
 pub struct LogPosition {
@@ -33,6 +36,9 @@ struct SummaryRecord {
     first_segment: u64,
     /// The files from `first_segment` to that of `position.end`.
     segment_count: usize,
+    /// The first slots of the payload store's segments from the finalized epoch on.
+    payload_segments: Vec<Slot>,
+    first_detached_segment: Option<u64>,
     manifest: TableManifest,
 }
 
@@ -43,10 +49,10 @@ pub struct ChainSummary {
     pub bytes: Vec<u8>,
     /// Includes the blocks that were stored after the summary, parents before their children.
     pub later_blocks: Vec<BlockKey>,
-    /// Includes the blocks whose payload became durable after the summary.
+    /// Includes the blocks whose payload became durable or was withdrawn after the summary.
     pub later_payloads: Vec<Root>,
     /// As in `SummaryDraft`.
-    pub(super) first_dropped_segment: Option<u64>,
+    pub(super) first_detached_segment: Option<u64>,
 }
 
 /// Keeps the files that a start from the summary `number` needs.
@@ -69,24 +75,39 @@ pub struct SummaryDraft {
     pub segment_pin: SegmentPin,
     pub flush: Arc<Flush>,
     pub chain_bytes: Vec<u8>,
-    /// The first segment that can have dropped records. It is an optional third record of the file.
-    pub first_dropped_segment: Option<u64>,
+    /// The first segment that can have detached records.
+    pub first_detached_segment: Option<u64>,
 }
 
 fn get_summary_name(number: u64) -> String {
     format!("{SUMMARY_PREFIX}{number:012}")
 }
 
+/// Returns the numbers of all files of the summary that has the file `number`.
+pub fn list_copies(number: u64) -> Range<u64> {
+    let first_number = number - number % SUMMARY_COPY_COUNT;
+    first_number..first_number.saturating_add(SUMMARY_COPY_COUNT)
+}
+
 fn count_segments(names: &[String], first_segment: u64, end: Location) -> usize {
-    let numbers = list_file_numbers(names, SEGMENT_PREFIX).into_iter();
+    let numbers = list_segments(names).into_iter();
     numbers.filter(|number| (first_segment..=end.segment).contains(number)).count()
 }
 
 impl SummaryDraft {
-    pub fn write_files(&self, directory: &RecordDirectory) -> Result<SummaryFiles, StorageError> {
+    /// `payload_segments` are those of the payload store.
+    pub fn write_files(
+        &self,
+        directory: &RecordDirectory,
+        mut payload_segments: Vec<Slot>,
+    ) -> Result<SummaryFiles, StorageError> {
         let &Self { number, position, ref segment_pin, .. } = self;
         let (runs, first_segment) = (self.flush.complete()?, **segment_pin);
+        let finalized_slot = get_start_slot(position.finality.checkpoint.epoch);
+        payload_segments.retain(|slot| *slot >= get_payload_segment_start(finalized_slot));
         let record = SummaryRecord {
+            payload_segments,
+            first_detached_segment: self.first_detached_segment,
             position,
             first_segment,
             segment_count: count_segments(
@@ -96,14 +117,13 @@ impl SummaryDraft {
             ),
             manifest: self.flush.create_manifest(&runs),
         };
-        let file = directory.create_file(&get_summary_name(number))?;
         let key = RecordKey::new(RecordKind::Summary, SUMMARY_FORMAT_VERSION, Root::ZERO);
-        let offset = file.write(PREAMBLE_BYTES, key, &record.as_ssz_bytes())?;
-        let offset = file.write(offset, key, &self.chain_bytes)?;
-        if let Some(segment) = self.first_dropped_segment {
-            file.write(offset, key, &segment.as_ssz_bytes())?;
+        for file_number in list_copies(number) {
+            let file = directory.create_file(&get_summary_name(file_number))?;
+            let offset = file.write(PREAMBLE_BYTES, key, &record.as_ssz_bytes())?;
+            file.write(offset, key, &self.chain_bytes)?;
+            file.sync()?;
         }
-        file.sync()?;
         Ok(SummaryFiles { number, runs, segment_pin: segment_pin.clone() })
     }
 }
@@ -118,11 +138,10 @@ fn read_summary(
         return Err(describe_damage(&name, "it is incomplete or of another version"));
     }
     let mut read_next = || file.read_next(&mut offset, RecordKind::Summary, Root::ZERO);
-    let (record, bytes) = (decode_stored(&read_next()?, Root::ZERO)?, read_next()?);
-    let first_dropped_segment = (offset < file.get_length()?)
-        .then(|| decode_stored(&file.read(offset, RecordKind::Summary, Root::ZERO)?, Root::ZERO))
-        .transpose()?;
-    Ok((record, ChainSummary { bytes, first_dropped_segment, ..ChainSummary::default() }))
+    let (record, bytes): (SummaryRecord, _) =
+        (decode_stored(&read_next()?, Root::ZERO)?, read_next()?);
+    let first_detached_segment = record.first_detached_segment;
+    Ok((record, ChainSummary { bytes, first_detached_segment, ..ChainSummary::default() }))
 }
 
 /// Loads the summary `number` into the empty `table`, and returns the chain's part last. Changes
@@ -131,20 +150,21 @@ pub fn load_summary(
     directory: &RecordDirectory,
     number: u64,
     names: &[String],
+    payload_segments: &[Slot],
     table: &mut Table,
 ) -> Result<(SummaryFiles, LogPosition, ChainSummary), StorageError> {
-    let (SummaryRecord { position, first_segment, segment_count, manifest }, summary) =
-        read_summary(directory, number)?;
-    let (name, end) = (get_summary_name(number), position.end);
-    if count_segments(names, first_segment, end) != segment_count
-        || directory
-            .disk
-            .open_file(&get_segment_name(end.segment))?
-            .get_length()?
-            .max(PREAMBLE_BYTES)
-            < end.offset
-    {
+    let (record, summary) = read_summary(directory, number)?;
+    let SummaryRecord { position, first_segment, segment_count, manifest, .. } = record;
+    let (name, end, mut length) = (get_summary_name(number), position.end, FIRST_RECORD_OFFSET);
+    for name in get_segment_names(end.segment) {
+        let file = directory.disk.open_existing_file(&name)?;
+        length = length.max(file.map_or(Ok(0), |file| file.get_length())?);
+    }
+    if count_segments(names, first_segment, end) != segment_count || length < end.offset {
         return Err(describe_damage(&name, "a part of its log is missing"));
+    }
+    if record.payload_segments.iter().any(|slot| payload_segments.binary_search(slot).is_err()) {
+        return Err(describe_damage(&name, "a segment of its payloads is missing"));
     }
     let files = SummaryFiles {
         number,
@@ -156,7 +176,7 @@ pub fn load_summary(
 
 impl ChainStore {
     /// Sets the chain's columns back to the newest summary, and returns it. Returns `None` if finality has
-    /// advanced since, or if a record that it covers was found damaged. No chain may use the store.
+    /// advanced since, or if a block that it covers was found damaged. No chain may use the store.
     pub fn reload_summary(&self) -> Result<Option<ChainSummary>, StorageError> {
         let (number, runs, first_damaged_location) = {
             let index = &mut *self.0.index.write();
@@ -168,11 +188,9 @@ impl ChainStore {
             };
             (files.number, files.runs.clone(), location)
         };
-        let Some((SummaryRecord { position, manifest, .. }, summary)) =
-            ignore_damage(read_summary(&self.0.directory, number))?
-        else {
-            return Ok(None);
-        };
+        let read_copy = |number| ignore_damage(read_summary(&self.0.directory, number)).transpose();
+        let Some(result) = list_copies(number).find_map(read_copy) else { return Ok(None) };
+        let (SummaryRecord { position, manifest, .. }, summary) = result?;
         let table = self.get_table();
         if self.get_finalized() != Some(position.finality.checkpoint)
             || first_damaged_location.is_some_and(|location| location < position.end)

@@ -1,6 +1,8 @@
 use cassowary_state::{BlockOptions, BuiltBlock, ChainBuilder};
 
+use super::log::get_segment_names;
 use super::*;
+use crate::frame::FileFormat;
 use crate::{Disk, MemoryDisk};
 
 pub fn open(disk: &Arc<MemoryDisk>, builder: &ChainBuilder) -> ChainStore {
@@ -34,13 +36,24 @@ pub fn read_files(disk: &MemoryDisk) -> Vec<(String, Vec<u8>)> {
     disk.list_files().unwrap().into_iter().map(read_file).collect()
 }
 
-/// Flips a bit of the first occurrence of `pattern`.
+/// Flips a bit of the first occurrence of `pattern` in each file, and so in both copies of the log.
 fn flip_bit(disk: &MemoryDisk, pattern: &[u8]) {
-    let find = |(name, bytes): (String, Vec<u8>)| {
-        Some((name, bytes.windows(pattern.len()).position(|window| window == pattern)?))
-    };
-    let (name, offset) = read_files(disk).into_iter().find_map(find).unwrap();
-    disk.open_file(&name).unwrap().write_at(offset as u64, &[pattern[0] ^ 1]).unwrap();
+    for (name, bytes) in read_files(disk) {
+        if let Some(offset) = bytes.windows(pattern.len()).position(|window| window == pattern) {
+            disk.open_file(&name).unwrap().write_at(offset as u64, &[pattern[0] ^ 1]).unwrap();
+        }
+    }
+}
+
+/// Adds a block with its payload, and starts a new segment after it.
+fn add_in_own_segment(store: &ChainStore, built: &BuiltBlock) {
+    add_with_payload(store, built);
+    store.seal_log().unwrap();
+}
+
+fn list_chain_files(disk: &MemoryDisk) -> Vec<String> {
+    let names = disk.list_files().unwrap().into_iter();
+    names.filter(|name| !name.starts_with("payloads-")).collect()
 }
 
 #[test]
@@ -70,21 +83,53 @@ fn another_network_or_version_is_refused_without_a_write() {
     assert!(matches!(result, Err(StorageError::WrongNetwork { .. })));
     assert_eq!(read_files(&disk), files);
 
-    // A later release has rewritten some of the files.
-    for name in ["keys", "log-000000000001"] {
-        disk.open_file(name).unwrap().write_at(0, &[9]).unwrap();
-    }
+    // A later release has rewritten one of the files.
+    let (version, genesis_root) = (9, builder.get_config().genesis_block_root);
+    let preamble = FileFormat { name: "", version, genesis_root }.encode_preamble(Root::ZERO);
+    disk.open_file(&get_segment_names(1)[1]).unwrap().write_at(0, &preamble).unwrap();
     disk.fail_after(0);
     let result = ChainStore::open(disk, builder.get_config());
     assert!(matches!(result, Err(StorageError::UnsupportedVersion { found: 9, .. })));
 }
 
 #[test]
+fn state_of_an_unknown_version_is_refused_and_kept() {
+    let (disk, builder, store, _) = create_store(0);
+    let root = builder.get_anchor().checkpoint.root;
+    let mut bytes = builder.get_anchor().state.encode_without_keys();
+    bytes[8] = 99;
+    let file = store.0.directory.create_file(&anchor::get_state_file_name(root)).unwrap();
+    let key = record_file::RecordKey::new(record_file::RecordKind::State, 0, root);
+    file.write(preamble::PREAMBLE_BYTES, key, &bytes).unwrap();
+    let (files, store) = (read_files(&disk), open(&disk, &builder));
+    assert!(matches!(store.load_anchor(), Err(StorageError::UnsupportedVersion { found: 99, .. })));
+    store.reclaim_space().unwrap();
+    assert!(store.has_state(root) && files == read_files(&disk));
+}
+
+#[test]
+fn stray_files_are_neither_read_nor_removed() {
+    let (disk, builder, _, blocks) = create_store(2);
+    let names = disk.list_files().unwrap().into_iter().map(|name| name + ":Zone.Identifier");
+    let names = Vec::from_iter(
+        names.chain(["log-0", "log-+00000000001", "index-0", "state-"].map(Into::into)),
+    );
+    for name in &names {
+        disk.open_file(name).unwrap().write_at(0, &[b'x'; 100]).unwrap();
+    }
+    let (files, store) = (read_files(&disk), open(&disk, &builder));
+    store.reclaim_space().unwrap();
+    assert!(store.has_payload(blocks[1].root) && files == read_files(&disk));
+}
+
+#[test]
 fn flipped_bit_in_a_preamble_is_not_another_network_and_loses_nothing() {
     let (intact_disk, builder, _, blocks) = create_store(2);
     for (name, bytes) in read_files(&intact_disk) {
-        for bit_index in 0..preamble::PREAMBLE_BYTES as usize * 8 {
-            let (disk, offset) = (Arc::new(intact_disk.copy_synced()), bit_index / 8);
+        let has_secret = name.starts_with("log-") || name.starts_with("payloads-");
+        let length = if has_secret { FileFormat::PREAMBLE_BYTES } else { preamble::PREAMBLE_BYTES };
+        for bit_index in 0..length as usize * 8 {
+            let (disk, offset) = (Arc::new(intact_disk.copy_written()), bit_index / 8);
             let byte = bytes[offset] ^ (1 << (bit_index % 8));
             disk.open_file(&name).unwrap().write_at(offset as u64, &[byte]).unwrap();
             let store = open(&disk, &builder);
@@ -173,7 +218,7 @@ fn finality_record_without_its_blocks_yields_the_previous_checkpoint() {
 #[test]
 fn torn_tail_is_dropped_at_every_length() {
     let (disk, mut builder, store, blocks) = create_store(1);
-    let log_name = "log-000000000001";
+    let [log_name, mirror_name] = &get_segment_names(1);
     let intact_length = disk.open_file(log_name).unwrap().get_length().unwrap();
     let last = builder.build_block(&BlockOptions::default()).unwrap();
     store.add_block(&last.block, &last.state).unwrap();
@@ -183,6 +228,7 @@ fn torn_tail_is_dropped_at_every_length() {
     {
         let copy = Arc::new(disk.copy_synced());
         copy.open_file(log_name).unwrap().set_length(length).unwrap();
+        copy.open_file(mirror_name).unwrap().set_length(length - 3).unwrap();
         let store = open(&copy, &builder);
         assert_eq!(store.get_unfinalized_roots(), [blocks[0].root]);
         add_with_payload(&store, &last);
@@ -193,12 +239,10 @@ fn torn_tail_is_dropped_at_every_length() {
 #[test]
 fn pruning_frees_files_but_keeps_the_blocks_after_the_base_state() {
     let (disk, mut builder, store, _) = create_store(0);
-    let options = BlockOptions { payload_bytes: 300_000, ..Default::default() };
-    let blocks: Vec<_> = (0..96).map(|_| builder.build_block(&options).unwrap()).collect();
-    for built in &blocks {
-        add_with_payload(&store, built);
-        store.begin_rotation();
-        store.finish_jobs().unwrap();
+    let blocks = builder.build_blocks(96).unwrap();
+    for blocks in blocks.chunks(28) {
+        store.seal_log().unwrap();
+        blocks.iter().for_each(|built| add_with_payload(&store, built));
     }
     store.add_state(blocks[69].root, &blocks[69].state).unwrap();
     store.finalize(blocks[95].to_anchor().checkpoint).unwrap();
@@ -208,8 +252,9 @@ fn pruning_frees_files_but_keeps_the_blocks_after_the_base_state() {
     assert_eq!(store.get_first_finalized_slot(), Some(70));
     store.reclaim_space().unwrap();
     let state_name = format!("state-{}", blocks[69].root);
-    let expected_names = ["keys", "log-000000000003", "log-000000000004", &state_name];
-    assert_eq!(disk.list_files().unwrap(), expected_names);
+    let [[third_a, third_b], [fourth_a, fourth_b]] = &[4, 5].map(get_segment_names);
+    let expected_names = ["keys", third_a, third_b, fourth_a, fourth_b, "log-secret", &state_name];
+    assert_eq!(list_chain_files(&disk), expected_names);
     let anchor = open(&Arc::new(disk.copy_synced()), &builder).load_anchor().unwrap().unwrap();
     assert_eq!(anchor.state.compute_root(), blocks[95].header.state_root);
 }
@@ -266,12 +311,9 @@ fn reclaiming_space_neither_syncs_nor_holds_a_lock_during_a_removal() {
     let (disk, mut builder, _, _) = create_store(0);
     let reclaiming_disk = Arc::new(ReclaimingDisk { disk: disk.clone(), store: None.into() });
     let store = ChainStore::open(reclaiming_disk.clone(), builder.get_config()).unwrap();
-    let options = BlockOptions { payload_bytes: 300_000, ..Default::default() };
-    let blocks: Vec<_> = (0..64).map(|_| builder.build_block(&options).unwrap()).collect();
+    let blocks = builder.build_blocks(64).unwrap();
     blocks[..30].iter().for_each(|built| add_with_payload(&store, built));
-    store.begin_rotation();
-    store.finish_jobs().unwrap();
-    // The second segment is full too.
+    store.seal_log().unwrap();
     blocks[30..].iter().for_each(|built| add_with_payload(&store, built));
     store.add_state(blocks[63].root, &blocks[63].state).unwrap();
     store.finalize(blocks[63].to_anchor().checkpoint).unwrap();
@@ -281,13 +323,14 @@ fn reclaiming_space_neither_syncs_nor_holds_a_lock_during_a_removal() {
     disk.fail_after(0);
     store.reclaim_space().unwrap();
     let state_name = format!("state-{}", blocks[63].root);
-    assert_eq!(disk.list_files().unwrap(), ["keys", "log-000000000002", &state_name]);
+    let [first, second] = &get_segment_names(2);
+    assert_eq!(list_chain_files(&disk), ["keys", first, second, "log-secret", &state_name]);
 }
 
 #[test]
 fn removed_segment_holds_no_file_descriptor() {
     let (disk, mut builder, store, _) = create_store(10);
-    let segment = disk.open_file(&get_segment_name(1)).unwrap();
+    let segment = disk.open_file(&get_segment_names(1)[0]).unwrap();
     store.seal_log().unwrap();
     let blocks = builder.build_blocks(22).unwrap();
     blocks.iter().for_each(|built| add_with_payload(&store, built));
@@ -295,25 +338,20 @@ fn removed_segment_holds_no_file_descriptor() {
     store.finalize(blocks[21].to_anchor().checkpoint).unwrap();
     store.prune_archived(32);
     store.reclaim_space().unwrap();
-    assert!(!disk.list_files().unwrap().contains(&get_segment_name(1)));
+    assert!(!disk.list_files().unwrap().contains(&get_segment_names(1)[0]));
     assert_eq!(Arc::strong_count(&segment), 1, "the removed segment is open");
 }
 
 #[test]
 fn old_segments_hold_no_file_descriptor_and_stay_readable() {
-    let (disk, mut builder, _, _) = create_store(0);
+    let (disk, mut builder, store, _) = create_store(0);
     let blocks = builder.build_blocks(2 * log::MAX_OPEN_SEGMENTS).unwrap();
-    for built in &blocks {
-        // A torn end makes the next append start a segment.
-        let (name, bytes) =
-            read_files(&disk).into_iter().rfind(|file| file.0.starts_with("log-")).unwrap();
-        disk.open_file(&name).unwrap().write_at(bytes.len() as u64, b"torn").unwrap();
-        add_with_payload(&open(&disk, &builder), built);
-    }
+    blocks.iter().for_each(|built| add_in_own_segment(&store, built));
+    drop(store);
     let store = open(&disk, &builder);
-    assert!(blocks.iter().all(|built| store.read_payload(built.root).unwrap().is_some()));
+    assert!(blocks.iter().all(|built| store.read_block(built.root).unwrap().is_some()));
     let is_open = |name: &&String| Arc::strong_count(&disk.open_file(name).unwrap()) > 2;
-    assert_eq!(disk.list_files().unwrap().iter().filter(is_open).count(), log::MAX_OPEN_SEGMENTS);
+    assert_eq!(list_chain_files(&disk).iter().filter(is_open).count(), 2 * log::MAX_OPEN_SEGMENTS);
 }
 
 #[test]
@@ -333,16 +371,19 @@ fn a_store_that_was_closed_before_its_first_anchor_reports_no_damage() {
 #[test]
 fn a_kill_during_rotation_and_then_a_power_loss_keep_every_reported_payload() {
     let (disk, mut builder, store, _) = create_store(0);
-    let options = BlockOptions { payload_bytes: 900_000, ..Default::default() };
-    (0..10).for_each(|_| add_with_payload(&store, &builder.build_block(&options).unwrap()));
+    let options = BlockOptions::default();
+    while store.0.log.lock().prepare_rotation().is_none() {
+        add_with_payload(&store, &builder.build_block(&options).unwrap());
+    }
     store.begin_rotation();
     store.take_jobs().for_each(|job| job.run());
-    assert!(disk.list_files().unwrap().contains(&"log-000000000002".into()));
+    assert!(disk.list_files().unwrap().contains(&get_segment_names(2)[0]));
     let built = builder.build_block(&options).unwrap();
     store.add_block(&built.block, &built.state).unwrap();
     store.apply_job_results().unwrap();
     store.begin_payload(built.header.slot, built.root, built.envelope.encode().into()).unwrap();
-    store.0.log.lock().prepare_write()().unwrap();
+    let mut batch = store.get_payload_store().begin_batch();
+    batch.put(built.header.slot, built.root, &built.envelope.encode()).unwrap();
     assert!(!store.has_payload(built.root));
 
     assert!(open(&disk, &builder).has_payload(built.root));
@@ -355,11 +396,44 @@ fn a_summary_includes_a_payload_whose_fsync_was_unfinished() {
     let built = builder.build_block(&BlockOptions::default()).unwrap();
     store.add_block(&built.block, &built.state).unwrap();
     store.begin_payload(built.header.slot, built.root, built.envelope.encode().into()).unwrap();
-    assert_eq!(store.take_jobs().count(), 1);
+    assert_eq!(store.take_jobs().count(), 2);
+    // The chain lists each payload that is not yet durable.
+    store.get_table().set_member(Column::MissingPayload, (built.header.slot, built.root), true);
     store.begin_summary(vec![7]).unwrap();
     store.finish_jobs().unwrap();
     let store = open(&Arc::new(disk.copy_synced()), &builder);
     let summary = store.take_summary().unwrap();
     assert!(store.has_payload(built.root));
     assert_eq!((summary.bytes, summary.later_payloads), (vec![7], vec![built.root]));
+}
+
+#[test]
+fn payload_counts_only_once_its_block_is_durable_too() {
+    let (_, mut builder, store, _) = create_store(0);
+    for order in [[0, 1], [1, 0]] {
+        let built = builder.build_block(&BlockOptions::default()).unwrap();
+        store.add_block(&built.block, &built.state).unwrap();
+        store.begin_payload(built.header.slot, built.root, built.envelope.encode().into()).unwrap();
+        let jobs = Vec::from_iter(store.take_jobs());
+        for index in order {
+            assert!(!store.has_payload(built.root));
+            jobs[index].run();
+            store.apply_job_results().unwrap();
+        }
+        assert!(store.has_payload(built.root));
+    }
+}
+
+#[test]
+fn payloads_of_a_store_without_a_history_move_to_the_shared_store() {
+    let (disk, builder, _, blocks) = create_store(3);
+    let (config, history_disk) = (builder.get_config(), Arc::new(MemoryDisk::default()));
+    let open_shared = |history_disk: Arc<MemoryDisk>| {
+        let payloads = PayloadStore::new(history_disk, config.genesis_block_root);
+        ChainStore::open_with_payloads(disk.clone(), config, payloads).unwrap()
+    };
+    open_shared(history_disk.clone());
+    assert_eq!(list_chain_files(&disk), disk.list_files().unwrap());
+    let store = open_shared(history_disk.copy_synced().into());
+    assert!(blocks.iter().all(|built| store.read_payload(built.root).unwrap().is_some()));
 }

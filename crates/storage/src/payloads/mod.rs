@@ -125,6 +125,15 @@ impl PayloadStore {
         self.load_segment(slot, true).map(drop)
     }
 
+    /// Syncs the index of each loaded segment, so that a load after a power loss has less to scan.
+    pub fn sync_indices(&self) {
+        let cells = Vec::from_iter(self.0.cache.lock().iter().map(|(_, cell)| cell.clone()));
+        cells
+            .iter()
+            .filter_map(|cell| cell.lock().clone())
+            .for_each(|segment| segment.sync_index());
+    }
+
     fn find_record(&self, key: BlockKey) -> Result<Option<(Arc<Segment>, Record)>, StorageError> {
         let segment = self.load_segment(key.0, false)?;
         Ok(segment.and_then(|segment| segment.find_record(key).map(|record| (segment, record))))
@@ -250,6 +259,29 @@ impl PayloadStore {
             }
         }
         Ok(first_slots.len())
+    }
+
+    /// Moves the intact payloads of a store in `disk` to this one, unless that is this store's directory.
+    pub fn move_from(&self, disk: &Arc<dyn Disk>) -> Result<(), StorageError> {
+        if Arc::ptr_eq(disk, &self.0.disk) {
+            return Ok(());
+        }
+        let (source, mut batch) =
+            (Self::new(disk.clone(), self.0.format.genesis_root), self.begin_batch());
+        for first_slot in source.list_segments()? {
+            for (slot, root) in
+                source.list(first_slot..first_slot.saturating_add(SLOTS_PER_PAYLOAD_SEGMENT))?
+            {
+                match source.read(slot, root) {
+                    Ok(Some(envelope)) => batch.put(slot, root, &envelope)?,
+                    Ok(None) | Err(StorageError::Damaged(_)) => {}
+                    Err(error) => return Err(error),
+                }
+            }
+            batch.commit()?;
+            source.remove_segments(|slot| slot == first_slot)?;
+        }
+        Ok(())
     }
 
     pub fn begin_batch(&self) -> PayloadBatch {

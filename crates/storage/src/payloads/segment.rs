@@ -21,9 +21,16 @@ use crate::{BlockKey, Disk, DiskFile, StorageError};
 const FIRST_RECORD_OFFSET: u64 = BLOCK_BYTES as u64;
 const SEARCH_STEP_BYTES: u64 = 64 * 1024;
 
+#[derive(Clone, Copy, ssz_derive::Encode, ssz_derive::Decode)]
+struct IndexKey {
+    payload: PayloadKey,
+    offset: u64,
+    end_offset: u64,
+}
+
 /// A record's header with its start and end offsets. A payload length of 0 marks a range as unused. Of
 /// two entries with one start offset, the later one applies.
-type IndexEntry = FrameHeader<(PayloadKey, u64, u64)>;
+type IndexEntry = FrameHeader<IndexKey>;
 
 #[derive(Debug)]
 pub struct Segment {
@@ -43,6 +50,8 @@ struct State {
     /// Where the next record starts.
     data_length: u64,
     index_length: u64,
+    /// At the last `sync_index`.
+    synced_index_length: u64,
 }
 
 fn get_block_key(record: &Record) -> BlockKey {
@@ -51,12 +60,14 @@ fn get_block_key(record: &Record) -> BlockKey {
 
 fn encode_entry(record: &Record) -> Vec<u8> {
     let FrameHeader { key, body_length, body_checksum } = record.header;
-    let Range { start, end } = record.get_offsets();
-    IndexEntry { key: (key, start, end), body_length, body_checksum }.encode()
+    let Range { start: offset, end: end_offset } = record.get_offsets();
+    IndexEntry { key: IndexKey { payload: key, offset, end_offset }, body_length, body_checksum }
+        .encode()
 }
 
 fn encode_unused_entry(offsets: Range<u64>) -> Vec<u8> {
-    IndexEntry::new((PayloadKey::default(), offsets.start, offsets.end), &[]).encode()
+    let Range { start: offset, end: end_offset } = offsets;
+    IndexEntry::new(IndexKey { payload: PayloadKey::default(), offset, end_offset }, &[]).encode()
 }
 
 /// Returns the non-empty ranges from the first record to `end_offset` that the ascending `ranges` omit.
@@ -131,14 +142,19 @@ impl Segment {
         let entry_count = encodings.len();
         let mut entries = Vec::from_iter(encodings.filter_map(IndexEntry::decode));
         // After a truncation no offset is used again, because a power loss can bring back its entry.
-        state.data_length = entries.iter().map(|it| it.key.2).fold(state.data_length, u64::max);
-        entries.retain(|entry| entry.key.2 <= data_length || entry.key.0.length == 0);
+        state.data_length =
+            entries.iter().map(|it| it.key.end_offset).fold(state.data_length, u64::max);
+        entries
+            .retain(|entry| entry.key.end_offset <= data_length || entry.key.payload.length == 0);
         let is_complete = entries.len() == entry_count;
-        entries.sort_by_key(|entry| entry.key.1);
+        entries.sort_by_key(|entry| entry.key.offset);
         let (mut ranges, mut records) = (Vec::new(), Vec::new());
-        for versions in entries.chunk_by(|left, right| left.key.1 == right.key.1) {
-            let IndexEntry { key: (key, offset, end_offset), body_length, body_checksum } =
-                versions[versions.len() - 1];
+        for versions in entries.chunk_by(|left, right| left.key.offset == right.key.offset) {
+            let IndexEntry {
+                key: IndexKey { payload: key, offset, end_offset },
+                body_length,
+                body_checksum,
+            } = versions[versions.len() - 1];
             ranges.push(offset..end_offset);
             let record = Record { offset, header: FrameHeader { key, body_length, body_checksum } };
             records.extend((key.length > 0).then(|| (get_block_key(&record), record)));
@@ -193,6 +209,17 @@ impl Segment {
             std::mem::replace(length, *length + bytes.len() as u64)
         };
         ignore_cache_error(index.write_at(offset, &bytes));
+    }
+
+    pub fn sync_index(&self) {
+        let is_changed = {
+            let state = &mut *self.state.lock();
+            std::mem::replace(&mut state.synced_index_length, state.index_length)
+                != state.index_length
+        };
+        if let Some(index) = self.index.as_ref().filter(|_| is_changed) {
+            ignore_cache_error(index.sync());
+        }
     }
 
     fn write_preamble(&self) -> io::Result<()> {

@@ -133,14 +133,15 @@ impl Fixture {
         let (config, genesis) = (builder.get_config().clone(), builder.get_anchor().clone());
         let (chain_disk, history_disk) =
             (Arc::<MemoryDisk>::default(), Arc::<MemoryDisk>::default());
-        let store = ChainStore::open(chain_disk.clone(), &config)?;
-        store.initialize(&genesis)?;
-        let mut chain = Chain::open(config.clone(), store.clone())?;
         let mut history = HistoryStore::open(
             history_disk.clone(),
             config.genesis_block_root,
             HistoryOptions::default(),
         )?;
+        let payloads = history.get_payload_store().clone();
+        let store = ChainStore::open_with_payloads(chain_disk.clone(), &config, payloads)?;
+        store.initialize(&genesis)?;
+        let mut chain = Chain::open(config.clone(), store.clone())?;
         let snapshots = SnapshotStore::open(history_disk.clone(), config.genesis_block_root)?;
 
         let first_dense_slot = first_slot.saturating_sub(DENSE_SLOT_COUNT).max(1);

@@ -222,11 +222,17 @@ impl Host {
         if self.crash.is_some_and(|crash| crash.failing_write.is_some()) {
             return Ok(());
         }
-        let (disk, network) = (
-            if kind == DiskKind::Chain { &self.disks.chain } else { &self.disks.history },
-            &mut world.network,
-        );
-        let Some(name) = disk.list_files()?.choose(&mut network.random).cloned() else {
+        let (Disks { chain, history, .. }, network) = (&self.disks, &mut world.network);
+        let is_payload_file = |name: &String| name.ends_with(".data");
+        let disk = if kind == DiskKind::Chain { chain } else { history };
+        let mut files = Vec::from_iter(disk.list_files()?.into_iter().map(|name| (disk, name)));
+        if kind == DiskKind::Chain {
+            // It has the unfinalized payloads.
+            files.extend(
+                history.list_files()?.into_iter().rfind(is_payload_file).map(|it| (history, it)),
+            );
+        }
+        let Some((disk, name)) = files.choose(&mut network.random).cloned() else {
             return Ok(());
         };
         let file = disk.open_file(&name)?;
@@ -237,16 +243,31 @@ impl Host {
         let (offset, mut byte) = (network.random.random_range(first_offset..=last_offset), [0]);
         let is_truncated = network.draw_percent(30);
         tracing::debug!(host = self.index, name, offset, is_truncated, "damaging a file");
-        if is_truncated {
-            file.set_length(offset)?;
-        } else {
-            file.read_at(offset, &mut byte)?;
-            file.write_at(offset, &[byte[0] ^ 1 << network.random.random_range(0..8)])?;
+        let mask = 1 << network.random.random_range(0..8);
+        // Damage to the log's first copy hits the second too, since it would otherwise lose nothing.
+        let second_copy = name
+            .strip_suffix("-a")
+            .filter(|it| it.starts_with("log-"))
+            .map(|stem| disk.open_file(&format!("{stem}-b")));
+        for file in second_copy.transpose()?.into_iter().chain([file]) {
+            if is_truncated {
+                file.set_length(offset.min(file.get_length()?))?;
+            } else if file.try_read_at(offset, &mut byte)? {
+                file.write_at(offset, &[byte[0] ^ mask])?;
+            }
+            file.sync()?;
         }
         network.counters.increment("damaged_files");
+        // The node must not notice the loss of a redundant file.
+        if name.ends_with("-b") && name.starts_with("log-") {
+            return Ok(());
+        }
         self.damaged_file_count += 1;
-        world.checker.record_damage(self.index, kind);
-        Ok(file.sync()?)
+        let is_shared = |other_kind: &DiskKind| *other_kind == kind || is_payload_file(&name);
+        for kind in [DiskKind::Chain, DiskKind::History].into_iter().filter(is_shared) {
+            world.checker.record_damage(self.index, kind);
+        }
+        Ok(())
     }
 
     pub fn set_clock(&mut self, offset_ms: i64, world: &mut World) -> Result<()> {

@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use cassowary_network::ChannelId;
+use cassowary_protocol::chain::recover_finality;
 use cassowary_protocol::history::{
     HistoryService, HistoryStores, Job, JobContext, Output, SchedulerOptions,
 };
@@ -93,8 +94,9 @@ impl NodeProcess {
         environment: &mut Environment,
     ) -> Result<Self> {
         let (config, genesis_root) = (&fixture.config, fixture.config.genesis_block_root);
-        let store = ChainStore::open(disks.chain.clone(), config)?;
         let history = HistoryStore::open(disks.history.clone(), genesis_root, history_options)?;
+        let payloads = history.get_payload_store().clone();
+        let store = ChainStore::open_with_payloads(disks.chain.clone(), config, payloads)?;
         let snapshots = SnapshotStore::open(disks.history.clone(), genesis_root)?;
         let history_reader = history.get_reader();
         let keys = derive_validator_keys(validators);
@@ -105,7 +107,7 @@ impl NodeProcess {
         (activity.keys_disk, activity.chain_disk) = (disks.keys.clone(), disks.chain.clone());
         activity.checked_source_epoch = 0;
 
-        let store = store.recover_floor(floor)?.recover_archived_finality(&history_reader)?;
+        let store = recover_finality(config, store, floor, &history_reader)?;
         let stores = HistoryStores { history, snapshots, chain: store.clone() };
         let job_context = Arc::new(JobContext::new(config.clone(), stores));
         let options =

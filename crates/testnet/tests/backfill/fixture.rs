@@ -127,7 +127,8 @@ impl Node {
         let config = &FIXTURE.config;
         let root = config.genesis_block_root;
         let history = HistoryStore::open(history_disk.clone(), root, options).unwrap();
-        let chain = ChainStore::open(chain_disk.clone(), config).unwrap();
+        let payloads = history.get_payload_store().clone();
+        let chain = ChainStore::open_with_payloads(chain_disk.clone(), config, payloads).unwrap();
         let reader = history.get_reader();
         let stores = HistoryStores { history, snapshots, chain: chain.clone() };
         let context = Arc::new(JobContext::new(config.clone(), stores));

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use cassowary_protocol::chain::recover_finality;
 use cassowary_storage::{Disk, HistoryError, HistoryOptions, PayloadRetention};
 use cassowary_types::get_start_slot;
 
@@ -255,13 +256,15 @@ fn archived_finality_survives_a_lost_record_header_without_a_floor() {
         network.run_for(Duration::from_secs(1));
     }
     let node = network.remove_node(node);
-    // These bytes include several headers of the second epoch.
-    let log = node.chain_disk.open_file("log-000000000001").unwrap();
-    log.write_at(log.get_length().unwrap() / 2, &[0; 8192]).unwrap();
-    log.sync().unwrap();
+    // The last record is that of the finality whose state is the only one left.
+    for name in ["log-000000000001-a", "log-000000000001-b"] {
+        let log = node.chain_disk.open_file(name).unwrap();
+        log.write_at(log.get_length().unwrap() - 60, &[0; 60]).unwrap();
+        log.sync().unwrap();
+    }
     let Node { chain, reader, .. } = node.restart(0);
     assert!(chain.load_anchor().is_err());
-    let chain = chain.recover_archived_finality(&reader).unwrap();
+    let chain = recover_finality(&FIXTURE.config, chain, None, &reader).unwrap();
     let anchor = chain.load_anchor().unwrap().unwrap();
     assert_eq!(anchor.checkpoint, get_anchor(3).checkpoint);
     assert_eq!(anchor.state.compute_root(), get_anchor(3).state.compute_root());

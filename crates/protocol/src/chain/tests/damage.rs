@@ -68,14 +68,18 @@ fn damage_anywhere_in_the_store_is_repaired_from_the_floor() {
     node.follow(&blocks);
     let (config, floor) = (builder.get_config(), node.chain.get_finalized_anchor());
     assert!(floor.checkpoint.epoch > 0);
+    // The name of a first copy stands for both.
     for name in node.disk.list_files().unwrap() {
         let length = node.disk.open_file(&name).unwrap().get_length().unwrap();
-        let step_count = if name.starts_with("log-") { 24 } else { 2 };
+        let step_count = if name.ends_with("-a") || name.ends_with(".data") { 24 } else { 2 };
         let offsets = (1..=step_count).map(|index| length * index / step_count - 1);
         for offset in [0, 20, 40].into_iter().chain(offsets) {
             for damage in Damage::ALL {
-                let disk = Arc::new(node.disk.copy_synced());
+                let disk = Arc::new(node.disk.copy_written());
                 damage.apply(&disk, &name, offset);
+                if let Some(stem) = name.strip_suffix("-a") {
+                    damage.apply(&disk, &format!("{stem}-b"), offset);
+                }
                 let context = format!("{damage:?} in {name} at {offset}");
                 let repaired = rejoin(&disk, config, floor, &blocks);
                 assert_eq!(repaired.get_view(), node.get_view(), "{context}");
@@ -89,12 +93,11 @@ fn damage_anywhere_in_the_store_is_repaired_from_the_floor() {
 }
 
 #[test]
-#[should_panic(expected = "the branch is lost")]
-fn branch_survives_damage_to_the_only_copy_of_a_block() {
+fn branch_survives_damage_to_a_block_that_no_peer_holds() {
     let mut builder = create_builder();
     let (mut node, first) = (Harness::new(&builder), build_at(&mut builder, 1));
     node.import_block(&first);
-    let name = "log-000000000001";
+    let name = "log-000000000001-a";
     let offset = node.disk.open_file(name).unwrap().get_length().unwrap() - 1;
     Damage::FlippedBit.apply(&node.disk, name, offset);
     let options = BlockOptions { parent_status: PayloadStatus::Empty, ..Default::default() };
@@ -117,6 +120,6 @@ fn block_that_does_not_replay_is_dropped_with_its_descendants() {
 
     let mut restarted = node.restart_after_power_loss();
     assert_eq!(restarted.chain.get_head().root, blocks[2].root);
-    restarted.import_batch(&blocks[3..]);
+    restarted.import_without_payloads(&blocks[3..]);
     assert_eq!(restarted.restart_after_power_loss().get_view(), node.get_view());
 }

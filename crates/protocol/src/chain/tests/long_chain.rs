@@ -1,6 +1,6 @@
 //! A chain without finality that is long enough to be folded and summarized.
 
-use cassowary_storage::Disk;
+use cassowary_storage::{Disk, DiskFile};
 
 use super::*;
 use crate::chain::limits::{LONG_CHAIN_BLOCK_COUNT, SUMMARY_INTERVAL_BLOCKS};
@@ -45,7 +45,8 @@ fn check_restart(node: &Harness, edit: impl Fn(&MemoryDisk)) -> (Harness, usize)
 #[test]
 fn start_reads_only_what_follows_an_intact_summary() {
     let (_, node) = follow_long_chain(&mut create_builder());
-    let [name] = &list_summaries(&node.disk)[..] else { panic!("expected one summary") };
+    let names = list_summaries(&node.disk);
+    assert_eq!(names.len(), 2);
     assert_eq!(check_restart(&node, |_| ()).1, 21);
     let run_name = "index-000000000000";
     assert_eq!(check_restart(&node, |disk| disk.make_unreadable(run_name, 9000)).1, 21);
@@ -56,22 +57,21 @@ fn start_reads_only_what_follows_an_intact_summary() {
     let run_length = node.disk.open_file(run_name).unwrap().get_length().unwrap();
     assert_eq!(count_replays_with_run_length(run_length / 2), 21);
     assert!(count_replays_with_run_length(9000) > 21);
-    let length = node.disk.open_file(name).unwrap().get_length().unwrap();
-    for offset in [100, length / 3, length - 200, length - 1] {
-        assert!(
-            check_restart(&node, |disk| disk
-                .open_file(name)
-                .unwrap()
-                .write_at(offset, b"damaged")
-                .unwrap())
-            .1 > 21
-        );
+    let length = node.disk.open_file(&names[0]).unwrap().get_length().unwrap();
+    for damaged_names in [&names[..1], &names[1..], &names] {
+        for offset in [100, length / 3, length - 200, length - 1, 0] {
+            let damage_file = |file: Arc<dyn DiskFile>| match offset {
+                0 => file.set_length(length / 2),
+                _ => file.write_at(offset, b"damaged"),
+            };
+            let (_, replayed_count) = check_restart(&node, |disk| {
+                damaged_names
+                    .iter()
+                    .for_each(|it| damage_file(disk.open_file(it).unwrap()).unwrap())
+            });
+            assert_eq!(replayed_count == 21, damaged_names.len() == 1);
+        }
     }
-    assert!(
-        check_restart(&node, |disk| disk.open_file(name).unwrap().set_length(length / 2).unwrap())
-            .1
-            > 21
-    );
 }
 
 #[test]
@@ -98,7 +98,7 @@ fn repair_reads_only_what_follows_the_summary() {
     );
 }
 
-/// Overwrites the first occurrence of `signature` in the log.
+/// Overwrites the first occurrence of `signature` in the payloads, or in both copies of the log.
 fn damage_record(disk: &MemoryDisk, signature: cassowary_types::Signature) {
     let damage_segment = |name: &String| {
         let file = disk.open_file(name).unwrap();
@@ -108,7 +108,8 @@ fn damage_record(disk: &MemoryDisk, signature: cassowary_types::Signature) {
         file.write_at(offset as u64, b"damaged").and_then(|()| file.sync()).ok()
     };
     let names = disk.list_files().unwrap();
-    names.iter().filter(|name| name.starts_with("log-")).find_map(damage_segment).unwrap();
+    let names = names.iter().filter(|name| name.starts_with("log-") || name.ends_with(".data"));
+    assert!(names.filter_map(damage_segment).count() > 0);
 }
 
 /// Restores the chain of `node` on its open store, and returns the number of replayed blocks. The result
@@ -126,9 +127,9 @@ fn check_repair(Harness { disk, chain }: Harness) -> (Harness, usize) {
 }
 
 #[test]
-fn repair_uses_the_summary_unless_it_covers_the_damage() {
+fn repair_uses_the_summary_unless_it_covers_a_damaged_block() {
     let (blocks, mut node) = follow_long_chain(&mut create_builder());
-    for (age, is_payload) in [(1, true), (5, false), (9, true), (200, true), (300, false)] {
+    for (age, is_payload) in [(1, true), (5, false), (9, true), (300, false)] {
         let (store, later_blocks) = (node.chain.get_store(), &blocks[blocks.len() - age..]);
         let BuiltBlock { root, block, envelope, .. } = &later_blocks[0];
         damage_record(&node.disk, if is_payload { envelope.signature } else { block.signature });
@@ -140,19 +141,49 @@ fn repair_uses_the_summary_unless_it_covers_the_damage() {
             (node.chain.has_block(*root), node.chain.has_payload(*root)),
             (is_payload, false)
         );
-        node.import_batch(if is_payload { &[] } else { later_blocks });
+        node.import_without_payloads(if is_payload { &[] } else { later_blocks });
         node.chain.import_payload(envelope).unwrap();
         assert_eq!(node.update_head().0, blocks[blocks.len() - 1].root);
     }
 }
 
+/// A child builds on the payload, so the node keeps its view and fetches the payload again.
 #[test]
-#[should_panic(expected = "a repair has restored the whole chain")]
 fn repair_of_a_payload_that_the_summary_covers_uses_the_summary() {
-    let (blocks, node) = follow_long_chain(&mut create_builder());
-    damage_record(&node.disk, blocks[2000].envelope.signature);
-    assert!(node.chain.get_store().read_payload(blocks[2000].root).is_err());
-    assert!(check_repair(node).1 <= 21, "a repair has restored the whole chain");
+    let (blocks, mut node) = follow_long_chain(&mut create_builder());
+    let expected_head = node.chain.get_head();
+    for built in [&blocks[2000], &blocks[200]] {
+        damage_record(&node.disk, built.envelope.signature);
+        let (config, store) = (node.chain.get_config().clone(), node.chain.get_store().clone());
+        assert!(store.read_payload(built.root).is_err());
+        store.seal_log().unwrap();
+        drop(node.chain);
+        let replayed_count;
+        (node.chain, replayed_count) = Chain::restore(config, store).unwrap();
+        assert!(replayed_count <= 21, "a repair has restored the whole chain");
+        assert_eq!(node.chain.get_head(), expected_head);
+        assert!(node.chain.iter_missing_payloads().map(|it| it.root).eq([built.root]));
+        node.import_payload(built);
+        node.update_head();
+        check_restart(&node, |disk| {
+            list_summaries(disk).iter().for_each(|name| disk.remove_file(name).unwrap())
+        });
+    }
+}
+
+#[test]
+fn repair_of_the_payload_of_a_head_that_the_summary_covers_uses_the_summary() {
+    let mut builder = create_builder();
+    let mut node = Harness::new(&builder);
+    let blocks = build_unjustified(&mut builder, LONG_CHAIN_BLOCK_COUNT - 1);
+    node.follow(&blocks);
+    node.chain.precompute(blocks.len() as Slot + 1).unwrap();
+    let head = &blocks[blocks.len() - 1];
+    damage_record(&node.disk, head.envelope.signature);
+    assert!(node.chain.get_store().read_payload(head.root).is_err());
+    let (node, replayed_count) = check_repair(node);
+    assert_eq!((replayed_count, node.chain.get_head().root), (0, head.root));
+    assert!(!node.chain.get_fork_choice().has_payload(head.root));
 }
 
 #[test]
@@ -185,7 +216,7 @@ fn start_drops_a_damaged_block_that_the_summary_covers_and_the_justified_state_n
     assert_eq!(node.chain.get_head().root, blocks[299].root);
 
     // The old summary and the log after it now both have these blocks.
-    node.follow(&blocks[300..1300]);
+    node.import_without_payloads(&blocks[300..1300]);
     let node = node.restart_after_power_loss();
     assert_eq!(node.chain.tree.get_block_count(), node.chain.tree.iter_from(0).count());
 }
@@ -273,7 +304,7 @@ fn summary_stays_until_its_blocks_are_archived() {
         assert!(!detect_restart(&mut node, &[built]));
     }
     assert!(node.chain.get_finalized().epoch > 0);
-    assert_eq!(list_summaries(&node.disk).len(), 1);
+    assert_eq!(list_summaries(&node.disk).len(), 2);
     check_restart(&node, |_| ());
     node.follow(&builder.build_blocks(300).unwrap());
     node.chain.get_store().prune_archived(Slot::MAX);
@@ -297,7 +328,7 @@ fn start_with_forks_stays_short_after_a_failure_at_any_write_of_a_summary() {
     intact.chain.begin_summary_if_due(0).unwrap();
     let total_count = remaining_count - intact.disk.get_remaining_write_count();
     // The other writes are pages of the run.
-    for write_count in (0..5).chain([total_count / 2]).chain(total_count - 10..=total_count) {
+    for write_count in (0..5).chain([total_count / 2]).chain(total_count - 17..=total_count) {
         let mut failing = node.restart_after_power_loss();
         failing.disk.fail_after(write_count);
         let result = failing.chain.begin_summary_if_due(0);

@@ -78,6 +78,16 @@ impl Harness {
         self.chain.update_head().unwrap()
     }
 
+    /// Imports `blocks`, whose payloads the store still has.
+    fn import_without_payloads(&mut self, blocks: &[BuiltBlock]) {
+        for built in blocks {
+            self.chain.precompute(built.header.slot).unwrap();
+            self.import_block(built);
+            self.update_head();
+            assert!(self.chain.has_payload(built.root));
+        }
+    }
+
     /// Imports each of `blocks` in its own slot, as a node at the tip does.
     fn follow(&mut self, blocks: &[BuiltBlock]) -> Vec<ChainEvent> {
         let mut events = Vec::new();

@@ -111,7 +111,8 @@ fn payload_that_a_killed_node_had_not_synced_is_durable_once_it_counts() {
     let mut node = Harness::new(&builder);
     let built = build_at(&mut builder, 1);
     node.import_block(&built);
-    node.disk.fail_after(2);
+    // The log's fsync, the creation of the payload files and two writes succeed, and their fsync fails.
+    node.disk.fail_after(1 + 3 + 2);
     assert!(node.chain.import_payload(&built.envelope).is_err());
     assert!(!node.chain.has_payload(built.root));
 
@@ -127,8 +128,8 @@ fn damaged_payload_is_listed_as_missing_and_stored_again() {
     let mut node = Harness::new(&builder);
     let built = build_at(&mut builder, 1);
     node.import_batch(std::slice::from_ref(&built));
-    let log = node.disk.open_file("log-000000000001").unwrap();
-    log.write_at(log.get_length().unwrap() - 8, &[0; 8]).unwrap();
+    let payloads = node.disk.open_file("payloads-0000000000.data").unwrap();
+    payloads.write_at(payloads.get_length().unwrap() - 8, &[0; 8]).unwrap();
     assert!(node.chain.get_store().read_payload_bytes(built.root).is_err());
     node.chain.precompute(2).unwrap();
     assert_eq!(node.chain.iter_missing_payloads().next().unwrap().root, built.root);
@@ -143,8 +144,8 @@ fn payloads_of_one_response_share_one_fsync() {
     let blocks = builder.build_blocks(3).unwrap();
     blocks.iter().for_each(|built| node.import_block(built));
     let envelopes = [0, 1, 1, 2].map(|index| (*blocks[index].envelope).clone());
-    // Each payload takes two writes, and the last operation is the fsync.
-    node.disk.fail_after(3 * 2 + 1);
+    // After the log's fsync and the creation of the files, each payload takes two writes. Their fsync is last.
+    node.disk.fail_after(1 + 3 + 3 * 2 + 1);
     let outcomes = node.chain.import_payloads(envelopes.map(|it| it.encode().into())).unwrap();
     assert_eq!(outcomes[1..3], [ImportOutcome::Imported, ImportOutcome::Known]);
 

@@ -36,14 +36,17 @@ pub struct Flush {
     /// No entry of the table has this slot or a later one.
     pub(super) end_slot: Slot,
     pub(super) old_runs: Arc<RunSet>,
-    pub(super) result: OnceLock<Result<Arc<RunSet>, String>>,
+    pub(super) result: OnceLock<Result<Arc<RunSet>, Arc<StorageError>>>,
 }
 
 impl Flush {
     /// Returns the table's runs once the new one is durable. Only the first call writes it.
     pub fn complete(&self) -> Result<Arc<RunSet>, StorageError> {
-        let result = self.result.get_or_init(|| self.write_run().map_err(|it| it.to_string()));
-        Ok(result.clone().map_err(std::io::Error::other)?)
+        let result = self.result.get_or_init(|| self.write_run().map_err(Arc::new));
+        result.clone().map_err(|error| match &*error {
+            StorageError::Damaged(cause) => StorageError::Damaged(cause.clone()),
+            error => std::io::Error::other(error.to_string()).into(),
+        })
     }
 
     /// `run_set` is the result of `complete`.

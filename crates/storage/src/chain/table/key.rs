@@ -16,10 +16,12 @@ pub enum Column {
     Children,
     /// The stored blocks without children.
     Leaf,
-    /// The record of a durable payload.
+    /// The length of a durable payload.
     Payload,
     /// The blocks whose post-state has a file.
     State,
+    /// By root alone, under slot 0: the detached records that need this block.
+    Detached,
     /// This and the later columns belong to the chain, which describes their values.
     HeldBlock,
     MissingPayload,

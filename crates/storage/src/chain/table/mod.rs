@@ -13,7 +13,7 @@ mod tests;
 
 use std::ops::{Bound, Range, RangeBounds};
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use cassowary_types::{Decode, Encode, Root, Slot};
@@ -29,17 +29,13 @@ use super::describe_damage;
 use super::record_file::RecordDirectory;
 use crate::StorageError;
 
-/// # Panics
-/// A lookup panics if a page and its mirror are unreadable, since the store could otherwise deny a block. The
-/// next start checks every run, and rebuilds the table.
+/// A lookup finds nothing if a page and its mirror are both unreadable. `check_lookups` then fails.
 pub struct Table {
     directory: RecordDirectory,
     contents: RwLock<Contents>,
     page_cache: Mutex<PageCache>,
-}
-
-fn require_intact<T, E: std::fmt::Debug>(result: Result<T, E>) -> T {
-    result.expect("the chain store's index is unreadable; a restart rebuilds it")
+    /// Increases when the table is found damaged and when it is replaced, so it is odd in between.
+    generation: AtomicU64,
 }
 
 impl Table {
@@ -47,7 +43,46 @@ impl Table {
     pub(super) fn new(directory: RecordDirectory, next_run_number: u64) -> Self {
         let mut contents = Contents::default();
         contents.next_run_number = next_run_number;
-        Self { directory, contents: contents.into(), page_cache: Mutex::default() }
+        Self {
+            directory,
+            contents: contents.into(),
+            page_cache: Mutex::default(),
+            generation: 0.into(),
+        }
+    }
+
+    /// Fails if a lookup has failed since the last `replace_with`, and otherwise returns the number of those calls.
+    pub(super) fn check_lookups(&self) -> Result<u64, StorageError> {
+        let generation = self.generation.load(Ordering::SeqCst);
+        (generation.is_multiple_of(2).then_some(generation / 2)).ok_or_else(|| {
+            describe_damage("the chain store's index", "both copies of a page are lost")
+        })
+    }
+
+    pub(super) fn register_damage(&self, cause: String) {
+        if self.generation.fetch_or(1, Ordering::SeqCst).is_multiple_of(2) {
+            tracing::warn!(cause, "the chain store's index is damaged, and is rebuilt");
+        }
+    }
+
+    /// Returns `None` if the lookup in `run_set` has failed, for any cause.
+    fn unwrap_lookup<T>(&self, result: Result<T, StorageError>, run_set: &RunSet) -> Option<T> {
+        let register_error = |error: &StorageError| {
+            let contents = self.contents.read();
+            // Another thread can still be reading the runs that a rebuild has replaced.
+            let is_open = |run: &Arc<Run>| contents.open_runs.contains_key(&run.layout.number);
+            if run_set.runs.iter().any(is_open) {
+                self.register_damage(error.to_string());
+            }
+        };
+        result.inspect_err(register_error).ok()
+    }
+
+    pub(super) fn replace_with(&self, rebuilt: Self) {
+        let mut contents = self.contents.write();
+        *contents = rebuilt.contents.into_inner();
+        *self.page_cache.lock() = PageCache::default();
+        self.generation.store((self.generation.load(Ordering::SeqCst) | 1) + 1, Ordering::SeqCst);
     }
 
     /// Gives an empty table the contents of `manifest`. Changes nothing if a run is damaged.
@@ -105,12 +140,12 @@ impl Table {
         contents.entries.extend(keys.into_iter().map(create_entry));
     }
 
-    /// Returns the keys in `column` that were inserted since the last flush began, in order.
+    /// Returns the keys in `column` that were inserted or removed since the last flush began, in order.
     pub(super) fn list_changed_keys(&self, column: Column) -> Vec<BlockKey> {
         let contents = self.contents.read();
         let entries = contents.entries.range(get_key_range(column, 0..Slot::MAX));
         entries
-            .filter(|(_, it)| it.run_number == contents.next_run_number && it.value.is_some())
+            .filter(|(_, it)| it.run_number == contents.next_run_number)
             .map(|(key, _)| key.get_block_key())
             .collect()
     }
@@ -121,7 +156,10 @@ impl Table {
         let bounds = contents.columns[column as usize];
         let decode_value = |value: &Option<Bytes>| {
             let is_live = key.get_entry_slot(value.as_deref()) >= bounds.first_slot;
-            Some(require_intact(T::from_ssz_bytes(value.as_ref().filter(|_| is_live)?)))
+            Some(
+                T::from_ssz_bytes(value.as_ref().filter(|_| is_live)?)
+                    .expect("a column has one type"),
+            )
         };
         if let Some(entry) = contents.entries.get(&key) {
             entry.is_read.store(true, Ordering::Relaxed);
@@ -130,9 +168,9 @@ impl Table {
         let run_set = contents.may_be_in_run(column, key).then(|| contents.run_set.clone())?;
         drop(contents);
         let runs = run_set.runs.iter().rev();
-        let value = (runs.take_while(|run| run.layout.number >= bounds.first_run_number))
-            .find_map(|run| require_intact(run.find_entry(key, &self.page_cache)))
-            .and_then(|(_, value)| value);
+        let entry = (runs.take_while(|run| run.layout.number >= bounds.first_run_number))
+            .find_map(|run| run.find_entry(key, &self.page_cache).transpose());
+        let value = self.unwrap_lookup(entry.transpose(), &run_set)?.and_then(|(_, value)| value);
         let mut contents = self.contents.write();
         if Arc::ptr_eq(&contents.run_set, &run_set) && contents.columns[column as usize] == bounds {
             contents.cache_entry(key, value.as_deref());
@@ -209,7 +247,7 @@ impl Table {
             contents.apply_flush();
             if let Some(unfinished) = contents.flush.clone() {
                 drop(contents);
-                unfinished.complete()?;
+                self.complete_flush(&unfinished)?;
                 continue;
             }
             let run_number = contents.next_run_number;
@@ -284,8 +322,16 @@ impl Table {
         }
     }
 
+    fn complete_flush(&self, flush: &Flush) -> Result<(), StorageError> {
+        let result = flush.complete();
+        if let Err(StorageError::Damaged(cause)) = &result {
+            self.register_damage(cause.clone());
+        }
+        result.map(drop)
+    }
+
     fn flush_inline(&self) -> Result<(), StorageError> {
-        self.begin_flush()?.complete()?;
+        self.complete_flush(&*self.begin_flush()?)?;
         self.apply_flush();
         self.remove_unused_runs(&self.directory.disk.list_files()?)
     }
@@ -321,7 +367,8 @@ impl Table {
         let is_before = |key: &Key| *key < end && !(is_forward && keys.contains(key));
         let runs = run_set.runs.iter().rev();
         for run in runs.take_while(|run| run.layout.number >= bounds.first_run_number) {
-            let entry = require_intact(run.seek_entry(is_before, is_forward, &self.page_cache));
+            let entry = self
+                .unwrap_lookup(run.seek_entry(is_before, is_forward, &self.page_cache), &run_set)?;
             let is_nearer = |(key, _): &Entry| match &nearest {
                 Some((other, _)) if is_forward => key < other,
                 Some((other, _)) => key > other,

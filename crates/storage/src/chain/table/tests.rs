@@ -17,7 +17,10 @@ thread_local! {
 }
 
 fn create_table(disk: &Arc<MemoryDisk>) -> Table {
-    Table::new(RecordDirectory::open(disk.clone(), Root::repeat_byte(1), &[]).unwrap(), 1)
+    Table::new(
+        RecordDirectory::open(disk.clone(), Root::repeat_byte(1), [].iter(), false).unwrap(),
+        1,
+    )
 }
 
 fn check_contents(table: &Table, model: &Model, slots: Range<Slot>) {
@@ -158,9 +161,18 @@ fn lookup_continues_after_damage_to_a_run() {
 }
 
 #[test]
-#[should_panic(expected = "the chain store's index is unreadable")]
-fn lookup_continues_after_the_truncation_of_a_run() {
-    check_lookups_after_damage(|file| file.set_length(200));
+fn lookup_in_a_truncated_run_marks_the_table_as_damaged() {
+    let disk = Arc::new(MemoryDisk::default());
+    let table = create_table(&disk);
+    (0..20_000).for_each(|slot| table.insert(Column::Block, (slot, Root::ZERO), &slot));
+    for name in disk.list_files().unwrap() {
+        disk.open_file(&name).unwrap().set_length(200).unwrap();
+    }
+    for slot in (0..20_000).rev() {
+        let value = table.get(Column::Block, (slot, Root::ZERO));
+        assert!(value == Some(slot) || value.is_none() && table.check_lookups().is_err());
+    }
+    assert!(table.check_lookups().is_err());
 }
 
 #[test]

@@ -15,10 +15,10 @@ use cassowary_types::{
 };
 
 use super::HistoryStore;
+use crate::StorageError;
 use crate::history::HistoryError::{self, NotYetVerified};
 use crate::history::accept_unavailable;
 use crate::history::coverage::get_chunk_slots;
-use crate::{PayloadBatch, StorageError};
 
 /// Blocks that this node finalized itself: consecutive, and up to its finalized block.
 pub trait BlockSource {
@@ -26,14 +26,6 @@ pub trait BlockSource {
     fn get_first_slot(&self) -> Result<Option<Slot>, StorageError>;
     /// Returns the last record at or before `slot`.
     fn get_record_at(&self, slot: Slot) -> Result<Option<BlockRecord>, StorageError>;
-    /// Adds the payloads of `slots` to `batch`, for a source that keeps them outside the payload store.
-    fn put_payloads(
-        &self,
-        _slots: Range<Slot>,
-        _batch: &mut PayloadBatch,
-    ) -> Result<(), StorageError> {
-        Ok(())
-    }
 }
 
 impl HistoryStore {
@@ -51,10 +43,6 @@ impl HistoryStore {
         let mut needed_slot = 0;
         if let Some(first_slot) = first_slot {
             needed_slot = self.archive_blocks(&anchor, source, first_slot..last_slot + 1)?;
-            let kept_slot = self.staged.options.payload_retention.get_first_kept_slot(last_slot);
-            let coverage = self.get_reader().get_coverage();
-            let new_slot = (first_slot.max(kept_slot)..).find(|slot| !coverage.is_verified(*slot));
-            source.put_payloads(new_slot.unwrap_or(0)..last_slot + 1, &mut self.payload_batch)?;
         }
         self.stage_anchor(anchor.clone())?;
         if let Some(first_slot) = first_slot.filter(|_| last_slot == self.staged.get_anchor_slot())
@@ -78,8 +66,6 @@ impl HistoryStore {
         self.archive_blocks(anchor, source, first_slot..finalized_slot + 1)?;
         let kept_slot =
             self.staged.options.payload_retention.get_first_kept_slot(anchor.get_slot());
-        source
-            .put_payloads(first_slot.max(kept_slot)..anchor.get_slot(), &mut self.payload_batch)?;
         self.payload_batch.commit()?;
         for (slot, _) in
             self.shared.payloads.list(finalized_slot.max(kept_slot)..anchor.get_slot())?

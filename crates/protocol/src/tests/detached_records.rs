@@ -1,8 +1,8 @@
-//! Blocks and payloads that a start or a repair has dropped return from the log, without a peer.
+//! The descendants of a block whose two copies are lost return from the log with their payloads, without a peer.
 
 use cassowary_storage::Disk;
 
-use super::repair::{LOG_NAME, create_damage_error, damage_log, get_log_length};
+use super::repair::{LOG_NAMES, create_damage_error, damage_log, get_log_length};
 use super::*;
 
 /// Returns a node with `block_count` blocks and payloads, and the offsets of each block's record.
@@ -19,7 +19,7 @@ fn create_node(block_count: usize) -> (Harness, Vec<BuiltBlock>, Vec<std::ops::R
     (harness, blocks, offsets)
 }
 
-fn restart_node(mut harness: Harness) -> Harness {
+pub(super) fn restart_node(mut harness: Harness) -> Harness {
     let config = harness.builder.get_config().clone();
     let store = ChainStore::open(harness.disk.clone(), &config).unwrap();
     let keys = KeyStore::create(&MemoryDisk::default(), &config, Vec::new(), 0).unwrap();
@@ -71,13 +71,14 @@ fn dropped_descendants_return_after_a_start_from_a_summary_that_lacks_them() {
 }
 
 #[test]
-fn segment_with_dropped_records_stays_until_they_return_or_finality_passes_them() {
+fn segment_with_detached_records_stays_until_finality_passes_them() {
     for is_replaced in [true, false] {
         let (harness, blocks, offsets) = create_node(50);
         damage_log(&harness, offsets[20].start);
         damage_log(&harness, offsets[40].end - 7);
         // The start has downloaded its finality floor, whose block is in a new segment.
         let store = ChainStore::open(harness.disk.clone(), harness.builder.get_config()).unwrap();
+        store.seal_log().unwrap();
         store.initialize(&blocks[31].to_anchor()).unwrap();
         let mut harness = restart_node(harness);
         let store = harness.node.get_chain().get_store().clone();
@@ -86,16 +87,15 @@ fn segment_with_dropped_records_stays_until_they_return_or_finality_passes_them(
         if is_replaced {
             harness.send_gossip(Topic::Block, &blocks[40].block);
             assert!(list_missing_slots(&harness, &blocks[31..]).is_empty());
-        } else {
-            store.initialize(&harness.builder.build_blocks(14).unwrap()[13].to_anchor()).unwrap();
         }
+        store.initialize(&harness.builder.build_blocks(14).unwrap()[13].to_anchor()).unwrap();
         store.reclaim_space().unwrap();
-        assert!(!harness.disk.list_files().unwrap().contains(&LOG_NAME.into()));
+        assert!(!harness.disk.list_files().unwrap().contains(&LOG_NAMES[0].into()));
     }
 }
 
 #[test]
-fn segment_with_dropped_blocks_stays_until_their_copies_are_durable() {
+fn detached_blocks_survive_a_power_loss_after_their_import() {
     let mut harness = Harness::start_at(51, 0, 1);
     // No payload syncs the log.
     let options = BlockOptions { parent_status: PayloadStatus::Empty, ..Default::default() };
@@ -110,7 +110,6 @@ fn segment_with_dropped_blocks_stays_until_their_copies_are_durable() {
     store.initialize(&blocks[31].to_anchor()).unwrap();
     let mut harness = restart_node(harness);
     harness.node.get_chain().get_store().reclaim_space().unwrap();
-    assert!(!harness.disk.list_files().unwrap().contains(&LOG_NAME.into()));
     harness.disk = harness.disk.copy_synced().into();
     assert_eq!(restart_node(harness).node.get_chain().get_head().slot, 50);
 }
@@ -118,12 +117,13 @@ fn segment_with_dropped_blocks_stays_until_their_copies_are_durable() {
 #[test]
 fn damaged_record_header_costs_only_its_record() {
     let (harness, blocks, offsets) = create_node(10);
-    damage_log(&harness, offsets[2].end);
+    let payloads = harness.disk.open_file("payloads-0000000000.data").unwrap();
+    payloads.write_at(4096, b"damaged").unwrap();
     damage_log(&harness, offsets[6].start);
     let mut harness = restart_node(harness);
-    assert_eq!(list_missing_slots(&harness, &blocks), [3, 7, 8, 9, 10]);
+    assert_eq!(list_missing_slots(&harness, &blocks), [7, 8, 9, 10]);
     harness.send_gossip(Topic::Block, &blocks[6].block);
-    assert_eq!(list_missing_slots(&harness, &blocks), [3]);
+    assert!(list_missing_slots(&harness, &blocks).is_empty());
 }
 
 #[test]
@@ -139,7 +139,7 @@ fn replacement_behind_a_damaged_header_survives_a_restart() {
 #[test]
 fn unreadable_disk_block_costs_only_the_records_in_it() {
     let (harness, blocks, offsets) = create_node(30);
-    harness.disk.make_unreadable(LOG_NAME, offsets[10].start);
+    LOG_NAMES.iter().for_each(|name| harness.disk.make_unreadable(name, offsets[10].start));
     let mut harness = restart_node(harness);
     assert!(harness.node.get_chain().get_head().slot <= 10);
     for built in &blocks[7..14] {
@@ -149,32 +149,8 @@ fn unreadable_disk_block_costs_only_the_records_in_it() {
     assert!(list_missing_slots(&harness, &blocks).is_empty());
 }
 
-/// A payload can contain such records, with valid checksums.
 #[test]
-fn records_behind_a_damaged_header_are_verified() {
-    let (mut harness, blocks, offsets) = create_node(32);
-    let store = harness.node.get_chain().get_store().clone();
-    let unsigned = harness.builder.clone().build_block(&BlockOptions::default()).unwrap();
-    let mut forged = (*unsigned.block).clone();
-    forged.signature = blocks[0].block.signature;
-    let options = BlockOptions { slot: Some(34), ..Default::default() };
-    let future = harness.builder.build_block(&options).unwrap();
-    store.add_block(&Arc::new(forged), &unsigned.state).unwrap();
-    store.add_block(&future.block, &future.state).unwrap();
-    store.finalize(blocks[31].to_anchor().checkpoint).unwrap();
-    damage_log(&harness, offsets[31].end);
-
-    let mut harness = restart_node(harness);
-    for is_due in [false, true] {
-        let chain = harness.node.get_chain();
-        assert_eq!([unsigned.root, future.root].map(|it| chain.has_block(it)), [false, is_due]);
-        assert_eq!(chain.get_finalized().epoch, 0);
-        harness.advance_time(SLOT_DURATION);
-    }
-}
-
-#[test]
-fn dropped_payloads_survive_finality_that_arrives_before_their_scan() {
+fn payloads_of_detached_blocks_survive_finality_that_arrives_first() {
     for drop_branch in [repair_node, restart_node] {
         let (mut harness, mut blocks, offsets) = create_node(40);
         blocks.extend(harness.builder.build_blocks(100).unwrap());
